@@ -1,0 +1,71 @@
+package item
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A BlobHash is the SHA-256 of a blob's bytes.
+type BlobHash [32]byte
+
+// A Blob is a byte string that is known by its hash. Only [NewBlob] and
+// [Unpack] make one, so the hash always fits the bytes.
+type Blob struct {
+	hash BlobHash
+	raw  []byte
+}
+
+// NewBlob hashes raw, which the caller must not change afterwards.
+func NewBlob(raw []byte) Blob { return Blob{sha256.Sum256(raw), raw} }
+
+// Hash returns the SHA-256 of the blob.
+func (b Blob) Hash() BlobHash { return b.hash }
+
+// Bytes returns the blob, which the caller must not change.
+func (b Blob) Bytes() []byte { return b.raw }
+
+// A PackedBlob is a blob as one Zstandard frame.
+type PackedBlob struct {
+	Hash   BlobHash
+	Packed []byte
+}
+
+// The codecs are pooled, not shared: a shared one hands out its state through
+// a channel, and an idle peer should give their memory back.
+var (
+	encoders = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(MaxBlobSize),
+			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithZeroFrames(true)))
+	}}
+	decoders = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBlobSize)))
+	}}
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Pack compresses the blob.
+func (b Blob) Pack() PackedBlob {
+	enc := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(enc)
+	return PackedBlob{b.hash, enc.EncodeAll(b.raw, nil)}
+}
+
+// Unpack decompresses a blob of at most [MaxBlobSize] bytes.
+func Unpack(packed []byte) (Blob, error) {
+	dec := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(dec)
+	raw, err := dec.DecodeAll(packed, nil)
+	if err != nil {
+		return Blob{}, fmt.Errorf("%w: unpacking a blob: %w", ErrInvalid, err)
+	}
+	return NewBlob(raw), nil
+}
