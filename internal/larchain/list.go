@@ -1,0 +1,82 @@
+package larchain
+
+import (
+	"crypto/sha256"
+	"math/bits"
+)
+
+// ListRoot returns the Merkle root of a list of hashes. The tree has the shape
+// of RFC 6962: an odd node moves up unchanged and is never paired with itself.
+// The root of no hashes is zero. A root does not fix the list's length; the
+// header does.
+func ListRoot(leaves []Hash) Hash {
+	switch len(leaves) {
+	case 0:
+		return Hash{}
+	case 1:
+		return leaves[0]
+	}
+	half := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	return listNode(ListRoot(leaves[:half]), ListRoot(leaves[half:]))
+}
+
+// ListPaths returns, for each leaf, its siblings from the bottom up.
+func ListPaths(leaves []Hash) [][]Hash {
+	paths := make([][]Hash, len(leaves))
+	for i := range paths {
+		paths[i] = make([]Hash, 0, ListPathLen(i, len(leaves)))
+	}
+	level := append([]Hash(nil), leaves...)
+	for height := 0; len(level) > 1; height++ {
+		for i := range paths {
+			if sibling := i>>height ^ 1; sibling < len(level) {
+				paths[i] = append(paths[i], level[sibling])
+			}
+		}
+		for i := 0; i < len(level); i += 2 {
+			if i+1 < len(level) {
+				level[i/2] = listNode(level[i], level[i+1])
+			} else {
+				level[i/2] = level[i]
+			}
+		}
+		level = level[:(len(level)+1)/2]
+	}
+	return paths
+}
+
+// ListPathLen returns the number of siblings on the path of leaf index, which
+// must be below count.
+func ListPathLen(index, count int) int {
+	n := 0
+	for last := count - 1; last > 0; index, last = index/2, last/2 {
+		if index^1 <= last {
+			n++
+		}
+	}
+	return n
+}
+
+// ListRootFromPath returns the root that path leads to from leaf. It reports
+// false if index is out of range or the path has the wrong length.
+func ListRootFromPath(leaf Hash, index, count int, path []Hash) (Hash, bool) {
+	if index < 0 || index >= count || len(path) != ListPathLen(index, count) {
+		return Hash{}, false
+	}
+	for last := count - 1; last > 0; index, last = index/2, last/2 {
+		switch {
+		case index%2 == 1:
+			leaf, path = listNode(path[0], leaf), path[1:]
+		case index < last:
+			leaf, path = listNode(leaf, path[0]), path[1:]
+		}
+	}
+	return leaf, true
+}
+
+func listNode(left, right Hash) Hash {
+	b := [65]byte{tagListNode}
+	copy(b[1:], left[:])
+	copy(b[33:], right[:])
+	return sha256.Sum256(b[:])
+}

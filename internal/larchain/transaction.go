@@ -1,0 +1,101 @@
+package larchain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/codec"
+)
+
+// A Transaction calls an account or creates a contract. It carries no
+// signature, and its gas costs nothing.
+type Transaction struct {
+	From  Address
+	To    *Address // nil creates a contract
+	Nonce uint64
+	Gas   uint64
+	Value uint256.Int
+	Input []byte
+}
+
+// Append appends the transaction's encoding.
+func (tx *Transaction) Append(b []byte) []byte {
+	b = append(b, tx.From[:]...)
+	b = appendFlag(b, tx.To != nil)
+	if tx.To != nil {
+		b = append(b, tx.To[:]...)
+	}
+	b = binary.AppendUvarint(b, tx.Nonce)
+	b = binary.AppendUvarint(b, tx.Gas)
+	return codec.AppendBytes(appendAmount(b, &tx.Value), tx.Input)
+}
+
+// ReadTransaction takes a transaction from r. Its input shares r's memory.
+func ReadTransaction(r *codec.Reader) *Transaction {
+	tx := new(Transaction)
+	r.Fill(tx.From[:])
+	if r.Int(1) == 1 {
+		tx.To = new(Address)
+		r.Fill(tx.To[:])
+	}
+	tx.Nonce, tx.Gas, tx.Value = r.Uvarint(), r.Uvarint(), readAmount(r)
+	tx.Input = r.Take(r.Int(MaxInputSize))
+	return tx
+}
+
+// Hash returns the hash by which the transaction is known.
+func (tx *Transaction) Hash() Hash {
+	return sha256.Sum256(tx.Append(append(make([]byte, 0, 512), tagTransaction)))
+}
+
+// A Receipt is the outcome of a transaction, as its block's header commits to it.
+type Receipt struct {
+	Failed  bool
+	GasUsed uint64
+	Logs    []Log
+}
+
+// A Log is an event that a contract emitted and no failure undid.
+type Log struct {
+	Address Address
+	Topics  []Hash
+	Data    []byte
+}
+
+// Hash returns the receipt's leaf in the header's receipt root.
+func (r *Receipt) Hash() Hash {
+	b := appendFlag(append(make([]byte, 0, 1024), tagReceipt), r.Failed)
+	b = binary.AppendUvarint(b, r.GasUsed)
+	b = binary.AppendUvarint(b, uint64(len(r.Logs)))
+	for _, l := range r.Logs {
+		b = append(append(b, l.Address[:]...), byte(len(l.Topics)))
+		for _, topic := range l.Topics {
+			b = append(b, topic[:]...)
+		}
+		b = codec.AppendBytes(b, l.Data)
+	}
+	return sha256.Sum256(b)
+}
+
+func appendFlag(b []byte, set bool) []byte {
+	if set {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func appendAmount(b []byte, v *uint256.Int) []byte {
+	word := v.Bytes32()
+	return codec.AppendBytes(b, word[32-v.ByteLen():])
+}
+
+func readAmount(r *codec.Reader) (v uint256.Int) {
+	b := r.Take(r.Int(32))
+	if len(b) > 0 && b[0] == 0 {
+		r.Fail("amount with a leading zero")
+	}
+	v.SetBytes(b)
+	return v
+}
