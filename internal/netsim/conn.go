@@ -1,0 +1,240 @@
+package netsim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// inboxPackets bounds what waits for a slow reader, as a kernel's buffer does.
+	inboxPackets = 4096
+	// maxRealPayload bounds a datagram read from a real socket; longer ones are cut.
+	maxRealPayload = 2048
+	// kernelBuffer is asked of the kernel, so that drops come from the model alone.
+	kernelBuffer = 4 << 20
+)
+
+// Stats counts one socket's traffic, in payload bytes.
+type Stats struct {
+	SentBytes, SentPackets         uint64 // written, whatever became of them
+	ReceivedBytes, ReceivedPackets uint64 // made ready for reading
+	// Overflowed counts packets dropped by a full queue of this socket's.
+	Overflowed uint64
+}
+
+// A Conn is a datagram socket on a [Network]. It is safe for concurrent use.
+type Conn struct {
+	network  *Network
+	addr     netip.AddrPort
+	role     Role
+	socket   *net.UDPConn // nil in memory
+	wheel    *wheel
+	draining sync.WaitGroup
+
+	mu       sync.Mutex
+	readable sync.Cond
+	random   *rand.Rand
+	up, down line
+	inLine   int // packets that wait on the wheel for the line down
+	inbox    queue
+	stats    Stats
+	paused   bool
+	closed   bool
+}
+
+func (n *Network) newConn(addr netip.AddrPort, role Role, socket *net.UDPConn) *Conn {
+	addr = unmap(addr)
+	c := &Conn{network: n, addr: addr, role: role, socket: socket, wheel: n.wheelOf(addr)}
+	c.random = rand.New(rand.NewPCG(n.seed, hashAddr(n.seed, addr)))
+	c.readable.L = &c.mu
+	return c
+}
+
+// LocalAddr returns a [*net.UDPAddr].
+func (c *Conn) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(c.addr) }
+
+// Stats returns the socket's counters, also after it is closed.
+func (c *Conn) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stats
+}
+
+// SetPaused makes the socket look from outside as a stopped process does:
+// nothing is sent, and what arrives waits unread.
+func (c *Conn) SetPaused(paused bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.paused = paused
+	c.readable.Broadcast()
+}
+
+// WriteToUDPAddrPort sends a copy of b. It never blocks.
+func (c *Conn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	to = unmap(to)
+	n, now := c.network, c.network.now()
+	model := *n.model.Load()
+	path, access := model.Between(c.addr, to), model.AccessOf(c.addr, c.role)
+	if n.blocks(c.addr, to) {
+		path.Loss = 1
+	}
+	var room [2]time.Duration
+	arrivals, err := c.depart(room[:0], len(b), now, access, path)
+	if err != nil {
+		return 0, err
+	}
+	for _, due := range arrivals {
+		if c.socket != nil && due <= now {
+			return c.socket.WriteToUDPAddrPort(b, to)
+		}
+		p := newPacket(b, c.addr, to, due)
+		if p.socket = c.socket; p.socket != nil {
+			c.wheel.add(p, now)
+		} else {
+			n.wheelOf(to).add(p, now)
+		}
+	}
+	return len(b), nil
+}
+
+// depart puts a packet on the line up, and appends the times at which its
+// copies, if any, reach the far end's line.
+func (c *Conn) depart(arrivals []time.Duration, size int, now time.Duration, access Access, path Path) ([]time.Duration, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return nil, net.ErrClosed
+	}
+	if c.paused {
+		return nil, nil
+	}
+	c.stats.SentBytes += uint64(size)
+	c.stats.SentPackets++
+	sent, ok := c.up.carry(size, now, access.Up, access.Queue)
+	if !ok {
+		c.stats.Overflowed++
+	}
+	if !ok || path.MTU > 0 && size > path.MTU || c.random.Float64() < path.Loss {
+		return nil, nil
+	}
+	arrival := func() time.Duration {
+		return sent + path.Delay + time.Duration(c.random.Float64()*float64(path.Jitter))
+	}
+	arrivals = append(arrivals, arrival())
+	if c.random.Float64() < path.Duplicate {
+		arrivals = append(arrivals, arrival())
+	}
+	return arrivals, nil
+}
+
+// drain reads the real socket as fast as it fills, so that a packet's time of
+// arrival does not depend on the reader.
+func (c *Conn) drain() {
+	_ = c.socket.SetReadBuffer(kernelBuffer) // a smaller buffer works too
+	buf := make([]byte, maxRealPayload)
+	for {
+		size, from, err := c.socket.ReadFromUDPAddrPort(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if from = unmap(from); err == nil && !c.network.blocks(from, c.addr) {
+			c.arrive(newPacket(buf[:size], from, c.addr, c.network.now()))
+		}
+	}
+}
+
+// arrive puts a packet, which reached this socket's line at p.due, on that line.
+func (c *Conn) arrive(p *packet) {
+	now := c.network.now()
+	access := (*c.network.model.Load()).AccessOf(c.addr, c.role)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	done, ok := c.down.carry(len(p.data), p.due, access.Down, access.Queue)
+	switch {
+	case !ok:
+		c.stats.Overflowed++
+		p.free()
+	case c.inLine == 0 && (done <= now || c.socket != nil && done <= now+tick):
+		// A real packet was held to a whole tick by its sender already.
+		c.deliver(p)
+	default:
+		c.inLine++
+		p.receiver, p.due = c, done
+		c.wheel.add(p, now)
+	}
+}
+
+func (c *Conn) leaveLine(p *packet) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.inLine--
+	c.deliver(p)
+}
+
+// deliver hands a packet to the reader. The caller holds c.mu.
+func (c *Conn) deliver(p *packet) {
+	if c.closed || c.inbox.len >= inboxPackets {
+		c.stats.Overflowed++
+		p.free()
+		return
+	}
+	c.stats.ReceivedBytes += uint64(len(p.data))
+	c.stats.ReceivedPackets++
+	c.inbox.push(p)
+	c.readable.Signal()
+}
+
+// ReadFromUDPAddrPort waits for a packet, and copies as much of it as fits into b.
+// Once the socket is closed it returns [net.ErrClosed].
+func (c *Conn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !c.closed && (c.paused || c.inbox.len == 0) {
+		c.readable.Wait()
+	}
+	if c.closed {
+		return 0, netip.AddrPort{}, net.ErrClosed
+	}
+	p := c.inbox.pop()
+	defer p.free()
+	return copy(b, p.data), p.from, nil
+}
+
+// Close frees the address and wakes every reader.
+func (c *Conn) Close() error {
+	c.mu.Lock()
+	was := c.closed
+	c.closed, c.inbox = true, queue{}
+	c.readable.Broadcast()
+	c.mu.Unlock()
+	if was {
+		return net.ErrClosed
+	}
+	if c.socket == nil {
+		c.network.sockets.Delete(c.addr)
+		return nil
+	}
+	defer c.draining.Wait()
+	return c.socket.Close()
+}
+
+// A line carries one packet at a time, in one direction.
+type line struct{ busyUntil time.Duration }
+
+// carry returns when the last bit of a packet is through, or false if more
+// than limit of traffic is waiting.
+func (l *line) carry(size int, now time.Duration, rate Rate, limit time.Duration) (time.Duration, bool) {
+	if rate == 0 {
+		return now, true
+	}
+	start := max(l.busyUntil, now)
+	if start-now > limit {
+		return 0, false
+	}
+	l.busyUntil = start + time.Duration(size*8)*time.Second/time.Duration(rate)
+	return l.busyUntil, true
+}

@@ -1,0 +1,54 @@
+package netsim
+
+import (
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// A packet is in one queue at a time, and belongs to it.
+type packet struct {
+	next     *packet
+	data     []byte
+	from, to netip.AddrPort
+	due      time.Duration // since the network's epoch
+	socket   *net.UDPConn  // set while it waits to be written to a real socket
+	receiver *Conn         // set while it waits on the receiver's line
+}
+
+var packets = sync.Pool{New: func() any { return new(packet) }}
+
+func newPacket(data []byte, from, to netip.AddrPort, due time.Duration) *packet {
+	p := packets.Get().(*packet)
+	p.data, p.from, p.to, p.due = append(p.data, data...), from, to, due
+	return p
+}
+
+func (p *packet) free() {
+	*p = packet{data: p.data[:0]}
+	packets.Put(p)
+}
+
+// A queue is a list of packets, first in, first out.
+type queue struct {
+	head, tail *packet
+	len        int
+}
+
+func (q *queue) push(p *packet) {
+	if q.len == 0 {
+		q.head = p
+	} else {
+		q.tail.next = p
+	}
+	q.tail = p
+	q.len++
+}
+
+func (q *queue) pop() *packet {
+	p := q.head
+	q.head, p.next = p.next, nil
+	q.len--
+	return p
+}
