@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// HeaderBytes is what IPv4 and UDP add to each payload. Lines carry it too.
+const HeaderBytes = 28
+
 const (
 	// inboxPackets bounds what waits for a slow reader, as a kernel's buffer does.
 	inboxPackets = 4096
@@ -235,6 +238,6 @@ func (l *line) carry(size int, now time.Duration, rate Rate, limit time.Duration
 	if start-now > limit {
 		return 0, false
 	}
-	l.busyUntil = start + time.Duration(size*8)*time.Second/time.Duration(rate)
+	l.busyUntil = start + time.Duration(8*(size+HeaderBytes))*time.Second/time.Duration(rate)
 	return l.busyUntil, true
 }

@@ -66,7 +66,7 @@ func burst(t *testing.T, n *netsim.Network, count, size int) (got []int, last ti
 }
 
 func TestLinks(t *testing.T) {
-	const count, size = 2000, 1250 // 1 ms each at 10 Mbit/s
+	const count, size = 2000, 1250 - netsim.HeaderBytes // 1 ms each at 10 Mbit/s
 	for name, c := range map[string]struct {
 		model       netsim.Uniform
 		least, most int

@@ -50,20 +50,12 @@ type Site struct {
 }
 
 // WAN is the world-wide network of volunteers' lines that docs/lab.md describes.
-type WAN struct {
-	Seed uint64
-	// OwnSite, if set, picks the sockets that have a site to themselves. The
-	// others share one with every socket at their IP address.
-	OwnSite func(netip.AddrPort) bool
-}
+type WAN struct{ Seed uint64 }
 
-// SiteOf draws the site of a socket.
+// SiteOf draws the site of a socket, which it shares with all at its IP address.
 func (w WAN) SiteOf(addr netip.AddrPort) Site {
-	if w.OwnSite == nil || !w.OwnSite(addr) {
-		addr = netip.AddrPortFrom(addr.Addr(), 0)
-	}
 	const least, most = 2 * time.Millisecond, 15 * time.Millisecond
-	h := hashAddr(w.Seed, addr)
+	h := hashAddr(w.Seed, netip.AddrPortFrom(addr.Addr(), 0))
 	site := Site{Extra: least + time.Duration(h>>32)%(most-least)}
 	for p := h % 100; p >= regionPercent[site.Region]; site.Region++ {
 		p -= regionPercent[site.Region]
