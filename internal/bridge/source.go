@@ -1,0 +1,20 @@
+// Package bridge publishes a chain's blocks to the peers that should hold them,
+// and keeps their receipts.
+package bridge
+
+import (
+	"context"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// A Source is a node that has the chain. A bridge trusts nothing that it says.
+// It is safe for concurrent use.
+type Source interface {
+	// Feed gives the blocks that are final. A [history.Builder] is one.
+	history.Feed
+	// Items returns a final block's bundle, and then its locators. A bridge
+	// asks mostly for rising numbers, several at a time, and may ask again.
+	Items(ctx context.Context, block uint64) ([]item.Item, error)
+}

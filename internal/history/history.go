@@ -1,0 +1,37 @@
+// Package history proves that a header belongs to the chain.
+//
+// Header hashes are the leaves of an RFC 6962 tree, whose size and root a
+// quorum of attesters signs as a checkpoint. A client keeps one checkpoint, an
+// [Anchor]. Peers and bridges keep a [Log], from which they finish the path of
+// any item that they hold. docs/protocol/history.md specifies the formats.
+package history
+
+import "errors"
+
+const (
+	// EpochSize is the number of blocks in an epoch. Block 0 is leaf 0, so a
+	// history's size is the number of its newest block plus one.
+	EpochSize   = 1 << epochHeight
+	epochHeight = 9
+
+	// maxSize keeps arithmetic on sizes far from overflow.
+	maxSize = 1 << 40
+)
+
+var (
+	// ErrInvalid marks a proof that no honest peer would send.
+	ErrInvalid = errors.New("invalid history proof")
+	// ErrConflict means that the attesters signed two histories. The sender
+	// of the second has not lied.
+	ErrConflict = errors.New("conflicting checkpoints")
+	// ErrBehind means that one side lacks a part of history that the other
+	// takes for granted. Nobody has lied, and it may work later.
+	ErrBehind = errors.New("history is behind")
+	// ErrBeyondPin means that a proof rests on a checkpoint's signatures, and
+	// the root file names no attesters. Its sender has not lied.
+	ErrBeyondPin = errors.New("the root file has no attesters, and its pin does not cover this")
+)
+
+// recentStart returns the first block whose header hash every [Log] of a given
+// size has: the start of the epoch before the open one.
+func recentStart(size uint64) uint64 { return (max(size/EpochSize, 1) - 1) * EpochSize }

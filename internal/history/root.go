@@ -1,0 +1,200 @@
+package history
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+const (
+	rootVersion = 1
+	// maxRootFile leaves room for another editor's spacing around 4 KB of content.
+	maxRootFile  = 16 << 10
+	maxShardBits = 24
+)
+
+// A Root is a root file: all that a client must trust, and where it starts.
+// Get one from [LoadRoot], [ParseRoot] or [Builder.Root].
+type Root struct {
+	// ChainID is part of what attesters sign.
+	ChainID uint64
+	// ShardBits is the length of a shard's name.
+	ShardBits uint8
+	Hosts     HostRule
+	// Bootstrap holds untrusted addresses of peers, as HOST:PORT.
+	Bootstrap []string
+
+	attesters []ed25519.PublicKey
+	quorum    int
+	pin       *checkpoint
+}
+
+// Anchor returns the pinned checkpoint.
+func (r *Root) Anchor() Anchor { return Anchor{&policy{r.ChainID, r.attesters, r.quorum}, r.pin} }
+
+type rootFile struct {
+	Version   int      `json:"version"`
+	ChainID   uint64   `json:"chain_id"`
+	ShardBits uint8    `json:"shard_bits"`
+	Hosts     HostRule `json:"hosts"`
+	Bootstrap []string `json:"bootstrap"`
+	Attesters []string `json:"attesters"`
+	Quorum    int      `json:"quorum"`
+	Pin       struct {
+		Size       uint64 `json:"size"`
+		Root       string `json:"root"`
+		Checkpoint []byte `json:"checkpoint"`
+	} `json:"pin"`
+}
+
+// Marshal returns the text of the root file.
+func (r *Root) Marshal() []byte {
+	f := rootFile{
+		Version: rootVersion, ChainID: r.ChainID, ShardBits: r.ShardBits, Hosts: r.Hosts,
+		Bootstrap: append([]string{}, r.Bootstrap...), Attesters: []string{}, Quorum: r.quorum,
+	}
+	for _, key := range r.attesters {
+		f.Attesters = append(f.Attesters, fmt.Sprintf("%#x", []byte(key)))
+	}
+	f.Pin.Size, f.Pin.Root, f.Pin.Checkpoint = r.pin.size, fmt.Sprintf("%#x", r.Anchor().Hash()), r.pin.marshal()
+	text, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		panic(err) // every field has a JSON form
+	}
+	return append(text, '\n')
+}
+
+// LoadRoot reads a root file.
+func LoadRoot(path string) (*Root, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the root file: %w", err)
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, maxRootFile+1))
+	if err != nil {
+		return nil, fmt.Errorf("reading the root file: %w", err)
+	}
+	r, err := ParseRoot(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+// ParseRoot reads the text of a root file, and checks the pin's signatures.
+func ParseRoot(text []byte) (*Root, error) {
+	f, err := parseRootJSON(text)
+	r := &Root{ChainID: f.ChainID, ShardBits: f.ShardBits, Hosts: f.Hosts}
+	for _, step := range []func(rootFile) error{r.readNetwork, r.readAttesters, r.readPin} {
+		if err == nil {
+			err = step(f)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("not a usable root file: %w", err)
+	}
+	return r, nil
+}
+
+func parseRootJSON(text []byte) (f rootFile, err error) {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	switch {
+	case len(text) > maxRootFile:
+		return f, errors.New("it is far too large; a root file is under 4 KB")
+	case len(bytes.TrimSpace(text)) == 0:
+		return f, errors.New("it is empty")
+	case bytes.HasPrefix(text, []byte{0xff, 0xfe}), bytes.HasPrefix(text, []byte{0xfe, 0xff}):
+		return f, errors.New("it is saved as UTF-16; save it as UTF-8")
+	}
+	// The version comes first, since a later one may have other fields.
+	var head struct{ Version int }
+	var syntax *json.SyntaxError
+	if err := json.Unmarshal(text, &head); errors.As(err, &syntax) {
+		return f, fmt.Errorf("line %d is not JSON: %w", 1+bytes.Count(text[:syntax.Offset], []byte("\n")), err)
+	} else if err != nil || head.Version == 0 {
+		return f, errors.New(`it has no "version" number`)
+	} else if head.Version != rootVersion {
+		return f, fmt.Errorf("it has version %d, and this program reads version %d", head.Version, rootVersion)
+	}
+	dec := json.NewDecoder(bytes.NewReader(text))
+	dec.DisallowUnknownFields()
+	var mistyped *json.UnmarshalTypeError
+	if err = dec.Decode(&f); errors.As(err, &mistyped) {
+		err = fmt.Errorf("%q cannot be this %s", mistyped.Field, mistyped.Value)
+	}
+	return f, err
+}
+
+func (r *Root) readNetwork(f rootFile) error {
+	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
+		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
+	}
+	for _, entry := range f.Bootstrap {
+		entry = strings.TrimSpace(entry)
+		host, port, err := net.SplitHostPort(entry)
+		number, portErr := strconv.ParseUint(port, 10, 16)
+		odd := strings.ContainsFunc(host, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })
+		if err != nil || portErr != nil || number == 0 || host == "" || odd {
+			return fmt.Errorf("bootstrap address %q is not HOST:PORT", entry)
+		}
+		r.Bootstrap = append(r.Bootstrap, entry)
+	}
+	return nil
+}
+
+func parseHex32(s string) ([]byte, bool) {
+	b, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s)), "0x"))
+	return b, err == nil && len(b) == 32
+}
+
+func (r *Root) readAttesters(f rootFile) error {
+	n := len(f.Attesters)
+	if n == 0 {
+		return nil
+	}
+	if n > maxAttesters {
+		return fmt.Errorf("it has %d attesters, and the limit is %d", n, maxAttesters)
+	}
+	for i, text := range f.Attesters {
+		key, ok := parseHex32(text)
+		if !ok {
+			return fmt.Errorf("attester %d is not 64 hex digits", i+1)
+		}
+		if slices.ContainsFunc(r.attesters, func(k ed25519.PublicKey) bool { return bytes.Equal(k, key) }) {
+			return fmt.Errorf("attester %d is listed twice", i+1)
+		}
+		r.attesters = append(r.attesters, key)
+	}
+	if r.quorum = f.Quorum; r.quorum < leastQuorum(n) || r.quorum > n {
+		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, leastQuorum(n), n)
+	}
+	return nil
+}
+
+func (r *Root) readPin(f rootFile) error {
+	o, err := decode(f.Pin.Checkpoint, formCheckpoint, 0)
+	if err != nil {
+		return errors.New("the pin's checkpoint is missing or damaged")
+	}
+	r.pin = o.checkpoint
+	if root, ok := parseHex32(f.Pin.Root); !ok || [32]byte(root) != r.Anchor().Hash() || f.Pin.Size != o.size {
+		return errors.New("the pin is damaged: its size and root differ from its checkpoint")
+	}
+	if len(r.attesters) == 0 {
+		r.pin.signers, r.pin.signatures = 0, nil // unchecked, so never to be passed on
+	} else if err := r.Anchor().policy.check(r.pin); err != nil {
+		return fmt.Errorf("the pin, the attesters or the chain ID is damaged: %w", err)
+	}
+	return nil
+}
