@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+)
+
+// None of these errors shows that a peer has lied.
+var (
+	// ErrTimeout means that the peer has fallen silent.
+	ErrTimeout = errors.New("no answer")
+	// ErrBusy means that the peer has no room for the request now.
+	ErrBusy = errors.New("peer is busy")
+	// ErrReset means that the peer broke the call off.
+	ErrReset = errors.New("call was reset")
+	// ErrWrongPeer means that another peer than the one named lives at the address.
+	ErrWrongPeer = errors.New("another peer has that address")
+	// ErrTooLong means that the reply is longer than the caller allowed.
+	ErrTooLong = errors.New("reply is too long")
+)
+
+// An Ask is a request, and what the caller knows of its reply.
+type Ask struct {
+	Body []byte
+	// Expect is the length of reply that should come in one round trip from a
+	// peer that has not been called lately. The request is padded to a third
+	// of it, which works up to about 3,400 bytes.
+	Expect int
+	// Limit is the longest reply that the caller will take, to the next whole
+	// piece. Zero means MaxReply.
+	Limit int
+}
+
+// A Reply is a whole answer, and who gave it.
+type Reply struct {
+	From Contact
+	Key  PublicKey
+	Body []byte
+}
+
+// Call sends a request and waits for the whole reply. A peer can keep a call
+// waiting for as long as ctx lasts.
+func (e *Endpoint) Call(ctx context.Context, to Contact, request []byte) (Reply, error) {
+	return e.Do(ctx, to, Ask{Body: request})
+}
+
+// Do is Call with more said about the reply.
+func (e *Endpoint) Do(ctx context.Context, to Contact, ask Ask) (Reply, error) {
+	s := e.Open(ctx, to, ask)
+	defer s.Close()
+	var parts [][]byte
+	for {
+		part, last, err := s.next()
+		if err != nil {
+			return Reply{}, err
+		}
+		if parts = append(parts, part); last {
+			from, key := s.Peer()
+			if len(parts) > 1 {
+				part = bytes.Join(parts, nil)
+			}
+			return Reply{from, key, part}, nil
+		}
+	}
+}
+
+// Open sends a request and returns at once. The caller must close the stream.
+func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
+	s := &Stream{
+		e: e, ctx: ctx, to: to, ask: ask,
+		id:     callID(random64()),
+		digest: sha256.Sum256(ask.Body),
+		ready:  make(chan struct{}, 1),
+	}
+	s.ask.Limit = cmp.Or(ask.Limit, MaxReply)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e.mu.Lock()
+	switch {
+	case len(ask.Body) > MaxRequest:
+		s.err = fmt.Errorf("a request of %d bytes does not fit a datagram", len(ask.Body))
+	case e.streams == nil:
+		s.err = net.ErrClosed
+	case ctx.Err() != nil:
+		s.err = ctx.Err()
+	default:
+		e.streams[s.id] = s
+		s.firstWindow = e.firstWindow
+		if known, _ := e.sessions.Get(to.Addr); to.ID == 0 || to.ID == known.id {
+			s.session = known
+		}
+	}
+	e.mu.Unlock()
+	if s.err == nil {
+		s.begin()
+	}
+	return s
+}
+
+// forget ends the endpoint's part in a call. A long reply shows whether the
+// first window suits the endpoint's link.
+func (e *Endpoint) forget(s *Stream) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.streams, s.id)
+	switch w := s.window; {
+	case w == nil:
+	case w.congested:
+		e.firstWindow = min(e.firstWindow, max(s.firstWindow/2, 2*minWindow))
+	case w.missing == 0 && len(w.have) >= speedSample:
+		e.firstWindow = min(e.firstWindow+minWindow, maxFirstWindow)
+	}
+}

@@ -1,0 +1,226 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/recent"
+)
+
+// A Request is what a [Handler] is asked. Nothing in it is authenticated.
+type Request struct {
+	From netip.AddrPort
+	// Proved is true if the caller is known to receive what is sent to From.
+	Proved bool
+	// Room is the longest reply that can be sent without proving From first.
+	Room int
+	Body []byte
+}
+
+// A Class says how a reply ranks against others that wait to be sent.
+type Class uint8
+
+const (
+	// Background is upkeep that yields to the other classes.
+	Background Class = iota
+	// Urgent is upkeep that ranks with clients.
+	Urgent
+	// Client is a reply to a light client.
+	Client
+)
+
+// A Response is a [Handler]'s answer. The zero Response resets the call, which
+// the caller sees as [ErrReset] and never as a lie.
+type Response struct {
+	// Body is the reply, and must not be changed afterwards. If it is longer
+	// than the request's Room, the caller proves its address and asks again.
+	Body  []byte
+	Class Class
+	// NeedProof has an unproved caller prove its address and ask again.
+	NeedProof bool
+}
+
+// A Handler answers requests, each in a goroutine of its own. It may be slow:
+// the caller is told to wait, and ctx ends when the caller gives up. Datagrams
+// get lost, so one call may reach it more than once.
+type Handler interface {
+	Serve(ctx context.Context, req Request) Response
+}
+
+// HandlerFunc makes a function a [Handler].
+type HandlerFunc func(ctx context.Context, req Request) Response
+
+// Serve calls f.
+func (f HandlerFunc) Serve(ctx context.Context, req Request) Response { return f(ctx, req) }
+
+const (
+	defaultMaxTransfers = 256
+	// hostShare is the part of the transfers and of the reply memory that one address may take.
+	hostShare = 4
+	// A token is good for the period in which it was made, and the next.
+	tokenPeriod = 15 * time.Minute
+	// maxHandling bounds the time that one request can occupy a handler.
+	maxHandling = 2 * time.Minute
+)
+
+// A transferID names one call at the peer that answers it.
+type transferID struct {
+	from netip.AddrPort
+	call callID
+}
+
+// A server takes requests in and runs the handler.
+type server struct {
+	e            *Endpoint
+	handler      Handler
+	sender       *sender
+	tokenKey     [32]byte
+	maxTransfers int
+
+	mu      sync.Mutex
+	running map[transferID]context.CancelFunc
+	perHost map[netip.Addr]int // running, by address
+	secrets *recent.Map[[32]byte, secret]
+}
+
+func newServer(e *Endpoint, cfg Config) *server {
+	s := &server{
+		e:            e,
+		handler:      cfg.Handler,
+		maxTransfers: cmp.Or(cfg.MaxTransfers, defaultMaxTransfers),
+		running:      map[transferID]context.CancelFunc{},
+		perHost:      map[netip.Addr]int{},
+		secrets:      recent.New[[32]byte, secret](256),
+	}
+	s.sender = newSender(e, cfg.UploadLimit, s.maxTransfers)
+	rand.Read(s.tokenKey[:])
+	return s
+}
+
+func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int) {
+	switch t {
+	case typeAsk:
+		if ask, err := decodeAsk(r); err == nil {
+			s.ask(id, ask, size)
+		}
+	case typePull:
+		if !s.sender.pull(id, r) {
+			s.signal(typeReset, id)
+		}
+	case typeDone:
+		s.sender.done(id, int(r.Uint32()))
+		s.mu.Lock()
+		if cancel := s.running[id]; cancel != nil {
+			cancel()
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *server) signal(t packetType, id transferID) {
+	s.e.send(appendHeader(nil, t, id.call), id.from, Background)
+}
+
+func (s *server) ask(id transferID, ask askPacket, size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	host := id.from.Addr()
+	switch {
+	case s.running[id] != nil, s.sender.askedAgain(id):
+		s.signal(typeWorking, id)
+		return
+	case len(s.running) >= s.maxTransfers, s.perHost[host] > s.maxTransfers/hostShare:
+		s.signal(typeBusy, id)
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.e.ctx, maxHandling)
+	s.running[id] = cancel
+	s.perHost[host]++
+	ask.body = bytes.Clone(ask.body)
+	s.e.tasks.Go(func() {
+		defer cancel()
+		s.answer(ctx, id, ask, size)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.running, id)
+		if s.perHost[host]--; s.perHost[host] == 0 {
+			delete(s.perHost, host)
+		}
+	})
+}
+
+func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size int) {
+	now := time.Now()
+	fresh := s.token(id.from, now)
+	req := Request{From: id.from, Room: MaxReply, Body: ask.body}
+	if req.Proved = ask.token == fresh || ask.token == s.token(id.from, now.Add(-tokenPeriod)); !req.Proved {
+		req.Room = roomFor(size)
+	}
+	digest := sha256.Sum256(ask.body)
+	resp := s.handler.Serve(ctx, req)
+	if ctx.Err() != nil {
+		return
+	}
+	retry := !req.Proved && (resp.NeedProof || len(resp.Body) > req.Room)
+	shared, err := s.secret(ask.caller)
+	if err != nil || !retry && (resp.Body == nil || len(resp.Body) > MaxReply) {
+		s.signal(typeReset, id)
+		return
+	}
+	seal := sealer{call: id.call, salt: random64()}
+	seal.aead = shared.replyCipher(id.call, seal.salt, digest)
+	switch {
+	case retry:
+		s.e.send(seal.intro(0, s.e.public, fresh, nil), id.from, resp.Class)
+	case !req.Proved:
+		seal.total = pieces(len(resp.Body), introPayload)
+		for seq := range seal.total {
+			s.e.send(seal.intro(seq, s.e.public, fresh, cut(resp.Body, seq, introPayload)), id.from, resp.Class)
+		}
+	case len(resp.Body) <= dataPayload:
+		seal.total = 1
+		s.e.send(seal.data(make([]byte, dataOverhead+len(resp.Body)), 0, resp.Body), id.from, resp.Class)
+	default:
+		seal.total = pieces(len(resp.Body), dataPayload)
+		if !s.sender.start(ctx, id, seal, resp, ask.window) {
+			s.signal(typeBusy, id)
+		}
+	}
+}
+
+// token returns the token for an address. Every input has the same length, so
+// a keyed hash is a sound MAC.
+func (s *server) token(addr netip.AddrPort, now time.Time) token {
+	var in [32 + 16 + 2 + 4]byte
+	ip := addr.Addr().As16()
+	copy(in[:], s.tokenKey[:])
+	copy(in[32:], ip[:])
+	binary.BigEndian.PutUint16(in[48:], addr.Port())
+	binary.BigEndian.PutUint32(in[50:], uint32(now.UnixNano()/int64(tokenPeriod)))
+	sum := sha256.Sum256(in[:])
+	return token(binary.BigEndian.Uint64(sum[:]))
+}
+
+func (s *server) secret(caller [32]byte) (secret, error) {
+	s.mu.Lock()
+	shared, ok := s.secrets.Get(caller)
+	s.mu.Unlock()
+	if ok {
+		return shared, nil
+	}
+	shared, err := agree(s.e.exchange, caller[:], s.e.public)
+	if err == nil {
+		s.mu.Lock()
+		s.secrets.Put(caller, shared)
+		s.mu.Unlock()
+	}
+	return shared, err
+}

@@ -1,0 +1,362 @@
+package transport
+
+import (
+	"context"
+	"crypto/cipher"
+	"encoding/binary"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// assumedRTT stands in for the round trip to a peer that has not been timed.
+	assumedRTT = 250 * time.Millisecond
+	// timerSlack allows for a peer's disk and scheduler.
+	timerSlack = 20 * time.Millisecond
+	maxBackoff = time.Second
+	// maxSilence is how long a peer may say nothing before the call fails.
+	maxSilence = 5 * time.Second
+	// speedSample is the fewest pieces whose arrival tells a speed.
+	speedSample = 24
+	// maxRetries bounds how often a peer may ask for the address to be proved.
+	maxRetries = 2
+)
+
+// A Stream is a reply that is read as it arrives. Every byte that it yields is
+// authenticated, and it ends with io.EOF only where the peer meant it to end.
+// One goroutine reads it; the other methods are safe from any.
+type Stream struct {
+	e      *Endpoint
+	ctx    context.Context
+	to     Contact
+	ask    Ask
+	id     callID
+	digest [32]byte
+	ready  chan struct{} // signals the reader
+	unread []byte        // the reader's own
+
+	mu          sync.Mutex
+	err         error // why the call ended early
+	ended       bool
+	session     session
+	firstWindow int
+	retries     int
+	timer       *time.Timer
+	backoff     time.Duration // the present wait for an answer
+	asked       time.Time     // zero once an answer could be to either of two asks
+	pulled      time.Time     // the last ask or pull
+	heard       time.Time
+
+	// These are set by the first piece of a reply.
+	aead   cipher.AEAD
+	salt   uint64
+	intro  bool
+	window *window
+	pieces [][]byte
+	read   int // pieces handed to the reader
+	flow   Progress
+	speed  int // of the first flight
+}
+
+// Progress says how a reply is coming along.
+type Progress struct {
+	// Received and Total count bytes. Total is rounded up to whole pieces,
+	// and is zero until the first has come.
+	Received, Total int
+	// First and Last are when the first and the latest new piece came.
+	First, Last time.Time
+}
+
+// Speed returns the bytes a second at which pieces have arrived.
+func (p Progress) Speed() int {
+	seconds := max(p.Last.Sub(p.First), time.Millisecond).Seconds()
+	return int(min(float64(max(p.Received-dataPayload, 0))/seconds, math.MaxInt32))
+}
+
+// Progress returns how the reply is coming along.
+func (s *Stream) Progress() Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.flow
+}
+
+// Peer returns who is answering, once a read has succeeded.
+func (s *Stream) Peer() (Contact, PublicKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Contact{s.session.id, s.to.Addr}, s.session.key
+}
+
+func (s *Stream) Read(p []byte) (int, error) {
+	for len(s.unread) == 0 {
+		var err error
+		if s.unread, _, err = s.next(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, s.unread)
+	s.unread = s.unread[n:]
+	return n, nil
+}
+
+// Close ends the call, and tells the peer if it may still be sending.
+func (s *Stream) Close() { s.abort(net.ErrClosed) }
+
+// next waits for the next piece in order.
+func (s *Stream) next() (piece []byte, last bool, err error) {
+	for {
+		s.mu.Lock()
+		switch {
+		case s.window != nil && s.read == len(s.pieces):
+			err = io.EOF
+		case s.window != nil && s.window.have[s.read] && (!s.intro || s.window.missing == 0):
+			piece, s.pieces[s.read] = s.pieces[s.read], nil
+			s.read++
+			last = s.read == len(s.pieces)
+			s.mu.Unlock()
+			return piece, last, nil
+		default:
+			err = s.err
+		}
+		s.mu.Unlock()
+		if err != nil {
+			return nil, false, err
+		}
+		select {
+		case <-s.ready:
+		case <-s.ctx.Done():
+			s.abort(s.ctx.Err())
+		}
+	}
+}
+
+func (s *Stream) abort(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end(err)
+}
+
+// The methods below run with s.mu held, except handle and expire, which take it.
+
+func (s *Stream) signal() {
+	select {
+	case s.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Stream) end(err error) {
+	if s.ended || s.timer == nil {
+		return
+	}
+	s.ended, s.err = true, err
+	s.timer.Stop()
+	s.e.forget(s)
+	s.signal()
+	// A peer keeps state only for a slow or long reply, and only to a caller with a token.
+	if s.session.token != 0 && (s.window == nil || !s.intro && len(s.pieces) > 1) {
+		speed := 0
+		if s.flow.Received >= speedSample*dataPayload {
+			speed = max(s.speed, s.flow.Speed())
+		}
+		s.e.send(binary.BigEndian.AppendUint32(appendHeader(nil, typeDone, s.id), uint32(speed)), s.to.Addr, Background)
+	}
+}
+
+// patience is how long an answer to an ask or pull may take.
+func (s *Stream) patience() time.Duration {
+	if s.session.rtt == 0 {
+		return assumedRTT*3/2 + timerSlack
+	}
+	return s.session.rtt*5/4 + timerSlack
+}
+
+func (s *Stream) begin() {
+	now := time.Now()
+	if s.e.download != nil {
+		s.firstWindow = minWindow
+	}
+	s.asked, s.heard, s.backoff = now, now, s.patience()
+	s.timer = time.AfterFunc(s.backoff, s.expire)
+	s.sendAsk(now)
+}
+
+func (s *Stream) sendAsk(now time.Time) {
+	size := 0
+	if s.session.token == 0 {
+		size = askSizeFor(s.ask.Expect)
+	}
+	s.pulled = now
+	s.e.send(askPacket{s.e.caller, s.session.token, s.firstWindow, s.ask.Body}.encode(s.id, size), s.to.Addr, Background)
+}
+
+// pull asks for as many pieces as the window and the download cap allow.
+func (s *Stream) pull(now time.Time) {
+	n := s.window.room()
+	if limit := s.e.download; limit != nil && n > 0 {
+		n = max(0, min(n, int(limit.TokensAt(now))/MaxDatagram))
+		limit.ReserveN(now, n*MaxDatagram)
+	}
+	for seqs := s.window.take(n); len(seqs) > 0; {
+		packet, used := encodePull(s.id, seqs)
+		s.e.send(packet, s.to.Addr, Background)
+		s.pulled, seqs = now, seqs[used:]
+	}
+}
+
+// deadline is when to act on silence. A flight that has begun to arrive comes
+// without pause, so a short gap means that its tail is lost.
+func (s *Stream) deadline() time.Time {
+	answer := s.pulled.Add(s.backoff)
+	if s.window == nil {
+		return answer
+	}
+	if gap := s.flow.Last.Add(s.backoff / 2); gap.After(answer) {
+		return gap
+	}
+	return answer
+}
+
+func (s *Stream) expire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	switch {
+	case s.ended:
+		return
+	case now.Sub(s.heard) >= maxSilence:
+		s.end(ErrTimeout)
+		return
+	case now.Before(s.deadline()):
+	case s.window == nil || s.intro:
+		// An unproved reply is not kept, so a lost piece of it means asking again.
+		s.asked, s.backoff = time.Time{}, min(2*s.backoff, max(maxBackoff, s.patience()))
+		s.sendAsk(now)
+	default:
+		s.backoff = min(2*s.backoff, max(maxBackoff, s.patience()))
+		s.window.silence()
+		s.pull(now)
+		s.pulled = now
+	}
+	s.timer.Reset(s.deadline().Sub(now))
+}
+
+func (s *Stream) handle(t packetType, packet []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	switch {
+	case s.ended:
+	case t == typeWorking:
+		s.heard = now
+	case t == typeBusy:
+		s.end(ErrBusy)
+	case t == typeReset:
+		s.end(ErrReset)
+	default:
+		if p, err := decodePiece(packet); err == nil {
+			s.receive(p, now)
+		}
+	}
+}
+
+func (s *Stream) receive(p piece, now time.Time) {
+	sameReply := s.window != nil && p.salt == s.salt
+	if !sameReply && s.window != nil && !s.intro {
+		return
+	}
+	payload, aead, ok := s.authenticate(p, sameReply)
+	if !ok {
+		return
+	}
+	s.heard = now
+	if !sameReply && !s.startReply(p, aead, now) || p.seq >= len(s.pieces) || !s.window.arrived(p.seq) {
+		return
+	}
+	s.pieces[p.seq] = payload
+	s.flow.Received += len(payload)
+	s.flow.Last, s.backoff = now, s.patience()
+	if p.seq < s.firstWindow && s.window.missing > 0 && s.flow.Received >= speedSample*dataPayload {
+		s.speed = s.flow.Speed()
+	}
+	switch {
+	case s.window.missing == 0:
+		s.end(nil)
+	case s.intro:
+	default:
+		s.pull(now)
+		if p.seq == s.read {
+			s.signal()
+		}
+	}
+}
+
+// authenticate opens a piece, and learns the peer's key and token from an intro.
+func (s *Stream) authenticate(p piece, sameReply bool) (payload []byte, aead cipher.AEAD, ok bool) {
+	known := s.session
+	if p.intro && p.key != known.key {
+		if known.id != 0 && s.window != nil {
+			return nil, nil, false
+		}
+		known = session{key: p.key, id: p.key.ID()}
+		if s.to.ID != 0 && known.id != s.to.ID {
+			s.end(ErrWrongPeer)
+			return nil, nil, false
+		}
+		remote, err := p.key.montgomery()
+		if err == nil {
+			known.secret, err = agree(s.e.exchange, remote, p.key)
+		}
+		if err != nil {
+			return nil, nil, false
+		}
+	}
+	if known.id == 0 {
+		return nil, nil, false // without a peer's key, anyone could derive the cipher
+	}
+	if aead = s.aead; !sameReply {
+		aead = known.secret.replyCipher(s.id, p.salt, s.digest)
+	}
+	payload, err := p.open(aead)
+	if err != nil || p.intro && len(payload) < 8 {
+		return nil, nil, false
+	}
+	if p.intro {
+		known.token, payload = token(binary.BigEndian.Uint64(payload)), payload[8:]
+	}
+	s.session = known
+	return payload, aead, true
+}
+
+// startReply takes the first piece to come of a reply. It reports whether there is one.
+func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
+	if !s.asked.IsZero() {
+		// A slow handler only ever adds to a sample, so a low one counts at once.
+		sample := max(now.Sub(s.asked), time.Microsecond)
+		if s.session.rtt > 0 && sample > s.session.rtt {
+			sample = s.session.rtt + (sample-s.session.rtt)/8
+		}
+		s.session.rtt, s.asked = sample, time.Time{}
+	}
+	s.e.remember(s.to.Addr, s.session)
+	s.backoff = s.patience()
+	s.timer.Reset(s.backoff / 2)
+	switch {
+	case p.total == 0 && s.retries < maxRetries && s.window == nil:
+		s.retries++
+		s.sendAsk(now)
+		return false
+	case p.total == 0:
+		return false
+	case (p.total-1)*introPayload >= s.ask.Limit+s.ask.Limit/16:
+		s.end(ErrTooLong)
+		return false
+	}
+	s.aead, s.salt, s.intro = aead, p.salt, p.intro
+	s.window, s.pieces = newWindow(p.total, s.firstWindow), make([][]byte, p.total)
+	s.flow = Progress{Total: p.total * dataPayload, First: now}
+	return true
+}

@@ -1,0 +1,122 @@
+package transport
+
+// Windows, in pieces.
+const (
+	minWindow = 8
+	// maxFirstWindow lets a usual reply go in one paced flight. An endpoint
+	// that meets congestion starts its later calls with less.
+	maxFirstWindow = 192
+	maxWindow      = 1024
+	// A piece is lost once one that was asked for this many places later has come.
+	reorderLimit = 3
+	// pullEvery is the least room in the window that is worth a pull.
+	pullEvery = 16
+)
+
+// A window is a caller's view of one long reply: what has come, what is on
+// its way, and how much may be. It does no I/O and has no clock.
+type window struct {
+	have     []bool
+	missing  int
+	next     int   // the first piece never asked for
+	flight   []int // pieces asked for, in that order; some may have come
+	inFlight int   // those that have not
+	lost     []int // to ask for again
+
+	size      int
+	slowStart bool
+	congested bool // it has been cut at least once
+	// A round is one window's worth of pieces that came or were lost.
+	roundLeft, roundLost int
+	roundCut             bool
+}
+
+// newWindow returns the window of a reply whose request asked for first pieces.
+func newWindow(total, first int) *window {
+	w := &window{have: make([]bool, total), missing: total, size: first, slowStart: true, roundLeft: first}
+	w.take(first)
+	return w
+}
+
+// arrived records a piece, and reports whether it is new.
+func (w *window) arrived(seq int) bool {
+	if w.have[seq] {
+		return false
+	}
+	w.have[seq] = true
+	w.missing--
+	for at, s := range w.flight {
+		if s == seq {
+			w.inFlight--
+			w.giveUp(at + 1 - reorderLimit)
+			break
+		}
+	}
+	for len(w.flight) > 0 && w.have[w.flight[0]] {
+		w.flight = w.flight[1:]
+	}
+	if w.slowStart {
+		w.size = min(w.size+1, maxWindow)
+	}
+	w.count(0)
+	return true
+}
+
+// giveUp counts as lost what has not come of the first n pieces in flight.
+func (w *window) giveUp(n int) {
+	for ; n > 0; n-- {
+		if seq := w.flight[0]; !w.have[seq] {
+			w.lost = append(w.lost, seq)
+			w.inFlight--
+			w.count(1)
+		}
+		w.flight = w.flight[1:]
+	}
+}
+
+// count halves the window once in a round that loses over 2%, and adds to it
+// after one that does not. Rarer losses are taken for noise on the line.
+func (w *window) count(lost int) {
+	if w.roundLost += lost; !w.roundCut && w.roundLost > 2+w.size/50 {
+		w.size = max(w.size/2, minWindow)
+		w.slowStart, w.congested, w.roundCut = false, true, true
+		w.roundLeft = w.inFlight + 1 // losses among these have the same cause
+	}
+	if w.roundLeft--; w.roundLeft <= 0 {
+		if !w.roundCut && w.roundLost == 0 {
+			w.size = min(w.size+2, maxWindow)
+		}
+		w.roundLeft, w.roundLost, w.roundCut = w.size, 0, false
+	}
+}
+
+// silence counts all that is in flight as lost.
+func (w *window) silence() { w.giveUp(len(w.flight)) }
+
+// room returns how many pieces to ask for now.
+func (w *window) room() int {
+	free := min(w.size-w.inFlight, len(w.lost)+len(w.have)-w.next)
+	last := free == len(w.have)-w.next
+	if free <= 0 || len(w.lost) == 0 && !last && free < min(pullEvery, w.size/4) {
+		return 0
+	}
+	return free
+}
+
+// take returns up to n pieces to ask for, lost ones first, and counts them as in flight.
+func (w *window) take(n int) []int {
+	start := len(w.flight)
+	for len(w.flight)-start < n && (len(w.lost) > 0 || w.next < len(w.have)) {
+		seq := w.next
+		if len(w.lost) > 0 {
+			seq, w.lost = w.lost[0], w.lost[1:]
+		} else {
+			w.next++
+		}
+		if !w.have[seq] {
+			w.flight = append(w.flight, seq)
+			w.inFlight++
+		}
+	}
+	return w.flight[start:]
+}
