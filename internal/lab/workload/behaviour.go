@@ -1,0 +1,76 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// A Behaviour is how a peer treats others.
+type Behaviour string
+
+// The behaviours.
+const (
+	Honest   Behaviour = "honest"
+	Junk     Behaviour = "junk"     // answers at once with data that is wrong in one place
+	Stall    Behaviour = "stall"    // routes promptly, and never sends data
+	Drip     Behaviour = "drip"     // sends right data at 2 KB/s
+	Deny     Behaviour = "deny"     // says that it holds nothing
+	Misroute Behaviour = "misroute" // names only dishonest peers and dead addresses
+	Forget   Behaviour = "forget"   // confirms writes, keeps nothing, claims everything
+)
+
+// Dishonest lists every behaviour but [Honest].
+func Dishonest() []Behaviour { return []Behaviour{Junk, Stall, Drip, Deny, Misroute, Forget} }
+
+// ParseBehaviour returns the behaviour with the given name.
+func ParseBehaviour(name string) (Behaviour, error) {
+	return oneOf("behaviour", name, append(Dishonest(), Honest)...)
+}
+
+// UnmarshalText reads a behaviour's name.
+func (b *Behaviour) UnmarshalText(text []byte) (err error) {
+	*b, err = ParseBehaviour(string(text))
+	return err
+}
+
+// Shares gives the share of peers with each dishonest behaviour.
+type Shares map[Behaviour]float64
+
+// Validate checks that the shares can all be met.
+func (s Shares) Validate() error {
+	var p problems
+	var sum float64
+	for _, b := range Dishonest() {
+		p.between(fmt.Sprintf("the share of %s peers", b), s[b], 0, 1)
+		sum += s[b]
+	}
+	const roundoff = 1e-9
+	p.require(sum <= 1+roundoff, "the shares of dishonest peers add up to %.3g, which is over 1", sum)
+	p.require(s[Honest] == 0, "honest peers take no share: they are the rest")
+	return errors.Join(p...)
+}
+
+// Assign returns the behaviours of n peers in random order, with the [Count]
+// of each share as far as there are peers.
+func (s Shares) Assign(n int, random *rand.Rand) []Behaviour {
+	var all []Behaviour
+	for _, b := range Dishonest() {
+		all = append(all, slices.Repeat([]Behaviour{b}, Count(s[b], n))...)
+	}
+	all = append(all, slices.Repeat([]Behaviour{Honest}, max(0, n-len(all)))...)
+	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:n]
+}
+
+// Draw returns the behaviour of one more peer.
+func (s Shares) Draw(random *rand.Rand) Behaviour {
+	x := random.Float64()
+	for _, b := range Dishonest() {
+		if x -= s[b]; x < 0 {
+			return b
+		}
+	}
+	return Honest
+}

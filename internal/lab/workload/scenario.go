@@ -1,0 +1,116 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+)
+
+// Limits that the lab's addresses set.
+const (
+	MaxPeers        = 1 << 20
+	MaxPeersPerHost = 100
+	MaxClients      = 1 << 22
+)
+
+// A Network names the conditions between hosts.
+type Network string
+
+// The networks.
+const (
+	LAN Network = "lan"
+	WAN Network = "wan"
+)
+
+// A Scenario is everything in a workload but its requests.
+type Scenario struct {
+	Seed            uint64    `json:"seed"`
+	Blocks          uint64    `json:"blocks"`
+	BlockScale      float64   `json:"block_scale"`
+	StateScale      float64   `json:"state_scale"`
+	Peers           int       `json:"peers"`
+	PeersPerHost    int       `json:"peers_per_host"`
+	CapacityMB      []float64 `json:"capacity_mb"` // least and most
+	ShardBits       uint8     `json:"shard_bits,omitempty"`
+	Network         Network   `json:"network"`
+	BlockIntervalMS float64   `json:"block_interval_ms,omitempty"`
+	Dishonest       Shares    `json:"dishonest,omitempty"`
+	HonestUntil     *Seconds  `json:"honest_until_s,omitempty"` // nil: dishonest from the load on
+	ChurnPerHour    float64   `json:"churn_per_hour,omitempty"`
+	ChurnReturn     float64   `json:"churn_return,omitempty"`
+	ReturnAfter     Seconds   `json:"return_after_s"`
+	Warmup          Seconds   `json:"warmup_s,omitempty"`
+	Deadline        Seconds   `json:"deadline_s"`
+	Settle          Seconds   `json:"settle_s"`
+	Events          []Event   `json:"events,omitempty"`
+}
+
+// DefaultScenario returns the values of the fields that a file may leave out.
+func DefaultScenario() Scenario {
+	return Scenario{
+		BlockScale: 1, StateScale: 1, PeersPerHost: 1, CapacityMB: []float64{2000, 20000},
+		Network: LAN, ReturnAfter: 120, Deadline: 10, Settle: 60,
+	}
+}
+
+// ParseScenario reads and validates the text of a scenario.json.
+func ParseScenario(data []byte) (Scenario, error) {
+	file := struct {
+		Scenario
+		Seed *uint64 `json:"seed"`
+	}{Scenario: DefaultScenario()}
+	if err := decode(data, &file); err != nil {
+		return Scenario{}, err
+	}
+	if file.Seed == nil {
+		return Scenario{}, errors.New("seed is missing")
+	}
+	file.Scenario.Seed = *file.Seed
+	err := file.Validate()
+	return file.Scenario, err
+}
+
+// Validate reports everything that is wrong with the scenario, and puts the
+// names in it into their usual spelling.
+func (s *Scenario) Validate() error {
+	var p problems
+	p.between("blocks", float64(s.Blocks), 1, 1<<32)
+	p.between("peers", float64(s.Peers), 1, MaxPeers)
+	p.between("peers_per_host", float64(s.PeersPerHost), 1, MaxPeersPerHost)
+	p.between("block_scale", s.BlockScale, 0.001, 50)
+	p.between("state_scale", s.StateScale, 0.001, 100)
+	p.between("shard_bits", float64(s.ShardBits), 0, 24)
+	p.between("block_interval_ms", s.BlockIntervalMS, 0, maxSeconds)
+	p.between("churn_per_hour", s.ChurnPerHour, 0, 1000)
+	p.between("churn_return", s.ChurnReturn, 0, 1)
+	p.between("return_after_s", float64(s.ReturnAfter), 0, maxSeconds)
+	p.between("warmup_s", float64(s.Warmup), 0, maxSeconds)
+	p.between("deadline_s", float64(s.Deadline), 0.001, maxSeconds)
+	p.between("settle_s", float64(s.Settle), 0, maxSeconds)
+	if s.HonestUntil != nil {
+		p.between("honest_until_s", float64(*s.HonestUntil), 0, maxSeconds)
+	}
+	c := s.CapacityMB
+	p.require(len(c) == 2 && c[0] > 0 && c[0] <= c[1] && c[1] <= 1e9, "capacity_mb is %v, and must be [least, most], both above 0", c)
+	spell(&p, "network", &s.Network, LAN, WAN)
+	p.add(s.Dishonest.Validate())
+	for i := range s.Events {
+		for _, err := range s.Events[i].validate(s) {
+			p.add(fmt.Errorf("event %d: %w", i+1, err))
+		}
+	}
+	return errors.Join(p...)
+}
+
+// BlockInterval returns the pace at which the chain grows, or 0.
+func (s *Scenario) BlockInterval() time.Duration { return Seconds(s.BlockIntervalMS / 1000).Duration() }
+
+// Sharding returns the network's shard bits. Unless the scenario sets them
+// there are three to six shards for each peer, as at full scale, and at least 256.
+func (s *Scenario) Sharding() uint8 {
+	if s.ShardBits != 0 {
+		return s.ShardBits
+	}
+	return uint8(max(8, bits.Len(uint(3*s.Peers))))
+}
