@@ -1,0 +1,141 @@
+// Package smt is the sparse binary Merkle tree that holds a chain's state, and
+// the tape that proves reads from it.
+//
+// A key's path is its SHA-256, read from the top bit down, with 0 to the left.
+// A subtree that holds no key is empty, one that holds one key is a leaf at
+// whatever depth, and any other is an inner node:
+//
+//	kind 0, empty   32 zero bytes
+//	kind 1, leaf    SHA-256(0x00, path, value)
+//	kind 2, inner   SHA-256(0x10 | left kind<<2 | right kind, left, right)
+//
+// An inner node commits to its children's kinds because a delete lifts a lone
+// leaf, and so must know whether a sibling that nobody opened is one.
+//
+// A [Tree] holds every key and records tapes. A [Reader] starts from a root
+// hash alone, and learns from a tape just the keys that it is asked for.
+package smt
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sort"
+)
+
+// A Hash commits to a subtree. The zero Hash is the empty tree's.
+type Hash = [32]byte
+
+// A Path is the place of a key in the tree: the key's SHA-256.
+type Path [32]byte
+
+// MaxValue is the greatest length of a value. Writing a longer one is a bug, and panics.
+const MaxValue = 127
+
+// A Write sets the value at a path. An empty value removes the key.
+type Write struct {
+	Path  Path
+	Value []byte
+}
+
+const maxDepth = 256
+
+// bit returns the side, 0 or 1, that the path takes below a node at depth.
+func (p *Path) bit(depth int) int { return int(p[depth>>3] >> (7 - depth&7) & 1) }
+
+type kind uint8
+
+const (
+	kindEmpty kind = iota
+	kindLeaf
+	kindInner
+)
+
+// A digest is all that a parent commits to of a child.
+type digest struct {
+	hash Hash
+	kind kind
+}
+
+func leafDigest(path *Path, value []byte) digest {
+	var b [1 + len(path) + MaxValue]byte
+	copy(b[1:], path[:])
+	copy(b[1+len(path):], value)
+	return digest{sha256.Sum256(b[:1+len(path)+len(value)]), kindLeaf}
+}
+
+func innerDigest(left, right *digest) digest {
+	var b [65]byte
+	b[0] = 0x10 | byte(left.kind)<<2 | byte(right.kind)
+	*(*Hash)(b[1:]) = left.hash
+	*(*Hash)(b[33:]) = right.hash
+	return digest{sha256.Sum256(b[:]), kindInner}
+}
+
+// lifts reports whether two siblings hold at most one key between them. Their
+// parent is then no inner node, but that leaf, or empty.
+func lifts(left, right kind) bool { return left+right <= kindLeaf }
+
+// digestOf hashes the subtree at depth that holds just the sorted leaves.
+func digestOf(leaves []Write, depth int) digest {
+	switch len(leaves) {
+	case 0:
+		return digest{}
+	case 1:
+		return leafDigest(&leaves[0].Path, leaves[0].Value)
+	}
+	sides := split(leaves, depth)
+	left, right := digestOf(sides[0], depth+1), digestOf(sides[1], depth+1)
+	return innerDigest(&left, &right)
+}
+
+// merge appends to dst the leaves that are left when sorted writes are made to sorted leaves.
+func merge(dst, leaves, writes []Write) []Write {
+	for _, w := range writes {
+		for ; len(leaves) > 0 && comparePaths(leaves[0], w) <= 0; leaves = leaves[1:] {
+			if leaves[0].Path != w.Path {
+				dst = append(dst, leaves[0])
+			}
+		}
+		if len(w.Value) > 0 {
+			dst = append(dst, w)
+		}
+	}
+	return append(dst, leaves...)
+}
+
+func comparePaths(a, b Write) int { return bytes.Compare(a.Path[:], b.Path[:]) }
+
+// byPath returns a sorted copy of writes, with only the last write to each path.
+func byPath(writes []Write) []Write {
+	// Sorting small keys is several times faster than moving whole writes.
+	type key struct {
+		prefix uint64
+		index  int
+	}
+	keys := make([]key, len(writes))
+	for i := range writes {
+		keys[i] = key{binary.BigEndian.Uint64(writes[i].Path[:]), i}
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return cmp.Or(comparePaths(writes[a.index], writes[b.index]), cmp.Compare(b.index, a.index))
+	})
+	sorted := make([]Write, 0, len(writes))
+	for i, k := range keys {
+		if i == 0 || writes[k.index].Path != sorted[len(sorted)-1].Path {
+			sorted = append(sorted, writes[k.index])
+		}
+	}
+	return sorted
+}
+
+// split divides sorted writes that lie below one node at depth between its sides.
+func split(writes []Write, depth int) [2][]Write {
+	i := sort.Search(len(writes), func(i int) bool { return writes[i].Path.bit(depth) == 1 })
+	return [2][]Write{writes[:i], writes[i:]}
+}

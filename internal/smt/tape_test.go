@@ -1,0 +1,200 @@
+package smt
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// read reads the paths from a tape of one stretch, which they must use up.
+func read(root Hash, tape []byte, paths ...Path) (*Reader, [][]byte, error) {
+	r := NewReader(root)
+	r.Load(tape)
+	var values [][]byte
+	for _, p := range paths {
+		v, err := r.Get(p)
+		if err != nil {
+			return nil, values, err
+		}
+		values = append(values, v)
+	}
+	return r, values, r.Finish()
+}
+
+func tapeOf(t Tree, paths ...Path) []byte { return t.Record([][]Path{paths})[0] }
+
+func TestTapeProvesReadsAndTheRootAfterWrites(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tree := Tree{}.Update(anyWrites.Draw(t, "state"))
+		writes := anyWrites.Draw(t, "writes")
+		touches := append(rapid.SliceOfN(rapid.SliceOf(anyPath), 0, 4).Draw(t, "reads"), nil)
+		for _, w := range writes {
+			touches[len(touches)-1] = append(touches[len(touches)-1], w.Path)
+		}
+		r := NewReader(tree.Root())
+		for i, stretch := range tree.Record(touches) {
+			r.Load(stretch)
+			for _, p := range touches[i] {
+				if got, err := r.Get(p); err != nil || !bytes.Equal(got, tree.Get(p)) {
+					t.Fatalf("Get(%x) = %x, %v; want %x", p, got, err, tree.Get(p))
+				}
+			}
+			if err := r.Finish(); err != nil {
+				t.Fatalf("stretch %d: %v", i, err)
+			}
+		}
+		if got, err := r.Root(writes); err != nil || got != tree.Update(writes).Root() {
+			t.Fatalf("Root = %x, %v; want %x", got, err, tree.Update(writes).Root())
+		}
+	})
+}
+
+func TestDeleteLiftsAnUnopenedSiblingOnlyIfItIsALeaf(t *testing.T) {
+	gone := Path{0x00}
+	for name, others := range map[string][]Path{
+		"no sibling":      nil,
+		"leaf":            {{0x80}},
+		"deep leaf":       {{31: 1}, {0x80}},
+		"inner node":      {{0x80}, {0xc0}},
+		"deep inner node": {{31: 2}, {31: 3}},
+	} {
+		want := model{}
+		tree := Tree{}.Update([]Write{{gone, []byte{1}}})
+		for _, p := range others {
+			tree, want[p] = tree.Update([]Write{{p, []byte{2}}}), []byte{2}
+		}
+		r, _, err := read(tree.Root(), tapeOf(tree, gone), gone)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if got, err := r.Root([]Write{{gone, nil}}); err != nil || got != want.root() {
+			t.Errorf("%s: Root = %x, %v; want %x", name, got, err, want.root())
+		}
+	}
+}
+
+func TestWriteToAnUnreadKeyIsRefused(t *testing.T) {
+	tree := filled(100)
+	r, _, err := read(tree.Root(), tapeOf(tree, key(1)), key(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.Root([]Write{{key(2), []byte{1}}}); !errors.Is(err, ErrTape) {
+		t.Errorf("Root = %v, want ErrTape", err)
+	}
+}
+
+// A tape is refused after any change of one byte to any value, any cut, and any
+// byte put in or taken out. No read before the refusal gives a wrong value.
+func TestEveryChangedTapeIsRefused(t *testing.T) {
+	for _, size := range []int{0, 1, 2, 3, 24} {
+		tree := filled(size)
+		paths := []Path{key(0), key(100), key(2), key(0), key(101), key(102)}
+		tape := tapeOf(tree, paths...)
+		refuse := func(how string, at int, changed []byte) {
+			_, values, err := read(tree.Root(), changed, paths...)
+			if !errors.Is(err, ErrTape) {
+				t.Fatalf("%d keys, %s at %d: error %v, want ErrTape", size, how, at, err)
+			}
+			for i, v := range values {
+				if !bytes.Equal(v, tree.Get(paths[i])) {
+					t.Fatalf("%d keys, %s at %d: read %d gave %x", size, how, at, i, v)
+				}
+			}
+		}
+		refuse("padded", len(tape), append(slices.Clone(tape), 0))
+		for i := range tape {
+			refuse("cut", i, tape[:i])
+			refuse("byte dropped", i, slices.Delete(slices.Clone(tape), i, i+1))
+			refuse("byte added", i, slices.Insert(slices.Clone(tape), i, 0))
+			changed := slices.Clone(tape)
+			for range 255 {
+				changed[i]++
+				refuse("byte changed", i, changed)
+			}
+		}
+	}
+}
+
+func TestMissingEntryIsNotAbsence(t *testing.T) {
+	tree := filled(500)
+	touches := [][]Path{{key(1)}, {key(900)}, {key(2)}, {key(901)}, {key(3)}}
+	entries := tree.Record(touches)
+	for i := range entries {
+		tape := slices.Concat(slices.Delete(slices.Clone(entries), i, i+1)...)
+		if _, values, err := read(tree.Root(), tape, slices.Concat(touches...)...); !errors.Is(err, ErrTape) || len(values) != i {
+			t.Errorf("without entry %d: %d reads, then %v", i, len(values), err)
+		}
+	}
+}
+
+func TestForgedEntriesAreRefused(t *testing.T) {
+	left, right := Write{Path{0x00}, []byte{1}}, Write{Path{0x80}, []byte{2}}
+	tree := Tree{}.Update([]Write{left, right})
+	l, r := leafDigest(&left.Path, left.Value), leafDigest(&right.Path, right.Value)
+	honest := append(appendSiblings(nil, []digest{r}, endsOwn), 1, 1)
+	if !bytes.Equal(honest, tapeOf(tree, left.Path)) {
+		t.Fatal("the forgeries do not start from the honest entry")
+	}
+	for name, tape := range map[string][]byte{
+		"own leaf as another key's": appendLeaf(appendSiblings(nil, []digest{r}, endsOther), left),
+		"present key as empty":      appendSiblings(nil, []digest{r}, endsEmpty),
+		"whole tree as empty":       appendSiblings(nil, nil, endsEmpty),
+		"inner node as a leaf":      appendLeaf(appendSiblings(nil, nil, endsOther), Write{l.hash, r.hash[:]}),
+		"leaf sibling as inner":     append(appendSiblings(nil, []digest{{r.hash, kindInner}}, endsOwn), 1, 1),
+		"the other side's leaf":     appendLeaf(appendSiblings(nil, []digest{l}, endsOther), right),
+		"leaf pushed down a level":  append(appendSiblings(nil, []digest{r, {}}, endsOwn), 1, 1),
+		"deeper than any path":      appendSiblings(nil, make([]digest, maxDepth+1), endsEmpty),
+		"varint with a spare byte":  slices.Concat([]byte{honest[0] | 0x80, 0}, honest[1:]),
+		"spare kind bits":           slices.Concat(honest[:1], []byte{honest[1] | 0x40}, honest[2:]),
+	} {
+		if _, values, err := read(tree.Root(), tape, left.Path); !errors.Is(err, ErrTape) || len(values) > 0 {
+			t.Errorf("%s: read %x, error %v", name, values, err)
+		}
+	}
+}
+
+// The vector of docs/protocol/witness.md.
+func TestGoldenTape(t *testing.T) {
+	tree := Tree{}.Update([]Write{{Path{0x00}, []byte{0xaa}}, {Path{0x20}, []byte{0xbb}}, {Path{0x80}, []byte{0xcc}}})
+	root := tree.Root()
+	got := []string{hex.EncodeToString(root[:])}
+	for _, entry := range tree.Record([][]Path{{{0x00}}, {{0x40}}, {{0xc0}}, {{0x80}}, {{0x20}}}) {
+		got = append(got, hex.EncodeToString(entry))
+	}
+	want := []string{
+		"ac70a19cfc240a3364f823cfabeb60b5714a39e5281baa09ba75cfcc60246b09",
+		"0a11e85db705031625ea01c9db4cc2f8b447f8e8ef5e6c98569d185cbc60df97a400" +
+			"14a552727f1f23e27d76dac22eed6fe8ea4b4c74eb253509a42807eb8529899001aa",
+		"",
+		"02800000000000000000000000000000000000000000000000000000000000000001cc",
+		"",
+		"0101bb",
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("root and entries are\n%q, want\n%q", got, want)
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	tree := filled(40)
+	paths := func(keys []byte) (paths []Path) {
+		for _, k := range keys {
+			paths = append(paths, key(int(k)))
+		}
+		return paths
+	}
+	for _, keys := range [][]byte{{1}, {200}, {3, 99, 3, 17}} {
+		f.Add(keys, tapeOf(tree, paths(keys)...))
+	}
+	f.Fuzz(func(t *testing.T, keys, tape []byte) {
+		_, _, err := read(tree.Root(), tape, paths(keys)...)
+		if honest := bytes.Equal(tape, tapeOf(tree, paths(keys)...)); honest != (err == nil) {
+			t.Errorf("honest = %v, and the error is %v", honest, err)
+		}
+	})
+}
