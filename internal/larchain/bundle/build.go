@@ -1,0 +1,94 @@
+package bundle
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/smt"
+)
+
+// Build returns a block's bundle. It runs the block on the state that its
+// parent left, with code looked up by hash. Block 0 has the zero parent, and
+// needs no state.
+func Build(parent larchain.Header, b *larchain.Block, before smt.Tree, code func(larchain.Hash) (*vm.Code, error)) (item.Item, error) {
+	number, count := b.Header.Number, len(b.Transactions)
+	if count > 0 && before.Root() != parent.StateRoot {
+		return item.Item{}, fmt.Errorf("building bundle %d: the state is not the parent's", number)
+	}
+	h := head{b.Header, parent, make([]larchain.Hash, count), make([]larchain.Hash, count)}
+	parts, touches := make([]item.Part, 1+count), make([][]smt.Path, count)
+	state := &recorder{tree: before, code: code}
+	block := vm.NewBlock(vm.Env{Number: number, Time: b.Header.Time}, state)
+	for i, tx := range b.Transactions {
+		x, err := block.Apply(tx)
+		if err != nil {
+			return item.Item{}, fmt.Errorf("building bundle %d: transaction %d: %w", number, i, err)
+		}
+		h.txHashes[i], h.receiptHashes[i] = tx.Hash(), x.Receipt.Hash()
+		touches[i], parts[1+i].Blobs = state.touches, state.blobs
+		state.touches, state.blobs = nil, nil
+	}
+	if err := h.check(); err != nil {
+		return item.Item{}, fmt.Errorf("building bundle %d: %w", number, err)
+	}
+
+	parts[0].Data = h.encode()
+	var body []byte
+	for i, stretch := range before.Record(touches) {
+		body = b.Transactions[i].Append(body[:0])
+		parts[1+i].Data = slices.Concat(body, stretch)
+	}
+	return item.Item{Key: item.BundleKey(number), Block: number, Parts: parts}, nil
+}
+
+// A recorder is the state as the builder reads it. It notes what each read will
+// take from the bundle.
+type recorder struct {
+	tree    smt.Tree
+	code    func(larchain.Hash) (*vm.Code, error)
+	touches []smt.Path
+	blobs   []item.Blob
+}
+
+func (r *recorder) Value(key larchain.Key) ([]byte, error) {
+	path := smt.Path(key.Path())
+	r.touches = append(r.touches, path)
+	return r.tree.Get(path), nil
+}
+
+func (r *recorder) Code(hash larchain.Hash) (*vm.Code, error) {
+	code, err := r.code(hash)
+	if err != nil {
+		return nil, err
+	}
+	r.blobs = append(r.blobs, item.NewBlob(code.Bytes()))
+	return code, nil
+}
+
+// TreeWrites returns writes to the state as writes to its tree.
+func TreeWrites(writes []larchain.Write) []smt.Write {
+	out := make([]smt.Write, len(writes))
+	for i, w := range writes {
+		out[i] = smt.Write{Path: smt.Path(w.Key.Path()), Value: w.Value}
+	}
+	return out
+}
+
+// A Size says what the bytes of a bundle are, its code aside.
+type Size struct{ Head, Transactions, Tape int }
+
+// Measure returns the size of a bundle that was built or verified.
+func Measure(it item.Item) Size {
+	size := Size{Head: len(it.Parts[0].Data)}
+	for _, p := range it.Parts[1:] {
+		r := codec.NewReader(p.Data)
+		larchain.ReadTransaction(r)
+		size.Transactions += len(p.Data) - r.Len()
+		size.Tape += r.Len()
+	}
+	return size
+}

@@ -1,0 +1,106 @@
+// Package bundle turns Larchain's blocks into items that prove themselves, and
+// verifies them.
+//
+// A block's bundle has a head, which lists what the header commits to, and
+// then a part for each transaction: its body, the stretch of tape that proves
+// the state that it is the first to touch, and the code that it is the first to
+// need. Verifying a part is running it. A locator proves the position of one
+// hash. Each item has exactly one valid encoding.
+//
+// Nothing is handed out unverified: a [Block] or a [Location] comes only from a
+// check that a [Verifier] opened on a header that history proves.
+//
+// docs/protocol/witness.md specifies the formats.
+package bundle
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+)
+
+// A Verifier checks Larchain's bundles and locators. It has no state.
+type Verifier struct{}
+
+// Open implements [item.Verifier].
+func (Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
+	var check item.Check
+	var err error
+	switch {
+	case header.Hash() == [32]byte{}:
+		err = errors.New("no header is proved")
+	case len(head.Blobs) > 0:
+		err = errors.New("the head has blobs")
+	case key.Kind == item.Locator:
+		check, err = openLocator(key.Name, header, head.Data)
+	case key == item.BundleKey(header.Number()):
+		check, err = openBundle(header, head)
+	default:
+		err = fmt.Errorf("the proved header is block %d's", header.Number())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", key, blame(err))
+	}
+	return check, nil
+}
+
+// blame marks err as the sender's fault, unless it is marked already.
+func blame(err error) error {
+	if errors.Is(err, item.ErrInvalid) || errors.Is(err, item.ErrUnsupported) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", item.ErrInvalid, err)
+}
+
+// appendSummary appends the start of every head and locator: a header's summary
+// without the number, which history gives, and without the transaction root.
+func appendSummary(b []byte, s larchain.Summary) []byte {
+	b = binary.AppendUvarint(b, s.Rules)
+	b = binary.AppendUvarint(b, uint64(s.TxCount))
+	return append(b, s.Detail[:]...)
+}
+
+// readSummary is the inverse of appendSummary. It leaves room for the larger
+// blocks of other rules.
+func readSummary(r *codec.Reader, number uint64) larchain.Summary {
+	return larchain.Summary{Number: number, Rules: r.Uvarint(), TxCount: r.Int(math.MaxInt32), Detail: r.Hash()}
+}
+
+// checkSummary checks the hash before the rules, so that a liar cannot pass
+// for a peer that is merely newer than this program.
+func checkSummary(s larchain.Summary, header history.Proven) error {
+	if s.Hash() != header.Hash() {
+		return errors.New("it does not lead to the proved header")
+	}
+	if s.Rules != larchain.Rules {
+		return fmt.Errorf("%w: block %d follows version %d, and this program knows only %d",
+			item.ErrUnsupported, s.Number, s.Rules, larchain.Rules)
+	}
+	return nil
+}
+
+func appendHashes(b []byte, hashes []larchain.Hash) []byte {
+	for i := range hashes {
+		b = append(b, hashes[i][:]...)
+	}
+	return b
+}
+
+func readHashes(r *codec.Reader, n int) []larchain.Hash {
+	const size = len(larchain.Hash{})
+	if n > r.Len()/size {
+		r.Fail("cut short")
+		return nil
+	}
+	hashes := make([]larchain.Hash, n)
+	for i := range hashes {
+		r.Fill(hashes[i][:])
+	}
+	return hashes
+}

@@ -1,0 +1,113 @@
+package bundle
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// A Block is the verified start of a block: its head, and its transactions up
+// to some point, each run on proved state and with its receipt checked against
+// the header. Other packages can make only the zero Block, which has nothing
+// to run. Nobody may change what its methods return.
+type Block struct {
+	header     larchain.Header
+	txHashes   []larchain.Hash
+	executions []*vm.Execution
+	parts      []item.Part
+}
+
+// Header returns the block's header.
+func (b Block) Header() larchain.Header { return b.header }
+
+// TxHashes returns the hashes of all the block's transactions, run or not.
+func (b Block) TxHashes() []larchain.Hash { return b.txHashes }
+
+// Executions returns the transactions that were run, from the first on. Each
+// can be run again by itself, to trace it.
+func (b Block) Executions() []*vm.Execution { return slices.Clip(b.executions) }
+
+// Parts returns the head, and then the part of each execution.
+func (b Block) Parts() []item.Part { return slices.Clip(b.parts) }
+
+// Replayed returns as much of a block as a bundle's check has verified so far.
+// Later parts do not change the result. It reports false for any other check.
+func Replayed(check item.Check) (Block, bool) {
+	c, ok := check.(*bundleCheck)
+	if !ok {
+		return Block{}, false
+	}
+	return c.verified, true
+}
+
+type bundleCheck struct {
+	head     *head
+	verified Block
+	// replay has run exactly the verified parts. It is nil before the first,
+	// after the last, and after a wrong part has spoiled it.
+	replay *replay
+}
+
+func openBundle(header history.Proven, part item.Part) (item.Check, error) {
+	h, err := readHead(part.Data, header)
+	if err != nil {
+		return nil, err
+	}
+	count := len(h.txHashes)
+	if count == 0 && h.header.Number > 0 {
+		if err := newReplay(h).finish(); err != nil {
+			return nil, err
+		}
+	}
+	return &bundleCheck{head: h, verified: Block{
+		header:     h.header,
+		txHashes:   h.txHashes,
+		executions: make([]*vm.Execution, 0, count),
+		parts:      append(make([]item.Part, 0, 1+count), part),
+	}}, nil
+}
+
+func (c *bundleCheck) Parts() int { return 1 + len(c.head.txHashes) }
+
+func (c *bundleCheck) Feed(part item.Part) error {
+	index := len(c.verified.executions)
+	x, err := c.run(index, part)
+	if err != nil {
+		return fmt.Errorf("block %d, transaction %d: %w", c.head.header.Number, index, blame(err))
+	}
+	c.verified.executions = append(c.verified.executions, x)
+	c.verified.parts = append(c.verified.parts, part)
+	return nil
+}
+
+func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
+	if index == len(c.head.txHashes) {
+		return nil, errors.New("the block has no such transaction")
+	}
+	r := c.replay
+	c.replay = nil
+	if r == nil {
+		// Wrong parts are rare and get their sender banned, so it is cheaper to
+		// start again after one than to keep a way back after every part.
+		r = newReplay(c.head)
+		for i, good := range c.verified.parts[1:] {
+			if _, err := r.run(i, good); err != nil {
+				return nil, err
+			}
+		}
+	}
+	x, err := r.run(index, part)
+	switch {
+	case err != nil:
+		return nil, err
+	case index == len(c.head.txHashes)-1:
+		return x, r.finish()
+	}
+	c.replay = r
+	return x, nil
+}

@@ -1,0 +1,68 @@
+package bundle
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+)
+
+// Locators returns the locator of a block's hash, and then one for each of its
+// transactions. A block's locator has no data: history proves all of it.
+func Locators(header larchain.Header, txHashes []larchain.Hash) []item.Item {
+	locator := func(hash larchain.Hash, data []byte) item.Item {
+		return item.Item{Key: item.LocatorKey(hash), Block: header.Number, Parts: []item.Part{{Data: data}}}
+	}
+	summary := header.Summary()
+	items := append(make([]item.Item, 0, 1+len(txHashes)), locator(summary.Hash(), nil))
+	for i, path := range larchain.ListPaths(txHashes) {
+		b := appendSummary(make([]byte, 0, 40+32*len(path)), summary)
+		items = append(items, locator(txHashes[i], appendHashes(binary.AppendUvarint(b, uint64(i)), path)))
+	}
+	return items
+}
+
+// A Location is the place of a hash in the chain.
+type Location struct {
+	Block uint64
+	Index int
+	// WholeBlock is set, and Index zero, for the hash of the block itself.
+	WholeBlock bool
+}
+
+// Located returns the location that a locator's check has proved. It reports
+// false for any other check.
+func Located(check item.Check) (Location, bool) {
+	c, ok := check.(locatorCheck)
+	return c.at, ok
+}
+
+type locatorCheck struct{ at Location }
+
+func (locatorCheck) Parts() int { return 1 }
+
+func (locatorCheck) Feed(item.Part) error {
+	return fmt.Errorf("%w: a locator has only one part", item.ErrInvalid)
+}
+
+func openLocator(hash larchain.Hash, header history.Proven, data []byte) (item.Check, error) {
+	r := codec.NewReader(data)
+	if hash == header.Hash() {
+		return locatorCheck{Location{Block: header.Number(), WholeBlock: true}}, r.Finish()
+	}
+	summary := readSummary(r, header.Number())
+	index := r.Int(summary.TxCount - 1)
+	path := readHashes(r, larchain.ListPathLen(index, summary.TxCount))
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	var ok bool
+	if summary.TxRoot, ok = larchain.ListRootFromPath(hash, index, summary.TxCount, path); !ok {
+		return nil, errors.New("the path does not fit the index")
+	}
+	return locatorCheck{Location{Block: header.Number(), Index: index}}, checkSummary(summary, header)
+}

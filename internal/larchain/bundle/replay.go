@@ -1,0 +1,84 @@
+package bundle
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/smt"
+)
+
+// A replay runs a block's parts in order. It is also the state that the VM
+// reads, and gives it only what is proved. After an error it must be dropped.
+type replay struct {
+	head  *head
+	block *vm.Block
+	tape  *smt.Reader
+	blobs []item.Blob // of the part being run
+	used  int         // of those blobs
+}
+
+func newReplay(h *head) *replay {
+	r := &replay{head: h, tape: smt.NewReader(h.parent.StateRoot)}
+	r.block = vm.NewBlock(vm.Env{Number: h.header.Number, Time: h.header.Time}, r)
+	return r
+}
+
+// run runs the part of transaction index, which must use all of its tape and blobs.
+func (r *replay) run(index int, part item.Part) (*vm.Execution, error) {
+	data := codec.NewReader(part.Data)
+	tx := larchain.ReadTransaction(data)
+	if err := data.Err(); err != nil {
+		return nil, err
+	}
+	if tx.Hash() != r.head.txHashes[index] {
+		return nil, errors.New("the body has another hash")
+	}
+	r.tape.Load(data.Rest())
+	r.blobs, r.used = part.Blobs, 0
+	x, err := r.block.Apply(tx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.tape.Finish(); err != nil {
+		return nil, err
+	}
+	if r.used < len(r.blobs) {
+		return nil, fmt.Errorf("%d blobs came, and only %d are needed", len(r.blobs), r.used)
+	}
+	if x.Receipt.Hash() != r.head.receiptHashes[index] {
+		return nil, errors.New("replay gives another receipt")
+	}
+	return x, nil
+}
+
+// finish checks the block's outcome, once every part has run.
+func (r *replay) finish() error {
+	root, err := r.tape.Root(TreeWrites(r.block.Writes()))
+	switch {
+	case err != nil:
+		return err
+	case root != r.head.header.StateRoot:
+		return errors.New("replay gives another state root")
+	case r.block.GasUsed() != r.head.header.GasUsed:
+		return errors.New("replay uses another amount of gas")
+	}
+	return nil
+}
+
+func (r *replay) Value(key larchain.Key) ([]byte, error) { return r.tape.Get(smt.Path(key.Path())) }
+
+func (r *replay) Code(hash larchain.Hash) (*vm.Code, error) {
+	if r.used == len(r.blobs) {
+		return nil, fmt.Errorf("code %v is missing", hash)
+	}
+	blob := r.blobs[r.used]
+	if want := item.BlobHash(hash); blob.Hash() != want {
+		return nil, &item.WrongBlobError{Index: r.used, Want: want}
+	}
+	r.used++
+	return vm.NewCode(hash, blob.Bytes()), nil
+}
