@@ -1,0 +1,117 @@
+package tracer
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// flatCallTracer writes the call tree as Parity's list, parents first.
+type flatCallTracer struct {
+	ConvertParityErrors bool `json:"convertParityErrors"`
+}
+
+func (t *flatCallTracer) trace(w *writer, blockHash larchain.Hash, x *vm.Execution) error {
+	top, err := Calls(x)
+	if err != nil {
+		return err
+	}
+	txHash := x.Tx.Hash()
+	var visit func(f *Frame, path []int) error
+	visit = func(f *Frame, path []int) error {
+		w.comma()
+		kind := writeAction(w, f)
+		w.hex(`,"blockHash":`, blockHash[:])
+		w.number(`,"blockNumber":`, x.Number)
+		t.writeOutcome(w, f)
+		w.number(`,"subtraces":`, uint64(len(f.Calls)))
+		w.raw(`,"traceAddress":[`)
+		for _, i := range path {
+			w.comma()
+			w.number("", uint64(i))
+		}
+		w.hex(`],"transactionHash":`, txHash[:])
+		w.number(`,"transactionPosition":`, uint64(x.Index))
+		w.name(`,"type":`, kind)
+		w.raw("}")
+		err := w.spill()
+		for i := 0; i < len(f.Calls) && err == nil; i++ {
+			err = visit(f.Calls[i], append(path, i))
+		}
+		return err
+	}
+	w.raw("[")
+	err = visit(top, nil)
+	w.raw("]")
+	return err
+}
+
+// writeAction opens a frame's object, and returns its Parity type.
+func writeAction(w *writer, f *Frame) string {
+	kind, method, input := "call", `{"action":{"callType":`, `,"input":`
+	if f.Type.Creates() {
+		kind, method, input = "create", `{"action":{"creationMethod":`, `,"init":`
+	}
+	w.name(method, strings.ToLower(f.Type.String()))
+	w.hex(`,"from":`, f.From[:])
+	w.quantity(`,"gas":`, f.Gas)
+	w.hex(input, f.Input)
+	if !f.Type.Creates() {
+		w.hex(`,"to":`, f.To[:])
+	}
+	w.word(`,"value":`, cmp.Or(f.Value, new(uint256.Int)))
+	w.raw("}")
+	return kind
+}
+
+func (t *flatCallTracer) writeOutcome(w *writer, f *Frame) {
+	if f.Error != "" {
+		if t.ConvertParityErrors {
+			w.text(`,"error":`, parityError(f.Error))
+		} else {
+			w.text(`,"error":`, f.Error)
+		}
+		if f.Error != vm.ErrReverted.Error() {
+			return
+		}
+	}
+	w.raw(`,"result":{`)
+	if f.Type.Creates() {
+		if f.Error == "" {
+			w.hex(`"address":`, f.To[:])
+		}
+		w.comma()
+		w.hex(`"code":`, f.Output)
+		w.quantity(`,"gasUsed":`, f.GasUsed)
+	} else {
+		w.quantity(`"gasUsed":`, f.GasUsed)
+		w.hex(`,"output":`, f.Output)
+	}
+	w.raw("}")
+}
+
+// parityErrors has the start of each failure that geth gives Parity's name.
+var parityErrors = [][2]string{
+	{"execution reverted", "Reverted"},
+	{"out of gas", "Out of gas"},
+	{"gas uint64 overflow", "Out of gas"},
+	{"contract creation code storage out of gas", "Out of gas"},
+	{"invalid jump destination", "Bad jump destination"},
+	{"invalid opcode", "Bad instruction"},
+	{"return data out of bounds", "Out of bounds"},
+	{"stack limit reached", "Out of stack"},
+	{"stack underflow", "Stack underflow"},
+}
+
+func parityError(text string) string {
+	for _, e := range parityErrors {
+		if strings.HasPrefix(text, e[0]) {
+			return e[1]
+		}
+	}
+	return text
+}

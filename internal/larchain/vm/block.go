@@ -1,0 +1,129 @@
+// Package vm runs Larchain transactions.
+//
+// It is an interpreter for the EVM of Ethereum's Osaka fork, at the same gas
+// prices, but without fees, refunds, precompiles, SELFDESTRUCT and BLOCKHASH.
+//
+// The order in which a block asks its [Reader] for keys is the order of a
+// witness's tape, so it is wire format. It does not depend on tracing: a
+// tracer sees only an [Execution], which holds all that the transaction read.
+package vm
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/larchain"
+)
+
+var (
+	// ErrInvalidTransaction marks a transaction that cannot come next, such as
+	// one with a wrong nonce.
+	ErrInvalidTransaction = errors.New("invalid transaction")
+	// ErrBlockFull marks a transaction that takes its block past a limit.
+	ErrBlockFull = errors.New("block is full")
+)
+
+// A Reader gives the state that a block starts from. A block asks once for
+// each key and each code, when it first needs them, and writes only keys that
+// it has asked for. An error aborts the transaction: missing is never absent.
+type Reader interface {
+	// Value returns the value under a key, or nothing if the key is absent.
+	Value(larchain.Key) ([]byte, error)
+	// Code returns the code that the account just read names by hash.
+	Code(larchain.Hash) (*Code, error)
+}
+
+// Env is what a transaction can learn of its block.
+type Env struct {
+	Number uint64
+	Time   uint64
+}
+
+// A Block applies transactions in order, and keeps their writes to itself.
+type Block struct {
+	env      Env
+	state    *state
+	count    int
+	logs     int
+	gasUsed  uint64
+	deployed []*Code
+}
+
+// NewBlock returns an empty block on top of the state that r gives.
+func NewBlock(env Env, r Reader) *Block { return &Block{env: env, state: newState(r, typicalKeys)} }
+
+// Apply runs the block's next transaction. One that reverts or runs out of gas
+// is no error: its receipt says so.
+//
+// An error wraps the Reader's, [ErrInvalidTransaction] or [ErrBlockFull]. The
+// block is then as it was before the call, and will ask again for what it read.
+func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
+	if b.count == larchain.MaxTransactions {
+		return nil, fmt.Errorf("%w: it has %d transactions", ErrBlockFull, b.count)
+	}
+	m := newMachine(b.env, b.state, Hooks{})
+	defer m.release()
+	before := b.state.begin()
+	b.state.addWeight(larchain.TransactionWeight + len(tx.Input))
+	result, err := m.transact(tx)
+	if err == nil && b.gasUsed+result.GasUsed > larchain.MaxBlockGas {
+		err = fmt.Errorf("%w: it would use over %d gas", ErrBlockFull, larchain.MaxBlockGas)
+	}
+	if err != nil {
+		b.state.abandon(before)
+		return nil, err
+	}
+	b.gasUsed += result.GasUsed
+	x := &Execution{
+		Env: b.env, Index: b.count, Tx: tx, Output: result.Output, Err: result.Err,
+		Receipt:       larchain.Receipt{Failed: result.Err != nil, GasUsed: result.GasUsed, Logs: b.state.logs},
+		CumulativeGas: b.gasUsed, FirstLog: b.logs,
+	}
+	x.Accounts, x.Slots = b.state.accesses()
+	for _, a := range x.Accounts {
+		if a.CodeAfter != a.CodeBefore {
+			b.deployed = append(b.deployed, a.CodeAfter)
+		}
+	}
+	b.count++
+	b.logs += len(x.Receipt.Logs)
+	return x, nil
+}
+
+// GasUsed returns the gas that the block's transactions have used.
+func (b *Block) GasUsed() uint64 { return b.gasUsed }
+
+// Account returns an account as it is now, if the block has touched it.
+func (b *Block) Account(address larchain.Address) (larchain.Account, bool) {
+	if a := b.state.accounts[address]; a != nil {
+		return a.Account, true
+	}
+	return larchain.Account{}, false
+}
+
+// Reads returns the keys that the block has asked for, in order.
+func (b *Block) Reads() []larchain.Key {
+	keys := make([]larchain.Key, len(b.state.reads))
+	for i, r := range b.state.reads {
+		keys[i] = r.key()
+	}
+	return keys
+}
+
+// Writes returns the keys whose values differ from those that the block
+// started from, in the order of [Block.Reads].
+func (b *Block) Writes() []larchain.Write {
+	writes := make([]larchain.Write, 0, len(b.state.reads))
+	for _, r := range b.state.reads {
+		switch {
+		case r.account != nil && r.account.Account != r.account.initial:
+			writes = append(writes, larchain.Write{Key: r.key(), Value: r.account.Value()})
+		case r.slot != nil && r.slot.value != r.slot.initial:
+			writes = append(writes, larchain.Write{Key: r.key(), Value: larchain.SlotValue(r.slot.value)})
+		}
+	}
+	return writes
+}
+
+// Deployed returns the code of each contract that the block has created.
+func (b *Block) Deployed() []*Code { return b.deployed }

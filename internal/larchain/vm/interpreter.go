@@ -1,0 +1,259 @@
+package vm
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/larchain"
+)
+
+// errHalted ends a frame that succeeded. It never leaves run.
+var errHalted = errors.New("halted")
+
+// run runs ctx's code in a frame of its own.
+func (m *machine) run(ctx *context, gas uint64) Result {
+	if len(ctx.code.Bytes()) == 0 {
+		return Result{}
+	}
+	if m.depth == len(m.frames) {
+		m.frames = append(m.frames, new(frame))
+	}
+	f := m.frames[m.depth]
+	f.context, f.pc, f.gas, f.height, f.memory, f.returnData = *ctx, 0, gas, 0, f.memory[:0], nil
+	m.depth++
+	var r Result
+	for r.Err == nil {
+		if m.hooks.Step == nil {
+			f.runPlain()
+		}
+		r.Output, r.Err = m.step(f)
+	}
+	m.depth--
+	if r.GasUsed = gas - f.gas; errors.Is(r.Err, errHalted) {
+		r.Err = nil
+	}
+	return r
+}
+
+// step runs any one instruction. An error ends the frame.
+func (m *machine) step(f *frame) (output []byte, err error) {
+	op := STOP
+	if f.pc < len(f.code.bytes) {
+		op = Op(f.code.bytes[f.pc])
+	}
+	q, err := m.quote(f, op)
+	if m.hooks.Step != nil && m.state.err == nil {
+		m.showStep(f, op, &q, err)
+	}
+	if m.state.err != nil {
+		return nil, m.state.err
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.gas -= q.gas
+	f.grow(q.memory)
+	if plain[op].gas != notPlain {
+		err = f.stepPlain(op)
+	} else {
+		f.pc++
+		output, err = m.execute(f, op, &q)
+	}
+	if err != nil && m.hooks.Fault != nil && !errors.Is(err, errHalted) {
+		f.step.Stack, f.step.Memory, f.step.Err = f.stack[:f.height], f.memory, err
+		m.state.abort(m.hooks.Fault(&f.step))
+	}
+	if m.state.err != nil {
+		return nil, m.state.err
+	}
+	return output, err
+}
+
+func (m *machine) showStep(f *frame, op Op, q *quote, err error) {
+	f.step = Step{
+		PC: f.pc, Op: op, Gas: f.gas, Cost: q.gas, Depth: m.depth, Address: f.self.address,
+		Stack: f.stack[:f.height], Memory: f.memory, ReturnData: f.returnData, Err: err,
+	}
+	if err == nil && op == SLOAD {
+		f.step.Word = q.slot.value
+	} else if err == nil && op == SSTORE {
+		f.step.Word = f.peek(1).Bytes32()
+	}
+	m.state.abort(m.hooks.Step(&f.step))
+}
+
+// execute runs an instruction that is paid for and that runPlain does not know.
+func (m *machine) execute(f *frame, op Op, q *quote) (output []byte, err error) {
+	switch op {
+	case STOP:
+		return nil, errHalted
+	case RETURN:
+		return f.popMemory(), errHalted
+	case REVERT:
+		return f.popMemory(), ErrReverted
+	case CALL, CALLCODE, DELEGATECALL, STATICCALL:
+		m.opCall(f, op, q.forwarded)
+	case CREATE, CREATE2:
+		m.opCreate(f, op)
+	case LOG0, LOG1, LOG2, LOG3, LOG4:
+		return nil, m.opLog(f, int(op-LOG0))
+	case SLOAD, SSTORE, TLOAD, TSTORE:
+		return nil, m.opStorage(f, op, q.slot)
+	case BALANCE, EXTCODESIZE, EXTCODEHASH, EXTCODECOPY:
+		opAccount(f, op, m.state.warmAccount(f.pop().Bytes20()))
+	case KECCAK256:
+		sum := m.hasher.sum(f.popMemory())
+		f.push().SetBytes32(sum[:])
+	case CALLDATACOPY:
+		f.copyIn(f.input)
+	case CODECOPY:
+		f.copyIn(f.code.bytes)
+	case RETURNDATACOPY:
+		var end uint256.Int
+		if _, overflow := end.AddOverflow(f.peek(1), f.peek(2)); overflow || end.GtUint64(uint64(len(f.returnData))) {
+			f.height -= 3
+			return nil, errReturnDataBounds
+		}
+		f.copyIn(f.returnData)
+	case MCOPY:
+		f.copyIn(f.memory)
+	case MSTORE8:
+		offset := f.pop().Uint64()
+		f.memory[offset] = byte(f.pop().Uint64())
+	case BLOBHASH:
+		f.peek(0).Clear()
+	case EXP, SDIV, SMOD, ADDMOD, MULMOD, SIGNEXTEND, BYTE, SAR, CLZ:
+		f.opRareArithmetic(op)
+	default:
+		word, ok := m.constant(f, op)
+		if !ok {
+			return nil, fmt.Errorf("invalid opcode: %v", op)
+		}
+		*f.push() = word
+	}
+	return nil, nil
+}
+
+// constant returns the word pushed by an opcode that takes no operands.
+func (m *machine) constant(f *frame, op Op) (word uint256.Int, ok bool) {
+	switch op {
+	case ADDRESS:
+		word.SetBytes20(f.self.address[:])
+	case ORIGIN:
+		word.SetBytes20(m.origin[:])
+	case SELFBALANCE:
+		word = f.self.Balance
+	case GAS:
+		word[0] = f.gas
+	case PC:
+		word[0] = uint64(f.pc - 1)
+	case MSIZE:
+		word[0] = uint64(len(f.memory))
+	case CODESIZE:
+		word[0] = uint64(len(f.code.bytes))
+	case TIMESTAMP:
+		word[0] = m.env.Time
+	case NUMBER:
+		word[0] = m.env.Number
+	case GASLIMIT:
+		word[0] = larchain.MaxBlockGas
+	case CHAINID:
+		word[0] = larchain.ChainID
+	case BLOBBASEFEE:
+		word[0] = 1 // Ethereum's least
+	case GASPRICE, BASEFEE, COINBASE, PREVRANDAO:
+	default:
+		return word, false
+	}
+	return word, true
+}
+
+// copyIn pops a place in memory, an offset in src and a size.
+func (f *frame) copyIn(src []byte) {
+	copyPadded(f.slice(f.peek(0), f.peek(2)), src, f.peek(1))
+	f.height -= 3
+}
+
+func (f *frame) opRareArithmetic(op Op) {
+	x := *f.pop()
+	if op == CLZ {
+		f.push().SetUint64(uint64(256 - x.BitLen()))
+		return
+	}
+	switch y := f.peek(0); op {
+	case EXP:
+		y.Exp(&x, y)
+	case SDIV:
+		y.SDiv(&x, y)
+	case SMOD:
+		y.SMod(&x, y)
+	case SIGNEXTEND:
+		y.ExtendSign(y, &x)
+	case BYTE:
+		y.Byte(&x)
+	case SAR:
+		y.SRsh(y, shiftCount(&x))
+	case ADDMOD:
+		f.height--
+		f.peek(0).AddMod(&x, y, f.peek(0))
+	case MULMOD:
+		f.height--
+		f.peek(0).MulMod(&x, y, f.peek(0))
+	}
+}
+
+func (m *machine) opStorage(f *frame, op Op, e *slot) error {
+	switch op {
+	case SLOAD:
+		m.state.useSlot(e, e.value)
+		f.peek(0).SetBytes32(e.value[:])
+	case SSTORE:
+		m.state.useSlot(e, f.peek(1).Bytes32())
+		f.height -= 2
+	case TLOAD:
+		value := m.state.transientValue(f.slotKey())
+		f.peek(0).SetBytes32(value[:])
+	case TSTORE:
+		if f.static {
+			return errWriteProtection
+		}
+		m.state.setTransient(f.slotKey(), f.peek(1).Bytes32())
+		f.height -= 2
+	}
+	return nil
+}
+
+func opAccount(f *frame, op Op, a *account) {
+	switch op {
+	case BALANCE:
+		*f.push() = a.Balance
+	case EXTCODESIZE:
+		f.push().SetUint64(uint64(len(a.code.Bytes())))
+	case EXTCODECOPY:
+		f.copyIn(a.code.Bytes())
+	case EXTCODEHASH:
+		var sum larchain.Hash
+		if a.Account != (larchain.Account{}) {
+			sum = a.code.Keccak()
+		}
+		f.push().SetBytes32(sum[:])
+	}
+}
+
+func (m *machine) opLog(f *frame, topics int) error {
+	if f.static {
+		return errWriteProtection
+	}
+	log := larchain.Log{Address: f.self.address, Data: bytes.Clone(f.popMemory()), Topics: make([]larchain.Hash, topics)}
+	for i := range log.Topics {
+		log.Topics[i] = f.pop().Bytes32()
+	}
+	m.state.logs = append(m.state.logs, log)
+	if m.hooks.Log != nil {
+		m.hooks.Log(log)
+	}
+	return nil
+}

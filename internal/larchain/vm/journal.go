@@ -1,0 +1,89 @@
+package vm
+
+import (
+	"slices"
+
+	"github.com/holiman/uint256"
+)
+
+// A journal holds the values that the present transaction has overwritten.
+type journal struct {
+	accounts []accountUndo
+	slots    []slotUndo
+}
+
+type accountUndo struct {
+	entry *account
+	old   accountValue
+}
+
+type slotUndo struct {
+	entry *slot
+	old   slotValue
+}
+
+// A snapshot is a point within a transaction that a failed call returns to.
+type snapshot struct{ accounts, slots, logs int }
+
+// A boundary is a point between transactions.
+type boundary struct{ reads, weight int }
+
+// edit returns a for the caller to change.
+func (s *state) edit(a *account) *account {
+	s.journal.accounts = append(s.journal.accounts, accountUndo{a, a.accountValue})
+	return a
+}
+
+func (s *state) setSlot(e *slot, next slotValue) {
+	s.journal.slots = append(s.journal.slots, slotUndo{e, e.slotValue})
+	e.slotValue = next
+}
+
+// transfer moves value, which from must have.
+func (s *state) transfer(from, to *account, value *uint256.Int) {
+	if !value.IsZero() {
+		s.edit(from).Balance.Sub(&from.Balance, value)
+		s.edit(to).Balance.Add(&to.Balance, value)
+	}
+}
+
+func (s *state) snapshot() snapshot {
+	return snapshot{len(s.journal.accounts), len(s.journal.slots), len(s.logs)}
+}
+
+// revert undoes writes, warmth and logs. What was touched stays touched.
+func (s *state) revert(to snapshot) {
+	j := &s.journal
+	for _, u := range slices.Backward(j.accounts[to.accounts:]) {
+		u.entry.accountValue = u.old
+	}
+	for _, u := range slices.Backward(j.slots[to.slots:]) {
+		u.entry.slotValue = u.old
+	}
+	j.accounts, j.slots, s.logs = j.accounts[:to.accounts], j.slots[:to.slots], s.logs[:to.logs]
+}
+
+// begin starts a transaction, and makes the last one final.
+func (s *state) begin() boundary {
+	s.serial++
+	s.touchedAccounts, s.touchedSlots = s.touchedAccounts[:0], s.touchedSlots[:0]
+	s.journal.accounts, s.journal.slots = s.journal.accounts[:0], s.journal.slots[:0]
+	s.transient, s.logs, s.err = nil, nil, nil
+	return boundary{len(s.reads), s.weight}
+}
+
+// abandon undoes the present transaction, and forgets what it read.
+func (s *state) abandon(to boundary) {
+	s.revert(snapshot{})
+	for _, r := range s.reads[to.reads:] {
+		if r.slot != nil {
+			delete(s.slots, r.slot.key)
+			continue
+		}
+		delete(s.accounts, r.account.address)
+		if r.account.loadedCode {
+			delete(s.codes, r.account.CodeHash)
+		}
+	}
+	s.reads, s.weight = s.reads[:to.reads], to.weight
+}

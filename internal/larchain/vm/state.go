@@ -1,0 +1,271 @@
+package vm
+
+import (
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/larchain"
+)
+
+// typicalKeys is about how many keys a block touches.
+const typicalKeys = 320
+
+// A state holds the present value of every key that a block has touched.
+//
+// What belongs to one transaction, such as being warm, is stamped with that
+// transaction's serial number, so nothing is cleared between transactions.
+type state struct {
+	reader   Reader
+	accounts map[larchain.Address]*account
+	slots    map[slotKey]*slot
+	codes    map[larchain.Hash]*Code // those that the reader gave
+	reads    []read
+	weight   int
+	// err aborts the transaction. Reads give zeros once it is set, and the
+	// machine stops before anything can act on them.
+	err error
+
+	spareAccounts []account
+	spareSlots    []slot
+
+	serial          int
+	touchedAccounts []*account
+	touchedSlots    []*slot
+	transient       map[slotKey]*slot
+	logs            []larchain.Log
+	journal         journal
+}
+
+type slotKey struct {
+	address larchain.Address
+	slot    larchain.Hash
+}
+
+// stamps hold the serial numbers of the last transactions that read an entry,
+// and that ran an instruction on it.
+type stamps struct{ touched, used int }
+
+type account struct {
+	accountValue
+	stamps
+	address    larchain.Address
+	initial    larchain.Account // before the block
+	before     larchain.Account // before the transaction that last touched it
+	codeBefore *Code
+	loadedCode bool // reading it added its code to state.codes
+}
+
+// accountValue is the part of an account that a failed call restores.
+type accountValue struct {
+	larchain.Account
+	code *Code
+	warm int
+}
+
+type slot struct {
+	slotValue
+	stamps
+	key     slotKey
+	initial larchain.Hash // before the block
+	before  larchain.Hash // before the transaction that last touched it
+}
+
+// slotValue is the part of a slot that a failed call restores.
+type slotValue struct {
+	value larchain.Hash
+	warm  int
+}
+
+// A read is an account or else a slot.
+type read struct {
+	account *account
+	slot    *slot
+}
+
+func (r read) key() larchain.Key {
+	if r.account != nil {
+		return larchain.AccountKey(r.account.address)
+	}
+	return larchain.SlotKey(r.slot.key.address, r.slot.key.slot)
+}
+
+func newState(r Reader, keys int) *state {
+	return &state{
+		reader:   r,
+		accounts: make(map[larchain.Address]*account, keys/3),
+		slots:    make(map[slotKey]*slot, keys*2/3),
+		reads:    make([]read, 0, keys),
+	}
+}
+
+// take returns a zero entry from spare, which is refilled a few at a time.
+func take[T any](spare *[]T) *T {
+	if len(*spare) == 0 {
+		*spare = make([]T, 16)
+	}
+	entry := &(*spare)[0]
+	*spare = (*spare)[1:]
+	return entry
+}
+
+func (s *state) addAccount(address larchain.Address, value larchain.Account, code *Code) *account {
+	a := take(&s.spareAccounts)
+	a.address, a.Account, a.initial, a.code = address, value, value, code
+	s.accounts[address] = a
+	s.reads = append(s.reads, read{account: a})
+	return a
+}
+
+func (s *state) addSlot(key slotKey, value larchain.Hash) *slot {
+	e := take(&s.spareSlots)
+	e.key, e.value, e.initial = key, value, value
+	s.slots[key] = e
+	s.reads = append(s.reads, read{slot: e})
+	return e
+}
+
+func (s *state) abort(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+func (s *state) addWeight(n int) {
+	if s.weight += n; s.weight > larchain.MaxBlockWeight {
+		s.abort(fmt.Errorf("%w: its witness could pass %d bytes", ErrBlockFull, larchain.MaxBlockWeight))
+	}
+}
+
+// load asks the reader for a key. On failure it aborts and returns zero.
+func load[T any](s *state, key larchain.Key, parse func([]byte) (T, error)) (zero T) {
+	if s.addWeight(larchain.KeyWeight); s.err != nil {
+		return zero
+	}
+	raw, err := s.reader.Value(key)
+	if err == nil {
+		var value T
+		if value, err = parse(raw); err == nil {
+			return value
+		}
+	}
+	s.abort(fmt.Errorf("reading %v: %w", key, err))
+	return zero
+}
+
+// loadAccount reads an account's code with it, needed or not, since
+// prestateTracer prints the code of every account that is touched.
+func (s *state) loadAccount(address larchain.Address) *account {
+	a := s.addAccount(address, load(s, larchain.AccountKey(address), larchain.ParseAccount), nil)
+	if a.CodeHash == (larchain.Hash{}) {
+		return a
+	}
+	if a.code = s.codes[a.CodeHash]; a.code != nil {
+		return a
+	}
+	code, err := s.reader.Code(a.CodeHash)
+	if err != nil {
+		s.abort(fmt.Errorf("reading the code of %v: %w", address, err))
+		return a
+	}
+	if s.codes == nil {
+		s.codes = map[larchain.Hash]*Code{}
+	}
+	s.codes[a.CodeHash], a.code, a.loadedCode = code, code, true
+	s.addWeight(len(code.Bytes()))
+	return a
+}
+
+// priceAccount touches an account in order to price an instruction.
+func (s *state) priceAccount(address larchain.Address) *account {
+	a := s.accounts[address]
+	if a == nil {
+		a = s.loadAccount(address)
+	}
+	if a.touched != s.serial {
+		a.touched, a.before, a.codeBefore = s.serial, a.Account, a.code
+		s.touchedAccounts = append(s.touchedAccounts, a)
+	}
+	return a
+}
+
+// account touches an account for an instruction that has been paid for.
+func (s *state) account(address larchain.Address) *account {
+	a := s.priceAccount(address)
+	a.used = s.serial
+	return a
+}
+
+// warmAccount is like account, and makes later access cheap.
+func (s *state) warmAccount(address larchain.Address) *account {
+	a := s.account(address)
+	s.warm(a)
+	return a
+}
+
+func (s *state) warm(a *account) {
+	if a.warm != s.serial {
+		s.edit(a).warm = s.serial
+	}
+}
+
+func (s *state) isWarmAccount(address larchain.Address) bool {
+	a := s.accounts[address]
+	return a != nil && a.warm == s.serial
+}
+
+// priceSlot touches a slot in order to price an instruction.
+func (s *state) priceSlot(key slotKey) *slot {
+	e := s.slots[key]
+	if e == nil {
+		e = s.addSlot(key, load(s, larchain.SlotKey(key.address, key.slot), larchain.ParseSlot))
+	}
+	if e.touched != s.serial {
+		e.touched, e.before = s.serial, e.value
+		s.touchedSlots = append(s.touchedSlots, e)
+	}
+	return e
+}
+
+// useSlot gives a slot its value after an instruction that has been paid for.
+func (s *state) useSlot(e *slot, value larchain.Hash) {
+	e.used = s.serial
+	if next := (slotValue{value, s.serial}); next != e.slotValue {
+		s.setSlot(e, next)
+	}
+}
+
+func (s *state) isWarmSlot(key slotKey) bool {
+	e := s.slots[key]
+	return e != nil && e.warm == s.serial
+}
+
+func (s *state) transientValue(key slotKey) larchain.Hash {
+	if e := s.transient[key]; e != nil {
+		return e.value
+	}
+	return larchain.Hash{}
+}
+
+func (s *state) setTransient(key slotKey, value larchain.Hash) {
+	e := s.transient[key]
+	if e == nil {
+		if s.transient == nil {
+			s.transient = map[slotKey]*slot{}
+		}
+		e = new(slot)
+		s.transient[key] = e
+	}
+	s.setSlot(e, slotValue{value: value})
+}
+
+// accesses returns what the present transaction has touched.
+func (s *state) accesses() ([]AccountAccess, []SlotAccess) {
+	accounts := make([]AccountAccess, len(s.touchedAccounts))
+	for i, a := range s.touchedAccounts {
+		accounts[i] = AccountAccess{a.address, a.before, a.Account, a.codeBefore, a.code, a.used != s.serial}
+	}
+	slots := make([]SlotAccess, len(s.touchedSlots))
+	for i, e := range s.touchedSlots {
+		slots[i] = SlotAccess{e.key.address, e.key.slot, e.before, e.value, e.used != s.serial}
+	}
+	return accounts, slots
+}
