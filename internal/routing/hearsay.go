@@ -1,0 +1,85 @@
+package routing
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// Credible drops the contacts that source has no business naming. A peer on
+// the internet must not be able to aim a node at its own machine or network.
+func Credible(source netip.AddrPort, contacts []transport.Contact) []transport.Contact {
+	from := source.Addr()
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
+		switch ip := c.Addr.Addr(); {
+		case c.ID == 0 || c.Addr.Port() == 0:
+			return true
+		case ip.IsLoopback():
+			return !from.IsLoopback()
+		case ip.IsPrivate():
+			return !from.IsLoopback() && !from.IsPrivate()
+		default:
+			return !ip.IsGlobalUnicast()
+		}
+	})
+}
+
+// maxContactsReply bounds a list of contacts: a sixteenth of the widest table, on IPv6.
+const maxContactsReply = 512 << 10
+
+func askContacts(ctx context.Context, c Caller, to transport.Contact, ask transport.Ask) (transport.Contact, []transport.Contact, error) {
+	reply, err := c.Do(ctx, to, ask)
+	if err != nil {
+		return transport.Contact{}, nil, err
+	}
+	contacts, err := wire.DecodeContacts(reply.Body)
+	return reply.From, Credible(to.Addr, contacts), err
+}
+
+// A Caller makes calls. *transport.Endpoint is one.
+type Caller interface {
+	Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error)
+}
+
+// AskNearest asks a peer for the n peers nearest to point. It also returns who answered.
+func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
+	n = min(n, wire.MaxNearest)
+	from, contacts, err := askContacts(ctx, c, to, transport.Ask{
+		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + 14*n, Limit: 4 + 26*n,
+	})
+	SortByDistance(contacts, point)
+	return from, contacts[:min(n, len(contacts))], err
+}
+
+// AskSlice asks a peer for all the peers in a slice.
+func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]transport.Contact, error) {
+	_, contacts, err := askContacts(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !s.Contains(c.ID) }), err
+}
+
+// Resolve turns a root file's bootstrap entries into contacts of unknown
+// identity. It leaves out the names that do not resolve now.
+func Resolve(ctx context.Context, bootstrap []string) []transport.Contact {
+	var contacts []transport.Contact
+	for _, entry := range bootstrap {
+		if addr, err := netip.ParseAddrPort(entry); err == nil {
+			contacts = append(contacts, transport.Contact{Addr: addr})
+			continue
+		}
+		host, service, _ := net.SplitHostPort(entry)
+		port, err := strconv.ParseUint(service, 10, 16)
+		if err != nil {
+			continue
+		}
+		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		for _, ip := range ips {
+			contacts = append(contacts, transport.Contact{Addr: netip.AddrPortFrom(ip.Unmap(), uint16(port))})
+		}
+	}
+	return contacts
+}

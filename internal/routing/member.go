@@ -1,0 +1,250 @@
+package routing
+
+import (
+	"bytes"
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/recent"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// MemberConfig sets up a [Member].
+type MemberConfig struct {
+	Table *Table
+	// Bootstrap holds the root file's entries.
+	Bootstrap []string
+	// Advertise is where others reach this peer, if not where its packets come from.
+	Advertise netip.AddrPort
+	// Status returns what to say in answer to a ping: at most wire.MaxStatus bytes.
+	Status func() []byte
+}
+
+// A Neighbour is a peer that has answered its latest ping.
+type Neighbour struct {
+	transport.Contact
+	Key transport.PublicKey
+	// Status is from that answer.
+	Status []byte
+	// Since is when the present run of answers began.
+	Since time.Time
+}
+
+// A Member keeps a peer's place in the overlay. It joins, makes itself known,
+// pings the peers near it, and keeps the rest of its table fresh. Route
+// [Types] to it, and call Run. It is safe for concurrent use.
+type Member struct {
+	cfg     MemberConfig
+	table   *Table
+	changed chan struct{}
+	wake    chan struct{}
+
+	mu       sync.Mutex
+	live     map[transport.ID]*live
+	watched  []transport.Contact
+	toVerify []transport.Contact                       // heard of, and worth a ping
+	pinging  map[transport.Contact]bool                // queued or in flight
+	silent   *recent.Map[transport.Contact, time.Time] // failed a ping, and when
+	lost     []transport.Contact                       // answered once and then failed, oldest first
+	news     int                                       // peers that came to life since the last round
+	reached  time.Time
+}
+
+type live struct {
+	Neighbour
+	seen time.Time
+}
+
+// Types lists the requests that a [Member] serves.
+var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice}
+
+// NewMember returns a member that has not yet joined.
+func NewMember(cfg MemberConfig) *Member {
+	return &Member{
+		cfg:     cfg,
+		table:   cfg.Table,
+		changed: make(chan struct{}, 1),
+		wake:    make(chan struct{}, 1),
+		live:    map[transport.ID]*live{},
+		pinging: map[transport.Contact]bool{},
+		silent:  recent.New[transport.Contact, time.Time](256),
+	}
+}
+
+// Neighbours returns the live peers among the nearest and the watched, nearest
+// first. One that dies leaves this list and the table within 15 seconds.
+func (m *Member) Neighbours() []Neighbour {
+	contacts := m.closeWatch()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	neighbours := make([]Neighbour, 0, len(contacts))
+	for _, c := range contacts {
+		if l := m.live[c.ID]; l != nil && l.Contact == c {
+			neighbours = append(neighbours, l.Neighbour)
+		}
+	}
+	return neighbours
+}
+
+// Changed signals one receiver after a peer near this one has come, gone or changed its status.
+func (m *Member) Changed() <-chan struct{} { return m.changed }
+
+// maxWatched bounds the list that Watch takes.
+const maxWatched = 256
+
+// Watch sets the peers that are neighbours however far away they are.
+func (m *Member) Watch(contacts []transport.Contact) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watched = slices.Clone(contacts[:min(len(contacts), maxWatched)])
+	m.suggest(m.watched, false)
+}
+
+// Suggest has peers pinged soon, unless they are known to be alive. Those that answer join the table.
+func (m *Member) Suggest(contacts ...transport.Contact) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.suggest(contacts, false)
+}
+
+// Reached returns when a peer last said that it can reach this one.
+func (m *Member) Reached() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.reached
+}
+
+const (
+	maxToVerify = 512
+	// silentFor is how long hearsay cannot have a silent peer pinged again.
+	silentFor = 2 * time.Minute
+)
+
+// suggest queues pings. firstHand means that the peers themselves have just called.
+func (m *Member) suggest(contacts []transport.Contact, firstHand bool) {
+	for _, c := range contacts {
+		failed, _ := m.silent.Get(c)
+		if c.ID != m.table.self && !m.isLive(c) && !m.pinging[c] && len(m.toVerify) < maxToVerify &&
+			(firstHand || time.Since(failed) > silentFor) {
+			m.pinging[c] = true
+			m.toVerify = append(m.toVerify, c)
+			signal(m.wake)
+		}
+	}
+}
+
+func (m *Member) isLive(c transport.Contact) bool {
+	l := m.live[c.ID]
+	return l != nil && l.Contact == c
+}
+
+func signal(ch chan struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}
+
+// Serve implements [transport.Handler].
+func (m *Member) Serve(_ context.Context, req transport.Request) transport.Response {
+	if ping, err := wire.DecodePing(req.Body); err == nil {
+		return m.pong(req, ping.From)
+	}
+	var contacts []transport.Contact
+	if q, err := wire.DecodeNearest(req.Body); err == nil {
+		contacts = m.table.Nearest(q.Point, q.Count)
+	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
+		if !req.Proved && 14*m.table.Len()>>min(s.Bits, 32) > req.Room {
+			return transport.Response{NeedProof: true}
+		}
+		contacts = m.table.In(s)
+	} else {
+		return transport.Response{}
+	}
+	return transport.Response{Body: wire.AppendContacts(nil, contacts), Class: transport.Urgent}
+}
+
+func (m *Member) pong(req transport.Request, from transport.Contact) transport.Response {
+	if !from.Addr.IsValid() {
+		from.Addr = req.From
+	}
+	m.mu.Lock()
+	known := m.isLive(from)
+	if !known && req.Proved {
+		m.suggest(Credible(req.From, []transport.Contact{from}), true)
+	}
+	m.mu.Unlock()
+	if !known && !req.Proved && from.ID != 0 {
+		return transport.Response{NeedProof: true} // or a forged source would draw our pings
+	}
+	pong := wire.Pong{Known: known}
+	if m.cfg.Status != nil {
+		pong.Status = m.cfg.Status()
+	}
+	return transport.Response{Body: pong.Encode(), Class: transport.Urgent}
+}
+
+// maxLost bounds the peers that are tried again, in case a partition hid them.
+const maxLost = 32
+
+// ping calls a peer, and records whether it lives.
+func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
+	call, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	from := transport.Contact{ID: m.table.self, Addr: m.cfg.Advertise}
+	start := time.Now()
+	reply, err := c.Do(call, to, transport.Ask{Body: wire.Ping{From: from}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
+	var pong wire.Pong
+	if err == nil {
+		pong, err = wire.DecodePong(reply.Body)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.pinging, to)
+	switch {
+	case err == nil:
+		m.answered(Neighbour{Contact: to, Key: reply.Key, Status: pong.Status, Since: time.Now()}, pong.Known)
+	case ctx.Err() != nil, busy(err):
+	case time.Since(start) > pingTimeout+time.Second: // it was this process that stood still
+	default:
+		m.failed(to)
+	}
+}
+
+func (m *Member) answered(n Neighbour, knowsUs bool) {
+	now := n.Since
+	if knowsUs {
+		m.reached = now
+	}
+	if m.isLive(n.Contact) {
+		l := m.live[n.ID]
+		if l.seen = now; !bytes.Equal(l.Status, n.Status) {
+			l.Status = n.Status
+			signal(m.changed)
+		}
+		return
+	}
+	m.live[n.ID] = &live{n, now}
+	m.table.Add(n.Contact)
+	m.silent.Delete(n.Contact)
+	m.news++
+	signal(m.changed)
+	if i := slices.Index(m.lost, n.Contact); i >= 0 {
+		m.lost = slices.Delete(m.lost, i, i+1)
+		m.suggest(m.lost, true) // if a partition has healed, they are back too
+	}
+}
+
+func (m *Member) failed(c transport.Contact) {
+	m.table.Remove(c)
+	m.silent.Put(c, time.Now())
+	if m.isLive(c) {
+		delete(m.live, c.ID)
+		m.lost = append(m.lost[max(0, len(m.lost)+1-maxLost):], c)
+		signal(m.changed)
+	}
+}

@@ -1,0 +1,235 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+const (
+	// Every neighbour is pinged once a round, so a death shows within a round and a timeout.
+	round       = 10 * time.Second
+	pingTimeout = 4500 * time.Millisecond
+	// A member that keeps finding new peers runs its rounds faster, down to this.
+	firstRound = 250 * time.Millisecond
+	// nearest is how many peers are neighbours for being near.
+	nearest = 12
+	// homeSize is the least number of peers in a member's home slice, in a network that has so many.
+	homeSize = 32
+	// homeSweep is the time in which all of the home slice is pinged.
+	homeSweep = 3 * time.Minute
+	// slicesPerRound bounds the far slices that a round refreshes.
+	slicesPerRound = 4
+	// lookupEvery is the time between lookups of a settled member's own identity.
+	lookupEvery  = 2 * time.Minute
+	maxVerifying = 64
+)
+
+func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
+
+// home returns the slice round this peer that it knows at first hand.
+func (m *Member) home() wire.Slice {
+	self := uint64(m.table.self)
+	near := m.table.Nearest(self, homeSize)
+	if len(near) < homeSize {
+		return wire.Slice{}
+	}
+	return wire.SliceOf(self, bits.LeadingZeros64(self^uint64(near[homeSize-1].ID)))
+}
+
+// closeWatch returns the peers that are pinged every round, nearest first.
+func (m *Member) closeWatch() []transport.Contact {
+	contacts := m.table.Nearest(uint64(m.table.self), nearest)
+	m.mu.Lock()
+	contacts = append(contacts, m.watched...)
+	m.mu.Unlock()
+	SortByDistance(contacts, uint64(m.table.self))
+	return slices.Compact(contacts)
+}
+
+// Run joins the overlay and keeps this peer in it, until ctx ends. While no
+// bootstrap peer answers, it keeps trying.
+func (m *Member) Run(ctx context.Context, c Caller) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.explore(ctx, c) })
+	slots := make(chan struct{}, maxVerifying)
+	timer := time.NewTimer(rand.N(round))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			timer.Reset(round)
+			for _, to := range m.due() {
+				tasks.Go(func() { m.ping(ctx, c, to) })
+			}
+		case <-m.wake:
+			for _, to := range m.takeSuggested(cap(slots) - len(slots)) {
+				slots <- struct{}{}
+				tasks.Go(func() {
+					m.ping(ctx, c, to)
+					<-slots
+					signal(m.wake)
+				})
+			}
+		}
+	}
+}
+
+func (m *Member) takeSuggested(n int) []transport.Contact {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n = min(n, len(m.toVerify))
+	taken := m.toVerify[:n:n]
+	m.toVerify = m.toVerify[n:]
+	return taken
+}
+
+// due returns the peers to ping in this round: every neighbour, those in the
+// home slice whose turn has come, and two that were lost.
+func (m *Member) due() []transport.Contact {
+	contacts, home := m.closeWatch(), m.table.In(m.home())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool {
+		failed, _ := m.silent.Get(c)
+		return time.Since(failed) < silentFor
+	})
+	maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
+	quota := len(contacts) + 1 + 2*len(home)*int(round)/int(homeSweep)
+	for _, c := range home {
+		if l := m.live[c.ID]; len(contacts) < quota && (l == nil || time.Since(l.seen) > homeSweep) {
+			contacts = append(contacts, c)
+		}
+	}
+	if n := len(m.lost); n > 0 {
+		contacts = append(contacts, m.lost[rand.N(n)], m.lost[n-1-rand.N(min(n, 4))])
+	}
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
+		again := m.pinging[c]
+		m.pinging[c] = true
+		return again
+	})
+}
+
+// explore finds the peers that this one does not know of. While the table
+// changes much, as at the start or after a partition, it copies all of it in
+// quick rounds. Otherwise it takes a few slices in each round.
+func (m *Member) explore(ctx context.Context, c Caller) {
+	var lookedUp time.Time
+	cursor, wait := rand.Uint64(), firstRound
+	for unsettled := true; ; {
+		before := m.table.Len()
+		if unsettled || time.Since(lookedUp) > lookupEvery {
+			m.lookUpSelf(ctx, c)
+			lookedUp = time.Now()
+		}
+		grew := false
+		if unsettled {
+			m.copyAll(ctx, c)
+		} else {
+			cursor, grew = m.copyNext(ctx, c, cursor)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait/2 + rand.N(wait)):
+		}
+		m.mu.Lock()
+		news := m.news
+		m.news = 0
+		m.mu.Unlock()
+		busy := grew || news > homeSize/4 || m.table.Len() > before+before/8
+		if busy && !unsettled {
+			wait = 4 * firstRound
+		}
+		wait = min(2*wait, round)
+		unsettled = busy || wait < round || m.table.Len() == 0
+	}
+}
+
+func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
+	heard := Lookup(ctx, c, m.table, m.cfg.Bootstrap, uint64(m.table.self), homeSize)
+	m.learn(m.home(), wire.Slice{}, heard[:min(len(heard), 4*homeSize)], m.table.Merge)
+}
+
+// learn takes in hearsay about a slice. What lies in the home slice counts only
+// once it has answered a ping, and so does a peer that has failed one.
+func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply func(wire.Slice, []transport.Contact)) {
+	SortByDistance(contacts, uint64(m.table.self))
+	near := 0
+	for near < len(contacts) && home.Contains(contacts[near].ID) {
+		near++
+	}
+	m.mu.Lock()
+	m.suggest(contacts[:min(near, 4*homeSize)], false)
+	var far []transport.Contact
+	for _, l := range m.live {
+		far = append(far, l.Contact)
+	}
+	for _, c := range contacts[near:] {
+		if failed, ok := m.silent.Get(c); !ok || time.Since(failed) > 10*silentFor {
+			far = append(far, c)
+		}
+	}
+	m.mu.Unlock()
+	apply(s, far)
+}
+
+// copySlice refreshes one slice, and reports whether it held many unknown peers.
+func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) bool {
+	believed := m.table.In(s)
+	contacts, ok := Copy(ctx, c, s, m.table.Sources(s), believed)
+	if !ok {
+		return false
+	}
+	if s.Contains(m.table.self) || home.Contains(transport.ID(s.Prefix)) {
+		m.learn(home, s, contacts, m.table.Merge)
+		return false
+	}
+	m.learn(home, s, contacts, m.table.Replace)
+	return len(m.table.In(s)) > len(believed)*3/2+4
+}
+
+// copyAll refreshes every slice at once: the far ones in sixteenths, and the
+// near ones halving toward home, each from one of its own members.
+func (m *Member) copyAll(ctx context.Context, c Caller) {
+	home, self := m.home(), uint64(m.table.self)
+	all := []wire.Slice{home}
+	top := min(home.Bits, SurveyBits)
+	for i := range uint64(1) << top {
+		if s := wire.SliceOf(i<<(64-top), top); !s.Contains(m.table.self) {
+			all = append(all, s)
+		}
+	}
+	for depth := top + 1; depth <= home.Bits; depth++ {
+		all = append(all, wire.SliceOf(self^1<<(64-depth), depth))
+	}
+	var wg sync.WaitGroup
+	for _, s := range all {
+		wg.Go(func() { m.copySlice(ctx, c, home, s) })
+	}
+	wg.Wait()
+}
+
+// copyNext refreshes the slices after cursor, each as large as a home slice.
+func (m *Member) copyNext(ctx context.Context, c Caller, cursor uint64) (next uint64, grew bool) {
+	home := m.home()
+	depth := bits.Len(uint(m.table.Len() / (2 * homeSize)))
+	for range min(slicesPerRound, 1+1<<depth/8) {
+		s := wire.SliceOf(cursor, depth)
+		grew = m.copySlice(ctx, c, home, s) || grew
+		cursor = s.Last() + 1
+	}
+	return cursor, grew
+}

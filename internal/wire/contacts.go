@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// AppendContacts appends a list of contacts: those with IPv4 addresses, at 14
+// bytes each, and then the rest, at 26.
+func AppendContacts(b []byte, contacts []transport.Contact) []byte {
+	for _, v4 := range [...]bool{true, false} {
+		n := 0
+		for _, c := range contacts {
+			if c.Addr.Addr().Is4() == v4 {
+				n++
+			}
+		}
+		b = binary.AppendUvarint(b, uint64(n))
+		for _, c := range contacts {
+			if c.Addr.Addr().Is4() != v4 {
+				continue
+			}
+			b = binary.BigEndian.AppendUint64(b, uint64(c.ID))
+			if ip := c.Addr.Addr().As16(); v4 {
+				b = append(b, ip[12:]...)
+			} else {
+				b = append(b, ip[:]...)
+			}
+			b = binary.BigEndian.AppendUint16(b, c.Addr.Port())
+		}
+	}
+	return b
+}
+
+// ReadContacts appends to dst the contacts that [AppendContacts] wrote.
+func ReadContacts(r *codec.Reader, dst []transport.Contact) []transport.Contact {
+	for _, ipSize := range [...]int{4, 16} {
+		for range r.Count(8 + ipSize + 2) {
+			id := transport.ID(r.Uint64())
+			ip, _ := netip.AddrFromSlice(r.Take(ipSize))
+			dst = append(dst, transport.Contact{ID: id, Addr: netip.AddrPortFrom(ip.Unmap(), r.Uint16())})
+		}
+	}
+	return dst
+}
+
+// DecodeContacts reads the reply to a [Nearest] or a [Slice].
+func DecodeContacts(reply []byte) ([]transport.Contact, error) {
+	r := codec.NewReader(reply)
+	contacts := ReadContacts(r, nil)
+	return contacts, r.Finish()
+}
