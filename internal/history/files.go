@@ -40,19 +40,19 @@ func OpenLog(root *Root, files Files) *Log {
 // Sync returns once all that the log has accepted would survive a power loss.
 // A receipt for an item is worth nothing without it.
 func (l *Log) Sync() error {
-	s := l.state.Load()
+	need := l.Size()
 	l.syncing <- struct{}{}
 	defer func() { <-l.syncing }()
+	s := l.state.Load()
 	for index, headers := range l.shelf.pending() {
 		if err := l.write(epochFile(index), nil, headers); err != nil {
 			return err
 		}
 		l.shelf.saved(index)
 	}
-	if s.size() <= l.saved {
+	if need <= l.saved {
 		return nil
 	}
-	s = l.state.Load()
 	if s.roots.leaves > l.saved/EpochSize {
 		roots, _ := s.epochRoots(0, int(s.roots.leaves))
 		if err := l.write(rootsFile, nil, roots); err != nil {

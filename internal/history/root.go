@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,16 @@ type Root struct {
 
 // Anchor returns the pinned checkpoint.
 func (r *Root) Anchor() Anchor { return Anchor{&policy{r.ChainID, r.attesters, r.quorum}, r.pin} }
+
+// Network names the chain and its sharding, so that a folder of one network is
+// not taken for another's. A newer pin does not change it.
+func (r *Root) Network() string {
+	h := sha256.New()
+	for _, key := range r.attesters {
+		h.Write(key)
+	}
+	return fmt.Sprintf("chain %d, %d shard bits, attesters %x", r.ChainID, r.ShardBits, h.Sum(nil)[:8])
+}
 
 type rootFile struct {
 	Version   int      `json:"version"`
