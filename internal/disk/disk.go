@@ -1,0 +1,113 @@
+// Package disk is the folder in which a peer or a bridge keeps its files.
+//
+// The interface names files and has no handles, so a test disk that loses
+// power, or a cap on the folder's size, is a few short methods.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// ErrFull marks a write for which there is no room, on the device or under a [Quota].
+var ErrFull = errors.New("no room on disk")
+
+// An FS is one flat folder. It is safe for concurrent use. Errors about a file
+// that does not exist match [fs.ErrNotExist].
+//
+// A write survives power loss only after Sync. A file's creation, renaming or
+// removal does so only after SyncDir.
+type FS interface {
+	// ReadAt fills p, or fails; with [io.ErrUnexpectedEOF] if the file is too short.
+	ReadAt(name string, p []byte, off int64) error
+	// WriteAt creates the file if need be. If it fails, any part of p may have been written.
+	WriteAt(name string, p []byte, off int64) error
+	// Truncate cuts a file down to size.
+	Truncate(name string, size int64) error
+	Sync(name string) error
+	// Rename replaces any file called to, in one step.
+	Rename(from, to string) error
+	Remove(name string) error
+	SyncDir() error
+	Size(name string) (int64, error)
+	// List returns the size of every file, by name.
+	List() (map[string]int64, error)
+}
+
+// ReadFile returns the whole of a file.
+func ReadFile(fsys FS, name string) ([]byte, error) {
+	size, err := fsys.Size(name)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if err := fsys.ReadAt(name, data, 0); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// TempSuffix ends the name of a file that [Replace] has not finished.
+const TempSuffix = ".tmp"
+
+// Replace gives a file new contents, durably. After a crash the file is whole:
+// either the old one or the new. Both take room until Replace returns.
+func Replace(fsys FS, name string, data []byte) error {
+	return ReplaceWith(fsys, name, func(w *Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// ReplaceWith is [Replace] for contents that fill writes piece by piece.
+func ReplaceWith(fsys FS, name string, fill func(*Writer) error) error {
+	w := &Writer{fsys: fsys, name: name + TempSuffix}
+	if err := w.replace(name, fill); err != nil {
+		_ = fsys.Remove(w.name) // If it stays, the next attempt starts it afresh.
+		return fmt.Errorf("writing %s: %w", name, err)
+	}
+	return nil
+}
+
+// A Writer appends to the file that [ReplaceWith] is making.
+type Writer struct {
+	fsys FS
+	name string
+	size int64
+}
+
+func (w *Writer) Write(p []byte) (int, error) {
+	if err := w.fsys.WriteAt(w.name, p, w.size); err != nil {
+		return 0, err
+	}
+	w.size += int64(len(p))
+	return len(p), nil
+}
+
+func (w *Writer) replace(name string, fill func(*Writer) error) error {
+	if _, err := w.Write(nil); err != nil {
+		return err
+	}
+	if err := w.fsys.Truncate(w.name, 0); err != nil {
+		return err
+	}
+	if err := fill(w); err != nil {
+		return err
+	}
+	if err := w.fsys.Sync(w.name); err != nil {
+		return err
+	}
+	if err := w.fsys.Rename(w.name, name); err != nil {
+		return err
+	}
+	return w.fsys.SyncDir()
+}
+
+// IgnoreMissing returns err, unless it says that a file does not exist.
+func IgnoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// A location is an entry and its table.
+type location struct {
+	table tableID
+	entry
+}
+
+// A damage is a read that found corrupt bytes, or a bundle whose blob is gone.
+// The zero entry stands for the table's index.
+type damage struct {
+	location
+	missing *item.BlobHash
+}
+
+func (d *damage) Error() string {
+	return fmt.Sprintf("damage in the %s of shard %d", kindNames[d.table.kind()], d.table.shard())
+}
+
+// blame turns errCorrupt into the damage of e, and passes other errors on.
+func (t *table) blame(err error, e entry) error {
+	if errors.Is(err, errCorrupt) {
+		return &damage{location: location{t.id, e}}
+	}
+	return err
+}
+
+// view runs a read without a lock. One that overlaps the rewriting of a file
+// looks like damage, so damage is believed only if it recurs under the lock.
+func view[T any](s *Store, read func() (T, error)) (T, error) {
+	v, err := read()
+	if d := (*damage)(nil); errors.As(err, &d) {
+		err = s.change(func() (err error) {
+			v, err = mending(s, read)
+			return err
+		})
+	}
+	return v, err
+}
+
+// mending runs read until it meets no damage. The caller is the writer. Each
+// round forgets an entry or does without an index, so the rounds end.
+func mending[T any](s *Store, read func() (T, error)) (T, error) {
+	for {
+		v, err := read()
+		var d *damage
+		if !errors.As(err, &d) {
+			return v, err
+		}
+		if err := s.mend(d); err != nil {
+			return v, err
+		}
+	}
+}
+
+func (s *Store) mend(d *damage) error {
+	if d.missing != nil {
+		s.stranded[*d.missing] = append(s.stranded[*d.missing], d.location)
+	} else {
+		s.damaged.Add(1)
+	}
+	defer s.version.Add(1)
+	if d.entry != (entry{}) {
+		s.publish(s.table(d.table).without(d.entry))
+		return nil
+	}
+	// The scan must not meet what a refused write left behind.
+	if err := s.settle(); err != nil {
+		return err
+	}
+	t, err := s.rebuildTable(d.table)
+	if err == nil {
+		s.publish(t)
+	}
+	return err
+}
+
+// revive lists again the bundles that were waiting for a blob. Without this,
+// one damaged byte in a popular contract would cost every bundle that was
+// read before the contract came back.
+func (s *Store) revive(blob item.BlobHash) {
+	for _, l := range s.stranded[blob] {
+		t := s.table(l.table)
+		if _, err := t.find(item.BundleKey(l.block).Name); errors.Is(err, ErrNotFound) {
+			t = t.with([]entry{l.entry}, t.end)
+			t.stale = true
+			s.publish(t)
+		}
+	}
+	delete(s.stranded, blob)
+}

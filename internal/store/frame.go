@@ -1,0 +1,127 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/larchain/tracewell/internal/disk"
+)
+
+// A salt starts every checksum of one store. Being secret, it keeps a search
+// for the next frame from taking a transaction's data for one.
+type salt uint32
+
+const sumSize = 4
+
+func (s salt) sum(b []byte) uint32 {
+	return crc32.Update(uint32(s), crc32.MakeTable(crc32.Castagnoli), b)
+}
+
+// seal fills the first bytes of b with the checksum of the rest.
+func (s salt) seal(b []byte) { binary.BigEndian.PutUint32(b, s.sum(b[sumSize:])) }
+
+// unseal returns what follows the checksum, if it matches.
+func (s salt) unseal(b []byte) ([]byte, bool) {
+	if len(b) < sumSize {
+		return nil, false
+	}
+	return b[sumSize:], binary.BigEndian.Uint32(b) == s.sum(b[sumSize:])
+}
+
+// A frame is a sealed head and then a sealed body. The head has a checksum of
+// its own so that a scan can step over bodies, and find its way after damage.
+const (
+	headSize  = sumSize + 4 + 6 + 32
+	bodyStart = headSize + sumSize
+	// maxBlock is the largest block number that a head has room for.
+	maxBlock = 1<<48 - 1
+)
+
+type head struct {
+	size  int // of the whole frame
+	block uint64
+	name  [32]byte
+}
+
+// appendFrame appends a frame, whose body is what appendBody appends.
+func (s salt) appendFrame(b []byte, name [32]byte, block uint64, appendBody func([]byte) []byte) []byte {
+	start := len(b)
+	b = appendBody(append(b, make([]byte, bodyStart)...))
+	frame := b[start:]
+	binary.BigEndian.PutUint32(frame[4:], uint32(len(frame)))
+	putUint48(frame[8:], block)
+	copy(frame[14:], name[:])
+	s.seal(frame[:headSize])
+	s.seal(frame[headSize:])
+	return b
+}
+
+// parseHead reads the head in the first headSize bytes of b.
+func (s salt) parseHead(b []byte) (head, bool) {
+	if _, ok := s.unseal(b[:headSize]); !ok {
+		return head{}, false
+	}
+	h := head{size: int(binary.BigEndian.Uint32(b[4:])), block: uint48(b[8:]), name: [32]byte(b[14:])}
+	return h, h.size >= bodyStart
+}
+
+func putUint48(b []byte, v uint64) {
+	binary.BigEndian.PutUint16(b, uint16(v>>32))
+	binary.BigEndian.PutUint32(b[2:], uint32(v))
+}
+
+func uint48(b []byte) uint64 {
+	return uint64(binary.BigEndian.Uint16(b))<<32 | uint64(binary.BigEndian.Uint32(b[2:]))
+}
+
+// readFrame returns the head and body of the frame that should be at off.
+func (f *folder) readFrame(name string, off int64, size int) (head, []byte, error) {
+	b, err := f.read(name, off, size)
+	if err != nil {
+		return head{}, nil, err
+	}
+	h, headOK := f.salt.parseHead(b)
+	body, bodyOK := f.salt.unseal(b[headSize:])
+	if !headOK || !bodyOK || h.size != size {
+		return head{}, nil, errCorrupt
+	}
+	return h, body, nil
+}
+
+// scan calls visit for each frame with a sound head between two offsets of a
+// file, stepping over whatever is not one.
+func (f *folder) scan(name string, off, end int64, visit func(off int64, h head) error) error {
+	var ahead []byte // the bytes at off
+	for off+bodyStart <= end {
+		if len(ahead) < headSize {
+			var err error
+			if ahead, err = f.read(name, off, int(min(8<<10, end-off))); err != nil {
+				return err
+			}
+		}
+		step := 1
+		if h, ok := f.salt.parseHead(ahead); ok && off+int64(h.size) <= end {
+			if err := visit(off, h); err != nil {
+				return err
+			}
+			step = h.size
+		}
+		off, ahead = off+int64(step), ahead[min(step, len(ahead)):]
+	}
+	return nil
+}
+
+// ignoreCorrupt returns err, unless it says that bytes are corrupt.
+func ignoreCorrupt(err error) error {
+	if errors.Is(err, errCorrupt) {
+		return nil
+	}
+	return err
+}
+
+// sizeOf returns the size of a file, which is zero if there is none.
+func (f *folder) sizeOf(name string) (int64, error) {
+	size, err := f.fs.Size(name)
+	return size, disk.IgnoreMissing(err)
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/item"
+)
+
+func (s *Store) tableFor(key item.Key) *table {
+	if key.Kind != item.Bundle && key.Kind != item.Locator {
+		return &table{folder: &s.folder} // empty
+	}
+	return s.table(tableOf(key.Kind, s.config.Sharding.Of(key)))
+}
+
+// Get returns an item whose checksums, and those of its blobs, have just
+// passed. If there is none, the error is [ErrNotFound].
+func (s *Store) Get(key item.Key) (*item.Record, error) {
+	return view(s, func() (*item.Record, error) {
+		t := s.tableFor(key)
+		e, body, err := t.get(key.Name)
+		if err != nil {
+			return nil, err
+		}
+		record, blobs, err := parseItem(key, e.block, body)
+		if err != nil {
+			return nil, t.blame(err, e)
+		}
+		for i, blob := range blobs {
+			if _, blobs[i].Packed, err = s.table(blobTable(blob.Hash)).get(blob.Hash); err != nil {
+				return nil, t.blameBlob(err, e, blob.Hash)
+			}
+		}
+		return record, nil
+	})
+}
+
+// blameBlob turns a blob that was not found into the damage of the item that needs it.
+func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
+	if errors.Is(err, ErrNotFound) {
+		return &damage{location{t.id, e}, &blob}
+	}
+	return err
+}
+
+// Has reports whether an item is listed. It does not read the item's body, so
+// a later Get may still find it damaged.
+func (s *Store) Has(key item.Key) bool {
+	_, err := view(s, func() (entry, error) { return s.tableFor(key).find(key.Name) })
+	return err == nil
+}
+
+// Blob returns a blob of any stored item, or [ErrNotFound].
+func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
+	return view(s, func() (item.PackedBlob, error) {
+		_, packed, err := s.table(blobTable(hash)).get(hash)
+		return item.PackedBlob{Hash: hash, Packed: packed}, err
+	})
+}
+
+// popularSample is about the number of bundles that PopularBlobs reads.
+const popularSample = 512
+
+// PopularBlobs returns up to n blobs that are stored, most used first, going
+// by a sample of the bundles. It reads the disk, so callers keep the result.
+func (s *Store) PopularBlobs(n int) []item.BlobHash {
+	uses := map[item.BlobHash]int{}
+	stride, seen := s.Stats().Bundles.Count/popularSample+1, 0
+	// The result is a hint, so what cannot be read is left out.
+	_ = s.eachBundle(func(t *table, e entry) error {
+		if seen++; seen%stride == 0 {
+			blobs, _ := t.blobsOf(e)
+			for _, blob := range blobs {
+				uses[blob.Hash]++
+			}
+		}
+		return nil
+	})
+	var popular []item.BlobHash
+	for _, hash := range slices.SortedFunc(maps.Keys(uses), func(a, b item.BlobHash) int {
+		return cmp.Or(cmp.Compare(uses[b], uses[a]), bytes.Compare(a[:], b[:]))
+	}) {
+		if len(popular) == n {
+			break
+		}
+		if _, err := s.table(blobTable(hash)).find(hash); err == nil {
+			popular = append(popular, hash)
+		}
+	}
+	return popular
+}
+
+func (s *Store) eachBundle(visit func(*table, entry) error) error {
+	for _, t := range s.allTables() {
+		if t.id.kind() != item.Bundle {
+			continue
+		}
+		entries, err := t.entries(All)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if err := visit(t, e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// A Range is the blocks from From up to, but not including, To.
+type Range struct{ From, To uint64 }
+
+// All is the range of every block.
+var All = Range{0, math.MaxUint64}
+
+func (r Range) contains(block uint64) bool { return r.From <= block && block < r.To }
+func (r Range) covers(o Range) bool        { return r.From <= o.From && o.To <= r.To }
+func (r Range) overlaps(o Range) bool      { return r.From < o.To && o.From < r.To }
+
+// A Summary describes a set of items.
+type Summary struct {
+	Count int
+	// Bytes is the room that the items take, without their blobs.
+	Bytes int64
+	// Digest is the sum, modulo 2^64, of each item's [Fingerprint]. Equal sets
+	// have equal digests, in whatever order they were stored.
+	Digest uint64
+}
+
+func (s *Summary) merge(o Summary) {
+	s.Count, s.Bytes, s.Digest = s.Count+o.Count, s.Bytes+o.Bytes, s.Digest+o.Digest
+}
+func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), scramble(e.id)}) }
+func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -scramble(e.id)}) }
+
+// Fingerprint returns what a key adds to a digest: the first output of
+// SplitMix64, seeded with the XOR of the name's first and last eight bytes,
+// read big-endian. It tells honest holders apart, and proves nothing.
+func Fingerprint(key item.Key) uint64 { return scramble(idOf(key.Name)) }
+
+func scramble(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// Summary describes a shard's items of one kind in a range of blocks. It reads
+// nothing from disk if the range leaves out only recently stored items.
+func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary, error) {
+	return view(s, func() (sum Summary, err error) {
+		t := s.table(tableOf(kind, shard))
+		if t.index.total.Count == 0 || blocks.covers(t.index.blocks) {
+			sum = t.total
+			for _, e := range t.recent {
+				if !blocks.contains(e.block) {
+					sum.remove(e)
+				}
+			}
+			return sum, nil
+		}
+		err = t.eachIn(blocks, sum.add)
+		return sum, err
+	})
+}
+
+// An Entry names a stored item.
+type Entry struct {
+	Key   item.Key
+	Block uint64
+	// Size is the room that the item takes, without its blobs.
+	Size int
+}
+
+// List returns a shard's items of one kind in a range of blocks, in order of
+// block. It stops at the end of the block that brings it to limit entries, so
+// the next page starts at the block after the last.
+func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
+	return view(s, func() ([]Entry, error) {
+		t := s.table(tableOf(kind, shard))
+		entries, err := t.entries(blocks)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.block, b.block), byID(a, b)) })
+		var list []Entry
+		for i, e := range entries {
+			if i >= limit && (i == 0 || e.block != entries[i-1].block) {
+				break
+			}
+			named, err := t.name(e)
+			if err != nil {
+				return nil, err
+			}
+			list = append(list, named)
+		}
+		return list, nil
+	})
+}
+
+// Random returns the item that seed picks, each with the same chance, among a
+// shard's items of one kind in a range of blocks; or [ErrNotFound].
+func (s *Store) Random(shard item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
+	rank := func(e entry) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
+	return view(s, func() (Entry, error) {
+		t := s.table(tableOf(kind, shard))
+		var best entry
+		err := t.eachIn(blocks, func(e entry) {
+			if best == (entry{}) || rank(e) < rank(best) {
+				best = e
+			}
+		})
+		if err != nil || best == (entry{}) {
+			return Entry{}, cmp.Or(err, ErrNotFound)
+		}
+		return t.name(best)
+	})
+}
+
+func (t *table) name(e entry) (Entry, error) {
+	h, err := t.readHead(e)
+	return Entry{item.Key{Kind: t.id.kind(), Name: h.name}, e.block, e.size}, err
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/disk"
+)
+
+// The journal is emptied at a sixteenth of the folder's size, within these bounds.
+const (
+	minJournal = 8 << 20
+	maxJournal = 32 << 20
+)
+
+// write commits writes that make the data files grow by growth bytes.
+func (s *Store) write(writes []write, growth int64) error {
+	cost := disk.Cost(journalCost(writes))
+	room := s.room()
+	if growth+max(cost, batchSize) > room {
+		return fmt.Errorf("%w: the store has %v free", disk.ErrFull, disk.Bytes(s.Free()))
+	}
+	limit := min(max(s.quota.Used()/16, minJournal), maxJournal, room-growth)
+	if s.journal.size.Load()+cost > limit {
+		if err := s.settle(); err != nil {
+			return s.note(err)
+		}
+	}
+	err := s.journal.commit(writes)
+	if err != nil {
+		_ = s.settle() // gives back the room; if it fails, the next Put tries again
+	}
+	return s.note(err)
+}
+
+// note records how the last write ended, for Stats.
+func (s *Store) note(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed = err
+	return err
+}
+
+// settle empties the journal. After a failure it also cuts off what the
+// refused write left at the ends of data files.
+func (s *Store) settle() error {
+	if s.journal.doubtful {
+		for id := range s.journal.unsynced {
+			t := s.table(id)
+			if err := disk.IgnoreMissing(s.fs.Truncate(t.dataFile(), t.end)); err != nil {
+				return err
+			}
+		}
+	}
+	return s.journal.checkpoint()
+}
+
+// Bounds on the entries that are held in memory, and found by a scan at Open.
+const (
+	maxRecent         = 16 << 10
+	maxRecentPerTable = 2 << 10
+)
+
+// writeIndexes writes the indexes that are stale or far behind. Since an index
+// can be rebuilt, a failure costs nothing but memory until the next attempt.
+func (s *Store) writeIndexes() {
+	s.mu.RLock()
+	recent, due := 0, false
+	for _, t := range s.tables {
+		recent += len(t.recent)
+		due = due || t.stale || len(t.recent) > maxRecentPerTable
+	}
+	s.mu.RUnlock()
+	if !due && recent <= maxRecent {
+		return
+	}
+	tables := s.allTables()
+	slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(len(b.recent), len(a.recent)) })
+	for _, t := range tables {
+		if t.stale || len(t.recent) > maxRecentPerTable || recent > maxRecent {
+			next, err := mending(s, func() (*table, error) { return s.table(t.id).reindex() })
+			if err != nil {
+				return
+			}
+			s.publish(next)
+			recent -= len(t.recent)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// Walk calls visit once for each item of which a folder has a sound copy,
+// blobs included. It writes nothing and trusts no index, so it can check the
+// folder of a peer that is running or has crashed. It keeps the blobs in memory.
+func Walk(fsys disk.FS, visit func(*item.Record) error) error {
+	f, err := findFolder(fsys)
+	if err != nil {
+		return err
+	}
+	// The journal is read first: whatever leaves it later is in the data files.
+	journaled := map[tableID][]byte{}
+	size, err := f.sizeOf(f.journalFile())
+	if err != nil {
+		return err
+	}
+	err = f.eachWrite(size, func(w write) error {
+		journaled[w.table] = append(journaled[w.table], w.data...)
+		return nil
+	})
+	if ignoreCorrupt(err) != nil {
+		return err
+	}
+	ids, _, err := f.findTables()
+	if err != nil {
+		return err
+	}
+	ids = slices.AppendSeq(ids, maps.Keys(journaled))
+	slices.Sort(ids)
+
+	packed := map[item.BlobHash][]byte{}
+	for _, id := range slices.Compact(ids) {
+		seen := map[[32]byte]bool{}
+		err := f.eachFrame(id, journaled[id], func(h head, body []byte) error {
+			if id.kind() == blobKind {
+				packed[h.name] = body
+				return nil
+			}
+			record, blobs, err := parseItem(item.Key{Kind: id.kind(), Name: h.name}, h.block, body)
+			if err != nil || seen[h.name] {
+				return ignoreCorrupt(err)
+			}
+			for i, blob := range blobs {
+				if blobs[i].Packed = packed[blob.Hash]; blobs[i].Packed == nil {
+					return nil
+				}
+			}
+			seen[h.name] = true
+			return visit(record)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachFrame calls visit for the sound frames of a table's file, and then for
+// those that the journal holds for it.
+func (f *folder) eachFrame(id tableID, journaled []byte, visit func(head, []byte) error) error {
+	name := f.file(id, "data")
+	size, err := f.sizeOf(name)
+	if err != nil {
+		return err
+	}
+	err = f.scan(name, 0, size, func(off int64, h head) error {
+		_, body, err := f.readFrame(name, off, h.size)
+		if err != nil {
+			return ignoreCorrupt(err)
+		}
+		return visit(h, body)
+	})
+	for err = ignoreCorrupt(err); err == nil && len(journaled) >= bodyStart; {
+		h, ok := f.salt.parseHead(journaled)
+		if !ok || h.size > len(journaled) {
+			break
+		}
+		err, journaled = visit(h, journaled[bodyStart:h.size]), journaled[h.size:]
+	}
+	return err
+}
