@@ -1,0 +1,146 @@
+package abi
+
+import (
+	_ "embed" // for the common signatures
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+const selectorSize = 4
+
+type selector = [selectorSize]byte
+
+// An entry is a function, an event or an error.
+type entry struct {
+	name            string
+	inputs, outputs []param
+}
+
+// A Dictionary holds the entries of some ABIs. Of entries that fit the same
+// bytes, the one added last wins. Once filled, it is safe for concurrent use.
+type Dictionary struct {
+	functions, errors map[selector][]entry
+	events            map[larchain.Hash][]entry
+}
+
+//go:embed common.txt
+var common []byte
+
+// NewDictionary returns a dictionary of widely used interfaces: tokens, swaps,
+// proxies, and Solidity's own errors.
+func NewDictionary() *Dictionary {
+	d := &Dictionary{map[selector][]entry{}, map[selector][]entry{}, map[larchain.Hash][]entry{}}
+	if err := d.Add(common); err != nil {
+		panic(err)
+	}
+	return d
+}
+
+// An entrySpec is an entry as an ABI file spells it.
+type entrySpec struct {
+	Type    string      `json:"type"`
+	Name    string      `json:"name"`
+	Inputs  []paramSpec `json:"inputs"`
+	Outputs []paramSpec `json:"outputs"`
+}
+
+// unnamed are the types of entry that have no selector.
+var unnamed = []string{"constructor", "fallback", "receive"}
+
+func (d *Dictionary) addEntry(spec entrySpec) (err error) {
+	if slices.Contains(unnamed, spec.Type) {
+		return nil
+	}
+	if !identifier.MatchString(spec.Name) {
+		return fmt.Errorf("%.40q is not a name for a %.20q entry", spec.Name, spec.Type)
+	}
+	e := entry{name: spec.Name}
+	if e.inputs, err = parseParams(spec.Inputs, 0); err == nil {
+		e.outputs, err = parseParams(spec.Outputs, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("in %s: %w", spec.Name, err)
+	}
+	topic := vm.Keccak([]byte(e.name + tupleOf(e.inputs).name))
+	id := selector(topic[:])
+	switch spec.Type {
+	case "function", "":
+		d.functions[id] = append(d.functions[id], e)
+	case "error":
+		d.errors[id] = append(d.errors[id], e)
+	case "event":
+		d.events[topic] = append(d.events[topic], e)
+	default:
+		return fmt.Errorf("%s has type %.20q, not function, event or error", spec.Name, spec.Type)
+	}
+	return nil
+}
+
+// Decoded is a call, an event or an error with its arguments.
+type Decoded struct {
+	Name    string `json:"name"`
+	Args    []Arg  `json:"args"`
+	outputs []param
+}
+
+// Call decodes a call's input. It returns nil if no function fits.
+func (d *Dictionary) Call(input []byte) *Decoded { return bySelector(d.functions, input) }
+
+// Error decodes the output of a revert. It returns nil if no error fits.
+func (d *Dictionary) Error(output []byte) *Decoded { return bySelector(d.errors, output) }
+
+func bySelector(entries map[selector][]entry, data []byte) *Decoded {
+	if len(data) < selectorSize {
+		return nil
+	}
+	for _, e := range slices.Backward(entries[selector(data)]) {
+		if args, ok := decode(e.inputs, data[selectorSize:]); ok {
+			return &Decoded{e.name, args, e.outputs}
+		}
+	}
+	return nil
+}
+
+// Returns decodes what a call returned. It returns nil if that does not fit.
+func (c *Decoded) Returns(output []byte) []Arg {
+	if args, ok := decode(c.outputs, output); ok && len(args) > 0 {
+		return args
+	}
+	return nil
+}
+
+// Event decodes a log. It returns nil if no event fits.
+func (d *Dictionary) Event(l larchain.Log) *Decoded {
+	if len(l.Topics) == 0 {
+		return nil
+	}
+	for _, e := range slices.Backward(d.events[l.Topics[0]]) {
+		if args, ok := decodeEvent(e.inputs, l.Topics[1:], l.Data); ok {
+			return &Decoded{Name: e.name, Args: args}
+		}
+	}
+	return nil
+}
+
+func decodeEvent(params []param, topics []larchain.Hash, data []byte) ([]Arg, bool) {
+	inData := slices.DeleteFunc(slices.Clone(params), func(p param) bool { return p.indexed })
+	args, ok := decode(inData, data)
+	if !ok || len(params)-len(inData) != len(topics) {
+		return nil, false
+	}
+	var d decoder
+	for i, p := range params {
+		if !p.indexed {
+			continue
+		}
+		value := "hash " + topics[0].String() // all that a log keeps of a longer value
+		if p.typ.kind <= kindFixedBytes {
+			value = d.word(p.typ, topics[0][:])
+		}
+		args, topics = slices.Insert(args, i, Arg{p.name, p.typ.name, value}), topics[1:]
+	}
+	return args, !d.failed
+}

@@ -1,0 +1,168 @@
+package abi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/textfile"
+)
+
+// maxFileSize leaves room for a compiler's whole output.
+const maxFileSize = 256 << 20
+
+var errNoABI = errors.New(`no ABI found: expected a JSON list of entries, a compiler's artifact with an "abi" field, or one signature a line`)
+
+// Load adds the ABIs in a file, or in the .json and .abi files below a folder.
+func (d *Dictionary) Load(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return d.loadFile(path)
+	}
+	found := false
+	// The trailing separator makes the walk follow a link to a folder.
+	err := filepath.WalkDir(path+string(filepath.Separator), func(name string, e fs.DirEntry, err error) error {
+		if ext := strings.ToLower(filepath.Ext(name)); err != nil || e.IsDir() || ext != ".json" && ext != ".abi" {
+			return err
+		}
+		if err = d.loadFile(name); errors.Is(err, errNoABI) {
+			return nil
+		}
+		found = true
+		return err
+	})
+	if err == nil && !found {
+		return fmt.Errorf("%s has no .json or .abi file with an ABI", path)
+	}
+	return err
+}
+
+func (d *Dictionary) loadFile(path string) error {
+	text, err := textfile.Read(path, maxFileSize)
+	if err != nil {
+		return err
+	}
+	if err := d.Add(text); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Add adds the ABIs in a text. That is JSON with ABIs anywhere in it, as
+// compilers, frameworks and explorers write them; or what solc --abi prints; or
+// signatures, one a line.
+func (d *Dictionary) Add(text []byte) error {
+	var f finder
+	var err error
+	if start := bytes.TrimSpace(text); len(start) > 0 && bytes.ContainsAny(start[:1], `[{"`) {
+		err = f.inJSON(text)
+	} else {
+		err = f.inLines(string(text))
+	}
+	if err != nil {
+		return err
+	}
+	if len(f.specs) == 0 {
+		return errNoABI
+	}
+	for _, spec := range f.specs {
+		if err := d.addEntry(spec); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A finder collects entries.
+type finder struct{ specs []entrySpec }
+
+var (
+	// remark matches the lines that say nothing: comments, and solc's headings.
+	remark = regexp.MustCompile(`^(#.*|//.*|=======.*|Contract JSON ABI|)$`)
+	// script matches a line that starts an ABI in JavaScript or TypeScript.
+	script = regexp.MustCompile(`^(import|export|const|let|var|module\.exports)\b`)
+)
+
+func (f *finder) inLines(text string) error {
+	for i, line := range textfile.Lines(text) {
+		var err error
+		switch line = strings.TrimSpace(line); {
+		case remark.MatchString(line):
+		case script.MatchString(line):
+			err = errors.New("this is JavaScript; save the ABI as JSON, with JSON.stringify(abi)")
+		case line[0] == '[':
+			err = f.inJSON([]byte(line))
+		default:
+			err = f.inSignature(line)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+func (f *finder) inSignature(text string) error {
+	spec, err := parseSignature(text)
+	f.specs = append(f.specs, spec)
+	return err
+}
+
+func (f *finder) inJSON(text []byte) error {
+	var value any
+	if err := textfile.UnmarshalJSON(text, &value); err != nil {
+		return err
+	}
+	return f.inValue(value, true)
+}
+
+// inValue searches decoded JSON. Strings count only where an ABI is expected,
+// since artifacts also hold source code.
+func (f *finder) inValue(value any, expected bool) error {
+	switch v := value.(type) {
+	case string:
+		if expected && strings.HasPrefix(strings.TrimSpace(v), "[") {
+			return f.inJSON([]byte(v))
+		} else if expected && declaration.MatchString(v) {
+			return f.inSignature(v)
+		}
+	case []any:
+		for _, element := range v {
+			if err := f.inValue(element, expected); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		return f.inObject(v, expected)
+	}
+	return nil
+}
+
+func (f *finder) inObject(object map[string]any, expected bool) error {
+	if list, ok := object["abi"]; ok {
+		return f.inValue(list, true)
+	}
+	_, hasInputs := object["inputs"]
+	if kind, _ := object["type"].(string); expected && (hasInputs || kind == "function") || hasInputs && kind != "" {
+		var spec entrySpec
+		text, err := json.Marshal(object)
+		if err == nil {
+			err = json.Unmarshal(text, &spec)
+		}
+		f.specs = append(f.specs, spec)
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		if err := f.inValue(object[key], key == "result" || key == "ABI"); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// A BlockTag is a block argument: a hex number, a block's hash, "earliest", or
+// one of the words for the newest block. The zero BlockTag is "latest".
+type BlockTag struct {
+	number *uint64
+	hash   *larchain.Hash
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (t *BlockTag) UnmarshalText(text []byte) error {
+	*t = BlockTag{}
+	switch string(text) {
+	case "latest", "pending", "safe", "finalized":
+		return nil
+	case "earliest":
+		t.number = new(uint64)
+		return nil
+	}
+	if len(text) > len("0xffffffffffffffff") {
+		t.hash = new(larchain.Hash)
+		return t.hash.UnmarshalText(text)
+	}
+	t.number = new(uint64)
+	return (*larchain.Quantity)(t.number).UnmarshalText(text)
+}
+
+// String names the block as go-ethereum's errors do.
+func (t BlockTag) String() string {
+	switch {
+	case t.number != nil:
+		return fmt.Sprintf("#%d", *t.number)
+	case t.hash != nil:
+		return t.hash.String()
+	}
+	return "latest"
+}
+
+// Resolve returns the number of the block that the tag names.
+func (t BlockTag) Resolve(ctx context.Context, b query.Backend) (uint64, error) {
+	switch {
+	case t.number != nil:
+		return *t.number, nil
+	case t.hash == nil:
+		return b.Newest(ctx)
+	}
+	at, err := b.Locate(ctx, *t.hash)
+	if err == nil && at.Index != query.WholeBlock {
+		err = query.Refuse(query.NotFound, "%v is the hash of a transaction, not of a block", t.hash)
+	}
+	return at.Block, err
+}

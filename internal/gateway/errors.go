@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// withRefusals gives a method's refusals, and its stream's, their JSON-RPC form.
+func withRefusals(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		result, err := method(ctx, p)
+		if stream, ok := result.(jsonrpc.Stream); ok {
+			result = jsonrpc.Stream(func(ctx context.Context, w io.Writer) error { return rpcError(stream(ctx, w)) })
+		}
+		return result, rpcError(err)
+	}
+}
+
+func rpcError(err error) error {
+	refusal, refused := errors.AsType[*query.Refusal](err)
+	switch {
+	case !refused:
+		return err
+	case errors.Is(err, query.ErrGenesis):
+		return jsonrpc.Errorf(jsonrpc.CodeServer, "%s", refusal.Detail)
+	}
+	return &jsonrpc.Error{
+		Code:    jsonrpc.CodeUnavailable,
+		Message: refusal.Error(),
+		Data:    map[string]query.Reason{"reason": refusal.Reason},
+	}
+}
+
+// unprovable returns the common methods that need the state outside a block's
+// witness, or a way to reach block producers. Each refuses, and says why.
+func unprovable() jsonrpc.Methods {
+	methods := jsonrpc.Methods{}
+	for _, name := range []string{
+		"eth_call", "eth_estimateGas", "eth_getBalance", "eth_getCode", "eth_getProof", "eth_getStorageAt",
+		"eth_getTransactionCount", "eth_sendRawTransaction", "eth_sendTransaction", "debug_traceCall",
+	} {
+		methods[name] = func(context.Context, jsonrpc.Params) (any, error) {
+			return nil, query.Refuse(query.Unsupported, "%s needs a full node; only past blocks can be verified here", name)
+		}
+	}
+	return methods
+}

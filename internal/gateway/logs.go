@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/pipeline"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// Limits on eth_getLogs, which replays every block of its range.
+const (
+	maxLogBlocks = 128
+	maxLogs      = 50_000
+)
+
+// anyOf is one value or a list of them. Empty, it matches everything.
+type anyOf[T comparable] []T
+
+func (a *anyOf[T]) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		text = slices.Concat([]byte("["), text, []byte("]"))
+	}
+	return json.Unmarshal(text, (*[]T)(a))
+}
+
+func (a anyOf[T]) matches(v T) bool { return len(a) == 0 || slices.Contains(a, v) }
+
+type logFilter struct {
+	BlockHash *hash          `json:"blockHash"`
+	From      BlockTag       `json:"fromBlock"`
+	To        BlockTag       `json:"toBlock"`
+	Address   anyOf[address] `json:"address"`
+	Topics    []anyOf[hash]  `json:"topics"`
+}
+
+func (f *logFilter) matches(l logShape) bool {
+	if !f.Address.matches(l.Address) || len(f.Topics) > len(l.Topics) {
+		return false
+	}
+	for i, topic := range f.Topics {
+		if !topic.matches(l.Topics[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// blocks returns the numbers of the blocks that the filter covers.
+func (f *logFilter) blocks(ctx context.Context, b query.Backend) ([]uint64, error) {
+	if f.BlockHash != nil {
+		f.From = BlockTag{hash: f.BlockHash}
+		f.To = f.From
+	}
+	first, err := f.From.Resolve(ctx, b)
+	last := first
+	if err == nil && f.To != f.From {
+		last, err = f.To.Resolve(ctx, b)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case first > last:
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
+	case last-first >= maxLogBlocks:
+		return nil, query.Refuse(query.TooLarge, "eth_getLogs covers at most %d blocks at a time", maxLogBlocks)
+	}
+	numbers := make([]uint64, last-first+1)
+	for i := range numbers {
+		numbers[i] = first + uint64(i)
+	}
+	return numbers, nil
+}
+
+func (a api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var filter logFilter
+	if err := p.Read(1, &filter); err != nil {
+		return nil, err
+	}
+	numbers, err := filter.blocks(ctx, a.backend)
+	if err != nil {
+		return nil, err
+	}
+	type found struct {
+		block *query.Block
+		err   error
+	}
+	replay := func(ctx context.Context, number uint64) found {
+		b, err := a.backend.Replay(ctx, number, query.AllTransactions)
+		return found{b, err}
+	}
+	logs := []logShape{}
+	for f := range pipeline.Map(ctx, slices.Values(numbers), batchWindow, replay) {
+		if errors.Is(f.err, query.ErrUnknown) {
+			break // past the end of the chain
+		} else if f.err != nil {
+			return nil, f.err
+		}
+		for _, l := range slices.Concat(each(f.block, logsOf)...) {
+			if filter.matches(l) {
+				logs = append(logs, l)
+			}
+		}
+		if len(logs) > maxLogs {
+			return nil, query.Refuse(query.TooLarge, "more than %d logs match; ask for fewer blocks", maxLogs)
+		}
+	}
+	return logs, nil
+}

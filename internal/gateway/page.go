@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"net/http"
+
+	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/view"
+)
+
+//go:embed web
+var web embed.FS
+
+// page serves the page's files. Its policy lets a browser run nothing else, and
+// turn no string into markup, whatever a contract puts in a revert.
+func page() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "+
+			"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'")
+		w.Header().Set("Cache-Control", "no-cache")
+		http.ServeFileFS(w, r, web, "web"+r.URL.Path)
+	})
+}
+
+// pageMethods are what the page asks. Each takes a target as text.
+func (a api) pageMethods() jsonrpc.Methods {
+	return jsonrpc.Methods{
+		"tracewell_explain":     a.explain,
+		"tracewell_getSteps":    a.steps,
+		"tracewell_getEvidence": a.evidence,
+	}
+}
+
+// find reads the target and any further arguments, and replays the target.
+func (a api) find(ctx context.Context, p jsonrpc.Params, more ...any) (*query.Result, error) {
+	var target query.Target
+	if err := p.Read(1+len(more), append([]any{&target}, more...)...); err != nil {
+		return nil, err
+	}
+	result, err := query.Find(ctx, a.backend, target)
+	if errors.Is(err, query.ErrUnknown) {
+		err = query.Refuse(query.NotFound, "the chain has no %v", target)
+	}
+	return result, err
+}
+
+// An explanation has either one transaction in full, or a block's in brief.
+type explanation struct {
+	Root        string             `json:"root"`
+	Labels      map[address]string `json:"labels"`
+	Number      uint64             `json:"number"`
+	Hash        hash               `json:"hash"`
+	Time        uint64             `json:"time"`
+	TxCount     int                `json:"txCount"`
+	Transaction *view.Transaction  `json:"transaction,omitempty"`
+	Summaries   []view.Summary     `json:"summaries,omitempty"`
+}
+
+func (a api) explain(ctx context.Context, p jsonrpc.Params) (any, error) {
+	r, err := a.find(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	h := r.Block.Header
+	e := explanation{Root: a.root, Labels: a.names.Labels, Number: h.Number, Hash: h.Hash(), Time: h.Time, TxCount: h.TxCount}
+	if r.Index != query.WholeBlock {
+		e.Transaction, err = view.Explain(r.Block.Executions[r.Index], a.names)
+		return e, query.RefuseLarge(err)
+	}
+	for _, x := range r.Executions() {
+		e.Summaries = append(e.Summaries, view.Summarize(x, a.names))
+	}
+	return e, nil
+}
+
+func (a api) steps(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var (
+		path string
+		skip int
+	)
+	r, err := a.find(ctx, p, &path, &skip)
+	if err != nil {
+		return nil, err
+	}
+	if r.Index == query.WholeBlock || skip < 0 {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "steps need a transaction, a call's path and a count from 0")
+	}
+	return view.Steps(r.Block.Executions[r.Index], path, skip)
+}
+
+// evidence gives the file in base64.
+func (a api) evidence(ctx context.Context, p jsonrpc.Params) (any, error) {
+	r, err := a.find(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	if r.Block.Evidence == nil {
+		return nil, query.Refuse(query.Unsupported, "this node answers from its own state; ask a gateway for evidence")
+	}
+	return r.Block.Evidence(r.Index)
+}

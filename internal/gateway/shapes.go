@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// The results of the reading methods, in go-ethereum's shapes. Fields for what
+// Larchain lacks (mining, fees, signatures) are zero, since ethers requires them.
+
+type (
+	hash     = larchain.Hash
+	address  = larchain.Address
+	quantity = larchain.Quantity
+)
+
+type blockShape[Tx any] struct {
+	Number       quantity       `json:"number"`
+	Hash         hash           `json:"hash"`
+	ParentHash   hash           `json:"parentHash"`
+	Timestamp    quantity       `json:"timestamp"`
+	GasLimit     quantity       `json:"gasLimit"`
+	GasUsed      quantity       `json:"gasUsed"`
+	StateRoot    hash           `json:"stateRoot"`
+	TxRoot       hash           `json:"transactionsRoot"`
+	ReceiptRoot  hash           `json:"receiptsRoot"`
+	Miner        address        `json:"miner"`
+	Difficulty   quantity       `json:"difficulty"`
+	ExtraData    larchain.Bytes `json:"extraData"`
+	Uncles       [0]hash        `json:"uncles"`
+	Transactions []Tx           `json:"transactions"`
+}
+
+func blockOf[Tx any](b *query.Block, txs []Tx) blockShape[Tx] {
+	h := b.Header
+	return blockShape[Tx]{
+		Number: quantity(h.Number), Hash: h.Hash(), ParentHash: h.ParentHash, Timestamp: quantity(h.Time),
+		GasLimit: larchain.MaxBlockGas, GasUsed: quantity(h.GasUsed),
+		StateRoot: h.StateRoot, TxRoot: h.TxRoot, ReceiptRoot: h.ReceiptRoot, Transactions: txs,
+	}
+}
+
+// A place is a transaction that was run, with the fields that say where.
+type place struct {
+	BlockHash   hash     `json:"blockHash"`
+	BlockNumber quantity `json:"blockNumber"`
+	Index       quantity `json:"transactionIndex"`
+	txHash      hash
+	x           *vm.Execution
+}
+
+func placeIn(b *query.Block, index int) place {
+	return place{b.Header.Hash(), quantity(b.Header.Number), quantity(index), b.TxHashes[index], b.Executions[index]}
+}
+
+// each returns the shape of every transaction of a block that was run whole.
+func each[T any](b *query.Block, shape func(place) T) []T {
+	shapes := make([]T, len(b.Executions))
+	for i := range shapes {
+		shapes[i] = shape(placeIn(b, i))
+	}
+	return shapes
+}
+
+type transactionShape struct {
+	place
+	Hash     hash           `json:"hash"`
+	From     address        `json:"from"`
+	To       *address       `json:"to"`
+	Nonce    quantity       `json:"nonce"`
+	Gas      quantity       `json:"gas"`
+	GasPrice quantity       `json:"gasPrice"`
+	Value    string         `json:"value"`
+	Input    larchain.Bytes `json:"input"`
+	Type     quantity       `json:"type"`
+	ChainID  quantity       `json:"chainId"`
+	V        quantity       `json:"v"`
+	R        quantity       `json:"r"`
+	S        quantity       `json:"s"`
+}
+
+func transactionOf(p place) transactionShape {
+	tx := p.x.Tx
+	return transactionShape{
+		place: p, Hash: p.txHash, From: tx.From, To: tx.To, Nonce: quantity(tx.Nonce), Gas: quantity(tx.Gas),
+		Value: tx.Value.Hex(), Input: tx.Input, ChainID: larchain.ChainID,
+	}
+}
+
+type receiptShape struct {
+	place
+	TxHash            hash           `json:"transactionHash"`
+	From              address        `json:"from"`
+	To                *address       `json:"to"`
+	ContractAddress   *address       `json:"contractAddress"`
+	Status            quantity       `json:"status"`
+	GasUsed           quantity       `json:"gasUsed"`
+	CumulativeGasUsed quantity       `json:"cumulativeGasUsed"`
+	EffectiveGasPrice quantity       `json:"effectiveGasPrice"`
+	Type              quantity       `json:"type"`
+	Logs              []logShape     `json:"logs"`
+	LogsBloom         larchain.Bytes `json:"logsBloom"`
+}
+
+func receiptOf(p place) receiptShape {
+	tx, receipt := p.x.Tx, p.x.Receipt
+	r := receiptShape{
+		place: p, TxHash: p.txHash, From: tx.From, To: tx.To,
+		GasUsed: quantity(receipt.GasUsed), CumulativeGasUsed: quantity(p.x.CumulativeGas),
+		Logs: logsOf(p), LogsBloom: bloom(receipt.Logs),
+	}
+	if !receipt.Failed {
+		r.Status = 1
+	}
+	if tx.To == nil {
+		r.ContractAddress = new(vm.CreateAddress(tx.From, tx.Nonce))
+	}
+	return r
+}
+
+// bloom returns Ethereum's 2,048-bit filter of the logs' addresses and topics.
+func bloom(logs []larchain.Log) []byte {
+	filter := make([]byte, 256)
+	add := func(entry []byte) {
+		digest := vm.Keccak(entry)
+		for i := 0; i < 6; i += 2 {
+			bit := (int(digest[i])<<8 | int(digest[i+1])) % (8 * len(filter))
+			filter[len(filter)-1-bit/8] |= 1 << (bit % 8)
+		}
+	}
+	for _, l := range logs {
+		add(l.Address[:])
+		for _, topic := range l.Topics {
+			add(topic[:])
+		}
+	}
+	return filter
+}
+
+type logShape struct {
+	place
+	TxHash   hash           `json:"transactionHash"`
+	LogIndex quantity       `json:"logIndex"`
+	Address  address        `json:"address"`
+	Topics   []hash         `json:"topics"`
+	Data     larchain.Bytes `json:"data"`
+	Removed  bool           `json:"removed"`
+}
+
+func logsOf(p place) []logShape {
+	logs := make([]logShape, len(p.x.Receipt.Logs))
+	for i, l := range p.x.Receipt.Logs {
+		logs[i] = logShape{
+			place: p, TxHash: p.txHash, LogIndex: quantity(p.x.FirstLog + i),
+			Address: l.Address, Topics: append([]hash{}, l.Topics...), Data: l.Data,
+		}
+	}
+	return logs
+}

@@ -1,0 +1,25 @@
+// What a transaction left changed.
+
+import { address, el, grouped, plural, short, table } from "./dom.js";
+
+const amount = (signed) => el(signed.startsWith("-") ? "span.loss" : "span.gain", grouped(signed));
+
+const word = (hex) => hex.replace(/^0x0+(?=.)/, "0x");
+
+const arrow = (before, after) => [el("span.quiet", before, " → "), after];
+
+function lines(c) {
+  return [
+    c.balance && ["balance", amount(c.balance)],
+    c.nonce && ["nonce", arrow(c.nonce.before, c.nonce.after)],
+    c.codeSize && ["code", `${plural(c.codeSize, "byte")} deployed`],
+    ...(c.tokens ?? []).map((t) => [["token ", address(t.token)], [amount(t.amount), el("span.quiet", " by its events")]]),
+    ...(c.storage ?? []).map((s) => [el("span", { title: s.slot }, `slot ${short(word(s.slot))}`), arrow(word(s.before), word(s.after))]),
+  ].filter(Boolean);
+}
+
+export function changes(list) {
+  const rows = list.map((c) => lines(c).map(([what, how], i) =>
+    el(i ? "tr.continued" : "tr", el("td", i === 0 && address(c.address)), el("td", what), el("td", how))));
+  return el("section.card", el("div.heading", el("h2", "Net changes")), table(["Account", "What", "Change"], rows));
+}

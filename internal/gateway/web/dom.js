@@ -1,0 +1,58 @@
+// Building blocks. Strings become text nodes and never markup.
+
+/** Makes an element from "tag.class.class", optional properties, and children. */
+export function el(spec, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes);
+  if (children[0]?.constructor === Object) Object.assign(element, children.shift());
+  for (const child of children.flat(Infinity)) {
+    if (child || child === 0) element.append(child);
+  }
+  return element;
+}
+
+export const button = (label, onclick) => el("button", { type: "button", onclick }, label);
+
+/** Groups the digits of a number, or of a decimal string of any size. */
+export const grouped = (n) => String(n).replace(/\B(?=(\d{3})+$)/g, ",");
+
+export const plural = (n, noun) => `${grouped(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export const short = (hex) => (hex.length > 24 ? `${hex.slice(0, 8)}…${hex.slice(-4)}` : hex);
+
+export const byteLength = (hex) => hex.length / 2 - 1;
+
+const labels = new Map();
+
+export function setLabels(byAddress) {
+  for (const [hex, label] of Object.entries(byAddress ?? {})) labels.set(hex, label);
+}
+
+export const nameOf = (hex) => labels.get(hex) ?? short(hex);
+
+/** Shows an address in brief, with a colour of its own so that the eye can follow it. */
+export function address(hex) {
+  const element = el("span.address", { title: hex }, nameOf(hex));
+  element.style.setProperty("--hue", parseInt(hex.slice(-6), 16) % 360);
+  return element;
+}
+
+export const fullAddress = (hex) => (labels.has(hex) ? `${hex} (${labels.get(hex)})` : hex);
+
+/** Lists [name, value] pairs, without those that have no value. */
+export const fields = (pairs) =>
+  el("dl", pairs.filter(([, value]) => value).map(([name, value]) => [el("dt", name), el("dd", value)]));
+
+export const table = (headings, rows) =>
+  el("div.scroll", el("table", el("thead", el("tr", headings.map((h) => el("th", h)))), el("tbody", rows)));
+
+/** Runs an action, and shows its failure in place. */
+export async function reporting(place, action) {
+  place.querySelector(":scope > .problem")?.remove();
+  try {
+    await action();
+  } catch (error) {
+    place.append(el("p.problem", { role: "alert" }, error.message));
+  }
+}

@@ -1,0 +1,126 @@
+// The page's address says what it shows: #TARGET, or #TARGET/PATH for one call.
+
+import { changes } from "./changes.js";
+import { button, el, fields, fullAddress, grouped, plural, reporting, setLabels, short, table, address } from "./dom.js";
+import { call } from "./rpc.js";
+import { CallTree } from "./tree.js";
+
+const main = document.getElementById("main");
+const input = document.getElementById("target");
+
+/** What is shown or being loaded: its target, and its call tree once it has one. */
+let current = {};
+
+async function route() {
+  const [target, path] = location.hash.slice(1).split("/");
+  if (target !== current.target) {
+    const mine = (current = { target });
+    input.value = target;
+    document.title = target ? `${short(target)} · Tracewell` : "Tracewell";
+    main.replaceChildren(el("p.waiting", { role: "status" }, "Fetching and verifying…"));
+    const content = await (target ? load(mine) : welcome()).catch(problem);
+    if (mine !== current) return;
+    main.replaceChildren(...content);
+  }
+  if (path) current.tree?.select(path);
+}
+
+function reload() {
+  current = {};
+  route();
+}
+
+async function welcome() {
+  const newest = el("p");
+  call("eth_blockNumber").then(
+    (hex) => newest.append("The newest block that can be traced is ", el("a", { href: `#${Number(hex)}` }, grouped(Number(hex))), "."),
+    (error) => newest.append(`The network did not answer: ${error.message}`),
+  );
+  input.focus();
+  return [el("section.card.message", el("h1", "Trace a past transaction"),
+    el("p", "Enter a transaction's hash, a position such as ", el("code", "120:3"), ", or a block's number."), newest)];
+}
+
+function problem(error) {
+  return [el("section.card.message.refused", { role: "alert" },
+    el("h1", error.reason ? ["Refused: ", el("code", error.reason)] : "That did not work"),
+    el("p", error.message), button("Try again", reload))];
+}
+
+async function load(shown) {
+  const e = await call("tracewell_explain", shown.target);
+  setLabels(e.labels);
+  const tx = e.transaction;
+  if (!tx) return [verdict(e), blockSummary(e), transactionList(e)];
+  shown.tree = new CallTree(tx.root, shown.target, `${e.number}:${tx.index}`);
+  return [verdict(e), transactionSummary(e, shown.tree), shown.tree.element, changes(tx.changes)];
+}
+
+function verdict(e) {
+  if (!e.root) {
+    return el("section.verdict.unproved", el("p", el("strong", "Not verified. "), "This node replayed it from its own state, without proofs."));
+  }
+  const position = e.transaction ? `${e.number}:${e.transaction.index}` : `${e.number}`;
+  const element = el("section.verdict",
+    el("p", el("strong", "✓ Verified by this gateway "), `against ${e.root}. `,
+      el("span.quiet", "Your browser checked nothing. Names are decoded, not proved.")),
+    button("Download evidence", () => reporting(element, () => downloadEvidence(position))));
+  return element;
+}
+
+async function downloadEvidence(position) {
+  const bytes = Uint8Array.from(atob(await call("tracewell_getEvidence", position)), (c) => c.charCodeAt(0));
+  const href = URL.createObjectURL(new Blob([bytes]));
+  el("a", { href, download: `${position.replace(":", "-")}.evidence` }).click();
+  URL.revokeObjectURL(href);
+}
+
+const time = (e) => new Date(e.time * 1000).toISOString().replace("T", " ").replace(".000Z", " UTC");
+
+const status = (tx) => (tx.error ? el("span.tag.bad", "failed") : el("span.tag.good", "succeeded"));
+
+function neighbours(noun, previous, next) {
+  return el("nav", { ariaLabel: `Other ${noun}s` },
+    previous && el("a", { href: `#${previous}`, rel: "prev" }, "← Previous"),
+    next && el("a", { href: `#${next}`, rel: "next" }, "Next →"));
+}
+
+function transactionSummary(e, tree) {
+  const tx = e.transaction;
+  const others = neighbours("transaction", tx.index > 0 && `${e.number}:${tx.index - 1}`, tx.index + 1 < e.txCount && `${e.number}:${tx.index + 1}`);
+  return el("section.card", el("div.heading", el("h1", `Transaction ${e.number}:${tx.index}`), status(tx), others),
+    fields([
+      ["Hash", el("code", tx.hash)],
+      ["Block", [el("a", { href: `#${e.number}` }, grouped(e.number)), ` · ${time(e)} · ${plural(e.txCount, "transaction")}`]],
+      ["From", el("code", fullAddress(tx.from))],
+      [tx.to ? "To" : "Creates", el("code", fullAddress(tx.root.to))],
+      ["Gas", `${grouped(tx.gasUsed)} of ${grouped(tx.gasLimit)}`],
+      ["Failure", tx.error && tree.cause()],
+    ]));
+}
+
+function blockSummary(e) {
+  return el("section.card", el("div.heading", el("h1", `Block ${grouped(e.number)}`), neighbours("block", e.number > 1 && e.number - 1, e.number + 1)),
+    fields([["Hash", el("code", e.hash)], ["Time", time(e)]]));
+}
+
+function transactionList(e) {
+  const rows = (e.summaries ?? []).map((tx) => el("tr",
+    el("td", el("a", { href: `#${tx.hash}` }, `${e.number}:${tx.index}`)),
+    el("td", status(tx)),
+    el("td", address(tx.from)),
+    el("td", tx.to ? address(tx.to) : "new contract"),
+    el("td", tx.function?.name),
+    el("td", grouped(tx.gasUsed))));
+  return el("section.card", el("div.heading", el("h2", plural(e.txCount, "transaction"))),
+    rows.length > 0 && table(["Position", "Status", "From", "To", "Function", "Gas"], rows));
+}
+
+document.getElementById("lookup").onsubmit = (event) => {
+  event.preventDefault();
+  const hash = `#${input.value.trim()}`;
+  if (hash === location.hash) reload();
+  else location.hash = hash;
+};
+addEventListener("hashchange", route);
+route();

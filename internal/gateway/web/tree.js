@@ -1,0 +1,163 @@
+// The call tree. A call's rows are built when it is first opened, so a
+// transaction with tens of thousands of calls shows at once.
+
+import { details } from "./details.js";
+import { button, el, grouped, nameOf } from "./dom.js";
+import { event, failure, invocation, logArgs, returned } from "./format.js";
+
+/** The tree starts open to the depth at which it has at most this many rows. */
+const openRows = 400;
+
+/** A call or a log, with its place in the tree and, once shown, its elements. */
+class Node {
+  constructor({ call, log }, parent, all) {
+    Object.assign(this, { call, log, parent, depth: parent ? parent.depth + 1 : 0 });
+    all.push(this);
+    this.children = (call?.entries ?? []).map((entry) => new Node(entry, this, all));
+  }
+
+  /** All that a search looks at, in lower case. */
+  get text() {
+    const { call: c, log } = this;
+    const decoded = (d) => d && [d.name, d.args.map((arg) => [arg.name, arg.value])];
+    const parts = () => log
+      ? ["emit", log.address, nameOf(log.address), log.topics, log.data, decoded({ name: log.event?.name, args: logArgs(log) })]
+      : [c.type, c.to, nameOf(c.to), c.value, c.input, c.output, c.error, decoded(c.function), decoded(c.reason), decoded({ args: c.returns ?? [] })];
+    return (this.searchable ??= parts().flat(Infinity).join(" ").toLowerCase());
+  }
+}
+
+export class CallTree {
+  #nodes = [];
+  #matches = [];
+  #selected;
+
+  /** target is what links name, and position is what the gateway is asked for. */
+  constructor(root, target, position) {
+    this.target = target;
+    this.position = position;
+    this.root = new Node({ call: root }, null, this.#nodes);
+    this.failures = this.#nodes.filter((node) => node.call?.origin);
+    this.element = el("section.card", this.#toolbar(), el("div.scroll", el("ul.tree", this.#build(this.root))));
+    const depths = this.#nodes.map((node) => node.depth).sort((a, b) => a - b);
+    this.#openTo(Math.max(1, (depths[openRows] ?? Infinity) - 1));
+  }
+
+  /** Says where and why the whole transaction failed. */
+  cause() {
+    const origin = this.#origin();
+    return [el("code", failure(origin.call)), " in ", el("a", { href: this.#link(origin) }, `call ${origin.call.path}`)];
+  }
+
+  select(path) {
+    const node = this.#nodes.find((n) => n.call?.path === path);
+    if (node) this.#reveal(node);
+  }
+
+  #origin() {
+    let node = this.root;
+    while (!node.call.origin) node = node.children.at(-1);
+    return node;
+  }
+
+  #link(node) {
+    return `#${this.target}/${node.call.path}`;
+  }
+
+  #toolbar() {
+    const count = el("output.quiet");
+    const search = el("input", { type: "search", ariaLabel: "Search calls and logs", placeholder: "Search calls and logs", spellcheck: false });
+    const show = (step) => {
+      const n = this.#matches.length;
+      const at = step ? (this.#matches.indexOf(this.#selected) + step + n) % n : 0;
+      if (n > 0) this.#reveal(this.#matches[at]);
+      count.value = n > 0 ? `${at + 1} of ${grouped(n)}` : search.value.trim() && "no match";
+    };
+    search.oninput = () => {
+      this.#search(search.value.trim().toLowerCase());
+      show(0);
+    };
+    search.onkeydown = (e) => e.key === "Enter" && show(e.shiftKey ? -1 : 1);
+    return el("div.heading.toolbar", el("h2", "Calls"), count, search,
+      button("Expand all", () => this.#openTo(Infinity)),
+      button("Collapse all", () => this.#openTo(0)),
+      this.failures.length > 0 && button("Jump to failure", () => this.#nextFailure()));
+  }
+
+  #search(words) {
+    for (const node of this.#matches) this.#mark(node, false);
+    this.#matches = words ? this.#nodes.filter((node) => node.text.includes(words)) : [];
+    for (const node of this.#matches) this.#mark(node, true);
+  }
+
+  #mark(node, matched) {
+    node.matched = matched;
+    node.row?.classList.toggle("match", matched);
+  }
+
+  /** Goes first to the failure that ended the transaction, then to each in turn. */
+  #nextFailure() {
+    const at = this.failures.indexOf(this.#selected);
+    const node = at < 0 && this.root.call.error ? this.#origin() : this.failures[(at + 1) % this.failures.length];
+    history.replaceState(null, "", this.#link(node));
+    this.#reveal(node);
+  }
+
+  #reveal(node) {
+    const above = [];
+    for (let n = node.parent; n; n = n.parent) above.unshift(n);
+    for (const n of above) this.#setOpen(n, true);
+    this.#selected?.row.classList.remove("selected");
+    this.#selected = node;
+    node.row.classList.add("selected");
+    node.row.scrollIntoView({ block: "nearest" });
+  }
+
+  #openTo(depth) {
+    // Parents come first, so a node that should be open has been built.
+    for (const node of this.#nodes) if (node.row) this.#setOpen(node, node.depth < depth);
+  }
+
+  #setOpen(node, open) {
+    if (node.children.length === 0) return;
+    if (open && !node.list) node.row.parentNode.append((node.list = el("ul", node.children.map((child) => this.#build(child)))));
+    if (node.list) node.list.hidden = !open;
+    node.toggle.ariaExpanded = open;
+  }
+
+  #build(node) {
+    const content = node.call ? this.#callRow(node) : [el("span.toggle"), el("span.kind.emit", "EMIT"), el("span.what", event(node.log))];
+    node.row = el("div.row", content, this.#detailsButton(node));
+    this.#mark(node, Boolean(node.matched));
+    return el("li", node.row);
+  }
+
+  #callRow(node) {
+    const c = node.call;
+    const onclick = () => this.#setOpen(node, node.toggle.ariaExpanded !== "true");
+    node.toggle = node.children.length > 0
+      ? el("button.toggle", { type: "button", ariaLabel: `Calls and logs of call ${c.path}`, ariaExpanded: false, onclick })
+      : el("span.toggle");
+    return [
+      node.toggle,
+      el(c.error ? "span.kind.bad" : "span.kind", c.type),
+      el(c.rolledBack ? "span.what.undone" : "span.what", invocation(c), returned(c),
+        c.rolledBack && [" ", el("span.tag.warn", "rolled back")],
+        c.error && !c.origin && [" ", el("span.tag.bad", "passed the failure up")],
+        c.origin && el("div.failure", el("span.tag.origin", "origin"), " ", failure(c))),
+      el("span.gas", { title: `${grouped(c.ownGas)} of it in its own code` }, `${grouped(c.gasUsed)} gas`),
+      el("a.link", { href: this.#link(node), title: `Link to call ${c.path}`, ariaLabel: `Link to call ${c.path}` }, "#"),
+    ];
+  }
+
+  #detailsButton(node) {
+    let panel;
+    const onclick = () => {
+      if (panel) panel.hidden = !panel.hidden;
+      else node.row.after((panel = details(node, this.position)));
+      more.ariaExpanded = !panel.hidden;
+    };
+    const more = el("button.more", { type: "button", ariaExpanded: false, onclick }, "details");
+    return more;
+  }
+}

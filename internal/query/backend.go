@@ -1,0 +1,55 @@
+// Package query answers questions about past blocks from a [Backend].
+//
+// The light client and the archive node are both backends. The command line,
+// the Go package and JSON-RPC all ask through this package, so they give the
+// same bytes for the same question.
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// A Backend is a source of blocks that are known to be right. It is safe for
+// concurrent use. Its methods fail with a [*Refusal] when it cannot tell, and
+// with [ErrUnknown] when it knows that there is no such thing.
+type Backend interface {
+	// Newest returns the number of the newest block that the backend can give.
+	Newest(ctx context.Context) (uint64, error)
+	// Locate finds the transaction or the block that has a hash.
+	Locate(ctx context.Context, hash larchain.Hash) (Position, error)
+	// Replay returns a block with at least its first txs transactions run, or
+	// all of them if it has no more. Block 0 has a header and no transactions.
+	Replay(ctx context.Context, block uint64, txs int) (*Block, error)
+}
+
+// ErrUnknown says that a block or a transaction certainly does not exist. Only
+// a backend that holds the whole chain can know that.
+var ErrUnknown = errors.New("not found")
+
+// AllTransactions asks [Backend.Replay] for a whole block.
+const AllTransactions = larchain.MaxTransactions
+
+// WholeBlock is the index in a [Position] that names a block itself.
+const WholeBlock = -1
+
+// A Position names a transaction, or a block if Index is [WholeBlock].
+type Position struct {
+	Block uint64
+	Index int
+}
+
+// A Block is a header and what happened under it. Nobody may change it.
+type Block struct {
+	Header larchain.Header
+	// TxHashes has every transaction of the block, run or not.
+	TxHashes []larchain.Hash
+	// Executions has the transactions that were run, from the first on.
+	Executions []*vm.Execution
+	// Evidence returns a file that proves one of the executions, or the
+	// [WholeBlock]. It is nil if the backend did not work from proofs.
+	Evidence func(index int) ([]byte, error)
+}

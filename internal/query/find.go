@@ -1,0 +1,115 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// ErrGenesis refuses to trace block 0, which has no parent state.
+var ErrGenesis = Refuse(Unsupported, "genesis is not traceable")
+
+// A Result is a transaction or a whole block, replayed and ready to be traced.
+// Tracing it needs no network, and may be done many times and concurrently.
+type Result struct {
+	Block *Block
+	// Index is the transaction's place in the block, or [WholeBlock].
+	Index int
+}
+
+// Find replays all that a target needs.
+func Find(ctx context.Context, b Backend, t Target) (*Result, error) {
+	at := t.position
+	if t.byHash {
+		var err error
+		if at, err = b.Locate(ctx, t.hash); err != nil {
+			return nil, err
+		}
+	}
+	return At(ctx, b, at)
+}
+
+// At replays all that a position needs.
+func At(ctx context.Context, b Backend, at Position) (*Result, error) {
+	if at.Block == 0 {
+		return nil, ErrGenesis
+	}
+	txs := AllTransactions
+	if at.Index != WholeBlock {
+		txs = min(at.Index, AllTransactions-1) + 1
+	}
+	block, err := b.Replay(ctx, at.Block, txs)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(block.TxHashes); at.Index < WholeBlock || at.Index >= count {
+		return nil, Refuse(NotFound, "block %d has %d transactions, so none has index %d", at.Block, count, at.Index)
+	}
+	return &Result{block, at.Index}, nil
+}
+
+// Executions returns the one transaction of the result, or all of its block.
+func (r *Result) Executions() []*vm.Execution {
+	if r.Index == WholeBlock {
+		return r.Block.Executions
+	}
+	return r.Block.Executions[r.Index : r.Index+1]
+}
+
+// WriteTrace streams the JSON that debug_traceTransaction gives, or for a whole
+// block debug_traceBlockByNumber. A refusal comes before any output. In a
+// block, a transaction whose trace is refused has an error in its entry.
+func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
+	blockHash := r.Block.Header.Hash()
+	if r.Index != WholeBlock {
+		return RefuseLarge(t.Write(ctx, w, blockHash, r.Block.Executions[r.Index]))
+	}
+	if _, err := io.WriteString(w, "["); err != nil {
+		return err
+	}
+	for i, x := range r.Block.Executions {
+		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v"`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
+			return err
+		}
+		err := RefuseLarge(t.Write(ctx, &prefixWriter{w, `,"result":`}, blockHash, x))
+		if errors.Is(err, TooLarge) {
+			_, err = fmt.Fprintf(w, `,"error":%q`, err.Error())
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := io.WriteString(w, "}"); err != nil {
+			return err
+		}
+	}
+	_, err := io.WriteString(w, "]")
+	return err
+}
+
+// RefuseLarge turns a tracer's complaint about size into a refusal.
+func RefuseLarge(err error) error {
+	if errors.Is(err, tracer.ErrTooLarge) {
+		return Refuse(TooLarge, "%v", err)
+	}
+	return err
+}
+
+// A prefixWriter writes its prefix only if something follows it.
+type prefixWriter struct {
+	w      io.Writer
+	prefix string
+}
+
+func (p *prefixWriter) Write(b []byte) (int, error) {
+	if p.prefix != "" {
+		if _, err := io.WriteString(p.w, p.prefix); err != nil {
+			return 0, err
+		}
+		p.prefix = ""
+	}
+	return p.w.Write(b)
+}

@@ -1,0 +1,48 @@
+// Package textfile reads files that people have saved with an editor, a shell
+// or a spreadsheet.
+package textfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns a file of at most limit bytes as UTF-8. A byte order mark says
+// which Unicode form the file is in, and is dropped.
+func Read(path string, limit int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), limit+1))
+	if err == nil && int64(len(text)) > limit {
+		err = fmt.Errorf("%s is larger than %d bytes", path, limit)
+	}
+	return text, err
+}
+
+// Lines splits a text at each LF, CRLF or CR.
+func Lines(text string) []string {
+	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+}
+
+// UnmarshalJSON is [json.Unmarshal], with the line of a syntax error named, and
+// with numbers in untyped values kept as [json.Number].
+func UnmarshalJSON(text []byte, into any) error {
+	// Unmarshal checks the whole text, where a decoder stops after one value.
+	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(text, &struct{}{})); ok {
+		return fmt.Errorf("line %d is not valid JSON: %w", len(Lines(string(text[:max(syntax.Offset-1, 0)]))), syntax)
+	}
+	dec := json.NewDecoder(bytes.NewReader(text))
+	dec.UseNumber()
+	return dec.Decode(into)
+}
