@@ -1,0 +1,212 @@
+package admit
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+const (
+	// parallelPulls is how many pulls one batch has under way.
+	parallelPulls = 4
+	// flushBytes leaves room for a batch's blobs to unpack, so that a batch
+	// within BatchBytes is one write.
+	flushBytes = 3 * BatchBytes
+
+	// A pull is dropped when fewer than leastProgress bytes come in one spell
+	// of patience. The sender gets more of it, since there is no other after it.
+	leastProgress  = 16 << 10
+	peerPatience   = time.Second
+	senderPatience = 10 * time.Second
+)
+
+var errWithheld = errors.New("the items were not sent")
+
+// An intake pulls, verifies and stores what a peer lacks of one batch.
+type intake struct {
+	*Server
+	sources []transport.Contact
+
+	mu       sync.Mutex
+	poor     bitmap // the sources that have failed
+	gathered []item.Verified
+	size     int // of gathered
+}
+
+// run returns once every key, listed by source, is durable. Every error
+// matches one of the refusals.
+func (in *intake) run(ctx context.Context, lacking [][]item.Key) error {
+	pulls, ctx := errgroup.WithContext(ctx)
+	pulls.SetLimit(parallelPulls)
+	for source, keys := range lacking {
+		for chunk := range slices.Chunk(keys, pullKeys) {
+			pulls.Go(func() error { return in.fetch(ctx, source, chunk) })
+		}
+	}
+	if err := pulls.Wait(); err != nil {
+		return err
+	}
+	return in.keep(nil, 1)
+}
+
+// fetch gets items from a named peer for as long as that goes well, and the
+// rest from the sender.
+func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error {
+	for len(keys) > 0 {
+		var items []item.Verified
+		var err error
+		if in.usable(source) {
+			if items, err = in.pull(ctx, in.sources[source], keys, peerPatience); err != nil {
+				in.mu.Lock()
+				in.poor.set(source)
+				in.mu.Unlock()
+			}
+		} else if err = whileBusy(ctx, func() (err error) {
+			items, err = in.pull(ctx, in.sources[0], keys, senderPatience)
+			return err
+		}); err != nil {
+			return blame(err)
+		}
+		if err := in.keep(items, flushBytes); err != nil {
+			return err
+		}
+		keys = keys[len(items):]
+	}
+	return nil
+}
+
+func (in *intake) usable(source int) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return source > 0 && !in.poor.has(source) && in.cfg.Table.Has(in.sources[source])
+}
+
+// pull returns the verified items of the first keys, at least one unless it
+// also returns an error. Only one long reply at a time takes the peer's memory.
+func (in *intake) pull(ctx context.Context, from transport.Contact, keys []item.Key, patience time.Duration) ([]item.Verified, error) {
+	items, err := in.read(ctx, from, keys, pullBytes, patience)
+	if !errors.Is(err, transport.ErrTooLong) {
+		return items, err
+	}
+	select {
+	case in.large <- struct{}{}:
+		defer func() { <-in.large }()
+		return in.read(ctx, from, keys[:1], transport.MaxReply, patience)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
+	stream := in.endpoint.Load().Open(ctx, from, transport.Ask{Body: encodePull(keys), Limit: limit})
+	defer stream.Close()
+	defer closeIfSlow(stream, patience)()
+	reader := wire.NewItemReader(bufio.NewReader(stream), nil)
+	for _, key := range keys {
+		it, stub, err := reader.Next()
+		switch {
+		case errors.Is(err, io.EOF) && len(items) > 0:
+			return items, nil
+		case errors.Is(err, io.EOF):
+			return nil, errWithheld
+		case err != nil:
+			return items, err
+		}
+		header, err := in.cfg.Log.Check(it.Block, stub)
+		if err != nil {
+			return items, err
+		}
+		verified, err := item.Verify(in.cfg.Verifier, key, header, it.Parts)
+		if err != nil {
+			return items, err
+		}
+		items = append(items, verified)
+	}
+	return items, nil
+}
+
+// closeIfSlow closes a stream that stalls or drips, until stop is called.
+func closeIfSlow(stream *transport.Stream, patience time.Duration) (stop func()) {
+	var (
+		mu     sync.Mutex
+		timer  *time.Timer // nil once stopped
+		before int
+	)
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(patience, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := stream.Progress().Received; now-before < leastProgress {
+			stream.Close()
+		} else if before = now; timer != nil {
+			timer.Reset(patience)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+// keep gathers items, and stores all that are gathered once they reach a size.
+func (in *intake) keep(items []item.Verified, flushAt int) error {
+	in.mu.Lock()
+	for _, v := range items {
+		for _, p := range v.Item().Parts {
+			in.size += 1 + len(p.Data)
+			for _, blob := range p.Blobs {
+				in.size += len(blob.Bytes())
+			}
+		}
+	}
+	var flush []item.Verified
+	if in.gathered = append(in.gathered, items...); in.size >= flushAt {
+		flush, in.gathered, in.size = in.gathered, nil, 0
+	}
+	in.mu.Unlock()
+	if flush == nil {
+		return nil
+	}
+	return diskRefusal(in.cfg.Store.Put(flush))
+}
+
+func diskRefusal(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, disk.ErrFull):
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return fmt.Errorf("%w: %w", ErrFailing, err)
+}
+
+// whileBusy repeats a call to a sender that has no room for the reply yet.
+func whileBusy(ctx context.Context, call func() error) error {
+	giveUp := time.Now().Add(senderPatience)
+	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+		if err := call(); !errors.Is(err, transport.ErrBusy) || time.Now().After(giveUp) {
+			return err
+		}
+		select {
+		case <-time.After(pause + rand.N(pause)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

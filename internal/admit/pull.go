@@ -1,0 +1,30 @@
+package admit
+
+import (
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// pullBytes bounds the reply to a pull, unless that is a single item.
+const pullBytes = 1 << 20
+
+// Size returns at least the bytes that a record takes in the reply to a pull.
+func Size(rec *item.Record) int {
+	_, parts := wire.Read{}.Sizes(rec.Parts)
+	return 64 + history.StubSize + parts + 2*len(rec.Parts)
+}
+
+// encodeItems returns the reply to a pull: the items in order, up to the first
+// that get does not have or that would make the reply too long.
+func encodeItems(keys []item.Key, get func(item.Key) (*item.Record, history.Stub)) []byte {
+	w := wire.NewItemWriter(nil)
+	for i, key := range keys {
+		rec, stub := get(key)
+		if rec == nil || i > 0 && len(w.Bytes())+Size(rec) > pullBytes {
+			break
+		}
+		w.Add(rec, stub)
+	}
+	return w.Bytes()
+}

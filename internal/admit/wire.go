@@ -1,0 +1,161 @@
+// Package admit is the protocol by which items are written to a peer.
+//
+// A sender offers a batch. The peer fetches the batch's manifest, pulls the
+// items that it should hold and lacks, verifies and stores them, and only then
+// answers the offer with a signed receipt. A [Server] is the peer's side and a
+// [Sender] the bridge's. docs/protocol/writing.md specifies the messages.
+package admit
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// The requests.
+const (
+	// TypeOffer asks a peer to store a batch, and is answered with a receipt.
+	TypeOffer wire.Type = 0x28
+	// TypeManifest asks a sender what is in a batch that it has offered.
+	TypeManifest wire.Type = 0x29
+	// TypePull asks a sender or a peer for whole items.
+	TypePull wire.Type = 0x2a
+)
+
+// Limits on a batch.
+const (
+	// MaxKeys bounds its items.
+	MaxKeys = 4096
+	// MaxSources bounds the peers that it names to pull from.
+	MaxSources = 64
+	// BatchBytes is the [Size] up to which a batch costs the peer one write.
+	BatchBytes = 2 << 20
+
+	maxManifest = MaxKeys*(1+32+1) + MaxSources*28 + 16
+	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
+	// pullKeys is the most keys in one pull, which must fit a datagram.
+	pullKeys = (transport.MaxRequest - 1) / (1 + 32)
+)
+
+// A peer's reasons to refuse a whole batch.
+var (
+	// ErrBusy means that the peer has too many batches in hand.
+	ErrBusy = errors.New("peer is busy with other batches")
+	// ErrFull means that it has no room.
+	ErrFull = errors.New("peer is full")
+	// ErrUnreachable means that it could not get the manifest, the items or
+	// the history from the sender.
+	ErrUnreachable = errors.New("peer could not fetch the batch")
+	// ErrRejected means that what the sender gave it was not valid.
+	ErrRejected = errors.New("peer found the batch invalid")
+	// ErrFailing means that its disk did not take the write.
+	ErrFailing = errors.New("peer cannot write")
+)
+
+// refusals lists the answers to an offer by their first byte. Zero is a receipt.
+var refusals = [...]error{1: ErrBusy, 2: ErrFull, 3: ErrUnreachable, 4: ErrRejected, 5: ErrFailing}
+
+// A batchID is the SHA-256 of a manifest.
+type batchID [sha256.Size]byte
+
+type offer struct {
+	id batchID
+	// size is the least size of history that covers the batch.
+	size uint64
+}
+
+func (o offer) encode() []byte {
+	return binary.AppendUvarint(append([]byte{byte(TypeOffer)}, o.id[:]...), o.size)
+}
+
+func decodeOffer(r *codec.Reader) (offer, error) {
+	o := offer{r.Hash(), r.Uvarint()}
+	return o, r.Finish()
+}
+
+// A manifest lists a batch's keys, and where to get each.
+type manifest struct {
+	// sources[0] stands for the sender, and is not sent.
+	sources []transport.Contact
+	entries []entry
+}
+
+type entry struct {
+	key    item.Key
+	source int
+}
+
+func (m manifest) encode() []byte {
+	b := binary.AppendUvarint(nil, uint64(len(m.sources)-1))
+	for i := 1; i < len(m.sources); i++ {
+		b = wire.AppendContacts(b, m.sources[i:i+1])
+	}
+	for _, e := range m.entries {
+		b = binary.AppendUvarint(wire.AppendKey(b, e.key), uint64(e.source))
+	}
+	return b
+}
+
+func decodeManifest(b []byte, sender transport.Contact) (manifest, error) {
+	r := codec.NewReader(b)
+	m := manifest{sources: []transport.Contact{sender}}
+	for i := range r.Int(MaxSources) {
+		if m.sources = wire.ReadContacts(r, m.sources); len(m.sources) != i+2 {
+			r.Fail("a source is not one contact")
+		}
+	}
+	for r.Len() > 0 {
+		if m.entries = append(m.entries, entry{wire.ReadKey(r), r.Int(len(m.sources) - 1)}); len(m.entries) > MaxKeys {
+			r.Fail("too many keys")
+		}
+	}
+	return m, r.Finish()
+}
+
+func encodePull(keys []item.Key) []byte { return appendKeys([]byte{byte(TypePull)}, keys) }
+
+func decodePull(r *codec.Reader) ([]item.Key, error) {
+	var keys []item.Key
+	for r.Len() > 0 {
+		if keys = append(keys, wire.ReadKey(r)); len(keys) > pullKeys {
+			r.Fail("too many keys")
+		}
+	}
+	return keys, r.Finish()
+}
+
+// An answer is the reply to an offer that was not refused.
+type answer struct {
+	signature [ed25519.SignatureSize]byte
+	// held has a bit for each entry of the manifest, and poor for each source.
+	held, poor bitmap
+}
+
+func (a answer) encode() []byte {
+	return append(append(append([]byte{0}, a.signature[:]...), a.held...), a.poor...)
+}
+
+func decodeAnswer(reply []byte, m manifest) (answer, error) {
+	r := codec.NewReader(reply)
+	if refusal := refusals[r.Int(len(refusals)-1)]; refusal != nil {
+		return answer{}, refusal
+	}
+	var a answer
+	r.Fill(a.signature[:])
+	a.held, a.poor = r.Take(bitmapBytes(len(m.entries))), r.Take(bitmapBytes(len(m.sources)))
+	return a, r.Finish()
+}
+
+// A bitmap has element i in bit i%8 of byte i/8.
+type bitmap []byte
+
+func bitmapBytes(n int) int     { return (n + 7) / 8 }
+func newBitmap(n int) bitmap    { return make(bitmap, bitmapBytes(n)) }
+func (b bitmap) set(i int)      { b[i/8] |= 1 << (i % 8) }
+func (b bitmap) has(i int) bool { return b[i/8]>>(i%8)&1 == 1 }

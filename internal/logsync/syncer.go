@@ -1,0 +1,224 @@
+package logsync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/recent"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// fanOut is the number of peers that are told of each checkpoint. Four
+	// reach 98% of a network, and the rest hear from a neighbour's status.
+	fanOut = 4
+	// announceGap is the least time between two rounds of announcements.
+	announceGap = 250 * time.Millisecond
+	// announceTimeout is how long a peer has to acknowledge before it is replaced.
+	announceTimeout = 3 * time.Second
+
+	// A pull that is slower than hedgeAfter gets a rival, up to maxPulls.
+	hedgeAfter  = 700 * time.Millisecond
+	maxPulls    = 4
+	pullTimeout = 30 * time.Second
+	maxHints    = 16
+	// shunFor is how long the hints of a node are ignored after one came to nothing.
+	shunFor = 10 * time.Second
+
+	// With no hint to go by, a log that lacks something asks a random peer
+	// every eagerPoll at first, and any log every idlePoll.
+	eagerPoll = 500 * time.Millisecond
+	idlePoll  = 30 * time.Second
+)
+
+// Config sets up a [Syncer].
+type Config struct {
+	Log *history.Log
+	// Table supplies the peers to tell and to ask.
+	Table *routing.Table
+	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
+	Logger *slog.Logger
+}
+
+// A Syncer keeps one log current, and serves it. Route [Types] to it, and call Run.
+type Syncer struct {
+	cfg  Config
+	wake chan struct{}
+
+	mu      sync.Mutex
+	hints   []hint
+	shunned *recent.Map[netip.AddrPort, time.Time] // until
+}
+
+// A hint is a node's claim to have a log of some size.
+type hint struct {
+	from transport.Contact
+	size uint64
+}
+
+// New returns a Syncer that is not yet running.
+func New(cfg Config) *Syncer {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	return &Syncer{cfg: cfg, wake: make(chan struct{}, 1), shunned: recent.New[netip.AddrPort, time.Time](64)}
+}
+
+// Hint says that a node claims a log of some size. It never blocks.
+func (s *Syncer) Hint(from transport.Contact, size uint64) {
+	if size <= s.cfg.Log.Size() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if until, _ := s.shunned.Get(from.Addr); time.Now().Before(until) {
+		return
+	}
+	// One hint an address, and the oldest makes way, so no few nodes can crowd out the rest.
+	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.from.Addr.Addr() == from.Addr.Addr() })
+	s.hints = append(s.hints[max(len(s.hints)+1-maxHints, 0):], hint{from, size})
+	s.signal()
+}
+
+func (s *Syncer) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// nextHint takes a hint that is still news, at random.
+func (s *Syncer) nextHint() (hint, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.size <= s.cfg.Log.Size() })
+	if len(s.hints) == 0 {
+		return hint{}, false
+	}
+	i := rand.IntN(len(s.hints))
+	h := s.hints[i]
+	s.hints = slices.Delete(s.hints, i, i+1)
+	return h, true
+}
+
+// Run follows hints, polls, announces and saves the log until ctx ends, and
+// then saves it once more.
+func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
+	var tasks sync.WaitGroup
+	defer s.save()
+	defer tasks.Wait()
+	for range fanOut {
+		tasks.Go(func() { s.tell(ctx, c) })
+	}
+
+	slots := make(chan struct{}, maxPulls)
+	start := func(h hint) {
+		done := make(chan struct{})
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		tasks.Go(func() {
+			s.pull(ctx, c, h)
+			<-slots
+			close(done)
+		})
+		select {
+		case <-done:
+		case <-time.After(hedgeAfter):
+		}
+	}
+	poll, pause := time.NewTimer(0), eagerPoll
+	defer poll.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-s.wake:
+			if h, ok := s.nextHint(); ok {
+				start(h)
+				s.signal()
+			}
+		case <-poll.C:
+			s.save()
+			peer, ok := s.cfg.Table.Random()
+			if ok {
+				start(hint{from: peer})
+			}
+			if s.cfg.Log.Size() > 0 && len(s.cfg.Log.Missing()) == 0 && ok {
+				pause = eagerPoll
+				poll.Reset(idlePoll/2 + rand.N(idlePoll))
+			} else {
+				poll.Reset(pause)
+				pause = min(pause+pause/8, idlePoll)
+			}
+		}
+	}
+}
+
+func (s *Syncer) save() {
+	if err := s.cfg.Log.Sync(); err != nil {
+		s.cfg.Logger.Warn("cannot save history", "err", err)
+	}
+}
+
+func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	defer cancel()
+	log := s.cfg.Log
+	err := Pull(ctx, c, h.from, log)
+	if errors.Is(err, history.ErrConflict) {
+		s.cfg.Logger.Error("refused a checkpoint", "from", h.from.Addr, "err", err)
+	}
+	if log.Size() < h.size {
+		s.mu.Lock()
+		s.shunned.Put(h.from.Addr, time.Now().Add(shunFor))
+		s.mu.Unlock()
+	}
+	for _, epoch := range log.Missing() {
+		if err == nil || errors.Is(err, history.ErrBehind) {
+			err = log.Fill(ctx, &remote{caller: c, peer: h.from}, epoch)
+		}
+	}
+}
+
+// tell announces each new checkpoint to one partner, until that one fails: a
+// first call costs a key exchange and a round trip more than a later one.
+func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
+	var partner transport.Contact
+	for grown := s.cfg.Log.Grown(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-grown:
+		}
+		grown = s.cfg.Log.Grown()
+		for range 3 {
+			// Changing now and then lets newcomers be told too.
+			if !partner.Addr.IsValid() || rand.IntN(64) == 0 {
+				partner, _ = s.cfg.Table.Random()
+			}
+			if !partner.Addr.IsValid() || s.tellOne(ctx, c, partner) == nil {
+				break
+			}
+			partner = transport.Contact{}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(announceGap):
+		}
+	}
+}
+
+func (s *Syncer) tellOne(ctx context.Context, c routing.Caller, to transport.Contact) error {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	return Announce(ctx, c, to, s.cfg.Log.Size())
+}
