@@ -1,0 +1,71 @@
+package oracle
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+)
+
+var testEnv = vm.Env{Number: 7, Time: 1_700_000_000}
+
+// compareRandom compares one random block, and counts in seen the opcodes and
+// failures that it reached. It stops short if a stray byte is one of the three
+// opcodes that differ by design.
+func compareRandom(t *testing.T, seed uint64, seen map[string]int) {
+	before, txs := vmtest.Random(seed)
+	p := runBoth(t, testEnv, before, txs)
+	differs := false
+	for _, x := range p.executions {
+		err := x.Rerun(vm.Hooks{
+			Step: func(s *vm.Step) error {
+				name := s.Op.String()
+				differs = differs || name == "COINBASE" || name == "BLOCKHASH" || name == "SELFDESTRUCT"
+				seen[name]++
+				return nil
+			},
+			Exit: func(r *vm.Result) error {
+				seen[fmt.Sprintf("%.15v", r.Err)]++
+				return nil
+			},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !differs {
+		p.compare(t, everyOption)
+	}
+}
+
+func TestRandomPrograms(t *testing.T) {
+	seen := map[string]int{}
+	for seed := range uint64(500) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { compareRandom(t, seed, seen) })
+	}
+	want := []string{
+		"execution rever", "out of gas", "out of gas: wri", "out of gas: not", "out of gas: gas", "out of gas: max",
+		"gas uint64 over", "invalid jump de", "invalid opcode:", "stack underflow", "insufficient ba", "write protectio",
+		"return data out", "contract addres", "contract creati", "invalid code: m",
+	}
+	for _, span := range [][2]vm.Op{
+		{vm.STOP, vm.SIGNEXTEND}, {vm.LT, vm.CLZ}, {vm.KECCAK256, vm.KECCAK256}, {vm.ADDRESS, vm.EXTCODEHASH},
+		{vm.TIMESTAMP, vm.BLOBBASEFEE}, {vm.POP, vm.LOG4}, {vm.CREATE, vm.CREATE2}, {vm.STATICCALL, vm.STATICCALL},
+		{vm.REVERT, vm.INVALID},
+	} {
+		for op := span[0]; op <= span[1]; op++ {
+			want = append(want, op.String())
+		}
+	}
+	for _, name := range want {
+		if seen[name] == 0 {
+			t.Errorf("no program reached %q", name)
+		}
+	}
+}
+
+func FuzzRandomPrograms(f *testing.F) {
+	f.Add(uint64(1 << 32))
+	f.Fuzz(func(t *testing.T, seed uint64) { compareRandom(t, seed, map[string]int{}) })
+}
