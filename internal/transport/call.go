@@ -51,7 +51,11 @@ func (e *Endpoint) Call(ctx context.Context, to Contact, request []byte) (Reply,
 
 // Do is Call with more said about the reply.
 func (e *Endpoint) Do(ctx context.Context, to Contact, ask Ask) (Reply, error) {
-	s := e.Open(ctx, to, ask)
+	return e.Open(ctx, to, ask).Finish()
+}
+
+// Finish waits for the whole reply of a stream that has not been read, and closes it.
+func (s *Stream) Finish() (Reply, error) {
 	defer s.Close()
 	var parts [][]byte
 	for {

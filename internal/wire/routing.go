@@ -106,7 +106,9 @@ func SliceOf(point uint64, bits int) Slice { return Slice{point &^ (^uint64(0) >
 func (s Slice) Last() uint64 { return s.Prefix | ^uint64(0)>>s.Bits }
 
 // Contains reports whether an identity lies in the slice.
-func (s Slice) Contains(id transport.ID) bool { return s.Prefix <= uint64(id) && uint64(id) <= s.Last() }
+func (s Slice) Contains(id transport.ID) bool {
+	return s.Prefix <= uint64(id) && uint64(id) <= s.Last()
+}
 
 // Encode returns the request.
 func (s Slice) Encode() []byte {

@@ -1,0 +1,99 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/recent"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// maxBans liars are always remembered, and up to twice as many.
+	maxBans = 8192
+	// A liar's identity is banned for good. Its address is shunned only for a
+	// time: it may pass to an honest peer, and a lie proves a key, not an address.
+	shunAddress = 24 * time.Hour
+)
+
+type ban struct {
+	addr netip.AddrPort
+	at   time.Time
+}
+
+type bans struct {
+	mu    sync.Mutex
+	ids   *recent.Map[transport.ID, ban]
+	addrs *recent.Map[netip.AddrPort, time.Time]
+}
+
+func newBans() *bans {
+	return &bans{ids: recent.New[transport.ID, ban](maxBans), addrs: recent.New[netip.AddrPort, time.Time](maxBans)}
+}
+
+// add and has need b.mu.
+func (b *bans) add(id transport.ID, entry ban) {
+	b.ids.Put(id, entry)
+	b.addrs.Put(entry.addr, entry.at)
+}
+
+func (b *bans) has(c transport.Contact) bool {
+	_, banned := b.ids.Get(c.ID)
+	at, shunned := b.addrs.Get(c.Addr)
+	return banned || shunned && time.Since(at) < shunAddress
+}
+
+// IsLie reports whether an error from checking an authenticated reply shows that its sender lied.
+func IsLie(err error) bool {
+	return errors.Is(err, item.ErrInvalid) || errors.Is(err, history.ErrInvalid) || errors.Is(err, codec.ErrMalformed)
+}
+
+// Ban drops a peer, as a reply has named it, for a lie in that reply.
+func (f *Fetcher) Ban(ctx context.Context, liar transport.Contact, why error) {
+	f.bans.mu.Lock()
+	f.bans.add(liar.ID, ban{liar.Addr, time.Now()})
+	f.cfg.Observer.Banned(ctx, liar, why)
+	f.bans.mu.Unlock()
+	f.guides.drop(liar.Addr)
+}
+
+// Banned reports whether a peer has been dropped.
+func (f *Fetcher) Banned(c transport.Contact) bool {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	return f.bans.has(c)
+}
+
+// open starts a call, unless the peer is banned. Every call of a Fetcher starts here.
+func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.Ask) (*transport.Stream, error) {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	if f.bans.has(to) {
+		return nil, ErrBanned
+	}
+	f.cfg.Observer.Asked(ctx, to)
+	return f.cfg.Endpoint.Open(ctx, to, ask), nil
+}
+
+// Do is transport.Endpoint.Do for peers that are not banned.
+func (f *Fetcher) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	stream, err := f.open(ctx, to, ask)
+	if err != nil {
+		return transport.Reply{}, err
+	}
+	return f.finish(stream)
+}
+
+func (f *Fetcher) finish(stream *transport.Stream) (transport.Reply, error) {
+	reply, err := stream.Finish()
+	if err == nil && f.Banned(reply.From) {
+		return transport.Reply{}, ErrBanned
+	}
+	return reply, err
+}

@@ -1,0 +1,73 @@
+package fetch
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// A Batch is a request whose reply a wire.ItemWriter writes.
+type Batch struct {
+	Request []byte
+	// Have holds the blobs that the request names, in its order.
+	Have []item.Blob
+	// Wanted, if not nil, chooses the items that are worth checking.
+	Wanted func(item.Key) bool
+	// Each takes every item that passes. Its error ends the batch.
+	Each func(item.Verified) error
+}
+
+// Items reads a batch from one peer, and checks each item against the node's
+// log as it arrives. A lie ends the batch with item.ErrInvalid and bans the
+// peer. Items that the log cannot judge yet are passed over, and then the
+// error is history.ErrBehind. A peer may send fewer items than it was asked for.
+func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) error {
+	stream, err := f.open(ctx, from, transport.Ask{Body: b.Request})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	var behind error
+	for items := wire.NewItemReader(bufio.NewReader(stream), b.Have); ; {
+		it, stub, err := items.Next()
+		if errors.Is(err, io.EOF) {
+			return behind
+		}
+		if err == nil && b.Wanted != nil && !b.Wanted(it.Key) {
+			continue
+		}
+		var verified item.Verified
+		if err == nil {
+			verified, err = f.verify(it, stub)
+		}
+		switch {
+		case errors.Is(err, history.ErrBehind):
+			behind = err
+		case IsLie(err):
+			liar, _ := stream.Peer()
+			f.Ban(ctx, liar, err)
+			return fmt.Errorf("%w from %v: %w", item.ErrInvalid, liar, err)
+		case err != nil:
+			return err
+		default:
+			if err := b.Each(verified); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (f *Fetcher) verify(it item.Item, stub history.Stub) (item.Verified, error) {
+	header, err := f.cfg.Log.Check(it.Block, stub)
+	if err != nil {
+		return item.Verified{}, err
+	}
+	return item.Verify(f.cfg.Verifier, it.Key, header, it.Parts)
+}

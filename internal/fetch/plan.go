@@ -1,0 +1,191 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// downlink is the speed that a client's own link is taken to have, in
+	// bytes a second. More holders cannot make a fetch faster than that.
+	downlink = 50_000_000 / 8
+	// margin is the least gain for which work is moved, and the least time
+	// by which a first byte may be late.
+	margin = 15 * time.Millisecond
+	// never stands for the finishing time of a transfer that is overdue.
+	never = time.Hour
+	// crawl is the finishing time past which a fetch looks for more holders.
+	crawl = 2 * time.Second
+)
+
+func timeFor(bytes, speed int) time.Duration {
+	return min(time.Duration(bytes)*time.Second/time.Duration(max(speed, 1)), never)
+}
+
+// size returns the bytes in a span, by a holder's own account.
+func (h *holder) size(s span) (bytes int) {
+	for _, n := range h.Sizes[min(s.from, len(h.Sizes)):min(s.to, len(h.Sizes))] {
+		bytes += n
+	}
+	return bytes
+}
+
+// cost returns how long a holder would take over a new request of this size.
+func (h *holder) cost(bytes int) time.Duration {
+	return h.rtt + h.Wait + timeFor(bytes, min(h.Speed, downlink))
+}
+
+// An outlook predicts when a transfer will have delivered some of its parts.
+type outlook struct {
+	delay    time.Duration // before bytes flow on
+	speed    int
+	total    int // bytes in the whole reply
+	received int
+}
+
+// until returns the time until the first share of the reply, from 0 to 1, has come.
+func (o outlook) until(share float64) time.Duration {
+	return min(o.delay+timeFor(o.left(share), o.speed), never)
+}
+
+func (o outlook) left(share float64) int { return max(int(share*float64(o.total))-o.received, 0) }
+
+// judge goes by the holder's word at first, and then by what it does.
+func judge(h *holder, asked span, age time.Duration, p transport.Progress, now time.Time, slack time.Duration) outlook {
+	o := outlook{speed: min(h.Speed, downlink), total: h.size(asked)}
+	if p.Total == 0 {
+		expected := h.rtt + min(h.Wait, crawl)
+		if o.delay = max(expected-age, 0); age > expected+h.rtt/8+slack {
+			o.delay = never
+		}
+		return o
+	}
+	o.total, o.received, o.delay = p.Total, p.Received, now.Sub(p.Last)
+	if flowing := now.Sub(p.First); flowing > slack {
+		o.speed = int(float64(p.Received) / flowing.Seconds())
+	}
+	return o
+}
+
+// share returns how much of a transfer's reply lies before part end.
+func share(by *holder, asked span, end int) float64 {
+	return float64(by.size(span{asked.from, end})+1) / float64(by.size(asked)+1)
+}
+
+// split finds where a holder should take over the rest of a transfer, so that
+// the later of the two finishes soonest.
+func split(t *transfer, o outlook, h *holder) (at int, finish time.Duration) {
+	whole, before, rest := h.size(t.asked)+1, h.size(span{t.asked.from, t.wanted.from}), h.size(t.wanted)
+	at, finish = t.wanted.from, h.cost(rest)
+	for i := t.wanted.from + 1; i < min(t.wanted.to, len(h.Sizes)); i++ {
+		before, rest = before+h.Sizes[i-1], rest-h.Sizes[i-1]
+		if both := max(o.until(float64(before+1)/float64(whole)), h.cost(rest)); both < finish {
+			at, finish = i, both
+		}
+	}
+	return at, finish
+}
+
+// plan gives missing parts to idle holders, and moves parts from the transfer
+// that would finish last while that helps. It reports whether the fetch is
+// set to finish soon.
+func (r *run) plan(now time.Time) bool {
+	r.trim()
+	for {
+		gap, ok := r.gap()
+		if !ok {
+			break
+		}
+		h := r.cheapest(gap)
+		if h == nil {
+			return false
+		}
+		r.begin(h, gap, now)
+	}
+	// Fetches that share the link slow each other, which no other holder would mend.
+	slack := margin * time.Duration(max(1, r.f.transfers.Load()))
+	for {
+		last, o, finish, left := r.slowest(now, slack)
+		if last == nil {
+			return true
+		}
+		var thief *holder
+		at, best := 0, finish-slack-finish/8
+		for _, h := range r.holders {
+			if h.idle() {
+				if i, f := split(last, o, h); max(f, timeFor(left, downlink/int(slack/margin))) < best {
+					thief, at, best = h, i, f
+				}
+			}
+		}
+		if thief == nil {
+			return finish < crawl
+		}
+		if r.begin(thief, span{at, last.wanted.to}, now) {
+			if last.spare = at == last.wanted.from; !last.spare {
+				last.wanted.to = at
+			}
+		}
+	}
+}
+
+// trim moves each transfer past the parts that have come, and stops those with none left.
+func (r *run) trim() {
+	for _, t := range slices.Clone(r.transfers) {
+		t.wanted.to = min(t.wanted.to, r.end)
+		for t.wanted.from < t.wanted.to && r.has(t.wanted.from) {
+			t.wanted.from++
+		}
+		if t.wanted.from >= t.wanted.to {
+			r.stop(t)
+		}
+	}
+}
+
+// gap returns the first run of parts that nobody is sending. Until the head
+// tells how many parts there are, only the head itself can be a gap.
+func (r *run) gap() (span, bool) {
+	covered := func(i int) bool {
+		return r.has(i) || slices.ContainsFunc(r.transfers, func(t *transfer) bool {
+			return !t.spare && t.wanted.from <= i && i < t.wanted.to
+		})
+	}
+	gap := span{r.next(), r.end}
+	for gap.from < r.end && covered(gap.from) {
+		if gap.from++; r.next() == 0 {
+			return span{}, false
+		}
+	}
+	for gap.to = gap.from; gap.to < r.end && !covered(gap.to); {
+		gap.to++
+	}
+	return gap, gap.from < gap.to
+}
+
+func (r *run) cheapest(parts span) (best *holder) {
+	for _, h := range r.holders {
+		if h.idle() && (best == nil || h.cost(h.size(parts)) < best.cost(best.size(parts))) {
+			best = h
+		}
+	}
+	return best
+}
+
+// slowest returns the transfer that would finish last, and the bytes that all have left.
+func (r *run) slowest(now time.Time, slack time.Duration) (last *transfer, o outlook, finish time.Duration, left int) {
+	for _, t := range r.transfers {
+		if t.spare {
+			continue
+		}
+		view := judge(t.holder, t.asked, now.Sub(t.started), t.stream.Progress(), now, slack)
+		wanted := share(t.holder, t.asked, t.wanted.to)
+		// A holder that claims a huge reply must not make the link look full.
+		left += min(view.left(wanted), t.holder.size(t.wanted))
+		if f := view.until(wanted); last == nil || f > finish {
+			last, o, finish = t, view, f
+		}
+	}
+	return last, o, finish, left
+}

@@ -1,0 +1,299 @@
+package fetch
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+const (
+	// What a probe's reply may take without a further round trip: a locator
+	// with a new checkpoint, or an offer with some contacts.
+	expectLocator = 2200
+	expectOffer   = 400
+	maxProbeReply = 8 << 10
+	// replanEvery is how often transfers are judged while nothing happens.
+	replanEvery = 8 * time.Millisecond
+)
+
+// A run is one fetch. Its loop owns all of its state; the goroutines that wait
+// on the network hand it functions to call.
+type run struct {
+	assembly
+	f      *Fetcher
+	ctx    context.Context
+	cancel context.CancelFunc
+	want   Want
+	anchor history.Anchor // every proof is asked for, and checked, against this one
+	have   []item.Blob
+	start  time.Time
+	timing Timing
+
+	events chan func() error
+	tasks  sync.WaitGroup
+
+	search    *search // nil when one holder is named
+	probing   int     // probes not yet answered
+	holders   []*holder
+	transfers []*transfer
+	liars     map[netip.AddrPort]bool
+	offered   map[netip.AddrPort]bool // said that they hold the item
+	failure   error                   // the latest
+}
+
+func newRun(ctx context.Context, f *Fetcher, want Want) *run {
+	r := &run{
+		assembly: assembly{end: item.MaxParts, waiting: map[int][]delivery{}},
+		f:        f, want: want, anchor: f.Anchor(), start: time.Now(),
+		events:  make(chan func() error, 64),
+		liars:   map[netip.AddrPort]bool{},
+		offered: map[netip.AddrPort]bool{},
+	}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	if want.Parts > 0 {
+		r.end = min(want.Parts, r.end)
+	}
+	if want.Key.Kind == item.Bundle {
+		r.have = f.blobs.best(haveLength)
+	}
+	return r
+}
+
+// post has the loop call event, unless the run is over.
+func (r *run) post(event func() error) {
+	select {
+	case r.events <- event:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *run) loop() (Result, error) {
+	err := r.await()
+	r.cancel()
+	for len(r.transfers) > 0 {
+		r.stop(r.transfers[0])
+	}
+	if r.timing.Transfers > 0 {
+		r.f.transfers.Add(-1)
+	}
+	r.tasks.Wait()
+	r.timing.Done = time.Since(r.start)
+	r.f.cfg.Observer.Fetched(r.ctx, r.want.Key, r.timing, err)
+	if err != nil {
+		return Result{}, err
+	}
+	var blobs []item.Blob
+	for _, p := range r.result.Parts {
+		blobs = append(blobs, p.Blobs...)
+	}
+	r.f.blobs.used(blobs)
+	return r.result, nil
+}
+
+func (r *run) await() error {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for !r.complete() {
+		if len(r.events) == 0 {
+			wait, err := r.step(time.Now())
+			if err != nil {
+				return err
+			}
+			timer.Reset(wait)
+		}
+		select {
+		case event := <-r.events:
+			if err := event(); err != nil {
+				return err
+			}
+		case <-timer.C:
+		case <-r.ctx.Done():
+			if r.search == nil {
+				return r.ctx.Err()
+			}
+			return fmt.Errorf("%w (%w)", r.search.verdict(), r.ctx.Err())
+		}
+	}
+	return nil
+}
+
+// step starts whatever is now worth starting, and says when to look again.
+func (r *run) step(now time.Time) (time.Duration, error) {
+	moving := r.plan(now)
+	wait := time.Hour
+	if r.search != nil {
+		var err error
+		if wait, err = r.search.step(now, moving); err != nil {
+			return 0, err
+		}
+	} else if r.probing == 0 && len(r.transfers) == 0 {
+		return 0, r.failure
+	}
+	if len(r.transfers) > 0 && slices.ContainsFunc(r.holders, (*holder).idle) {
+		wait = min(wait, replanEvery*time.Duration(r.f.transfers.Load()))
+	}
+	return wait, nil
+}
+
+func (r *run) request(from, to int) wire.Read {
+	q := wire.Read{Key: r.want.Key, Known: r.anchor.Size(), From: from, To: to, Upkeep: r.want.Upkeep}
+	for _, blob := range r.have {
+		q.Have = append(q.Have, wire.Short(blob.Hash()))
+	}
+	return q
+}
+
+// probe asks a peer whether it holds the item. It reports false if the peer is banned.
+func (r *run) probe(to transport.Contact) bool {
+	q, have := r.request(0, r.end), r.have
+	q.Probe = true
+	ask := transport.Ask{Body: q.Encode(), Expect: expectOffer, Limit: maxProbeReply}
+	if q.Key.Kind == item.Locator {
+		ask.Expect = expectLocator
+	}
+	stream, err := r.f.open(r.ctx, to, ask)
+	if err != nil {
+		r.failure = err
+		return false
+	}
+	r.probing++
+	r.timing.Probes++
+	r.tasks.Go(func() {
+		reply, err := r.f.finish(stream)
+		r.post(func() error {
+			r.probing--
+			if err != nil {
+				r.failed(to, err)
+				return nil
+			}
+			return r.probed(reply, q, have)
+		})
+	})
+	return true
+}
+
+func (r *run) probed(reply transport.Reply, q wire.Read, have []item.Blob) error {
+	if len(reply.Body) == 0 || wire.Status(reply.Body[0]) != wire.StatusParts {
+		r.answered(reply.From, reply.Body)
+		return nil
+	}
+	r.found(reply.From)
+	r.firstByte(time.Now())
+	r.timing.Bytes += len(reply.Body)
+	var fatal error
+	// Reading from memory cannot fail.
+	_ = readParts(bufio.NewReaderSize(bytes.NewReader(reply.Body[1:]), 16), reply.From, q, have, func(d delivery) {
+		if fatal == nil {
+			fatal = r.deliver(d)
+		}
+	})
+	if r.search != nil {
+		r.search.heard(reply.From, wire.Answer{Status: wire.StatusParts})
+	}
+	return fatal
+}
+
+// answered takes a reply that holds no parts.
+func (r *run) answered(from transport.Contact, reply []byte) {
+	answer, err := wire.DecodeAnswer(reply)
+	if err != nil {
+		r.f.cfg.Observer.Consumed(r.ctx, Consumption{From: from, Key: r.want.Key, Broken: true})
+		r.caught(from, err)
+		return
+	}
+	switch answer.Status {
+	case wire.StatusOffer:
+		r.found(from)
+		r.addHolder(from, answer.Offer)
+	case wire.StatusBusy:
+		r.failure = transport.ErrBusy
+	case wire.StatusBehind:
+		r.failure = history.ErrBehind
+	default:
+		r.failure = ErrNotFound
+	}
+	if r.search != nil {
+		r.search.heard(from, answer)
+	}
+}
+
+func (r *run) found(from transport.Contact) {
+	if len(r.offered) == 0 {
+		r.timing.Found = time.Since(r.start)
+	}
+	r.offered[from.Addr] = true
+}
+
+func (r *run) firstByte(at time.Time) {
+	if d := at.Sub(r.start); r.timing.FirstByte == 0 || d < r.timing.FirstByte {
+		r.timing.FirstByte = d
+	}
+}
+
+// failed notes a call that ended without an answer or a lie.
+func (r *run) failed(peer transport.Contact, err error) {
+	r.failure = err
+	if r.search != nil {
+		r.search.failed(peer, err)
+	}
+}
+
+// caught bans a liar, and undoes all that still rests on it.
+func (r *run) caught(liar transport.Contact, why error) {
+	if !errors.Is(why, item.ErrInvalid) {
+		why = fmt.Errorf("%w: %w", item.ErrInvalid, why)
+	}
+	r.f.Ban(r.ctx, liar, why)
+	r.failure = why
+	r.liars[liar.Addr], r.offered[liar.Addr] = true, true
+	r.discard(func(d delivery) bool { return d.from.Addr == liar.Addr })
+	r.dropHolder(liar.Addr)
+}
+
+// forgetBlobs has the rest of the item sent with all of its blobs.
+func (r *run) forgetBlobs() {
+	r.have, r.failure = nil, errCollision
+	r.discard(func(d delivery) bool { return len(d.have) > 0 })
+	for len(r.transfers) > 0 {
+		r.stop(r.transfers[0])
+	}
+}
+
+// readParts delivers the frames that follow StatusParts. Its error is the network's.
+func readParts(reply *bufio.Reader, from transport.Contact, q wire.Read, have []item.Blob, deliver func(delivery)) error {
+	for i := q.From; i < q.To; i++ {
+		d := delivery{from: from, index: i, have: have}
+		var err error
+		if i == 0 {
+			d.proof, err = wire.ReadFrame(reply)
+		}
+		if err == nil {
+			d.frame, err = wire.ReadFrame(reply)
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			d.broken = fmt.Errorf("%w: the reply ends early", item.ErrInvalid)
+		case errors.Is(err, codec.ErrMalformed):
+			d.broken = err
+		case err != nil:
+			return err
+		}
+		if deliver(d); d.broken != nil {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,271 @@
+package fetch
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+const (
+	// firstWidth hosts are asked at once: the holders, and room for liars and newcomers.
+	firstWidth = item.Copies + 3
+	// The width doubles after each round that fails, this many times.
+	widenings = 3
+	// guidesAsked near peers are asked too, in case the table is wrong or empty there.
+	guidesAsked = 2
+	// perHost peers of one host are asked in a round.
+	perHost = 2
+	// referrals is how many of the caches that one answer names are asked.
+	referrals = 3
+	// maxProbes bounds a round, whatever the answers name.
+	maxProbes = 160
+	// A round ends when all have answered, or after roundTime, which allows
+	// for one lost datagram on a long path.
+	roundTime = 800 * time.Millisecond
+	// retryPause comes before peers that have answered are asked again.
+	retryPause = 150 * time.Millisecond
+)
+
+// A standing is what has become of a probe.
+type standing uint8
+
+const (
+	waiting standing = iota
+	silent
+	lacks
+	later // busy or behind
+	holds
+)
+
+type candidate struct {
+	transport.Contact
+	standing standing
+}
+
+// A search chooses whom to ask. It is an iterative Kademlia lookup whose
+// question is the probe itself, so with a good table its first step is its last.
+type search struct {
+	r      *run
+	point  uint64
+	asked  map[netip.AddrPort]*candidate
+	ranked []transport.Contact // those that have answered, nearest first
+
+	round      int
+	roundStart time.Time
+	budget     int
+	lookups    int // outstanding calls for more contacts
+}
+
+func newSearch(r *run) *search {
+	sharding := item.Sharding(r.f.cfg.Root.ShardBits)
+	s := &search{r: r, point: sharding.Point(sharding.Of(r.want.Key)), asked: map[netip.AddrPort]*candidate{}}
+	s.startRound(r.start)
+	return s
+}
+
+func (s *search) width() int { return firstWidth << min(s.round, widenings) }
+
+func (s *search) ask(c transport.Contact) {
+	if s.asked[c.Addr] == nil && s.budget > 0 && c.ID != s.r.f.cfg.Endpoint.ID() && s.r.probe(c) {
+		s.asked[c.Addr] = &candidate{c, waiting}
+		s.budget--
+	}
+}
+
+// askNearest asks the nearest of some contacts, on as many hosts as the round is wide.
+func (s *search) askNearest(contacts []transport.Contact) {
+	routing.SortByDistance(contacts, s.point)
+	hosts := map[netip.Prefix]int{}
+	var chosen []transport.Contact
+	for _, c := range contacts {
+		host := s.r.f.table.Host(c)
+		if len(hosts) == s.width() || s.outranked(c) {
+			break
+		}
+		if hosts[host] < perHost<<min(s.round, widenings) && !s.r.f.Banned(c) {
+			hosts[host]++
+			chosen = append(chosen, c)
+		}
+	}
+	for _, c := range chosen {
+		s.ask(c)
+	}
+}
+
+// outranked reports whether enough nearer peers have answered. Only answers
+// count, so no list of dead addresses can hide a holder.
+func (s *search) outranked(c transport.Contact) bool {
+	n := s.width() + s.width()/4
+	return len(s.ranked) >= n && uint64(c.ID)^s.point > uint64(s.ranked[n-1].ID)^s.point
+}
+
+func (s *search) startRound(now time.Time) {
+	f := s.r.f
+	s.roundStart, s.budget = now, maxProbes
+	for addr, c := range s.asked {
+		again := c.standing == later || c.standing == silent ||
+			c.standing == holds && !slices.ContainsFunc(s.r.holders, func(h *holder) bool { return h.Addr == addr })
+		if again || c.standing == lacks && s.round > widenings && s.round%4 == 0 {
+			delete(s.asked, addr)
+			s.ask(c.Contact)
+		}
+	}
+	s.askNearest(f.table.Nearest(s.point, 2*s.width()))
+	guides := f.guides.pick(guidesAsked << min(s.round, 2))
+	for _, c := range guides {
+		s.ask(c)
+	}
+	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.round == widenings {
+		s.bootstrap()
+	}
+	if s.round > 0 {
+		for _, i := range rand.Perm(len(s.ranked))[:min(len(s.ranked), 3)] {
+			s.lookUp(s.ranked[i])
+		}
+	}
+}
+
+// background runs a call that yields contacts, and hands them to the loop.
+func (s *search) background(find func() []transport.Contact, use func([]transport.Contact)) {
+	s.lookups++
+	s.r.tasks.Go(func() {
+		contacts := find()
+		s.r.post(func() error {
+			s.lookups--
+			use(contacts)
+			return nil
+		})
+	})
+}
+
+func (s *search) bootstrap() {
+	s.background(func() []transport.Contact { return s.r.f.entries(s.r.ctx) }, func(entries []transport.Contact) {
+		for _, c := range entries {
+			s.ask(c)
+		}
+	})
+}
+
+func (s *search) lookUp(source transport.Contact) {
+	n := s.width() + s.width()/2
+	s.background(func() []transport.Contact {
+		_, contacts, _ := routing.AskNearest(s.r.ctx, s.r.f, source, s.point, n)
+		return contacts
+	}, s.askNearest)
+}
+
+// heard takes a peer's answer, and follows where it points.
+func (s *search) heard(from transport.Contact, answer wire.Answer) {
+	c := s.asked[from.Addr]
+	if c == nil {
+		return
+	}
+	c.Contact = from
+	if !slices.Contains(s.ranked, from) {
+		s.ranked = append(s.ranked, from)
+		routing.SortByDistance(s.ranked, s.point)
+	}
+	if rtt, ok := s.r.f.cfg.Endpoint.RTT(from.Addr); ok && !s.r.liars[from.Addr] {
+		s.r.f.guides.add(from, rtt)
+	}
+	contacts := routing.Credible(from.Addr, answer.Contacts)
+	switch answer.Status {
+	case wire.StatusNotHere:
+		c.standing = lacks
+		s.askNearest(contacts)
+		return
+	case wire.StatusBusy, wire.StatusBehind:
+		c.standing = later
+	default:
+		c.standing = holds
+	}
+	for _, cache := range contacts[:min(len(contacts), referrals)] {
+		s.ask(cache)
+	}
+}
+
+func (s *search) failed(peer transport.Contact, err error) {
+	c := s.asked[peer.Addr]
+	if c == nil {
+		return
+	}
+	if c.standing = silent; errors.Is(err, transport.ErrBusy) {
+		c.standing = later
+	}
+}
+
+// step starts another round if this one has failed, and says when to look again.
+func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
+	age, limit := now.Sub(s.roundStart), roundTime
+	if s.r.probing == 0 && s.lookups == 0 && len(s.r.transfers) == 0 {
+		limit = 0
+		if s.round >= widenings && !s.absent() || s.count(later) > 0 {
+			limit = min(retryPause<<min(s.round, 2), roundTime)
+		}
+	}
+	switch {
+	case moving:
+		return roundTime / 4, nil
+	case age < limit:
+		return limit - age, nil
+	case s.round >= widenings && s.absent():
+		return 0, s.verdict()
+	}
+	s.round++
+	s.startRound(now)
+	return time.Millisecond, nil
+}
+
+func (s *search) count(standing standing) (n int) {
+	for _, c := range s.asked {
+		if c.standing == standing {
+			n++
+		}
+	}
+	return n
+}
+
+// denied reports whether most of the nearest peers say that they lack the item.
+func (s *search) denied() bool {
+	// Hearsay that never answered may be invented, so the table has a say too.
+	nearest := append(s.r.f.table.Nearest(s.point, firstWidth), s.ranked...)
+	routing.SortByDistance(nearest, s.point)
+	nearest = slices.DeleteFunc(slices.Compact(nearest), s.r.f.Banned)
+	nearest = nearest[:min(len(nearest), firstWidth)]
+	denials := 0
+	for _, peer := range nearest {
+		if c := s.asked[peer.Addr]; c != nil && c.standing == lacks {
+			denials++
+		}
+	}
+	return 2*denials > len(nearest)
+}
+
+// absent reports whether to give up before the deadline. A block that the
+// checkpoint covers exists, so for that it is never.
+func (s *search) absent() bool {
+	key := s.r.want.Key
+	if key.Kind == item.Bundle && key.Block() < s.r.anchor.Size() {
+		return false
+	}
+	return len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 && s.denied()
+}
+
+func (s *search) verdict() error {
+	liars := len(s.r.liars)
+	switch {
+	case liars > 0 && liars == len(s.r.offered):
+		return fmt.Errorf("%w: %d sent an %w", ErrUnavailable, liars, item.ErrInvalid)
+	case len(s.r.offered) == 0 && s.denied():
+		return ErrNotFound
+	}
+	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, len(s.ranked), len(s.asked))
+}

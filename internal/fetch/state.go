@@ -1,0 +1,140 @@
+package fetch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// A light client keeps three things between runs, each as its own byte string.
+// None is trusted: a false one costs time, and never changes an answer.
+
+const stateVersion = 1
+
+func seal(body []byte) []byte {
+	b := append([]byte{stateVersion}, body...)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func unseal(saved []byte) *codec.Reader {
+	r := codec.NewReader(saved)
+	body := r.Take(len(saved) - 4)
+	if r.Uint32() != crc32.ChecksumIEEE(body) {
+		r.Fail("wrong checksum")
+		return r
+	}
+	if r = codec.NewReader(body); r.Byte() != stateVersion {
+		r.Fail("unknown version")
+	}
+	return r
+}
+
+func appendTime(b []byte, t time.Time) []byte {
+	return binary.AppendUvarint(b, uint64(max(t.Unix(), 0)))
+}
+
+// readTime never returns a time in the future.
+func readTime(r *codec.Reader) time.Time {
+	seconds := min(r.Uvarint(), uint64(time.Now().Unix()))
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(seconds), 0)
+}
+
+// SaveBans returns the peers that have lied.
+func (f *Fetcher) SaveBans() []byte {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	var b []byte
+	for id, entry := range f.bans.ids.All {
+		b = appendTime(wire.AppendContacts(b, []transport.Contact{{ID: id, Addr: entry.addr}}), entry.at)
+	}
+	return seal(b)
+}
+
+// LoadBans adds saved bans to those in force.
+func (f *Fetcher) LoadBans(saved []byte) error {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	r := unseal(saved)
+	for r.Len() > 0 {
+		liars, at := wire.ReadContacts(r, nil), readTime(r)
+		if r.Err() == nil && len(liars) == 1 && liars[0].ID != 0 {
+			f.bans.add(liars[0].ID, ban{liars[0].Addr, at})
+		}
+	}
+	return r.Finish()
+}
+
+// SaveRoutes returns a light client's table and its nearest peers.
+func (f *Fetcher) SaveRoutes() []byte {
+	b := wire.AppendContacts(nil, f.table.In(wire.Slice{}))
+	f.directory.mu.Lock()
+	for _, at := range f.directory.copied {
+		b = appendTime(b, at)
+	}
+	f.directory.mu.Unlock()
+	f.guides.mu.Lock()
+	defer f.guides.mu.Unlock()
+	for _, g := range f.guides.list {
+		b = binary.AppendUvarint(wire.AppendContacts(b, []transport.Contact{g.Contact}), uint64(min(g.rtt, time.Minute).Microseconds()))
+	}
+	return seal(b)
+}
+
+// LoadRoutes adds saved routes to a light client's.
+func (f *Fetcher) LoadRoutes(saved []byte) error {
+	r := unseal(saved)
+	f.table.Merge(wire.Slice{}, wire.ReadContacts(r, nil))
+	f.directory.mu.Lock()
+	for i := range f.directory.copied {
+		f.directory.copied[i] = readTime(r)
+	}
+	f.directory.mu.Unlock()
+	for r.Len() > 0 {
+		if g, rtt := wire.ReadContacts(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(g) == 1 {
+			f.guides.add(g[0], time.Duration(rtt)*time.Microsecond)
+		}
+	}
+	return r.Finish()
+}
+
+// SaveBlobs returns the cached blobs that requests name.
+func (f *Fetcher) SaveBlobs() []byte {
+	f.blobs.mu.Lock()
+	defer f.blobs.mu.Unlock()
+	var b []byte
+	for _, e := range f.blobs.entries {
+		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(e.uses)), e.Bytes())
+	}
+	return seal(b)
+}
+
+// LoadBlobs replaces the cache of blobs.
+func (f *Fetcher) LoadBlobs(saved []byte) error {
+	r := unseal(saved)
+	if r.Len() > 2*f.blobs.limit {
+		return errors.New("saved blobs are larger than the cache")
+	}
+	var entries []cachedBlob
+	for r.Len() > 0 {
+		uses := r.Int(math.MaxInt16)
+		entries = append(entries, cachedBlob{item.NewBlob(r.Bytes()), uses})
+	}
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("saved blobs: %w", err)
+	}
+	f.blobs.mu.Lock()
+	defer f.blobs.mu.Unlock()
+	f.blobs.entries = entries
+	return nil
+}

@@ -1,0 +1,105 @@
+package serve
+
+import (
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+)
+
+const (
+	cacheBytes = 6 << 20
+	// recordOverhead is about what an entry and each of its parts cost beside their bytes.
+	recordOverhead = 256
+	// keepForRead spans the time from a probe to the read that follows it.
+	keepForRead = time.Second
+	// keepWhileAsked is how long a fetched copy outlives its last use.
+	keepWhileAsked = 30 * time.Second
+)
+
+// A cache keeps records in memory, each for some time after its last use.
+type cache struct {
+	mu      sync.Mutex
+	entries map[item.Key]*entry
+	size    int
+	sweeper *time.Timer // runs only while there are entries
+}
+
+type entry struct {
+	rec     *item.Record
+	size    int
+	keep    time.Duration
+	expires time.Time
+}
+
+func newCache() *cache { return &cache{entries: map[item.Key]*entry{}} }
+
+func (c *cache) get(key item.Key) *item.Record {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[key]
+	if e == nil {
+		return nil
+	}
+	e.expires = time.Now().Add(e.keep)
+	return e.rec
+}
+
+func (c *cache) put(rec *item.Record, keep time.Duration) {
+	e := &entry{rec: rec, size: recordOverhead, keep: keep, expires: time.Now().Add(keep)}
+	for _, p := range rec.Parts {
+		e.size += recordOverhead + len(p.Data)
+		for _, blob := range p.Blobs {
+			e.size += len(blob.Packed)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.size > cacheBytes || c.entries[rec.Key] != nil {
+		return
+	}
+	c.entries[rec.Key] = e
+	c.size += e.size
+	for c.size > cacheBytes {
+		first := e
+		for _, other := range c.entries {
+			if other.expires.Before(first.expires) {
+				first = other
+			}
+		}
+		c.remove(first)
+	}
+	if c.sweeper == nil {
+		c.sweeper = time.AfterFunc(2*keepForRead, c.sweep)
+	}
+}
+
+func (c *cache) remove(e *entry) {
+	delete(c.entries, e.rec.Key)
+	c.size -= e.size
+}
+
+func (c *cache) sweep() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	for _, e := range c.entries {
+		if now.After(e.expires) {
+			c.remove(e)
+		}
+	}
+	if len(c.entries) == 0 {
+		c.sweeper = nil
+	} else {
+		c.sweeper.Reset(2 * keepForRead)
+	}
+}
+
+func (c *cache) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.entries)
+	if c.sweeper != nil {
+		c.sweeper.Stop()
+	}
+}

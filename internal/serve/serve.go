@@ -1,0 +1,181 @@
+// Package serve answers reads, and spreads the items that many clients want.
+//
+// Nobody is recruited by message. A holder whose link cannot keep up names
+// the next nearest peers in its answers, twice as many each time the load stays
+// too high. Any peer that is often asked for an item which it lacks fetches and
+// verifies a copy, and keeps it in memory while it is asked for. So a cache
+// trusts nobody, and shrinks by itself.
+package serve
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// Config sets up a [Server].
+type Config struct {
+	Root *history.Root
+	Log  *history.Log
+	// Get returns a sound record from the peer's disk. Any error counts as not holding it.
+	Get     func(item.Key) (*item.Record, error)
+	Table   *routing.Table
+	Fetcher *fetch.Fetcher
+	// Load is the endpoint's method of that name.
+	Load func() (speed int, wait time.Duration)
+}
+
+const (
+	// maxInline is the longest reply with parts that a probe gets.
+	maxInline = 3300
+	// Past loadedWait of queue, answers name caches. Past shedWait, new reads are turned away.
+	loadedWait = 60 * time.Millisecond
+	shedWait   = 400 * time.Millisecond
+	// wayHosts is the number of hosts that "not here" names.
+	wayHosts = item.Copies + 3
+)
+
+// A Server is the handler for wire.TypeRead. It is safe for concurrent use.
+type Server struct {
+	cfg      Config
+	sharding item.Sharding
+	cache    *cache
+	demand   *demand
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+// New returns a server. Close it after the endpoint.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), cache: newCache(), demand: newDemand()}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Close waits for the copies that are being fetched, and empties the cache.
+func (s *Server) Close() {
+	s.stop()
+	s.tasks.Wait()
+	s.cache.close()
+}
+
+// Loaded reports whether clients are waiting for the peer's link.
+func (s *Server) Loaded() bool {
+	_, wait := s.cfg.Load()
+	return wait > loadedWait
+}
+
+// Serve implements [transport.Handler].
+func (s *Server) Serve(_ context.Context, req transport.Request) transport.Response {
+	q, err := wire.DecodeRead(req.Body)
+	if err != nil {
+		return transport.Response{}
+	}
+	if !q.Probe && !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	resp := transport.Response{Body: s.answer(q, req), Class: transport.Client}
+	if q.Upkeep {
+		resp.Class = transport.Background
+	}
+	return resp
+}
+
+func (s *Server) answer(q wire.Read, req transport.Request) []byte {
+	rec := s.record(q, req.From.Addr())
+	if rec == nil {
+		return s.notHere(q.Key)
+	}
+	var proof []byte
+	if q.From == 0 {
+		var err error
+		if proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known); errors.Is(err, history.ErrBehind) {
+			return wire.Answer{Status: wire.StatusBehind}.Encode()
+		} else if err != nil {
+			return s.notHere(q.Key)
+		}
+	}
+	parts := q.Wanted(rec)
+	sizes, total := q.Sizes(parts)
+	inline := total+len(proof) < min(maxInline, req.Room)
+	speed, wait := s.cfg.Load()
+	cost := 0
+	if inline || !q.Probe {
+		cost = total + len(proof)
+	}
+	var caches []transport.Contact
+	if !q.Upkeep {
+		load := s.demand.serving(q.Key, cost, speed, wait > loadedWait)
+		caches = s.refer(q.Key, load.radius)
+		// A short reply skips the queue, so only its own item's share of the link can rule it out.
+		if inline && load.overShare || !inline && wait > shedWait {
+			s.demand.refund(q.Key, cost)
+			return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()
+		}
+	}
+	if q.Probe && !inline {
+		return wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode()
+	}
+	return q.EncodeParts(proof, parts)
+}
+
+// record returns the item, or nil. Only a client's read is answered from the cache, or fills it.
+func (s *Server) record(q wire.Read, asker netip.Addr) *item.Record {
+	if !q.Upkeep {
+		if rec := s.cache.get(q.Key); rec != nil {
+			return rec
+		}
+	}
+	rec, err := s.cfg.Get(q.Key)
+	switch {
+	case q.Upkeep:
+	case err == nil && q.Key.Kind == item.Bundle:
+		s.cache.put(rec, keepForRead)
+	case err != nil && s.demand.missed(q.Key, asker):
+		s.tasks.Go(func() { s.fill(q.Key) })
+	}
+	if err != nil {
+		return nil
+	}
+	return rec
+}
+
+// fillTimeout bounds the fetch of a copy for the cache.
+const fillTimeout = 4 * time.Second
+
+func (s *Server) fill(key item.Key) {
+	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
+	defer cancel()
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: key})
+	if err == nil {
+		it := item.Item{Key: key, Block: result.Header.Number(), Parts: result.Parts}
+		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), keepWhileAsked)
+	}
+	s.demand.filled(key, err == nil)
+}
+
+func (s *Server) point(key item.Key) uint64 { return s.sharding.Point(s.sharding.Of(key)) }
+
+// notHere names the nearest peers, two at most from one host.
+func (s *Server) notHere(key item.Key) []byte {
+	var way []transport.Contact
+	hosts := map[netip.Prefix]int{}
+	for _, c := range s.cfg.Table.Nearest(s.point(key), 4*wayHosts) {
+		if host := s.cfg.Table.Host(c); len(hosts) < wayHosts && hosts[host] < 2 {
+			hosts[host]++
+			way = append(way, c)
+		}
+	}
+	return wire.Answer{Status: wire.StatusNotHere, Contacts: way}.Encode()
+}
