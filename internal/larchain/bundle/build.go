@@ -39,7 +39,7 @@ func Build(parent larchain.Header, b *larchain.Block, before smt.Tree, code func
 	parts[0].Data = h.encode()
 	var body []byte
 	for i, stretch := range before.Record(touches) {
-		body = b.Transactions[i].Append(body[:0])
+		body = appendBody(body[:0], b.Transactions[i])
 		parts[1+i].Data = slices.Concat(body, stretch)
 	}
 	return item.Item{Key: item.BundleKey(number), Block: number, Parts: parts}, nil
@@ -86,7 +86,7 @@ func Measure(it item.Item) Size {
 	size := Size{Head: len(it.Parts[0].Data)}
 	for _, p := range it.Parts[1:] {
 		r := codec.NewReader(p.Data)
-		larchain.ReadTransaction(r)
+		readBody(r)
 		size.Transactions += len(p.Data) - r.Len()
 		size.Tape += r.Len()
 	}

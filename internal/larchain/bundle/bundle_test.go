@@ -157,14 +157,16 @@ func TestCodeComesOnceWithItsFirstTouch(t *testing.T) {
 }
 
 func TestMeasureSeparatesBodiesFromTape(t *testing.T) {
-	want := bundle.Size{Head: len(tour.Bundle.Parts[0].Data)}
-	for i, tx := range tour.Transactions {
-		body := len(tx.Append(nil))
-		want.Transactions += body
-		want.Tape += len(tour.Bundle.Parts[1+i].Data) - body
+	total := 0
+	for _, p := range tour.Bundle.Parts {
+		total += len(p.Data)
 	}
-	if got := bundle.Measure(tour.Bundle); got != want || got.Tape == 0 {
-		t.Errorf("Measure = %+v, want %+v", got, want)
+	if got := bundle.Measure(tour.Bundle); got.Head+got.Transactions+got.Tape != total || got.Head != len(tour.Bundle.Parts[0].Data) || got.Tape == 0 {
+		t.Errorf("Measure = %+v, of %d bytes", got, total)
+	}
+	tapeless := []item.Part{{}, tour.Bundle.Parts[2]}
+	if got, want := bundle.Measure(item.Item{Parts: tapeless}), (bundle.Size{Transactions: len(tapeless[1].Data)}); got != want {
+		t.Errorf("Measure of a part with no tape = %+v, want %+v", got, want)
 	}
 }
 

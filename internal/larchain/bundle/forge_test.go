@@ -125,8 +125,9 @@ func TestTapeAgainstAnotherRootIsRefused(t *testing.T) {
 	b, before := chain.Blocks[bundletest.Transfers], chain.Blocks[bundletest.Genesis]
 	tx := b.Transactions[0]
 	touches := [][]smt.Path{{smt.Path(larchain.AccountKey(tx.From).Path()), smt.Path(larchain.AccountKey(*tx.To).Path())}}
+	body := b.Bundle.Parts[1].Data[:bundle.Measure(item.Item{Parts: b.Bundle.Parts[:2]}).Transactions]
 	partFrom := func(state smt.Tree) item.Part {
-		return item.Part{Data: append(tx.Append(nil), state.Record(touches)[0]...)}
+		return item.Part{Data: slices.Concat(body, state.Record(touches)[0])}
 	}
 	if !bytes.Equal(partFrom(before.State).Data, b.Bundle.Parts[1].Data) {
 		t.Fatal("the forgeries do not start from the honest part")

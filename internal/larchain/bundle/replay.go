@@ -30,7 +30,7 @@ func newReplay(h *head) *replay {
 // run runs the part of transaction index, which must use all of its tape and blobs.
 func (r *replay) run(index int, part item.Part) (*vm.Execution, error) {
 	data := codec.NewReader(part.Data)
-	tx := larchain.ReadTransaction(data)
+	tx := readBody(data)
 	if err := data.Err(); err != nil {
 		return nil, err
 	}

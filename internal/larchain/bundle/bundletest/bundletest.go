@@ -20,7 +20,7 @@ const (
 	Transfers // two, one of them to a new account
 	Empty
 	Tour   // seven transactions with all kinds of reads and writes
-	Single // one transaction, which calls a contract that the tour created
+	Single // one transaction, with a long input, which calls a contract that the tour created
 	Length
 )
 
@@ -103,7 +103,7 @@ func transactions() [Length][]*larchain.Transaction {
 			send(bob, nil, 0, deploy...),
 			send(bob, &child, 0, 1, 1), // runs code that the block created
 		},
-		Single: {send(alice, &child, 0, 1, 0)},
+		Single: {send(alice, &child, 0, []byte{1, 0, 35: 5, 67: 0}...)},
 	}
 }
 

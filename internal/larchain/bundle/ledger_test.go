@@ -1,0 +1,89 @@
+package bundle_test
+
+import (
+	"testing"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// ledgerBlocks returns a ledger's first blocks, and a function that builds their bundles.
+func ledgerBlocks(t testing.TB, config ledger.Config, n uint64) ([]*ledger.Block, func(*ledger.Block) item.Item) {
+	t.Helper()
+	l, err := ledger.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state := l.State()
+	var blocks []*ledger.Block
+	if _, err := l.Run(t.Context(), ledger.Genesis(state), state, n, func(run []*ledger.Block) error {
+		blocks = append(blocks, run...)
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	deployed := map[larchain.Hash]*vm.Code{}
+	for _, b := range blocks {
+		for _, code := range b.Deployed {
+			deployed[code.Hash()] = code
+		}
+	}
+	return blocks, func(b *ledger.Block) item.Item {
+		it, err := bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, func(hash larchain.Hash) (*vm.Code, error) {
+			if code := deployed[hash]; code != nil {
+				return code, nil
+			}
+			return state.Code(hash)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return it
+	}
+}
+
+func TestLedgersBundlesVerify(t *testing.T) {
+	blocks, build := ledgerBlocks(t, ledger.Config{Seed: 1, StateScale: 0.01}, 100)
+	for _, b := range blocks {
+		it := build(b)
+		if err := verify(it.Key, proven(b.Header), it.Parts); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// BenchmarkLedger gives the mean cost of a block of the full-size ledger.
+func BenchmarkLedger(b *testing.B) {
+	blocks, build := ledgerBlocks(b, ledger.Config{Seed: 1}, 200)
+	bundles, headers := make([]item.Item, len(blocks)), make([]history.Proven, len(blocks))
+	for i, block := range blocks {
+		bundles[i], headers[i] = build(block), proven(block.Header)
+	}
+	each := func(name string, do func(i int) error) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if err := do(i % len(blocks)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	each("build", func(i int) error {
+		build(blocks[i])
+		return nil
+	})
+	each("verify", func(i int) error { return verify(bundles[i].Key, headers[i], bundles[i].Parts) })
+	each("verify-half", func(i int) error {
+		parts := bundles[i].Parts
+		check, err := bundle.Verifier{}.Open(bundles[i].Key, headers[i], parts[0])
+		for j := 1; err == nil && j <= len(parts)/2; j++ {
+			err = check.Feed(parts[j])
+		}
+		return err
+	})
+}
