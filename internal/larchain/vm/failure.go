@@ -15,7 +15,6 @@ var (
 	errGasOverflow       = errors.New("gas uint64 overflow")
 	errCodeStoreOutOfGas = errors.New("contract creation code storage out of gas")
 	errSentry            = errors.New("not enough gas for reentrancy sentry")
-	errDepth             = errors.New("max call depth exceeded")
 	errFunds             = errors.New("insufficient balance for transfer")
 	errCollision         = errors.New("contract address collision")
 	errNonceOverflow     = errors.New("nonce uint64 overflow")

@@ -9,8 +9,6 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
-const maxDepth = 1024
-
 // A machine runs one transaction.
 type machine struct {
 	env    Env

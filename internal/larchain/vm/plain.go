@@ -85,10 +85,6 @@ loop:
 			}
 			pc += 2
 			height++
-		default: // PUSH3 to PUSH32
-			setOperand(at(height), code[pc+1:], int(op-PUSH0))
-			pc += int(op - PUSH0)
-			height++
 		case DUP1, DUP1 + 1, DUP1 + 2, DUP1 + 3, DUP1 + 4, DUP1 + 5, DUP1 + 6, DUP1 + 7,
 			DUP1 + 8, DUP1 + 9, DUP1 + 10, DUP1 + 11, DUP1 + 12, DUP1 + 13, DUP1 + 14, DUP1 + 15:
 			*at(height) = *at(height - 1 - int(op-DUP1))
@@ -189,6 +185,10 @@ loop:
 			height++
 		case RETURNDATASIZE:
 			*at(height) = uint256.Int{uint64(len(f.returnData))}
+			height++
+		default: // PUSH3 to PUSH32
+			setOperand(at(height), code[pc+1:], int(op-PUSH0))
+			pc += int(op - PUSH0)
 			height++
 		}
 		gas -= uint64(spec.gas)
