@@ -49,6 +49,8 @@ type Block struct {
 	TxHashes []larchain.Hash
 	// Executions has the transactions that were run, from the first on.
 	Executions []*vm.Execution
+	// Size is the bytes of proofs and code that the block keeps in memory.
+	Size int
 	// Evidence returns a file that proves one of the executions, or the
 	// [WholeBlock]. It is nil if the backend did not work from proofs.
 	Evidence func(index int) ([]byte, error)

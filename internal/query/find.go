@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -33,6 +34,13 @@ func Find(ctx context.Context, b Backend, t Target) (*Result, error) {
 	return At(ctx, b, at)
 }
 
+// FindWithin is [Find] with a time limit.
+func FindWithin(ctx context.Context, limit time.Duration, b Backend, t Target) (*Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return Find(ctx, b, t)
+}
+
 // At replays all that a position needs.
 func At(ctx context.Context, b Backend, at Position) (*Result, error) {
 	if at.Block == 0 {
@@ -50,6 +58,15 @@ func At(ctx context.Context, b Backend, at Position) (*Result, error) {
 		return nil, Refuse(NotFound, "block %d has %d transactions, so none has index %d", at.Block, count, at.Index)
 	}
 	return &Result{block, at.Index}, nil
+}
+
+// String says what the result is of.
+func (r *Result) String() string {
+	h := r.Block.Header
+	if r.Index == WholeBlock {
+		return fmt.Sprintf("block %d (%v)", h.Number, h.Hash())
+	}
+	return fmt.Sprintf("transaction %d:%d (%v)", h.Number, r.Index, r.Block.TxHashes[r.Index])
 }
 
 // Executions returns the one transaction of the result, or all of its block.
@@ -75,7 +92,7 @@ func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) 
 		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v"`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
 			return err
 		}
-		err := RefuseLarge(t.Write(ctx, &prefixWriter{w, `,"result":`}, blockHash, x))
+		err := RefuseLarge(t.Write(ctx, Prefixed(w, `,"result":`), blockHash, x))
 		if errors.Is(err, TooLarge) {
 			_, err = fmt.Fprintf(w, `,"error":%q`, err.Error())
 		}
@@ -98,7 +115,10 @@ func RefuseLarge(err error) error {
 	return err
 }
 
-// A prefixWriter writes its prefix only if something follows it.
+// Prefixed returns a writer that sends prefix to w only if something follows it,
+// so that a trace which is refused leaves nothing behind.
+func Prefixed(w io.Writer, prefix string) io.Writer { return &prefixWriter{w, prefix} }
+
 type prefixWriter struct {
 	w      io.Writer
 	prefix string

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/larchain/tracewell/internal/gateway"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+func init() {
+	register("gateway", "Serve verified traces over JSON-RPC, and a page to read them.", &gatewayCmd{})
+}
+
+type gatewayCmd struct {
+	Client      clientFlags `embed:""`
+	Listen      string      `default:"127.0.0.1:8545" placeholder:"HOST:PORT" help:"Where to listen (default: ${default})."`
+	AllowHost   []string    `placeholder:"NAME" help:"Also answer to this host name, or to any with '*'."`
+	AllowOrigin []string    `placeholder:"URL" help:"Let web pages from this origin call, or from any with '*'."`
+	Names       nameFlags   `embed:""`
+}
+
+func (c *gatewayCmd) Run(ctx context.Context) error {
+	names, err := c.Names.load()
+	if err != nil {
+		return err
+	}
+	client, against, err := c.Client.open()
+	if err != nil {
+		return err
+	}
+	defer closeClient(client)
+	l, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen HOST:PORT", err)
+	}
+	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		fmt.Fprintln(os.Stderr, "tracewell: warning: other machines can use this gateway, and they have to trust it")
+	}
+	fmt.Printf("http://%v\n", l.Addr())
+	return gateway.Serve(ctx, l, gateway.New(gateway.Config{
+		Backend: query.Cached(client), Root: against, Names: names, Hosts: c.AllowHost, Origins: c.AllowOrigin,
+	}))
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode"
+
+	"golang.org/x/term"
+
+	"github.com/larchain/tracewell/internal/abi"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/light"
+	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/view"
+)
+
+// The flags that trace, verify and gateway share.
+
+type rootFlag struct {
+	Root string `required:"" env:"TRACEWELL_ROOT" placeholder:"FILE" help:"The root file: all that is trusted."`
+}
+
+// load returns the root, and how a verdict names it.
+func (f rootFlag) load() (*history.Root, string, error) {
+	root, err := history.LoadRoot(f.Root)
+	if err != nil {
+		return nil, "", err
+	}
+	pin := root.Anchor()
+	return root, fmt.Sprintf("%s (pinned at block %d, %#.8x)", filepath.Base(f.Root), pin.Size()-1, pin.Hash()), nil
+}
+
+type clientFlags struct {
+	Root  rootFlag `embed:""`
+	State string   `placeholder:"DIR" help:"Where to keep addresses, bans, code and the newest checkpoint (default: your cache folder)."`
+}
+
+func (f clientFlags) open() (client *light.Client, against string, err error) {
+	root, against, err := f.Root.load()
+	if err == nil {
+		client, err = light.Open(root, f.State)
+	}
+	return client, against, err
+}
+
+// closeClient only warns, since the answers given were right all the same.
+func closeClient(c *light.Client) {
+	if err := c.Close(); err != nil {
+		fmt.Fprintf(os.Stderr, "tracewell: warning: %v\n", err)
+	}
+}
+
+type nameFlags struct {
+	ABI   []string `sep:"none" placeholder:"PATH" help:"Decode with this ABI file, or all in this folder. May be repeated."`
+	Label []label  `sep:"none" placeholder:"ADDRESS=NAME" help:"Show an address by this name. May be repeated."`
+}
+
+type label struct {
+	address larchain.Address
+	name    string
+}
+
+func (l *label) UnmarshalText(text []byte) error {
+	address, name, _ := strings.Cut(string(text), "=")
+	if l.name = strings.TrimSpace(name); l.name == "" || strings.ContainsFunc(l.name, unicode.IsControl) {
+		return fmt.Errorf("%q is not ADDRESS=NAME", text)
+	}
+	return l.address.UnmarshalText([]byte(address))
+}
+
+func (f nameFlags) load() (view.Names, error) {
+	names := view.Names{ABI: abi.NewDictionary(), Labels: map[larchain.Address]string{}}
+	for _, path := range f.ABI {
+		if err := names.ABI.Load(path); err != nil {
+			return names, err
+		}
+	}
+	for _, l := range f.Label {
+		names.Labels[l.address] = l.name
+	}
+	return names, nil
+}
+
+type outputFlags struct {
+	Tracer       string `placeholder:"NAME" help:"callTracer (default), or in JSON: prestateTracer, structLogger, flatCallTracer, 4byteTracer."`
+	TracerConfig string `placeholder:"JSON" help:"The tracer's options, such as '{\"withLog\":true}'. Implies --json."`
+	JSON         bool   `help:"Print the JSON that the gateway would return."`
+
+	Names nameFlags `embed:"" group:"Readable output"`
+	Depth uint16    `group:"Readable output" placeholder:"N" help:"Show this many levels of calls."`
+	Full  bool      `group:"Readable output" help:"Do not shorten addresses and long values."`
+}
+
+// An output prints results as the flags ask.
+type output struct {
+	tracer *tracer.Tracer
+	label  string     // the tracer's name and options
+	text   *view.Text // nil for JSON
+}
+
+func (f outputFlags) prepare() (*output, error) {
+	name := cmp.Or(f.Tracer, "callTracer")
+	t, err := tracer.New(name, json.RawMessage(f.TracerConfig))
+	if err != nil {
+		return nil, codedError{err, exitUsage}
+	}
+	o := &output{tracer: t, label: strings.Join(strings.Fields(name+" "+f.TracerConfig), "")}
+	if f.JSON || !strings.EqualFold(o.label, "callTracer") {
+		return o, nil
+	}
+	names, err := f.Names.load()
+	colour := isTerminal(os.Stdout) && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
+	o.text = &view.Text{Names: names, Depth: int(f.Depth), Full: f.Full, Colour: colour}
+	return o, err
+}
+
+func (o *output) print(ctx context.Context, r *query.Result, against string) error {
+	if o.text != nil {
+		return o.text.Write(os.Stdout, r, against)
+	}
+	if err := r.WriteTrace(ctx, os.Stdout, o.tracer); err != nil {
+		return err
+	}
+	_, err := fmt.Println()
+	return err
+}
+
+func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
+
+const exitRefused = 3
+
+type codedError struct {
+	error
+	code int
+}
+
+func (e codedError) ExitCode() int { return e.code }
+
+// withExitCode gives a refusal its own exit code.
+func withExitCode(err error) error {
+	if _, refused := errors.AsType[*query.Refusal](err); refused {
+		return codedError{err, exitRefused}
+	}
+	return err
+}

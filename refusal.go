@@ -1,0 +1,31 @@
+package tracewell
+
+import "github.com/larchain/tracewell/internal/query"
+
+// A Refusal is the error given in place of a trace that could not be verified.
+// It has a Reason for programs, which [errors.Is] matches, and a Detail for people.
+type Refusal = query.Refusal
+
+// A Reason says why a request was refused. Its text is JSON-RPC's data.reason.
+type Reason = query.Reason
+
+// The reasons for a refusal.
+const (
+	// ErrNotFound means that the peers who would hold a hash say that they do not,
+	// which proves nothing; or that a block provably has no such index.
+	ErrNotFound Reason = query.NotFound
+	// ErrTooRecent means that no checkpoint covers the block yet. One does soon
+	// after 128 blocks have followed it.
+	ErrTooRecent Reason = query.TooRecent
+	// ErrUnavailable means that no holder delivered in time. Trying again may work.
+	ErrUnavailable Reason = query.Unavailable
+	// ErrInvalidProof means that all that was offered failed verification.
+	ErrInvalidProof Reason = query.InvalidProof
+	// ErrTooLarge means that a call tree would take too much memory.
+	ErrTooLarge Reason = query.TooLarge
+	// ErrUnsupported means that the block follows rules which this version does
+	// not know, or is block 0.
+	ErrUnsupported Reason = query.Unsupported
+	// ErrConflictingCheckpoints means that the attesters have signed two histories.
+	ErrConflictingCheckpoints Reason = query.ConflictingCheckpoints
+)

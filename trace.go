@@ -1,0 +1,79 @@
+package tracewell
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"time"
+
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// A Trace is a transaction, or a whole block, that has been verified and
+// replayed. Its methods need no network, and are safe for concurrent use.
+type Trace struct{ result *query.Result }
+
+func newTrace(r *query.Result, err error) (*Trace, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Trace{r}, nil
+}
+
+// A Block says where and when transactions ran.
+type Block struct {
+	Number uint64
+	Hash   Hash
+	Time   time.Time
+}
+
+// Block returns the block that the trace is from.
+func (t *Trace) Block() Block {
+	h := t.result.Block.Header
+	return Block{h.Number, h.Hash(), time.Unix(int64(h.Time), 0).UTC()}
+}
+
+// Transactions returns the one transaction that was asked for, or all of a
+// block's. It fails only with [ErrTooLarge].
+func (t *Trace) Transactions() ([]Transaction, error) {
+	var txs []Transaction
+	for _, x := range t.result.Executions() {
+		root, err := tracer.Calls(x)
+		if err != nil {
+			return nil, query.RefuseLarge(err)
+		}
+		txs = append(txs, Transaction{t.result.Block.TxHashes[x.Index], x.Index, callOf(root)})
+	}
+	return txs, nil
+}
+
+// A Tracer is one of go-ethereum's tracers.
+type Tracer struct {
+	// Name is callTracer, prestateTracer, flatCallTracer, 4byteTracer or structLogger.
+	Name string
+	// Config holds options by go-ethereum's names, such as withLog or diffMode.
+	Config map[string]any
+}
+
+// WriteJSON streams the result of debug_traceTransaction, or for a block of
+// debug_traceBlockByNumber. A refusal comes before any output.
+func (t *Trace) WriteJSON(ctx context.Context, w io.Writer, with Tracer) error {
+	config, err := json.Marshal(with.Config)
+	if err != nil {
+		return err
+	}
+	chosen, err := tracer.New(with.Name, config)
+	if err != nil {
+		return err
+	}
+	return t.result.WriteTrace(ctx, w, chosen)
+}
+
+// Evidence returns a file from which [Verify], or "tracewell verify", gets the
+// same trace offline. It stays valid as the chain grows.
+func (t *Trace) Evidence() ([]byte, error) {
+	file, err := t.result.Block.Evidence(t.result.Index)
+	return bytes.Clone(file), err
+}

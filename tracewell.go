@@ -1,0 +1,120 @@
+// Package tracewell traces past Larchain transactions through untrusted peers.
+//
+// A [Client] trusts one small root file. It fetches what a transaction needs
+// from peers, proves all of it against that root, and replays it. So a [Trace]
+// is what a full archive would give. When that cannot be had, the error is a
+// [Refusal]: there is no unverified output.
+//
+// [Trace.Evidence] saves the proofs, and [Verify] checks them offline.
+package tracewell
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/light"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// A Hash is the 32 bytes that name a transaction or a block, or a log's topic.
+// Its text is 0x and 64 hex digits.
+type Hash = larchain.Hash
+
+// An Address is the 20 bytes that name an account. Its text is 0x and 40 hex digits.
+type Address = larchain.Address
+
+// ParseHash reads 64 hex digits in either case, with or without 0x.
+func ParseHash(text string) (Hash, error) {
+	var h Hash
+	err := h.UnmarshalText([]byte(text))
+	return h, err
+}
+
+// DefaultTimeout limits a request whose context has no deadline.
+const DefaultTimeout = 10 * time.Second
+
+// Config says what a client trusts, and where it keeps what it learns.
+type Config struct {
+	// Root is the path of the root file.
+	Root string
+	// State is a folder for peers' addresses, bans, code and the newest
+	// checkpoint. It need not be trusted, and processes may share it. If it is
+	// empty, the user's cache folder is used.
+	State string
+}
+
+// A Client is a light client. It is safe for concurrent use, and sends nothing
+// while nobody asks it anything. Keep one: later requests are faster than the first.
+type Client struct {
+	light   *light.Client
+	backend query.Backend
+}
+
+// Open reads the root file and opens a UDP socket. It does not wait for the network.
+func Open(c Config) (*Client, error) {
+	root, err := history.LoadRoot(c.Root)
+	if err != nil {
+		return nil, err
+	}
+	client, err := light.Open(root, c.State)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{client, query.Cached(client)}, nil
+}
+
+// Close saves what the client has learnt, and closes its socket. Its traces stay usable.
+func (c *Client) Close() error { return c.light.Close() }
+
+// Trace fetches, verifies and replays the transaction that has a hash, or the
+// whole block that has it. The error is a [*Refusal], unless ctx was cancelled.
+func (c *Client) Trace(ctx context.Context, hash Hash) (*Trace, error) {
+	return c.trace(ctx, query.ByHash(hash))
+}
+
+// TraceAt is like [Client.Trace] for the transaction at an index, from 0, in a block.
+func (c *Client) TraceAt(ctx context.Context, block uint64, index int) (*Trace, error) {
+	if index < 0 {
+		return nil, query.Refuse(ErrNotFound, "no transaction has index %d", index)
+	}
+	return c.trace(ctx, query.ByPosition(block, index))
+}
+
+// TraceBlock is like [Client.Trace] for every transaction of a block.
+func (c *Client) TraceBlock(ctx context.Context, block uint64) (*Trace, error) {
+	return c.trace(ctx, query.ByBlock(block))
+}
+
+func (c *Client) trace(ctx context.Context, target query.Target) (*Trace, error) {
+	ctx, cancel := limited(ctx)
+	defer cancel()
+	return newTrace(query.Find(ctx, c.backend, target))
+}
+
+// Newest returns the number of the newest block that a checkpoint covers.
+func (c *Client) Newest(ctx context.Context) (uint64, error) {
+	ctx, cancel := limited(ctx)
+	defer cancel()
+	return c.light.Newest(ctx)
+}
+
+func limited(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, DefaultTimeout)
+}
+
+// Verify checks a file from [Trace.Evidence] against the root file at a path,
+// with no network, and returns the same trace. Evidence that the root does not
+// prove gives a [*Refusal].
+func Verify(rootFile string, evidence []byte) (*Trace, error) {
+	root, err := history.LoadRoot(rootFile)
+	if err != nil {
+		return nil, err
+	}
+	return newTrace(light.Verify(root, bytes.Clone(evidence)))
+}
