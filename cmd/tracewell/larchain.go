@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/progress"
+)
+
+func init() { register("larchain", "Work with Larchain, the chain that is traced.", &larchainCmd{}) }
+
+type larchainCmd struct {
+	Node  larchainNodeCmd  `cmd:"" help:"Run an archive node."`
+	Run   larchainRunCmd   `cmd:"" help:"Run bare bytecode, and print its output."`
+	Stats larchainStatsCmd `cmd:"" help:"Measure the witnesses of a ledger."`
+	Index larchainIndexCmd `cmd:"" help:"Index a long ledger, so that bridges can make any range of it from the seed."`
+}
+
+// ledgerFlags choose a ledger and its length.
+type ledgerFlags struct {
+	Seed       uint64  `default:"1" help:"The ledger's seed."`
+	Blocks     uint64  `default:"1000" help:"The number of final blocks."`
+	BlockScale float64 `default:"1" help:"Multiplies the transactions in a block."`
+	StateScale float64 `default:"1" help:"Multiplies the accounts and contracts."`
+}
+
+func (f ledgerFlags) validate() error {
+	if f.Blocks > archive.MaxBlocks {
+		return fmt.Errorf("--blocks must be at most %d", archive.MaxBlocks)
+	}
+	for _, scale := range []float64{f.BlockScale, f.StateScale} {
+		if valid := scale > 0 && scale <= ledger.MaxScale; !valid {
+			return fmt.Errorf("a scale must be above 0 and at most %d, not %v", ledger.MaxScale, scale)
+		}
+	}
+	return nil
+}
+
+func (f ledgerFlags) config() ledger.Config {
+	return ledger.Config{Seed: f.Seed, BlockScale: f.BlockScale, StateScale: f.StateScale}
+}
+
+// startProgress shows how many of the blocks have run, until stop is called.
+func (f ledgerFlags) startProgress() (set func(uint64), stop func()) {
+	bar := progress.Start(os.Stderr, "Running blocks", int64(f.Blocks))
+	return func(done uint64) { bar.Set(int64(done)) }, bar.Stop
+}
+
+// rootFlags describe a root file to write.
+type rootFlags struct {
+	RootOut   string           `type:"path" placeholder:"FILE" help:"Write a root file for the chain."`
+	ShardBits uint8            `default:"16" help:"The root file's bits in the name of a shard."`
+	Hosts     history.HostRule `default:"subnet" placeholder:"subnet|address" help:"The root file's rule for what counts as one host."`
+	Bootstrap []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
+}
+
+// validate tries the flags on a history of one header, so that a mistake shows before a long run.
+func (f rootFlags) validate() error {
+	trial := history.NewBuilder(0, nil)
+	trial.Append([32]byte{})
+	root := trial.Root(f.ShardBits)
+	root.Bootstrap = f.Bootstrap
+	_, err := history.ParseRoot(root.Marshal())
+	return err
+}
+
+func (f rootFlags) write(root *history.Root) error {
+	if f.RootOut == "" {
+		return nil
+	}
+	return os.WriteFile(f.RootOut, root.Marshal(), 0o644)
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/larchain/tracewell/internal/gateway"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+)
+
+type larchainNodeCmd struct {
+	Ledger        ledgerFlags   `embed:""`
+	BlockInterval time.Duration `default:"1s" help:"The time between new blocks; 0 stops the chain's growth."`
+	Listen        string        `default:"127.0.0.1:8546" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
+	AllowHost     []string      `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
+	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain."`
+	Root          rootFlags     `embed:""`
+}
+
+func (c *larchainNodeCmd) Validate() error {
+	if c.BlockInterval < 0 {
+		return errors.New("--block-interval cannot be negative")
+	}
+	return errors.Join(c.Ledger.validate(), c.Root.validate())
+}
+
+// Run prints the node's URL once it is ready and the root file is written.
+func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	a, err := archive.Open(ctx, archive.Config{
+		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
+		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, a.Close()) }()
+	if err := c.Root.write(c.rootFile(ctx, a)); err != nil {
+		return err
+	}
+	fmt.Printf("http://%v\n", listener.Addr())
+	return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...))
+}
+
+// rootFile keeps the pin of an earlier root file of this chain, so that a
+// restart does not leave peers' histories behind their root.
+func (c *larchainNodeCmd) rootFile(ctx context.Context, a *archive.Archive) *history.Root {
+	root := a.Root(c.Root.ShardBits, c.Root.Hosts, c.Root.Bootstrap)
+	if old, err := history.LoadRoot(c.Root.RootOut); err == nil && history.NewLog(old).Pull(ctx, a) == nil {
+		old.ShardBits, old.Hosts, old.Bootstrap = root.ShardBits, root.Hosts, root.Bootstrap
+		return old
+	}
+	return root
+}

@@ -1,0 +1,190 @@
+// Package archive is Larchain's full node: the reference for every answer, the
+// attesters, and the source that bridges read.
+//
+// An [Archive] holds every version of the state and traces from those, never
+// from a witness. A [Range] does the same for a few blocks of a long chain,
+// given only the small [Index] of that chain.
+package archive
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+)
+
+// Depth is the number of blocks that must follow a block before it is final.
+const Depth = 128
+
+// MaxBlocks bounds the blocks that may be asked for at the start.
+const MaxBlocks = 100_000_000
+
+// Config says which chain an archive holds.
+type Config struct {
+	// Seed, BlockScale and StateScale are those of a [ledger.Config]. With a
+	// StateScale of 0.01 and a BlockScale of 0.1, a short chain takes milliseconds.
+	Seed                   uint64
+	BlockScale, StateScale float64
+	// Blocks is the newest block that must be final at the start.
+	Blocks uint64
+	// Interval is the time between new blocks. With 0, the chain does not grow by itself.
+	Interval time.Duration
+	// Dir is the folder that lets a later archive carry on with the same chain. It may be empty.
+	Dir string
+}
+
+// An Archive holds a whole chain, and extends it. It is safe for concurrent use.
+type Archive struct {
+	*chain
+	attested *history.Builder
+	funded   []larchain.Address
+
+	mining sync.Mutex // is held for each change to the chain, and guards miner
+	miner
+
+	clock     sync.Mutex // guards finalAt
+	opened    time.Time  // when all the blocks before those in finalAt became final
+	finalAt   []time.Time
+	firstLate uint64 // the block of finalAt[0]
+
+	growing    sync.Mutex // guards stopGrowth
+	stopGrowth func()
+}
+
+// Open builds a chain on every core. The caller must close the archive.
+func Open(ctx context.Context, c Config) (_ *Archive, err error) {
+	if err := checkBlocks(c.Blocks); err != nil {
+		return nil, err
+	}
+	l, err := ledger.New(ledger.Config{Seed: c.Seed, BlockScale: c.BlockScale, StateScale: c.StateScale})
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{attested: newAttesters(c.Seed), funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
+	var past []event
+	if c.Dir != "" {
+		if a.journal, past, err = openJournal(c.Dir, l.Config()); err != nil {
+			return nil, err
+		}
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, a.Close())
+		}
+	}()
+	state := l.State()
+	a.chain = newChain(ledger.Genesis(state), state)
+	if err := a.catchUp(ctx, state, past, c.Blocks+Depth); err != nil {
+		return nil, err
+	}
+	a.opened, a.firstLate = time.Now(), a.Tip()-Depth+1
+	if err := a.settle(event{}); err != nil {
+		return nil, err
+	}
+	a.SetInterval(c.Interval)
+	return a, nil
+}
+
+func checkBlocks(n uint64) error {
+	if n > MaxBlocks {
+		return fmt.Errorf("%d blocks are too many; the limit is %d", n, MaxBlocks)
+	}
+	return nil
+}
+
+// Close stops the chain's growth and releases its folder. What it holds can still be read.
+func (a *Archive) Close() error {
+	a.SetInterval(0)
+	a.mining.Lock()
+	defer a.mining.Unlock()
+	a.halted = errors.New("the archive is closed")
+	j := a.journal
+	if a.journal = nil; j == nil {
+		return nil
+	}
+	return j.dir.Close()
+}
+
+// newAttesters returns an empty history whose four attesters follow from the
+// seed. So their keys are no secret: Larchain is a chain for trying things out.
+func newAttesters(seed uint64) *history.Builder {
+	keys := make([]ed25519.PrivateKey, 4)
+	for i := range keys {
+		secret := sha256.Sum256(fmt.Appendf(nil, "larchain %d attester %d", seed, i))
+		keys[i] = ed25519.NewKeyFromSeed(secret[:])
+	}
+	return history.NewBuilder(larchain.ChainID, keys)
+}
+
+// attest signs for the blocks that have become final.
+func (a *Archive) attest() {
+	first := a.attested.Size()
+	hashes := a.headerHashes(first, a.Tip()-Depth+1)
+	a.clock.Lock()
+	for n := max(first, a.firstLate); n < first+uint64(len(hashes)); n++ {
+		a.finalAt = append(a.finalAt, time.Now())
+	}
+	a.clock.Unlock()
+	a.attested.Append(hashes...)
+}
+
+// Final returns the newest block that a checkpoint covers.
+func (a *Archive) Final() uint64 { return a.attested.Size() - 1 }
+
+// FinalAt returns when a block became final, if it has. For a block that was
+// final at the start, that is when Open returned.
+func (a *Archive) FinalAt(block uint64) (time.Time, bool) {
+	a.clock.Lock()
+	defer a.clock.Unlock()
+	switch {
+	case block < a.firstLate:
+		return a.opened, true
+	case block-a.firstLate < uint64(len(a.finalAt)):
+		return a.finalAt[block-a.firstLate], true
+	}
+	return time.Time{}, false
+}
+
+// Funded returns the accounts from which [Archive.Send] takes transactions.
+func (a *Archive) Funded() []larchain.Address { return slices.Clone(a.funded) }
+
+// Root returns a root file that pins the newest checkpoint.
+func (a *Archive) Root(shardBits uint8, hosts history.HostRule, bootstrap []string) *history.Root {
+	return withNetwork(*a.attested.Root(shardBits), shardBits, hosts, bootstrap)
+}
+
+func withNetwork(r history.Root, shardBits uint8, hosts history.HostRule, bootstrap []string) *history.Root {
+	r.ShardBits, r.Hosts, r.Bootstrap = shardBits, hosts, slices.Clone(bootstrap)
+	return &r
+}
+
+// Checkpoint implements [history.Feed].
+func (a *Archive) Checkpoint(ctx context.Context) ([]byte, error) { return a.attested.Checkpoint(ctx) }
+
+// EpochRoots implements [history.Feed].
+func (a *Archive) EpochRoots(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	return a.attested.EpochRoots(ctx, first, count)
+}
+
+// HeaderHashes implements [history.Feed].
+func (a *Archive) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	return a.attested.HeaderHashes(ctx, first, count)
+}
+
+// Items returns a final block's bundle, and then its locators.
+func (a *Archive) Items(_ context.Context, block uint64) ([]item.Item, error) {
+	final := a.Final()
+	if block > final {
+		return nil, fmt.Errorf("%w: block %d is not final; the newest final block is %d", history.ErrBehind, block, final)
+	}
+	return a.items(block, final)
+}

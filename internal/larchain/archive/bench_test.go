@@ -1,0 +1,37 @@
+package archive_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain/archive"
+)
+
+func BenchmarkOpen(b *testing.B) {
+	for name, c := range map[string]archive.Config{
+		"small": {Seed: 1, BlockScale: 0.1, StateScale: 0.01, Blocks: 20},
+		"1000":  {Seed: 1, Blocks: 1000},
+		"10000": {Seed: 1, Blocks: 10_000},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				open(b, c)
+			}
+		})
+	}
+}
+
+// BenchmarkItems reads rising blocks side by side, as a bridge does.
+func BenchmarkItems(b *testing.B) {
+	const blocks = 2000
+	a := open(b, archive.Config{Seed: 1, Blocks: blocks})
+	var next atomic.Uint64
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			if _, err := a.Items(b.Context(), 1+next.Add(1)%blocks); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// feedPath begins the paths at which an archive feeds bridges. It carries the feed's version.
+const feedPath = "/feed/1/"
+
+// statusBehind answers a request for what is not final yet.
+const statusBehind = http.StatusTooEarly
+
+func feedHandler(a *Archive) *http.ServeMux {
+	mux := http.NewServeMux()
+	route := func(pattern string, answer func(ctx context.Context, first, n uint64) ([]byte, error)) {
+		mux.HandleFunc("GET "+feedPath+pattern, func(w http.ResponseWriter, r *http.Request) {
+			first, err1 := strconv.ParseUint("0"+r.PathValue("first"), 10, 64)
+			n, err2 := strconv.ParseUint("0"+r.PathValue("count"), 10, 31)
+			if err1 != nil || err2 != nil {
+				http.Error(w, "the path has something other than a number", http.StatusBadRequest)
+				return
+			}
+			body, err := answer(r.Context(), first, n)
+			switch {
+			case errors.Is(err, history.ErrBehind):
+				http.Error(w, err.Error(), statusBehind)
+			case err != nil:
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+			default:
+				w.Header().Set("Content-Type", "application/octet-stream")
+				w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+				_, _ = w.Write(body) // a bridge that has gone will ask again
+			}
+		})
+	}
+	route("checkpoint", func(ctx context.Context, _, _ uint64) ([]byte, error) { return a.Checkpoint(ctx) })
+	route("epochs/{first}/{count}", func(ctx context.Context, first, n uint64) ([]byte, error) {
+		hashes, err := a.EpochRoots(ctx, first, int(n))
+		return history.AppendHashes(nil, hashes), err
+	})
+	route("headers/{first}/{count}", func(ctx context.Context, first, n uint64) ([]byte, error) {
+		hashes, err := a.HeaderHashes(ctx, first, int(min(n, history.EpochSize)))
+		return history.AppendHashes(nil, hashes), err
+	})
+	route("items/{first}", func(ctx context.Context, block, _ uint64) ([]byte, error) {
+		items, err := a.Items(ctx, block)
+		return encodeItems(items), err
+	})
+	return mux
+}
+
+// encodeItems writes one block's items, each as its key and its parts, with blobs in place.
+func encodeItems(items []item.Item) []byte {
+	size := 0
+	for _, it := range items {
+		for _, p := range it.Parts {
+			size += 64 + len(p.Data)
+			for _, blob := range p.Blobs {
+				size += 4 + len(blob.Bytes())
+			}
+		}
+	}
+	b := make([]byte, 0, size)
+	for _, it := range items {
+		b = append(append(b, byte(it.Key.Kind)), it.Key.Name[:]...)
+		b = binary.AppendUvarint(b, uint64(len(it.Parts)))
+		for _, p := range it.Parts {
+			b = binary.AppendUvarint(codec.AppendBytes(b, p.Data), uint64(len(p.Blobs)))
+			for _, blob := range p.Blobs {
+				b = codec.AppendBytes(b, blob.Bytes())
+			}
+		}
+	}
+	return b
+}
+
+func decodeItems(block uint64, b []byte) ([]item.Item, error) {
+	// Bounds on the counts keep a few bytes from costing much memory.
+	const maxItems, maxPieces = item.MaxParts + 1, 1 << 16
+	r, pieces := codec.NewReader(b), maxPieces
+	var items []item.Item
+	for r.Len() > 0 && len(items) < maxItems {
+		it := item.Item{Key: item.Key{Kind: item.Kind(r.Byte()), Name: r.Hash()}, Block: block}
+		it.Parts = make([]item.Part, r.Int(min(pieces, item.MaxParts)))
+		pieces -= len(it.Parts)
+		for i := range it.Parts {
+			p := &it.Parts[i]
+			p.Data = r.Bytes()
+			for range r.Int(pieces) {
+				p.Blobs = append(p.Blobs, item.NewBlob(r.Take(r.Int(item.MaxBlobSize))))
+				pieces--
+			}
+		}
+		items = append(items, it)
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("the items of block %d: %w", block, err)
+	}
+	return items, nil
+}

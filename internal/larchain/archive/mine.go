@@ -1,0 +1,220 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+)
+
+// A miner is what it takes to extend a chain.
+type miner struct {
+	ledger *ledger.Ledger
+	// pending is the ledger's transactions for the next block, once they are drawn.
+	pending []*larchain.Transaction
+	journal *journal // nil without a folder
+	// halted is why the chain may not change any more.
+	halted error
+}
+
+// Mine adds n blocks of the ledger.
+func (a *Archive) Mine(n int) error {
+	return a.change(func() (event, error) {
+		for range n {
+			if err := a.mine(nil); err != nil {
+				return event{}, err
+			}
+		}
+		return event{}, nil
+	})
+}
+
+// Send adds a block at once, with the ledger's transactions and then tx. If
+// the chain refuses tx, nothing is added.
+func (a *Archive) Send(tx *larchain.Transaction) error {
+	return a.change(func() (event, error) { return a.send(tx) })
+}
+
+func (a *Archive) send(tx *larchain.Transaction) (event, error) {
+	if !slices.Contains(a.funded, tx.From) {
+		return event{}, fmt.Errorf("unknown account %v: eth_accounts lists those that can send", tx.From)
+	}
+	return event{Sent: tx.Append(nil)}, a.mine(tx)
+}
+
+// Reorg replaces the newest blocks, fewer than [Depth]. Each new block has a
+// transaction that the old one lacked, and after it all of the old one's. So
+// every hash, state root and position changes, and nobody's transaction is lost.
+func (a *Archive) Reorg(depth int) error {
+	return a.change(func() (event, error) { return event{Reorg: depth}, a.reorg(depth) })
+}
+
+// change runs f while no other change can, and then settles what it did.
+func (a *Archive) change(f func() (event, error)) error {
+	a.mining.Lock()
+	defer a.mining.Unlock()
+	if a.halted != nil {
+		return a.halted
+	}
+	e, err := f()
+	if err != nil {
+		return err
+	}
+	return a.settle(e)
+}
+
+// settle makes a change durable, and only then signs for the blocks that it
+// made final. Otherwise a restart could put other blocks in their place.
+func (a *Archive) settle(e event) error {
+	if a.journal != nil {
+		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
+		if err := a.journal.append(e); err != nil {
+			a.halted = fmt.Errorf("the chain has stopped, since it could not be saved: %w", err)
+			return a.halted
+		}
+	}
+	a.attest()
+	return nil
+}
+
+// mine adds the ledger's next block, with one more transaction if sent is not nil.
+func (a *Archive) mine(sent *larchain.Transaction) error {
+	if a.pending == nil {
+		a.pending = a.ledger.Next()
+	}
+	txs := a.pending
+	if sent != nil {
+		txs = append(slices.Clip(txs), sent)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// One of the ledger's own transactions is refused only if users have drained its sender.
+	b, refused := a.execute(txs)
+	if err := refused[sent]; err != nil {
+		return err
+	}
+	a.seal(b)
+	a.pending = nil
+	return nil
+}
+
+func (a *Archive) reorg(depth int) error {
+	if depth < 1 || depth >= Depth {
+		return fmt.Errorf("a reorg replaces 1 to %d blocks, not %d", Depth-1, depth)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, old := range a.rewind(depth) {
+		hash := old.header.Hash()
+		rival := larchain.Address(hash[:]) // gas is free, so an account that never existed can send
+		marker := &larchain.Transaction{From: rival, To: &rival, Gas: 21_000}
+		b, _ := a.execute(append([]*larchain.Transaction{marker}, old.block().Transactions...))
+		a.seal(b)
+	}
+	return nil
+}
+
+// execute runs transactions on top of the head. The caller holds the lock.
+func (c *chain) execute(txs []*larchain.Transaction) (*ledger.Block, map[*larchain.Transaction]error) {
+	tip := c.head.Header.Number
+	return ledger.Execute(tip+1, c.state.after(tip), txs)
+}
+
+// seal makes an executed block the head. The caller holds the lock.
+func (c *chain) seal(b *ledger.Block) {
+	c.head = c.head.Seal(b)
+	c.add(b)
+}
+
+// catchUp takes a chain at block 0 through the events of an earlier run, and
+// then to at least block tip. As far as the chain is the ledger's alone, its
+// blocks are executed side by side.
+func (a *Archive) catchUp(ctx context.Context, genesis *ledger.State, past []event, tip uint64) error {
+	untouched := tip
+	if len(past) > 0 {
+		untouched = past[0].start()
+	}
+	if len(past) == 1 && past[0].isGrowth() {
+		untouched = max(untouched, tip)
+	}
+	if err := a.run(ctx, a.ledger, genesis, untouched); err != nil {
+		return err
+	}
+	for _, e := range past {
+		if err := a.mineTo(ctx, e.start()); err != nil {
+			return err
+		}
+		if err := a.redo(e); err != nil {
+			return fmt.Errorf("the saved chain cannot be rebuilt at block %d; remove its folder to start afresh: %w", e.Tip, err)
+		}
+	}
+	return a.mineTo(ctx, tip)
+}
+
+func (a *Archive) mineTo(ctx context.Context, tip uint64) error {
+	for ctx.Err() == nil && a.Tip() < tip {
+		if err := a.mine(nil); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *Archive) redo(e event) (err error) {
+	if e.Reorg != 0 {
+		err = a.reorg(e.Reorg)
+	} else if e.Sent != nil {
+		r := codec.NewReader(e.Sent)
+		tx := larchain.ReadTransaction(r)
+		if err = r.Finish(); err == nil {
+			err = a.mine(tx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if hash := larchain.Hash(a.headerHashes(e.Tip, e.Tip+1)[0]); hash != e.Hash {
+		return fmt.Errorf("its hash is now %v, and was %v", hash, e.Hash)
+	}
+	return nil
+}
+
+// SetInterval makes the chain grow by a block every d, or with 0 stops it.
+// When it returns, no block is under way at the old pace.
+func (a *Archive) SetInterval(d time.Duration) {
+	a.growing.Lock()
+	defer a.growing.Unlock()
+	a.stopGrowth()
+	if d <= 0 {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	wg.Go(func() { a.grow(ctx, d) })
+	a.stopGrowth = func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
+func (a *Archive) grow(ctx context.Context, d time.Duration) {
+	ticker := time.NewTicker(d)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			if err := a.Mine(1); err != nil {
+				slog.Error("the chain cannot grow", "error", err)
+				return
+			}
+		}
+	}
+}

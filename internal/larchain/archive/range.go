@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+)
+
+// A Range is an archive of some consecutive epochs of an indexed chain. It
+// answers and feeds a bridge as an [Archive] of the whole chain would, for
+// those blocks. It is safe for concurrent use.
+type Range struct {
+	*chain
+	index *Index
+}
+
+// Open returns the epochs that blocks from to to lie in. Blocks before those
+// are not executed: the ledger's model passes over them.
+func (x *Index) Open(ctx context.Context, from, to uint64) (*Range, error) {
+	if from > to || to > x.Blocks() {
+		return nil, fmt.Errorf("the index has blocks up to %d, and so no range from %d to %d", x.Blocks(), from, to)
+	}
+	l, err := ledger.New(x.config)
+	if err != nil {
+		return nil, err
+	}
+	epoch := from / history.EpochSize
+	if epoch > 0 {
+		if err := l.Skip(ctx, x.lastHeaders[epoch-1].Number); err != nil {
+			return nil, err
+		}
+	}
+	state := l.State()
+	head := ledger.Genesis(state)
+	if epoch > 0 {
+		head.Header = x.lastHeaders[epoch-1]
+	}
+	c := newChain(head, state)
+	last := min(to|(history.EpochSize-1), x.Blocks())
+	if err := c.run(ctx, l, state, last-c.base); err != nil {
+		return nil, err
+	}
+	if c.head.Header.Hash() != x.hashOfLast(last) {
+		return nil, fmt.Errorf("block %d differs from the index, which must come from another version of this program", last)
+	}
+	return &Range{c, x}, nil
+}
+
+// hashOfLast returns the hash of the last block of an epoch, or of the chain.
+func (x *Index) hashOfLast(block uint64) [32]byte {
+	if block == x.Blocks() {
+		return x.tail[len(x.tail)-1]
+	}
+	return x.lastHeaders[block/history.EpochSize].Hash()
+}
+
+// Checkpoint implements [history.Feed], for the whole chain.
+func (r *Range) Checkpoint(context.Context) ([]byte, error) {
+	return r.index.root.Anchor().Marshal(), nil
+}
+
+// EpochRoots implements [history.Feed], for the whole chain.
+func (r *Range) EpochRoots(_ context.Context, first uint64, count int) ([][32]byte, error) {
+	if !spans(0, uint64(len(r.index.epochs)), first, count) {
+		return nil, fmt.Errorf("%w: the index has %d closed epochs", history.ErrBehind, len(r.index.epochs))
+	}
+	return r.index.epochs[first:][:count], nil
+}
+
+// HeaderHashes implements [history.Feed], for the range and the chain's last two epochs.
+func (r *Range) HeaderHashes(_ context.Context, first uint64, count int) ([][32]byte, error) {
+	switch tail := r.index.tailStart(); {
+	case spans(tail, r.index.Blocks()+1, first, count):
+		return r.index.tail[first-tail:][:count], nil
+	case spans(r.base, r.Tip()+1, first, count):
+		return r.headerHashes(first, first+uint64(count)), nil
+	}
+	return nil, fmt.Errorf("%w: this range has the headers from %d to %d", history.ErrBehind, r.base, r.Tip())
+}
+
+// spans reports whether count numbers from first on lie from start up to end.
+func spans(start, end, first uint64, count int) bool {
+	return start <= first && first <= end && count >= 0 && uint64(count) <= end-first
+}
+
+// Items returns a block's bundle, and then its locators.
+func (r *Range) Items(_ context.Context, block uint64) ([]item.Item, error) {
+	return r.items(block, r.Tip())
+}

@@ -1,0 +1,95 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// maxAnswer leaves room for the largest bundle, and its block's locators.
+const maxAnswer = 2 * item.MaxSize
+
+// A Remote is an archive at a URL, as a bridge's source. It verifies nothing.
+type Remote struct {
+	url    string
+	client *http.Client
+}
+
+// NewRemote returns the archive at a URL, whose "http://" may be left out. It sends nothing yet.
+func NewRemote(url string) *Remote {
+	if url = strings.TrimRight(strings.TrimSpace(url), "/"); !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
+	return &Remote{url, &http.Client{Transport: transport, Timeout: time.Minute}}
+}
+
+// Close closes the connections that are not in use.
+func (r *Remote) Close() { r.client.CloseIdleConnections() }
+
+// Checkpoint implements [history.Feed].
+func (r *Remote) Checkpoint(ctx context.Context) ([]byte, error) { return r.get(ctx, "checkpoint") }
+
+// EpochRoots implements [history.Feed].
+func (r *Remote) EpochRoots(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	return r.getHashes(ctx, fmt.Sprintf("epochs/%d/%d", first, count))
+}
+
+// HeaderHashes implements [history.Feed].
+func (r *Remote) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	return r.getHashes(ctx, fmt.Sprintf("headers/%d/%d", first, count))
+}
+
+// Items returns a final block's bundle, and then its locators.
+func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	body, err := r.get(ctx, fmt.Sprintf("items/%d", block))
+	if err != nil {
+		return nil, err
+	}
+	return decodeItems(block, body)
+}
+
+func (r *Remote) getHashes(ctx context.Context, path string) ([][32]byte, error) {
+	body, err := r.get(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(body)
+	hashes := history.ReadHashes(reader)
+	return hashes, reader.Finish()
+}
+
+func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url+feedPath+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var body bytes.Buffer
+	body.Grow(int(min(max(response.ContentLength, 0), maxAnswer)) + bytes.MinRead)
+	_, err = body.ReadFrom(io.LimitReader(response.Body, maxAnswer+1))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("reading %s: %w", request.URL.Redacted(), err)
+	case response.StatusCode == statusBehind:
+		return nil, fmt.Errorf("%w: the archive has no %s yet", history.ErrBehind, path)
+	case response.StatusCode != http.StatusOK:
+		return nil, fmt.Errorf("%s answered with status %d, %.200q; is it a Larchain archive node?",
+			request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(body.Bytes()))
+	case body.Len() > maxAnswer:
+		return nil, fmt.Errorf("%s answered with more than %d bytes", request.URL.Redacted(), maxAnswer)
+	}
+	return body.Bytes(), nil
+}

@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"sort"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/smt"
+)
+
+// Versions is the state after every block of a chain: a base, and each value
+// that a key has had since.
+type versions struct {
+	base    *ledger.State
+	entries map[larchain.Key]*entry
+	codes   map[larchain.Hash]*vm.Code
+}
+
+// An entry is the values of one key, oldest first. The first is the base's.
+type entry struct {
+	path     smt.Path
+	versions []version
+	values   []byte // all of them, end to end
+}
+
+type version struct {
+	block uint32 // that wrote the value; 0 for the base's
+	end   uint32 // of the value in entry.values
+}
+
+func newVersions(base *ledger.State) versions {
+	return versions{base, map[larchain.Key]*entry{}, map[larchain.Hash]*vm.Code{}}
+}
+
+// add records a block's writes and code, and returns the entries that it changed.
+func (v *versions) add(b *ledger.Block) []*entry {
+	changed := make([]*entry, len(b.Writes))
+	for i, w := range b.Writes {
+		e := v.entries[w.Key]
+		if e == nil {
+			e = &entry{path: smt.Path(w.Key.Path())}
+			e.add(0, v.base.Get(w.Key))
+			v.entries[w.Key] = e
+		}
+		e.add(b.Header.Number, w.Value)
+		changed[i] = e
+	}
+	v.addCode(b.Deployed)
+	return changed
+}
+
+func (v *versions) addCode(codes []*vm.Code) {
+	for _, code := range codes {
+		v.codes[code.Hash()] = code
+	}
+}
+
+func (e *entry) add(block uint64, value []byte) {
+	e.values = append(e.values, value...)
+	e.versions = append(e.versions, version{uint32(block), uint32(len(e.values))})
+}
+
+func (e *entry) dropNewest() {
+	e.versions = e.versions[:len(e.versions)-1]
+	e.values = e.values[:e.versions[len(e.versions)-1].end]
+}
+
+// after returns the value after a block. It is valid while the chain's lock is held.
+func (e *entry) after(block uint64) []byte {
+	i := sort.Search(len(e.versions), func(i int) bool { return uint64(e.versions[i].block) > block }) - 1
+	if i == 0 {
+		return e.values[:e.versions[0].end]
+	}
+	return e.values[e.versions[i-1].end:e.versions[i].end]
+}
+
+// A snapshot is the state after one block. It is a [vm.Reader], for use while the chain's lock is held.
+type snapshot struct {
+	*versions
+	block uint64
+}
+
+func (v *versions) after(block uint64) snapshot { return snapshot{v, block} }
+
+func (s snapshot) get(key larchain.Key) []byte {
+	if e := s.entries[key]; e != nil {
+		return e.after(s.block)
+	}
+	return s.base.Get(key)
+}
+
+func (s snapshot) Value(key larchain.Key) ([]byte, error) { return s.get(key), nil }
+
+func (s snapshot) account(address larchain.Address) (larchain.Account, error) {
+	return larchain.ParseAccount(s.get(larchain.AccountKey(address)))
+}
+
+func (v *versions) Code(hash larchain.Hash) (*vm.Code, error) {
+	if code := v.codes[hash]; code != nil {
+		return code, nil
+	}
+	return v.base.Code(hash)
+}
