@@ -1,6 +1,7 @@
 package smt
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -14,31 +15,31 @@ var ErrTape = errors.New("wrong tape")
 // that it returns is proved, and each sequence of reads has exactly one tape
 // that it accepts.
 type Reader struct {
-	root   link
-	pairs  []*[pairsPerChunk]pair // in chunks, so that links never move
-	opened int32                  // the number of pairs
+	top    fork                   // has the root on its left
+	forks  []*[forksPerChunk]fork // in chunks, so that they never move
+	opened int32                  // the number of forks
 	leaves []Write
 	tape   codec.Reader
 }
 
-// A link is a subtree whose hash is trusted.
-type link struct {
-	digest
-	// below is zero until the subtree is opened. Then it counts from one into
-	// the pairs for an inner node, or into the leaves for a leaf.
-	below int32
+// A fork is an inner node that has been opened.
+type fork struct {
+	pair
+	// below is zero for a side that is not open. Otherwise it counts from one
+	// into the forks for an inner node, or into the leaves for a leaf.
+	below [2]int32
 }
 
-// A pair is the children of an inner node.
-type pair [2]link
+const forksPerChunk = 215 // fills 16 KiB
 
-const pairsPerChunk = 256
+// closed reports whether a side holds keys that no entry has shown.
+func (f *fork) closed(side int) bool { return f.below[side] == 0 && f.kind(side) != kindEmpty }
 
 // NewReader returns a Reader that trusts root.
 func NewReader(root Hash) *Reader {
-	r := &Reader{root: link{digest: digest{hash: root}}}
+	r := new(Reader)
 	if root != (Hash{}) {
-		r.root.kind = kindInner // or a leaf: the first entry tells
+		r.top.set(0, &digest{root, kindInner}) // or a leaf: the first entry tells
 	}
 	return r
 }
@@ -59,34 +60,35 @@ func (r *Reader) Finish() error {
 // earlier reads have shown that already, it takes the next entry of the tape.
 // After an error the Reader must be dropped.
 func (r *Reader) Get(path Path) ([]byte, error) {
-	l, depth := &r.root, 0
-	for ; l.kind == kindInner && l.below != 0; depth++ {
-		l = &r.pair(l.below)[path.bit(depth)]
+	f, side, depth := &r.top, 0, 0
+	for ; f.kind(side) == kindInner && f.below[side] != 0; depth++ {
+		f, side = r.fork(f.below[side]), path.bit(depth)
 	}
-	if l.kind != kindEmpty && l.below == 0 {
-		if l = r.readEntry(l, &path, depth); r.tape.Err() != nil {
+	leaf := f.below[side]
+	if f.closed(side) {
+		if leaf = r.readEntry(f, side, &path, depth); r.tape.Err() != nil {
 			return nil, r.Finish()
 		}
 	}
-	if l.kind == kindLeaf && r.leaves[l.below-1].Path == path {
-		return r.leaves[l.below-1].Value, nil
+	if leaf != 0 && r.leaves[leaf-1].Path == path {
+		return r.leaves[leaf-1].Value, nil
 	}
 	return nil, nil
 }
 
-func (r *Reader) pair(n int32) *pair {
+func (r *Reader) fork(n int32) *fork {
 	i := uint32(n - 1)
-	return &r.pairs[i/pairsPerChunk][i%pairsPerChunk]
+	return &r.forks[i/forksPerChunk][i%forksPerChunk]
 }
 
-// readEntry opens the path from top, at depth, to its end, which it returns.
-// It leaves top as it was unless the entry hashes to it.
-func (r *Reader) readEntry(top *link, path *Path, depth int) *link {
+// readEntry opens a path from one side of top, at depth, and returns the leaf
+// that it ends at, if any. It changes top only if the entry hashes to that side.
+func (r *Reader) readEntry(top *fork, topSide int, path *Path, depth int) (leaf int32) {
 	tag := r.tape.Int((maxDepth-depth+1)*int(endings) - 1)
 	levels, end := tag/int(endings), ending(tag%int(endings))
 	kinds := r.tape.Take((levels + 3) / 4)
 	if r.tape.Err() != nil {
-		return nil
+		return 0
 	}
 	if levels%4 != 0 && kinds[len(kinds)-1]>>(levels%4*2) != 0 {
 		r.tape.Fail("spare bits are set")
@@ -94,88 +96,85 @@ func (r *Reader) readEntry(top *link, path *Path, depth int) *link {
 
 	first := r.opened + 1
 	r.opened += int32(levels)
-	for len(r.pairs)*pairsPerChunk < int(r.opened) {
-		r.pairs = append(r.pairs, new([pairsPerChunk]pair))
+	for len(r.forks)*forksPerChunk < int(r.opened) {
+		r.forks = append(r.forks, new([forksPerChunk]fork))
 	}
 	for i := range levels {
-		sibling := &r.pair(first + int32(i))[1-path.bit(depth+i)]
-		if sibling.kind = kind(kinds[i/4] >> (i % 4 * 2) & 3); sibling.kind != kindEmpty {
-			r.tape.Fill(sibling.hash[:])
+		f, sibling := r.fork(first+int32(i)), 1-path.bit(depth+i)
+		if f.setKind(sibling, kind(kinds[i/4]>>(i%4*2)&3)); f.kind(sibling) != kindEmpty {
+			r.tape.Fill(f.hash(sibling)[:])
 		}
 	}
 
-	found, last := r.readEnding(end, path), top
+	d, leaf := r.readEnding(end, path)
+	below := leaf
 	for i := levels - 1; i >= 0; i-- {
-		p := r.pair(first + int32(i))
-		child := &p[path.bit(depth+i)]
-		*child = found
-		if i == levels-1 {
-			last = child
-		}
-		found = link{innerDigest(&p[0].digest, &p[1].digest), first + int32(i)}
+		f, side := r.fork(first+int32(i)), path.bit(depth+i)
+		f.set(side, &d)
+		f.below[side], below = below, first+int32(i)
+		d.hash, d.kind = sha256.Sum256(f.pair[:]), kindInner
 	}
-	if found.hash != top.hash {
+	if d.hash != *top.hash(topSide) {
 		r.tape.Fail("an entry does not hash to its trusted node")
 	}
-	if r.tape.Err() != nil {
-		return nil
+	if r.tape.Err() == nil {
+		top.setKind(topSide, d.kind)
+		top.below[topSide] = below
 	}
-	*top = found
-	return last
+	return leaf
 }
 
-func (r *Reader) readEnding(end ending, path *Path) link {
+func (r *Reader) readEnding(end ending, path *Path) (d digest, leaf int32) {
 	if end == endsEmpty {
-		return link{}
+		return digest{}, 0
 	}
-	leaf := Write{Path: *path}
+	w := Write{Path: *path}
 	if end == endsOther {
-		if leaf.Path = r.tape.Hash(); leaf.Path == *path {
+		if w.Path = r.tape.Hash(); w.Path == *path {
 			r.tape.Fail("the key's own leaf is given as another's")
 		}
 	}
-	leaf.Value = r.tape.Take(r.tape.Int(MaxValue))
-	r.leaves = append(r.leaves, leaf)
-	return link{leafDigest(&leaf.Path, leaf.Value), int32(len(r.leaves))}
+	w.Value = r.tape.Take(r.tape.Int(MaxValue))
+	r.leaves = append(r.leaves, w)
+	return leafDigest(&w.Path, w.Value), int32(len(r.leaves))
 }
 
 // Root returns the root that the tree would have after the writes, which needs
 // no more tape. It fails if a path is written that no read has reached.
 func (r *Reader) Root(writes []Write) (Hash, error) {
-	d, ok := r.after(&r.root, 0, byPath(writes))
-	if !ok {
+	top := r.top
+	if !r.write(&top, 0, 0, byPath(writes)) {
 		return Hash{}, fmt.Errorf("%w: a key is written that was never read", ErrTape)
 	}
-	return d.hash, nil
+	return *top.hash(0), nil
 }
 
-// after returns the digest of the subtree l at depth with sorted writes made to it.
-func (r *Reader) after(l *link, depth int, writes []Write) (_ digest, ok bool) {
-	if len(writes) == 0 {
-		return l.digest, true
+// write gives one side of f, at depth, its hash and kind after sorted writes.
+// f is the caller's own copy.
+func (r *Reader) write(f *fork, side, depth int, writes []Write) bool {
+	switch {
+	case len(writes) == 0:
+		return true
+	case f.closed(side):
+		return false
+	case f.kind(side) != kindInner:
+		leaf := f.below[side]
+		d := digestOf(merge(make([]Write, 0, 2), r.leaves[max(leaf-1, 0):leaf], writes), depth)
+		f.set(side, &d)
+		return true
 	}
-	if l.kind != kindEmpty && l.below == 0 {
-		return digest{}, false
+	child, sides := *r.fork(f.below[side]), split(writes, depth)
+	if !r.write(&child, 0, depth+1, sides[0]) || !r.write(&child, 1, depth+1, sides[1]) {
+		return false
 	}
-	if l.kind != kindInner {
-		var old []Write
-		if l.kind == kindLeaf {
-			old = r.leaves[l.below-1 : l.below]
-		}
-		return digestOf(merge(make([]Write, 0, 4), old, writes), depth), true
+	if !lifts(child.kind(0), child.kind(1)) {
+		*f.hash(side) = sha256.Sum256(child.pair[:])
+		return true
 	}
-	sides := *r.pair(l.below)
-	for side, writes := range split(writes, depth) {
-		if sides[side].digest, ok = r.after(&sides[side], depth+1, writes); !ok {
-			return digest{}, false
-		}
+	lone := 0
+	if child.kind(0) == kindEmpty {
+		lone = 1
 	}
-	switch left, right := &sides[0].digest, &sides[1].digest; {
-	case !lifts(left.kind, right.kind):
-		return innerDigest(left, right), true
-	case left.kind == kindLeaf:
-		return *left, true
-	default:
-		return *right, true
-	}
+	f.set(side, &digest{*child.hash(lone), child.kind(lone)})
+	return true
 }

@@ -66,12 +66,28 @@ func leafDigest(path *Path, value []byte) digest {
 	return digest{sha256.Sum256(b[:1+len(path)+len(value)]), kindLeaf}
 }
 
+// A pair is an inner node's children, laid out as the bytes that its hash covers.
+type pair [1 + 2*len(Hash{})]byte
+
+func (p *pair) hash(side int) *Hash { return (*Hash)(p[1+side*len(Hash{}):]) }
+
+func (p *pair) kind(side int) kind { return kind(p[0] >> (2 - 2*side) & 3) }
+
+func (p *pair) setKind(side int, k kind) {
+	shift := 2 - 2*side
+	p[0] = 0x10 | p[0]&^(3<<shift) | byte(k)<<shift
+}
+
+func (p *pair) set(side int, d *digest) {
+	p.setKind(side, d.kind)
+	*p.hash(side) = d.hash
+}
+
 func innerDigest(left, right *digest) digest {
-	var b [65]byte
-	b[0] = 0x10 | byte(left.kind)<<2 | byte(right.kind)
-	*(*Hash)(b[1:]) = left.hash
-	*(*Hash)(b[33:]) = right.hash
-	return digest{sha256.Sum256(b[:]), kindInner}
+	var p pair
+	p.set(0, left)
+	p.set(1, right)
+	return digest{sha256.Sum256(p[:]), kindInner}
 }
 
 // lifts reports whether two siblings hold at most one key between them. Their
