@@ -46,7 +46,8 @@ type intake struct {
 	size     int // of gathered
 }
 
-// run returns once every key, listed by source, is durable. Every error
+// run returns once every key, listed by source, is durable, and so is all that
+// the peer had before. Every error
 // matches one of the refusals.
 func (in *intake) run(ctx context.Context, lacking [][]item.Key) error {
 	pulls, ctx := errgroup.WithContext(ctx)
@@ -59,7 +60,7 @@ func (in *intake) run(ctx context.Context, lacking [][]item.Key) error {
 	if err := pulls.Wait(); err != nil {
 		return err
 	}
-	return in.keep(nil, 1)
+	return diskRefusal(in.cfg.Store.Put(in.gathered))
 }
 
 // fetch gets items from a named peer for as long as that goes well, and the
@@ -80,7 +81,7 @@ func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error 
 		}); err != nil {
 			return blame(err)
 		}
-		if err := in.keep(items, flushBytes); err != nil {
+		if err := in.keep(items); err != nil {
 			return err
 		}
 		keys = keys[len(items):]
@@ -164,19 +165,19 @@ func closeIfSlow(stream *transport.Stream, patience time.Duration) (stop func())
 	}
 }
 
-// keep gathers items, and stores all that are gathered once they reach a size.
-func (in *intake) keep(items []item.Verified, flushAt int) error {
+// keep gathers items, and stores all that are gathered if they grow too large.
+func (in *intake) keep(items []item.Verified) error {
 	in.mu.Lock()
 	for _, v := range items {
 		for _, p := range v.Item().Parts {
-			in.size += 1 + len(p.Data)
+			in.size += len(p.Data)
 			for _, blob := range p.Blobs {
 				in.size += len(blob.Bytes())
 			}
 		}
 	}
 	var flush []item.Verified
-	if in.gathered = append(in.gathered, items...); in.size >= flushAt {
+	if in.gathered = append(in.gathered, items...); in.size >= flushBytes {
 		flush, in.gathered, in.size = in.gathered, nil, 0
 	}
 	in.mu.Unlock()

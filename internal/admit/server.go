@@ -41,9 +41,10 @@ var Types = []wire.Type{TypeOffer, TypePull}
 
 // A Store is where a peer keeps items.
 type Store interface {
-	// Get returns an item only if it is sound and durable.
+	// Get returns an item only if it is sound.
 	Get(item.Key) (*item.Record, error)
-	// Put returns once the items are durable. An error for lack of room matches disk.ErrFull.
+	// Put returns once the items, perhaps none, and all that Get has returned
+	// are durable. An error for lack of room matches disk.ErrFull.
 	Put([]item.Verified) error
 }
 
@@ -179,6 +180,7 @@ func (s *Server) take(ctx context.Context, sender transport.Contact, o offer) (a
 		a        = answer{held: newBitmap(len(m.entries))}
 		keys     []item.Key
 		lacking  = make([][]item.Key, len(m.sources))
+		seen     = make(map[item.Key]bool, len(m.entries))
 		takes    = map[item.Shard]bool{}
 		sharding = item.Sharding(s.cfg.Root.ShardBits)
 	)
@@ -192,6 +194,10 @@ func (s *Server) take(ctx context.Context, sender transport.Contact, o offer) (a
 		}
 		a.held.set(i)
 		keys = append(keys, e.key)
+		if seen[e.key] {
+			continue
+		}
+		seen[e.key] = true
 		if rec, _ := s.held(e.key); rec == nil {
 			if s.full() {
 				return answer{}, ErrFull

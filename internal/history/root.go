@@ -8,13 +8,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"github.com/larchain/tracewell/internal/textfile"
 )
 
 const (
@@ -85,14 +85,9 @@ func (r *Root) Marshal() []byte {
 	return append(text, '\n')
 }
 
-// LoadRoot reads a root file.
+// LoadRoot reads a root file, as any editor saves it.
 func LoadRoot(path string) (*Root, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("reading the root file: %w", err)
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, maxRootFile+1))
+	text, err := textfile.Read(path, maxRootFile)
 	if err != nil {
 		return nil, fmt.Errorf("reading the root file: %w", err)
 	}
@@ -119,23 +114,18 @@ func ParseRoot(text []byte) (*Root, error) {
 }
 
 func parseRootJSON(text []byte) (f rootFile, err error) {
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	switch {
-	case len(text) > maxRootFile:
-		return f, errors.New("it is far too large; a root file is under 4 KB")
-	case len(bytes.TrimSpace(text)) == 0:
+	if len(bytes.TrimSpace(text)) == 0 {
 		return f, errors.New("it is empty")
-	case bytes.HasPrefix(text, []byte{0xff, 0xfe}), bytes.HasPrefix(text, []byte{0xfe, 0xff}):
-		return f, errors.New("it is saved as UTF-16; save it as UTF-8")
 	}
 	// The version comes first, since a later one may have other fields.
 	var head struct{ Version int }
-	var syntax *json.SyntaxError
-	if err := json.Unmarshal(text, &head); errors.As(err, &syntax) {
-		return f, fmt.Errorf("line %d is not JSON: %w", 1+bytes.Count(text[:syntax.Offset], []byte("\n")), err)
-	} else if err != nil || head.Version == 0 {
+	err = textfile.UnmarshalJSON(text, &head)
+	switch _, syntax := errors.AsType[*json.SyntaxError](err); {
+	case syntax:
+		return f, err
+	case head.Version == 0:
 		return f, errors.New(`it has no "version" number`)
-	} else if head.Version != rootVersion {
+	case head.Version != rootVersion:
 		return f, fmt.Errorf("it has version %d, and this program reads version %d", head.Version, rootVersion)
 	}
 	dec := json.NewDecoder(bytes.NewReader(text))

@@ -23,20 +23,25 @@ func replace(text, pattern, with string) string {
 	return regexp.MustCompile(pattern).ReplaceAllString(text, with)
 }
 
+func load(t *testing.T, text string) (*history.Root, error) {
+	path := filepath.Join(t.TempDir(), "root.json")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return history.LoadRoot(path)
+}
+
 func TestRootFileAsPeopleSaveIt(t *testing.T) {
 	text := rootText()
 	for name, saved := range map[string]string{
 		"as written":  text,
 		"Notepad":     "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
+		"PowerShell":  "\xff\xfe" + replace(text, `(?s).`, "$0\x00"),
 		"blank lines": "\n\n" + text + "\n \n",
 		"upper case":  regexp.MustCompile(`0x[0-9a-f]{64}|address`).ReplaceAllStringFunc(text, strings.ToUpper),
 		"spaces":      replace(text, `"seed`, `" seed`),
 	} {
-		path := filepath.Join(t.TempDir(), "root.json")
-		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if r, err := history.LoadRoot(path); err != nil || string(r.Marshal()) != text {
+		if r, err := load(t, saved); err != nil || string(r.Marshal()) != text {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -46,9 +51,8 @@ func TestDamagedRootFileNamesTheCause(t *testing.T) {
 	text := rootText()
 	for want, damaged := range map[string]string{
 		"empty":                    " \n",
-		"UTF-16":                   "\xff\xfe{\x00",
-		"too large":                strings.Repeat(text, 100),
-		"line 4 is not JSON":       replace(text, `1337,`, `1337`),
+		"larger than":              strings.Repeat(text, 100),
+		"line 4 is not valid":      replace(text, `1337,`, `1337`),
 		"unexpected end":           text[:len(text)/2],
 		`no "version"`:             "[]",
 		"has version 2":            replace(text, `"version": 1`, `"version": 2, "more": 1`),
@@ -65,7 +69,7 @@ func TestDamagedRootFileNamesTheCause(t *testing.T) {
 		"size and root differ":     replace(text, `"size": 700`, `"size": 701`),
 		"checkpoint is missing or": replace(text, `"checkpoint": "....`, `"checkpoint": "`),
 	} {
-		if _, err := history.ParseRoot([]byte(damaged)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := load(t, damaged); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("error is %v, want it to say %s", err, want)
 		}
 	}

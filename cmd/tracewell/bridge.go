@@ -1,0 +1,114 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/progress"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+func init() { register("bridge", "Publish an archive node's blocks to the peers.", &bridgeCmd{}) }
+
+type bridgeCmd struct {
+	Root   string  `required:"" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Data   string  `required:"" type:"path" placeholder:"DIR" help:"The folder for receipts and progress."`
+	Source string  `required:"" placeholder:"URL" help:"The archive node to read blocks from."`
+	From   uint64  `default:"1" placeholder:"N" help:"The first block to publish."`
+	To     *uint64 `placeholder:"N" help:"The last block to publish, after which the bridge exits. Without it, the bridge follows the chain."`
+	Listen string  `default:":0" placeholder:"HOST:PORT" help:"The UDP address from which peers fetch. It needs no open port: they only answer the bridge."`
+}
+
+func (c *bridgeCmd) Validate() error {
+	if first := max(c.From, 1); c.To != nil && *c.To < first {
+		return fmt.Errorf("--to %d is before the first block, %d", *c.To, first)
+	}
+	return nil
+}
+
+func (c *bridgeCmd) Run(ctx context.Context) error {
+	root, err := history.LoadRoot(c.Root)
+	if err != nil {
+		return err
+	}
+	if len(root.Bootstrap) == 0 {
+		return fmt.Errorf("%s lists no bootstrap address, so no peer can be found", c.Root)
+	}
+	folder, err := disk.Open(c.Data)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	source := archive.NewRemote(c.Source)
+	defer source.Close()
+	conn, err := transport.Listen(c.Listen)
+	if err != nil {
+		return err
+	}
+	cfg := bridge.Config{
+		Root: root, Conn: conn, FS: folder, Source: source, Verifier: bundle.Verifier{},
+		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Logger: slog.Default(),
+	}
+	b, err := bridge.Open(cfg)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- b.Run(ctx) }()
+	err = watchBridge(b, cfg, done)
+	p := b.Progress()
+	if last := cmp.Or(cfg.To, p.Final); last >= cfg.From && (err == nil || errors.Is(err, context.Canceled)) {
+		fmt.Printf("stored %d of blocks %d to %d\n", p.Stored.Count(cfg.From, last), cfg.From, last)
+	}
+	switch {
+	case !errors.Is(err, context.Canceled):
+		return err
+	case cfg.To != 0:
+		return errors.New("interrupted; the same command carries on from here")
+	}
+	return nil
+}
+
+// watchBridge shows a bar for the backfill, and returns what done delivers.
+func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
+	tick := time.NewTicker(250 * time.Millisecond)
+	defer tick.Stop()
+	var bar *progress.Bar
+	for last := cfg.To; ; {
+		select {
+		case err := <-done:
+			if bar != nil {
+				bar.Set(int64(b.Progress().Stored.Count(cfg.From, last)))
+				bar.Stop()
+			}
+			return err
+		case <-tick.C:
+		}
+		p := b.Progress()
+		if last = cmp.Or(last, p.Final); last < cfg.From {
+			last = 0
+			continue
+		}
+		stored, total := p.Stored.Count(cfg.From, last), last-cfg.From+1
+		if bar == nil {
+			bar = progress.Start(os.Stderr, "blocks stored", int64(total))
+		}
+		if bar.Set(int64(stored)); stored == total {
+			bar.Stop()
+			if cfg.To == 0 {
+				cfg.Logger.Info("following the chain", "from", last+1)
+			}
+			return <-done
+		}
+	}
+}

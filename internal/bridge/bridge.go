@@ -1,0 +1,222 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// Quorum is the number of distinct hosts whose receipts make an item stored.
+const Quorum = 5
+
+const (
+	// maxTransfers leaves room for the pulls of every open offer.
+	maxTransfers = 4096
+	// pollEvery is how often the source is asked for its checkpoint.
+	pollEvery = 500 * time.Millisecond
+	// firstContact is how long a source that has never answered is waited for.
+	firstContact = 10 * time.Second
+	// tipDepth is the most blocks, missed while the bridge was down, that
+	// still go before the backfill.
+	tipDepth = 1024
+)
+
+// Config sets up a [Bridge].
+type Config struct {
+	Root *history.Root
+	// Conn is the bridge's socket. The bridge closes it, even if Open fails.
+	Conn transport.Conn
+	// FS is the folder for receipts, progress and history.
+	FS     disk.FS
+	Source Source
+	// Verifier checks the source's items before any peer is offered them.
+	Verifier item.Verifier
+	// From and To are the first and last block to publish. From is at least 1.
+	// If To is zero, the bridge follows the chain for as long as it runs.
+	From, To uint64
+
+	// OnReceipt and OnStored, if not nil, are told of each receipt and each
+	// newly stored block once it is durable here. Calls do not overlap, and a
+	// block comes after its receipts.
+	OnReceipt func(admit.Receipt)
+	OnStored  func(block uint64)
+	// Logger, if not nil, is told what an operator should know.
+	Logger *slog.Logger
+}
+
+// A Bridge publishes one range of blocks. Any number may run at once, on the
+// same blocks or others.
+type Bridge struct {
+	cfg      Config
+	sharding item.Sharding
+	journal  *journal
+	log      *history.Log
+	table    *routing.Table
+	syncer   *logsync.Syncer
+	sender   *admit.Sender
+	endpoint *transport.Endpoint
+	placer   *placer
+	packer   *packer
+	warner   warner
+}
+
+// Open reads the bridge's folder. The caller must then call Run.
+func Open(cfg Config) (*Bridge, error) {
+	cfg.From = max(cfg.From, 1)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.OnReceipt == nil {
+		cfg.OnReceipt = func(admit.Receipt) {}
+	}
+	if cfg.OnStored == nil {
+		cfg.OnStored = func(uint64) {}
+	}
+	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	var err error
+	if cfg.To != 0 && cfg.To < cfg.From {
+		err = fmt.Errorf("the last block, %d, is before the first, %d", cfg.To, cfg.From)
+	} else {
+		b.journal, err = openJournal(&b.cfg)
+	}
+	if err != nil {
+		return nil, errors.Join(err, cfg.Conn.Close())
+	}
+	b.log = history.OpenLog(cfg.Root, logsync.Files{FS: cfg.FS})
+	b.table = routing.NewTable(0, cfg.Root.Hosts)
+	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Logger: cfg.Logger})
+	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
+	b.placer = newPlacer(b)
+	return b, nil
+}
+
+// Progress returns what the bridge has durably achieved. It is safe at any time.
+func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
+
+// Run publishes until the range is settled, and returns nil; or until ctx ends,
+// and returns its error. It fails if the source is not of the root file's
+// chain, or the folder cannot be written. Anything else it waits out.
+func (b *Bridge) Run(ctx context.Context) error {
+	var mux wire.Mux
+	mux.Handle(b.syncer, logsync.Types...)
+	mux.Handle(b.sender, admit.SenderTypes...)
+	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers})
+	defer b.endpoint.Close()
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	tasks, running := errgroup.WithContext(running)
+	start := func(task func(context.Context) error) {
+		tasks.Go(func() error {
+			if err := task(running); running.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	tasks.Go(func() error {
+		defer stop()
+		return b.journal.run(running)
+	})
+	tasks.Go(func() error {
+		b.syncer.Run(running, b.endpoint)
+		return nil
+	})
+	start(b.placer.run)
+	start(func(ctx context.Context) error {
+		if err := b.meetSource(ctx); err != nil {
+			return err
+		}
+		done, final := b.Progress(), b.log.Size()-1
+		tip := max(final+1, b.cfg.From)
+		if done.Final != 0 {
+			tip = max(done.Final+1, final+1-min(final, tipDepth), b.cfg.From)
+		}
+		start(b.followSource)
+		b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)
+		start(b.followPeers)
+		start(func(ctx context.Context) error { return b.followTip(ctx, tip, done.Settled) })
+		start(b.republish)
+		return newLane(b, backfill).publish(ctx, done.Settled.between(b.cfg.From, min(tip-1, b.last()), false), everything)
+	})
+	if err := tasks.Wait(); err != nil || b.journal.finished() {
+		return err
+	}
+	return ctx.Err()
+}
+
+// last returns the newest block that is final and in the bridge's range.
+func (b *Bridge) last() uint64 { return min(b.log.Size()-1, cmp.Or(b.cfg.To, math.MaxUint64)) }
+
+// followTip publishes the blocks from next on, as they become final.
+func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) error {
+	for l := newLane(b, urgent); ; {
+		grown, last := b.log.Grown(), b.last()
+		if err := l.publish(ctx, settled.between(next, last, false), everything); err != nil {
+			return err
+		}
+		next = max(next, last+1)
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// meetSource returns once the log has caught up with the source and the pin.
+func (b *Bridge) meetSource(ctx context.Context) error {
+	giveUp := time.Now().Add(firstContact)
+	return b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
+		err := b.log.Pull(ctx, b.cfg.Source)
+		if err != nil && !errors.Is(err, history.ErrBehind) && b.log.Size() == 0 && time.Now().After(giveUp) {
+			return fatal{err}
+		}
+		return err
+	})
+}
+
+func (b *Bridge) followSource(ctx context.Context) error {
+	for recorded := uint64(0); ; {
+		if final := b.log.Size() - 1; final > recorded {
+			recorded = final
+			b.journal.record(ctx, entry{final: final})
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+		if err := b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
+			return b.log.Pull(ctx, b.cfg.Source)
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+// followPeers keeps the table fresh, at a pace that keeps the traffic for it
+// under 10 KB/s.
+func (b *Bridge) followPeers(ctx context.Context) error {
+	for {
+		pause := 5*time.Second + time.Duration(b.table.Len())*2*time.Millisecond
+		if b.table.Len() < item.Copies {
+			pause = time.Second
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+		b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)
+	}
+}

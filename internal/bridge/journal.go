@@ -1,0 +1,135 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/disk"
+)
+
+const (
+	// flushAfter is the longest that an entry waits to be written.
+	flushAfter = 200 * time.Millisecond
+	// maxEntries bounds those that wait.
+	maxEntries = 4096
+)
+
+// An entry is one thing to record. Exactly one field is set.
+type entry struct {
+	receipt                *admit.Receipt
+	stored, settled, final uint64
+}
+
+// A journal makes receipts and progress durable, in that order, and only then
+// reports them. So no crash leaves a block counted without its receipts.
+type journal struct {
+	cfg      *Config
+	receipts receiptLog
+	entries  chan entry
+	durable  atomic.Pointer[Progress]
+}
+
+func openJournal(cfg *Config) (*journal, error) {
+	text, err := disk.ReadFile(cfg.FS, progressFile)
+	var p Progress
+	if err == nil {
+		p, err = parseProgress(text)
+	}
+	switch network := cfg.Root.Network(); {
+	case errors.Is(err, errDamaged):
+		cfg.Logger.Warn("offering every block again", "why", err)
+		fallthrough
+	case errors.Is(err, fs.ErrNotExist):
+		p = Progress{Version: progressVersion, Network: network}
+	case err != nil:
+		return nil, err
+	case p.Network != network:
+		return nil, fmt.Errorf("the folder is for %q, and the root file for %q; give this network a folder of its own", p.Network, network)
+	}
+	j := &journal{cfg: cfg, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries)}
+	j.durable.Store(&p)
+	return j, nil
+}
+
+func (j *journal) record(ctx context.Context, e entry) {
+	select {
+	case j.entries <- e:
+	case <-ctx.Done():
+	}
+}
+
+// run writes entries until ctx ends or the bridge's whole range is settled.
+func (j *journal) run(ctx context.Context) error {
+	var (
+		waiting []entry
+		due     <-chan time.Time
+	)
+	for ctx.Err() == nil && !j.finished() {
+		select {
+		case e := <-j.entries:
+			if waiting = append(waiting, e); len(waiting) == 1 {
+				due = time.After(flushAfter)
+			}
+			if len(waiting) < maxEntries {
+				continue
+			}
+		case <-due:
+		case <-ctx.Done():
+		}
+		if err := j.flush(waiting); err != nil {
+			return fmt.Errorf("saving receipts and progress: %w", err)
+		}
+		waiting, due = nil, nil
+	}
+	return nil
+}
+
+func (j *journal) finished() bool {
+	return j.cfg.To != 0 && j.durable.Load().Settled.Count(j.cfg.From, j.cfg.To) > j.cfg.To-j.cfg.From
+}
+
+func (j *journal) flush(entries []entry) error {
+	var (
+		p        = j.durable.Load().clone()
+		receipts []admit.Receipt
+		stored   []uint64
+	)
+	for _, e := range entries {
+		switch {
+		case e.receipt != nil:
+			receipts = append(receipts, *e.receipt)
+		case e.stored != 0 && p.Stored.add(e.stored):
+			stored = append(stored, e.stored)
+		case e.settled != 0:
+			p.Settled.add(e.settled)
+		}
+		p.Final = max(p.Final, e.final)
+	}
+	if err := j.receipts.write(receipts); err != nil {
+		return err
+	}
+	for _, r := range receipts {
+		j.cfg.OnReceipt(r)
+	}
+	if p.equal(*j.durable.Load()) {
+		return nil
+	}
+	text, err := json.Marshal(p)
+	if err == nil {
+		err = disk.Replace(j.cfg.FS, progressFile, append(text, '\n'))
+	}
+	if err != nil {
+		return err
+	}
+	j.durable.Store(&p)
+	for _, block := range stored {
+		j.cfg.OnStored(block)
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package bridge
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A block counts its items that are not yet stored, and not yet settled.
+type block struct {
+	number              uint64
+	unstored, unsettled int
+}
+
+// A lot is items of one shard that are placed together: a bundle, or some
+// locators. Once a lane has sent it, only the placer touches it.
+type lot struct {
+	records  []*item.Record
+	blocks   []*block // of each record
+	size     int
+	point    uint64
+	priority priority
+	// fanOut says to send the lot to one peer, from which the others get it.
+	fanOut bool
+	// release gives the lane its memory back.
+	release func()
+
+	placings        []placing
+	stored, settled bool
+	// admitted is when the lot took its share of the window, while it has it.
+	admitted time.Time
+	// short is when it ran out of peers to try.
+	short time.Time
+	// parked is set while it is on the placer's list of lots to try again.
+	parked bool
+}
+
+func (t *lot) add(rec *item.Record, b *block) *lot {
+	t.records, t.blocks = append(t.records, rec), append(t.blocks, b)
+	t.size += admit.Size(rec)
+	return t
+}
+
+// A placing is where a lot stands with one peer.
+type placing struct {
+	peer  *peer
+	stage stage
+}
+
+// Stages are bits, so that a set of them is one too.
+type stage uint8
+
+const (
+	// expected is queued or on offer, at a peer that is likely to take it.
+	expected stage = 1 << iota
+	// unlikely is the same at a peer that is late, or has been failing.
+	unlikely
+	// sound has a receipt, from a peer that has shown that it keeps things.
+	sound
+	// doubtful has a receipt from a peer that has failed to show that.
+	doubtful
+	// declined was not taken.
+	declined
+)
+
+// hosts returns the distinct hosts at which the lot is in any of the stages.
+func (t *lot) hosts(stages stage) []netip.Prefix {
+	var hosts []netip.Prefix
+	for _, p := range t.placings {
+		if p.stage&stages != 0 && !slices.Contains(hosts, p.peer.host) {
+			hosts = append(hosts, p.peer.host)
+		}
+	}
+	return hosts
+}
+
+// tried reports whether the lot has a placing with an identity, at any address.
+// So one peer cannot count as several hosts.
+func (t *lot) tried(id transport.ID) bool {
+	return slices.ContainsFunc(t.placings, func(p placing) bool { return p.peer.ID == id })
+}
+
+// move sets the stage at a peer. Zero forgets the peer, so that it may be tried again.
+func (t *lot) move(to *peer, s stage) {
+	t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.peer == to })
+	if s != 0 {
+		t.placings = append(t.placings, placing{to, s})
+	}
+}
+
+// source picks a holder from which another peer can get the lot, or nil. It
+// prefers one that the batch names already, since that saves a call.
+func (t *lot) source(named []*peer, now time.Time) *peer {
+	var fit []*peer
+	for _, p := range t.placings {
+		if t.fanOut && p.stage == sound && p.peer.goodSource(now) {
+			if slices.Contains(named, p.peer) && t.records[0].Key.Kind == item.Locator {
+				return p.peer
+			}
+			fit = append(fit, p.peer)
+		}
+	}
+	if len(fit) == 0 {
+		return nil
+	}
+	return fit[rand.IntN(len(fit))]
+}
+
+// cost returns the bytes that the bridge itself expects to send for the lot.
+func (t *lot) cost() int {
+	if t.fanOut {
+		return t.size
+	}
+	return t.size * item.Copies
+}

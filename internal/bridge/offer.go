@@ -1,0 +1,189 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// Each priority may have maxOffers open, and offersPerPeer with one peer.
+	maxOffers     = 256
+	offersPerPeer = 2
+	// An offer is late after lateFactor times the usual time, and at least
+	// minPatience. Its lots then go to others too, but its receipt still counts.
+	minPatience = 2500 * time.Millisecond
+	lateFactor  = 4
+	// checkOneIn is how often a vetted peer's receipt is spot-checked.
+	checkOneIn = 16
+)
+
+// An offer is one batch on its way to one peer.
+type offer struct {
+	peer     *peer
+	priority priority
+	lots     []*lot
+	began    time.Time
+	late     bool
+}
+
+func (pl *placer) enqueue(t *lot, p *peer, s stage) {
+	t.move(p, s)
+	p.queues[t.priority] = append(p.queues[t.priority], t)
+	pl.list(p, t.priority)
+}
+
+func (pl *placer) list(p *peer, pr priority) {
+	if !p.listed[pr] && len(p.queues[pr]) > 0 && p.open[pr] < offersPerPeer {
+		p.listed[pr], pl.ready[pr] = true, append(pl.ready[pr], p)
+	}
+}
+
+// dispatch opens offers to the peers that have waited longest. Lots pile up at
+// a peer meanwhile, so the busier the bridge is, the larger its batches are.
+func (pl *placer) dispatch(ctx context.Context) {
+	for pr := range priorities {
+		for len(pl.ready[pr]) > 0 && pl.prompt[pr] < maxOffers {
+			p := pl.ready[pr][0]
+			pl.ready[pr], p.listed[pr] = pl.ready[pr][1:], false
+			pl.open(ctx, p, pr)
+			pl.list(p, pr)
+		}
+	}
+}
+
+// open offers a peer as much of its queue as fits a batch.
+func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
+	var (
+		o          = &offer{peer: p, priority: pr, began: time.Now()}
+		batch      = admit.Batch{Urgent: pr == urgent}
+		sources    []*peer
+		keys, size int
+	)
+	p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(t *lot) bool { return t.settled })
+	for _, t := range p.queues[pr] {
+		keys, size = keys+len(t.records), size+t.size
+		if len(o.lots) > 0 && (keys > admit.MaxKeys || size > admit.BatchBytes || len(sources) == admit.MaxSources) {
+			break
+		}
+		next := admit.Lot{Records: t.records}
+		if source := t.source(sources, o.began); source != nil {
+			if next.Source = source.Contact; !slices.Contains(sources, source) {
+				sources = append(sources, source)
+			}
+		}
+		o.lots, batch.Lots = append(o.lots, t), append(batch.Lots, next)
+	}
+	if len(o.lots) == 0 {
+		return
+	}
+	p.queues[pr] = slices.Delete(p.queues[pr], 0, len(o.lots))
+	p.open[pr]++
+	pl.prompt[pr]++
+	pl.offers[o] = struct{}{}
+	check := p.vetted && rand.IntN(checkOneIn) == 0 || !p.vetted && !o.began.Before(p.restUntil)
+	pl.couriers.Go(func() {
+		result := pl.deliver(ctx, p.Contact, batch, check)
+		select {
+		case pl.outcomes <- outcome{o, result}:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (pl *placer) markLate(ctx context.Context) {
+	patience := max(minPatience, lateFactor*pl.usual)
+	for o := range pl.offers {
+		if o.late || time.Since(o.began) < patience {
+			continue
+		}
+		o.late = true
+		o.peer.late++
+		pl.prompt[o.priority]--
+		pl.withdraw(ctx, o.peer)
+		for _, t := range o.lots {
+			t.move(o.peer, unlikely)
+			pl.plan(ctx, t)
+		}
+	}
+}
+
+// withdraw finds other peers for the lots that are queued at an unreliable one.
+func (pl *placer) withdraw(ctx context.Context, p *peer) {
+	lots := slices.Concat(p.queues[:]...)
+	p.queues = [priorities][]*lot{}
+	for _, t := range lots {
+		t.move(p, 0)
+		pl.plan(ctx, t)
+	}
+}
+
+// An outcome is how an offer ended.
+type outcome struct {
+	*offer
+	delivery
+}
+
+func (pl *placer) conclude(ctx context.Context, o outcome) {
+	p, now := o.peer, time.Now()
+	delete(pl.offers, o.offer)
+	p.open[o.priority]--
+	if o.late {
+		p.late--
+	} else {
+		pl.prompt[o.priority]--
+	}
+	wasReliable := p.strikes == 0
+	pl.judge(o, now)
+	if wasReliable && p.strikes > 0 || o.err != nil {
+		pl.withdraw(ctx, p)
+	}
+	for i, t := range o.lots {
+		switch {
+		case o.err != nil:
+			t.move(p, 0)
+		case !o.Held[i]:
+			t.move(p, declined)
+		case p.vetted:
+			t.move(p, sound)
+		default:
+			t.move(p, doubtful)
+		}
+		pl.plan(ctx, t)
+	}
+	pl.list(p, o.priority)
+}
+
+// judge updates what the placer thinks of a peer, and of the sources that it used.
+func (pl *placer) judge(o outcome, now time.Time) {
+	p := o.peer
+	for _, c := range o.Poor {
+		pl.peer(c, now).poorUntil = now.Add(poorFor)
+	}
+	switch {
+	case o.err != nil:
+		p.doubted = false
+		p.strike(now)
+		if errors.Is(o.err, transport.ErrWrongPeer) {
+			pl.table.Remove(p.Contact)
+		}
+		return
+	case o.verdict == failed:
+		p.vetted, p.doubted = false, true
+		p.strike(now)
+		return
+	case o.verdict == passed:
+		p.vetted, p.doubted = true, false
+	case !p.vetted:
+		return
+	}
+	p.strikes = 0
+	// A late answer counts for no more than patience, so that a few slow peers
+	// cannot stretch it, and a network that is slow all over still does.
+	pl.usual += (min(now.Sub(o.began), max(minPatience, lateFactor*pl.usual)) - pl.usual) / 32
+}

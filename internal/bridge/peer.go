@@ -1,0 +1,64 @@
+package bridge
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// A peer that fails is left alone for a time that doubles with each
+	// strike, up to maxRest; or to maxDoubtedRest if it signs for items that it
+	// does not give back.
+	firstRest      = 500 * time.Millisecond
+	maxRest        = 10 * time.Second
+	maxDoubtedRest = 5 * time.Minute
+	// poorFor is how long a peer that has failed another is not named as a source.
+	poorFor = 30 * time.Second
+	// forgetAfter is how long the record of an unused peer is kept.
+	forgetAfter = 20 * time.Minute
+)
+
+// A peer is what the placer knows of one peer. Only the placer touches it.
+type peer struct {
+	transport.Contact
+	host netip.Prefix
+	used time.Time
+
+	queues [priorities][]*lot
+	open   [priorities]int  // offers
+	listed [priorities]bool // on the placer's ready list
+	late   int              // open offers that have outlasted patience
+
+	strikes   int // failures in a row
+	restUntil time.Time
+	poorUntil time.Time
+	// vetted says that its last spot check passed; doubted that it failed, and
+	// that the peer has gone on signing since.
+	vetted, doubted bool
+}
+
+func (p *peer) strike(now time.Time) {
+	limit := maxRest
+	if p.doubted {
+		limit = maxDoubtedRest
+	}
+	p.restUntil = now.Add(min(firstRest<<min(p.strikes, 16), limit))
+	p.strikes++
+}
+
+// reliable reports whether the peer is likely to take a lot soon, and keep it.
+func (p *peer) reliable() bool { return p.strikes == 0 && p.late == 0 }
+
+func (p *peer) idle() bool {
+	return p.open == [priorities]int{} && len(p.queues[urgent])+len(p.queues[backfill]) == 0
+}
+
+// dueTrial reports whether a peer that has failed should get one lot to try.
+func (p *peer) dueTrial(now time.Time) bool { return p.idle() && !now.Before(p.restUntil) }
+
+// mayRecover reports whether an unreliable peer is worth a wait, if there is no other.
+func (p *peer) mayRecover() bool { return p.strikes <= 2 }
+
+func (p *peer) goodSource(now time.Time) bool { return p.reliable() && !now.Before(p.poorUntil) }

@@ -1,0 +1,264 @@
+package bridge
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// The backfill admits lots while the bytes that it has to send itself fit a
+	// window, which grows while they leave within windowDelay and else shrinks.
+	minWindow, maxWindow = 2 << 20, 16 << 20
+	windowDelay          = 3 * time.Second
+
+	// tickEvery is how often late offers are looked for, and retryEvery how
+	// often lots that ran out of peers are planned again.
+	tickEvery  = 250 * time.Millisecond
+	retryEvery = time.Second
+	// grace is how long such a lot waits for a peer that may recover.
+	grace = 10 * time.Second
+)
+
+// reaches lists how many of the nearest peers a plan looks at, in turn.
+var reaches = [...]int{2 * item.Copies, 16 * item.Copies}
+
+// A placer decides which peers are offered which lots, and counts receipts.
+// All of its state belongs to the goroutine of run.
+type placer struct {
+	*Bridge
+	arrivals chan []*lot
+	outcomes chan outcome
+	couriers sync.WaitGroup
+
+	peers  map[transport.Contact]*peer
+	ready  [priorities][]*peer // have lots queued
+	offers map[*offer]struct{}
+	prompt [priorities]int // offers that are open, and not late
+	// usual is a running mean of the time that an offer takes.
+	usual time.Duration
+
+	backlog      []*lot // backfill that waits for the window
+	window, sent int
+	parked       []*lot
+	retried      time.Time
+}
+
+func newPlacer(b *Bridge) *placer {
+	return &placer{
+		Bridge: b, arrivals: make(chan []*lot, 64), outcomes: make(chan outcome, 64),
+		peers: map[transport.Contact]*peer{}, offers: map[*offer]struct{}{}, window: minWindow,
+	}
+}
+
+func (pl *placer) run(ctx context.Context) error {
+	defer pl.couriers.Wait()
+	var tick <-chan time.Time
+	for {
+		select {
+		case lots := <-pl.arrivals:
+			for _, t := range lots {
+				if t.priority == urgent {
+					pl.plan(ctx, t)
+				} else {
+					pl.backlog = append(pl.backlog, t)
+				}
+			}
+		case o := <-pl.outcomes:
+			pl.conclude(ctx, o)
+		case <-tick:
+			tick = nil
+			pl.markLate(ctx)
+			pl.retry(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for len(pl.backlog) > 0 && pl.sent < pl.window {
+			t := pl.backlog[0]
+			pl.backlog[0], pl.backlog = nil, pl.backlog[1:]
+			t.admitted, pl.sent = time.Now(), pl.sent+t.cost()
+			pl.plan(ctx, t)
+		}
+		pl.dispatch(ctx)
+		if tick == nil && len(pl.offers)+len(pl.parked) > 0 {
+			tick = time.After(tickEvery)
+		}
+	}
+}
+
+// leaveWindow is called when the bridge expects to send no more of a lot.
+func (pl *placer) leaveWindow(t *lot) {
+	if t.admitted.IsZero() {
+		return
+	}
+	change := t.cost() / 2
+	if time.Since(t.admitted) > windowDelay {
+		change = -change
+	}
+	pl.window = min(max(pl.window+change, minWindow), maxWindow)
+	t.admitted, pl.sent = time.Time{}, pl.sent-t.cost()
+}
+
+// plan counts a lot's receipts, and queues it for as many more peers as it needs.
+func (pl *placer) plan(ctx context.Context, t *lot) {
+	if t.settled {
+		return
+	}
+	holders := len(t.hosts(sound))
+	if holders >= Quorum {
+		pl.countStored(ctx, t)
+	}
+	if holders >= Quorum || holders > 0 && t.fanOut {
+		pl.leaveWindow(t)
+	}
+	if holders >= item.Copies {
+		pl.settle(ctx, t)
+		return
+	}
+	taken, want := t.hosts(sound|expected), item.Copies
+	seeding := t.fanOut && holders == 0
+	if seeding {
+		want = 1
+	}
+	if len(taken) >= want {
+		return
+	}
+	s := pl.search(t, taken)
+	if seeding && len(s.reliable) > 0 {
+		i := max(slices.IndexFunc(s.reliable, func(p *peer) bool { return p.goodSource(time.Now()) }), 0)
+		s.reliable, s.trials = s.reliable[i:i+1], nil
+	}
+	for _, p := range s.reliable {
+		pl.enqueue(t, p, expected)
+	}
+	for _, p := range s.trials {
+		pl.enqueue(t, p, unlikely)
+	}
+	if len(t.hosts(expected)) == 0 {
+		pl.makeDo(ctx, t, s)
+	}
+}
+
+// A search is the peers that could take a lot, nearest first.
+type search struct {
+	// reliable has as many as the lot needs, on hosts of their own, or all that there are.
+	reliable []*peer
+	// These are the unreliable ones that were passed on the way.
+	trials, doubted []*peer
+	mayRecover      bool
+}
+
+func (pl *placer) search(t *lot, taken []netip.Prefix) (s search) {
+	now, seen := time.Now(), 0
+	for _, reach := range reaches {
+		nearest := pl.table.Nearest(t.point, reach)
+		for _, c := range nearest[min(seen, len(nearest)):] {
+			if t.tried(c.ID) || slices.Contains(taken, pl.table.Host(c)) {
+				continue
+			}
+			switch p := pl.peer(c, now); {
+			case p.reliable():
+				if s.reliable, taken = append(s.reliable, p), append(taken, p.host); len(taken) == item.Copies {
+					return s
+				}
+			case p.dueTrial(now):
+				s.trials = append(s.trials, p)
+			case p.doubted && p.late == 0:
+				s.doubted = append(s.doubted, p)
+			default:
+				s.mayRecover = s.mayRecover || p.mayRecover()
+			}
+		}
+		seen = reach
+	}
+	return s
+}
+
+func (pl *placer) peer(c transport.Contact, now time.Time) *peer {
+	p := pl.peers[c]
+	if p == nil {
+		if len(pl.peers) > 2*pl.table.Len() {
+			maps.DeleteFunc(pl.peers, func(_ transport.Contact, p *peer) bool { return p.idle() && now.Sub(p.used) > forgetAfter })
+		}
+		p = &peer{Contact: c, host: pl.table.Host(c)}
+		pl.peers[c] = p
+	}
+	p.used = now
+	return p
+}
+
+// makeDo deals with a lot that has fewer than eight sound copies, and no
+// reliable peer left to try. Only now do the receipts of doubted peers count.
+func (pl *placer) makeDo(ctx context.Context, t *lot, s search) {
+	if t.short.IsZero() {
+		t.short = time.Now()
+	}
+	pl.leaveWindow(t)
+	hope := s.mayRecover || slices.ContainsFunc(t.placings, func(p placing) bool { return p.stage == unlikely && p.peer.mayRecover() })
+	if !hope || time.Since(t.short) >= grace {
+		signed := t.hosts(sound | doubtful)
+		if len(signed) >= Quorum {
+			pl.countStored(ctx, t)
+			pl.settle(ctx, t)
+			return
+		}
+		for _, p := range s.doubted {
+			if len(signed) < item.Copies && !slices.Contains(signed, p.host) {
+				signed = append(signed, p.host)
+				pl.enqueue(t, p, unlikely)
+			}
+		}
+	}
+	if !t.parked {
+		t.parked, pl.parked = true, append(pl.parked, t)
+	}
+}
+
+// retry plans the parked lots again. Those that have waited long go back to
+// the peers that declined them, whose duties may have changed.
+func (pl *placer) retry(ctx context.Context) {
+	if time.Since(pl.retried) < retryEvery {
+		return
+	}
+	lots := pl.parked
+	pl.parked = nil
+	for _, t := range lots {
+		if !t.stored && time.Since(t.short) > 2*grace {
+			pl.warner.warn("waiting for more peers to take an item", "item", t.records[0].Key,
+				"hosts", len(t.hosts(sound|doubtful)), "needed", Quorum, "peers_known", pl.table.Len())
+			t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.stage == declined })
+			t.short = time.Now().Add(-grace)
+		}
+		t.parked = false
+		pl.plan(ctx, t)
+	}
+	pl.retried = time.Now()
+}
+
+func (pl *placer) countStored(ctx context.Context, t *lot) {
+	if t.stored {
+		return
+	}
+	t.stored = true
+	for _, b := range t.blocks {
+		if b.unstored--; b.unstored == 0 {
+			pl.journal.record(ctx, entry{stored: b.number})
+		}
+	}
+}
+
+func (pl *placer) settle(ctx context.Context, t *lot) {
+	t.settled = true
+	t.release()
+	for _, b := range t.blocks {
+		if b.unsettled--; b.unsettled == 0 {
+			pl.journal.record(ctx, entry{settled: b.number})
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package bridge
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+const (
+	progressFile    = "progress.json"
+	progressVersion = 1
+)
+
+// Progress is what a bridge has durably achieved.
+type Progress struct {
+	Version int `json:"version"`
+	// Network is that of the root file.
+	Network string `json:"network"`
+	// Final is the newest block that the attesters have signed.
+	Final uint64 `json:"final"`
+	// Stored holds the blocks of which every item has receipts from [Quorum] hosts.
+	Stored Ranges `json:"stored"`
+	// Settled holds the blocks that the bridge has finished with: every item
+	// is on eight hosts, or on all that would take it.
+	Settled Ranges `json:"settled"`
+}
+
+func (p Progress) clone() Progress {
+	p.Stored, p.Settled = append(Ranges{}, p.Stored...), append(Ranges{}, p.Settled...)
+	return p
+}
+
+func (p Progress) equal(q Progress) bool {
+	return p.Final == q.Final && slices.Equal(p.Stored, q.Stored) && slices.Equal(p.Settled, q.Settled)
+}
+
+// ReadProgress reads the progress in a bridge's folder, even while the bridge
+// runs. Before the first is written, the error matches [os.ErrNotExist].
+func ReadProgress(dir string) (Progress, error) {
+	text, err := os.ReadFile(filepath.Join(dir, progressFile))
+	if err != nil {
+		return Progress{}, err
+	}
+	return parseProgress(text)
+}
+
+var errDamaged = errors.New(progressFile + " is damaged")
+
+func parseProgress(text []byte) (Progress, error) {
+	var p Progress
+	switch err := json.Unmarshal(text, &p); {
+	case p.Version > progressVersion:
+		return Progress{}, fmt.Errorf("%s has version %d, and this program reads version %d", progressFile, p.Version, progressVersion)
+	case err != nil, p.Version != progressVersion, !p.Stored.valid(), !p.Settled.valid():
+		return Progress{}, errDamaged
+	}
+	return p, nil
+}

@@ -1,0 +1,67 @@
+package bridge
+
+import (
+	"iter"
+	"slices"
+	"sort"
+)
+
+// Ranges is a set of blocks, as runs of first and last that rise and do not touch.
+type Ranges [][2]uint64
+
+// search returns the index of the first run that ends at or after a block.
+func (r Ranges) search(block uint64) int {
+	return sort.Search(len(r), func(i int) bool { return r[i][1] >= block })
+}
+
+// Has reports whether a block is in the set.
+func (r Ranges) Has(block uint64) bool {
+	i := r.search(block)
+	return i < len(r) && r[i][0] <= block
+}
+
+// Count returns how many of the blocks from first to last are in the set.
+func (r Ranges) Count(first, last uint64) (n uint64) {
+	for _, run := range r[r.search(first):] {
+		if from, to := max(run[0], first), min(run[1], last); from <= to {
+			n += to - from + 1
+		}
+	}
+	return n
+}
+
+// add puts a block, from 1 up, in the set, and reports whether it is new.
+func (r *Ranges) add(block uint64) bool {
+	if r.Has(block) {
+		return false
+	}
+	i := r.search(block - 1)
+	run, end := [2]uint64{block, block}, i
+	for ; end < len(*r) && (*r)[end][0] <= block+1; end++ {
+		run = [2]uint64{min(run[0], (*r)[end][0]), max(run[1], (*r)[end][1])}
+	}
+	*r = slices.Replace(*r, i, end, run)
+	return true
+}
+
+// between yields those of the blocks from first to last that are in the set,
+// or else those that are not.
+func (r Ranges) between(first, last uint64, in bool) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for block := first; block <= last; block++ {
+			if r.Has(block) == in && !yield(block) {
+				return
+			}
+		}
+	}
+}
+
+// valid reports whether the runs are in their one form.
+func (r Ranges) valid() bool {
+	for i, run := range r {
+		if run[0] > run[1] || i > 0 && (run[0] <= r[i-1][1] || run[0]-r[i-1][1] == 1) {
+			return false
+		}
+	}
+	return true
+}

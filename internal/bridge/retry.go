@@ -1,0 +1,74 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+)
+
+const (
+	// sourceTimeout bounds one call to the source, which may have to run
+	// many blocks to reach the one that is asked for.
+	sourceTimeout = 5 * time.Minute
+	maxRetryPause = 2 * time.Second
+	warnEvery     = 30 * time.Second
+)
+
+// A fatal error is one that trying again will not cure.
+type fatal struct{ error }
+
+func (f fatal) Unwrap() error { return f.error }
+
+// persist repeats a call to the source until it works, fails for good, or ctx ends.
+func (b *Bridge) persist(ctx context.Context, what string, call func(context.Context) error) error {
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
+		attempt, cancel := context.WithTimeout(ctx, sourceTimeout)
+		err := call(attempt)
+		cancel()
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, history.ErrInvalid), errors.Is(err, history.ErrConflict):
+			return fmt.Errorf("the source does not have the chain that the root file names: %w", err)
+		case errors.As(err, &fatal{}):
+			return fmt.Errorf("cannot %s: %w", what, err)
+		}
+		b.warner.warn("waiting for the source", "to", what, "err", err)
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// A warner logs each message once in a while, however often it applies.
+type warner struct {
+	logger *slog.Logger
+	mu     sync.Mutex
+	last   map[string]time.Time
+}
+
+func (w *warner) warn(message string, args ...any) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.last == nil {
+		w.last = map[string]time.Time{}
+	}
+	if time.Since(w.last[message]) >= warnEvery {
+		w.last[message] = time.Now()
+		w.logger.Warn(message, args...)
+	}
+}
