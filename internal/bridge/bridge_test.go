@@ -1,0 +1,330 @@
+package bridge_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/routing"
+)
+
+func simulate(t *testing.T, l layout, test func(*testing.T, *network)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, start(t, l)) })
+}
+
+// slow lines make a load last long enough to be interrupted.
+var slow = netsim.Uniform{
+	Access: netsim.Access{Up: 5 * netsim.Mbit, Queue: 100 * time.Millisecond},
+	Path:   netsim.Path{Delay: 20 * time.Millisecond, Loss: 0.003},
+}
+
+func TestBackfillGoesToTheNearestHostsInAboutOneCopy(t *testing.T) {
+	simulate(t, layout{peers: 32, perHost: 2, blocks: 150}, func(t *testing.T, n *network) {
+		r := n.load(5 * time.Second)
+		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
+		sharding := item.Sharding(n.root.ShardBits)
+		for key, hosts := range r.receipts {
+			nearest := n.contacts()
+			routing.SortByDistance(nearest, sharding.Point(sharding.Of(key)))
+			want := map[netip.Addr]bool{}
+			for i := 0; len(want) < item.Copies; i++ {
+				want[nearest[i].Addr.Addr()] = true
+			}
+			for host := range hosts {
+				if !want[host] {
+					t.Fatalf("%v went to %v, which is not among its nearest hosts", key, host)
+				}
+			}
+		}
+		if copies := float64(r.conn.Stats().SentBytes) / float64(n.oneCopy()); copies > 1.5 {
+			t.Errorf("the bridge sent %.2f copies", copies)
+		}
+	})
+}
+
+func TestOnlyTheRangeIsPublished(t *testing.T) {
+	simulate(t, layout{peers: 10, blocks: 30}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{From: 20, To: 35})
+		if err := r.wait(10 * time.Second); !errors.Is(err, errRunning) {
+			t.Fatalf("the bridge did not wait for block 35: %v", err)
+		}
+		if err := errors.Join(n.archive.Mine(10), r.wait(10*time.Second)); err != nil {
+			t.Fatal(err)
+		}
+		if got := r.Progress().Stored; !slices.Equal(got, bridge.Ranges{{20, 35}}) {
+			t.Errorf("stored %v", got)
+		}
+	})
+}
+
+func TestFourHostsStoreNothingUntilAFifthJoins(t *testing.T) {
+	simulate(t, layout{peers: 15, perHost: 3, blocks: 10}, func(t *testing.T, n *network) {
+		for i := 12; i < 15; i++ {
+			n.stopPeer(i)
+		}
+		r := n.bridge(bridge.Config{To: 10})
+		if err := r.wait(time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
+			t.Fatalf("with four hosts: %v, and %d blocks stored", err, len(r.stored()))
+		}
+		n.startPeer(12)
+		if err := r.wait(30 * time.Second); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestLiarsAreNotCountedAndDoNotHoldUpTheLoad(t *testing.T) {
+	liars := slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, 2)
+	simulate(t, layout{peers: 30, blocks: 100, behaviours: liars}, func(_ *testing.T, n *network) {
+		n.load(20 * time.Second)
+		// The two drippers do keep what they sign for, and may be counted.
+		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies-2)
+	})
+}
+
+func TestReceiptsCountWhenNoPeerPassesItsSpotCheck(t *testing.T) {
+	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny}, 3)
+	simulate(t, layout{peers: 9, blocks: 20, behaviours: liars}, func(_ *testing.T, n *network) {
+		n.wantHosts("receipts", n.load(time.Minute).receipts, n.all(), bridge.Quorum)
+	})
+}
+
+func TestFullAndDeadPeersArePassedOver(t *testing.T) {
+	capacity := func(i int) int64 {
+		if i%4 == 3 {
+			return 4400 << 10
+		}
+		return 1 << 30
+	}
+	simulate(t, layout{peers: 20, blocks: 200, capacity: capacity}, func(_ *testing.T, n *network) {
+		n.stopPeer(4)
+		n.stopPeer(5)
+		n.wantHosts("receipts", n.load(20*time.Second).receipts, n.all(), item.Copies)
+	})
+}
+
+func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
+	simulate(t, layout{peers: 10, blocks: 60, model: slow}, func(t *testing.T, n *network) {
+		random, folder := rand.New(rand.NewPCG(1, 2)), disktest.NewMem()
+		n.archive.SetInterval(200 * time.Millisecond)
+		var before bridge.Ranges
+		for range 4 {
+			r := n.bridge(bridge.Config{FS: folder})
+			r.until(t, n.archive.Final()+3, time.Minute)
+			time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
+			folder = folder.PowerLoss(random)
+			for i := range n.disks {
+				n.disks[i] = n.disks[i].PowerLoss(random)
+			}
+			r.stop()
+			counted := r.Progress().Stored
+			n.wantHosts("saved receipts", n.savedReceipts(folder), counted, bridge.Quorum)
+			n.wantHosts("copies", n.copies(), counted, bridge.Quorum)
+			for _, run := range before {
+				if counted.Count(run[0], run[1]) != run[1]-run[0]+1 {
+					t.Fatalf("progress went from %v back to %v", before, counted)
+				}
+			}
+			before = counted
+			for i := range n.peers {
+				n.stopPeer(i)
+				n.startPeer(i)
+			}
+		}
+		if err := n.bridge(bridge.Config{FS: folder, To: n.archive.Final()}).wait(time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestRestartSkipsWhatIsSettledAndRedoesDamagedProgress(t *testing.T) {
+	simulate(t, layout{peers: 10, blocks: 30}, func(t *testing.T, n *network) {
+		folder := disktest.NewMem()
+		life := func(to uint64) *run {
+			r := n.bridge(bridge.Config{FS: folder, To: to})
+			if err := r.wait(10 * time.Second); err != nil {
+				t.Fatal(err)
+			}
+			return r
+		}
+		life(20)
+		if r := life(30); len(r.stored()) != 10 || r.receipts[item.BundleKey(20)] != nil {
+			t.Errorf("the second run stored %d blocks, or offered a settled one", len(r.stored()))
+		}
+		if err := disk.Replace(folder, "progress.json", []byte(`{"version":1,"stor`)); err != nil {
+			t.Fatal(err)
+		}
+		if r := life(30); len(r.stored()) != 30 || int(r.conn.Stats().SentBytes) > n.oneCopy()/2 {
+			t.Errorf("after the damage it stored %d blocks, and sent %d bytes", len(r.stored()), r.conn.Stats().SentBytes)
+		}
+	})
+}
+
+func TestTwoBridgesAtOnce(t *testing.T) {
+	simulate(t, layout{peers: 16, blocks: 60}, func(t *testing.T, n *network) {
+		a, b := n.bridge(bridge.Config{To: 60}), n.bridge(bridge.Config{To: 60})
+		if err := errors.Join(a.wait(10*time.Second), b.wait(10*time.Second)); err != nil {
+			t.Fatal(err)
+		}
+		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
+	})
+}
+
+func TestTipGoesBeforeBackfill(t *testing.T) {
+	simulate(t, layout{peers: 12, blocks: 500, model: slow}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{})
+		time.Sleep(2 * time.Second)
+		if err := n.archive.Mine(1); err != nil {
+			t.Fatal(err)
+		}
+		r.until(t, 501, 10*time.Second)
+		if done := r.Progress().Stored.Count(1, 500); done == 500 {
+			t.Error("the backfill finished first")
+		}
+	})
+}
+
+func TestTipThroughReorgsAndAnEpochsEnd(t *testing.T) {
+	simulate(t, layout{peers: 20, blocks: 500, model: netsim.WAN{Seed: 1}}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{From: 501})
+		n.archive.SetInterval(time.Second)
+		for _, depth := range []int{127, 3, 60} {
+			time.Sleep(7 * time.Second)
+			if err := n.archive.Reorg(depth); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(7 * time.Second)
+		n.archive.SetInterval(0)
+		time.Sleep(15 * time.Second)
+		for block := uint64(501); block <= n.archive.Final(); block++ {
+			final, _ := n.archive.FinalAt(block)
+			if at, ok := r.stored()[block]; !ok || at.Sub(final) > 15*time.Second {
+				t.Errorf("block %d: stored is %v, after %v", block, ok, at.Sub(final))
+			}
+		}
+		n.wantHosts("copies", n.copies(), bridge.Ranges{{501, n.archive.Final()}}, item.Copies)
+	})
+}
+
+func TestTipCatchesUpAfterAPartition(t *testing.T) {
+	simulate(t, layout{peers: 16, blocks: 5}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{})
+		r.until(t, 5, 10*time.Second)
+		n.sim.Partition(func(a netip.AddrPort) bool { return a == r.addr || a == n.addr(7) || a == n.addr(8) })
+		n.archive.SetInterval(2 * time.Second)
+		time.Sleep(2 * time.Minute)
+		n.archive.SetInterval(0)
+		if got := r.Progress().Stored; !slices.Equal(got, n.all()) {
+			t.Fatalf("with two peers in reach it counts %v as stored", got)
+		}
+		n.sim.Heal()
+		time.Sleep(30 * time.Second)
+		whole := bridge.Ranges{{1, n.archive.Final()}}
+		if got := r.Progress().Settled; !slices.Equal(got, whole) {
+			t.Fatalf("after the heal it has settled %v, want %v", got, whole)
+		}
+		n.wantHosts("copies", n.copies(), whole, bridge.Quorum)
+	})
+}
+
+// tampered is a source whose items pass through a function.
+type tampered struct {
+	bridge.Source
+	change func(block uint64, items []item.Item) ([]item.Item, error)
+}
+
+func (s tampered) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	return s.change(block, must(s.Source.Items(ctx, block)))
+}
+
+type unreachable struct{ bridge.Source }
+
+func (unreachable) Checkpoint(context.Context) ([]byte, error) {
+	return nil, errors.New("connection refused")
+}
+
+func TestSourcesAndFoldersThatFail(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 10}, func(t *testing.T, n *network) {
+		var calls atomic.Int32
+		flaky := tampered{n.archive, func(_ uint64, items []item.Item) ([]item.Item, error) {
+			if calls.Add(1) < 30 {
+				return nil, errors.New("restarting")
+			}
+			return items, nil
+		}}
+		used := disktest.NewMem()
+		if err := n.bridge(bridge.Config{Source: flaky, FS: used, To: 10}).wait(time.Minute); err != nil {
+			t.Errorf("a source that comes back: %v", err)
+		}
+
+		other := must(archive.Open(t.Context(), archive.Config{Seed: 2, Blocks: 10, BlockScale: 0.1, StateScale: 0.01}))
+		defer other.Close()
+		broken := disktest.NewMem()
+		broken.SetFault(func(op disktest.Op, _ string) error {
+			if op == disktest.Sync {
+				return errors.New("I/O error")
+			}
+			return nil
+		})
+		for want, cfg := range map[string]bridge.Config{
+			"does not have the chain": {Source: other},
+			"connection refused":      {Source: unreachable{n.archive}},
+			"saving receipts":         {FS: broken},
+			"gave a wrong bundle 1": {Source: tampered{n.archive, func(_ uint64, items []item.Item) ([]item.Item, error) {
+				return []item.Item{{Key: items[0].Key, Parts: append(slices.Clip(items[0].Parts), item.Part{})}}, nil
+			}}},
+		} {
+			r := n.bridge(cfg)
+			if err := r.wait(time.Minute); err == nil || !strings.Contains(err.Error(), want) || len(r.stored()) > 0 {
+				t.Errorf("error is %v, want it to say %q; %d blocks stored", err, want, len(r.stored()))
+			}
+		}
+		_, err := bridge.Open(bridge.Config{
+			Root: other.Root(6, history.ByAddress, nil), FS: used, Source: other, Verifier: bundle.Verifier{},
+			Conn: must(n.sim.Listen(netip.MustParseAddrPort("10.8.0.1:1"), netsim.Peer)),
+		})
+		if err == nil || !strings.Contains(err.Error(), "a folder of its own") {
+			t.Errorf("another network's folder: %v", err)
+		}
+	})
+}
+
+// BenchmarkLoad stores full-sized blocks on real peers in one process, in real time.
+func BenchmarkLoad(b *testing.B) {
+	for name, liars := range map[string][]workload.Behaviour{
+		"honest": nil,
+		"liars":  slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, 8),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				n := start(b, layout{peers: 200, blocks: 3000, blockScale: 1, shardBits: 11, model: netsim.LAN(), behaviours: liars})
+				b.StartTimer()
+				began := time.Now()
+				r := n.load(10 * time.Minute)
+				b.ReportMetric(float64(n.blocks)/time.Since(began).Seconds(), "blocks/s")
+				b.StopTimer()
+				b.ReportMetric(float64(r.conn.Stats().SentBytes)/float64(n.oneCopy()), "copies-sent")
+				b.StartTimer()
+			}
+		})
+	}
+}

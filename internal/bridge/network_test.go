@@ -1,0 +1,306 @@
+package bridge_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A layout says what a test's network is like.
+type layout struct {
+	peers, blocks int
+	perHost       int     // default 1
+	blockScale    float64 // default 0.1
+	shardBits     uint8   // default 6
+	model         netsim.Model
+	// behaviours is that of the last peers; the rest are honest.
+	behaviours []workload.Behaviour
+	capacity   func(peer int) int64
+}
+
+// A network is an archive and real peers.
+type network struct {
+	layout
+	tb      testing.TB
+	sim     *netsim.Network
+	archive *archive.Archive
+	root    *history.Root
+	peers   []*peer.Peer
+	disks   []*disktest.Mem
+	bridges int
+}
+
+func (l layout) addr(i int) netip.AddrPort {
+	host := i / l.perHost
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(host / 250), byte(1 + host%250)}), uint16(7000+i))
+}
+
+func (l layout) behaviour(i int) workload.Behaviour {
+	if i -= l.peers - len(l.behaviours); i >= 0 {
+		return l.behaviours[i]
+	}
+	return workload.Honest
+}
+
+func start(tb testing.TB, l layout) *network {
+	l.perHost = max(l.perHost, 1)
+	if l.blockScale == 0 {
+		l.blockScale = 0.1
+	}
+	if l.shardBits == 0 {
+		l.shardBits = 6
+	}
+	if l.model == nil {
+		l.model = netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}
+	}
+	n := &network{layout: l, tb: tb, sim: netsim.New(l.model, 1), peers: make([]*peer.Peer, l.peers)}
+	n.archive = must(archive.Open(tb.Context(), archive.Config{
+		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale,
+	}))
+	n.root = n.archive.Root(l.shardBits, history.ByAddress, []string{l.addr(0).String(), l.addr(1).String()})
+	tb.Cleanup(func() {
+		for i := range n.peers {
+			n.stopPeer(i)
+		}
+		if err := n.archive.Close(); err != nil {
+			tb.Error(err)
+		}
+	})
+	for i := range l.peers {
+		n.disks = append(n.disks, disktest.NewMem())
+		n.startPeer(i)
+	}
+	time.Sleep(10 * time.Second)
+	return n
+}
+
+func (n *network) startPeer(i int) {
+	seed := sha256.Sum256(fmt.Append(nil, i))
+	cfg := peer.Config{
+		Root: n.root, Conn: must(n.sim.Listen(n.addr(i), netsim.Peer)), FS: n.disks[i], Capacity: 1 << 30,
+		Verifier: bundle.Verifier{}, Key: ed25519.NewKeyFromSeed(seed[:]),
+	}
+	if n.capacity != nil {
+		cfg.Capacity = n.capacity(i)
+	}
+	dishonest.Infect(&cfg, dishonest.Config{Behaviour: n.behaviour(i), Seed: uint64(i)}).SetLying(true)
+	n.peers[i] = must(peer.Start(cfg))
+}
+
+func (n *network) stopPeer(i int) {
+	if n.peers[i] != nil {
+		_ = n.peers[i].Close() // it fails on a disk that has lost power
+		n.peers[i] = nil
+	}
+}
+
+func (n *network) keys(block uint64) (keys []item.Key) {
+	for _, it := range must(n.archive.Items(context.Background(), block)) {
+		keys = append(keys, it.Key)
+	}
+	return keys
+}
+
+// hostsByKey collects the hosts at which each item is.
+type hostsByKey map[item.Key]map[netip.Addr]bool
+
+func (h hostsByKey) add(key item.Key, at netip.AddrPort) {
+	if h[key] == nil {
+		h[key] = map[netip.Addr]bool{}
+	}
+	h[key][at.Addr()] = true
+}
+
+// copies finds the items on honest peers' disks that those could prove from what is on them.
+func (n *network) copies() hostsByKey {
+	found := hostsByKey{}
+	for i, d := range n.disks {
+		if n.behaviour(i) != workload.Honest {
+			continue
+		}
+		d = d.Clone()
+		log := history.OpenLog(n.root, logsync.Files{FS: d})
+		if err := store.Walk(d, func(rec *item.Record) error {
+			if _, err := log.Prove(rec.Block, rec.Stub, 1); err == nil {
+				found.add(rec.Key, n.addr(i))
+			}
+			return nil
+		}); err != nil {
+			n.tb.Fatal(err)
+		}
+	}
+	return found
+}
+
+func (n *network) wantHosts(what string, at hostsByKey, blocks bridge.Ranges, least int) {
+	n.tb.Helper()
+	for _, run := range blocks {
+		for block := run[0]; block <= run[1]; block++ {
+			for _, key := range n.keys(block) {
+				if len(at[key]) < least {
+					n.tb.Fatalf("%v of block %d has %s at %d hosts, want %d", key, block, what, len(at[key]), least)
+				}
+			}
+		}
+	}
+}
+
+func (n *network) all() bridge.Ranges { return bridge.Ranges{{1, uint64(n.blocks)}} }
+
+// A run is one life of a bridge. It checks that no block is counted too soon.
+type run struct {
+	*bridge.Bridge
+	conn   *netsim.Conn
+	addr   netip.AddrPort
+	cancel context.CancelFunc
+	done   chan error
+
+	mu       sync.Mutex
+	receipts hostsByKey
+	storedAt map[uint64]time.Time
+}
+
+// bridge starts one, with the rest of cfg filled in.
+func (n *network) bridge(cfg bridge.Config) *run {
+	n.bridges++
+	r := &run{done: make(chan error, 1), receipts: hostsByKey{}, storedAt: map[uint64]time.Time{}}
+	r.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 0, byte(n.bridges)}), 7000)
+	r.conn = must(n.sim.Listen(r.addr, netsim.Peer))
+	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, bundle.Verifier{}
+	if cfg.FS == nil {
+		cfg.FS = disktest.NewMem()
+	}
+	if cfg.Source == nil {
+		cfg.Source = n.archive
+	}
+	if _, timed := n.tb.(*testing.B); !timed {
+		cfg.OnReceipt = func(receipt admit.Receipt) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			for _, key := range receipt.Keys {
+				r.receipts.add(key, receipt.Holder.Addr)
+			}
+		}
+		cfg.OnStored = func(block uint64) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.storedAt[block] = time.Now()
+			for _, key := range n.keys(block) {
+				if len(r.receipts[key]) < bridge.Quorum {
+					n.tb.Errorf("block %d was counted with %d hosts for %v", block, len(r.receipts[key]), key)
+				}
+			}
+		}
+	}
+	r.Bridge = must(bridge.Open(cfg))
+	ctx, cancel := context.WithCancel(context.Background())
+	r.cancel = cancel
+	go func() {
+		r.done <- r.Run(ctx)
+		close(r.done)
+	}()
+	n.tb.Cleanup(r.stop)
+	return r
+}
+
+// load runs a bridge over all the blocks, which must be done within a time.
+func (n *network) load(within time.Duration) *run {
+	n.tb.Helper()
+	r := n.bridge(bridge.Config{To: uint64(n.blocks)})
+	if err := r.wait(within); err != nil {
+		n.tb.Fatal(err)
+	}
+	return r
+}
+
+var errRunning = errors.New("the bridge is still running")
+
+func (r *run) wait(limit time.Duration) error {
+	select {
+	case err := <-r.done:
+		return err
+	case <-time.After(limit):
+		return fmt.Errorf("%w after %v, at %+v", errRunning, limit, r.Progress())
+	}
+}
+
+// until waits for a block to be stored.
+func (r *run) until(tb testing.TB, block uint64, limit time.Duration) {
+	tb.Helper()
+	for giveUp := time.Now().Add(limit); !r.Progress().Stored.Has(block); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			tb.Fatalf("block %d is not stored after %v: %+v", block, limit, r.Progress())
+		}
+	}
+}
+
+func (r *run) stop() {
+	r.cancel()
+	<-r.done
+}
+
+func (r *run) stored() map[uint64]time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.storedAt)
+}
+
+// savedReceipts reads a bridge's folder.
+func (n *network) savedReceipts(fsys disk.FS) hostsByKey {
+	found := hostsByKey{}
+	if err := bridge.ReadReceipts(fsys, n.root.ChainID, func(receipt admit.Receipt) {
+		for _, key := range receipt.Keys {
+			found.add(key, receipt.Holder.Addr)
+		}
+	}); err != nil {
+		n.tb.Fatal(err)
+	}
+	return found
+}
+
+// oneCopy returns the bytes that all the blocks' items take on the wire.
+func (n *network) oneCopy() (size int) {
+	for block := range uint64(n.blocks) {
+		for _, it := range must(n.archive.Items(context.Background(), block+1)) {
+			size += admit.Size(it.Pack(nil, item.Blob.Pack))
+		}
+	}
+	return size
+}
+
+func (n *network) contacts() (all []transport.Contact) {
+	for _, p := range n.peers {
+		all = append(all, p.Contact())
+	}
+	return all
+}
