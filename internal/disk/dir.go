@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // ErrLocked says that another process has the folder open.
@@ -56,14 +57,39 @@ func Open(path string) (*Dir, error) {
 		return nil, err
 	}
 	d.mode = os.O_RDWR
-	if err := syscall.Flock(int(d.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		d.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = ErrLocked
+	// A process that was just killed, or a call of Held, lets go in a moment.
+	for tries := 0; ; tries++ {
+		if err = d.lock(); !errors.Is(err, ErrLocked) || tries == 20 {
+			break
 		}
+		time.Sleep(25 * time.Millisecond)
+	}
+	if err != nil {
+		d.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return d, nil
+}
+
+func (d *Dir) lock() error {
+	err := syscall.Flock(int(d.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
+}
+
+// Held reports whether some process has the folder at path open.
+func Held(path string) (bool, error) {
+	d, err := Inspect(path)
+	if err != nil {
+		return false, err
+	}
+	defer d.Close()
+	if err = d.lock(); errors.Is(err, ErrLocked) {
+		return true, nil
+	}
+	return false, err
 }
 
 // makeDurably makes a folder and its parents, so that they survive power loss.

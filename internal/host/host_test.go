@@ -1,0 +1,66 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBandwidth(t *testing.T) {
+	const refused = -1
+	for text, want := range map[string]Bandwidth{
+		"10Mbit/s": 1_250_000, "10 Mbps": 1_250_000, "10mbit": 1_250_000, "10 Mb/s": 1_250_000, "10MBit/s": 1_250_000,
+		"2MB/s": 2e6, " 2 MB\r\n": 2e6, "2MBps": 2e6, "500KiB": 512_000, "0": 0,
+		"": refused, "10": refused, "10M": refused, "10mb": refused, "1.2.3MB": refused, "5kbit": refused, "fast": refused,
+	} {
+		got := Bandwidth(refused)
+		if err := got.UnmarshalText([]byte(text)); got != want || (err != nil) != (want == refused) {
+			t.Errorf("%q = %d, %v; want %d", text, got, err, want)
+		}
+	}
+}
+
+func TestParseAdvertised(t *testing.T) {
+	for text, want := range map[string]string{
+		"127.0.0.9": "127.0.0.9:7", " 127.0.0.9:80\n": "127.0.0.9:80", "::1": "[::1]:7", "[::1]": "[::1]:7", "[::1]:80": "[::1]:80",
+		"::ffff:127.0.0.9": "127.0.0.9:7", "0.0.0.0": "", ":80": "", "localhost:80": "", "127.0.0.9:0": "", "127.0.0.9:70000": "",
+	} {
+		if got, err := ParseAdvertised(text, 7); (err != nil) != (want == "") || err == nil && got.String() != want {
+			t.Errorf("%q = %v, %v; want %q", text, got, err, want)
+		}
+	}
+}
+
+func TestListenNamesTheCause(t *testing.T) {
+	conn, err := ListenUDP(t.Context(), "--listen", "127.0.0.1:0", slog.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for addr, want := range map[string]string{conn.LocalAddr().String(): "already in use", "7847": "write HOST:PORT", "::1:7847": "[::1]:7847"} {
+		if _, err := ListenUDP(t.Context(), "--listen", addr, slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v, want %q", addr, err, want)
+		}
+	}
+}
+
+func TestListenWaitsForALateAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		up := time.Now().Add(time.Hour)
+		_, err := listen(t.Context(), "--listen", "127.0.0.9:7", slog.New(slog.NewTextHandler(&log, nil)), func(string) (struct{}, error) {
+			if time.Now().Before(up) {
+				return struct{}{}, errors.Join(syscall.EADDRNOTAVAIL)
+			}
+			return struct{}{}, nil
+		})
+		if err != nil || time.Since(up) > 2*time.Second || strings.Count(log.String(), "Waiting") != 1 {
+			t.Errorf("listen = %v after %v, and logged %q", err, time.Since(up), &log)
+		}
+	})
+}
