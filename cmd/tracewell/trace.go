@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/batch"
+	"github.com/larchain/tracewell/internal/progress"
 	"github.com/larchain/tracewell/internal/query"
 )
 
@@ -102,13 +103,31 @@ func (c *traceCmd) many(ctx context.Context, backend query.Backend, out *output)
 	if err != nil {
 		return err
 	}
-	// A bar would be torn by lines that go to the same terminal.
-	progress := batch.NewProgress(os.Stderr, c.list.Len, isTerminal(os.Stderr) && (c.Out != "" || !isTerminal(os.Stdout)))
-	job.Report = progress.Report
+	var stderr io.Writer = os.Stderr
+	if c.Out == "" && isTerminal(os.Stdout) {
+		stderr = struct{ io.Writer }{stderr} // not as a terminal: the lines would tear a bar
+	}
+	bar := progress.Start(stderr, "Traced", c.list.Len)
+	var (
+		traced, refused int64
+		reason          query.Reason
+	)
+	job.Report = func(t query.Target, refusal *query.Refusal) {
+		if refusal != nil {
+			refused, reason = refused+1, refusal.Reason
+			bar.Println(fmt.Sprintf("%v: %v", t, refusal))
+		} else {
+			traced++
+			bar.Set(traced)
+		}
+	}
 	err = errors.Join(job.Run(ctx, c.list, lines), lines.Close())
-	err = progress.Finish(err)
+	bar.Stop()
+	if err == nil && refused > 0 {
+		err = query.Refuse(reason, "%d of %d targets have no line", refused, c.list.Len)
+	}
 	if err != nil && c.Out != "" {
-		return fmt.Errorf("%w\nThe same command with --resume adds what %s lacks", err, c.Out)
+		return fmt.Errorf("%w; the same command with --resume adds what %s lacks", err, c.Out)
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/query"
@@ -78,6 +79,9 @@ func (l *label) UnmarshalText(text []byte) error {
 
 func (f nameFlags) load() (view.Names, error) {
 	names := view.Names{ABI: abi.NewDictionary(), Labels: map[larchain.Address]string{}}
+	if err := names.ABI.Add(ledger.ABI()); err != nil {
+		return names, err
+	}
 	for _, path := range f.ABI {
 		if err := names.ABI.Load(path); err != nil {
 			return names, err

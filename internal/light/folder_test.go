@@ -1,0 +1,149 @@
+package light_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/light"
+	"github.com/larchain/tracewell/internal/light/lighttest"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+func onLoopback(t *testing.T) *lighttest.Network {
+	t.Helper()
+	conns, err := lighttest.Loopback(4)
+	must(t, err)
+	n, err := lighttest.Start(lighttest.SmallChain, conns)
+	must(t, err)
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func open(t *testing.T, n *lighttest.Network, dir string) *light.Client {
+	t.Helper()
+	c, err := light.Open(n.Root, dir)
+	must(t, err)
+	return c
+}
+
+// useOnce traces a block with a new client on a state folder.
+func useOnce(t *testing.T, n *lighttest.Network, dir string) error {
+	t.Helper()
+	c := open(t, n, dir)
+	if target := query.ByBlock(4); !bytes.Equal(traceOf(t, c, target, "callTracer"), traceOf(t, n.Archive, target, "callTracer")) {
+		t.Error("the trace differs from the archive's")
+	}
+	return c.Close()
+}
+
+// catch has a client find one peer lying, while the others seem not to be there.
+func catch(t *testing.T, n *lighttest.Network, c *light.Client, liar int) {
+	t.Helper()
+	for i, p := range n.Peers {
+		p.Lies.Store(i == liar)
+		p.Silent.Store(i != liar)
+		defer p.Silent.Store(false)
+	}
+	for range 20 {
+		if _, err := query.FindWithin(t.Context(), 500*time.Millisecond, c, query.ByBlock(4)); errors.Is(err, query.InvalidProof) {
+			return
+		}
+	}
+	t.Fatal("the liar was not caught")
+}
+
+func TestBansOfClientsThatShareAFolderAllLast(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	// Neither is closed before the third starts, as if both had been killed.
+	first, second := open(t, n, dir), open(t, n, dir)
+	defer first.Close()
+	defer second.Close()
+	catch(t, n, first, 0)
+	catch(t, n, second, 1)
+
+	third := open(t, n, dir)
+	defer third.Close()
+	for _, liar := range n.Peers[:2] {
+		if !third.Fetcher().Banned(liar.Contact) {
+			t.Errorf("%v is not banned after a restart", liar.Contact)
+		}
+	}
+	if third.Fetcher().Banned(n.Peers[2].Contact) {
+		t.Error("an honest peer is banned")
+	}
+}
+
+func TestDamagedStateCostsNothing(t *testing.T) {
+	n := onLoopback(t)
+	for name, damage := range map[string]func(path string, data []byte) error{
+		"emptied": func(path string, _ []byte) error { return os.WriteFile(path, nil, 0o600) },
+		"cut":     func(path string, data []byte) error { return os.WriteFile(path, data[:len(data)/2], 0o600) },
+		"changed": func(path string, data []byte) error {
+			data[len(data)/2] ^= 1
+			return os.WriteFile(path, data, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, useOnce(t, n, dir))
+			paths, err := filepath.Glob(filepath.Join(dir, "*", "*"))
+			if err != nil || len(paths) == 0 {
+				t.Fatalf("no state was saved: %v", err)
+			}
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				must(t, err)
+				must(t, damage(path, data))
+			}
+			must(t, useOnce(t, n, dir))
+		})
+	}
+}
+
+func TestUnwritableStateOnlyFailsClose(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	if err := useOnce(t, onLoopback(t), file); err == nil {
+		t.Error("Close hid that nothing was saved")
+	}
+}
+
+func TestClientsShareAFolderAtOnce(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	var users sync.WaitGroup
+	for range 8 {
+		c := open(t, n, dir)
+		users.Go(func() {
+			_, err := query.FindWithin(t.Context(), timeout, c, query.ByBlock(4))
+			if err = errors.Join(err, c.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	users.Wait()
+	if left, _ := filepath.Glob(filepath.Join(dir, "*", "temp-*")); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
+func TestCheckpointLastsAcrossRestarts(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	stale := open(t, n, dir)
+	must(t, n.Archive.Mine(5))
+	must(t, n.Publish())
+	c := open(t, n, dir)
+	traceOf(t, c, query.ByBlock(n.Archive.Final()), "callTracer")
+	must(t, c.Close())
+	must(t, stale.Close()) // which must not put the older checkpoint back
+
+	c = open(t, n, dir)
+	defer c.Close()
+	if got, want := c.Fetcher().Anchor().Size(), n.Archive.Final()+1; got != want {
+		t.Errorf("the checkpoint covers %d blocks, want %d", got, want)
+	}
+}
