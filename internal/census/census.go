@@ -1,0 +1,204 @@
+// Package census looks at a whole network from outside: who is in it, how many
+// copies each shard has, and what is lost.
+package census
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/audit"
+	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// ErrNoPeers means that no peer answered.
+var ErrNoPeers = errors.New("no peer answered")
+
+const (
+	// parallel bounds the peers that are questioned at once.
+	parallel = 64
+	// A census goes on to the askedNearest neighbours of each peer that it
+	// finds, so that one false table hides nobody.
+	askedNearest = 12
+	helloTimeout = 4 * time.Second
+	// maxPeers bounds the contacts that are tried, since liars can invent them.
+	maxPeers = 1 << 17
+)
+
+// A Taker takes censuses. It is safe for concurrent use.
+type Taker struct {
+	root     *history.Root
+	sharding item.Sharding
+	endpoint *transport.Endpoint
+	fetcher  *fetch.Fetcher
+	table    *routing.Table
+}
+
+// New returns a Taker that calls through an endpoint. Close it before the endpoint.
+func New(root *history.Root, endpoint *transport.Endpoint, verifier item.Verifier) *Taker {
+	table := routing.NewTable(0, root.Hosts)
+	return &Taker{
+		root: root, sharding: item.Sharding(root.ShardBits), endpoint: endpoint, table: table,
+		fetcher: fetch.New(fetch.Config{Root: root, Endpoint: endpoint, Verifier: verifier, Table: table}),
+	}
+}
+
+// Close waits for what the Taker has started.
+func (t *Taker) Close() { t.fetcher.Close() }
+
+// A Span is the blocks from First to Last, both included.
+type Span struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// Len returns the number of blocks in the span.
+func (s Span) Len() uint64 { return s.Last - s.First + 1 }
+
+func (s Span) String() string {
+	if s.First == s.Last {
+		return fmt.Sprint(s.First)
+	}
+	return fmt.Sprintf("%d-%d", s.First, s.Last)
+}
+
+// A Census is how a network stands. Only the copies of peers that have just
+// passed an audit count in it.
+type Census struct {
+	// Peers counts those that answered, Hosts their hosts, and Failing those
+	// that did not prove what they claim.
+	Peers   int `json:"peers"`
+	Hosts   int `json:"hosts"`
+	Failing int `json:"failing_peers"`
+	// Newest is the newest block under a signed checkpoint.
+	Newest uint64 `json:"newest_block"`
+	// Stored runs from the lowest block found to the highest, or is nil.
+	Stored *Span `json:"stored"`
+	// Copies[n] counts the shards that have whole copies on n hosts, among
+	// those that hold anything or should.
+	Copies []int `json:"shards_by_copies"`
+	// Loading says that a bridge was writing, so what seems lost may be on its way.
+	Loading bool `json:"loading"`
+	// Lost lists the blocks within Stored of which no copy was found.
+	Lost []Span `json:"lost_blocks"`
+	// LostLocators lists the shards that have far fewer locators than chance
+	// allows, or have lost blocks and so very likely locators.
+	LostLocators []item.Shard `json:"lost_locator_shards"`
+}
+
+// A member is a peer that answered.
+type member struct {
+	remote holdings.Remote
+	claims []holdings.Claim
+	sound  bool
+}
+
+// Take questions and audits every peer that it can find.
+func (t *Taker) Take(ctx context.Context) (*Census, error) {
+	live := t.crawl(ctx)
+	if len(live) == 0 {
+		return nil, errors.Join(ErrNoPeers, ctx.Err())
+	}
+	size, err := t.newest(ctx, live)
+	if err != nil {
+		return nil, err
+	}
+	members := make([]member, len(live))
+	each(len(live), func(i int) { members[i] = t.question(ctx, live[i], size) })
+	c := t.count(ctx, members, size)
+	return c, ctx.Err()
+}
+
+// each calls do for the numbers below n, several at once.
+func each(n int, do func(i int)) {
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, parallel)
+	for i := range n {
+		slots <- struct{}{}
+		wg.Go(func() {
+			do(i)
+			<-slots
+		})
+	}
+	wg.Wait()
+}
+
+// crawl returns the peers that answer, among all that any of them knows of.
+func (t *Taker) crawl(ctx context.Context) []transport.Contact {
+	t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
+	round := t.table.Nearest(0, t.table.Len())
+	tried := map[transport.Contact]bool{}
+	for _, c := range round {
+		tried[c] = true
+	}
+	var live []transport.Contact
+	for len(round) > 0 && ctx.Err() == nil {
+		var mu sync.Mutex
+		var next []transport.Contact
+		each(len(round), func(i int) {
+			call, cancel := context.WithTimeout(ctx, helloTimeout)
+			defer cancel()
+			_, near, err := routing.AskNearest(call, t.endpoint, round[i], uint64(round[i].ID), askedNearest)
+			if err != nil {
+				t.table.Remove(round[i])
+				return
+			}
+			t.table.Add(round[i])
+			mu.Lock()
+			defer mu.Unlock()
+			live = append(live, round[i])
+			for _, c := range near {
+				if !tried[c] && len(tried) < maxPeers {
+					tried[c], next = true, append(next, c)
+				}
+			}
+		})
+		round = next
+	}
+	return live
+}
+
+// newest returns the size of the newest checkpoint that some peers know.
+func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, error) {
+	const asked = 8
+	errs := make([]error, min(asked, len(live)))
+	each(len(errs), func(i int) {
+		call, cancel := context.WithTimeout(ctx, helloTimeout)
+		defer cancel()
+		anchor, err := logsync.Newest(call, t.endpoint, live[i*len(live)/len(errs)], t.fetcher.Anchor())
+		if err == nil {
+			err = t.fetcher.Advance(anchor)
+		}
+		if errors.Is(err, history.ErrConflict) {
+			errs[i] = err
+		}
+	})
+	return t.fetcher.Anchor().Size(), errors.Join(errs...)
+}
+
+// question asks a peer for its claims, and audits them. It gets two chances,
+// unless it lies.
+func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) member {
+	const headAndOnePart = 2
+	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
+	for range 2 {
+		summary, err := m.remote.Summary(ctx, size)
+		if err == nil {
+			a := audit.Draw(summary.Claims, size)
+			a.Parts = headAndOnePart
+			m.claims, err = summary.Claims, a.Run(ctx, t.fetcher, m.remote)
+		}
+		if m.sound = err == nil; m.sound || audit.IsLie(err) {
+			break
+		}
+	}
+	return m
+}

@@ -1,0 +1,63 @@
+package census
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// Print writes the census for a person to read.
+func (c *Census) Print(w io.Writer) error {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(t, "Peers\t%d on %d hosts", c.Peers, c.Hosts)
+	if c.Failing > 0 {
+		fmt.Fprintf(t, "; %d failed an audit, and their copies are not counted", c.Failing)
+	}
+	fmt.Fprintf(t, "\nNewest final block\t%d\n", c.Newest)
+	if c.Stored == nil {
+		fmt.Fprintf(t, "Stored blocks\tnone\n")
+		return t.Flush()
+	}
+	fmt.Fprintf(t, "Stored blocks\t%v\n", *c.Stored)
+	label := "Copies"
+	for copies, shards := range c.Copies {
+		if shards > 0 {
+			fmt.Fprintf(t, "%s\t%d of %s\n", label, copies, plural(uint64(shards), "shard"))
+			label = ""
+		}
+	}
+	var lost uint64
+	for _, span := range c.Lost {
+		lost += span.Len()
+	}
+	fmt.Fprintf(t, "Lost blocks\t%s\n", some(lost, c.Lost))
+	fmt.Fprintf(t, "Shards that lost locators\t%s\n", some(uint64(len(c.LostLocators)), c.LostLocators))
+	if c.Loading {
+		fmt.Fprintf(t, "Note\ta bridge is writing, so what seems lost may be on its way\n")
+	}
+	return t.Flush()
+}
+
+func plural(n uint64, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// some gives a total, and the first few of a list.
+func some[T any](total uint64, list []T) string {
+	const shown = 10
+	if total == 0 {
+		return "none"
+	}
+	var names []string
+	for _, v := range list[:min(len(list), shown)] {
+		names = append(names, fmt.Sprint(v))
+	}
+	if len(list) > shown {
+		names = append(names, "and more (see --json)")
+	}
+	return fmt.Sprintf("%d: %s", total, strings.Join(names, ", "))
+}

@@ -1,0 +1,116 @@
+package holdings
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// MaxSuspects bounds [Summary.Suspects].
+	MaxSuspects = 8
+	// maxSummary bounds an encoded summary. It fits some 70,000 claims.
+	maxSummary = 2 << 20
+)
+
+// A SummaryRequest asks a peer what it holds.
+type SummaryRequest struct {
+	// Below leaves this block and later ones out of the tallies. Two holders
+	// then agree even while a bridge is writing the newest blocks to them.
+	Below uint64
+}
+
+// Append appends the request, with its type.
+func (q SummaryRequest) Append(b []byte) []byte {
+	return binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
+}
+
+// ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
+func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
+	r := openRequest(body, TypeSummary)
+	q := SummaryRequest{Below: r.Uvarint()}
+	return q, r.Finish()
+}
+
+// A Claim is what a peer says that it has of one shard.
+type Claim struct {
+	Shard item.Shard
+	// Surplus says that the peer does not answer for the shard: it will not
+	// fetch what it lacks, and drops the rest when others have it.
+	Surplus bool
+	// Filling says that a bridge has just written such blocks as the tallies
+	// cover, so what other holders lack is probably on its way to them.
+	Filling  bool
+	Contents Contents
+}
+
+// A Summary is all that a peer claims.
+type Summary struct {
+	// LogSize is the number of blocks that the peer can prove.
+	LogSize uint64
+	// Newer says that it has items which the request left out.
+	Newer bool
+	// Spare is the size of the largest further shard that it would take.
+	Spare int64
+	// Suspects have lately failed its audits. That is a reason to audit them,
+	// and no more.
+	Suspects []transport.ID
+	// Claims are in order of shard.
+	Claims []Claim
+}
+
+// Claim returns the claim to a shard, if there is one.
+func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
+	i, ok := slices.BinarySearchFunc(s.Claims, shard, func(c Claim, shard item.Shard) int { return cmp.Compare(c.Shard, shard) })
+	if !ok {
+		return Claim{}, false
+	}
+	return s.Claims[i], true
+}
+
+// Append appends the summary, as a reply.
+func (s *Summary) Append(b []byte) []byte {
+	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer))
+	b = binary.AppendUvarint(b, uint64(len(s.Suspects)))
+	for _, id := range s.Suspects {
+		b = binary.BigEndian.AppendUint64(b, uint64(id))
+	}
+	b = binary.AppendUvarint(b, uint64(len(s.Claims)))
+	var next item.Shard
+	for _, c := range s.Claims {
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling))
+		b = c.Contents[1].append(c.Contents[0].append(b))
+		next = c.Shard + 1
+	}
+	return b
+}
+
+// ParseSummary reads what [Summary.Append] wrote, in a network with this sharding.
+func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
+	const leastClaim = 4
+	r := codec.NewReader(body)
+	s := &Summary{LogSize: r.Uvarint(), Spare: readBytes(r)}
+	readFlags(r, &s.Newer)
+	for range r.Int(MaxSuspects) {
+		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
+	}
+	s.Claims = make([]Claim, r.Count(leastClaim))
+	var next item.Shard
+	for i := range s.Claims {
+		c := &s.Claims[i]
+		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
+			r.Fail("no such shard")
+		}
+		readFlags(r, &c.Surplus, &c.Filling)
+		c.Contents = Contents{readTally(r), readTally(r)}
+		next = c.Shard + 1
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,41 @@
+// Package peer wires one peer together: its identity, store, copy of history,
+// endpoint and membership, and the services that read, write and repair.
+package peer
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net/netip"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// Config is what a peer is made from.
+type Config struct {
+	// Root names the network.
+	Root *history.Root
+	// Conn is the peer's socket. The peer closes it, even if Start fails.
+	Conn transport.Conn
+	// FS is the peer's folder. Nothing else may write to it.
+	FS disk.FS
+	// Capacity is the most bytes that the folder may hold.
+	Capacity int64
+	// Verifier checks every item before it is stored.
+	Verifier item.Verifier
+
+	// Key is the peer's identity. If nil, it is [Identity] of FS.
+	Key ed25519.PrivateKey
+	// Advertise is where others reach the peer, if not where its packets come from.
+	Advertise netip.AddrPort
+	// UploadLimit and DownloadLimit cap traffic, in bytes a second. Zero is no cap.
+	UploadLimit, DownloadLimit int64
+	// MaxTransfers caps the requests that are answered at once. Zero is the transport's default.
+	MaxTransfers int
+	// Wrap, if not nil, goes round the handler of all requests.
+	Wrap func(transport.Handler) transport.Handler
+	// Logger, if not nil, is told what an operator should know.
+	Logger *slog.Logger
+}

@@ -1,0 +1,181 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/repair"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/serve"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// A Peer is one running peer. It is safe for concurrent use.
+type Peer struct {
+	contact transport.Contact
+	started time.Time
+	logger  *slog.Logger
+	folder  disk.FS
+
+	store    *store.Store
+	log      *history.Log
+	table    *routing.Table
+	endpoint *transport.Endpoint
+	member   *routing.Member
+	fetcher  *fetch.Fetcher
+	reads    *serve.Server
+	desk     *repair.Desk
+
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+	close func() error
+}
+
+// Start opens a peer's folder and joins the network. It does not wait for
+// other peers: while none answers, the peer serves what it has and keeps trying.
+func Start(cfg Config) (*Peer, error) {
+	p := &Peer{started: time.Now(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	if err := p.open(&cfg); err != nil {
+		return nil, errors.Join(err, cfg.Conn.Close())
+	}
+	p.close = sync.OnceValue(p.shutDown)
+	p.run(cfg)
+	return p, nil
+}
+
+// open reads the folder, and fills in cfg.Key.
+func (p *Peer) open(cfg *Config) error {
+	addr, err := netip.ParseAddrPort(cfg.Conn.LocalAddr().String())
+	if err != nil {
+		return fmt.Errorf("the socket's address: %w", err)
+	}
+	if cfg.Key == nil {
+		if cfg.Key, err = Identity(cfg.FS); err != nil {
+			return err
+		}
+	}
+	id := transport.PublicKey(cfg.Key.Public().(ed25519.PublicKey)).ID()
+	p.contact = transport.Contact{ID: id, Addr: cmp.Or(cfg.Advertise, addr)}
+	quota, err := disk.NewQuota(cfg.FS, cfg.Capacity)
+	if err != nil {
+		return err
+	}
+	sharding := item.Sharding(cfg.Root.ShardBits)
+	p.store, err = store.Open(quota, store.Config{
+		Sharding: sharding,
+		Network:  cfg.Root.Network(),
+		Reserve:  reserve(cfg.Root, cfg.Capacity),
+		Distance: func(s item.Shard) uint64 { return sharding.Point(s) ^ uint64(id) },
+	})
+	if err != nil {
+		return err
+	}
+	p.folder = quota
+	p.log = history.OpenLog(cfg.Root, logsync.Files{FS: quota})
+	p.table = routing.NewTable(id, cfg.Root.Hosts)
+	return nil
+}
+
+// reserve returns the room that the store leaves to the log and the address
+// book: enough to replace the list of epoch roots, and to grow for a long while.
+func reserve(root *history.Root, capacity int64) int64 {
+	const smallFiles, rootSize = 160 << 10, 32
+	return smallFiles + 2*rootSize*int64(root.Anchor().Size()/history.EpochSize) + capacity/500
+}
+
+// run makes the services, opens the door to requests, and starts the upkeep.
+func (p *Peer) run(cfg Config) {
+	// The services need the endpoint, which takes requests as soon as it exists.
+	var handler atomic.Pointer[transport.Handler]
+	p.endpoint = transport.New(cfg.Conn, transport.Config{
+		Key:           cfg.Key,
+		UploadLimit:   int(cfg.UploadLimit),
+		DownloadLimit: int(cfg.DownloadLimit),
+		MaxTransfers:  cfg.MaxTransfers,
+		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if h := handler.Load(); h != nil {
+				return (*h).Serve(ctx, req)
+			}
+			return transport.Response{}
+		}),
+	})
+	p.member = routing.NewMember(routing.MemberConfig{
+		Table:     p.table,
+		Bootstrap: cfg.Root.Bootstrap,
+		Advertise: cfg.Advertise,
+		Status:    func() []byte { return p.desk.Status() },
+	})
+	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log})
+	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
+	repairer := repair.New(repair.Config{
+		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
+		Member: p.member, Endpoint: p.endpoint, Fetcher: p.fetcher, Hint: syncer.Hint, Logger: p.logger,
+	})
+	p.desk = repairer.Desk()
+	p.reads = serve.New(serve.Config{
+		Root: cfg.Root, Log: p.log, Get: p.store.Get, Table: p.table, Fetcher: p.fetcher, Load: p.endpoint.Load,
+	})
+	writes := admit.New(admit.Config{
+		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.desk,
+		Table: p.table, Takes: p.desk.Takes, Logger: p.logger,
+	})
+	writes.Attach(p.endpoint)
+
+	mux := &wire.Mux{}
+	mux.Handle(p.member, routing.Types...)
+	mux.Handle(p.reads, wire.TypeRead)
+	mux.Handle(syncer, logsync.Types...)
+	mux.Handle(writes, admit.Types...)
+	mux.Handle(p.desk, repair.Types...)
+	mux.Handle(holdings.NewServer(p.store, p.log), holdings.TypeList, holdings.TypePull)
+	var h transport.Handler = mux
+	if cfg.Wrap != nil {
+		h = cfg.Wrap(h)
+	}
+	handler.Store(&h)
+
+	ctx, stop := context.WithCancel(context.Background())
+	p.stop = stop
+	p.member.Suggest(p.loadAddresses()...)
+	p.tasks.Go(func() { p.member.Run(ctx, p.endpoint) })
+	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
+	p.tasks.Go(func() { repairer.Run(ctx) })
+	p.tasks.Go(func() { p.tend(ctx) })
+}
+
+// Contact returns the peer's identity, and the address that it advertises or listens on.
+func (p *Peer) Contact() transport.Contact { return p.contact }
+
+// Retire makes the peer refuse new data, and returns once other peers have
+// proved that they hold all that it has. It serves on until it is closed, and
+// a later Start on the same folder takes up its shards again.
+func (p *Peer) Retire(ctx context.Context) error { return p.desk.Retire(ctx) }
+
+// Close stops the peer, and closes its socket. Nothing is lost if it is never called.
+func (p *Peer) Close() error { return p.close() }
+
+func (p *Peer) shutDown() error {
+	p.stop()
+	err := p.endpoint.Close()
+	p.tasks.Wait()
+	p.reads.Close()
+	p.fetcher.Close()
+	return errors.Join(err, p.store.Close())
+}

@@ -1,0 +1,88 @@
+package peertest
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/store"
+)
+
+// Sweep reads the disks of live, honest nodes, and returns the holders of each item.
+func (n *Network) Sweep() map[item.Key][]*Node {
+	holders := map[item.Key][]*Node{}
+	for _, node := range n.Live() {
+		if node.Dishonest {
+			continue
+		}
+		err := store.Walk(node.Disk.Clone(), func(rec *item.Record) error {
+			holders[rec.Key] = append(holders[rec.Key], node)
+			return nil
+		})
+		if err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	return holders
+}
+
+// Keys returns the key of every item of the chain from block 1 on.
+func (n *Network) Keys() []item.Key {
+	var keys []item.Key
+	for block := uint64(1); block < n.Chain.Size(); block++ {
+		keys = append(keys, n.Chain.Keys(block)...)
+	}
+	return keys
+}
+
+// Fewest returns the item that the fewest hosts have a sound, honest copy of, and their number.
+func (n *Network) Fewest() (item.Key, int) {
+	holders := n.Sweep()
+	var worst item.Key
+	fewest := math.MaxInt
+	for _, key := range n.Keys() {
+		hosts := map[netip.Addr]bool{}
+		for _, node := range holders[key] {
+			hosts[node.Contact.Addr.Addr()] = true
+		}
+		if len(hosts) < fewest {
+			worst, fewest = key, len(hosts)
+		}
+	}
+	return worst, fewest
+}
+
+// AwaitCopies returns how long it took until every item had so many copies.
+// The test fails if that is over the limit.
+func (n *Network) AwaitCopies(copies int, limit time.Duration) time.Duration {
+	n.t.Helper()
+	for start := time.Now(); ; time.Sleep(min(5*time.Second, limit/10)) {
+		key, fewest := n.Fewest()
+		if fewest >= copies {
+			return time.Since(start)
+		}
+		if time.Since(start) >= limit {
+			n.t.Fatalf("after %v, %v in shard %d has %d copies, want %d", limit, key, n.Sharding.Of(key), fewest, copies)
+		}
+	}
+}
+
+// Nearest returns the live nodes, nearest to an item first.
+func (n *Network) Nearest(key item.Key) []*Node {
+	point := n.Sharding.Point(n.Sharding.Of(key))
+	return slices.SortedFunc(slices.Values(n.Live()), func(a, b *Node) int {
+		return cmp.Compare(point^uint64(a.Contact.ID), point^uint64(b.Contact.ID))
+	})
+}
+
+// Total sums a figure over the live peers.
+func (n *Network) Total(figure func(peer.Stats) uint64) (sum uint64) {
+	for _, node := range n.Live() {
+		sum += figure(node.Peer.Stats())
+	}
+	return sum
+}

@@ -1,0 +1,43 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/repair"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// Stats describes a peer at one moment.
+type Stats struct {
+	Contact transport.Contact
+	Started time.Time
+	// Reached is when another peer last said that it can reach this one, or zero.
+	Reached time.Time
+	// Peers counts those in the table, and Neighbours those that answer its pings.
+	Peers, Neighbours int
+	// LogSize is the number of blocks that it can prove, or 0 until it has caught up.
+	LogSize uint64
+	// Loaded says that clients are waiting for its link.
+	Loaded bool
+
+	Store     store.Stats
+	Repair    repair.Stats
+	Transport transport.Stats
+}
+
+// Stats returns how the peer stands, without reading its disk.
+func (p *Peer) Stats() Stats {
+	return Stats{
+		Contact:    p.contact,
+		Started:    p.started,
+		Reached:    p.member.Reached(),
+		Peers:      p.table.Len(),
+		Neighbours: len(p.member.Neighbours()),
+		LogSize:    p.log.Size(),
+		Loaded:     p.reads.Loaded(),
+		Store:      p.store.Stats(),
+		Repair:     p.desk.Stats(),
+		Transport:  p.endpoint.Stats(),
+	}
+}

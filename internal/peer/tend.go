@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+const (
+	// A scrub reads scrubStep bytes a second.
+	scrubStep = 2 << 20
+	// Between scrubs a peer rests half as long as its disk has been sound,
+	// within these bounds: a new or ailing disk is checked often.
+	shortestRest = time.Minute
+	longestRest  = 24 * time.Hour
+
+	// addressFile holds a version byte, up to maxAddresses contacts and a checksum.
+	// A peer rejoins through them when the root file's bootstrap peers are long gone.
+	addressFile    = "addresses"
+	addressVersion = 1
+	maxAddresses   = 48
+)
+
+// tend scrubs the store and saves the address book, until ctx ends.
+func (p *Peer) tend(ctx context.Context) {
+	defer p.saveAddresses()
+	soundSince, damaged := time.Now(), uint64(0)
+	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		passed, err := p.store.Scrub(scrubStep)
+		if err != nil {
+			p.logger.Warn("cannot check the store", "err", err)
+		}
+		if found := p.store.Stats().Damaged; found > damaged {
+			p.logger.Warn("found damage on the disk; fetching sound copies", "items", found-damaged)
+			soundSince, damaged = time.Now(), found
+			p.desk.Changed()
+		}
+		if !passed {
+			timer.Reset(time.Second)
+			continue
+		}
+		p.saveAddresses()
+		timer.Reset(min(max(time.Since(soundSince)/2, shortestRest), longestRest))
+	}
+}
+
+// saveAddresses keeps the neighbours that have stayed longest. A peer that
+// has none keeps the book that it had.
+func (p *Peer) saveAddresses() {
+	neighbours := p.member.Neighbours()
+	if len(neighbours) == 0 {
+		return
+	}
+	slices.SortFunc(neighbours, func(a, b routing.Neighbour) int { return a.Since.Compare(b.Since) })
+	contacts := make([]transport.Contact, min(len(neighbours), maxAddresses))
+	for i := range contacts {
+		contacts[i] = neighbours[i].Contact
+	}
+	if err := disk.Replace(p.folder, addressFile, seal(wire.AppendContacts([]byte{addressVersion}, contacts))); err != nil {
+		p.logger.Warn("cannot save the addresses of peers", "err", err)
+	}
+}
+
+// loadAddresses returns the address book, or nothing if it cannot be read.
+func (p *Peer) loadAddresses() []transport.Contact {
+	saved, err := disk.ReadFile(p.folder, addressFile)
+	body := len(saved) - crc32.Size
+	if err != nil || body < 1 || saved[0] != addressVersion || !bytes.Equal(saved, seal(slices.Clip(saved[:body]))) {
+		return nil
+	}
+	contacts, _ := wire.DecodeContacts(saved[1:body])
+	return contacts
+}

@@ -1,0 +1,35 @@
+package placement
+
+import (
+	"math"
+	"time"
+)
+
+// sizeHalfLife is how slowly a network is believed to shrink.
+const sizeHalfLife = 2 * time.Hour
+
+// A Size estimates the number of peers. It rises at once and falls slowly,
+// because a smaller network has a wider [Radius]: the small side of a
+// partition would otherwise copy all that it can reach.
+type Size struct {
+	peak int
+	at   time.Time
+}
+
+// Observe notes how many peers are known now, and returns the estimate.
+func (s *Size) Observe(peers int, now time.Time) int {
+	remembered := int(math.Round(float64(s.peak) * math.Exp2(-float64(now.Sub(s.at))/float64(sizeHalfLife))))
+	if peers >= remembered {
+		s.peak, s.at = peers, now
+	}
+	return max(peers, remembered)
+}
+
+// CopiesWhileCutOff returns how many copies a peer aims for when most of the
+// network has been silent for so long. It is probably on the small side of a
+// partition, where full repair would multiply what everyone holds. But the
+// others may be dead, so it makes lone copies safe at once, and adds a copy
+// each minute.
+func CopiesWhileCutOff(silent time.Duration, copies int) int {
+	return min(copies, 2+int(silent/time.Minute))
+}

@@ -1,0 +1,335 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// Types lists the requests that a [Desk] serves.
+var Types = []wire.Type{holdings.TypeSummary, holdings.TypeNudge}
+
+const (
+	// fillingFor is how long after a bridge's write a shard counts as filling.
+	fillingFor = 4 * time.Second
+	// maxNudges bounds those that wait for the next plan.
+	maxNudges = 128
+	// nearHosts is how many hosts round a shard's point will take it if they
+	// have room: enough for a bridge to get past liars and full disks.
+	nearHosts = 6 * item.Copies
+)
+
+// A role is what a peer does about a shard that belongs on it.
+type role uint8
+
+const (
+	answered role = iota + 1
+	yielded       // for lack of room
+)
+
+// A notice is what a plan has decided, as far as others need to know. It is
+// never changed once posted.
+type notice struct {
+	shards   map[item.Shard]role
+	spare    int64
+	radius   uint64
+	suspects []transport.ID
+	stats    Stats
+}
+
+// mail is what has happened at the desk since the last plan.
+type mail struct {
+	nudges []nudge
+	// filling holds the time until which each shard is.
+	filling map[item.Shard]time.Time
+	// full says that a write found no room.
+	full     bool
+	retiring bool
+}
+
+// A Desk is where the rest of a peer, and other peers, meet its [Repairer]. It
+// answers from the last plan, so it never waits for one. All writes to the
+// store go through it. It is safe for concurrent use.
+type Desk struct {
+	sharding item.Sharding
+	self     transport.ID
+	store    *store.Store
+	log      *history.Log
+	table    *routing.Table
+	// called and written wake the repairer, at once or at its leisure.
+	called, written chan struct{}
+	// retired is closed once a retiring peer has handed everything over.
+	retired chan struct{}
+
+	mu       sync.Mutex
+	notice   notice
+	status   []byte
+	below    uint64
+	mail     mail
+	writers  map[item.Shard]int
+	dropping map[item.Shard]bool
+}
+
+func newDesk(cfg Config) *Desk {
+	return &Desk{
+		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log, table: cfg.Table,
+		called:   make(chan struct{}, 1),
+		written:  make(chan struct{}, 1),
+		retired:  make(chan struct{}),
+		notice:   notice{spare: cfg.Store.Free()},
+		mail:     mail{filling: map[item.Shard]time.Time{}},
+		writers:  map[item.Shard]int{},
+		dropping: map[item.Shard]bool{},
+	}
+}
+
+func signal(ch chan struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}
+
+// Serve implements [transport.Handler].
+func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	if q, err := holdings.ParseSummaryRequest(req.Body); err == nil {
+		return transport.Response{Body: d.summary(q.Below).Append(nil), Class: transport.Urgent}
+	}
+	n, err := holdings.ParseNudge(req.Body)
+	if err != nil {
+		return transport.Response{}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.mail.nudges) == maxNudges {
+		return transport.Response{}
+	}
+	d.mail.nudges = append(d.mail.nudges, nudge{transport.Contact{ID: n.From, Addr: req.From}, n.Shards})
+	signal(d.called)
+	return transport.Response{Body: []byte{0}, Class: transport.Urgent}
+}
+
+// summary returns this peer's claims. The tallies are the store's own at this
+// moment, so a peer never vouches for what it has lost or not yet fetched.
+func (d *Desk) summary(below uint64) *holdings.Summary {
+	d.mu.Lock()
+	n, filling := d.notice, maps.Clone(d.mail.filling)
+	d.mu.Unlock()
+	shards := d.store.Shards()
+	for shard, role := range n.shards {
+		if role == answered {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	s := &holdings.Summary{LogSize: d.log.Size(), Spare: roughly(n.spare), Suspects: n.suspects}
+	items := 0
+	for _, shard := range slices.Compact(shards) {
+		if contents, err := holdings.ContentsOf(d.store, shard, below); err == nil {
+			items += contents.Count()
+			s.Claims = append(s.Claims, holdings.Claim{
+				Shard: shard, Surplus: n.shards[shard] != answered, Filling: time.Now().Before(filling[shard]), Contents: contents,
+			})
+		}
+	}
+	all := d.store.Stats()
+	s.Newer = all.Bundles.Count+all.Locators.Count > items
+	return s
+}
+
+// roughly rounds down to three significant bits, so that a peer's status does
+// not change with every byte that it stores.
+func roughly(n int64) int64 {
+	drop := max(bits.Len64(uint64(n))-3, 0)
+	return n >> drop << drop
+}
+
+// Status returns a few bytes for pongs, which change when the summary does.
+func (d *Desk) Status() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.status
+}
+
+// Stats returns what the last plan found.
+func (d *Desk) Stats() Stats {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.notice.stats
+}
+
+// post publishes a plan.
+func (d *Desk) post(n notice, below uint64) {
+	d.mu.Lock()
+	d.notice, d.below = n, below
+	idle := len(d.writers) == 0
+	d.mu.Unlock()
+	summary := d.summary(below)
+	summary.LogSize = 0
+	hash := fnv.New64a()
+	hash.Write(summary.Append(nil))
+	d.mu.Lock()
+	d.status = hash.Sum(nil)
+	d.mu.Unlock()
+	if n.stats.Retiring && n.stats.Shards == 0 && idle {
+		select {
+		case <-d.retired:
+		default:
+			close(d.retired)
+		}
+	}
+}
+
+func (d *Desk) collect() mail {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(d.mail.filling, func(_ item.Shard, until time.Time) bool { return !until.After(now) })
+	m := d.mail
+	d.mail = mail{filling: maps.Clone(m.filling), retiring: m.retiring}
+	return m
+}
+
+// Takes reports whether this peer will store a bridge's items of a shard. It
+// is lenient, since a bridge sees other liars and full disks than this peer
+// does. What turns out not to belong here is surplus, and gives way.
+func (d *Desk) Takes(shard item.Shard) bool {
+	d.mu.Lock()
+	n, retiring := d.notice, d.mail.retiring
+	d.mu.Unlock()
+	switch {
+	case retiring || n.shards[shard] == yielded:
+		return false
+	case n.shards[shard] == answered:
+		return true
+	}
+	return n.spare > 0 && d.isNear(shard)
+}
+
+// isNear reports whether this peer is within a shard's radius or its nearHosts.
+func (d *Desk) isNear(shard item.Shard) bool {
+	d.mu.Lock()
+	radius := d.notice.radius
+	d.mu.Unlock()
+	point := d.sharding.Point(shard)
+	distance := point ^ uint64(d.self)
+	nearer := func(c transport.Contact) bool { return point^uint64(c.ID) < distance }
+	if first := d.table.Nearest(point, nearHosts); distance <= radius || len(first) < nearHosts || !nearer(first[nearHosts-1]) {
+		return true
+	}
+	contacts := d.table.Nearest(point, lastReach)
+	return !(len(contacts) == lastReach && nearer(contacts[lastReach-1])) &&
+		len(placement.Choose(contacts, nearHosts, d.table.Host, nearer)) < nearHosts
+}
+
+// Get returns an item for which a bridge wants a receipt, as [store.Store.Get] does.
+func (d *Desk) Get(key item.Key) (*item.Record, error) { return d.store.Get(key) }
+
+// Put stores what a bridge has sent, as [store.Store.Put] does.
+func (d *Desk) Put(items []item.Verified) error {
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		until := time.Now().Add(fillingFor)
+		for _, v := range items {
+			if it := v.Item(); it.Block < d.below || d.below == 0 {
+				d.mail.filling[d.sharding.Of(it.Key)] = until
+			}
+		}
+	}()
+	return d.put(items)
+}
+
+var errLeaving = fmt.Errorf("%w: the shard is being given up", disk.ErrFull)
+
+func (d *Desk) put(items []item.Verified) error {
+	shards := map[item.Shard]bool{}
+	for _, v := range items {
+		shards[d.sharding.Of(v.Item().Key)] = true
+	}
+	if !d.beginWrite(shards) {
+		return errLeaving
+	}
+	err := d.store.Put(items)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for shard := range shards {
+		if d.writers[shard]--; d.writers[shard] == 0 {
+			delete(d.writers, shard)
+		}
+	}
+	d.mail.full = d.mail.full || errors.Is(err, disk.ErrFull)
+	if len(items) > 0 {
+		signal(d.written)
+	}
+	return err
+}
+
+func (d *Desk) beginWrite(shards map[item.Shard]bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for shard := range shards {
+		if d.dropping[shard] || d.mail.retiring {
+			return false
+		}
+	}
+	for shard := range shards {
+		d.writers[shard]++
+	}
+	return true
+}
+
+// drop removes a shard, unless it has changed since others proved that they
+// have it. So an item that was confirmed meanwhile is never lost.
+func (d *Desk) drop(shard item.Shard, proved holdings.Contents) (dropped bool, err error) {
+	d.mu.Lock()
+	idle := d.writers[shard] == 0
+	d.dropping[shard] = idle
+	d.mu.Unlock()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.dropping, shard)
+	}()
+	if held, err := holdings.ContentsOf(d.store, shard, everything); !idle || err != nil || !held.Same(proved) {
+		return false, err
+	}
+	return true, d.store.Drop(shard)
+}
+
+// Changed tells repair that the store has changed by itself, as when it finds damage.
+func (d *Desk) Changed() { signal(d.written) }
+
+// Retire makes the peer refuse new items, for good, and returns once others
+// have proved that they hold all that it has. Nothing is removed.
+func (d *Desk) Retire(ctx context.Context) error {
+	d.mu.Lock()
+	d.mail.retiring = true
+	d.mu.Unlock()
+	signal(d.called)
+	select {
+	case <-d.retired:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%d shards are not yet handed over: %w", d.Stats().Shards, context.Cause(ctx))
+	}
+}

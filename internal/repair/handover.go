@@ -1,0 +1,132 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/audit"
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/store"
+)
+
+const (
+	maxProofs = 4
+	proofRest = 5 * time.Second
+	// Surplus is dropped until this share of the capacity is free, beyond what
+	// the shards that this peer answers for still need.
+	freePercent = 15
+)
+
+var errNotCovered = errors.New("a holder lacks items that this peer has")
+
+// startProofs has the holders of surplus shards prove their copies: of the
+// farthest if room is short, and then drops them; of all if this peer is retiring.
+func (r *Repairer) startProofs(ctx context.Context, shards []*shard, full bool) {
+	disk := r.cfg.Store.Stats()
+	shortBy := disk.Capacity/100*freePercent - disk.Free
+	var surplus []*shard
+	for _, s := range shards {
+		switch {
+		case s.taken:
+			shortBy += s.size - s.held.Bytes()
+		case s.busy:
+			shortBy -= s.held.Bytes()
+		case s.held.Count() > 0 && s.spared && !s.handedOver.Same(s.held):
+			surplus = append(surplus, s)
+		}
+	}
+	if full {
+		shortBy = max(shortBy, 1)
+	}
+	distance := func(s *shard) uint64 { return r.cfg.Sharding.Point(s.id) ^ uint64(r.self.ID) }
+	slices.SortFunc(surplus, func(a, b *shard) int { return cmp.Compare(distance(b), distance(a)) })
+	for _, s := range surplus {
+		if (shortBy > 0 || r.retiring) && r.proofs < maxProofs && r.due(s.rest) {
+			shortBy -= s.held.Bytes()
+			r.handOver(ctx, s)
+		}
+	}
+}
+
+// handOver gives a shard up once each of its holders has proved, just now,
+// that it answers for the shard and has all that this peer has.
+//
+// This peer has already said that its own copy is surplus. So of two peers
+// that leave a shard together, at least one sees that the other is leaving,
+// and does not count it.
+func (r *Repairer) handOver(ctx context.Context, s *shard) {
+	holders, held, id := slices.Clone(s.holders), s.held, s.id
+	remotes := make([]holdings.Remote, len(holders))
+	for i, p := range holders {
+		remotes[i] = r.remote(p)
+	}
+	s.busy = true
+	r.proofs++
+	r.start(ctx, func() func() {
+		errs := make([]error, len(remotes))
+		var proofs errgroup.Group
+		for i, remote := range remotes {
+			proofs.Go(func() error {
+				errs[i] = r.prove(ctx, remote, holdings.Claim{Shard: id, Contents: held})
+				return errs[i]
+			})
+		}
+		err := proofs.Wait()
+		return func() {
+			s.busy, s.rest = false, time.Now().Add(proofRest)
+			r.proofs--
+			for i, p := range holders {
+				if errors.Is(errs[i], errNotCovered) {
+					p.stale, p.tie(id).told = true, holdings.Contents{}
+				} else {
+					r.blame(p, errs[i])
+				}
+			}
+			if err == nil && !s.taken {
+				r.release(s, held)
+			}
+		}
+	})
+}
+
+func (r *Repairer) release(s *shard, proved holdings.Contents) {
+	if r.retiring {
+		s.handedOver = proved
+		return
+	}
+	switch dropped, err := r.desk.drop(s.id, proved); {
+	case err != nil:
+		r.cfg.Logger.Warn("cannot drop a shard", "shard", s.id, "err", err)
+	case dropped:
+		r.stats.ShardsDropped++
+	}
+}
+
+// prove checks that a peer answers for a shard, lists all of ours, and serves
+// an item of each kind that this peer draws.
+func (r *Repairer) prove(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
+	summary, err := remote.Summary(ctx, everything)
+	if err != nil {
+		return err
+	}
+	theirs, ok := summary.Claim(ours.Shard)
+	if !ok || theirs.Surplus {
+		return errNotCovered
+	}
+	var a audit.Audit
+	for k, kind := range holdings.Kinds {
+		slice := holdings.Slice{Shard: ours.Shard, Kind: kind, Blocks: store.Range{To: r.cfg.Log.Size()}}
+		c := holdings.Comparison{Store: r.cfg.Store, Remote: remote}
+		covered, err := c.Covered(ctx, slice, theirs.Contents[k])
+		if !covered {
+			return cmp.Or(err, errNotCovered)
+		}
+		a.Probes[k] = audit.Probe{Slice: slice, Claim: ours.Contents[k], Own: r.cfg.Store}
+	}
+	return a.Run(ctx, r.cfg.Fetcher, remote)
+}

@@ -1,0 +1,109 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+)
+
+// A cast gives some nodes a behaviour, which they show once it is turned on.
+type cast struct {
+	behaviour workload.Behaviour
+	picks     func(*peertest.Node) bool
+	lying     bool
+	actors    map[*peertest.Node]*dishonest.Actor
+}
+
+func (c *cast) configure(node *peertest.Node, cfg *peer.Config) {
+	if !c.picks(node) {
+		return
+	}
+	if c.actors == nil {
+		c.actors = map[*peertest.Node]*dishonest.Actor{}
+	}
+	c.actors[node] = dishonest.Infect(cfg, dishonest.Config{Behaviour: c.behaviour, Seed: uint64(node.Index)})
+	c.setLying(c.lying)
+}
+
+func (c *cast) setLying(lying bool) {
+	c.lying = lying
+	for node, actor := range c.actors {
+		node.Dishonest = lying
+		actor.SetLying(lying)
+	}
+}
+
+func everyFourth(node *peertest.Node) bool { return node.Index%4 == 3 }
+
+var fakers = []workload.Behaviour{workload.Forget, workload.Deny, workload.Junk, workload.Stall, workload.Drip}
+
+// options makes bundles so large that dripping them is too slow.
+func (c *cast) options(seed uint64) peertest.Options {
+	return peertest.Options{Seed: seed, Peers: 20, ShardBits: 4, Blocks: 16, BundleSize: 20_000, Configure: c.configure}
+}
+
+func TestFakersDoNotCount(t *testing.T) {
+	for _, behaviour := range fakers {
+		t.Run(string(behaviour), func(t *testing.T) {
+			c := &cast{behaviour: behaviour, picks: everyFourth, lying: true}
+			simulate(t, c.options(11), func(_ *testing.T, n *peertest.Network) {
+				n.Kill(n.Nodes[8:11]...)
+				n.AwaitCopies(item.Copies, 2*time.Minute)
+			})
+		})
+	}
+}
+
+func TestTurncoatsAreFoundOut(t *testing.T) {
+	for _, behaviour := range fakers {
+		t.Run(string(behaviour), func(t *testing.T) {
+			c := &cast{behaviour: behaviour, picks: everyFourth}
+			simulate(t, c.options(12), func(t *testing.T, n *peertest.Network) {
+				c.setLying(true)
+				t.Logf("8 honest copies after %v", n.AwaitCopies(item.Copies, 4*time.Minute))
+			})
+		})
+	}
+}
+
+// The attackers serve what they are given, so they pass audits, and then all leave at once.
+func TestSurroundingAKeyDisplacesNobody(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 13, Peers: 32, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
+		key := item.BundleKey(5)
+		var attackers []*peertest.Node
+		for range 10 {
+			attacker := n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 10)
+			attacker.Dishonest, attackers = true, append(attackers, attacker)
+		}
+		time.Sleep(time.Minute)
+		for _, holder := range n.Sweep()[key] {
+			n.Kill(holder)
+			n.JoinNear(uint64(holder.Contact.ID), 6)
+			time.Sleep(30 * time.Second)
+		}
+		if honest := len(n.Sweep()[key]); honest < 3 {
+			t.Errorf("%d honest peers hold the block once its first holders have gone", honest)
+		}
+		n.Kill(attackers...)
+		n.AwaitCopies(item.Copies, 2*time.Minute)
+	})
+}
+
+func TestSurroundingAKeyWithFakersLeavesEightCopies(t *testing.T) {
+	c := &cast{behaviour: workload.Forget, picks: func(node *peertest.Node) bool { return node.Index >= 20 }, lying: true}
+	simulate(t, c.options(14), func(_ *testing.T, n *peertest.Network) {
+		key := item.BundleKey(5)
+		for range 30 {
+			n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 9)
+		}
+		time.Sleep(30 * time.Second)
+		n.Kill(slices.Clone(n.Sweep()[key][:4])...)
+		n.AwaitCopies(item.Copies, 3*time.Minute)
+	})
+}

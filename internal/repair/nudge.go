@@ -1,0 +1,124 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// inviteFor is how long a nudge makes a shard and its sender of interest.
+	inviteFor = time.Minute
+	// maxGuests bounds the senders that are partners for that reason alone, and
+	// maxInvited the shards. Past them a nudge is ignored, and comes again.
+	maxGuests  = 96
+	maxInvited = 8192
+	// A nudge that has had no effect is repeated after nudgeGap, then after
+	// twice as long, and so on up to about 40 minutes.
+	nudgeGap      = 10 * time.Second
+	nudgeBackoffs = 8
+)
+
+// A nudge is one that has come in, from a proved address.
+type nudge struct {
+	from   transport.Contact
+	shards []item.Shard
+}
+
+// readNudges takes an interest in what other peers have pointed out.
+func (r *Repairer) readNudges(nudges []nudge) {
+	guests, invited := 0, 0
+	for _, p := range r.partners {
+		if p.guestUntil.After(r.now) {
+			guests++
+		}
+	}
+	for _, s := range r.shards {
+		if s.held.Count() == 0 {
+			invited++
+		}
+	}
+	for _, n := range nudges {
+		known := r.partners[n.from.ID]
+		if n.from.ID == r.self.ID || known == nil && guests >= maxGuests || known != nil && known.live && known.contact != n.from {
+			continue
+		}
+		if known == nil {
+			guests++
+		}
+		p := r.partner(n.from)
+		p.guestUntil, p.stale = r.now.Add(inviteFor), true
+		for _, id := range n.shards {
+			if r.shards[id] == nil {
+				if uint32(id) >= r.cfg.Sharding.Count() || invited >= maxInvited || !r.desk.isNear(id) {
+					continue
+				}
+				invited++
+			}
+			r.shard(id).invitedUntil = p.guestUntil
+		}
+	}
+}
+
+// startNudges tells partners of the shards that they should look at.
+func (r *Repairer) startNudges(ctx context.Context, shards []*shard, filling map[item.Shard]time.Time) {
+	pending := map[*partner][]*shard{}
+	for _, s := range shards {
+		if _, written := filling[s.id]; s.held.Count() == 0 || written {
+			continue
+		}
+		for _, p := range s.met {
+			if !p.live || p.summary == nil || p.nudging || p.record.Failing() {
+				continue
+			}
+			switch t := p.tie(s.id); {
+			case !s.needsNudge(p, t):
+				t.nudges = 0
+			case len(pending[p]) < holdings.MaxNudged && (t.nudges == 0 || r.due(t.nudgedAt.Add(nudgeGap<<min(t.nudges-1, nudgeBackoffs)))):
+				pending[p] = append(pending[p], s)
+			}
+		}
+	}
+	for p, shards := range pending {
+		r.nudge(ctx, p, shards)
+	}
+}
+
+// needsNudge reports whether a partner should take a shard, or may be unaware
+// of items that this peer has. Holders watch each other, but not a peer that
+// a partition or a flood of joins has left with a copy, so that one speaks up.
+func (s *shard) needsNudge(p *partner, t *tie) bool {
+	c, ok := s.claimant(p)
+	switch {
+	case !ok || c.claim.Surplus:
+		return p.hasRoom(s)
+	case c.claim.Filling || c.claim.Contents.Same(c.ours):
+		return false
+	}
+	return c.claim.Contents.Fewer(c.ours) || !s.taken && !t.told.Same(s.held)
+}
+
+func (r *Repairer) nudge(ctx context.Context, p *partner, shards []*shard) {
+	ids := make([]item.Shard, len(shards))
+	held := make([]holdings.Contents, len(shards))
+	for i, s := range shards {
+		t := p.tie(s.id)
+		t.nudges, t.nudgedAt = t.nudges+1, r.now
+		ids[i], held[i] = s.id, s.held
+	}
+	remote := r.remote(p)
+	p.nudging = true
+	r.start(ctx, func() func() {
+		err := remote.Nudge(ctx, ids)
+		return func() {
+			if p.nudging = false; err == nil {
+				for i, id := range ids {
+					p.tie(id).told = held[i]
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,203 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"time"
+
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A partner is a peer that matters to one of this peer's shards, or lately did.
+type partner struct {
+	contact transport.Contact
+	// needed is the last plan in which it mattered. It also does until
+	// guestUntil, for having nudged this peer.
+	needed, guestUntil time.Time
+	// live says that it answers pings, and status is what it says in them.
+	// Otherwise silentSince is when this peer began to wait for it.
+	live        bool
+	silentSince time.Time
+	status      []byte
+	// gone says that it was live, and has been dropped from the table.
+	gone bool
+
+	// summary is its last, or nil. It was asked for at polledAt, for blocks
+	// below, when its status was polledStatus.
+	summary      *holdings.Summary
+	below        uint64
+	polledAt     time.Time
+	polledStatus []byte
+	stale        bool
+	polling      bool
+	misses       int // polls that failed in a row
+	// grewAt is when its claims last grew, and items how many they came to.
+	grewAt time.Time
+	items  int
+
+	trial
+	nudging bool
+	// restUntil keeps syncs away from it after one has failed.
+	restUntil time.Time
+	ties      map[item.Shard]*tie
+}
+
+// A tie is what this peer remembers of one partner's dealings with one shard.
+type tie struct {
+	// expectedSince is since when it has had room and not taken the shard, and
+	// laggingSince since when it has had only a part. Each may be zero.
+	expectedSince, laggingSince time.Time
+	// nudges counts those since it last needed none, the latest at nudgedAt.
+	nudges   int
+	nudgedAt time.Time
+	// told is what this peer held when it last nudged.
+	told holdings.Contents
+	// absorbed is a claim of which this peer has every item. That was checked
+	// when its store had found this much damage.
+	absorbed holdings.Contents
+	damaged  uint64
+}
+
+func (p *partner) tie(shard item.Shard) *tie {
+	if p.ties[shard] == nil {
+		p.ties[shard] = &tie{}
+	}
+	return p.ties[shard]
+}
+
+const (
+	// rememberFor is how long a partner's record outlasts the need for it.
+	rememberFor = 10 * time.Minute
+	// helloPatience is how long a peer in the table keeps its place unheard.
+	helloPatience = 15 * time.Second
+	// pollGap is the least time between two polls of one partner.
+	pollGap = 3 * time.Second
+	// missesToFail is how many polls in a row a partner may leave unanswered.
+	missesToFail = 2
+	maxPolls     = 32
+)
+
+// partner returns the record of a contact, and notes that it matters now.
+func (r *Repairer) partner(c transport.Contact) *partner {
+	p := r.partners[c.ID]
+	if p == nil {
+		p = &partner{contact: c, silentSince: r.now, ties: map[item.Shard]*tie{}}
+		r.partners[c.ID] = p
+	}
+	if !p.live && (p.contact != c || r.now.Sub(p.needed) > longestPause || p.gone) {
+		p.contact, p.silentSince, p.gone = c, r.now, false
+	}
+	p.needed = r.now
+	return p
+}
+
+// checkPartners brings in what membership has learned by its pings.
+func (r *Repairer) checkPartners() {
+	statuses := map[transport.Contact][]byte{}
+	for _, n := range r.cfg.Member.Neighbours() {
+		statuses[n.Contact] = n.Status
+	}
+	maps.DeleteFunc(r.partners, func(_ transport.ID, p *partner) bool {
+		return r.now.Sub(p.needed) > rememberFor
+	})
+	for _, p := range r.partners {
+		status, live := statuses[p.contact]
+		if p.live && !live {
+			p.silentSince = r.now
+		}
+		p.gone = !live && (p.gone || p.live || p.summary != nil) && !r.cfg.Table.Has(p.contact)
+		p.live, p.status = live, status
+		if p.guestUntil.After(r.now) {
+			p.needed = r.now
+		}
+		maps.DeleteFunc(p.ties, func(shard item.Shard, _ *tie) bool { return r.shards[shard] == nil })
+	}
+}
+
+// watchPartners has membership ping the partners that matter now.
+func (r *Repairer) watchPartners() {
+	var contacts []transport.Contact
+	for _, p := range r.partners {
+		if p.needed.Equal(r.now) {
+			contacts = append(contacts, p.contact)
+		}
+	}
+	r.cfg.Member.Watch(contacts)
+}
+
+// checkCutOff notes whether most partners have fallen silent together. That
+// ends when half are back, or when the silent ones are forgotten.
+func (r *Repairer) checkCutOff() {
+	const leastGone = 8 // fewer can be the holders of one shard
+	gone, live := 0, 0
+	for _, p := range r.partners {
+		if p.gone {
+			gone++
+		} else if p.live {
+			live++
+		}
+	}
+	switch cutOff := !r.cutOffAt.IsZero(); {
+	case !cutOff && gone >= leastGone && 3*gone >= 7*live:
+		r.cutOffAt = r.now
+		r.cfg.Logger.Warn("most nearby peers are silent; copying slowly, in case this is a partition", "silent", gone, "live", live)
+	case cutOff && gone < live, gone == 0:
+		r.cutOffAt = time.Time{}
+	}
+}
+
+// target returns the number of copies to aim for now.
+func (r *Repairer) target() int {
+	if r.cutOffAt.IsZero() {
+		return item.Copies
+	}
+	return placement.CopiesWhileCutOff(r.now.Sub(r.cutOffAt), item.Copies)
+}
+
+// startPolls asks for the summaries that may have changed. A partner's status
+// changes with its summary, so while nothing happens nothing is asked.
+func (r *Repairer) startPolls(ctx context.Context) {
+	if r.horizon.below == 0 {
+		return
+	}
+	for _, p := range r.partners {
+		if !p.live || p.polling || !p.needed.Equal(r.now) || r.polls == maxPolls {
+			continue
+		}
+		outdated := p.summary == nil || p.stale || p.misses > 0 || !bytes.Equal(p.status, p.polledStatus) ||
+			p.summary.Newer && p.below < r.horizon.below
+		if outdated && r.due(p.polledAt.Add(pollGap<<min(p.misses, 7))) {
+			r.poll(ctx, p)
+		}
+	}
+}
+
+func (r *Repairer) poll(ctx context.Context, p *partner) {
+	remote, below := r.remote(p), r.horizon.below
+	p.polling, p.stale, p.polledAt, p.polledStatus = true, false, r.now, p.status
+	r.polls++
+	r.start(ctx, func() func() {
+		summary, err := remote.Summary(ctx, below)
+		return func() {
+			r.polls--
+			if p.polling = false; err != nil {
+				p.misses++
+				return
+			}
+			items := 0
+			for _, c := range summary.Claims {
+				items += c.Contents.Count()
+			}
+			if items > p.items {
+				p.grewAt = time.Now()
+			}
+			p.summary, p.below, p.items, p.misses = summary, below, items, 0
+			r.heedSuspects(p)
+			r.cfg.Hint(p.contact, summary.LogSize)
+		}
+	})
+}

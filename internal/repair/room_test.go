@@ -1,0 +1,97 @@
+package repair_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+)
+
+// tight returns options in which eight copies take 34 MB, on disks of 1.2 to
+// 4 MB that add up to 62 MB.
+func tight(seed uint64) peertest.Options {
+	return peertest.Options{
+		Seed: seed, Peers: 24, ShardBits: 6, Blocks: 512, BundleSize: 7000, Locators: 1,
+		Configure: func(node *peertest.Node, cfg *peer.Config) { cfg.Capacity = 1_200_000 + int64(node.Index%8)*400_000 },
+	}
+}
+
+func TestTightDisksHoldEightCopies(t *testing.T) {
+	simulate(t, tight(41), func(t *testing.T, n *peertest.Network) {
+		n.Kill(n.Some(3)...)
+		for range 3 {
+			n.Join()
+		}
+		n.AwaitCopies(item.Copies, 3*time.Minute)
+		// Shards move to make room, but a copy goes only when eight others are there.
+		for range 12 {
+			time.Sleep(5 * time.Second)
+			n.AwaitCopies(item.Copies, 0)
+		}
+		before := n.Total(pulled)
+		time.Sleep(3 * time.Minute)
+		if got := n.Total(pulled) - before; got > 0 {
+			t.Errorf("%d items are still moving", got)
+		}
+	})
+}
+
+func TestDisplacedCopiesMakeRoomForNewBlocks(t *testing.T) {
+	o := tight(42)
+	o.Peers, o.Blocks = 16, 256
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		for range 16 {
+			n.Join()
+		}
+		time.Sleep(time.Minute)
+		n.Chain.Grow(448)
+		if err := n.Publish(t.Context(), 257, 704); err != nil {
+			t.Fatal(err)
+		}
+		n.AwaitCopies(item.Copies, 5*time.Minute)
+		if n.Total(dropped) == 0 {
+			t.Error("no shard was dropped")
+		}
+	})
+}
+
+func TestRetiringHandsOverFirst(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 43, Peers: 20}, func(t *testing.T, n *peertest.Network) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		leavers := n.Nearest(item.BundleKey(1))[:8] // every holder of one shard, at once
+		errs := make(chan error, len(leavers))
+		for _, node := range leavers {
+			go func() { errs <- node.Peer.Retire(ctx) }()
+		}
+		for range leavers {
+			if err := <-errs; err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.Kill(leavers...)
+		n.AwaitCopies(item.Copies, 0)
+	})
+}
+
+func TestRetiringFromAFewPeers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 44, Peers: 6})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := n.Nodes[0].Peer.Retire(ctx); err != nil {
+			t.Fatal(err)
+		}
+		n.Kill(n.Nodes[:5]...)
+		time.Sleep(20 * time.Second)
+		if err := n.Nodes[5].Peer.Retire(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the last peer's Retire = %v, want it to wait", err)
+		}
+	})
+}

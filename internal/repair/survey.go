@@ -1,0 +1,221 @@
+package repair
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A survey is how one shard stands, as of the present plan.
+type survey struct {
+	// held is all that this peer has of it, and size the bytes of a whole copy.
+	held holdings.Contents
+	size int64
+	// claimants are the live partners that say they have some of it.
+	claimants []claimant
+	// holders are the others on whom it belongs, and met all that the walk asked.
+	holders, met []*partner
+	duty         placement.Duty
+	// copies counts the hosts with a whole, audited copy, this one included.
+	copies int
+	// spared says that enough holders have such a copy without this peer.
+	spared bool
+}
+
+type claimant struct {
+	*partner
+	claim holdings.Claim
+	// ours is this peer's tally of the same blocks.
+	ours  holdings.Contents
+	whole bool
+}
+
+func (c claimant) counts() bool { return c.whole && c.record.Sound() }
+
+func (s *survey) claimant(p *partner) (claimant, bool) {
+	i := slices.IndexFunc(s.claimants, func(c claimant) bool { return c.partner == p })
+	if i < 0 {
+		return claimant{}, false
+	}
+	return s.claimants[i], true
+}
+
+const (
+	// A walk looks at firstReach peers, and at most at lastReach.
+	firstReach = 24
+	lastReach  = 384
+	// takePatience is how long a nudged peer has to take a shard. It must
+	// first audit the peers nearer than itself.
+	takePatience = 20 * time.Second
+	// A holder with part of a shard keeps its place for lagPatience after its
+	// holdings last grew, and for longestLag in all.
+	lagPatience = time.Minute
+	longestLag  = 15 * time.Minute
+	// leastHandOver is the fewest copies that a retiring peer leaves behind,
+	// where the network has hosts enough but too few of them are sound.
+	leastHandOver = 5
+)
+
+// survey finds who has a shard, and on whom it belongs.
+func (r *Repairer) survey(s *shard, radius uint64) {
+	r.findClaimants(s)
+	point, target := r.cfg.Sharding.Point(s.id), r.target()
+	var nearest []transport.Contact
+	var chosen []transport.Contact
+	for reach := firstReach; ; reach *= 4 {
+		nearest = r.cfg.Table.Nearest(point, reach)
+		if chosen = r.walk(s, point, nearest, target); len(chosen) == target || len(nearest) < reach || reach == lastReach {
+			break
+		}
+	}
+	s.holders = s.holders[:0]
+	sound := 0
+	for _, c := range chosen {
+		if c != r.self {
+			s.holders = append(s.holders, r.partners[c.ID])
+			if claimant, ok := s.claimant(r.partners[c.ID]); ok && claimant.counts() && !claimant.claim.Surplus {
+				sound++
+			}
+		}
+	}
+	enough := item.Copies
+	if r.retiring && len(chosen) < target {
+		enough = max(len(chosen), min(leastHandOver, len(r.hostsOf(nearest))), 1)
+	}
+	s.spared = sound >= enough
+
+	switch {
+	case s.duty == placement.Chosen:
+	case s.taken && !s.spared: // until those who displace this peer have the shard
+		s.duty = placement.Chosen
+	case point^uint64(r.self.ID) <= radius && (s.taken || r.cutOffAt.IsZero()):
+		s.duty = placement.InRadius
+	}
+	for _, c := range nearest {
+		if point^uint64(c.ID) > radius || !r.cutOffAt.IsZero() {
+			break
+		}
+		if p := r.partner(c); !slices.Contains(s.met, p) {
+			s.met = append(s.met, p)
+		}
+	}
+	if s.copies < item.Copies-1 {
+		r.cfg.Member.Suggest(nearest[:min(len(nearest), firstReach)]...) // more of them may be dead
+	}
+}
+
+// walk chooses a shard's holders among the nearest peers and this one.
+func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, target int) []transport.Contact {
+	place := slices.IndexFunc(nearest, func(c transport.Contact) bool { return point^uint64(c.ID) > point^uint64(r.self.ID) })
+	if place < 0 {
+		place = len(nearest)
+	}
+	s.duty, s.met = placement.None, s.met[:0]
+	candidates := slices.Insert(slices.Clip(nearest), place, r.self)
+	return placement.Choose(candidates, target, r.cfg.Table.Host, func(c transport.Contact) bool {
+		if c == r.self {
+			s.duty = placement.Chosen
+			return !s.short && !r.retiring
+		}
+		p := r.partner(c)
+		s.met = append(s.met, p)
+		return r.keepsPlace(s, p)
+	})
+}
+
+// keepsPlace reports whether a partner holds a shard, or can be expected to
+// soon. Doubt counts in its favour for a while, so that one slow answer does
+// not bring in another holder.
+func (r *Repairer) keepsPlace(s *shard, p *partner) bool {
+	switch {
+	case p.record.Failing(), p.misses >= missesToFail:
+		return false
+	case !p.live:
+		return !r.due(p.silentSince.Add(helloPatience))
+	case p.summary == nil:
+		return true
+	}
+	t := p.tie(s.id)
+	c, ok := s.claimant(p)
+	if !ok || c.claim.Surplus {
+		t.laggingSince = time.Time{}
+		since(&t.expectedSince, p.hasRoom(s), r.now)
+		return p.hasRoom(s) && !r.due(t.expectedSince.Add(takePatience))
+	}
+	t.expectedSince = time.Time{}
+	if since(&t.laggingSince, !c.whole, r.now); c.whole {
+		return true
+	}
+	moving := !r.due(t.laggingSince.Add(lagPatience)) || !r.due(p.grewAt.Add(lagPatience))
+	return moving && !r.due(t.laggingSince.Add(longestLag))
+}
+
+func (p *partner) hasRoom(s *shard) bool { return p.summary.Spare > s.size }
+
+// since keeps in *t the time from which a condition has held, or zero.
+func since(t *time.Time, holds bool, now time.Time) {
+	if !holds {
+		*t = time.Time{}
+	} else if t.IsZero() {
+		*t = now
+	}
+}
+
+// findClaimants works out from the partners' summaries how large a shard is,
+// and who has all of it. Only sound partners have a say in its size.
+func (r *Repairer) findClaimants(s *shard) {
+	s.claimants = s.claimants[:0]
+	var counts [len(holdings.Kinds)][]int
+	var sizes []int64
+	for _, p := range r.partners {
+		if !p.live || p.summary == nil {
+			continue
+		}
+		claim, ok := p.summary.Claim(s.id)
+		if !ok {
+			continue
+		}
+		s.claimants = append(s.claimants, claimant{partner: p, claim: claim, ours: r.contents.of(s.id, p.below)})
+		if p.record.Sound() && claim.Contents.Count() > 0 {
+			sizes = append(sizes, claim.Contents.Bytes())
+			for k, t := range claim.Contents {
+				counts[k] = append(counts[k], t.Count)
+			}
+		}
+	}
+	s.size = placement.Reference(s.held.Bytes(), sizes)
+	isWhole := func(has, ours holdings.Contents) bool {
+		for k := range has {
+			if !placement.Whole(has[k].Count, placement.Reference(ours[k].Count, counts[k])) {
+				return false
+			}
+		}
+		return true
+	}
+	var counted []transport.Contact
+	if s.held.Count() > 0 && isWhole(s.held, s.held) {
+		counted = append(counted, r.self)
+	}
+	for i := range s.claimants {
+		c := &s.claimants[i]
+		if c.whole = isWhole(c.claim.Contents, c.ours); c.counts() {
+			counted = append(counted, c.contact)
+		}
+	}
+	s.copies = len(r.hostsOf(counted))
+}
+
+func (r *Repairer) hostsOf(contacts []transport.Contact) []netip.Prefix {
+	var hosts []netip.Prefix
+	for _, c := range contacts {
+		if host := r.cfg.Table.Host(c); !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}

@@ -1,0 +1,155 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/audit"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+const (
+	// Many small shards are copied at once, since each takes several round
+	// trips. Large ones go two at a time, so that the order means something.
+	maxSyncs     = 12
+	leastSyncs   = 2
+	maxSyncBytes = 8 << 20
+	// fewCopies is the most copies at which repair ranks with clients.
+	fewCopies = 4
+	// fillingPatience is the longest that a sync waits for a bridge to finish.
+	fillingPatience = 45 * time.Second
+	// After a sync has failed, its source or else its shard rests this long.
+	syncRest = 5 * time.Second
+	// failingRest is for a source that fails audits, and was the only one.
+	failingRest = 2 * time.Minute
+)
+
+// A syncLoad is the syncs that are running, and about how much they will pull.
+type syncLoad struct {
+	running int
+	bytes   int64
+	popular popularBlobs
+}
+
+// startSyncs pulls what partners have and this peer lacks, fewest copies first.
+func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[item.Shard]time.Time) {
+	damaged := r.cfg.Store.Stats().Damaged
+	var behind []*shard
+	for _, s := range shards {
+		if since(&s.behindSince, len(s.sources(damaged)) > 0, r.now); !s.behindSince.IsZero() {
+			behind = append(behind, s)
+		}
+	}
+	// Peers that lack the same shards start on different ones, and then have more to offer each other.
+	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
+	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.copies, b.copies) })
+	for _, s := range behind {
+		sources := s.sources(damaged)
+		_, written := filling[s.id]
+		for _, c := range sources {
+			c.needed = r.now
+			c.guestUntil = later(c.guestUntil, r.now.Add(syncRest))
+			written = written || c.claim.Filling
+		}
+		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(c.restUntil) })
+		loaded := r.syncs.running >= maxSyncs || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
+		if len(sources) > 0 && !loaded && !s.busy && r.due(s.rest) && (!written || r.due(s.behindSince.Add(fillingPatience))) {
+			r.sync(ctx, s, sources, damaged)
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// sources returns the claimants that may have items which this peer lacks. One
+// that has fewer is left to pull from this peer first, unless it never will.
+// One that fails audits serves only when no sound peer has anything.
+func (s *shard) sources(damaged uint64) []claimant {
+	if !s.taken {
+		return nil
+	}
+	anySound := slices.ContainsFunc(s.claimants, func(c claimant) bool { return c.counts() })
+	var sources []claimant
+	for _, c := range s.claimants {
+		ahead := false
+		for k, theirs := range c.claim.Contents {
+			ahead = ahead || theirs.Count > 0 && !theirs.Same(c.ours[k]) && (theirs.Count >= c.ours[k].Count || c.claim.Surplus)
+		}
+		if !ahead || !c.record.Sound() && (anySound || !c.record.Failing()) {
+			continue
+		}
+		if t := c.tie(s.id); t.damaged != damaged || !t.absorbed.Same(c.claim.Contents) {
+			sources = append(sources, c)
+		}
+	}
+	return sources
+}
+
+// sync pulls from the source that has most, and from all that have the same.
+func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damaged uint64) {
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	best := slices.MaxFunc(sources, func(a, b claimant) int {
+		return cmp.Or(cmp.Compare(a.claim.Contents[0].Count, b.claim.Contents[0].Count),
+			cmp.Compare(a.claim.Contents[1].Count, b.claim.Contents[1].Count))
+	})
+	sources = slices.DeleteFunc(sources, func(c claimant) bool { return !c.claim.Contents.Same(best.claim.Contents) })
+	job := &transfer{r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, urgent: s.copies <= fewCopies}
+	for _, c := range sources {
+		job.sources = append(job.sources, &source{remote: r.remote(c.partner)})
+	}
+	bytes := max(best.claim.Contents.Bytes()-best.ours.Bytes(), 0)
+	s.busy = true
+	r.syncs.running, r.syncs.bytes = r.syncs.running+1, r.syncs.bytes+bytes
+	r.start(ctx, func() func() {
+		err := job.run(ctx)
+		return func() {
+			s.busy, s.behindSince = false, time.Time{}
+			r.syncs.running, r.syncs.bytes = r.syncs.running-1, r.syncs.bytes-bytes
+			r.stats.Listings += uint64(job.listings)
+			r.stats.ItemsPulled += job.items.Load()
+			r.stats.BytesPulled += job.bytes.Load()
+			for i, c := range sources {
+				if err == nil {
+					t := c.tie(s.id)
+					t.absorbed, t.damaged = job.theirs, damaged
+				}
+				r.blame(c.partner, job.sources[i].err)
+			}
+			if err != nil && !errors.Is(err, errNoSource) {
+				s.rest = time.Now().Add(syncRest)
+				if !errors.Is(err, disk.ErrFull) && ctx.Err() == nil {
+					r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
+				}
+			}
+		}
+	})
+}
+
+// blame notes that a source has not delivered what it claimed, if err says so.
+// It has most likely changed since its last summary, so only an invalid item
+// counts against it; an audit decides the rest.
+func (r *Repairer) blame(p *partner, err error) {
+	if err == nil {
+		return
+	}
+	now := time.Now()
+	p.stale, p.restUntil = true, now.Add(syncRest)
+	if p.record.Failing() {
+		p.restUntil = now.Add(failingRest)
+	}
+	if audit.IsLie(err) {
+		r.judge(p, err)
+	} else if !audit.IsExcuse(err) {
+		p.suspectedAt = now
+	}
+}
