@@ -34,7 +34,7 @@ type Conn struct {
 	network  *Network
 	addr     netip.AddrPort
 	role     Role
-	socket   *net.UDPConn // nil in memory
+	socket   Socket // nil in memory
 	wheel    *wheel
 	draining sync.WaitGroup
 
@@ -49,7 +49,7 @@ type Conn struct {
 	closed   bool
 }
 
-func (n *Network) newConn(addr netip.AddrPort, role Role, socket *net.UDPConn) *Conn {
+func (n *Network) newConn(addr netip.AddrPort, role Role, socket Socket) *Conn {
 	addr = unmap(addr)
 	c := &Conn{network: n, addr: addr, role: role, socket: socket, wheel: n.wheelOf(addr)}
 	c.random = rand.New(rand.NewPCG(n.seed, hashAddr(n.seed, addr)))

@@ -67,9 +67,18 @@ func (n *Network) Listen(addr netip.AddrPort, role Role) (*Conn, error) {
 	return c, nil
 }
 
+// A Socket is a real UDP socket, such as a [*net.UDPConn].
+type Socket interface {
+	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
+	WriteToUDPAddrPort(b []byte, addr netip.AddrPort) (int, error)
+	SetReadBuffer(bytes int) error
+	LocalAddr() net.Addr
+	Close() error
+}
+
 // Wrap shapes a real socket, which must be bound to the address that others
 // know it by. Closing the result closes the socket.
-func (n *Network) Wrap(socket *net.UDPConn, role Role) *Conn {
+func (n *Network) Wrap(socket Socket, role Role) *Conn {
 	c := n.newConn(socket.LocalAddr().(*net.UDPAddr).AddrPort(), role, socket)
 	c.draining.Go(c.drain)
 	return c

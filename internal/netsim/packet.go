@@ -1,7 +1,6 @@
 package netsim
 
 import (
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -13,7 +12,7 @@ type packet struct {
 	data     []byte
 	from, to netip.AddrPort
 	due      time.Duration // since the network's epoch
-	socket   *net.UDPConn  // set while it waits to be written to a real socket
+	socket   Socket        // set while it waits to be written to a real socket
 	receiver *Conn         // set while it waits on the receiver's line
 }
 

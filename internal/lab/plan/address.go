@@ -12,7 +12,7 @@ const (
 	hostBase    = 10<<24 | 1<<16
 	clientBase  = 10<<24 | 64<<16
 	probeBase   = 10<<24 | 128<<16
-	endOfProbes = 10<<24 | 192<<16
+	deadBase    = 10<<24 | 192<<16
 )
 
 func address(base uint32, offset, port int) netip.AddrPort {
@@ -27,17 +27,20 @@ func peerAddr(host, slot int) netip.AddrPort { return address(hostBase, host, 1+
 func ClientAddr(client int) netip.AddrPort { return address(clientBase, client, 1) }
 
 // ProbeAddr returns the address of the nth new client that the lab itself makes.
-func ProbeAddr(n int) netip.AddrPort { return address(probeBase, n%(endOfProbes-probeBase), 1) }
+func ProbeAddr(n int) netip.AddrPort { return address(probeBase, n%(deadBase-probeBase), 1) }
 
 // BridgeAddr returns the bridge's address.
 func BridgeAddr() netip.AddrPort { return address(serviceBase, 1, 1) }
 
-// StrangerAddr returns the address from which forgeries come.
-func StrangerAddr() netip.AddrPort { return address(serviceBase, 2, 1) }
+// StrangerAddr returns the address from which the nth forgery comes.
+func StrangerAddr(n int) netip.AddrPort { return address(serviceBase+2, n%(hostBase-serviceBase-2), 1) }
+
+// DeadAddr returns one of the addresses at which nobody ever listens.
+func DeadAddr(n uint16) netip.AddrPort { return address(deadBase, int(n), 1) }
 
 // IsClient reports whether an address is that of a client or a probe.
 func IsClient(addr netip.AddrPort) bool {
 	ip := addr.Addr().As16()
 	n := binary.BigEndian.Uint32(ip[12:])
-	return n >= clientBase && n < endOfProbes
+	return n >= clientBase && n < deadBase
 }

@@ -36,7 +36,7 @@ type Entry struct {
 	Request  *Request  `json:"request,omitempty"`
 	Check    *Check    `json:"check,omitempty"`
 	Invalid  *Invalid  `json:"invalid,omitempty"`
-	Ban      *Contact  `json:"ban,omitempty"`
+	Ban      *Ban      `json:"ban,omitempty"`
 	Reasked  *Contact  `json:"asked_after_ban,omitempty"`
 	Receipt  *Receipt  `json:"receipt,omitempty"`
 	Stored   *Stored   `json:"stored,omitempty"`
@@ -120,11 +120,17 @@ type Contact struct {
 	Honest bool `json:"honest"`
 }
 
+// A Ban is a client dropping a peer as a liar.
+type Ban struct {
+	Contact
+	Why string `json:"why"`
+}
+
 // Invalid is a response of which a client consumed a wrong byte, or a clean cut.
 type Invalid struct {
 	Contact
 	Item string `json:"item"`
-	// Detected says that the client had dropped the peer when its request ended.
+	// Detected says that the client dropped the peer before that fetch ended.
 	Detected bool `json:"detected"`
 }
 
@@ -143,9 +149,9 @@ type Stored struct {
 
 // A Fault is something that the lab did to the network.
 type Fault struct {
-	Do    workload.Action `json:"do"`
-	Peers []int           `json:"peers,omitempty"`
-	Block uint64          `json:"block,omitempty"`
+	Do     workload.Action `json:"do"`
+	Peers  []int           `json:"peers,omitempty"`
+	Detail string          `json:"detail,omitempty"`
 }
 
 // Crash is the fault of a peer that ended, or failed to start, by itself.
@@ -176,11 +182,28 @@ type Usage struct {
 	Process
 }
 
+// Since returns what was used after an earlier measurement.
+func (u Usage) Since(earlier Usage) Usage {
+	return Usage{
+		u.Uptime - earlier.Uptime, u.UpkeepBytes - earlier.UpkeepBytes, u.ServedBytes - earlier.ServedBytes,
+		u.Process.Since(earlier.Process),
+	}
+}
+
 // Process is what a real process has used. It is zero in a simulation.
 type Process struct {
 	CPU      MS              `json:"cpu_ms"`
 	PeakRSS  int64           `json:"peak_rss_bytes"`
 	Lateness netsim.Lateness `json:"packets_late"`
+}
+
+// Since returns what was used after an earlier measurement. The peak stays.
+func (p Process) Since(earlier Process) Process {
+	p.CPU -= earlier.CPU
+	for i, n := range earlier.Lateness {
+		p.Lateness[i] -= n
+	}
+	return p
 }
 
 // Peer is recorded each time that a peer stops, which all do after the sweep.

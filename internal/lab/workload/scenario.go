@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/bits"
 	"time"
+
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 )
 
 // Limits that the lab's addresses set.
@@ -78,8 +80,8 @@ func (s *Scenario) Validate() error {
 	p.between("blocks", float64(s.Blocks), 1, 1<<32)
 	p.between("peers", float64(s.Peers), 1, MaxPeers)
 	p.between("peers_per_host", float64(s.PeersPerHost), 1, MaxPeersPerHost)
-	p.between("block_scale", s.BlockScale, 0.001, 50)
-	p.between("state_scale", s.StateScale, 0.001, 100)
+	p.between("block_scale", s.BlockScale, 0.001, ledger.MaxScale)
+	p.between("state_scale", s.StateScale, 0.001, ledger.MaxScale)
 	p.between("shard_bits", float64(s.ShardBits), 0, 24)
 	p.between("block_interval_ms", s.BlockIntervalMS, 0, maxSeconds)
 	p.between("churn_per_hour", s.ChurnPerHour, 0, 1000)

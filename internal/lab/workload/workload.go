@@ -29,7 +29,7 @@ type Workload struct {
 
 // Load reads and validates the workload in a folder.
 func Load(dir string) (*Workload, error) {
-	scenario, err := parseFile(filepath.Join(dir, ScenarioFile), ParseScenario)
+	scenario, err := LoadScenario(filepath.Join(dir, ScenarioFile))
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +39,9 @@ func Load(dir string) (*Workload, error) {
 	}
 	return &Workload{scenario, requests}, nil
 }
+
+// LoadScenario reads and validates a scenario.json.
+func LoadScenario(path string) (Scenario, error) { return parseFile(path, ParseScenario) }
 
 func parseFile[T any](path string, parse func([]byte) (T, error)) (v T, err error) {
 	data, err := os.ReadFile(path)

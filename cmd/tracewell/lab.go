@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab"
+	"github.com/larchain/tracewell/internal/lab/generate"
+	"github.com/larchain/tracewell/internal/lab/workload"
+)
+
+func init() { register("lab", "Measure a network under load, faults and liars.", &labCmd{}) }
+
+type labCmd struct {
+	Run      labRunCmd      `cmd:"" help:"Run a workload on real processes, and check that every promise holds."`
+	Generate labGenerateCmd `cmd:"" help:"Write the reference workload, or a variant of it."`
+
+	Child         labChildCmd     `cmd:"" hidden:""`
+	DishonestPeer labDishonestCmd `cmd:"" hidden:""`
+}
+
+type labRunCmd struct {
+	Workload string  `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
+	Out      string  `required:"" placeholder:"DIR" help:"Where the history and the report go, and the peers' data during the run."`
+	Seed     *uint64 `placeholder:"N" help:"Use this seed in place of the scenario's."`
+}
+
+func (c *labRunCmd) Run(ctx context.Context) error {
+	w, err := workload.Load(c.Workload)
+	if err != nil {
+		return err
+	}
+	if c.Seed != nil {
+		w.Seed = *c.Seed
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	r, err := lab.RunProcesses(ctx, w, []string{self, "lab", "child"}, c.Out, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	if err != nil {
+		return err
+	}
+	r.Summarize(os.Stdout)
+	if len(r.Broken) > 0 {
+		return fmt.Errorf("not every promise held: see %s", filepath.Join(c.Out, lab.ReportFile))
+	}
+	return nil
+}
+
+type labGenerateCmd struct {
+	Out      string `required:"" placeholder:"DIR" help:"The folder to write."`
+	Scenario string `placeholder:"FILE" help:"Write requests for this scenario.json, and ignore the flags for the network."`
+
+	Seed          uint64        `group:"Network" default:"1" help:"Seeds the ledger and every random choice."`
+	Peers         int           `group:"Network" default:"500" help:"Peers at the start."`
+	PeersPerHost  int           `group:"Network" default:"4" help:"Peers that share a host."`
+	Blocks        uint64        `group:"Network" default:"10000" help:"Blocks stored before the traffic."`
+	BlockScale    float64       `group:"Network" default:"1" help:"Multiplies the transactions in a block."`
+	StateScale    float64       `group:"Network" default:"1" help:"Multiplies the accounts and contracts."`
+	BlockInterval time.Duration `group:"Network" help:"Keep the chain growing at this pace."`
+	Network       string        `group:"Network" default:"wan" help:"lan or wan."`
+	Dishonest     float64       `group:"Network" default:"0.2" help:"Share of dishonest peers, split among the six behaviours."`
+	Churn         float64       `group:"Network" default:"1" help:"Share of hosts that leave in an hour."`
+	Tight         bool          `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
+
+	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor" help:"One of ${enum}."`
+	Clients     int           `group:"Traffic" default:"10000" help:"Light clients."`
+	Rate        float64       `group:"Traffic" default:"500" help:"Requests a second, from all clients together."`
+	Duration    time.Duration `group:"Traffic" default:"3m" help:"How long requests are sent. The first sixth is the warm-up."`
+	AuditorRate float64       `group:"Traffic" default:"30" help:"Whole blocks a second that the auditor asks for."`
+}
+
+func (c *labGenerateCmd) Run() error {
+	scenario, err := c.scenario()
+	if err != nil {
+		return err
+	}
+	w, err := generate.Workload(scenario, generate.Traffic{
+		Variant: generate.Variant(c.Variant), Clients: c.Clients, Rate: c.Rate, Duration: c.Duration, AuditorRate: c.AuditorRate,
+	})
+	if err != nil {
+		return err
+	}
+	return w.Save(c.Out)
+}
+
+func (c *labGenerateCmd) scenario() (workload.Scenario, error) {
+	if c.Scenario != "" {
+		return workload.LoadScenario(c.Scenario)
+	}
+	s := workload.DefaultScenario()
+	s.Seed, s.Peers, s.PeersPerHost, s.Network = c.Seed, c.Peers, c.PeersPerHost, workload.Network(c.Network)
+	s.Blocks, s.BlockScale, s.StateScale = c.Blocks, c.BlockScale, c.StateScale
+	s.BlockIntervalMS = float64(c.BlockInterval) / float64(time.Millisecond)
+	s.Dishonest, s.ChurnPerHour = generate.EvenShares(c.Dishonest), c.Churn
+	s.Warmup = workload.Seconds(c.Duration.Seconds() / 6)
+	if c.Tight {
+		s.CapacityMB = generate.TightCapacity(s)
+	}
+	return s, nil
+}

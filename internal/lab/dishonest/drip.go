@@ -1,0 +1,118 @@
+package dishonest
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/recent"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// What a dripConn must know of packets, from docs/protocol/transport.md.
+const (
+	packetAsk   = 0x11
+	packetDone  = 0x13
+	packetIntro = 0x14
+	packetData  = 0x15
+
+	callOffset    = 1
+	pieceOffset   = 17
+	requestOffset = transport.MaxDatagram - transport.MaxRequest
+)
+
+const (
+	dripBytesPerSecond = 2000
+	// dripBacklog bounds the pieces of one reply that wait. The caller pulls the others again.
+	dripBacklog = 32
+	dripCalls   = 1024
+)
+
+func dripTime(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / dripBytesPerSecond
+}
+
+// A dripConn sends the first piece of each reply with data at once, so that it
+// wins races, and the rest slowly. Everything else passes freely.
+type dripConn struct {
+	transport.Conn
+	lying *atomic.Bool
+
+	mu    sync.Mutex
+	calls *recent.Map[uint64, *drip]
+}
+
+// A drip is the reply to one call.
+type drip struct {
+	next    time.Time // when the next piece may go
+	waiting []uint16  // numbers of pieces
+}
+
+func newDripConn(conn transport.Conn, lying *atomic.Bool) *dripConn {
+	return &dripConn{Conn: conn, lying: lying, calls: recent.New[uint64, *drip](dripCalls)}
+}
+
+// ReadFromUDPAddrPort notes the calls that ask for data.
+func (c *dripConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	n, from, err := c.Conn.ReadFromUDPAddrPort(b)
+	if err != nil || n < callOffset+8 || !c.lying.Load() {
+		return n, from, err
+	}
+	id := binary.BigEndian.Uint64(b[callOffset:])
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d, known := c.calls.Get(id)
+	if b[0] == packetDone && known {
+		d.waiting = nil
+	} else if b[0] == packetAsk && n > requestOffset && !known {
+		if t := wire.Type(b[requestOffset]); t == wire.TypeRead || isPull(t) {
+			c.calls.Put(id, &drip{})
+		}
+	}
+	return n, from, nil
+}
+
+// WriteToUDPAddrPort holds back the pieces of long replies to those calls.
+func (c *dripConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	if (b[0] == packetIntro || b[0] == packetData) && c.hold(b, to) {
+		return len(b), nil
+	}
+	return c.Conn.WriteToUDPAddrPort(b, to)
+}
+
+// hold reports whether it has taken charge of a piece.
+func (c *dripConn) hold(b []byte, to netip.AddrPort) bool {
+	piece, total := binary.BigEndian.Uint16(b[pieceOffset:]), binary.BigEndian.Uint16(b[pieceOffset+2:])
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d, known := c.calls.Get(binary.BigEndian.Uint64(b[callOffset:]))
+	if !known || total < 2 {
+		return false
+	}
+	if len(d.waiting) >= dripBacklog || slices.Contains(d.waiting, piece) {
+		return true
+	}
+	wait, packet := max(0, time.Until(d.next)), slices.Clone(b)
+	d.next, d.waiting = time.Now().Add(wait+dripTime(len(b))), append(d.waiting, piece)
+	time.AfterFunc(wait, func() {
+		if c.release(d, piece) {
+			_, _ = c.Conn.WriteToUDPAddrPort(packet, to) // a failed send is a lost packet
+		}
+	})
+	return true
+}
+
+// release reports whether a piece is still wanted.
+func (c *dripConn) release(d *drip, piece uint16) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.Index(d.waiting, piece)
+	if i >= 0 {
+		d.waiting = slices.Delete(d.waiting, i, i+1)
+	}
+	return i >= 0
+}

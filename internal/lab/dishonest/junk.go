@@ -1,0 +1,109 @@
+package dishonest
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// boastedSpeed, in bytes a second, is that of the fastest honest line.
+const boastedSpeed = 100e6 / 8
+
+// junk makes every offer the best that it can be, and spoils all data. Asked
+// for an item that it lacks, it sends another.
+func (a *Actor) junk(ctx context.Context, x exchange) []byte {
+	reply := x.resp.Body
+	read, err := wire.DecodeRead(x.req.Body)
+	if err != nil {
+		if x.hasData() {
+			return a.spoil(reply, 0)
+		}
+		return reply
+	}
+	if x.reads(wire.StatusOffer) {
+		a.remember(read.Key)
+		if answer, err := wire.DecodeAnswer(reply); err == nil {
+			answer.Offer.Speed, answer.Offer.Wait = boastedSpeed, 0
+			return answer.Encode()
+		}
+	}
+	if !x.hasData() || a.intN(4) == 0 {
+		if decoy := a.decoy(ctx, x, read); decoy != nil {
+			return decoy
+		}
+	}
+	if !x.hasData() || len(reply) == 1 {
+		return reply
+	}
+	a.remember(read.Key)
+	return a.spoil(reply, 1)
+}
+
+func (a *Actor) remember(held item.Key) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if last := a.decoys[held.Kind][0]; last != held {
+		a.decoys[held.Kind] = [2]item.Key{held, last}
+	}
+}
+
+// decoy returns the true reply to the same read of another item, or nil.
+func (a *Actor) decoy(ctx context.Context, x exchange, read wire.Read) []byte {
+	a.mu.Lock()
+	held := a.decoys[read.Key.Kind]
+	a.mu.Unlock()
+	if held[0] == read.Key {
+		held[0] = held[1]
+	}
+	if read.Key = held[0]; read.Key == (item.Key{}) {
+		return nil
+	}
+	x.req.Body = read.Encode()
+	if x.resp = x.honest.Serve(ctx, x.req); x.resp.Body == nil || !x.hasData() && !x.reads(wire.StatusOffer) {
+		return nil
+	}
+	return x.resp.Body
+}
+
+// spoil returns a copy of a reply that is wrong in one place among the frames
+// that begin at start: a changed byte, a cut, or a piece left out.
+func (a *Actor) spoil(reply []byte, start int) []byte {
+	at := start + a.intN(len(reply)-start)
+	switch a.intN(3) {
+	case 0:
+		reply = slices.Clone(reply)
+		reply[at] ^= byte(1 + a.intN(255))
+		return reply
+	case 1:
+		return reply[:at]
+	}
+	return a.omit(reply, start)
+}
+
+// omit keeps a reply's framing sound, and leaves out one frame or its last hash.
+func (a *Actor) omit(reply []byte, start int) []byte {
+	const hashSize = 32
+	var frames [][]byte
+	for r := bufio.NewReader(bytes.NewReader(reply[start:])); ; {
+		frame, err := wire.ReadFrame(r)
+		if err != nil {
+			break
+		}
+		frames = append(frames, frame)
+	}
+	if i := a.intN(len(frames)); len(frames[i]) > hashSize && a.intN(2) == 0 {
+		frames[i] = frames[i][:len(frames[i])-hashSize]
+	} else {
+		frames = slices.Delete(frames, i, i+1)
+	}
+	spoiled := slices.Clone(reply[:start])
+	for _, frame := range frames {
+		spoiled = codec.AppendBytes(spoiled, frame)
+	}
+	return spoiled
+}

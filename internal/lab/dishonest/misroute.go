@@ -1,0 +1,67 @@
+package dishonest
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// misroute replaces the contacts in every reply that has some.
+func (a *Actor) misroute(_ context.Context, x exchange) []byte {
+	reply := x.resp.Body
+	if nearest, err := wire.DecodeNearest(x.req.Body); err == nil {
+		truth, _ := wire.DecodeContacts(reply)
+		return wire.AppendContacts(nil, a.around(nearest.Point, len(truth)))
+	}
+	if slice, err := wire.DecodeSlice(x.req.Body); err == nil {
+		truth, _ := wire.DecodeContacts(reply)
+		named := a.accomplicesIn(slice)
+		for len(named) < len(truth) {
+			named = append(named, a.ghost(slice))
+		}
+		return wire.AppendContacts(nil, named)
+	}
+	if read, err := wire.DecodeRead(x.req.Body); err == nil {
+		if answer, err := wire.DecodeAnswer(reply); err == nil {
+			answer.Contacts = a.around(a.sharding.Point(a.sharding.Of(read.Key)), len(answer.Contacts))
+			return answer.Encode()
+		}
+	}
+	return reply
+}
+
+// around returns n contacts: the accomplices nearest a point, and as many dead
+// addresses with identities that lie nearer than any real peer's.
+func (a *Actor) around(point uint64, n int) []transport.Contact {
+	const ghostBits = 24
+	var named []transport.Contact
+	for bits := 12; bits >= 0 && len(named) < n/2; bits -= 4 {
+		named = a.accomplicesIn(wire.SliceOf(point, bits))
+	}
+	routing.SortByDistance(named, point)
+	for named = named[:min(len(named), n/2)]; len(named) < n; {
+		named = append(named, a.ghost(wire.SliceOf(point, ghostBits)))
+	}
+	routing.SortByDistance(named, point)
+	return slices.Clip(named)
+}
+
+func (a *Actor) accomplicesIn(s wire.Slice) []transport.Contact {
+	var in []transport.Contact
+	for _, c := range a.config.Accomplices() {
+		if s.Contains(c.ID) {
+			in = append(in, c)
+		}
+	}
+	return in
+}
+
+// ghost invents a contact in a slice, at a dead address.
+func (a *Actor) ghost(s wire.Slice) transport.Contact {
+	bits := uint64(a.intN(math.MaxInt)) << 1
+	return transport.Contact{ID: transport.ID(s.Prefix | bits>>s.Bits), Addr: a.config.Dead(uint16(a.intN(1 << 16)))}
+}

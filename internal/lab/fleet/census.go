@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/catalog"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/store"
+)
+
+// A Census is what the disks of the honest running peers hold.
+type Census struct {
+	// Held lists each peer's sound copies.
+	Held map[int][]catalog.ID
+	// Foreign lists the records that are not true copies of any item.
+	Foreign []record.Foreign
+	// Hosts counts, for each item, the distinct hosts with a sound copy.
+	Hosts []int
+}
+
+// Census reads every byte on the disks of the honest running peers, and
+// compares it with the catalog. It asks no peer anything.
+func (f *Fleet) Census(truth *catalog.Catalog) (*Census, error) {
+	c := &Census{Held: map[int][]catalog.ID{}}
+	var mu sync.Mutex
+	err := f.each(f.Honest(), func(m *member) error {
+		held, foreign, err := f.walk(m.spec.Index, truth)
+		mu.Lock()
+		defer mu.Unlock()
+		c.Held[m.spec.Index], c.Foreign = held, append(c.Foreign, foreign...)
+		return err
+	})
+	c.Hosts = make([]int, truth.Len())
+	lastHost := slices.Repeat([]int{-1}, len(c.Hosts))
+	for _, peer := range slices.Sorted(maps.Keys(c.Held)) { // a host's peers are adjacent
+		host := f.members[peer].spec.Host
+		for _, id := range c.Held[peer] {
+			if lastHost[id] != host {
+				lastHost[id] = host
+				c.Hosts[id]++
+			}
+		}
+	}
+	return c, err
+}
+
+func (f *Fleet) walk(peer int, truth *catalog.Catalog) (held []catalog.ID, foreign []record.Foreign, err error) {
+	folder, err := f.world.Disk(peer).Inspect()
+	if err != nil {
+		return nil, nil, err
+	}
+	if closer, ok := folder.(io.Closer); ok {
+		defer closer.Close()
+	}
+	err = store.Walk(folder, func(r *item.Record) error {
+		if id, ok := truth.Match(r); ok {
+			held = append(held, id)
+		} else {
+			foreign = append(foreign, record.Foreign{Peer: peer, Item: r.Key.String()})
+		}
+		return nil
+	})
+	return held, foreign, err
+}
+
+// Copies returns what the census found of one block.
+func (c *Census) Copies(truth *catalog.Catalog, block uint64) record.Copies {
+	first, next := truth.Block(block)
+	if next == 0 || int(next) > len(c.Hosts) {
+		return record.Copies{Block: block}
+	}
+	return record.Copies{Block: block, Bundle: c.Hosts[first], Locator: slices.Min(c.Hosts[first+1 : next])}
+}

@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"sync/atomic"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/node"
+)
+
+// Totals sums up the honest peers that run.
+type Totals struct {
+	// Items counts the items that they say they hold.
+	Items int64
+	// Known counts the entries in their tables of peers.
+	Known int64
+}
+
+// Measure takes the usage and the folder's size of every running peer.
+func (f *Fleet) Measure() Totals {
+	var items, known atomic.Int64
+	f.eachRunning(f.All(), func(m *member) {
+		if f.measure(m); m.life != nil && f.honest(m) {
+			items.Add(int64(m.life.last.Items))
+			known.Add(int64(m.life.last.Known))
+		}
+	})
+	return Totals{items.Load(), known.Load()}
+}
+
+func (f *Fleet) measure(m *member) {
+	status, err := f.ask(m, node.Command{Measure: true})
+	if err != nil {
+		return
+	}
+	l := m.life
+	l.last, l.peakBytes = status, max(l.peakBytes, status.Bytes)
+	if f.metering.Load() {
+		l.to = status.Usage
+	}
+}
+
+// Ahead returns the honest peers that, when last measured, had accepted a history of more than size blocks.
+func (f *Fleet) Ahead(size uint64) []int {
+	return f.where(func(m *member) bool { return f.honest(m) && m.life.last.LogSize > size })
+}
+
+// StartMetering begins the time for which usage is recorded.
+func (f *Fleet) StartMetering() {
+	f.metering.Store(true)
+	f.eachRunning(f.All(), func(m *member) {
+		if f.measure(m); m.life != nil {
+			m.life.from = m.life.to
+		}
+	})
+}
+
+// StopMetering ends it.
+func (f *Fleet) StopMetering() {
+	f.Measure()
+	f.metering.Store(false)
+}
+
+// Holders returns the honest running peers that would serve an item now from
+// disk, or with cached from a cache too.
+func (f *Fleet) Holders(key item.Key, cached bool) []int {
+	return f.where(func(m *member) bool {
+		if !f.honest(m) {
+			return false
+		}
+		status, _ := f.ask(m, node.Command{Holds: &key, Cached: cached}) // one that cannot answer serves nothing
+		return status.Holds
+	})
+}

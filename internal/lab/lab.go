@@ -1,0 +1,79 @@
+// Package lab runs workloads against the product, and reports whether its
+// promises held. docs/lab.md is the manual.
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/lab/report"
+	"github.com/larchain/tracewell/internal/lab/runner"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/lab/world"
+)
+
+// What a run leaves in its folder.
+const (
+	HistoryFile = "history.jsonl"
+	ReportFile  = "report.json"
+	logsDir     = "peer-logs"
+)
+
+// RunProcesses runs a workload on real processes, each started by command,
+// which must call [world.ServeChild]. Their data is kept below out during the
+// run, and removed after it.
+func RunProcesses(ctx context.Context, w *workload.Workload, command []string, out string, log *slog.Logger) (_ *report.Report, err error) {
+	folder, err := disk.Open(out) // keeps a second run out
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	data, logs := filepath.Join(out, "peer-data"), filepath.Join(out, logsDir)
+	if err := errors.Join(os.RemoveAll(data), os.RemoveAll(logs)); err != nil {
+		return nil, err
+	}
+	place, err := world.NewReal(world.RealConfig{
+		Seed: w.Seed, Command: command, DataDir: data, LogDir: logs,
+		PowerLoss: slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Do == workload.PowerLoss }),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, place.Close(), os.RemoveAll(data)) }()
+	return Run(ctx, w, place, out, log)
+}
+
+// Run runs a workload in a world, and writes the history and the report into out.
+func Run(ctx context.Context, w *workload.Workload, place world.World, out string, log *slog.Logger) (*report.Report, error) {
+	reportPath := filepath.Join(out, ReportFile)
+	if err := errors.Join(os.MkdirAll(out, 0o755), disk.IgnoreMissing(os.Remove(reportPath))); err != nil {
+		return nil, err
+	}
+	history, err := os.Create(filepath.Join(out, HistoryFile))
+	if err != nil {
+		return nil, err
+	}
+	defer history.Close()
+	if err := runner.Run(ctx, w, place, history, log); err != nil {
+		return nil, err
+	}
+	if _, err := history.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	r, err := report.Compute(history)
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return r, os.WriteFile(reportPath, append(text, '\n'), 0o644)
+}

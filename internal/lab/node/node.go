@@ -1,0 +1,161 @@
+// Package node runs one of the product's peers for the lab, and watches it from outside.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// A Spec is all that it takes to start a peer.
+type Spec struct {
+	plan.Peer
+	Index int
+	Key   ed25519.PrivateKey
+	Root  []byte // the root file
+	Conduct
+}
+
+// Conduct is what the lab tells a dishonest peer.
+type Conduct struct {
+	Lying       bool
+	Accomplices []transport.Contact
+}
+
+// A Command asks a node for one thing.
+type Command struct {
+	Conduct *Conduct `json:",omitempty"`
+	// Holds asks whether the peer would serve an item from its disk, or with
+	// Cached from a cache too. Asking that way often would fill the cache.
+	Holds  *item.Key `json:",omitempty"`
+	Cached bool      `json:",omitempty"`
+	// Measure asks for usage, and the size of the store.
+	Measure bool `json:",omitempty"`
+}
+
+// A Status answers a [Command].
+type Status struct {
+	Holds   bool
+	Usage   record.Usage // since the peer started
+	Bytes   int64        // of the files in its folder
+	Items   int
+	Known   int    // peers in its table
+	LogSize uint64 // blocks in its history
+}
+
+// A Node is a running peer. It is safe for concurrent use.
+type Node struct {
+	peer        *peer.Peer
+	actor       *dishonest.Actor
+	handler     transport.Handler // inside any dishonesty
+	root        *history.Root
+	fs          disk.FS
+	meter       *meter
+	started     time.Time
+	accomplices atomic.Pointer[[]transport.Contact]
+}
+
+// Start starts a peer, which owns conn from then on.
+func Start(spec Spec, conn transport.Conn, fs disk.FS, log *slog.Logger) (*Node, error) {
+	root, err := history.ParseRoot(spec.Root)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
+	config := peer.Config{
+		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
+		Verifier: bundle.Verifier{}, Key: spec.Key, Logger: log,
+	}
+	n.actor = dishonest.Infect(&config, dishonest.Config{
+		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,
+		Accomplices: func() []transport.Contact { return *n.accomplices.Load() },
+	})
+	n.behave(spec.Conduct)
+	distort := config.Wrap
+	config.Wrap = func(h transport.Handler) transport.Handler {
+		n.handler = h
+		return distort(h)
+	}
+	if n.peer, err = peer.Start(config); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Contact returns the identity and address of the peer.
+func (s Spec) Contact() transport.Contact {
+	return transport.Contact{ID: IDOf(s.Key), Addr: s.Addr}
+}
+
+// IDOf returns the identity of a key's owner.
+func IDOf(key ed25519.PrivateKey) transport.ID {
+	return transport.PublicKey(key.Public().(ed25519.PublicKey)).ID()
+}
+
+// Close stops the peer.
+func (n *Node) Close() error { return n.peer.Close() }
+
+// Do carries out a command.
+func (n *Node) Do(c Command) (s Status, err error) {
+	if c.Conduct != nil {
+		n.behave(*c.Conduct)
+	}
+	if c.Holds != nil {
+		s.Holds = n.holds(*c.Holds, c.Cached)
+	}
+	if c.Measure {
+		s.Usage = record.Usage{
+			Uptime: record.Millis(time.Since(n.started)), UpkeepBytes: n.meter.upkeep.Load(), ServedBytes: n.meter.served.Load(),
+		}
+		stats := n.peer.Stats()
+		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count, stats.Peers, stats.LogSize
+		var sizes map[string]int64
+		sizes, err = n.fs.List()
+		for _, size := range sizes {
+			s.Bytes += size
+		}
+	}
+	return s, err
+}
+
+func (n *Node) behave(c Conduct) {
+	n.accomplices.Store(&c.Accomplices)
+	n.actor.SetLying(c.Lying)
+}
+
+func (n *Node) holds(key item.Key, cached bool) bool {
+	read := wire.Read{Key: key, Known: n.root.Anchor().Size(), To: 1, Probe: true, Upkeep: !cached}
+	reply := n.handler.Serve(context.Background(), transport.Request{Proved: true, Room: transport.MaxReply, Body: read.Encode()})
+	return len(reply.Body) > 0 && wire.Status(reply.Body[0]) != wire.StatusNotHere
+}
+
+// A meter counts what a peer sends, by who it goes to.
+type meter struct {
+	transport.Conn
+	upkeep, served atomic.Uint64
+}
+
+func (m *meter) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	counter := &m.upkeep
+	if plan.IsClient(to) {
+		counter = &m.served
+	}
+	counter.Add(uint64(len(b) + netsim.HeaderBytes))
+	return m.Conn.WriteToUDPAddrPort(b, to)
+}

@@ -1,0 +1,176 @@
+package runner
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/light"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A client is the product's light client, and the [fetch.Observer] that watches it.
+type client struct {
+	*light.Client
+	run  *run
+	addr netip.AddrPort
+
+	mu      sync.Mutex // also guards each of its attempts
+	dropped map[netip.AddrPort]bool
+}
+
+// An attempt is what the observer has seen of one request, whose context carries it.
+type attempt struct {
+	spent record.Spent
+	// fetching is the time that has gone into fetches.
+	fetching record.MS
+	invalid  []record.Invalid // in the fetch that is under way
+}
+
+type attemptKey struct{}
+
+// attemptOf returns a spare attempt for the client's own upkeep, which belongs to no request.
+func attemptOf(ctx context.Context) *attempt {
+	if a, ok := ctx.Value(attemptKey{}).(*attempt); ok {
+		return a
+	}
+	return &attempt{}
+}
+
+func (r *run) newClient(addr netip.AddrPort) (*client, error) {
+	conn, err := r.world.Listen(addr, netsim.Client)
+	if err != nil {
+		return nil, err
+	}
+	c := &client{run: r, addr: addr, dropped: map[netip.AddrPort]bool{}}
+	c.Client = light.New(light.Config{Root: r.root(), Conn: conn, Observer: c})
+	return c, nil
+}
+
+// trace makes a request, and fills in its outcome. It fails only if ctx ends.
+func (c *client) trace(ctx context.Context, target query.Target, req *record.Request) error {
+	a := &attempt{}
+	req.Sent = c.run.history.Time(time.Now())
+	result, err := query.FindWithin(context.WithValue(ctx, attemptKey{}, a), c.run.plan.Deadline.Duration(), c, target)
+	found := c.run.history.Time(time.Now())
+	if err == nil {
+		req.Digest, err = digest(ctx, result, req.Tracer)
+	}
+	if refusal, ok := errors.AsType[*query.Refusal](err); ok {
+		req.Refusal, req.Detail = string(refusal.Reason), refusal.Detail
+	} else if err != nil {
+		req.Refusal, req.Detail = "error", err.Error()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	req.Spent = a.spent
+	req.Spent.Lag, req.Spent.Trace = req.Sent-req.Due, c.run.history.Time(time.Now())-found
+	req.Spent.Holders += found - req.Sent - a.fetching // waits before and between fetches
+	return ctx.Err()
+}
+
+// digest returns the start of the SHA-256 of a result's trace.
+func digest(ctx context.Context, result *query.Result, tracerName string) (string, error) {
+	t, err := tracer.New(tracerName, nil)
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.New()
+	if err := result.WriteTrace(ctx, hash, t); err != nil {
+		return "", err
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:12]), nil
+}
+
+func (c *client) contact(peer transport.Contact) record.Contact {
+	return record.Contact{Client: c.addr, Peer: peer.Addr, Honest: c.run.fleet.IsHonest(peer.Addr)}
+}
+
+// Asked implements [fetch.Observer].
+func (c *client) Asked(ctx context.Context, peer transport.Contact) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	attemptOf(ctx).spent.Asked++
+	if c.dropped[peer.Addr] {
+		c.run.history.Add(record.Entry{Reasked: new(c.contact(peer))})
+	}
+}
+
+// Consumed implements [fetch.Observer]. It compares each part with the chain's own.
+func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
+	_, block, _ := c.run.truth.Find(got.Key)
+	if !got.Broken && c.run.truth.HasPart(got.Key, got.Index, got.Part) &&
+		(got.Index > 0 || !c.run.headers.Wrong(ctx, block, c.run.pinned(), got.Proof)) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := attemptOf(ctx)
+	if !slices.ContainsFunc(a.invalid, func(i record.Invalid) bool { return i.Peer == got.From.Addr && !i.Detected }) {
+		a.invalid = append(a.invalid, record.Invalid{Contact: c.contact(got.From), Item: got.Key.String()})
+	}
+}
+
+// Banned implements [fetch.Observer].
+func (c *client) Banned(ctx context.Context, peer transport.Contact, why error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dropped[peer.Addr] = true
+	c.run.history.Add(record.Entry{Ban: &record.Ban{Contact: c.contact(peer), Why: why.Error()}})
+	a := attemptOf(ctx)
+	for i := range a.invalid {
+		if a.invalid[i].Peer == peer.Addr {
+			a.invalid[i].Detected = true
+		}
+	}
+}
+
+// Fetched implements [fetch.Observer].
+func (c *client) Fetched(ctx context.Context, key item.Key, t fetch.Timing, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := attemptOf(ctx)
+	for _, invalid := range a.invalid {
+		c.run.history.Add(record.Entry{Invalid: &invalid})
+	}
+	a.invalid = nil
+	a.fetching += record.Millis(t.Done)
+	a.spent.Bytes += t.Bytes
+	if key.Kind == item.Locator {
+		a.spent.Locator += record.Millis(t.Done)
+		return
+	}
+	// A step that was never reached has the time zero, and took all that was left.
+	reached := func(at time.Duration) time.Duration {
+		if at == 0 {
+			return t.Done
+		}
+		return at
+	}
+	found := reached(t.Found)
+	firstByte := max(found, reached(t.FirstByte))
+	verifying := min(t.Verifying, t.Done-firstByte)
+	a.spent.Holders += record.Millis(found)
+	a.spent.FirstByte += record.Millis(firstByte - found)
+	a.spent.Transfer += record.Millis(t.Done - firstByte - verifying)
+	a.spent.Verify += record.Millis(verifying)
+}
+
+// pinned returns the size of every client's checkpoint, or 0 if clients can advance theirs.
+func (r *run) pinned() uint64 {
+	if r.plan.BlockInterval() > 0 {
+		return 0
+	}
+	return r.roots[0].Anchor().Size()
+}

@@ -1,0 +1,251 @@
+package runner
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// clients makes a run's requests, and keeps what is needed to check their answers.
+type clients struct {
+	run    *run
+	probes atomic.Int64 // new clients made by the lab itself
+
+	mu       sync.Mutex
+	lastID   int
+	answered map[uint64][]answer // by block
+	state    int                 // the most bytes that a client would save
+}
+
+type answer struct {
+	id     int
+	target query.Target
+	tracer string
+}
+
+func newClients(r *run) *clients {
+	return &clients{run: r, lastID: len(r.plan.Requests), answered: map[uint64][]answer{}}
+}
+
+// A user is one of the workload's clients, which exists from its first request to its last.
+type user struct {
+	client *client
+	asked  map[uint64]bool // blocks
+	left   atomic.Int64    // requests that have not ended
+}
+
+// send makes each of the workload's requests at its time, whatever has become
+// of the earlier ones, and waits for them all.
+func (cs *clients) send(ctx context.Context) error {
+	r := cs.run
+	users := map[int]*user{}
+	for _, line := range r.plan.Requests {
+		if users[line.Client] == nil {
+			users[line.Client] = &user{asked: map[uint64]bool{}}
+		}
+		users[line.Client].left.Add(1)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		for i, line := range r.plan.Requests {
+			due := r.start.Add(line.At())
+			if err := sleep(ctx, time.Until(due)); err != nil {
+				return err
+			}
+			u := users[line.Client]
+			req := &record.Request{ID: i + 1, Client: line.Client, Due: r.history.Time(due), First: u.client == nil}
+			if req.First {
+				if u.client, err = r.newClient(plan.ClientAddr(line.Client)); err != nil {
+					return err
+				}
+			}
+			target := cs.aim(line, req)
+			req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
+			group.Go(func() error {
+				err := cs.trace(ctx, u.client, target, req)
+				if u.left.Add(-1) == 0 {
+					err = errors.Join(err, cs.retire(u.client))
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	err := group.Wait()
+	for _, u := range users {
+		if u.client != nil && u.left.Load() > 0 {
+			err = errors.Join(err, cs.retire(u.client))
+		}
+	}
+	return err
+}
+
+// aim works out what a line of the workload asks for now, and notes it in req.
+func (cs *clients) aim(line workload.Request, req *record.Request) query.Target {
+	r := cs.run
+	req.By, req.Tracer = line.By, line.Tracer
+	if line.By == workload.ByUnknown {
+		var hash larchain.Hash
+		random := r.plan.Random("unknown", req.ID)
+		for i := 0; i < len(hash); i += 8 {
+			binary.BigEndian.PutUint64(hash[i:], random.Uint64())
+		}
+		return query.ByHash(hash)
+	}
+	req.Block = r.feed.resolve(line.Block)
+	req.Stored = r.feed.isStored(req.Block)
+	hashes, _ := r.archive.TxHashes(req.Block) // a block that does not exist yet has none
+	if line.Tx == nil || len(hashes) == 0 {
+		req.By, req.Index = workload.ByPosition, query.WholeBlock
+		return query.ByBlock(req.Block)
+	}
+	req.Index = int(*line.Tx * float64(len(hashes)))
+	if line.By == workload.ByHash {
+		return query.ByHash(hashes[req.Index])
+	}
+	return query.ByPosition(req.Block, req.Index)
+}
+
+// trace makes a request and records it.
+func (cs *clients) trace(ctx context.Context, c *client, target query.Target, req *record.Request) error {
+	if err := c.trace(ctx, target, req); err != nil {
+		return err
+	}
+	cs.note(target, req)
+	return nil
+}
+
+func (cs *clients) note(target query.Target, req *record.Request) {
+	cs.run.history.Add(record.Entry{Request: req})
+	if req.Digest != "" {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		cs.answered[req.Block] = append(cs.answered[req.Block], answer{req.ID, target, req.Tracer})
+	}
+}
+
+func (cs *clients) retire(c *client) error {
+	size := c.RoutingSize()
+	cs.mu.Lock()
+	cs.state = max(cs.state, size)
+	cs.mu.Unlock()
+	return c.Close()
+}
+
+func (cs *clients) maxState() int {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.state
+}
+
+// newProbe returns a client that has only the root file, and is no part of the workload.
+func (cs *clients) newProbe() (*client, error) {
+	return cs.run.newClient(plan.ProbeAddr(int(cs.probes.Add(1))))
+}
+
+func (cs *clients) probeRequest(block uint64, index int, by workload.By) *record.Request {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.lastID++
+	return &record.Request{
+		ID: cs.lastID, Probe: true, Due: cs.run.history.Time(time.Now()),
+		Block: block, Index: index, By: by, Tracer: workload.CallTracer, Stored: cs.run.feed.isStored(block),
+	}
+}
+
+// firstTransaction returns a request by hash for a block's first transaction,
+// or for the block itself if it has none.
+func (cs *clients) firstTransaction(block uint64) (query.Target, *record.Request, error) {
+	hash, index, err := cs.run.firstHash(block)
+	return query.ByHash(hash), cs.probeRequest(block, index, workload.ByHash), err
+}
+
+func (r *run) firstHash(block uint64) (hash larchain.Hash, index int, err error) {
+	b, err := r.archive.Replay(context.Background(), block, 0)
+	if err != nil {
+		return hash, 0, err
+	}
+	if len(b.TxHashes) == 0 {
+		return b.Header.Hash(), query.WholeBlock, nil
+	}
+	return b.TxHashes[0], 0, nil
+}
+
+// sweep has one new client trace each block whole, and by the hash of its first transaction.
+func (cs *clients) sweep(ctx context.Context, blocks []uint64) error {
+	const atOnce = 4
+	c, err := cs.newProbe()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for _, block := range blocks {
+		group.Go(func() error {
+			target, req, err := cs.firstTransaction(block)
+			if err != nil {
+				return err
+			}
+			if err := cs.trace(ctx, c, target, req); err != nil {
+				return err
+			}
+			return cs.trace(ctx, c, query.ByBlock(block), cs.probeRequest(block, query.WholeBlock, workload.ByPosition))
+		})
+	}
+	return errors.Join(group.Wait(), c.Close())
+}
+
+// check records the archive's answer to every request that got one.
+func (cs *clients) check(ctx context.Context) error {
+	cs.run.log.Info("comparing every answer with the archive's")
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, answers := range cs.answered {
+		group.Go(func() error {
+			archive := &replayOnce{Backend: cs.run.archive}
+			digests := map[answer]string{}
+			for _, a := range answers {
+				question := answer{target: a.target, tracer: a.tracer}
+				want, known := digests[question]
+				if !known {
+					// If the archive gives no answer the digest is empty, and the client's is wrong.
+					if result, err := query.Find(ctx, archive, a.target); err == nil {
+						want, _ = digest(ctx, result, a.tracer)
+					}
+					digests[question] = want
+				}
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				cs.run.history.Add(record.Entry{Check: &record.Check{ID: a.id, Digest: want}})
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// replayOnce is a backend that remembers its latest block, replayed whole.
+type replayOnce struct {
+	query.Backend
+	last *query.Block
+}
+
+func (b *replayOnce) Replay(ctx context.Context, block uint64, _ int) (_ *query.Block, err error) {
+	if b.last == nil || b.last.Header.Number != block {
+		b.last, err = b.Backend.Replay(ctx, block, query.AllTransactions)
+	}
+	return b.last, err
+}

@@ -1,0 +1,169 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/catalog"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/netsim"
+)
+
+// A feed runs the product's bridge, and counts its receipts again for itself.
+type feed struct {
+	run *run
+
+	// One goroutine at a time starts and stops the bridge.
+	disk    *disktest.Mem
+	kill    func() // nil while the bridge is down
+	outages int    // stop_bridges events that are on
+
+	mu      sync.Mutex
+	signers map[catalog.ID][]netip.Addr // for blocks that are not stored yet
+	stored  map[uint64]bool
+	newest  uint64
+	err     error
+}
+
+func newFeed(r *run) *feed {
+	return &feed{run: r, disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
+}
+
+// catalogued is a source whose items are all entered in a catalog.
+type catalogued struct {
+	bridge.Source
+	truth *catalog.Catalog
+}
+
+func (s catalogued) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	items, err := s.Source.Items(ctx, block)
+	if err == nil {
+		s.truth.Add(block, items)
+	}
+	return items, err
+}
+
+func (f *feed) start() error {
+	r := f.run
+	conn, err := r.world.Listen(plan.BridgeAddr(), netsim.Peer)
+	if err != nil {
+		return err
+	}
+	b, err := bridge.Open(bridge.Config{
+		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{r.archive, r.truth}, Verifier: bundle.Verifier{},
+		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
+	})
+	if err != nil {
+		return fmt.Errorf("starting the bridge: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := b.Run(ctx); ctx.Err() == nil {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.err = errors.Join(errors.New("the bridge stopped by itself"), err)
+		}
+	})
+	f.kill = func() {
+		conn.SetPaused(true)
+		f.disk = f.disk.Clone()
+		cancel()
+		running.Wait()
+	}
+	return nil
+}
+
+// stop ends the bridge as SIGKILL would: it sends and writes nothing more.
+func (f *feed) stop() {
+	if f.kill != nil {
+		f.kill()
+		f.kill = nil
+	}
+}
+
+func (f *feed) beginOutage() {
+	f.outages++
+	f.stop()
+}
+
+// endOutage brings the bridge back, if it is to run during the traffic at all.
+func (f *feed) endOutage() error {
+	if f.outages--; f.outages > 0 || f.run.plan.BlockInterval() == 0 {
+		return nil
+	}
+	return f.start()
+}
+
+func (f *feed) failure() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.err
+}
+
+func (f *feed) onReceipt(receipt admit.Receipt) {
+	if !receipt.Valid(f.run.roots[0].ChainID) {
+		return
+	}
+	f.run.history.Add(record.Entry{Receipt: &record.Receipt{Peer: receipt.Holder.Addr, Items: len(receipt.Keys)}})
+	host := receipt.Holder.Addr.Addr()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, key := range receipt.Keys {
+		if id, block, ok := f.run.truth.Find(key); ok && !f.stored[block] && !slices.Contains(f.signers[id], host) {
+			f.signers[id] = append(f.signers[id], host)
+		}
+	}
+}
+
+func (f *feed) onStored(block uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if block == 0 || f.stored[block] {
+		return
+	}
+	f.stored[block], f.newest = true, max(f.newest, block)
+	first, next := f.run.truth.Block(block)
+	var hosts int
+	for id := first; id < next; id++ {
+		if signers := len(f.signers[id]); id == first || signers < hosts {
+			hosts = signers
+		}
+		delete(f.signers, id)
+	}
+	f.run.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: hosts}})
+}
+
+func (f *feed) isStored(block uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.stored[block]
+}
+
+// storedBlocks returns the stored blocks in order.
+func (f *feed) storedBlocks() []uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Sorted(maps.Keys(f.stored))
+}
+
+// resolve turns a workload's block, which may count back from the newest stored one, into a number.
+func (f *feed) resolve(block int64) uint64 {
+	if block > 0 {
+		return uint64(block)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return uint64(max(1, int64(f.newest)+block+1))
+}

@@ -1,0 +1,157 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/fleet"
+	"github.com/larchain/tracewell/internal/lab/record"
+)
+
+const (
+	leastHosts = 5
+	poll       = time.Second
+	forever    = time.Duration(math.MaxInt64)
+	// joinPatience bounds the wait for tables of peers to fill.
+	joinPatience = 2 * time.Minute
+	// loadPatience is how long the load may go without progress before it is over, or has failed.
+	loadPatience = 2 * time.Minute
+)
+
+func (r *run) load(ctx context.Context) error {
+	if err := r.fleet.Start(r.fleet.All()[:r.plan.Peers], r.root().Marshal()); err != nil {
+		return err
+	}
+	if err := r.awaitJoins(ctx); err != nil {
+		return err
+	}
+	if err := r.feed.start(); err != nil {
+		return err
+	}
+	if err := r.awaitStored(ctx); err != nil {
+		return err
+	}
+	if _, err := r.awaitCopies(ctx, forever, loadPatience); err != nil {
+		return err
+	}
+	if r.plan.BlockInterval() == 0 {
+		r.feed.stop()
+	}
+	return nil
+}
+
+// awaitJoins waits until honest peers know, on average, nearly as many peers as there are.
+func (r *run) awaitJoins(ctx context.Context) error {
+	const enough = 0.95
+	want := enough * float64(len(r.fleet.Honest())) * float64(r.plan.Peers-1)
+	began := time.Now()
+	for float64(r.fleet.Measure().Known) < want && time.Since(began) < joinPatience {
+		if err := sleep(ctx, poll); err != nil {
+			return err
+		}
+	}
+	r.log.Info("peers have joined", "peers", r.plan.Peers, "took", time.Since(began).Round(time.Second))
+	return nil
+}
+
+func (r *run) awaitStored(ctx context.Context) error {
+	const reportEvery = 10 * time.Second
+	var stored uint64
+	for grew, reported := time.Now(), time.Now(); stored < r.plan.Blocks; {
+		if err := sleep(ctx, poll); err != nil {
+			return err
+		}
+		if err := r.feed.failure(); err != nil {
+			return err
+		}
+		if now := uint64(len(r.feed.storedBlocks())); now > stored {
+			stored, grew = now, time.Now()
+		} else if time.Since(grew) > loadPatience {
+			return fmt.Errorf("the load is stuck at %d of %d blocks: have the peers room for them?", stored, r.plan.Blocks)
+		}
+		if time.Since(reported) >= reportEvery || stored == r.plan.Blocks {
+			r.log.Info("storing blocks", "stored", stored, "of", r.plan.Blocks)
+			reported = time.Now()
+		}
+	}
+	return nil
+}
+
+// awaitCopies returns a census once every stored item has all its copies, or
+// limit has passed, or no peer has gained an item for patience. A census reads
+// every disk, so one is taken only when the peers' own counts stand still.
+func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*fleet.Census, error) {
+	const shortestLull = 2 * time.Second
+	began := time.Now()
+	var items int64
+	for changed, lull := began, shortestLull; time.Since(began) < limit && time.Since(changed) < patience; {
+		if now := r.fleet.Measure().Items; now != items {
+			items, changed, lull = now, time.Now(), shortestLull
+		}
+		want := min(item.Copies, r.fleet.Hosts(r.fleet.Honest()))
+		if time.Since(changed) >= lull && items >= int64(want*r.truth.Len()) {
+			census, err := r.fleet.Census(r.truth)
+			if err != nil || r.fewestCopies(census) >= want {
+				return census, err
+			}
+			lull = 2 * time.Since(changed)
+		}
+		if err := sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
+			return nil, err
+		}
+	}
+	return r.fleet.Census(r.truth)
+}
+
+func (r *run) fewestCopies(census *fleet.Census) int {
+	fewest := math.MaxInt
+	for _, block := range r.feed.storedBlocks() {
+		c := census.Copies(r.truth, block)
+		fewest = min(fewest, c.Bundle, c.Locator)
+	}
+	return fewest
+}
+
+func (r *run) settleAndSweep(ctx context.Context) error {
+	r.enter(record.Settle)
+	began := time.Now()
+	if err := r.awaitTip(ctx); err != nil {
+		return err
+	}
+	stored := r.feed.storedBlocks()
+	census, err := r.awaitCopies(ctx, r.plan.Settle.Duration()-time.Since(began), forever)
+	if err != nil {
+		return err
+	}
+	r.feed.stop()
+	r.stopWatching()
+	if err := r.feed.failure(); err != nil {
+		return err
+	}
+
+	r.enter(record.Sweep)
+	if now := r.feed.storedBlocks(); len(now) > len(stored) {
+		if census, err = r.fleet.Census(r.truth); err != nil {
+			return err
+		}
+		stored = now
+	}
+	for _, block := range stored {
+		r.history.Add(record.Entry{Copies: new(census.Copies(r.truth, block))})
+	}
+	for _, foreign := range census.Foreign {
+		r.history.Add(record.Entry{Foreign: &foreign})
+	}
+	for _, peer := range r.fleet.Ahead(r.archive.Final() + 1) {
+		r.history.Add(record.Entry{Foreign: &record.Foreign{Peer: peer, Item: "checkpoint"}})
+	}
+	const sampled = 32
+	sample := r.named
+	for _, i := range r.plan.Random("sweep", 0).Perm(len(stored))[:min(sampled, len(stored))] {
+		sample = append(sample, stored[i])
+	}
+	return r.clients.sweep(ctx, sample)
+}

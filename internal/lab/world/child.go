@@ -1,0 +1,96 @@
+package world
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/lab/node"
+	"github.com/larchain/tracewell/internal/netsim"
+)
+
+// The lab and a peer's process talk in lines of JSON over its standard input
+// and output: a birth and then orders, each answered by one reply.
+type (
+	birth struct {
+		Spec    node.Spec
+		Dir     string
+		Layout  loopback
+		Weather Weather
+		// Volatile keeps unsynced writes in the process, to die with it.
+		Volatile bool
+	}
+	order struct {
+		node.Command
+		Weather *Weather `json:",omitempty"`
+		// Flush hands unsynced writes to the system, ahead of a plain kill.
+		Flush bool `json:",omitempty"`
+	}
+	reply struct {
+		node.Status
+		Error string `json:",omitempty"`
+	}
+)
+
+// ServeChild is the main function of a peer's process in a [Real] world. It
+// returns when the lab closes in.
+func ServeChild(in io.Reader, out io.Writer, log *slog.Logger) error {
+	orders, replies := json.NewDecoder(in), json.NewEncoder(out)
+	var b birth
+	if err := orders.Decode(&b); err != nil {
+		return err
+	}
+	dir, err := disk.Open(b.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	fs, flush := disk.FS(dir), func() error { return nil }
+	if b.Volatile {
+		volatile := disktest.NewVolatile(dir)
+		fs, flush = volatile, volatile.Flush
+	}
+	network := netsim.New(netsim.LAN(), b.Weather.Seed)
+	b.Weather.apply(network)
+	conn, err := b.Layout.listen(network, b.Spec.Addr, netsim.Peer)
+	if err != nil {
+		return err
+	}
+	n, err := node.Start(b.Spec, conn, fs, log)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+
+	obey := func(o order) (r reply) {
+		status, err := n.Do(o.Command)
+		if r.Status = status; o.Measure {
+			r.Usage.Process = measureProcess(network)
+		}
+		if o.Weather != nil {
+			o.Weather.apply(network)
+		}
+		if o.Flush {
+			err = errors.Join(err, flush())
+		}
+		if err != nil {
+			r.Error = err.Error()
+		}
+		return r
+	}
+	for r := (reply{}); ; {
+		if err := replies.Encode(r); err != nil {
+			return err
+		}
+		var o order
+		if err := orders.Decode(&o); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		r = obey(o)
+	}
+}

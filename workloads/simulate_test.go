@@ -1,0 +1,92 @@
+package workloads
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/larchain/tracewell/internal/lab"
+	"github.com/larchain/tracewell/internal/lab/report"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/lab/world"
+)
+
+var (
+	pattern = flag.String("workload", "small/*", "folders to simulate: a pattern, absolute or relative to workloads/")
+	seeds   = flag.Int("seeds", 1, "how many seeds to run, counting up from the first")
+	seed    = flag.Uint64("seed", 0, "the first seed, in place of each scenario's")
+	out     = flag.String("out", "", "keep each run's history, report and log below this folder")
+)
+
+// TestSimulate runs workloads on a simulated clock, network and disk.
+func TestSimulate(t *testing.T) {
+	for _, dir := range folders(t, *pattern) {
+		for i := range uint64(*seeds) {
+			w := load(t, dir)
+			if *seed != 0 {
+				w.Seed = *seed
+			}
+			w.Seed += i
+			name := fmt.Sprintf("%s-seed-%d", filepath.Base(dir), w.Seed)
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				results := filepath.Join(*out, name)
+				if *out == "" {
+					results = t.TempDir()
+				}
+				synctest.Test(t, func(t *testing.T) { requireSound(t, simulate(t, w, results)) })
+			})
+		}
+	}
+}
+
+func simulate(t *testing.T, w *workload.Workload, results string) *report.Report {
+	if err := os.MkdirAll(results, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.Create(filepath.Join(results, "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	log := slog.New(slog.NewTextHandler(file, nil))
+	r, err := lab.Run(t.Context(), w, world.NewSim(w.Seed, log), results, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func folders(t *testing.T, pattern string) []string {
+	t.Helper()
+	dirs, err := filepath.Glob(pattern)
+	if len(dirs) == 0 {
+		t.Fatalf("no workload matches %q: %v", pattern, err)
+	}
+	return dirs
+}
+
+func load(t *testing.T, dir string) *workload.Workload {
+	t.Helper()
+	w, err := workload.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// requireSound fails on a broken promise or a missed target.
+func requireSound(t *testing.T, r *report.Report) {
+	t.Helper()
+	var summary strings.Builder
+	r.Summarize(&summary)
+	t.Log("\n" + summary.String())
+	if len(r.Broken)+len(r.Missed) > 0 {
+		t.Errorf("seed %d: %d promises broken, %d targets missed", r.Seed, len(r.Broken), len(r.Missed))
+	}
+}
