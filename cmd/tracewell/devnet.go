@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/lab/devnet"
+	"github.com/larchain/tracewell/internal/lab/proc"
+	"github.com/larchain/tracewell/internal/lab/workload"
+)
+
+func init() { register("devnet", "Run a whole network on this machine.", &devnetCmd{}) }
+
+type devnetCmd struct {
+	Dir           string          `placeholder:"DIR" help:"Keep everything here, and carry on from an earlier run. Without it, a temporary folder is used and removed."`
+	Peers         int             `default:"24" help:"Number of peers."`
+	Blocks        uint64          `default:"1000" help:"Blocks to store before the network is ready."`
+	Seed          uint64          `default:"1" help:"Seed of the chain."`
+	BlockInterval time.Duration   `default:"1s" help:"Time between new blocks; 0 stops the chain's growth."`
+	Capacity      disk.Bytes      `default:"5GB" help:"Disk that each peer offers."`
+	Dishonest     workload.Shares `mapsep:"," placeholder:"junk=0.1,stall=0.1" help:"Shares of peers that misbehave: junk, stall, drip, deny, misroute, forget."`
+	Once          bool            `help:"End after showing one verified trace."`
+}
+
+func (c *devnetCmd) Validate() error {
+	switch {
+	case c.Peers < bridge.Quorum || c.Peers > devnet.MaxPeers:
+		return fmt.Errorf("--peers must be from %d, the receipts that a block needs, to %d", bridge.Quorum, devnet.MaxPeers)
+	case c.Blocks == 0:
+		return fmt.Errorf("--blocks must be at least 1")
+	case c.BlockInterval < 0:
+		return fmt.Errorf("--block-interval cannot be negative")
+	}
+	return c.Dishonest.Validate()
+}
+
+func (c *devnetCmd) Run(ctx context.Context) (err error) {
+	if c.Dir == "" {
+		if c.Dir, err = os.MkdirTemp("", "tracewell-devnet-"); err != nil {
+			return err
+		}
+		defer func() {
+			// After a failure, the logs are needed.
+			if err == nil || ctx.Err() != nil {
+				os.RemoveAll(c.Dir)
+			}
+		}()
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	net, err := devnet.Start(ctx, devnet.Config{
+		Program: program, Dir: c.Dir, Peers: c.Peers, Blocks: c.Blocks, Seed: c.Seed,
+		BlockInterval: c.BlockInterval, Capacity: c.Capacity, Dishonest: c.Dishonest, Progress: os.Stderr,
+	})
+	if err != nil {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return err
+	}
+	defer net.Close()
+
+	fmt.Fprintf(os.Stderr, "\n$ tracewell trace --root %s %s\n", net.Root, net.SampleTx)
+	err = showTrace(program, net.Root, filepath.Join(c.Dir, "client"), net.SampleTx)
+	if c.Once {
+		return err
+	}
+	// Whoever reads the manifest may be disturbing the network already.
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	fmt.Fprintf(os.Stderr, `
+The devnet runs until you press Ctrl-C.
+  gateway (JSON-RPC and web page)  %s
+  archive node                     %s
+  a peer's dashboard               %s
+  all of it, for scripts           %s
+`, net.RPC, net.ArchiveRPC, net.Peers[0].HTTP, filepath.Join(filepath.Dir(net.Root), devnet.ManifestFile))
+	<-ctx.Done()
+	return nil
+}
+
+// showTrace traces as a user would, in a process that has only the root file.
+func showTrace(program, root, state, tx string) error {
+	if err := os.RemoveAll(state); err != nil {
+		return err
+	}
+	cmd := exec.Command(program, "trace", "--root", root, "--state", state, tx)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	p, err := proc.Start(cmd)
+	if err == nil {
+		err = p.Wait()
+	}
+	if err != nil {
+		return fmt.Errorf("tracing the sample transaction: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/host"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/monitor"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/retirement"
+	"github.com/larchain/tracewell/internal/store"
+)
+
+func init() { register("peer", "Store a share of the chain, and serve it to others.", &peerCmd{}) }
+
+type peerCmd struct {
+	Root          string         `required:"" placeholder:"FILE" help:"The network's root file."`
+	Data          string         `required:"" placeholder:"DIR" help:"The peer's own folder, for its key and its data."`
+	Capacity      disk.Bytes     `default:"5GB" help:"Most that the folder may ever hold."`
+	Listen        string         `default:":7847" help:"UDP address to listen on, as HOST:PORT. With no host, all of IPv4 and IPv6."`
+	Advertise     string         `placeholder:"IP[:PORT]" help:"Where others reach this peer, if not at the address that its packets come from."`
+	UploadLimit   host.Bandwidth `placeholder:"SPEED" help:"Most that the peer sends, such as 10Mbit/s or 2MB/s. No limit by default."`
+	DownloadLimit host.Bandwidth `placeholder:"SPEED" help:"Most that the peer fetches. No limit by default."`
+	MaxTransfers  int            `default:"256" help:"Most requests that are answered at once."`
+	HTTP          string         `name:"http" placeholder:"HOST:PORT" help:"Serve a dashboard, metrics and health checks here, such as 127.0.0.1:7848."`
+}
+
+func (c *peerCmd) Validate() error {
+	if c.MaxTransfers < 1 {
+		return errors.New("--max-transfers must be at least 1")
+	}
+	_, err := host.ParseAdvertised(c.Advertise, 1)
+	return err
+}
+
+func (c *peerCmd) Run(ctx context.Context) error {
+	return c.serve(ctx, func(*peer.Config) error { return nil })
+}
+
+// serve runs the peer, after adjust has seen its configuration.
+func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) error {
+	host.BeFrugal()
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	root, err := history.LoadRoot(c.Root)
+	if err != nil {
+		return err
+	}
+	dir, err := disk.Open(c.Data)
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("%w: stop the peer that runs there, or give this one another --data", err)
+	} else if err != nil {
+		return fmt.Errorf("opening the data folder: %w", err)
+	}
+	defer dir.Close()
+	if retirement.Done(c.Data) {
+		logger.Info("this peer has retired. To join again, remove " + filepath.Join(c.Data, retirement.File))
+		return nil
+	}
+	var web net.Listener
+	if c.HTTP != "" {
+		if web, err = host.ListenTCP(ctx, "--http", c.HTTP, logger); err != nil {
+			return err
+		}
+		defer web.Close()
+	}
+	conn, err := host.ListenUDP(ctx, "--listen", c.Listen, logger)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	config := peer.Config{
+		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{}, Logger: logger,
+		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit),
+	}
+	if config.Advertise, err = host.ParseAdvertised(c.Advertise, conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()); err != nil {
+		return err
+	}
+	if err := adjust(&config); err != nil {
+		return err
+	}
+	p, err := peer.Start(config)
+	if errors.Is(err, store.ErrOtherNetwork) {
+		return fmt.Errorf("%s: %w: use that network's root file, or another --data", c.Data, err)
+	} else if err != nil {
+		return err
+	}
+	logger.Info("started", "id", p.Contact().ID, "listen", conn.LocalAddr(), "data", c.Data, "capacity", c.Capacity)
+	return errors.Join(attend(ctx, p, dir, config.Advertise, web, logger), p.Close())
+}
+
+// attend monitors a peer until ctx ends or the peer has retired.
+func attend(ctx context.Context, p *peer.Peer, dir disk.FS, advertise netip.AddrPort, web net.Listener, logger *slog.Logger) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	tasks, ctx := errgroup.WithContext(ctx)
+	m := monitor.New(p.Stats, advertise, logger)
+	tasks.Go(func() error {
+		m.Run(ctx)
+		return nil
+	})
+	if web != nil {
+		logger.Info("the dashboard is at http://" + web.Addr().String())
+		tasks.Go(func() error { return m.Serve(ctx, web) })
+	}
+	tasks.Go(func() error {
+		defer stop()
+		err := retirement.Await(ctx, dir, p.Retire, func() int { return p.Stats().Repair.Shards })
+		if err == nil {
+			logger.Info("retired: other peers hold all that this one did")
+		} else if !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	})
+	return tasks.Wait()
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/larchain/tracewell/internal/progress"
+	"github.com/larchain/tracewell/internal/retirement"
+)
+
+func init() {
+	register("retire", "Have a running peer hand its data over to others, and stop.", &retireCmd{})
+}
+
+type retireCmd struct {
+	Data string `required:"" placeholder:"DIR" help:"The peer's folder."`
+}
+
+func (c *retireCmd) Run(ctx context.Context) error {
+	if _, err := os.Stat(filepath.Join(c.Data, "identity")); err != nil {
+		return fmt.Errorf("%s is not the folder of a peer that you may retire: %w", c.Data, err)
+	}
+	fmt.Fprintln(os.Stderr, "Asking the peer to hand its data over. It goes on even if you press Ctrl-C.")
+	var (
+		bar   *progress.Bar
+		total int
+	)
+	err := retirement.Request(ctx, c.Data, func(left int) {
+		if bar == nil {
+			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(left)), left
+		}
+		bar.Set(int64(max(total-left, 0)))
+	})
+	if bar != nil {
+		bar.Stop()
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The peer has retired. Others hold its data, and you may delete %s.\n", c.Data)
+	return nil
+}

@@ -1,0 +1,77 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/monitor"
+	"github.com/larchain/tracewell/internal/progress"
+)
+
+// joinLimit is how long the peers may go without finding more of each other
+// before the devnet goes on anyway: those that misroute may never let them finish.
+const joinLimit = 15 * time.Second
+
+func (n *Net) startPeers(ctx context.Context, l layout) error {
+	bar := progress.Start(n.config.Progress, "Joining peers", int64(len(l.Peers)))
+	defer bar.Stop()
+	behaviours := n.config.Dishonest.Assign(len(l.Peers), rand.New(rand.NewPCG(l.Seed, 0)))
+	first := len(n.children)
+	for i, addr := range l.Peers {
+		if err := n.startPeer(fmt.Sprintf("peer-%03d", i), Peer{Addr: addr, Behaviour: behaviours[i]}); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	// A peer has joined when it knows nearly all of the others, and so which
+	// shards are its own.
+	enough := len(l.Peers) - 1 - len(l.Peers)/50
+	known := make([]int, len(l.Peers))
+	var still stall
+	return await(ctx, func() (bool, error) {
+		var joined, started, sum int
+		for i := range n.Peers {
+			p := &n.Peers[i]
+			if known[i] < enough {
+				if status, err := monitor.Fetch(ctx, p.HTTP); err == nil {
+					p.ID, known[i] = status.ID, status.Peers
+				}
+			}
+			if sum += known[i]; known[i] >= enough {
+				joined++
+			}
+			if p.ID != 0 {
+				started++
+			}
+		}
+		bar.Set(int64(joined))
+		idle := still.observe(int64(sum + started))
+		return joined == len(n.Peers) || started == len(n.Peers) && idle > joinLimit, nil
+	}, n.children[first:]...)
+}
+
+func (n *Net) startPeer(name string, p Peer) error {
+	web, err := n.ports.next()
+	if err != nil {
+		return err
+	}
+	p.Dir, p.HTTP = n.path("peers", name), "http://"+web.String()
+	p.Command = []string{n.config.Program, "peer"}
+	if p.Behaviour != workload.Honest {
+		p.Command = []string{n.config.Program, "lab", "dishonest-peer", "--as", string(p.Behaviour), "--accomplices", n.path(ManifestFile)}
+	}
+	p.Command = append(p.Command, "--root", n.Root, "--data", p.Dir,
+		"--capacity", fmt.Sprint(int64(n.config.Capacity)), "--listen", p.Addr.String(), "--http", web.String())
+	c, err := n.spawn(name, nil, p.Command[1:]...)
+	if err != nil {
+		return err
+	}
+	p.PID = c.Pid()
+	n.Peers = append(n.Peers, p)
+	return nil
+}

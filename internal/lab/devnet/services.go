@@ -1,0 +1,97 @@
+package devnet
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/progress"
+)
+
+// bootstrapPeers is enough for the root file to outlast the death of most peers.
+const bootstrapPeers = 16
+
+func (n *Net) startArchive(ctx context.Context, l layout) error {
+	var bootstrap []string
+	for _, addr := range l.Peers[:min(len(l.Peers), bootstrapPeers)] {
+		bootstrap = append(bootstrap, addr.String())
+	}
+	r, w, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	fmt.Fprintf(n.config.Progress, "Building a chain of %d blocks in %s\n", n.config.Blocks, n.config.Dir)
+	archive, err := n.spawn("archive", w, "larchain", "node",
+		"--seed", fmt.Sprint(l.Seed), "--blocks", fmt.Sprint(n.config.Blocks), "--block-interval", n.config.BlockInterval.String(),
+		"--listen", "127.0.0.1:0", "--data", n.path("archive"), "--root-out", n.Root,
+		"--shard-bits", fmt.Sprint(l.ShardBits), "--hosts", "address", "--bootstrap", strings.Join(bootstrap, ","))
+	w.Close()
+	if err != nil {
+		return err
+	}
+	// The node prints its URL, and nothing else, once the root file is written.
+	defer context.AfterFunc(ctx, func() { r.Close() })()
+	url, err := bufio.NewReader(r).ReadString('\n')
+	if err != nil {
+		return await(ctx, func() (bool, error) { return false, nil }, archive)
+	}
+	n.ArchiveRPC, n.ArchivePID = strings.TrimSpace(url), archive.Pid()
+	return nil
+}
+
+const (
+	// storeLimit is how long no block may be stored before the start fails.
+	storeLimit = 2 * time.Minute
+	// settleLimit is the same for the last copies, which dishonest peers may
+	// hold up for good. The devnet then goes on without them.
+	settleLimit = 5 * time.Second
+)
+
+// storeBlocks starts the bridge, and waits for it to store the first blocks.
+func (n *Net) storeBlocks(ctx context.Context) error {
+	archive, dir := n.children[0], n.path("bridge")
+	b, err := n.spawn("bridge", nil, "bridge", "--root", n.Root, "--data", dir, "--source", n.ArchiveRPC, "--listen", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	n.BridgePID = b.Pid()
+	total := int64(n.config.Blocks)
+	bar := progress.Start(n.config.Progress, "Storing blocks", total)
+	defer bar.Stop()
+	var still stall
+	return await(ctx, func() (bool, error) {
+		p, err := bridge.ReadProgress(dir)
+		if disk.IgnoreMissing(err) != nil {
+			return false, err
+		}
+		stored, settled := int64(p.Stored.Count(1, n.config.Blocks)), int64(p.Settled.Count(1, n.config.Blocks))
+		bar.Set(stored)
+		idle := still.observe(stored + settled)
+		if stored < total && idle > storeLimit {
+			return false, b.failure(fmt.Sprintf("has stored no block in %v", storeLimit))
+		}
+		return settled == total || stored == total && idle > settleLimit, nil
+	}, archive, b)
+}
+
+func (n *Net) startGateway(ctx context.Context) error {
+	addr, err := n.ports.next()
+	if err != nil {
+		return err
+	}
+	gateway, err := n.spawn("gateway", nil, "gateway", "--root", n.Root, "--state", n.path("gateway"), "--listen", addr.String())
+	if err != nil {
+		return err
+	}
+	n.RPC, n.GatewayPID = "http://"+addr.String(), gateway.Pid()
+	return await(ctx, func() (bool, error) {
+		var chainID string
+		return call(ctx, n.RPC, &chainID, "eth_chainId") == nil, nil
+	}, gateway)
+}

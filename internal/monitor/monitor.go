@@ -1,0 +1,141 @@
+// Package monitor tells a volunteer how their peer is doing: in the log when
+// its state changes, and over HTTP as metrics, health checks and a dashboard.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/peer"
+)
+
+// A State sums a peer up in one word.
+type State string
+
+// The states.
+const (
+	Joining     State = "joining"
+	Serving     State = "serving"
+	Unreachable State = "unreachable"
+	DiskFailing State = "disk_failing"
+	Retiring    State = "retiring"
+)
+
+var states = []State{Joining, Serving, Unreachable, DiskFailing, Retiring}
+
+const (
+	sampleEvery = 5 * time.Second
+	maxSamples  = int(10 * time.Minute / sampleEvery)
+	// patience covers three rounds of pings, so loss alone raises no alarm.
+	patience = 35 * time.Second
+	// remindEvery is how often a lasting problem is logged again.
+	remindEvery = time.Hour
+)
+
+// A Monitor watches one peer. It is safe for concurrent use.
+type Monitor struct {
+	stats     func() peer.Stats
+	advertise netip.AddrPort
+	logger    *slog.Logger
+
+	mu      sync.Mutex
+	traffic []Sample
+	// heardSince is when the present run of samples with a neighbour began.
+	heardSince time.Time
+}
+
+// New returns a monitor of the peer that has these stats, and advertises this
+// address, if any.
+func New(stats func() peer.Stats, advertise netip.AddrPort, logger *slog.Logger) *Monitor {
+	return &Monitor{stats: stats, advertise: advertise, logger: logger}
+}
+
+// Status returns the peer's status now.
+func (m *Monitor) Status() Status {
+	stats := m.stats()
+	status := describe(stats)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	status.State, status.Advice = m.judge(stats)
+	status.Traffic = append([]Sample{}, m.traffic...)
+	return status
+}
+
+func (m *Monitor) judge(s peer.Stats) (State, string) {
+	switch {
+	case s.Store.WriteError != "":
+		return DiskFailing, fmt.Sprintf("the disk refuses writes (%s). The peer serves what it has, and takes nothing new until that ends.", s.Store.WriteError)
+	case s.Neighbours == 0:
+		return Joining, "no other peer answers. Check the network, and that the root file's bootstrap addresses are current. The peer keeps trying."
+	case s.Repair.Retiring:
+		return Retiring, "the peer is handing its data over, and stops when that is done."
+	case time.Since(s.Reached) <= patience && s.LogSize > 0:
+		return Serving, ""
+	case time.Since(s.Reached) <= patience:
+		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
+	case m.heardSince.IsZero() || time.Since(m.heardSince) <= patience:
+		return Joining, "the peer has found others, and is waiting for them to call back."
+	case m.advertise.IsValid():
+		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, the address in --advertise, so it serves nobody. "+
+			"Check that address, and that UDP sent there arrives at port %d here.", m.advertise, s.Contact.Addr.Port())
+	default:
+		return Unreachable, fmt.Sprintf("others cannot reach this peer, so it serves nobody. Open UDP port %d in the firewall and forward it "+
+			"on the router. If the outside address differs from the one that its packets come from, pass --advertise.", s.Contact.Addr.Port())
+	}
+}
+
+// Run samples the peer, and logs each change of its state, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	ticker := time.NewTicker(sampleEvery)
+	defer ticker.Stop()
+	var (
+		said   Status
+		saidAt time.Time
+	)
+	for last, lastAt := m.stats().Transport, time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		stats, seconds := m.stats(), time.Since(lastAt).Seconds()
+		m.sample(stats, Sample{
+			Sent:     uint64(float64(stats.Transport.Sent-last.Sent) / seconds),
+			Received: uint64(float64(stats.Transport.Received-last.Received) / seconds),
+		})
+		last, lastAt = stats.Transport, time.Now()
+		now := m.Status()
+		if now.State != said.State || now.Advice != said.Advice && now.State == Joining ||
+			now.State != Serving && time.Since(saidAt) >= remindEvery {
+			m.log(now)
+			said, saidAt = now, time.Now()
+		}
+	}
+}
+
+func (m *Monitor) sample(stats peer.Stats, speed Sample) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.traffic = append(slices.Delete(m.traffic, 0, len(m.traffic)/maxSamples), speed)
+	if stats.Neighbours == 0 {
+		m.heardSince = time.Time{}
+	} else if m.heardSince.IsZero() {
+		m.heardSince = time.Now()
+	}
+}
+
+func (m *Monitor) log(s Status) {
+	switch {
+	case s.State == Serving:
+		m.logger.Info("serving: others can reach this peer", "peers", s.Peers, "newest_block", s.NewestBlock)
+	case s.State == Retiring, s.State == Joining && s.Neighbours > 0:
+		m.logger.Info(s.Advice)
+	default:
+		m.logger.Warn(s.Advice)
+	}
+}
