@@ -78,7 +78,7 @@ func (r *run) check(d delivery) error {
 	if err == nil {
 		part, own, err = wire.DecodePart(d.frame, d.have)
 	}
-	r.f.cfg.Observer.Consumed(r.ctx, Consumption{d.from, r.want.Key, d.index, d.proof, part, err != nil})
+	r.f.cfg.Observer.Consumed(r.ctx, Consumption{d.from, r.want.Key, d.index, d.proof, r.anchor.Size(), part, err != nil})
 	switch {
 	case err != nil:
 	case d.index == 0:

@@ -26,8 +26,9 @@ type Consumption struct {
 	From  transport.Contact
 	Key   item.Key
 	Index int
-	// Proof is the history proof that came with part 0.
+	// Proof is the history proof that came with part 0, for a checkpoint of size Known.
 	Proof []byte
+	Known uint64
 	Part  item.Part
 	// Broken means that there is no part to check: it does not decode, or the
 	// reply ended cleanly before it.

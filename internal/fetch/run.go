@@ -175,11 +175,11 @@ func (r *run) probe(to transport.Contact) bool {
 		reply, err := r.f.finish(stream)
 		r.post(func() error {
 			r.probing--
-			if err != nil {
-				r.failed(to, err)
-				return nil
+			if err == nil {
+				return r.probed(reply, q, have)
 			}
-			return r.probed(reply, q, have)
+			r.failed(to, err)
+			return nil
 		})
 	})
 	return true
@@ -291,8 +291,8 @@ func readParts(reply *bufio.Reader, from transport.Contact, q wire.Read, have []
 		case err != nil:
 			return err
 		}
-		if deliver(d); d.broken != nil {
-			break
+		if deliver(d); err != nil {
+			return nil //nolint:nilerr // the delivery carries it
 		}
 	}
 	return nil

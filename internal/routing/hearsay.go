@@ -56,10 +56,13 @@ func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint6
 	return from, contacts[:min(n, len(contacts))], err
 }
 
-// AskSlice asks a peer for all the peers in a slice.
+// AskSlice asks a peer for all the peers in a slice, itself included.
 func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]transport.Contact, error) {
-	_, contacts, err := askContacts(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !s.Contains(c.ID) }), err
+	from, contacts, err := askContacts(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(append(contacts, from), func(c transport.Contact) bool { return !s.Contains(c.ID) }), nil
 }
 
 // Resolve turns a root file's bootstrap entries into contacts of unknown

@@ -71,8 +71,12 @@ func NewMember(cfg MemberConfig) *Member {
 		wake:    make(chan struct{}, 1),
 		live:    map[transport.ID]*live{},
 		pinging: map[transport.Contact]bool{},
-		silent:  recent.New[transport.Contact, time.Time](256),
+		silent:  newSilent(),
 	}
+}
+
+func newSilent() *recent.Map[transport.Contact, time.Time] {
+	return recent.New[transport.Contact, time.Time](256)
 }
 
 // Neighbours returns the live peers among the nearest and the watched, nearest
@@ -235,7 +239,9 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 	signal(m.changed)
 	if i := slices.Index(m.lost, n.Contact); i >= 0 {
 		m.lost = slices.Delete(m.lost, i, i+1)
-		m.suggest(m.lost, true) // if a partition has healed, they are back too
+		// If a partition has healed, the others are back too.
+		m.silent = newSilent()
+		m.suggest(m.lost, true)
 	}
 }
 

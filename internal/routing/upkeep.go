@@ -178,7 +178,7 @@ func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply f
 		far = append(far, l.Contact)
 	}
 	for _, c := range contacts[near:] {
-		if failed, ok := m.silent.Get(c); !ok || time.Since(failed) > 10*silentFor {
+		if failed, ok := m.silent.Get(c); !ok || time.Since(failed) > silentFor {
 			far = append(far, c)
 		}
 	}

@@ -149,8 +149,8 @@ func askSizeFor(reply int) int {
 }
 
 // encodePull writes sequence numbers as runs. It returns how many of them fit.
-func encodePull(call callID, seqs []int) ([]byte, int) {
-	b := appendHeader(make([]byte, 0, 32), typePull, call)
+func encodePull(call callID, speed int, seqs []int) ([]byte, int) {
+	b := binary.BigEndian.AppendUint32(appendHeader(make([]byte, 0, 32), typePull, call), uint32(speed))
 	i := 0
 	for i < len(seqs) && len(b)+4 <= MaxDatagram {
 		n := 1

@@ -30,6 +30,8 @@ type transfer struct {
 	due    time.Time // ranks transfers: when the queue would be sent if it had the link to itself
 	active time.Time // when it last sent or was pulled
 	sent   int       // pieces, repeats too
+	// reported is what sent was at the caller's last report of speed.
+	reported int
 }
 
 // A sender paces all long replies together. It sends the transfer that is due
@@ -126,6 +128,7 @@ func (s *sender) pull(id transferID, r *codec.Reader) bool {
 		delete(s.transfers, id)
 		return false
 	}
+	s.report(t, int(r.Uint32()))
 	idle := len(t.queue) == 0
 	for budget := maxWindow; r.Len() >= 4 && budget > 0; {
 		first, count := int(r.Uint16()), min(int(r.Uint16()), budget)
@@ -141,9 +144,15 @@ func (s *sender) done(id transferID, speed int) {
 	defer s.mu.Unlock()
 	if t := s.transfers[id]; t != nil {
 		delete(s.transfers, id)
-		if speed > 0 && t.sent >= speedSample {
-			s.link.report(speed)
-		}
+		s.report(t, speed)
+	}
+}
+
+// report passes on a caller's word, if it has been sent enough to know.
+func (s *sender) report(t *transfer, speed int) {
+	if speed > 0 && t.sent-t.reported >= speedSample {
+		t.reported = t.sent
+		s.link.report(speed)
 	}
 }
 

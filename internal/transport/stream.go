@@ -21,6 +21,8 @@ const (
 	maxSilence = 5 * time.Second
 	// speedSample is the fewest pieces whose arrival tells a speed.
 	speedSample = 24
+	// reportEvery is the number of pieces between reports of speed within one reply.
+	reportEvery = 256
 	// maxRetries bounds how often a peer may ask for the address to be proved.
 	maxRetries = 2
 )
@@ -59,6 +61,8 @@ type Stream struct {
 	read   int // pieces handed to the reader
 	flow   Progress
 	speed  int // of the first flight
+	// reported is the flow when the peer was last told a speed.
+	reported Progress
 }
 
 // Progress says how a reply is coming along.
@@ -201,7 +205,12 @@ func (s *Stream) pull(now time.Time) {
 		limit.ReserveN(now, n*MaxDatagram)
 	}
 	for seqs := s.window.take(n); len(seqs) > 0; {
-		packet, used := encodePull(s.id, seqs)
+		speed := 0
+		if bytes := s.flow.Received - s.reported.Received; bytes >= reportEvery*dataPayload {
+			speed = Progress{Received: bytes, First: s.reported.Last, Last: now}.Speed()
+			s.reported = s.flow
+		}
+		packet, used := encodePull(s.id, speed, seqs)
 		s.e.send(packet, s.to.Addr, Background)
 		s.pulled, seqs = now, seqs[used:]
 	}
@@ -357,6 +366,7 @@ func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
 	}
 	s.aead, s.salt, s.intro = aead, p.salt, p.intro
 	s.window, s.pieces = newWindow(p.total, s.firstWindow), make([][]byte, p.total)
-	s.flow = Progress{Total: p.total * dataPayload, First: now}
+	s.flow = Progress{Total: p.total * dataPayload, First: now, Last: now}
+	s.reported = s.flow
 	return true
 }

@@ -21,6 +21,8 @@ type uplink struct {
 	speed   int
 	reports [6]int
 	count   int
+	// climbing is set while replies arrive as fast as they are paced.
+	climbing bool
 }
 
 func newUplink(limit int) uplink {
@@ -39,8 +41,16 @@ func (u *uplink) report(speed int) {
 	sorted := u.reports
 	slices.Sort(sorted[:])
 	best := sorted[len(sorted)-min(2, u.count)]
+	u.climbing = speed >= u.pace()-u.pace()/8
 	u.speed = min(max(best, leastSpeed), u.limit)
 }
 
-// pace runs a quarter above the estimate, or a faster link would never show.
-func (u *uplink) pace() int { return u.speed + min(u.speed/4, u.limit-u.speed) }
+// pace runs above the estimate, or a faster link would never show: by a
+// quarter, or by as much again until the link's limit has been met.
+func (u *uplink) pace() int {
+	extra := u.speed / 4
+	if u.climbing {
+		extra = u.speed
+	}
+	return u.speed + min(extra, u.limit-u.speed)
+}

@@ -1,0 +1,4 @@
+package fetch
+
+// Seal lets a fuzzer get past the checksum.
+var Seal = seal

@@ -1,0 +1,195 @@
+package routing_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"flag"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+var crowd = flag.Int("peers", 300, "peers that join at once in TestCrowdConverges")
+
+func addr(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + byte(i>>16), byte(i >> 8), byte(i)}), 7000)
+}
+
+func TestNearestMatchesSorting(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	table := routing.NewTable(0, history.ByAddress)
+	all := make([]transport.Contact, 3000)
+	for i := range all {
+		all[i] = transport.Contact{ID: transport.ID(rng.Uint64()), Addr: addr(i)}
+		if i%7 == 0 {
+			all[i].Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0: 0x20, 14: byte(i >> 8), 15: byte(i)}), 1)
+		}
+	}
+	table.Merge(wire.Slice{}, all)
+	for range 200 {
+		point, n := rng.Uint64(), rng.IntN(100)
+		routing.SortByDistance(all, point)
+		if got := table.Nearest(point, n); !slices.Equal(got, all[:n]) {
+			t.Fatalf("nearest %d to %x differ", n, point)
+		}
+		table.Remove(all[0])
+		if all = all[1:]; table.Len() != len(all) {
+			t.Fatalf("Len = %d, want %d", table.Len(), len(all))
+		}
+	}
+}
+
+func TestOneHostCannotFillABucket(t *testing.T) {
+	table := routing.NewTable(0, history.BySubnet)
+	for i := range 250 {
+		table.Add(transport.Contact{ID: transport.ID(1 + i), Addr: addr(i)})
+	}
+	if table.Len() != 8 {
+		t.Errorf("one /24 got %d places", table.Len())
+	}
+}
+
+func TestPublicPeerCannotNamePrivateAddresses(t *testing.T) {
+	var contacts []transport.Contact
+	for _, a := range []string{"127.0.0.1:1", "10.0.0.1:1", "169.254.0.1:1", "224.0.0.1:1", "0.0.0.0:1", "[::1]:1", "192.0.2.7:0", "192.0.2.7:1"} {
+		contacts = append(contacts, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort(a)})
+	}
+	want := contacts[len(contacts)-1]
+	if got := routing.Credible(netip.MustParseAddrPort("192.0.2.1:1"), contacts); !slices.Equal(got, []transport.Contact{want}) {
+		t.Errorf("kept %v", got)
+	}
+}
+
+type node struct {
+	transport.Contact
+	table  *routing.Table
+	member *routing.Member
+	ep     *transport.Endpoint
+	stop   func()
+}
+
+func join(t *testing.T, n *netsim.Network, i int) *node {
+	conn, err := n.Listen(addr(i), netsim.Peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key := ed25519.NewKeyFromSeed(append(make([]byte, 29), byte(i>>16), byte(i>>8), byte(i)))
+	p := &node{Contact: transport.Contact{ID: transport.PublicKey(key[32:]).ID(), Addr: addr(i)}}
+	p.table = routing.NewTable(p.ID, history.ByAddress)
+	p.member = routing.NewMember(routing.MemberConfig{Table: p.table, Bootstrap: []string{addr(0).String(), addr(1).String(), addr(2).String(), addr(3).String()}})
+	p.ep = transport.New(conn, transport.Config{Key: key, Handler: p.member})
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	wg.Go(func() { p.member.Run(ctx, p.ep) })
+	p.stop = func() {
+		cancel()
+		p.ep.Close()
+		wg.Wait()
+	}
+	t.Cleanup(p.stop)
+	return p
+}
+
+func network(t *testing.T, size int) (*netsim.Network, []*node) {
+	n := netsim.New(netsim.WAN{Seed: 1}, 1)
+	nodes := make([]*node, size)
+	for i := range nodes {
+		nodes[i] = join(t, n, i)
+	}
+	return n, nodes
+}
+
+// known returns the share of pairs, out of a sample, in which the first has the second in its table.
+func known(from, to []*node) float64 {
+	rng, hits, pairs := rand.New(rand.NewPCG(2, 2)), 0, 0
+	for range 20_000 {
+		if a, b := from[rng.IntN(len(from))], to[rng.IntN(len(to))]; a != b {
+			if pairs++; a.table.Has(b.Contact) {
+				hits++
+			}
+		}
+	}
+	return float64(hits) / float64(pairs)
+}
+
+func TestCrowdConverges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, *crowd)
+		for start := time.Now(); time.Since(start) < 2*time.Minute; {
+			time.Sleep(5 * time.Second)
+			share, sent := known(nodes, nodes), uint64(0)
+			for _, p := range nodes {
+				sent += p.ep.Stats().Sent
+			}
+			t.Logf("%v: tables are %.2f%% full; a peer has sent %d KB, a bootstrap peer %d KB",
+				time.Since(start), 100*share, sent/uint64(len(nodes))/1000, nodes[0].ep.Stats().Sent/1000)
+			if share > 0.995 {
+				return
+			}
+		}
+		t.Error("tables did not fill in two minutes")
+	})
+}
+
+func TestDeathIsNoticedAndForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, 120)
+		time.Sleep(time.Minute)
+		living, dead := nodes[:100], nodes[100:]
+		for _, p := range dead {
+			p.stop()
+		}
+		time.Sleep(15 * time.Second)
+		for _, p := range living {
+			for _, n := range p.member.Neighbours()[:6] {
+				if slices.ContainsFunc(dead, func(d *node) bool { return d.Contact == n.Contact }) {
+					t.Errorf("%v still has the dead %v as a neighbour", p.ID, n.ID)
+				}
+			}
+		}
+		time.Sleep(10 * time.Minute)
+		if stale, fresh := known(living, dead), known(living, living); stale > 0.02 || fresh < 0.99 {
+			t.Errorf("tables hold %.1f%% of the dead and %.1f%% of the living", 100*stale, 100*fresh)
+		}
+	})
+}
+
+func TestPartitionHeals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, nodes := network(t, 100)
+		time.Sleep(time.Minute)
+		n.Partition(func(a netip.AddrPort) bool { return a.Addr().As4()[3] >= 70 })
+		time.Sleep(20 * time.Minute)
+		n.Heal()
+		time.Sleep(time.Minute)
+		if share := known(nodes, nodes); share < 0.98 {
+			t.Errorf("a minute after healing, tables are %.1f%% full", 100*share)
+		}
+	})
+}
+
+func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(netsim.LAN(), 1)
+		early := join(t, n, 9)
+		time.Sleep(10 * time.Minute)
+		if !early.member.Reached().IsZero() {
+			t.Error("reached, with nobody there")
+		}
+		boot := join(t, n, 0)
+		time.Sleep(90 * time.Second)
+		if !boot.table.Has(early.Contact) || early.member.Reached().IsZero() {
+			t.Error("the early peer did not join")
+		}
+	})
+}

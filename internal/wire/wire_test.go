@@ -1,0 +1,107 @@
+package wire_test
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+var (
+	contacts = []transport.Contact{
+		{ID: 1, Addr: netip.MustParseAddrPort("192.0.2.1:7")},
+		{ID: 2, Addr: netip.MustParseAddrPort("[2001:db8::1]:8")},
+	}
+	read   = wire.Read{Key: item.BundleKey(300), Known: 1000, To: 5, Probe: true, Have: []wire.ShortHash{0xaabbccdd}}
+	answer = wire.Answer{Status: wire.StatusOffer, Contacts: contacts, Offer: wire.Offer{Speed: 1 << 20, Wait: 7 * time.Millisecond, Sizes: []int{256, 0, 5120}}}
+	shared = item.NewBlob([]byte("shared"))
+	sample = item.Item{Key: item.LocatorKey([32]byte{9}), Block: 7, Parts: []item.Part{
+		{Data: []byte("head")}, {Data: []byte("body"), Blobs: []item.Blob{item.NewBlob([]byte("own")), shared}},
+	}}
+)
+
+// The bytes are the example in docs/protocol/reading.md.
+func TestReadVector(t *testing.T) {
+	want := []byte{0x04, 0x01, 0x01, 0xac, 0x02, 0xe8, 0x07, 0x00, 0x05, 0x01, 0xaa, 0xbb, 0xcc, 0xdd}
+	if got := read.Encode(); !bytes.Equal(got, want) {
+		t.Errorf("encoded as % x", got)
+	}
+}
+
+// roundTrip checks that whatever decodes, encodes to something that decodes the same.
+func roundTrip[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, error), b []byte) {
+	v, err := decode(b)
+	if err != nil {
+		return
+	}
+	if again, err := decode(v.Encode()); err != nil || len(again.Encode()) > len(v.Encode()) {
+		t.Errorf("%+v came back as %+v, %v", v, again, err)
+	}
+}
+
+func same[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, error), v T) {
+	if got, err := decode(v.Encode()); err != nil || !reflect.DeepEqual(got, v) {
+		t.Errorf("%+v came back as %+v, %v", v, got, err)
+	}
+}
+
+func TestMessagesComeBackTheSame(t *testing.T) {
+	same(t, wire.DecodeRead, read)
+	same(t, wire.DecodeAnswer, answer)
+	same(t, wire.DecodePing, wire.Ping{From: contacts[1]})
+	same(t, wire.DecodePong, wire.Pong{Known: true, Status: []byte{1}})
+	same(t, wire.DecodeNearest, wire.Nearest{Point: 5, Count: 200})
+	same(t, wire.DecodeSlice, wire.SliceOf(^uint64(0), 9))
+}
+
+func batch() []byte {
+	w := wire.NewItemWriter([]item.BlobHash{shared.Hash()})
+	for range 2 {
+		w.Add(sample.Pack(nil, item.Blob.Pack), history.Stub("stub"))
+	}
+	return w.Bytes()
+}
+
+func TestBatchSendsEachBlobOnce(t *testing.T) {
+	if own, had := bytes.Count(batch(), []byte("own")), bytes.Count(batch(), []byte("shared")); own != 1 || had != 0 {
+		t.Errorf("a new blob was sent %d times, and one that the reader has %d times", own, had)
+	}
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(batch())), []item.Blob{shared})
+	for range 2 {
+		if got, stub, err := r.Next(); err != nil || string(stub) != "stub" || !reflect.DeepEqual(got, sample) {
+			t.Fatalf("read %+v, %v", got, err)
+		}
+	}
+	if _, _, err := r.Next(); !errors.Is(err, io.EOF) {
+		t.Errorf("the batch ended with %v", err)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		roundTrip(t, wire.DecodeRead, b)
+		roundTrip(t, wire.DecodeAnswer, b)
+		roundTrip(t, wire.DecodePing, b)
+		roundTrip(t, wire.DecodePong, b)
+		roundTrip(t, wire.DecodeNearest, b)
+		roundTrip(t, wire.DecodeSlice, b)
+		_, _ = wire.DecodeContacts(b)
+		_, _, _ = wire.DecodePart(b, []item.Blob{shared})
+		r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(b)), []item.Blob{shared})
+		for err := error(nil); err == nil; {
+			_, _, err = r.Next()
+		}
+	})
+}
