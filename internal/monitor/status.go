@@ -81,7 +81,7 @@ func describe(s peer.Stats) Status {
 		Shards: s.Repair.Shards, Surplus: s.Repair.Surplus, Behind: s.Repair.Behind, FewestCopies: s.Repair.FewestCopies,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,
-		SampleSeconds: int(sampleEvery.Seconds()),
+		Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
 	}
 }
 
