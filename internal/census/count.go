@@ -47,7 +47,7 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 	for shard, copies := range shards {
 		locators[shard] = reference(copies, 1)
 	}
-	usual := placement.Reference(0, locators)
+	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
 		thin := holed[shard] || placement.TooFew(locators[shard], usual)
 		if thin {
@@ -68,7 +68,7 @@ func reference(copies []copyOf, k int) int {
 	for i, c := range copies {
 		counts[i] = c.contents[k].Count
 	}
-	return placement.Reference(0, counts)
+	return placement.Median(counts)
 }
 
 func (t *Taker) wholeCopies(copies []copyOf) int {

@@ -49,15 +49,15 @@ const (
 	Chosen
 )
 
-// Reference returns the size that a whole copy is taken to have: the peer's
-// own, or the median of what others claim if that is more. So a minority can
-// neither inflate it, which would make honest copies look partial, nor hide it.
-func Reference[N int | int64](own N, claimed []N) N {
+// Median returns the middle of what holders claim, which it sorts, or zero. It
+// is taken as the size of a whole copy: a minority can neither inflate it,
+// which would make honest copies look partial, nor hide it.
+func Median[N int | int64](claimed []N) N {
 	if len(claimed) == 0 {
-		return own
+		return 0
 	}
-	sorted := slices.Sorted(slices.Values(claimed))
-	return max(own, sorted[len(sorted)/2])
+	slices.Sort(claimed)
+	return claimed[len(claimed)/2]
 }
 
 // Whole reports whether so many items are a copy of a shard with the reference

@@ -42,7 +42,7 @@ type trial struct {
 	shown   [len(holdings.Kinds)]bool
 	excuses int
 	// suspectedAt is when a partner's word last brought it an audit, and
-	// turnedAt when it went from sound to failing.
+	// turnedAt when it last failed one while sound.
 	suspectedAt, turnedAt time.Time
 }
 
@@ -138,17 +138,21 @@ func (r *Repairer) judge(p *partner, err error) {
 		p.record, p.stale = p.record.Fail(), true
 	}
 	r.stats.AuditsFailed++
-	if wasSound && p.record.Failing() {
-		p.turnedAt, r.audits.calmSince = time.Now(), time.Now()
+	if !wasSound {
+		return
+	}
+	// One strike is worth passing on: a peer that then withdraws its claims gets no second.
+	if p.turnedAt = time.Now(); p.record.Failing() {
+		r.audits.calmSince = p.turnedAt
 		r.cfg.Logger.Info("a holder has begun to fail audits", "peer", p.contact, "err", err)
 	}
 }
 
-// suspects returns the partners that were sound, and have just gone bad.
+// suspects returns the partners that were sound, and have just failed an audit.
 func (r *Repairer) suspects() []transport.ID {
 	var ids []transport.ID
 	for id, p := range r.partners {
-		if p.record.Failing() && !r.due(p.turnedAt.Add(suspectFor)) {
+		if _, doubted := p.record.Retry(); doubted && !r.due(p.turnedAt.Add(suspectFor)) {
 			ids = append(ids, id)
 		}
 	}

@@ -35,6 +35,8 @@ type partner struct {
 	stale        bool
 	polling      bool
 	misses       int // polls that failed in a row
+	// emptySince is since when it has claimed nothing, or zero.
+	emptySince time.Time
 	// grewAt is when its claims last grew, and items how many they came to.
 	grewAt time.Time
 	items  int
@@ -192,6 +194,7 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 			for _, c := range summary.Claims {
 				items += c.Contents.Count()
 			}
+			since(&p.emptySince, len(summary.Claims) == 0, time.Now())
 			if items > p.items {
 				p.grewAt = time.Now()
 			}

@@ -42,6 +42,7 @@ func (r *Repairer) plan(ctx context.Context) {
 	r.checkCutOff()
 
 	shards := r.interests()
+	r.findClaimants()
 	radius := placement.Radius(r.size.Observe(r.cfg.Table.Len()+1, r.now), item.Copies)
 	for _, s := range shards {
 		r.survey(s, radius)

@@ -12,12 +12,12 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 )
 
-// tight returns options in which eight copies take 34 MB, on disks of 1.2 to
-// 4 MB that add up to 62 MB.
+// tight returns options in which eight copies take 58 MB, on disks of 4.5 to
+// 8 MB that add up to 100 MB.
 func tight(seed uint64) peertest.Options {
 	return peertest.Options{
-		Seed: seed, Peers: 24, ShardBits: 6, Blocks: 512, BundleSize: 7000, Locators: 1,
-		Configure: func(node *peertest.Node, cfg *peer.Config) { cfg.Capacity = 1_200_000 + int64(node.Index%8)*400_000 },
+		Seed: seed, Peers: 16, ShardBits: 6, Blocks: 256, BundleSize: 27_000, Locators: 1,
+		Configure: func(node *peertest.Node, cfg *peer.Config) { cfg.Capacity = 4_500_000 + int64(node.Index%8)*500_000 },
 	}
 }
 
@@ -43,14 +43,14 @@ func TestTightDisksHoldEightCopies(t *testing.T) {
 
 func TestDisplacedCopiesMakeRoomForNewBlocks(t *testing.T) {
 	o := tight(42)
-	o.Peers, o.Blocks = 16, 256
+	o.Peers, o.Blocks = 12, 128
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		for range 16 {
+		for range 8 {
 			n.Join()
 		}
 		time.Sleep(time.Minute)
-		n.Chain.Grow(448)
-		if err := n.Publish(t.Context(), 257, 704); err != nil {
+		n.Chain.Grow(192)
+		if err := n.Publish(t.Context(), 129, 320); err != nil {
 			t.Fatal(err)
 		}
 		n.AwaitCopies(item.Copies, 5*time.Minute)

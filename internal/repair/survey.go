@@ -1,7 +1,7 @@
 package repair
 
 import (
-	"net/netip"
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,31 +27,13 @@ type survey struct {
 	spared bool
 }
 
-type claimant struct {
-	*partner
-	claim holdings.Claim
-	// ours is this peer's tally of the same blocks.
-	ours  holdings.Contents
-	whole bool
-}
-
-func (c claimant) counts() bool { return c.whole && c.record.Sound() }
-
-func (s *survey) claimant(p *partner) (claimant, bool) {
-	i := slices.IndexFunc(s.claimants, func(c claimant) bool { return c.partner == p })
-	if i < 0 {
-		return claimant{}, false
-	}
-	return s.claimants[i], true
-}
-
 const (
 	// A walk looks at firstReach peers, and at most at lastReach.
 	firstReach = 24
 	lastReach  = 384
 	// takePatience is how long a nudged peer has to take a shard. It must
 	// first audit the peers nearer than itself.
-	takePatience = 20 * time.Second
+	takePatience = 15 * time.Second
 	// A holder with part of a shard keeps its place for lagPatience after its
 	// holdings last grew, and for longestLag in all.
 	lagPatience = time.Minute
@@ -63,7 +45,7 @@ const (
 
 // survey finds who has a shard, and on whom it belongs.
 func (r *Repairer) survey(s *shard, radius uint64) {
-	r.findClaimants(s)
+	r.weigh(s)
 	point, target := r.cfg.Sharding.Point(s.id), r.target()
 	var nearest []transport.Contact
 	var chosen []transport.Contact
@@ -85,7 +67,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	}
 	enough := item.Copies
 	if r.retiring && len(chosen) < target {
-		enough = max(len(chosen), min(leastHandOver, len(r.hostsOf(nearest))), 1)
+		enough = max(len(chosen), min(leastHandOver, r.countHosts(nearest)), 1)
 	}
 	s.spared = sound >= enough
 
@@ -145,7 +127,8 @@ func (r *Repairer) keepsPlace(s *shard, p *partner) bool {
 	if !ok || c.claim.Surplus {
 		t.laggingSince = time.Time{}
 		since(&t.expectedSince, p.hasRoom(s), r.now)
-		return p.hasRoom(s) && !r.due(t.expectedSince.Add(takePatience))
+		// A peer that goes on claiming nothing at all is not waited for shard by shard.
+		return p.hasRoom(s) && !r.due(cmp.Or(p.emptySince, t.expectedSince).Add(takePatience))
 	}
 	t.expectedSince = time.Time{}
 	if since(&t.laggingSince, !c.whole, r.now); c.whole {
@@ -164,58 +147,4 @@ func since(t *time.Time, holds bool, now time.Time) {
 	} else if t.IsZero() {
 		*t = now
 	}
-}
-
-// findClaimants works out from the partners' summaries how large a shard is,
-// and who has all of it. Only sound partners have a say in its size.
-func (r *Repairer) findClaimants(s *shard) {
-	s.claimants = s.claimants[:0]
-	var counts [len(holdings.Kinds)][]int
-	var sizes []int64
-	for _, p := range r.partners {
-		if !p.live || p.summary == nil {
-			continue
-		}
-		claim, ok := p.summary.Claim(s.id)
-		if !ok {
-			continue
-		}
-		s.claimants = append(s.claimants, claimant{partner: p, claim: claim, ours: r.contents.of(s.id, p.below)})
-		if p.record.Sound() && claim.Contents.Count() > 0 {
-			sizes = append(sizes, claim.Contents.Bytes())
-			for k, t := range claim.Contents {
-				counts[k] = append(counts[k], t.Count)
-			}
-		}
-	}
-	s.size = placement.Reference(s.held.Bytes(), sizes)
-	isWhole := func(has, ours holdings.Contents) bool {
-		for k := range has {
-			if !placement.Whole(has[k].Count, placement.Reference(ours[k].Count, counts[k])) {
-				return false
-			}
-		}
-		return true
-	}
-	var counted []transport.Contact
-	if s.held.Count() > 0 && isWhole(s.held, s.held) {
-		counted = append(counted, r.self)
-	}
-	for i := range s.claimants {
-		c := &s.claimants[i]
-		if c.whole = isWhole(c.claim.Contents, c.ours); c.counts() {
-			counted = append(counted, c.contact)
-		}
-	}
-	s.copies = len(r.hostsOf(counted))
-}
-
-func (r *Repairer) hostsOf(contacts []transport.Contact) []netip.Prefix {
-	var hosts []netip.Prefix
-	for _, c := range contacts {
-		if host := r.cfg.Table.Host(c); !slices.Contains(hosts, host) {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
 }
