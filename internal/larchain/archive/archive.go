@@ -42,6 +42,10 @@ type Config struct {
 	Dir string
 }
 
+func (c Config) ledger() ledger.Config {
+	return ledger.Config{Seed: c.Seed, BlockScale: c.BlockScale, StateScale: c.StateScale}
+}
+
 // An Archive holds a whole chain, and extends it. It is safe for concurrent use.
 type Archive struct {
 	*chain
@@ -65,7 +69,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err := checkBlocks(c.Blocks); err != nil {
 		return nil, err
 	}
-	l, err := ledger.New(ledger.Config{Seed: c.Seed, BlockScale: c.BlockScale, StateScale: c.StateScale})
+	l, err := ledger.New(c.ledger())
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,14 @@
-package archive_test
+package archive
 
 import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 )
 
 func BenchmarkOpen(b *testing.B) {
-	for name, c := range map[string]archive.Config{
+	for name, c := range map[string]Config{
 		"small": {Seed: 1, BlockScale: 0.1, StateScale: 0.01, Blocks: 20},
 		"1000":  {Seed: 1, Blocks: 1000},
 		"10000": {Seed: 1, Blocks: 10_000},
@@ -24,7 +24,7 @@ func BenchmarkOpen(b *testing.B) {
 // BenchmarkItems reads rising blocks side by side, as a bridge does.
 func BenchmarkItems(b *testing.B) {
 	const blocks = 2000
-	a := open(b, archive.Config{Seed: 1, Blocks: blocks})
+	a := open(b, Config{Seed: 1, Blocks: blocks})
 	var next atomic.Uint64
 	b.ResetTimer()
 	b.RunParallel(func(pb *testing.PB) {
@@ -34,4 +34,11 @@ func BenchmarkItems(b *testing.B) {
 			}
 		}
 	})
+}
+
+// BenchmarkIndex gives the time for each block of a long run.
+func BenchmarkIndex(b *testing.B) {
+	if _, err := BuildIndex(b.Context(), ledger.Config{Seed: 1}, uint64(b.N), func(uint64) {}); err != nil {
+		b.Fatal(err)
+	}
 }

@@ -61,21 +61,30 @@ func (c *chain) run(ctx context.Context, l *ledger.Ledger, state *ledger.State, 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.head, err = l.Run(ctx, c.head, state, n, func(blocks []*ledger.Block) error {
-		for _, b := range blocks {
-			c.add(b)
-		}
+		c.add(blocks...)
 		return nil
 	})
 	return err
 }
 
-// add appends a sealed block. The caller holds the lock, and moves the head.
-func (c *chain) add(b *ledger.Block) {
-	number := b.Header.Number
-	c.records = append(c.records, &record{b.Header, b.TxHashes, bytes.Clone(b.Append(nil)), c.state.add(b)})
-	c.positions[b.Header.Hash()] = query.Position{Block: number, Index: query.WholeBlock}
-	for i, hash := range b.TxHashes {
-		c.positions[hash] = query.Position{Block: number, Index: i}
+// add appends sealed blocks. The caller holds the lock, and moves the head.
+func (c *chain) add(blocks ...*ledger.Block) {
+	var changed [][]*entry
+	var wg sync.WaitGroup
+	wg.Go(func() { changed = c.state.add(blocks) })
+	first := len(c.records)
+	var buffer []byte
+	for _, b := range blocks {
+		buffer = b.Append(buffer[:0])
+		c.records = append(c.records, &record{header: b.Header, txHashes: b.TxHashes, encoded: bytes.Clone(buffer)})
+		c.positions[b.Header.Hash()] = query.Position{Block: b.Header.Number, Index: query.WholeBlock}
+		for i, hash := range b.TxHashes {
+			c.positions[hash] = query.Position{Block: b.Header.Number, Index: i}
+		}
+	}
+	wg.Wait()
+	for i, r := range c.records[first:] {
+		r.changed = changed[i]
 	}
 }
 

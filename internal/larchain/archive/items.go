@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/item"
@@ -17,22 +19,51 @@ import (
 // when it is asked for, on a tree that is moved there from the nearest one at hand.
 
 const (
-	keptTrees = 128
+	keptTrees = 192
 	// treesAhead is how many trees are made at once, in the hope that the next
 	// blocks will be asked for. A run of blocks is hashed on every core.
-	treesAhead = 48
+	treesAhead = 96
 )
 
 // A treeCache holds the state trees after some final blocks.
 type treeCache struct {
-	mu    sync.Mutex // is taken after the chain's lock
-	after *recent.Map[uint64, smt.Tree]
+	making sync.Mutex // is held to make trees, and taken after the chain's lock
+	mu     sync.Mutex // guards after
+	after  *recent.Map[uint64, smt.Tree]
 }
 
 func newTreeCache(head ledger.Head) treeCache {
 	after := recent.New[uint64, smt.Tree](keptTrees)
 	after.Put(head.Header.Number, head.Tree)
 	return treeCache{after: after}
+}
+
+func (t *treeCache) get(block uint64) (smt.Tree, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.after.Get(block)
+}
+
+// put keeps the trees after consecutive blocks.
+func (t *treeCache) put(first uint64, trees ...smt.Tree) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i, tree := range trees {
+		t.after.Put(first+uint64(i), tree)
+	}
+}
+
+// nearest returns the tree that is nearest to a block, among those kept and the head's.
+func (t *treeCache) nearest(block uint64, head ledger.Head) (uint64, smt.Tree) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	best, tree := head.Header.Number, head.Tree
+	for n, kept := range t.after.All {
+		if distance(n, block) < distance(best, block) {
+			best, tree = n, kept
+		}
+	}
+	return best, tree
 }
 
 // items returns the bundle and the locators of a block. No block up to final can change.
@@ -66,31 +97,40 @@ func (c *chain) code(hash larchain.Hash) (*vm.Code, error) {
 
 // treeAfter returns the state tree after a final block. The caller holds the chain's lock.
 func (c *chain) treeAfter(block, final uint64) smt.Tree {
-	c.trees.mu.Lock()
-	defer c.trees.mu.Unlock()
-	if tree, ok := c.trees.after.Get(block); ok {
+	t := &c.trees
+	tree, ok := t.get(block)
+	if !ok {
+		t.making.Lock()
+		defer t.making.Unlock()
+		from, nearest := t.nearest(block, c.head)
+		if from == block {
+			return nearest
+		}
+		tree = c.seek(nearest, from, block)
+		t.put(block, tree)
+		if from < block && block-from <= treesAhead {
+			c.makeTreesAfter(block, tree, final)
+		}
 		return tree
 	}
-	nearest, tree := c.head.Header.Number, c.head.Tree
-	for n, t := range c.trees.after.All {
-		if distance(n, block) < distance(nearest, block) {
-			nearest, tree = n, t
-		}
-	}
-	tree = c.seek(tree, nearest, block)
-	c.trees.after.Put(block, tree)
-
-	var updates [][]smt.Write
-	for n := block + 1; n <= min(block+treesAhead, final); n++ {
-		if _, ok := c.trees.after.Get(n); ok {
-			break
-		}
-		updates = append(updates, writesAfter(n, c.records[n-c.base].changed))
-	}
-	for i, t := range tree.Advance(updates) {
-		c.trees.after.Put(block+1+uint64(i), t)
+	// Blocks are being read in order. One reader makes the next trees while the others carry on.
+	if _, ok := t.get(min(block+treesAhead/2, final)); !ok && t.making.TryLock() {
+		defer t.making.Unlock()
+		c.makeTreesAfter(block, tree, final)
 	}
 	return tree
+}
+
+// makeTreesAfter lengthens the run of trees at hand that begins with a block's.
+func (c *chain) makeTreesAfter(block uint64, tree smt.Tree, final uint64) {
+	for next, ok := c.trees.get(block + 1); ok; next, ok = c.trees.get(block + 1) {
+		block, tree = block+1, next
+	}
+	var updates [][]smt.Write
+	for n := block + 1; n <= min(block+treesAhead, final); n++ {
+		updates = append(updates, writesAfter(n, c.records[n-c.base].changed))
+	}
+	c.trees.put(block+1, tree.Advance(updates)...)
 }
 
 func distance(a, b uint64) uint64 { return max(a, b) - min(a, b) }
@@ -101,9 +141,9 @@ func (c *chain) seek(tree smt.Tree, from, to uint64) smt.Tree {
 	var changed []*entry
 	seen := map[*entry]bool{}
 	const usualWrites = 200
-	if distance(from, to)*usualWrites > uint64(len(c.state.entries)) {
-		for _, e := range c.state.entries {
-			changed = append(changed, e)
+	if distance(from, to)*usualWrites > uint64(stripes*len(c.state.entries[0])) {
+		for _, entries := range c.state.entries {
+			changed = slices.AppendSeq(changed, maps.Values(entries))
 		}
 	} else {
 		for _, r := range c.records[min(from, to)+1-c.base : max(from, to)+1-c.base] {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"sort"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
@@ -13,7 +14,7 @@ import (
 // that a key has had since.
 type versions struct {
 	base    *ledger.State
-	entries map[larchain.Key]*entry
+	entries [stripes]map[larchain.Key]*entry
 	codes   map[larchain.Hash]*vm.Code
 }
 
@@ -30,24 +31,52 @@ type version struct {
 }
 
 func newVersions(base *ledger.State) versions {
-	return versions{base, map[larchain.Key]*entry{}, map[larchain.Hash]*vm.Code{}}
+	v := versions{base: base, codes: map[larchain.Hash]*vm.Code{}}
+	for i := range v.entries {
+		v.entries[i] = map[larchain.Key]*entry{}
+	}
+	return v
 }
 
-// add records a block's writes and code, and returns the entries that it changed.
-func (v *versions) add(b *ledger.Block) []*entry {
-	changed := make([]*entry, len(b.Writes))
-	for i, w := range b.Writes {
-		e := v.entries[w.Key]
-		if e == nil {
-			e = &entry{path: smt.Path(w.Key.Path())}
-			e.add(0, v.base.Get(w.Key))
-			v.entries[w.Key] = e
-		}
-		e.add(b.Header.Number, w.Value)
-		changed[i] = e
+// stripes is the number of maps that hold the entries. Adding a block is mostly
+// waiting for memory, so each map is filled by a goroutine of its own.
+const stripes = 8
+
+func stripeOf(key *larchain.Key) int { return int(key.Address[0]^key.Slot[0]) % stripes }
+
+// add records the writes and the code of blocks, and returns the entries that each changed.
+func (v *versions) add(blocks []*ledger.Block) [][]*entry {
+	changed := make([][]*entry, len(blocks))
+	for i, b := range blocks {
+		changed[i] = make([]*entry, len(b.Writes))
+		v.addCode(b.Deployed)
 	}
-	v.addCode(b.Deployed)
+	var wg sync.WaitGroup
+	for stripe := range stripes {
+		wg.Go(func() {
+			for i, b := range blocks {
+				for j := range b.Writes {
+					if w := &b.Writes[j]; stripeOf(&w.Key) == stripe {
+						changed[i][j] = v.write(b.Header.Number, w)
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
 	return changed
+}
+
+func (v *versions) write(block uint64, w *larchain.Write) *entry {
+	entries := v.entries[stripeOf(&w.Key)]
+	e := entries[w.Key]
+	if e == nil {
+		e = &entry{path: smt.Path(w.Key.Path())}
+		e.add(0, v.base.Get(w.Key))
+		entries[w.Key] = e
+	}
+	e.add(block, w.Value)
+	return e
 }
 
 func (v *versions) addCode(codes []*vm.Code) {
@@ -84,7 +113,7 @@ type snapshot struct {
 func (v *versions) after(block uint64) snapshot { return snapshot{v, block} }
 
 func (s snapshot) get(key larchain.Key) []byte {
-	if e := s.entries[key]; e != nil {
+	if e := s.entries[stripeOf(&key)][key]; e != nil {
 		return e.after(s.block)
 	}
 	return s.base.Get(key)

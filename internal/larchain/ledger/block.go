@@ -18,9 +18,6 @@ var blockSizes = []struct {
 	{15, 500, 900},
 }
 
-// hotShare is the number of blocks with transactions, in 1,000, that call the hot contracts.
-const hotShare = 306
-
 // An action sends exactly one transaction, and changes the model as that transaction will change the state.
 type action func(*Ledger)
 
@@ -71,9 +68,10 @@ func (l *Ledger) drawBlock() {
 	count := size.least + r.below(size.most-size.least+1)
 	count = min((count*l.mix.scale+r.below(1<<16))>>16, maxTransactions) // rounds at random, to keep the mean
 
+	// Three blocks in ten are hot. The odds rise with what is owed, so the share holds over any few hundred.
 	var hot []action
-	if r.index(1000) < hotShare {
-		hot = hotActions[:]
+	if l.hotOwed += 3; count > 0 && r.index(100) < l.hotOwed {
+		hot, l.hotOwed = hotActions[:], l.hotOwed-10
 	}
 	for left := count; left > 0; left-- {
 		// These odds place the hot calls evenly, and all of them if they fit.

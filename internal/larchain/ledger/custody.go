@@ -36,7 +36,7 @@ const (
 
 func (f *founder) foundCustody() {
 	c := &f.custodian
-	c.contract, c.opened, f.released = f.deploy("Custodian", f.accounts[treasury]), f.cell(0), f.cell(0)
+	c.contract, c.opened, f.released = f.deploy("Custodian", f.accounts[treasury]), f.cell(), f.cell()
 	c.clone = slices.Concat([]byte(cloneHead), c.address[:], []byte(cloneTail))
 	f.bindNumber(c.key("opened"), c.opened)
 	f.bindAccount(c.contract, 0, c.opened)

@@ -65,10 +65,10 @@ func (f *founder) foundPortraits() {
 func (f *founder) foundItems() {
 	it := &f.items
 	it.contract, it.balances = f.deploy("Items"), f.column(itemKinds*f.users)
-	all := f.cell(0)
+	all := f.cell()
 	f.bindNumber(it.key("_totalSupplyAll"), all)
 	for kind := range itemKinds {
-		supply := f.cell(0)
+		supply := f.cell()
 		f.bindNumber(it.key("_totalSupply", word(uint64(kind))), supply)
 		for user := range f.users {
 			balance := it.balances.at(kind*f.users + user)

@@ -39,6 +39,7 @@ type Ledger struct {
 	*world
 	number  uint64
 	random  random
+	hotOwed int // hot blocks, in tenths
 	cells   []uint64
 	escrows []escrow // only ever appended to, so clones share them
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -36,7 +37,7 @@ type stretch struct {
 func (l *Ledger) Run(ctx context.Context, head Head, state *State, n uint64, yield func([]*Block) error) (Head, error) {
 	workers := min(runtime.GOMAXPROCS(0), maxWorkers)
 	length := min(max(n/uint64(4*workers), minStretch), maxStretch)
-	todo, ordered := make(chan stretch), make(chan stretch, workers)
+	todo, ordered := make(chan stretch), make(chan chan []*Block, 2*workers)
 	g, ctx := errgroup.WithContext(ctx)
 	origin := l.Clone()
 	g.Go(func() error {
@@ -44,14 +45,7 @@ func (l *Ledger) Run(ctx context.Context, head Head, state *State, n uint64, yie
 		defer close(ordered)
 		for left := n; left > 0; left -= min(length, left) {
 			s := stretch{l.Clone(), min(length, left), make(chan []*Block, 1)}
-			for _, queue := range []chan stretch{ordered, todo} {
-				select {
-				case queue <- s:
-				case <-ctx.Done():
-					return ctx.Err()
-				}
-			}
-			if err := l.Skip(ctx, s.length); err != nil {
+			if err := cmp.Or(put(ctx, ordered, s.done), put(ctx, todo, s), l.Skip(ctx, s.length)); err != nil {
 				return err
 			}
 		}
@@ -70,12 +64,14 @@ func (l *Ledger) Run(ctx context.Context, head Head, state *State, n uint64, yie
 			return nil
 		})
 	}
+	sealed := make(chan []*Block)
 	g.Go(func() error {
-		for s := range ordered {
+		defer close(sealed)
+		for done := range ordered {
 			select {
-			case blocks := <-s.done:
+			case blocks := <-done:
 				head = head.Seal(blocks...)
-				if err := yield(blocks); err != nil {
+				if err := put(ctx, sealed, blocks); err != nil {
 					return err
 				}
 			case <-ctx.Done():
@@ -84,8 +80,25 @@ func (l *Ledger) Run(ctx context.Context, head Head, state *State, n uint64, yie
 		}
 		return nil
 	})
+	g.Go(func() error {
+		for blocks := range sealed {
+			if err := yield(blocks); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	err := g.Wait()
 	return head, err
+}
+
+func put[T any](ctx context.Context, queue chan<- T, v T) error {
+	select {
+	case queue <- v:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // A worker holds the state after the last stretch that it executed.

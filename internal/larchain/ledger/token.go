@@ -34,7 +34,7 @@ func allowance(approved, _ uint64) []byte {
 // shares of empty balances, and below of allowances, are about those that the
 // actions keep up, so early blocks look like late ones.
 func (f *founder) issue(c contract, first, holders int) token {
-	t := token{contract: c, first: first, holders: holders, balances: f.column(holders), supply: f.cell(0)}
+	t := token{contract: c, first: first, holders: holders, balances: f.column(holders), supply: f.cell()}
 	f.bindNumber(c.key("_totalSupply"), t.supply)
 	for h := range holders {
 		f.bindNumber(c.key("_balances", addressWord(f.accounts[t.account(h)])), t.balances.at(h))
@@ -59,7 +59,7 @@ func (f *founder) approve(t *token, spender larchain.Address, percent int) {
 
 // endow gives a contract a balance of a token, and returns its cell.
 func (f *founder) endow(t *token, holder larchain.Address, amount uint64) cell {
-	balance := f.cell(0)
+	balance := f.cell()
 	f.bindNumber(t.key("_balances", addressWord(holder)), balance)
 	f.mint(t, balance, amount)
 	return balance

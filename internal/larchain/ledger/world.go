@@ -8,8 +8,9 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
-// The population at a state scale of 1. It gives a tree of about 350,000 keys.
+// The population at a state scale of 1.
 const (
+	keyCount     = 370_000 // about
 	accountCount = 40_000
 	tokenCount   = 2_000
 	fundedCount  = 10
@@ -52,7 +53,7 @@ type founder struct {
 func found(c Config) (*Ledger, error) {
 	w := &world{config: c, mix: newMix(c.BlockScale), deployed: newState(nil)}
 	f := &founder{Ledger: &Ledger{world: w, random: random(c.Seed), cells: []uint64{0}}}
-	f.deployer = f.address("deployer", 0)
+	f.deployer, f.bindings = f.address("deployer", 0), make([]binding, 0, f.scaled(keyCount, 0))
 	f.foundAccounts()
 	f.foundExchange()
 	f.foundCustody()
@@ -96,10 +97,7 @@ func (f *founder) column(n int) column {
 	return column(len(f.cells) - n)
 }
 
-func (f *founder) cell(value uint64) cell {
-	f.cells = append(f.cells, value)
-	return cell(len(f.cells) - 1)
-}
+func (f *founder) cell() cell { return cell(f.column(1)) }
 
 // bind makes a key's value follow from two cells. Where both are zero, that
 // value must be the one which the constructors left.

@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/history"
+)
+
+func serve(t *testing.T, h http.Handler) *httptest.Server {
+	t.Helper()
+	server := httptest.NewServer(h)
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestRemote(t *testing.T) {
+	a := open(t, small(1100))
+	r := NewRemote(strings.TrimPrefix(serve(t, a.Handler()).URL, "http://") + "/")
+	defer r.Close()
+	verifyItems(t, rootOf(a), r, append(span(0, 40), 600, 1100)...)
+
+	_, items := r.Items(t.Context(), 1101)
+	_, headers := r.HeaderHashes(t.Context(), 1100, 2)
+	_, epochs := r.EpochRoots(t.Context(), 1<<63, 1)
+	for _, err := range []error{items, headers, epochs} {
+		if !errors.Is(err, history.ErrBehind) {
+			t.Errorf("asking past the final block: %v", err)
+		}
+	}
+	if _, err := r.get(t.Context(), "items/-1"); err == nil || !strings.Contains(err.Error(), "400") {
+		t.Errorf("asking for no number: %v", err)
+	}
+}
+
+func TestRemoteSaysWhenItIsNoArchive(t *testing.T) {
+	r := NewRemote(serve(t, http.NotFoundHandler()).URL)
+	defer r.Close()
+	if _, err := r.Checkpoint(t.Context()); err == nil || !strings.Contains(err.Error(), "is it a Larchain archive node?") {
+		t.Errorf("error = %v", err)
+	}
+}
+
+func FuzzDecodeItems(f *testing.F) {
+	items, err := open(f, small(1)).Items(f.Context(), 1)
+	check(f, err)
+	f.Add(encodeItems(items))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if items, err := decodeItems(1, b); err == nil && !bytes.Equal(encodeItems(items), b) {
+			t.Error("the items have two encodings")
+		}
+	})
+}
