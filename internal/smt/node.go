@@ -5,7 +5,7 @@ import "github.com/larchain/tracewell/internal/codec"
 // bucketSize is the most leaves that one node keeps packed. Hashes inside a
 // bucket are computed when needed, which trades a little time for most of the
 // tree's memory and pointers.
-const bucketSize = 8
+const bucketSize = 4
 
 // A node is a subtree of a [Tree], and never changes. It is nil if empty, and
 // otherwise either a branch or a bucket.

@@ -11,7 +11,8 @@ import (
 
 // A part's body is a transaction with its input packed. Most inputs are a
 // selector and then 32-byte words that begin with zeros, so dropping those
-// halves a body. A general compressor would not give it one encoding.
+// saves two fifths of a body. A general compressor would not give it one
+// encoding.
 const wordSize = 32
 
 func appendBody(b []byte, tx *larchain.Transaction) []byte {

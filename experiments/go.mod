@@ -1,0 +1,19 @@
+module github.com/larchain/tracewell/experiments
+
+go 1.26.0
+
+require (
+	github.com/klauspost/compress v1.21.0
+	github.com/larchain/tracewell v0.0.0
+)
+
+require (
+	github.com/holiman/uint256 v1.3.2 // indirect
+	golang.org/x/crypto v0.62.0 // indirect
+	golang.org/x/mod v0.44.0 // indirect
+	golang.org/x/sync v0.25.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+	golang.org/x/text v0.45.0 // indirect
+)
+
+replace github.com/larchain/tracewell => ../

@@ -1,0 +1,58 @@
+# The form of a locator
+
+**Decision.** A locator is a full proof: an index, a path to the transaction root, and the header's
+summary, with the block's history stub beside it.
+
+## The problem
+
+A client has only a hash, so every transaction needs an entry under that hash. A peer with 7,200 blocks
+also holds about 395,000 locators, each from another block, and they are a fifth of its disk. The limit
+for all that it stores is 1.5 times `witness_bytes`, and the aim 1.25.
+
+    cd experiments && go run ./witness
+
+This puts 7,200 blocks of seed 1, and as many blocks' locators, in a real store:
+
+| on the peer's disk | MB | over `witness_bytes` |
+| --- | --- | --- |
+| tape | 1,022.4 | 0.995 |
+| transactions | 38.7 | 0.038 |
+| heads | 27.4 | 0.027 |
+| code, packed | 2.3 | 0.002 |
+| bundles' stubs, blob hashes, frames and indexes | 10.5 | 0.010 |
+| 395,487 locators of 634 bytes | 251.0 | 0.244 |
+| **everything** | **1,352.4** | **1.317** |
+
+The limit is met, and **the aim is not**. Half of a locator is its stub: the header's hash, and nine
+levels of history.
+
+## Forms
+
+Bytes are means for a transaction, with the key and position but without the store's checksums and
+index. Only the chosen row was stored; the other ratios are computed from it, for a chain of 18 million
+blocks.
+
+| form | bytes | ratio | what it costs |
+| --- | --- | --- | --- |
+| whole header, path and stub | 672 | 1.345 | |
+| **summary, path and stub** | **596** | **1.317** | the header must hash its other fields apart |
+| the same, without the stub's header hash | 564 | 1.305 | the store would have to know the chain, to derive it |
+| a stub of 7 levels | 532 | 1.296 | 4.5 MB more history for each peer to fetch and keep |
+| a stub of 6 levels | 500 | 1.288 | 9 MB |
+| a stub of 5 levels | 468 | 1.285 | 18 MB |
+| a stub of 4 levels | 436 | 1.290 | 36 MB |
+| a bare hint: key, block and index | 38 | 1.105 | it proves nothing |
+| a hint under 8 bytes of the key | 14 | 1.096 | the same, and it cannot be listed for repair |
+
+**Hints** are the only form that reaches the aim, and a client could live with them: the bundle's head
+shows whether the hash is there. Peers cannot. To admit or repair a hint without trust, a peer must fetch
+that block's head from other holders: 6,353 bytes on average, and a lookup for each, in place of 596 bytes
+in a batch. That is 2.5 GB to fill one peer with 15 MB of hints, nearly twice all that it stores now, and
+25 µs of hashing for each in place of 1.6. Unchecked hints would let anyone fill disks and poison keys. A
+client sent to a block that it cannot reach could not tell whether it had been lied to.
+
+**Shorter stubs** save 2.4% at best. Each peer would fetch 18 MB of history on joining, which is half of
+the memory that it aims to use, or else a further file to check and repair. That was judged not worth it.
+
+Two small savings were kept. A block hash's locator has no data, since history proves all of it. The
+block's number and the transaction root are not in a locator, since they follow from the rest.

@@ -1,0 +1,59 @@
+# How the full state tree is held in memory
+
+**Decision.** `smt.Tree` is immutable and made of ordinary Go pointers, with up to four leaves packed
+in one bottom node.
+
+## The problem
+
+A full node needs a state root for every block, a tape from the tree *before* any block that it is
+asked for, and old versions for reorgs. It must hold 1 to 8 million keys on a machine with one core and
+4 GiB.
+
+## Options
+
+All figures are from an AMD EPYC with SHA extensions, which other work was loading: repeats differed by
+up to 60%. Compare figures within a table only. The tree has 2^20 keys with values of 1 to 32 bytes, and
+a block has 310 touches and 155 writes.
+
+The first version kept nodes in arenas of bytes, with 32-bit references and free lists, so that the
+garbage collector would never scan them. It changed in place and gave undo lists. The archive then
+turned out to want several versions at once, read from many goroutines, which arenas can only give with
+reference counts or manual release. It is now in `experiments/arenatree`.
+
+    cd experiments && GOMAXPROCS=1 go test -run - -bench . -benchtime 3s ./arenatree
+
+| | heap bytes a key | build, 1 core | blocks/s, 1 core | blocks/s, 8 cores |
+| --- | --- | --- | --- | --- |
+| arenas, in place | 118 | 1.6 s | 933 | 4,208 |
+| pointers, immutable, buckets of 4 | 115 | 1.4 s | 816 | 3,682 |
+
+The guess that the collector would make pointers much slower was wrong, once buckets had removed most
+of the objects: snapshots cost 13%. That comparison also spares the arenas the sorting of writes.
+
+A bucket's inner hashes are recomputed when needed, so its size trades memory for time. One core, from
+`go test -bench . ./internal/smt` with `bucketSize` edited:
+
+| leaves in a bucket | bytes a key | update a block | record its tape |
+| --- | --- | --- | --- |
+| 1 | 254 | 1.85 ms | 0.97 ms |
+| **4** | **111** | **2.19 ms** | **1.38 ms** |
+| 8 | 82 | 2.57 ms | 1.88 ms |
+| 16 | 68 | 3.31 ms | 2.87 ms |
+
+Four is the fastest that leaves room at 8 million keys. That tree builds in 19 s on one core, with a
+peak of 1.45 GB resident.
+
+## The tape reader
+
+Verifying a block of the ledger took 6.9 ms under the profiler: 2.1 ms to read the tape, 0.9 ms for the
+new root, and nearly all the rest in the VM. The tree's share is mostly SHA-256 over 65 bytes, which is
+two blocks of the compression function.
+
+| change | effect | kept |
+| --- | --- | --- |
+| lay each opened node out as the 65 bytes that are hashed, and not copy its children first | 2.41 to 2.11 ms a tape, mean of four alternating runs | yes |
+| reuse one `hash.Hash` | 207 to 186 ns a hash | no: under 2% of a block, for state threaded through every call |
+| pad by hand, and read the digest out of the hash's marshalled state | 207 to 144 ns a hash | no: about 5% of a block, and it leans on a format that the library does not document |
+
+The compression alone takes 109 ns, so assembly of our own could save about a tenth of a block. It was
+not tried. A reader makes under 50 allocations for a block.
