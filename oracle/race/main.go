@@ -1,4 +1,4 @@
-// Command race times the call trace of a mid-block transaction on one core:
+// Command race times the trace of a mid-block transaction on one core:
 // verified and replayed from a bundle, and by geth from state that it trusts.
 package main
 
@@ -26,7 +26,13 @@ import (
 	"github.com/larchain/tracewell/oracle"
 )
 
-const options = `{"tracer":"callTracer"}`
+var (
+	options = flag.String("options", `{"tracer":"callTracer"}`, "the tracer, as debug_traceTransaction takes it")
+	seed    = flag.Uint64("seed", 1, "the ledger's seed")
+	blocks  = flag.Uint64("blocks", 200, "blocks to draw from the ledger")
+	rounds  = flag.Int("rounds", 9, "times to trace each")
+	profile = flag.String("cpuprofile", "", "write a profile of the timed part to this file")
+)
 
 // A target is a block's middle transaction, in the form that each runner starts from.
 type target struct {
@@ -43,7 +49,7 @@ var runners = []struct {
 	run  func(context.Context, *target) error
 }{
 	{"geth: replay and trace, from trusted state in memory", func(ctx context.Context, t *target) error {
-		_, err := t.geth.Trace(ctx, t.index, options)
+		_, err := t.geth.Trace(ctx, t.index, *options)
 		return err
 	}},
 	{"tracewell: replay and trace, from the same", trusting},
@@ -103,7 +109,7 @@ func verifying(ctx context.Context, t *target, blob func(part, index int) (item.
 }
 
 func trace(ctx context.Context, t *target, x *vm.Execution) error {
-	tr, err := tracer.FromRPC([]byte(options))
+	tr, err := tracer.FromRPC([]byte(*options))
 	if err != nil {
 		return err
 	}
@@ -175,7 +181,7 @@ func report(medians [][]time.Duration) error {
 		return sum / float64(len(times))
 	}
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "callTracer of the middle transaction of %d blocks, one core\tp50 µs\tp99 µs\tmean µs\tspeed\n", len(medians[0]))
+	fmt.Fprintf(w, "the middle transaction of %d blocks, one core\tp50 µs\tp99 µs\tmean µs\tspeed\n", len(medians[0]))
 	for r, times := range medians {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%.0f\t%.2fx\n", runners[r].name, times[len(times)/2].Microseconds(),
 			times[len(times)*99/100].Microseconds(), mean(times)*1e6, mean(medians[0])/mean(times))
@@ -184,10 +190,6 @@ func report(medians [][]time.Duration) error {
 }
 
 func run(ctx context.Context) error {
-	seed := flag.Uint64("seed", 1, "the ledger's seed")
-	blocks := flag.Uint64("blocks", 200, "blocks to draw from the ledger")
-	rounds := flag.Int("rounds", 9, "times to trace each")
-	profile := flag.String("cpuprofile", "", "write a profile of the timed part to this file")
 	flag.Parse()
 	if *blocks < 10 || *rounds < 3 {
 		return fmt.Errorf("%d blocks and %d rounds are too few: it takes 10 and 3", *blocks, *rounds)

@@ -73,7 +73,8 @@ func (m *machine) create(c *Call, creator, target *account) Result {
 	before := m.state.snapshot()
 	m.state.edit(target).Nonce = 1
 	m.state.transfer(creator, target, &c.Value)
-	r := m.run(&context{self: target, caller: c.From, value: c.Value, code: &Code{bytes: c.Input}}, c.Gas)
+	init := NewCode(larchain.Hash{}, c.Input) // no account names it, so it needs no hash
+	r := m.run(&context{self: target, caller: c.From, value: c.Value, code: init}, c.Gas)
 	if size := uint64(len(r.Output)); r.Err == nil && size > 0 {
 		r.GasUsed += gasCodeByte * size
 		switch {

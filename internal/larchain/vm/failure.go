@@ -31,13 +31,10 @@ func errTooLong(what string, size, limit uint64) error {
 	return fmt.Errorf("max %s size exceeded: code size %d limit %d", what, size, limit)
 }
 
-// checkStack reports whether a stack of the given height suits an opcode.
-func (s *spec) checkStack(height int) error {
+// errStack says why a stack of the given height does not suit an opcode.
+func (s *spec) errStack(height int) error {
 	if height < s.pops {
 		return fmt.Errorf("stack underflow (%d <=> %d)", height, s.pops)
 	}
-	if limit := maxStack + s.pops - s.pushes; height > limit {
-		return fmt.Errorf("stack limit reached %d (%d)", height, limit)
-	}
-	return nil
+	return fmt.Errorf("stack limit reached %d (%d)", height, maxStack+s.pops-s.pushes)
 }

@@ -43,6 +43,15 @@ func memoryGas(size uint64) uint64 {
 // forwardable returns the most that a frame with this much gas may pass on.
 func forwardable(gas uint64) uint64 { return gas - gas/64 }
 
+// byOperands marks the opcodes that memoryNeeded or operandGas has a case for.
+var byOperands = [256]bool{
+	EXP: true, KECCAK256: true, BALANCE: true, CALLDATACOPY: true, CODECOPY: true, EXTCODESIZE: true,
+	EXTCODECOPY: true, RETURNDATACOPY: true, EXTCODEHASH: true, MLOAD: true, MSTORE: true, MSTORE8: true,
+	SLOAD: true, SSTORE: true, MCOPY: true, LOG0: true, LOG1: true, LOG2: true, LOG3: true, LOG4: true,
+	CREATE: true, CALL: true, CALLCODE: true, RETURN: true, DELEGATECALL: true, CREATE2: true, STATICCALL: true,
+	REVERT: true,
+}
+
 // A quote is what an instruction takes.
 type quote struct {
 	gas       uint64 // in all
@@ -56,11 +65,14 @@ type quote struct {
 func (m *machine) quote(f *frame, op Op) (quote, error) {
 	spec := &specs[op]
 	q := quote{gas: spec.gas}
-	if err := spec.checkStack(f.height); err != nil {
-		return q, err
+	if f.height < spec.pops || f.height-spec.pops+spec.pushes > maxStack {
+		return q, spec.errStack(f.height)
 	}
 	if q.gas > f.gas {
 		return q, errOutOfGas
+	}
+	if !byOperands[op] {
+		return q, nil
 	}
 	var fits bool
 	if q.memory, fits = f.memoryNeeded(op); !fits {
@@ -72,9 +84,6 @@ func (m *machine) quote(f *frame, op Op) (quote, error) {
 	}
 	if q.gas += extra; q.gas > f.gas {
 		return q, errOutOfGas
-	}
-	if op == SLOAD {
-		q.slot = m.state.priceSlot(f.slotKey())
 	}
 	return q, nil
 }
@@ -147,9 +156,7 @@ func (m *machine) operandGas(f *frame, op Op, q *quote) (uint64, error) {
 	case LOG0, LOG1, LOG2, LOG3, LOG4:
 		gas += gasLog*uint64(1+op-LOG0) + gasLogByte*f.peek(1).Uint64()
 	case SLOAD:
-		if gas = gasColdSlot; m.state.isWarmSlot(f.slotKey()) {
-			gas = gasWarmSlot
-		}
+		return m.loadGas(f, q), nil
 	case SSTORE:
 		return m.storeGas(f, q)
 	case CREATE, CREATE2:
@@ -180,6 +187,17 @@ func (m *machine) coldGas(address *uint256.Int) uint64 {
 		return 0
 	}
 	return gasColdAccount
+}
+
+// loadGas touches the slot only if the frame can pay.
+func (m *machine) loadGas(f *frame, q *quote) uint64 {
+	if f.gas < gasColdSlot && !m.state.isWarmSlot(f.slotKey()) {
+		return gasColdSlot
+	}
+	if q.slot = m.state.priceSlot(f.slotKey()); q.slot.warm == m.state.serial {
+		return gasWarmSlot
+	}
+	return gasColdSlot
 }
 
 func (m *machine) storeGas(f *frame, q *quote) (gas uint64, err error) {

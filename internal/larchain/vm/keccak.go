@@ -12,7 +12,10 @@ import (
 )
 
 // Keccak returns the hash that the KECCAK256 opcode gives.
-func Keccak(data []byte) larchain.Hash { return newHasher().sum(data) }
+func Keccak(data []byte) larchain.Hash {
+	h := newHasher()
+	return *h.sum(data)
+}
 
 // A hasher computes Keccak hashes without allocating.
 type hasher struct {
@@ -25,13 +28,38 @@ type sponge interface {
 	io.Reader // unlike Sum, Read does not copy the state
 }
 
-func newHasher() *hasher { return &hasher{sponge: sha3.NewLegacyKeccak256().(sponge)} }
+func newHasher() hasher { return hasher{sponge: sha3.NewLegacyKeccak256().(sponge)} }
 
-func (h *hasher) sum(data []byte) larchain.Hash {
+func (h *hasher) sum(data []byte) *larchain.Hash {
 	h.sponge.Reset()
 	h.sponge.Write(data)
 	_, _ = h.sponge.Read(h.out[:]) // a sponge never runs dry
-	return h.out
+	return &h.out
+}
+
+// A slotHasher remembers recent hashes of two words. That is how Solidity finds
+// a mapping's slot, and it does so anew for each read and each write.
+type slotHasher struct {
+	hasher
+	recent [256]struct {
+		known bool
+		data  [64]byte
+		sum   larchain.Hash
+	}
+}
+
+// sum returns a hash that is valid until the next call.
+func (h *slotHasher) sum(data []byte) *larchain.Hash {
+	if len(data) != 64 {
+		return h.hasher.sum(data)
+	}
+	const golden = 0x9e3779b97f4a7c15
+	key, mapping := binary.BigEndian.Uint64(data[24:]), binary.BigEndian.Uint64(data[56:])
+	e := &h.recent[(key*golden+mapping)*golden>>56]
+	if !e.known || e.data != [64]byte(data) {
+		e.known, e.data, e.sum = true, [64]byte(data), *h.hasher.sum(data)
+	}
+	return &e.sum
 }
 
 // CreateAddress returns where CREATE, or a transaction with no recipient, puts

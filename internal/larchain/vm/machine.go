@@ -15,7 +15,7 @@ type machine struct {
 	origin larchain.Address
 	state  *state
 	hooks  Hooks
-	hasher *hasher
+	hasher *slotHasher
 	// frames has one reusable frame for each depth reached so far.
 	frames []*frame
 	depth  int
@@ -25,7 +25,7 @@ type machine struct {
 }
 
 // Machines are pooled because each frame has a stack of 32 KB.
-var machines = sync.Pool{New: func() any { return &machine{hasher: newHasher()} }}
+var machines = sync.Pool{New: func() any { return &machine{hasher: &slotHasher{hasher: newHasher()}} }}
 
 func newMachine(env Env, s *state, hooks Hooks) *machine {
 	m := machines.Get().(*machine)

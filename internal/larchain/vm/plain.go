@@ -1,195 +1,206 @@
 package vm
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/holiman/uint256"
 )
 
-// A plain instruction has a fixed price and needs nothing outside its frame.
-// Nearly all that run are plain, so they have a loop of their own, which keeps
-// its state in registers and leaves all failures and tracing to machine.step.
+// Over nine in ten instructions that run are plain: they have a fixed price,
+// and move or compare words within their frame. They have a loop of their own.
+// It calls no function that is not inlined, so its state stays in registers,
+// and it leaves every failure and all tracing to machine.step.
 
-// A plainSpec is a spec cut down to what that loop checks.
+// A kind is a case of that loop. Unlike opcodes, kinds are dense, so the
+// compiler makes a jump table of them.
+type kind uint8
+
+const (
+	kindPush0 kind = iota
+	kindPush1
+	kindPush2
+	kindPush
+	kindDup
+	kindSwap
+	kindPop
+	kindJumpDest
+	kindJump
+	kindJumpIf
+	kindLoad
+	kindStore
+	kindAdd
+	kindSub
+	kindLess
+	kindGreater
+	kindEqual
+	kindIsZero
+	kindAnd
+	kindOr
+	kindXor
+	kindNot
+)
+
+// A plainSpec is a spec cut down to what the loop needs.
 type plainSpec struct {
 	gas  uint32
-	pops uint16
 	room uint16 // how far above pops the stack may be
+	pops uint8
+	kind kind
 }
 
 // notPlain is more gas than any frame has, so it stops the loop.
 const notPlain = math.MaxUint32
 
 var plain = func() (p [256]plainSpec) {
-	for op := range p {
+	kinds := map[Op]kind{
+		PUSH0: kindPush0, PUSH1: kindPush1, PUSH2: kindPush2, POP: kindPop, JUMPDEST: kindJumpDest, JUMP: kindJump,
+		JUMPI: kindJumpIf, MLOAD: kindLoad, MSTORE: kindStore, ADD: kindAdd, SUB: kindSub, LT: kindLess,
+		GT: kindGreater, EQ: kindEqual, ISZERO: kindIsZero, AND: kindAnd, OR: kindOr, XOR: kindXor, NOT: kindNot,
+	}
+	for op := PUSH2 + 1; op <= PUSH32; op++ {
+		kinds[op] = kindPush
+	}
+	for n := range Op(16) {
+		kinds[DUP1+n], kinds[SWAP1+n] = kindDup, kindSwap
+	}
+	for op, s := range specs {
 		p[op].gas = notPlain
-	}
-	ops := []Op{
-		ADD, MUL, SUB, DIV, MOD, LT, GT, SLT, SGT, EQ, ISZERO, AND, OR, XOR, NOT, SHL, SHR, CALLER, CALLVALUE,
-		CALLDATALOAD, CALLDATASIZE, RETURNDATASIZE, POP, MLOAD, MSTORE, JUMP, JUMPI, JUMPDEST,
-	}
-	for op := PUSH0; op <= SWAP16; op++ {
-		ops = append(ops, op)
-	}
-	for _, op := range ops {
-		s := specs[op]
-		p[op] = plainSpec{uint32(s.gas), uint16(s.pops), uint16(maxStack - s.pushes)}
+		if k, ok := kinds[Op(op)]; ok {
+			p[op] = plainSpec{uint32(s.gas), uint16(maxStack - s.pushes), uint8(s.pops), k}
+		}
 	}
 	return p
 }()
 
 // stepPlain runs one plain instruction that is paid for, by lending the loop
-// just enough gas for it. By then only a bad jump can stop it.
+// just enough gas for it. It finishes the two cases that the loop gives up on.
 func (f *frame) stepPlain(op Op) error {
 	left := f.gas
 	f.gas = specs[op].gas
 	f.runPlain()
 	ran := f.gas == 0
-	if f.gas = left; !ran {
-		f.height -= specs[op].pops
-		return errJump
+	f.gas = left
+	switch {
+	case ran:
+	case op == JUMP || op == JUMPI:
+		to := f.peek(0)
+		if f.height -= specs[op].pops; !f.code.isTarget(to) {
+			return errJump
+		}
+		f.pc = int(to.Uint64())
+	default: // a PUSH that the end of the code cuts short
+		var operand [32]byte
+		copy(operand[:], f.code.bytes[f.pc+1:])
+		f.push().SetBytes(operand[:op-PUSH0])
+		f.pc += 1 + int(op-PUSH0)
 	}
 	return nil
 }
 
-// runPlain runs instructions until one is not plain, would grow memory, or
-// would fail. That one is left untouched.
+// runPlain runs instructions until one is not plain, would fail or grow memory,
+// or jumps to a target that is not yet known. That one is left untouched.
 func (f *frame) runPlain() {
 	code, pc, gas, height := f.code.bytes, f.pc, f.gas, f.height
-	// The heights are checked, so the mask only spares a second check.
+	// Heights are checked against the spec, so the mask only spares a second check.
 	at := func(i int) *uint256.Int { return &f.stack[i&(maxStack-1)] }
 loop:
 	for uint(pc) < uint(len(code)) {
-		op := Op(code[pc])
-		spec := plain[op]
+		spec := &plain[code[pc]]
 		if gas < uint64(spec.gas) || uint(height-int(spec.pops)) > uint(spec.room) {
 			break
 		}
-		x, y := at(height-1), at(height-2)
-		switch op {
-		case PUSH0:
+		switch spec.kind {
+		case kindPush0:
 			*at(height) = uint256.Int{}
 			height++
-		case PUSH1:
-			if pc++; pc < len(code) {
-				*at(height) = uint256.Int{uint64(code[pc])}
-			} else {
-				*at(height) = uint256.Int{}
-			}
-			height++
-		case PUSH2:
-			if pc+2 < len(code) {
-				*at(height) = uint256.Int{uint64(code[pc+1])<<8 | uint64(code[pc+2])}
-			} else {
-				setOperand(at(height), code[pc+1:], 2)
-			}
-			pc += 2
-			height++
-		case DUP1, DUP1 + 1, DUP1 + 2, DUP1 + 3, DUP1 + 4, DUP1 + 5, DUP1 + 6, DUP1 + 7,
-			DUP1 + 8, DUP1 + 9, DUP1 + 10, DUP1 + 11, DUP1 + 12, DUP1 + 13, DUP1 + 14, DUP1 + 15:
-			*at(height) = *at(height - 1 - int(op-DUP1))
-			height++
-		case SWAP1, SWAP1 + 1, SWAP1 + 2, SWAP1 + 3, SWAP1 + 4, SWAP1 + 5, SWAP1 + 6, SWAP1 + 7,
-			SWAP1 + 8, SWAP1 + 9, SWAP1 + 10, SWAP1 + 11, SWAP1 + 12, SWAP1 + 13, SWAP1 + 14, SWAP1 + 15:
-			y = at(height - 2 - int(op-SWAP1))
-			*x, *y = *y, *x
-		case POP:
-			height--
-		case JUMPDEST:
-		case JUMP:
-			if !f.canJump(x) {
+		case kindPush1:
+			if pc+1 >= len(code) {
 				break loop
 			}
-			pc = int(x[0]) - 1
-			height--
-		case JUMPI:
-			if !y.IsZero() {
-				if !f.canJump(x) {
-					break loop
-				}
-				pc = int(x[0]) - 1
+			*at(height) = uint256.Int{uint64(code[pc+1])}
+			pc, height = pc+1, height+1
+		case kindPush2:
+			if pc+2 >= len(code) {
+				break loop
 			}
-			height -= 2
-		case MLOAD:
+			*at(height) = uint256.Int{uint64(code[pc+1])<<8 | uint64(code[pc+2])}
+			pc, height = pc+2, height+1
+		case kindPush:
+			end := pc + int(Op(code[pc])-PUSH0)
+			if end >= len(code) {
+				break loop
+			}
+			setOperand(at(height), code[pc+1:end+1])
+			pc, height = end, height+1
+		case kindDup:
+			move(at(height), at(height-int(spec.pops)))
+			height++
+		case kindSwap:
+			x, y := at(height-1), at(height-int(spec.pops))
+			x[0], y[0] = y[0], x[0]
+			x[1], y[1] = y[1], x[1]
+			x[2], y[2] = y[2], x[2]
+			x[3], y[3] = y[3], x[3]
+		case kindPop:
+			height--
+		case kindJumpDest:
+		case kindJumpIf:
+			if at(height - 2).IsZero() {
+				height -= 2
+				break
+			}
+			fallthrough
+		case kindJump:
+			to := at(height - 1)
+			if !f.code.targets.has(to) {
+				break loop
+			}
+			pc, height = int(to[0])-1, height-int(spec.pops)
+			if gas > uint64(spec.gas) { // run the JUMPDEST too
+				pc, gas = pc+1, gas-1
+			}
+		case kindLoad:
+			x := at(height - 1)
 			if !f.hasWord(x) {
 				break loop
 			}
 			x.SetBytes32(f.memory[x[0]:])
-		case MSTORE:
+		case kindStore:
+			x := at(height - 1)
 			if !f.hasWord(x) {
 				break loop
 			}
-			y.PutUint256(f.memory[x[0]:])
+			at(height - 2).PutUint256(f.memory[x[0]:])
 			height -= 2
-		case ADD:
-			y.Add(x, y)
+		case kindAdd:
 			height--
-		case SUB:
-			y.Sub(x, y)
+			at(height-1).Add(at(height), at(height-1))
+		case kindSub:
 			height--
-		case MUL:
-			y.Mul(x, y)
+			at(height-1).Sub(at(height), at(height-1))
+		case kindLess:
 			height--
-		case DIV:
-			y.Div(x, y)
+			setFlag(at(height-1), at(height).Lt(at(height-1)))
+		case kindGreater:
 			height--
-		case MOD:
-			y.Mod(x, y)
+			setFlag(at(height-1), at(height-1).Lt(at(height)))
+		case kindEqual:
 			height--
-		case LT:
-			setFlag(y, x.Lt(y))
+			setFlag(at(height-1), at(height).Eq(at(height-1)))
+		case kindIsZero:
+			setFlag(at(height-1), at(height-1).IsZero())
+		case kindAnd:
 			height--
-		case GT:
-			setFlag(y, x.Gt(y))
+			at(height-1).And(at(height), at(height-1))
+		case kindOr:
 			height--
-		case SLT:
-			setFlag(y, x.Slt(y))
+			at(height-1).Or(at(height), at(height-1))
+		case kindXor:
 			height--
-		case SGT:
-			setFlag(y, x.Sgt(y))
-			height--
-		case EQ:
-			setFlag(y, x.Eq(y))
-			height--
-		case ISZERO:
-			setFlag(x, x.IsZero())
-		case AND:
-			y.And(x, y)
-			height--
-		case OR:
-			y.Or(x, y)
-			height--
-		case XOR:
-			y.Xor(x, y)
-			height--
-		case NOT:
-			x.Not(x)
-		case SHL:
-			y.Lsh(y, shiftCount(x))
-			height--
-		case SHR:
-			y.Rsh(y, shiftCount(x))
-			height--
-		case CALLDATALOAD:
-			var word [32]byte
-			copyPadded(word[:], f.input, x)
-			x.SetBytes32(word[:])
-		case CALLER:
-			at(height).SetBytes20(f.caller[:])
-			height++
-		case CALLVALUE:
-			*at(height) = f.value
-			height++
-		case CALLDATASIZE:
-			*at(height) = uint256.Int{uint64(len(f.input))}
-			height++
-		case RETURNDATASIZE:
-			*at(height) = uint256.Int{uint64(len(f.returnData))}
-			height++
-		default: // PUSH3 to PUSH32
-			setOperand(at(height), code[pc+1:], int(op-PUSH0))
-			pc += int(op - PUSH0)
-			height++
+			at(height-1).Xor(at(height), at(height-1))
+		case kindNot:
+			at(height - 1).Not(at(height - 1))
 		}
 		gas -= uint64(spec.gas)
 		pc++
@@ -197,9 +208,8 @@ loop:
 	f.pc, f.gas, f.height = pc, gas, height
 }
 
-func (f *frame) canJump(to *uint256.Int) bool {
-	return to.IsUint64() && f.code.jumpTargets().has(to[0])
-}
+// move copies limb by limb: assigning a whole word would call memmove.
+func move(z, x *uint256.Int) { z[0], z[1], z[2], z[3] = x[0], x[1], x[2], x[3] }
 
 // hasWord reports whether memory already covers the word at offset.
 func (f *frame) hasWord(offset *uint256.Int) bool {
@@ -207,20 +217,14 @@ func (f *frame) hasWord(offset *uint256.Int) bool {
 	return offset.IsUint64() && offset[0] < size && offset[0]+32 <= size
 }
 
-// setOperand sets z to the first n bytes of code, with zeros past its end.
-func setOperand(z *uint256.Int, code []byte, n int) {
-	if len(code) < n {
-		var padded [32]byte
-		copy(padded[:], code)
-		code = padded[:]
+// setOperand is uint256's SetBytes, made small enough to inline.
+func setOperand(z *uint256.Int, b []byte) {
+	*z = uint256.Int{}
+	i := 0
+	for ; len(b) >= 8; i++ {
+		z[i&3], b = binary.BigEndian.Uint64(b[len(b)-8:]), b[:len(b)-8]
 	}
-	z.SetBytes(code[:n])
-}
-
-// shiftCount caps a shift at 256, past which all shifts are alike.
-func shiftCount(x *uint256.Int) uint {
-	if x.LtUint64(256) {
-		return uint(x[0])
+	for _, digit := range b {
+		z[i&3] = z[i&3]<<8 | uint64(digit)
 	}
-	return 256
 }
