@@ -42,7 +42,7 @@ half because early transactions pay for the top of the tree and for popular code
 cut, so it costs the rows for the whole bundle.
 
 Times are the least of three runs on one core of an AMD EPYC, which other work was loading, over every
-eighth block of the sample.
+eighth block of the sample, at commit 5b98dca. Both proofs were then hashed with `sha256.Sum256`.
 
 | ms | mean | p50 | p99 |
 | --- | --- | --- | --- |

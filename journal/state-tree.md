@@ -52,8 +52,10 @@ two blocks of the compression function.
 | change | effect | kept |
 | --- | --- | --- |
 | lay each opened node out as the 65 bytes that are hashed, and not copy its children first | 2.41 to 2.11 ms a tape, mean of four alternating runs | yes |
-| reuse one `hash.Hash` | 207 to 186 ns a hash | no: under 2% of a block, for state threaded through every call |
-| pad by hand, and read the digest out of the hash's marshalled state | 207 to 144 ns a hash | no: about 5% of a block, and it leans on a format that the library does not document |
+| reuse one `hash.Hash` | 207 to 186 ns a hash | only as part of the next |
+| pad by hand, and read the digest out of the hash's marshalled state | 207 to 144 ns a hash; 1.77 to 1.48 ms a tape, mean of six alternating runs | yes, in the reader |
 
-The compression alone takes 109 ns, so assembly of our own could save about a tenth of a block. It was
-not tried. A reader makes under 50 allocations for a block.
+The last leans on a layout that the library does not document, and was turned down at first. It was
+taken once the race against geth showed verifying and tracing only level with it, and tape entries at 37%
+of our time. A test compares it with `sha256.Sum256`. The compression alone takes 109 ns, so little is
+left for assembly of our own, which was not tried. A reader makes about 50 allocations for a block.

@@ -1,7 +1,6 @@
 package smt
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -20,6 +19,7 @@ type Reader struct {
 	opened int32                  // the number of forks
 	leaves []Write
 	tape   codec.Reader
+	hasher *pairHasher
 }
 
 // A fork is an inner node that has been opened.
@@ -37,7 +37,7 @@ func (f *fork) closed(side int) bool { return f.below[side] == 0 && f.kind(side)
 
 // NewReader returns a Reader that trusts root.
 func NewReader(root Hash) *Reader {
-	r := new(Reader)
+	r := &Reader{hasher: newPairHasher()}
 	if root != (Hash{}) {
 		r.top.set(0, &digest{root, kindInner}) // or a leaf: the first entry tells
 	}
@@ -112,7 +112,7 @@ func (r *Reader) readEntry(top *fork, topSide int, path *Path, depth int) (leaf 
 		f, side := r.fork(first+int32(i)), path.bit(depth+i)
 		f.set(side, &d)
 		f.below[side], below = below, first+int32(i)
-		d.hash, d.kind = sha256.Sum256(f.pair[:]), kindInner
+		d.hash, d.kind = r.hasher.sum(&f.pair), kindInner
 	}
 	if d.hash != *top.hash(topSide) {
 		r.tape.Fail("an entry does not hash to its trusted node")
@@ -168,7 +168,7 @@ func (r *Reader) write(f *fork, side, depth int, writes []Write) bool {
 		return false
 	}
 	if !lifts(child.kind(0), child.kind(1)) {
-		*f.hash(side) = sha256.Sum256(child.pair[:])
+		*f.hash(side) = r.hasher.sum(&child.pair)
 		return true
 	}
 	lone := 0

@@ -129,6 +129,17 @@ func TestOldVersionsStayReadableDuringUpdates(t *testing.T) {
 	wg.Wait()
 }
 
+// This fails if a release of Go changes the marshalled state of SHA-256.
+func TestPairHasherIsSHA256(t *testing.T) {
+	h, random := newPairHasher(), rand.NewChaCha8([32]byte{})
+	for range 100 {
+		var p pair
+		if _, err := random.Read(p[:]); err != nil || h.sum(&p) != sha256.Sum256(p[:]) {
+			t.Fatalf("the hash of %x is %x, %v", p, h.sum(&p), err)
+		}
+	}
+}
+
 // workload returns what blocks of the usual size do to a tree of n keys.
 func workload(n, blocks int) (touches [][]Path, writes [][]Write) {
 	rng := rand.New(rand.NewPCG(1, 2))
