@@ -53,7 +53,7 @@ func (f ledgerFlags) startProgress() (set func(uint64), stop func()) {
 type rootFlags struct {
 	RootOut   string           `type:"path" placeholder:"FILE" help:"Write a root file for the chain."`
 	ShardBits uint8            `default:"16" help:"The root file's bits in the name of a shard."`
-	Hosts     history.HostRule `default:"subnet" placeholder:"subnet|address" help:"The root file's rule for what counts as one host."`
+	Hosts     history.HostRule `default:"subnet" help:"The root file's rule for what counts as one host: subnet or address."`
 	Bootstrap []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
 }
 

@@ -15,7 +15,7 @@ import (
 type larchainNodeCmd struct {
 	Ledger        ledgerFlags   `embed:""`
 	BlockInterval time.Duration `default:"1s" help:"The time between new blocks; 0 stops the chain's growth."`
-	Listen        string        `default:"127.0.0.1:8546" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
+	Listen        string        `default:"127.0.0.1:8546" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
 	AllowHost     []string      `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
 	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain."`
 	Root          rootFlags     `embed:""`

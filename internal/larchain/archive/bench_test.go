@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -14,9 +15,17 @@ func BenchmarkOpen(b *testing.B) {
 		"10000": {Seed: 1, Blocks: 10_000},
 	} {
 		b.Run(name, func(b *testing.B) {
+			var a *Archive
 			for b.Loop() {
-				open(b, c)
+				var err error
+				a, err = Open(b.Context(), c)
+				check(b, err)
 			}
+			var heap runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&heap)
+			b.ReportMetric(float64(heap.HeapAlloc)/1e6, "live-MB")
+			check(b, a.Close())
 		})
 	}
 }

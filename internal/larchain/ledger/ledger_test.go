@@ -254,24 +254,3 @@ func TestEncodeCall(t *testing.T) {
 		t.Errorf("got %x, want %x", got, want)
 	}
 }
-
-// BenchmarkJump reaches block 2,000,000 and its state tree. Run it with -cpu 1 for a small machine.
-func BenchmarkJump(b *testing.B) {
-	for b.Loop() {
-		l := start(b, Config{Seed: 1})
-		if err := l.Skip(b.Context(), 2_000_000); err != nil {
-			b.Fatal(err)
-		}
-		state := l.State()
-		state.Tree()
-		b.ReportMetric(float64(len(state.values)), "keys")
-	}
-}
-
-func BenchmarkSkip(b *testing.B) {
-	l := start(b, Config{Seed: 1})
-	b.ResetTimer()
-	if err := l.Skip(b.Context(), uint64(b.N)); err != nil {
-		b.Fatal(err)
-	}
-}
