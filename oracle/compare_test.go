@@ -58,7 +58,7 @@ func runBoth(t *testing.T, env vm.Env, before vm.Reader, txs []*larchain.Transac
 	return p
 }
 
-// compare checks the state and logs after the block, and every trace, byte for byte.
+// compare checks every trace byte for byte, and the block's gas, state and logs.
 func (p pair) compare(t *testing.T, options []string) {
 	t.Helper()
 	for i := range p.executions {
@@ -68,9 +68,17 @@ func (p pair) compare(t *testing.T, options []string) {
 			}
 		}
 	}
-	after, err := p.geth.State(len(p.executions))
+	after, gasUsed, err := p.geth.State(len(p.executions))
 	if err != nil {
 		t.Fatal(err)
+	}
+	for i, x := range p.executions {
+		// Ethereum charges at least this for input, under EIP-7623.
+		zeros := bytes.Count(x.Tx.Input, []byte{0})
+		least := uint64(21_000 + 10*zeros + 40*(len(x.Tx.Input)-zeros))
+		if max(x.Receipt.GasUsed, least) != gasUsed[i] {
+			t.Errorf("transaction %d used %d gas; in geth, %d before its refund", i, x.Receipt.GasUsed, gasUsed[i])
+		}
 	}
 	p.compareWrites(t, after)
 	p.compareLogs(t, after)

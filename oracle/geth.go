@@ -96,11 +96,11 @@ func (g *Geth) Trace(ctx context.Context, index int, options string) (json.RawMe
 	return result.(json.RawMessage), nil
 }
 
-// State returns geth's state after the block's first count transactions.
-func (g *Geth) State(count int) (*state.StateDB, error) {
-	db, err := state.NewWithReader(types.EmptyRootHash, g.db, g.reader)
-	if err != nil {
-		return nil, err
+// State returns geth's state after the block's first count transactions, and
+// the gas that each used before its refund.
+func (g *Geth) State(count int) (db *state.StateDB, gasUsed []uint64, err error) {
+	if db, err = state.NewWithReader(types.EmptyRootHash, g.db, g.reader); err != nil {
+		return nil, nil, err
 	}
 	evm := gethvm.NewEVM(g.blockContext(), db, g.config, gethvm.Config{})
 	defer evm.Release()
@@ -108,15 +108,17 @@ func (g *Geth) State(count int) (*state.StateDB, error) {
 	for i, tx := range g.block.Transactions()[:count] {
 		message, err := core.TransactionToMessage(tx, signer, g.block.BaseFee())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		db.SetTxContext(tx.Hash(), i, uint32(i+1))
-		if _, err := core.ApplyMessage(evm, message, nil); err != nil {
-			return nil, err
+		result, err := core.ApplyMessage(evm, message, nil)
+		if err != nil {
+			return nil, nil, err
 		}
+		gasUsed = append(gasUsed, result.MaxUsedGas)
 		db.Finalise(evm.GetRules())
 	}
-	return db, db.Error()
+	return db, gasUsed, db.Error()
 }
 
 func (g *Geth) blockContext() gethvm.BlockContext {
@@ -150,6 +152,6 @@ func (g *Geth) GetCanonicalTransaction(hash common.Hash) (bool, *types.Transacti
 func (g *Geth) StateAtTransaction(_ context.Context, block *types.Block, index int) (
 	*types.Transaction, gethvm.BlockContext, *state.StateDB, tracers.StateReleaseFunc, error,
 ) {
-	db, err := g.State(index)
+	db, _, err := g.State(index)
 	return block.Transactions()[index], g.blockContext(), db, func() {}, err
 }

@@ -74,7 +74,7 @@ func TestStepLinesOfEveryOpcode(t *testing.T) {
 			}
 			config := *params.MergedTestChainConfig
 			config.ChainID = big.NewInt(larchain.ChainID)
-			db, err := NewGeth(vm.Env{}, vm.NewMemoryState(), nil).State(0)
+			db, _, err := NewGeth(vm.Env{}, vm.NewMemoryState(), nil).State(0)
 			if err != nil {
 				t.Fatal(err)
 			}

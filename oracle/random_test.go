@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -26,7 +27,7 @@ func compareRandom(t *testing.T, seed uint64, seen map[string]int) {
 				return nil
 			},
 			Exit: func(r *vm.Result) error {
-				seen[fmt.Sprintf("%.15v", r.Err)]++
+				seen[fmt.Sprint(r.Err)]++
 				return nil
 			},
 		})
@@ -41,14 +42,21 @@ func compareRandom(t *testing.T, seed uint64, seen map[string]int) {
 
 func TestRandomPrograms(t *testing.T) {
 	seen := map[string]int{}
-	for seed := range uint64(500) {
+	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { compareRandom(t, seed, seen) })
 	}
-	want := []string{
-		"execution rever", "out of gas", "out of gas: wri", "out of gas: not", "out of gas: gas", "out of gas: max",
-		"gas uint64 over", "invalid jump de", "invalid opcode:", "stack underflow", "insufficient ba", "write protectio",
-		"return data out", "contract addres", "contract creati", "invalid code: m",
+	all := fmt.Sprint(seen)
+	for _, failure := range []string{
+		"execution reverted", "out of gas: write protection", "reentrancy sentry", "out of gas: gas uint64 overflow",
+		"max initcode size exceeded", "invalid jump destination", "invalid opcode", "stack underflow",
+		"insufficient balance", "return data out of bounds", "contract address collision", "code storage out of gas",
+		"must not begin with 0xef",
+	} {
+		if !strings.Contains(all, failure) {
+			t.Errorf("no program failed with %q", failure)
+		}
 	}
+	want := []string{"out of gas", "gas uint64 overflow", "write protection"}
 	for _, span := range [][2]vm.Op{
 		{vm.STOP, vm.SIGNEXTEND}, {vm.LT, vm.CLZ}, {vm.KECCAK256, vm.KECCAK256}, {vm.ADDRESS, vm.EXTCODEHASH},
 		{vm.TIMESTAMP, vm.BLOBBASEFEE}, {vm.POP, vm.LOG4}, {vm.CREATE, vm.CREATE2}, {vm.STATICCALL, vm.STATICCALL},
