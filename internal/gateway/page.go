@@ -5,6 +5,7 @@ import (
 	"embed"
 	"errors"
 	"net/http"
+	"path"
 
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/query"
@@ -21,7 +22,7 @@ func page() http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "+
 			"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'")
 		w.Header().Set("Cache-Control", "no-cache")
-		http.ServeFileFS(w, r, web, "web"+r.URL.Path)
+		http.ServeFileFS(w, r, web, path.Join("web", r.URL.Path))
 	})
 }
 
@@ -78,17 +79,17 @@ func (a api) explain(ctx context.Context, p jsonrpc.Params) (any, error) {
 
 func (a api) steps(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var (
-		path string
+		call string
 		skip int
 	)
-	r, err := a.find(ctx, p, &path, &skip)
+	r, err := a.find(ctx, p, &call, &skip)
 	if err != nil {
 		return nil, err
 	}
 	if r.Index == query.WholeBlock || skip < 0 {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "steps need a transaction, a call's path and a count from 0")
 	}
-	return view.Steps(r.Block.Executions[r.Index], path, skip)
+	return view.Steps(r.Block.Executions[r.Index], call, skip)
 }
 
 // evidence gives the file in base64.

@@ -78,7 +78,7 @@ type Call struct {
 	Reason *abi.Decoded `json:"reason,omitempty"`
 	// Origin marks a failure that was not just passed up from the call below.
 	Origin bool `json:"origin,omitempty"`
-	// RolledBack marks a call whose effects a failure above it undid.
+	// RolledBack marks a call that succeeded, and that a failure above it then undid.
 	RolledBack bool `json:"rolledBack,omitempty"`
 
 	// Entries are the calls and logs that it made, in order.
@@ -114,7 +114,7 @@ var panicID = vm.Keccak([]byte("Panic(uint256)"))
 func describe(f *tracer.Frame, path string, rolledBack bool, names *abi.Dictionary) *Call {
 	c := &Call{
 		Path: path, Type: f.Type.String(), From: f.From, To: f.To, Gas: f.Gas, GasUsed: f.GasUsed, OwnGas: f.GasUsed,
-		Creates: f.Type.Creates(), Input: f.Input, Output: f.Output, Error: f.Error, RolledBack: rolledBack,
+		Creates: f.Type.Creates(), Input: f.Input, Output: f.Output, Error: f.Error, RolledBack: rolledBack && f.Error == "",
 	}
 	if f.Value != nil && !f.Value.IsZero() && f.Type != vm.DELEGATECALL {
 		c.Value = f.Value.Dec()

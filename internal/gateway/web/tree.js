@@ -1,4 +1,4 @@
-// The call tree. A call's rows are built when it is first opened, so a
+// The call tree. Rows are built a stretch at a time, when first shown, so a
 // transaction with tens of thousands of calls shows at once.
 
 import { details } from "./details.js";
@@ -7,6 +7,8 @@ import { event, failure, invocation, logArgs, returned } from "./format.js";
 
 /** The tree starts open to the depth at which it has at most this many rows. */
 const openRows = 400;
+/** How many of a call's entries are built at once. */
+const stretch = 200;
 
 /** A call or a log, with its place in the tree and, once shown, its elements. */
 class Node {
@@ -104,9 +106,12 @@ export class CallTree {
   }
 
   #reveal(node) {
-    const above = [];
-    for (let n = node.parent; n; n = n.parent) above.unshift(n);
-    for (const n of above) this.#setOpen(n, true);
+    const above = []; // the node and its ancestors, outermost first, but for the root
+    for (let n = node; n.parent; n = n.parent) above.unshift(n);
+    for (const n of above) {
+      this.#setOpen(n.parent, true);
+      if (!n.row) this.#fill(n.parent, Math.floor(n.parent.children.indexOf(n) / stretch));
+    }
     this.#selected?.row.classList.remove("selected");
     this.#selected = node;
     node.row.classList.add("selected");
@@ -114,15 +119,25 @@ export class CallTree {
   }
 
   #openTo(depth) {
-    // Parents come first, so a node that should be open has been built.
+    // Parents come first, so each has built its rows by the time that they are opened.
     for (const node of this.#nodes) if (node.row) this.#setOpen(node, node.depth < depth);
   }
 
   #setOpen(node, open) {
     if (node.children.length === 0) return;
-    if (open && !node.list) node.row.parentNode.append((node.list = el("ul", node.children.map((child) => this.#build(child)))));
+    if (open && !node.list) {
+      const gap = (_, i) => el("li.gap", button(`Show more, from ${grouped(i * stretch + 1)} of ${grouped(node.children.length)}`, () => this.#fill(node, i)));
+      node.gaps = Array.from({ length: Math.ceil(node.children.length / stretch) }, gap);
+      node.row.parentNode.append((node.list = el("ul", node.gaps)));
+      this.#fill(node, 0);
+    }
     if (node.list) node.list.hidden = !open;
     node.toggle.ariaExpanded = open;
+  }
+
+  /** Puts the rows of one stretch of a call's entries in place of their gap. */
+  #fill(node, i) {
+    node.gaps[i].replaceWith(...node.children.slice(i * stretch, (i + 1) * stretch).map((child) => this.#build(child)));
   }
 
   #build(node) {

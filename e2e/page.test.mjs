@@ -1,0 +1,150 @@
+// The gateway's page in a browser, and the same transactions in a terminal.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { ethers } from "ethers";
+import { output, payroll, proxy, token } from "./contracts.mjs";
+import { devnet, openPage, publish, scratch, startGateway, tracewell } from "./harness.mjs";
+
+const hostile = `<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1b]0;title\x07\u202e\n✓ fine`;
+const workers = ["0x5aeda56215b167893e80b4fe645ba6d5bab767de", "0x821aea9a577a9b44299b9c15c88cf3087f3b5544"];
+const abiFile = join(scratch, "solc-output.json");
+
+let gateway, partly, failed, huge;
+
+before(async () => {
+  const provider = new ethers.JsonRpcProvider(devnet.archive_rpc);
+  const signer = await provider.getSigner(2);
+  const deploy = ({ abi, bytecode }, ...args) => new ethers.ContractFactory(abi, bytecode, signer).deploy(...args);
+  const logic = await deploy(token);
+  const coin = logic.attach((await deploy(proxy, logic)).target);
+  const payer = await deploy(payroll);
+  await coin.initialize(10_000);
+  await coin.transfer(payer, 1500);
+  partly = (await payer.payEach(coin, workers, 1000, { gasLimit: 300_000 })).hash;
+  failed = (await payer.payThenFail(coin, workers[0], hostile, { gasLimit: 300_000 })).hash;
+  huge = (await payer.poll(8000, { gasLimit: 30_000_000 })).hash;
+  provider.destroy();
+  await publish(partly, failed, huge);
+
+  writeFileSync(abiFile, JSON.stringify(output));
+  const labels = { Token: coin, TokenLogic: logic, Payroll: payer };
+  gateway = await startGateway("--abi", abiFile, ...Object.entries(labels).flatMap(([name, c]) => ["--label", `${c.target}=${name}`]));
+});
+
+after(() => gateway.stop());
+
+const rows = (page) => page.locator(".row:visible");
+const click = (page, name) => page.getByRole("button", { name, exact: true }).first().click();
+
+async function show(t, target, options) {
+  const page = await openPage(t, `${gateway.url}/#${target}`, options);
+  await page.getByText("Verified by this gateway").waitFor();
+  return page;
+}
+
+test("a hash typed in gives the verdict, decoded calls and net changes", async (t) => {
+  const page = await openPage(t, gateway.url, { deviceScaleFactor: 1.5 });
+  await page.getByText("The newest block that can be traced is").waitFor();
+  await page.getByRole("textbox").fill(` ${partly} `);
+  await page.keyboard.press("Enter");
+  await page.getByText("Verified by this gateway").waitFor();
+
+  const text = await page.locator("main").innerText();
+  for (const expected of ["succeeded", "Payroll.payEach(token: Token", "Token.Transfer(from: Payroll", "Short(held: 500, wanted: 1000)", "-1,000", "+1,000"]) {
+    assert(text.includes(expected), `no ${expected} in ${text}`);
+  }
+  await click(page, "Jump to failure");
+  assert.match(await page.locator(".selected").innerText(), /DELEGATECALL.*origin/s);
+  assert(page.url().endsWith(`#${partly}/0.1.0`));
+  if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
+});
+
+test("calls collapse, are found by search, and have links", async (t) => {
+  const page = await show(t, partly);
+  assert.equal(await rows(page).count(), 7);
+  await click(page, "Collapse all");
+  assert.equal(await rows(page).count(), 1);
+
+  await page.getByRole("searchbox").fill("SKIPPED");
+  assert.match(await page.locator(".selected:visible").innerText(), /Skipped\(worker/);
+  await page.getByRole("searchbox").fill("delegatecall");
+  await page.keyboard.press("Enter");
+  assert.equal(await page.locator("output").innerText(), "2 of 2");
+
+  const link = await page.getByRole("link", { name: "Link to call 0.0.0" }).getAttribute("href");
+  await page.goto("about:blank");
+  await page.goto(gateway.url + link);
+  assert.match(await page.locator(".selected").innerText(), /TokenLogic\.transfer.*→ true/s);
+});
+
+test("a call's steps load a page at a time", async (t) => {
+  const page = await show(t, partly);
+  await click(page, "details");
+  await click(page, "Show steps");
+  await page.locator(".steps tbody tr").nth(199).waitFor();
+  assert.equal(await page.locator(".steps tbody tr").count(), 200);
+  await click(page, "Show more steps");
+  await page.locator(".steps tbody tr").nth(200).waitFor();
+});
+
+test("a hostile revert string stays text", async (t) => {
+  const escaped = String.raw`<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1b]0;title\a\u202e\n✓ fine`;
+  const page = await show(t, failed);
+  assert.equal(await page.getByText("rolled back").count(), 2);
+  await click(page, "Jump to failure");
+  await page.locator(".selected").getByRole("button", { name: "details" }).click();
+  assert((await page.locator(".details").innerText()).includes(escaped));
+  assert.equal(await page.locator("main :is(img, script)").count(), 0);
+
+  const { status, stdout } = tracewell("trace", "--abi", abiFile, failed);
+  assert.equal(status, 0);
+  assert(stdout.includes(escaped), stdout);
+  assert.doesNotMatch(stdout, /[\x00-\x09\x0b-\x1f\u202e]/);
+});
+
+test("downloaded evidence verifies offline", async (t) => {
+  const page = await show(t, failed);
+  const [download] = await Promise.all([page.waitForEvent("download"), click(page, "Download evidence")]);
+  const verified = tracewell("verify", "--json", await download.path());
+  assert.equal(verified.status, 0, verified.stderr);
+  assert.equal(verified.stdout, tracewell("trace", "--json", failed).stdout);
+});
+
+test("8,000 calls show a part at a time, and the last is a link away", async (t) => {
+  const page = await show(t, huge);
+  assert(await rows(page).count() <= 1000);
+  await page.goto(`${gateway.url}/#${huge}/0.7999`);
+  await page.locator(".selected").getByRole("link", { name: "Link to call 0.7999" }).waitFor();
+  assert(await rows(page).count() <= 1000);
+});
+
+test("a block lists its transactions, and a refusal gives its reason", async (t) => {
+  const page = await show(t, "5");
+  await page.getByRole("link", { name: "5:1", exact: true }).click();
+  await page.getByRole("heading", { name: "Transaction 5:1" }).waitFor();
+  await page.goto(`${gateway.url}/#99999999`);
+  await page.getByRole("heading", { name: "Refused: too_recent" }).waitFor();
+  await page.goto(`${gateway.url}/#nonsense`);
+  await page.getByText("is not a transaction hash").waitFor();
+});
+
+test("a page from elsewhere can call only a gateway that allows it", async (t) => {
+  const site = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+  await once(site, "listening");
+  const origin = `http://127.0.0.1:${site.address().port}`;
+  const allowing = await startGateway("--allow-origin", origin);
+  t.after(() => (site.close().closeAllConnections(), allowing.stop()));
+
+  const page = await openPage(t, origin);
+  page.removeAllListeners("console"); // the browser logs what it blocks
+  const ask = (url) =>
+    fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body: '{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}' })
+      .then((response) => response.status, () => "blocked");
+  assert.equal(await page.evaluate(ask, allowing.url), 200);
+  assert.equal(await page.evaluate(ask, gateway.url), "blocked");
+});
