@@ -62,24 +62,6 @@ func simulate(t *testing.T, w *workload.Workload, results string) *report.Report
 	return r
 }
 
-func folders(t *testing.T, pattern string) []string {
-	t.Helper()
-	dirs, err := filepath.Glob(pattern)
-	if len(dirs) == 0 {
-		t.Fatalf("no workload matches %q: %v", pattern, err)
-	}
-	return dirs
-}
-
-func load(t *testing.T, dir string) *workload.Workload {
-	t.Helper()
-	w, err := workload.Load(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return w
-}
-
 // requireSound fails on a broken promise or a missed target.
 func requireSound(t *testing.T, r *report.Report) {
 	t.Helper()

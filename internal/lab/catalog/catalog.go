@@ -96,12 +96,6 @@ func (c *Catalog) lookup(key item.Key) (ID, uint64, []uint64) {
 	return id, e.block, c.digests[e.first:e.next]
 }
 
-// Parts returns the number of parts under a key, which is 0 if the chain has no such item.
-func (c *Catalog) Parts(key item.Key) int {
-	_, _, digests := c.lookup(key)
-	return len(digests)
-}
-
 // HasPart reports whether part is the true one at this index of an item.
 func (c *Catalog) HasPart(key item.Key, index int, part item.Part) bool {
 	_, _, digests := c.lookup(key)

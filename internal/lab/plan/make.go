@@ -32,7 +32,7 @@ type planner struct {
 
 // Make makes the choices for a valid workload.
 func Make(w *workload.Workload) *Plan {
-	p := &planner{Plan: &Plan{Workload: w}}
+	p := &planner{Plan: &Plan{Workload: w, Renewal: time.Duration(float64(time.Hour) / max(1, 2*w.ChurnPerHour))}}
 	p.random = p.Random("plan", 0)
 	p.addPeers(w.Dishonest.Assign(w.Peers, p.random), w.PeersPerHost, 0)
 	if w.HonestUntil != nil && w.HonestUntil.Duration() <= w.End() {
@@ -44,7 +44,7 @@ func Make(w *workload.Workload) *Plan {
 		do func(at time.Duration)
 	}
 	var moments []moment
-	for at := time.Duration(0); at <= w.End(); at += time.Hour {
+	for at := time.Duration(0); at <= w.End(); at += p.Renewal {
 		moments = append(moments, moment{at, p.renewBootstrap})
 	}
 	for i := range w.Events {
@@ -109,9 +109,9 @@ func (p *planner) renewBootstrap(at time.Duration) {
 		list = append(list, peerAddr(h, 0))
 	}
 	if len(list) == 0 {
-		list = p.bootstrap[len(p.bootstrap)-1]
+		list = p.Bootstrap[len(p.Bootstrap)-1]
 	}
-	p.bootstrap = append(p.bootstrap, list)
+	p.Bootstrap = append(p.Bootstrap, list)
 }
 
 // departures draws the times at which hosts leave, as a Poisson process.

@@ -56,8 +56,11 @@ type Plan struct {
 	Cast []Peer
 	// Steps is sorted by time.
 	Steps []Step
-
-	bootstrap [][]netip.AddrPort // by hour
+	// Bootstrap holds the addresses in each edition of the root file, whether
+	// honest or not. A network's keepers renew the list before most of it is
+	// dead: every Renewal, which is an hour unless churn is high.
+	Bootstrap [][]netip.AddrPort
+	Renewal   time.Duration
 }
 
 // Key returns the identity of the peer with the given index.
@@ -73,11 +76,4 @@ func (p *Plan) Random(purpose string, n int) *rand.Rand {
 
 func (p *Plan) derive(purpose string, n int) [32]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "tracewell lab %d %s %d", p.Seed, purpose, n))
-}
-
-// Bootstrap returns the addresses in a root file that is handed out at the
-// given time. The list is renewed each hour, as a network's keepers would do,
-// and takes no notice of who is honest.
-func (p *Plan) Bootstrap(at time.Duration) []netip.AddrPort {
-	return p.bootstrap[min(int(at/time.Hour), len(p.bootstrap)-1)]
 }

@@ -111,7 +111,7 @@ func (c *client) Asked(ctx context.Context, peer transport.Contact) {
 func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
 	_, block, _ := c.run.truth.Find(got.Key)
 	if !got.Broken && c.run.truth.HasPart(got.Key, got.Index, got.Part) &&
-		(got.Index > 0 || !c.run.headers.Wrong(ctx, block, c.run.pinned(), got.Proof)) {
+		(got.Index > 0 || !c.run.headers.Wrong(ctx, block, got.Known, got.Proof)) {
 		return
 	}
 	c.mu.Lock()
@@ -165,12 +165,4 @@ func (c *client) Fetched(ctx context.Context, key item.Key, t fetch.Timing, _ er
 	a.spent.FirstByte += record.Millis(firstByte - found)
 	a.spent.Transfer += record.Millis(t.Done - firstByte - verifying)
 	a.spent.Verify += record.Millis(verifying)
-}
-
-// pinned returns the size of every client's checkpoint, or 0 if clients can advance theirs.
-func (r *run) pinned() uint64 {
-	if r.plan.BlockInterval() > 0 {
-		return 0
-	}
-	return r.roots[0].Anchor().Size()
 }

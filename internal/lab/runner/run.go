@@ -32,7 +32,7 @@ type run struct {
 	archive *archive.Archive
 	truth   *catalog.Catalog
 	headers *catalog.Headers
-	roots   []*history.Root // by hour of the traffic
+	roots   []*history.Root // by edition
 	fleet   *fleet.Fleet
 	feed    *feed
 	clients *clients
@@ -96,9 +96,9 @@ func (r *run) stopWatching() {
 
 // makeRoots makes every root file now, so that all pin the chain as it is at the start.
 func (r *run) makeRoots() {
-	for at := time.Duration(0); at <= r.plan.End(); at += time.Hour {
+	for _, edition := range r.plan.Bootstrap {
 		var bootstrap []string
-		for _, addr := range r.plan.Bootstrap(at) {
+		for _, addr := range edition {
 			bootstrap = append(bootstrap, addr.String())
 		}
 		r.roots = append(r.roots, r.archive.Root(r.plan.Sharding(), history.ByAddress, bootstrap))
@@ -110,7 +110,7 @@ func (r *run) root() *history.Root {
 	if r.start.IsZero() {
 		return r.roots[0]
 	}
-	return r.roots[min(int(time.Since(r.start)/time.Hour), len(r.roots)-1)]
+	return r.roots[min(int(time.Since(r.start)/r.plan.Renewal), len(r.roots)-1)]
 }
 
 func (r *run) traffic(ctx context.Context) error {

@@ -109,10 +109,10 @@ func (s *Scenario) Validate() error {
 func (s *Scenario) BlockInterval() time.Duration { return Seconds(s.BlockIntervalMS / 1000).Duration() }
 
 // Sharding returns the network's shard bits. Unless the scenario sets them
-// there are three to six shards for each peer, as at full scale, and at least 256.
+// there are three to six shards for each peer, as at full scale, and at least 64.
 func (s *Scenario) Sharding() uint8 {
 	if s.ShardBits != 0 {
 		return s.ShardBits
 	}
-	return uint8(max(8, bits.Len(uint(3*s.Peers))))
+	return uint8(max(6, bits.Len(uint(3*s.Peers))))
 }

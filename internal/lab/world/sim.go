@@ -56,7 +56,7 @@ func (s *Sim) Start(spec node.Spec) (Peer, error) {
 		return nil, err
 	}
 	d := s.disk(spec.Index)
-	n, err := node.Start(spec, conn, d.current(), s.log.With("peer", spec.Index))
+	n, err := node.Start(spec, conn, d.current(), s.log.With("in", spec.Addr))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,145 @@
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+)
+
+// encode returns the history of a sound run with a warm-up of 1 s, and some more entries.
+func encode(t testing.TB, more ...record.Entry) []byte {
+	t.Helper()
+	var out bytes.Buffer
+	for _, e := range append([]record.Entry{
+		{Run: &record.Run{Version: record.Version, Scenario: workload.Scenario{Warmup: 1}}},
+		{Phase: new(record.Traffic)},
+		{Stored: &record.Stored{Block: 1, Hosts: 5}},
+		{Copies: &record.Copies{Block: 1, Bundle: 8, Locator: 8}},
+	}, more...) {
+		if err := json.NewEncoder(&out).Encode(e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return out.Bytes()
+}
+
+func compute(t *testing.T, more ...record.Entry) *Report {
+	t.Helper()
+	r, err := Compute(bytes.NewReader(encode(t, more...)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// asked returns a request for a stored transaction by hash, rightly answered, as change leaves it.
+func asked(id int, due, latency record.MS, change func(*record.Request)) []record.Entry {
+	req := &record.Request{ID: id, Due: due, Block: 1, By: workload.ByHash, Stored: true, Digest: "aa"}
+	if change(req); req.Digest == "" {
+		return []record.Entry{{At: due + latency, Request: req}}
+	}
+	return []record.Entry{{At: due + latency, Request: req}, {Check: &record.Check{ID: id, Digest: "aa"}}}
+}
+
+func refuse(r *record.Request) { r.Digest = "" }
+
+func fault(at record.MS, do workload.Action) record.Entry {
+	return record.Entry{At: at, Fault: &record.Fault{Do: do}}
+}
+
+func TestLatencyCoversOnlyWarmRequestsByHash(t *testing.T) {
+	var entries []record.Entry
+	for i := 1; i <= 99; i++ {
+		entries = append(entries, asked(i, 2000, record.MS(i), func(*record.Request) {})...)
+	}
+	for i, change := range []func(*record.Request){
+		refuse,
+		func(r *record.Request) { r.First = true },
+		func(r *record.Request) { r.Repeat = true },
+		func(r *record.Request) { r.Due = 999 },
+		func(r *record.Request) { r.By = workload.ByPosition },
+		func(r *record.Request) { r.Stored = false },
+		func(r *record.Request) { r.Probe = true },
+	} {
+		entries = append(entries, asked(100+i, 2000, 7000, change)...)
+	}
+	r := compute(t, entries...)
+	text, err := json.Marshal(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{
+		`"requests":105,"checked":104,"wrong":0`, `"refused_stored":1`,
+		`"warm_requests":100,"p50_ms":50,"p99_ms":99,"p999_ms":null,"first_requests":1,"first_p50_ms":7000`,
+	} {
+		if !bytes.Contains(text, []byte(want)) {
+			t.Errorf("no %s in %s", want, text)
+		}
+	}
+}
+
+func TestEachBrokenPromiseIsNamed(t *testing.T) {
+	if r := compute(t); len(r.Broken)+len(r.Missed) > 0 {
+		t.Fatalf("a sound run has %v and %v", r.Broken, r.Missed)
+	}
+	for want, entries := range map[string][]record.Entry{
+		"differed":        asked(1, 0, 1, func(r *record.Request) { r.Digest = "bb" }),
+		"not compared":    asked(1, 0, 1, func(*record.Request) {})[:1],
+		"at the sweep":    asked(1, 0, 1, func(r *record.Request) { r.Probe, r.Digest = true, "" }),
+		"have no sound":   {{Copies: &record.Copies{Block: 1, Locator: 8}}},
+		"have a locator":  {{Copies: &record.Copies{Block: 1, Bundle: 8}}},
+		"from 5 hosts":    {{Stored: &record.Stored{Block: 1, Hosts: 4}}},
+		"not the chain's": {{Foreign: &record.Foreign{}}},
+		"undetected":      {{Invalid: &record.Invalid{}}},
+		"had dropped":     {{Reasked: &record.Contact{}}},
+		"as liars":        {{Ban: &record.Ban{Contact: record.Contact{Honest: true}}}},
+		"than they offer": {{Peer: &record.Peer{Capacity: 10, PeakBytes: 11}}},
+		"by themselves":   {fault(0, record.Crash)},
+		"30 minutes":      {{At: 5, Fresh: &record.Fresh{}}},
+	} {
+		if r := compute(t, entries...); len(r.Broken) != 1 || !strings.Contains(r.Broken[0], want) {
+			t.Errorf("broken: %q, want just %q", r.Broken, want)
+		}
+	}
+}
+
+func TestOutagesAreSetApart(t *testing.T) {
+	entries := []record.Entry{
+		fault(10_000, workload.Partition), fault(20_000, workload.StopBridges),
+		fault(30_000, plan.Heal), fault(40_000, plan.StartBridges),
+		{At: 43_000, Fresh: &record.Fresh{Final: 9000, Traceable: true}},
+	}
+	entries = append(entries, asked(1, 5000, 10_000, refuse)...)
+	entries = append(entries, asked(2, 31_000, 10_000, refuse)...)
+	r := compute(t, entries...)
+	if r.FreshMaxS != 4 || r.FreshOutageMaxS != 34 || r.RefusedStored != 2 || r.RefusedWhole != 1 {
+		t.Errorf("got %+v and %+v", r.Freshness, r.Answers)
+	}
+	r = compute(t, fault(0, workload.StopBridges), record.Entry{At: 9000, Fresh: &record.Fresh{Final: 1000}})
+	if len(r.Broken) > 0 || !math.IsInf(float64(r.FreshOutageMaxS), 1) {
+		t.Errorf("with no bridge: %q, %+v", r.Broken, r.Freshness)
+	}
+}
+
+func TestALateLabSaysSo(t *testing.T) {
+	if r := compute(t, asked(1, 0, 90, func(r *record.Request) { r.Spent.Lag = 80 })...); r.KeptUp {
+		t.Errorf("kept up with %+v", r.Pace)
+	}
+}
+
+func FuzzCompute(f *testing.F) {
+	f.Add(encode(f, append(asked(1, 2000, 5, func(*record.Request) {}), fault(1, plan.Heal), fault(2, workload.Kill))...))
+	f.Fuzz(func(t *testing.T, history []byte) {
+		if r, err := Compute(bytes.NewReader(history)); err == nil {
+			if _, err := json.Marshal(r); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
