@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
@@ -18,14 +21,14 @@ import (
 func init() { register("devnet", "Run a whole network on this machine.", &devnetCmd{}) }
 
 type devnetCmd struct {
-	Dir           string          `placeholder:"DIR" help:"Keep everything here, and carry on from an earlier run. Without it, a temporary folder is used and removed."`
-	Peers         int             `default:"24" help:"Number of peers."`
-	Blocks        uint64          `default:"1000" help:"Blocks to store before the network is ready."`
-	Seed          uint64          `default:"1" help:"Seed of the chain."`
-	BlockInterval time.Duration   `default:"1s" help:"Time between new blocks; 0 stops the chain's growth."`
-	Capacity      disk.Bytes      `default:"5GB" help:"Disk that each peer offers."`
-	Dishonest     workload.Shares `mapsep:"," placeholder:"junk=0.1,stall=0.1" help:"Shares of peers that misbehave: junk, stall, drip, deny, misroute, forget."`
-	Once          bool            `help:"End after showing one verified trace."`
+	Dir           string        `placeholder:"DIR" help:"Keep everything here, and carry on from an earlier run. Without it, a temporary folder is used and removed."`
+	Peers         int           `default:"24" help:"Number of peers."`
+	Blocks        uint64        `default:"1000" help:"Blocks to store before the network is ready."`
+	Seed          uint64        `default:"1" help:"Seed of the chain."`
+	BlockInterval time.Duration `default:"1s" help:"Time between new blocks; 0 stops the chain's growth."`
+	Capacity      disk.Bytes    `default:"5GB" help:"Disk that each peer offers."`
+	Dishonest     shares        `placeholder:"junk=0.1,stall=0.1" help:"Shares of peers that misbehave: junk, stall, drip, deny, misroute, forget."`
+	Once          bool          `help:"End after showing one verified trace."`
 }
 
 func (c *devnetCmd) Validate() error {
@@ -33,11 +36,32 @@ func (c *devnetCmd) Validate() error {
 	case c.Peers < bridge.Quorum || c.Peers > devnet.MaxPeers:
 		return fmt.Errorf("--peers must be from %d, the receipts that a block needs, to %d", bridge.Quorum, devnet.MaxPeers)
 	case c.Blocks == 0:
-		return fmt.Errorf("--blocks must be at least 1")
+		return errors.New("--blocks must be at least 1")
 	case c.BlockInterval < 0:
-		return fmt.Errorf("--block-interval cannot be negative")
+		return errors.New("--block-interval cannot be negative")
 	}
-	return c.Dishonest.Validate()
+	return nil
+}
+
+// shares is a flag such as "junk=0.1,stall=0.1".
+type shares workload.Shares
+
+func (s *shares) UnmarshalText(text []byte) error {
+	*s = shares{}
+	for field := range strings.SplitSeq(string(text), ",") {
+		if strings.TrimSpace(field) == "" {
+			continue
+		}
+		name, number, _ := strings.Cut(field, "=")
+		behaviour, err := workload.ParseBehaviour(strings.TrimSpace(name))
+		if err != nil {
+			return err
+		}
+		if (*s)[behaviour], err = strconv.ParseFloat(strings.TrimSpace(number), 64); err != nil {
+			return fmt.Errorf("%q needs a share from 0 to 1, such as %s=0.1", field, behaviour)
+		}
+	}
+	return workload.Shares(*s).Validate()
 }
 
 func (c *devnetCmd) Run(ctx context.Context) (err error) {
@@ -58,7 +82,7 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 	}
 	net, err := devnet.Start(ctx, devnet.Config{
 		Program: program, Dir: c.Dir, Peers: c.Peers, Blocks: c.Blocks, Seed: c.Seed,
-		BlockInterval: c.BlockInterval, Capacity: c.Capacity, Dishonest: c.Dishonest, Progress: os.Stderr,
+		BlockInterval: c.BlockInterval, Capacity: c.Capacity, Dishonest: workload.Shares(c.Dishonest), Progress: os.Stderr,
 	})
 	if err != nil {
 		if ctx.Err() != nil {

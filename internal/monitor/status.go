@@ -46,6 +46,7 @@ type Status struct {
 	Surplus       int    `json:"surplus_shards" gauge:"Shards still held that belong on nearer peers."`
 	Behind        int    `json:"behind_shards" gauge:"Shards of which this peer lacks items."`
 	FewestCopies  int    `json:"fewest_copies" gauge:"Fewest audited copies of any shard that belongs here."`
+	LostBlocks    int    `json:"lost_blocks" gauge:"Blocks of these shards of which no holder has a copy."`
 	Failing       int    `json:"failing_partners" gauge:"Other holders whose last audit failed."`
 	AuditsPassed  uint64 `json:"audits_passed" counter:"Audits that other holders passed."`
 	AuditsFailed  uint64 `json:"audits_failed" counter:"Audits that other holders failed."`
@@ -81,7 +82,7 @@ func describe(s peer.Stats) Status {
 		Shards: s.Repair.Shards, Surplus: s.Repair.Surplus, Behind: s.Repair.Behind, FewestCopies: s.Repair.FewestCopies,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,
-		Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
+		LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
 	}
 }
 

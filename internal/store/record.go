@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -11,10 +12,12 @@ import (
 // appendItem appends an item's body: the hashes of all its blobs, its stub,
 // and its parts. The hashes come first so that they can be read without the rest.
 func appendItem(b []byte, it item.Item, stub history.Stub) []byte {
-	blobs := 0
+	const lengths = 2 * binary.MaxVarintLen32
+	blobs, size := 0, len(stub)+2*lengths
 	for _, p := range it.Parts {
-		blobs += len(p.Blobs)
+		blobs, size = blobs+len(p.Blobs), size+len(p.Data)+lengths
 	}
+	b = slices.Grow(b, size+blobs*len(item.BlobHash{}))
 	b = binary.AppendUvarint(b, uint64(blobs))
 	for _, p := range it.Parts {
 		for _, blob := range p.Blobs {

@@ -1,0 +1,150 @@
+package devnet_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/monitor"
+)
+
+func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
+	const blocks = 300
+	_, m := startDevnet(t, t.TempDir(), "--peers", "32", "--blocks", fmt.Sprint(blocks))
+	kill(t, m.ArchivePID, m.BridgePID, m.GatewayPID)
+	reference, err := archive.Open(t.Context(), archive.Config{Seed: 1, Blocks: blocks})
+	must(t, err)
+	defer reference.Close()
+	client, err := tracewell.Open(tracewell.Config{Root: m.Root, State: t.TempDir()})
+	must(t, err)
+	defer client.Close()
+
+	var checks errgroup.Group
+	checks.SetLimit(4)
+	for block := uint64(1); block <= blocks; block++ {
+		checks.Go(func() error { return checkBlock(t, client, reference, block) })
+	}
+	must(t, checks.Wait())
+
+	for _, p := range m.Peers {
+		status, err := monitor.Fetch(t.Context(), p.HTTP)
+		if err != nil || status.Bundles > blocks*2/3 {
+			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
+		}
+	}
+	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrNotFound) {
+		t.Errorf("an unknown hash gave %v", err)
+	}
+}
+
+// checkBlock traces all of a block's transactions at once under every tracer.
+// Under one tracer, it then traces one by position, and every eighth by hash.
+func checkBlock(t *testing.T, client *tracewell.Client, reference *archive.Archive, block uint64) error {
+	tracers := []string{"callTracer", "prestateTracer", "structLogger"}
+	same := func(trace *tracewell.Trace, tracer string, want []byte, wantErr error) error {
+		got := bytes.NewBuffer(make([]byte, 0, len(want)+1))
+		if err := errors.Join(wantErr, trace.WriteJSON(t.Context(), got, tracewell.Tracer{Name: tracer})); err != nil {
+			return err
+		}
+		if !bytes.Equal(bytes.TrimSpace(got.Bytes()), want) {
+			return fmt.Errorf("a trace of block %d under %s differs from the archive's", block, tracer)
+		}
+		return nil
+	}
+	whole, err := client.TraceBlock(t.Context(), block)
+	if err != nil {
+		return err
+	}
+	for _, tracer := range tracers {
+		want, err := reference.TraceBlockJSON(block, tracer)
+		if err := same(whole, tracer, want, err); err != nil {
+			return err
+		}
+	}
+	hashes, err := reference.TxHashes(block)
+	if err != nil {
+		return err
+	}
+	for i, hash := range hashes {
+		var trace *tracewell.Trace
+		switch {
+		case i == int(block)%len(hashes):
+			trace, err = client.TraceAt(t.Context(), block, i)
+		case i%8 == int(block)%8:
+			trace, err = client.Trace(t.Context(), hash)
+		default:
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("%d:%d: %w", block, i, err)
+		}
+		tracer := tracers[i%len(tracers)]
+		want, err := reference.TraceJSON(block, i, tracer)
+		if err := same(trace, tracer, want, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "a folder")
+	flags := []string{"--peers", "10", "--blocks", "12", "--dishonest", "junk=0.1,stall=0.1"}
+	stdout, _ := run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir, "--block-interval", "0"}, flags)...)
+	first, err := readManifest(dir)
+	must(t, err)
+	if !strings.HasPrefix(stdout, "Verified") || !strings.Contains(stdout, first.SampleTx) || slices.ContainsFunc(pids(first), alive) {
+		t.Fatalf("--once left a process, or printed %q", stdout)
+	}
+	if _, log := run(t, 1, "devnet", "--dir", dir, "--seed", "2"); !strings.Contains(log, "pass --seed 1") {
+		t.Errorf("another seed: %s", log)
+	}
+
+	d, second := startDevnet(t, dir, flags...)
+	behaviours := map[workload.Behaviour]int{}
+	for i, p := range second.Peers {
+		if behaviours[p.Behaviour]++; p.ID != first.Peers[i].ID || p.Behaviour != first.Peers[i].Behaviour {
+			t.Errorf("%+v came back as %+v", first.Peers[i], p)
+		}
+	}
+	if behaviours[workload.Honest] != 8 || behaviours[workload.Junk] != 1 || behaviours[workload.Stall] != 1 {
+		t.Errorf("behaviours = %v", behaviours)
+	}
+	if _, log := run(t, 1, "devnet", "--dir", dir); !strings.Contains(log, "another process is using this folder") {
+		t.Errorf("a second devnet: %s", log)
+	}
+
+	victim := second.Peers[3]
+	kill(t, victim.PID)
+	start(t, victim.Command[1:]...)
+	eventually(t, "the command in the manifest has brought the peer back", func() bool {
+		status, err := monitor.Fetch(t.Context(), victim.HTTP)
+		return err == nil && status.ID == victim.ID && status.Bundles > 0
+	})
+	d.Kill()
+	eventually(t, "the processes of a killed devnet are gone", func() bool { return !slices.ContainsFunc(pids(second), alive) })
+}
+
+func TestWrongUsage(t *testing.T) {
+	for args, want := range map[string]string{
+		"devnet --peers 4":                                  "--peers must be from 5",
+		"devnet --dishonest jnuk=0.1":                       "junk",
+		"devnet --dishonest junk=0.7,stall=0.7":             "over 1",
+		"peer --root r --data d --capacity lots":            "not a size",
+		"peer --root r --data d --upload-limit 10mb":        "10Mbit/s or 2MB/s",
+		"peer --root r --data d --advertise localhost:7847": "write the IP address",
+	} {
+		if _, log := run(t, 2, strings.Fields(args)...); !strings.Contains(log, want) {
+			t.Errorf("%s: %q, want %q", args, log, want)
+		}
+	}
+}
