@@ -86,15 +86,11 @@ func (t *Taker) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf,
 	step := uint64(t.sharding.Count())
 	var short []item.Shard
 	for shard, copies := range shards {
-		first, expected := t.sharding.FirstBlock(shard), 0
-		if first < size {
-			expected = int((size-1-first)/step) + 1
-		}
-		if reference(copies, 0) != expected {
+		if reference(copies, 0) != placement.BlocksIn(t.sharding, shard, size) {
 			short = append(short, shard)
 			continue
 		}
-		for block := first; block < size; block += step {
+		for block := t.sharding.FirstBlock(shard); block < size; block += step {
 			found[block] = true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
@@ -33,13 +34,14 @@ func (t *Taker) Holders(ctx context.Context, key item.Key) ([]transport.Contact,
 		defer cancel()
 		_, errs[i] = t.fetcher.From(read, candidates[i], fetch.Want{Key: key, Upkeep: true})
 	})
-	holders := []transport.Contact{}
+	holders, heard := []transport.Contact{}, false
 	for i, err := range errs {
+		heard = heard || err == nil || errors.Is(err, fetch.ErrNotFound) || audit.IsExcuse(err) || audit.IsLie(err)
 		if c := candidates[i]; err == nil && !slices.ContainsFunc(holders, func(h transport.Contact) bool { return h.ID == c.ID }) {
 			holders = append(holders, c)
 		}
 	}
-	if len(candidates) == 0 {
+	if !heard {
 		return nil, errors.Join(ErrNoPeers, ctx.Err())
 	}
 	return holders, ctx.Err()

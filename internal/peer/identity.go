@@ -32,7 +32,7 @@ func Identity(folder disk.FS) (ed25519.PrivateKey, error) {
 	seed, ok := decodeIdentity(saved)
 	if !ok {
 		seed = make([]byte, ed25519.SeedSize)
-		rand.Read(seed) //nolint:errcheck // it never fails
+		rand.Read(seed)
 	}
 	if sound := bytes.Repeat(encodeIdentity(seed), 2); !bytes.Equal(saved, sound) {
 		if err := disk.Replace(folder, identityFile, sound); err != nil && !ok {

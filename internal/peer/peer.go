@@ -126,7 +126,7 @@ func (p *Peer) run(cfg Config) {
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
-		Member: p.member, Endpoint: p.endpoint, Fetcher: p.fetcher, Hint: syncer.Hint, Logger: p.logger,
+		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, Hint: syncer.Hint, Logger: p.logger,
 	})
 	p.desk = repairer.Desk()
 	p.reads = serve.New(serve.Config{

@@ -237,7 +237,7 @@ func (d *Desk) isNear(shard item.Shard) bool {
 		return true
 	}
 	contacts := d.table.Nearest(point, lastReach)
-	return !(len(contacts) == lastReach && nearer(contacts[lastReach-1])) &&
+	return (len(contacts) < lastReach || !nearer(contacts[lastReach-1])) &&
 		len(placement.Choose(contacts, nearHosts, d.table.Host, nearer)) < nearHosts
 }
 

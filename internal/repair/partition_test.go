@@ -59,7 +59,7 @@ func TestSlowFirstPacketsSetOffNoStorm(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 23, Peers: 40}, func(t *testing.T, n *peertest.Network) {
 		var mu sync.Mutex
 		first := map[[2]netip.AddrPort]time.Time{}
-		old := func(addr netip.AddrPort) bool { return addr.Port() < 1040 }
+		isNew := func(addr netip.AddrPort) bool { return addr.Port() >= 1040 }
 		n.Sim.Block(func(from, to netip.AddrPort) bool {
 			pair := [2]netip.AddrPort{from, to}
 			slices.SortFunc(pair[:], netip.AddrPort.Compare)
@@ -68,7 +68,7 @@ func TestSlowFirstPacketsSetOffNoStorm(t *testing.T) {
 			if first[pair].IsZero() {
 				first[pair] = time.Now()
 			}
-			return !(old(from) && old(to)) && time.Since(first[pair]) < 3*time.Second
+			return (isNew(from) || isNew(to)) && time.Since(first[pair]) < 3*time.Second
 		})
 		before := n.Total(pulled)
 		for range 10 {

@@ -54,6 +54,7 @@ func (r *Repairer) plan(ctx context.Context) {
 	r.startAudits(ctx)
 	r.startNudges(ctx, shards, mail.filling)
 	r.startSyncs(ctx, shards, mail.filling)
+	r.inspect(ctx, shards)
 	// What a proof reads from others must be newer than what they can read here.
 	notice.radius, notice.suspects, notice.stats = radius, r.suspects(), r.tally(shards)
 	r.desk.post(notice, r.horizon.below)

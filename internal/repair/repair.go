@@ -35,6 +35,8 @@ type Config struct {
 	Table    *routing.Table
 	Member   *routing.Member
 	Endpoint *transport.Endpoint
+	// Verifier may be an [Indexer].
+	Verifier item.Verifier
 	Fetcher  *fetch.Fetcher
 	// Hint is told the size of each partner's log.
 	Hint   func(from transport.Contact, size uint64)
@@ -71,6 +73,7 @@ type Repairer struct {
 	cutOffAt  time.Time // zero unless most partners are silent
 	retiring  bool
 	audits    auditor
+	inspector inspector
 	syncs     syncLoad
 	polls     int // running
 	proofs    int // running
@@ -84,14 +87,15 @@ type Repairer struct {
 // New returns a repairer that is not yet running.
 func New(cfg Config) *Repairer {
 	return &Repairer{
-		cfg:      cfg,
-		self:     cfg.Self,
-		desk:     newDesk(cfg),
-		shards:   map[item.Shard]*shard{},
-		partners: map[transport.ID]*partner{},
-		audits:   auditor{calmSince: time.Now()},
-		outcomes: make(chan func()),
-		pulling:  make(chan struct{}, maxPulls),
+		cfg:       cfg,
+		self:      cfg.Self,
+		desk:      newDesk(cfg),
+		shards:    map[item.Shard]*shard{},
+		partners:  map[transport.ID]*partner{},
+		audits:    auditor{calmSince: time.Now()},
+		inspector: inspector{rebuilt: map[item.Shard]bool{}},
+		outcomes:  make(chan func()),
+		pulling:   make(chan struct{}, maxPulls),
 	}
 }
 

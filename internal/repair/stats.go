@@ -17,6 +17,10 @@ type Stats struct {
 	// Partners counts the peers that are watched, and Failing those of them
 	// whose last audit failed.
 	Partners, Failing int
+	// LostBlocks counts the blocks that no peer in reach has, and
+	// LostLocatorShards the shards with too few locators, among the shards to
+	// which this peer is the nearest. They are looked for every few minutes.
+	LostBlocks, LostLocatorShards int
 	// Retiring says that the peer is handing its shards over.
 	Retiring bool
 

@@ -87,3 +87,23 @@ func BenchmarkLedger(b *testing.B) {
 		return err
 	})
 }
+
+func TestLocatorsCanBeMadeFromAHead(t *testing.T) {
+	blocks, build := ledgerBlocks(t, ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, 3)
+	for _, b := range blocks {
+		it := build(b)
+		head, err := bundle.Verifier{}.Open(it.Key, proven(b.Header), it.Parts[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		locators := bundle.Verifier{}.Locators(head)
+		if len(locators) != len(it.Parts) {
+			t.Errorf("%v: %d locators for %d parts", it.Key, len(locators), len(it.Parts))
+		}
+		for _, l := range locators {
+			if err := verify(l.Key, proven(b.Header), l.Parts); err != nil {
+				t.Errorf("%v: %v", l.Key, err)
+			}
+		}
+	}
+}

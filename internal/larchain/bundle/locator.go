@@ -26,6 +26,16 @@ func Locators(header larchain.Header, txHashes []larchain.Hash) []item.Item {
 	return items
 }
 
+// Locators returns the locators of the block whose head a bundle's check has
+// passed, or nothing for any other check. Peers rebuild lost locators with it.
+func (Verifier) Locators(head item.Check) []item.Item {
+	block, ok := Replayed(head)
+	if !ok {
+		return nil
+	}
+	return Locators(block.Header(), block.TxHashes())
+}
+
 // A Location is the place of a hash in the chain.
 type Location struct {
 	Block uint64

@@ -63,11 +63,15 @@ func (c *Chain) part(key item.Key, block uint64) item.Part {
 
 // Items returns a block's bundle, and then its locators.
 func (c *Chain) Items(_ context.Context, block uint64) ([]item.Item, error) {
+	return c.items(block), nil
+}
+
+func (c *Chain) items(block uint64) []item.Item {
 	var items []item.Item
 	for _, key := range c.Keys(block) {
 		items = append(items, item.Item{Key: key, Block: block, Parts: []item.Part{c.part(key, block)}})
 	}
-	return items, nil
+	return items
 }
 
 // Open implements [item.Verifier].
@@ -77,10 +81,13 @@ func (c *Chain) Open(key item.Key, proven history.Proven, head item.Part) (item.
 	if !slices.Contains(c.Keys(proven.Number()), key) || !bytes.Equal(head.Data, want.Data) || !slices.EqualFunc(head.Blobs, want.Blobs, sameBlob) {
 		return nil, item.ErrInvalid
 	}
-	return onePart{}, nil
+	return onePart{proven.Number()}, nil
 }
 
-type onePart struct{}
+// Locators makes the chain a repair.Indexer.
+func (c *Chain) Locators(head item.Check) []item.Item { return c.items(head.(onePart).block)[1:] }
+
+type onePart struct{ block uint64 }
 
 func (onePart) Parts() int           { return 1 }
 func (onePart) Feed(item.Part) error { return item.ErrInvalid }
