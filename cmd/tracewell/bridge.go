@@ -23,10 +23,10 @@ func init() { register("bridge", "Publish an archive node's blocks to the peers.
 type bridgeCmd struct {
 	Root   string  `required:"" type:"path" placeholder:"FILE" help:"The network's root file."`
 	Data   string  `required:"" type:"path" placeholder:"DIR" help:"The folder for receipts and progress."`
-	Source string  `required:"" placeholder:"URL" help:"The archive node to read blocks from."`
+	Source string  `required:"" placeholder:"URL" help:"The archive node to read blocks from, or a file from \"larchain index\"."`
 	From   uint64  `default:"1" placeholder:"N" help:"The first block to publish."`
 	To     *uint64 `placeholder:"N" help:"The last block to publish, after which the bridge exits. Without it, the bridge follows the chain."`
-	Listen string  `default:":0" placeholder:"HOST:PORT" help:"The UDP address from which peers fetch. It needs no open port: they only answer the bridge."`
+	Listen string  `default:":0" placeholder:"HOST:PORT" help:"The UDP address from which peers fetch. Only peers that the bridge has called will call it."`
 }
 
 func (c *bridgeCmd) Validate() error {
@@ -49,16 +49,31 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer folder.Close()
-	source := archive.NewRemote(c.Source)
-	defer source.Close()
-	conn, err := transport.Listen(c.Listen)
-	if err != nil {
-		return err
-	}
 	cfg := bridge.Config{
-		Root: root, Conn: conn, FS: folder, Source: source, Verifier: bundle.Verifier{},
+		Root: root, FS: folder, Verifier: bundle.Verifier{},
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Logger: slog.Default(),
 	}
+	if info, err := os.Stat(c.Source); err == nil && !info.IsDir() {
+		index, err := archive.LoadIndex(c.Source)
+		if err != nil {
+			return err
+		}
+		cfg.To = cmp.Or(cfg.To, index.Blocks())
+		if cfg.Source, err = index.Open(ctx, cfg.From, cfg.To); err != nil {
+			return err
+		}
+	} else {
+		remote := archive.NewRemote(c.Source)
+		defer remote.Close()
+		cfg.Source = remote
+	}
+	if cfg.Conn, err = transport.Listen(c.Listen); err != nil {
+		return err
+	}
+	return runBridge(ctx, cfg)
+}
+
+func runBridge(ctx context.Context, cfg bridge.Config) error {
 	b, err := bridge.Open(cfg)
 	if err != nil {
 		return err

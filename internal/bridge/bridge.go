@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/history/historydisk"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/logsync"
 	"github.com/larchain/tracewell/internal/routing"
@@ -95,7 +96,7 @@ func Open(cfg Config) (*Bridge, error) {
 	if err != nil {
 		return nil, errors.Join(err, cfg.Conn.Close())
 	}
-	b.log = history.OpenLog(cfg.Root, logsync.Files{FS: cfg.FS})
+	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
@@ -150,7 +151,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		start(b.followPeers)
 		start(func(ctx context.Context) error { return b.followTip(ctx, tip, done.Settled) })
 		start(b.republish)
-		return newLane(b, backfill).publish(ctx, done.Settled.between(b.cfg.From, min(tip-1, b.last()), false), everything)
+		return newLane(b, backfill).publish(ctx, done.Settled.lacking(b.cfg.From, min(tip-1, b.last())), everything)
 	})
 	if err := tasks.Wait(); err != nil || b.journal.finished() {
 		return err
@@ -165,7 +166,7 @@ func (b *Bridge) last() uint64 { return min(b.log.Size()-1, cmp.Or(b.cfg.To, mat
 func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) error {
 	for l := newLane(b, urgent); ; {
 		grown, last := b.log.Grown(), b.last()
-		if err := l.publish(ctx, settled.between(next, last, false), everything); err != nil {
+		if err := l.publish(ctx, settled.lacking(next, last), everything); err != nil {
 			return err
 		}
 		next = max(next, last+1)

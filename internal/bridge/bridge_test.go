@@ -22,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/store"
 )
 
 func simulate(t *testing.T, l layout, test func(*testing.T, *network)) {
@@ -243,6 +244,37 @@ func TestTipCatchesUpAfterAPartition(t *testing.T) {
 		}
 		n.wantHosts("copies", n.copies(), whole, bridge.Quorum)
 	})
+}
+
+func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) {
+	for name, interval := range map[string]time.Duration{"still chain": 0, "growing chain": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{peers: 24, blocks: 130, shardBits: 4}, func(t *testing.T, n *network) {
+				r := n.bridge(bridge.Config{})
+				n.archive.SetInterval(interval)
+				time.Sleep(20 * time.Second)
+				for i, d := range n.disks {
+					holds := false
+					if err := store.Walk(d, func(rec *item.Record) error {
+						holds = holds || rec.Key == item.BundleKey(130)
+						return nil
+					}); err != nil {
+						t.Fatal(err)
+					}
+					if holds {
+						n.stopPeer(i)
+						n.disks[i] = disktest.NewMem()
+					}
+				}
+				if len(n.copies()[item.BundleKey(130)]) > 0 {
+					t.Fatal("the block was not lost")
+				}
+				time.Sleep(2 * time.Minute)
+				r.stop()
+				n.wantHosts("copies", n.copies(), n.all(), bridge.Quorum)
+			})
+		})
+	}
 }
 
 // tampered is a source whose items pass through a function.

@@ -17,12 +17,12 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/disk/disktest"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/history/historydisk"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/logsync"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/store"
@@ -149,7 +149,7 @@ func (n *network) copies() hostsByKey {
 			continue
 		}
 		d = d.Clone()
-		log := history.OpenLog(n.root, logsync.Files{FS: d})
+		log := historydisk.Open(n.root, d)
 		if err := store.Walk(d, func(rec *item.Record) error {
 			if _, err := log.Prove(rec.Block, rec.Stub, 1); err == nil {
 				found.add(rec.Key, n.addr(i))

@@ -44,12 +44,22 @@ func (r *Ranges) add(block uint64) bool {
 	return true
 }
 
-// between yields those of the blocks from first to last that are in the set,
-// or else those that are not.
-func (r Ranges) between(first, last uint64, in bool) iter.Seq[uint64] {
+// all yields the blocks in the set, in order.
+func (r Ranges) all(yield func(uint64) bool) {
+	for _, run := range r {
+		for block := run[0]; block <= run[1]; block++ {
+			if !yield(block) {
+				return
+			}
+		}
+	}
+}
+
+// lacking yields those of the blocks from first to last that are not in the set.
+func (r Ranges) lacking(first, last uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for block := first; block <= last; block++ {
-			if r.Has(block) == in && !yield(block) {
+			if !r.Has(block) && !yield(block) {
 				return
 			}
 		}

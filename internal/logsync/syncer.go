@@ -23,14 +23,11 @@ const (
 	fanOut = 4
 	// announceGap is the least time between two rounds of announcements.
 	announceGap = 250 * time.Millisecond
-	// announceTimeout is how long a peer has to acknowledge before it is replaced.
-	announceTimeout = 3 * time.Second
 
 	// A pull that is slower than hedgeAfter gets a rival, up to maxPulls.
-	hedgeAfter  = 700 * time.Millisecond
-	maxPulls    = 4
-	pullTimeout = 30 * time.Second
-	maxHints    = 16
+	hedgeAfter = 700 * time.Millisecond
+	maxPulls   = 4
+	maxHints   = 16
 	// shunFor is how long the hints of a node are ignored after one came to nothing.
 	shunFor = 10 * time.Second
 
@@ -148,7 +145,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 			}
 		case <-poll.C:
 			s.save()
-			peer, ok := s.cfg.Table.Random()
+			peer, ok := s.randomPeer()
 			if ok {
 				start(hint{from: peer})
 			}
@@ -170,8 +167,6 @@ func (s *Syncer) save() {
 }
 
 func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
-	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
-	defer cancel()
 	log := s.cfg.Log
 	err := Pull(ctx, c, h.from, log)
 	if errors.Is(err, history.ErrConflict) {
@@ -193,19 +188,14 @@ func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
 // first call costs a key exchange and a round trip more than a later one.
 func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 	var partner transport.Contact
-	for grown := s.cfg.Log.Grown(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-grown:
-		}
-		grown = s.cfg.Log.Grown()
-		for range 3 {
+	for ctx.Err() == nil {
+		grown := s.cfg.Log.Grown()
+		for tries := 0; tries < 3 && s.cfg.Log.Size() > 0; tries++ {
 			// Changing now and then lets newcomers be told too.
 			if !partner.Addr.IsValid() || rand.IntN(64) == 0 {
-				partner, _ = s.cfg.Table.Random()
+				partner, _ = s.randomPeer()
 			}
-			if !partner.Addr.IsValid() || s.tellOne(ctx, c, partner) == nil {
+			if !partner.Addr.IsValid() || Announce(ctx, c, partner, s.cfg.Log.Size()) == nil {
 				break
 			}
 			partner = transport.Contact{}
@@ -214,11 +204,19 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 		case <-ctx.Done():
 		case <-time.After(announceGap):
 		}
+		select {
+		case <-ctx.Done():
+		case <-grown:
+		}
 	}
 }
 
-func (s *Syncer) tellOne(ctx context.Context, c routing.Caller, to transport.Contact) error {
-	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
-	defer cancel()
-	return Announce(ctx, c, to, s.cfg.Log.Size())
+// randomPeer draws evenly. The peer nearest a random point would not do: those
+// in crowded parts of the space would hardly ever be told anything.
+func (s *Syncer) randomPeer() (transport.Contact, bool) {
+	near := s.cfg.Table.Nearest(rand.Uint64(), 32)
+	if len(near) == 0 {
+		return transport.Contact{}, false
+	}
+	return near[rand.IntN(len(near))], true
 }

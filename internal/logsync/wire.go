@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -52,6 +53,10 @@ const (
 	maxCheckpoint = 4096
 	// usualCheckpoint is enough for most.
 	usualCheckpoint = 1200
+
+	// A call may take patience, and long enough for its hashes at 16 KB/s.
+	patience        = 3 * time.Second
+	patiencePerHash = 2 * time.Millisecond
 )
 
 type request struct {
@@ -72,6 +77,8 @@ func decodeRequest(body []byte) (request, error) {
 
 // call returns a reader of what follows the status in a peer's reply.
 func (q request) call(ctx context.Context, c routing.Caller, to transport.Contact, expect, limit int) (*codec.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(q.count)*patiencePerHash)
+	defer cancel()
 	reply, err := c.Do(ctx, to, transport.Ask{Body: q.encode(), Expect: expect, Limit: limit})
 	if err != nil {
 		return nil, err
