@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/history/historydisk"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/logsync"
@@ -88,7 +89,7 @@ func (p *Peer) open(cfg *Config) error {
 		return err
 	}
 	p.folder = quota
-	p.log = history.OpenLog(cfg.Root, logsync.Files{FS: quota})
+	p.log = historydisk.Open(cfg.Root, quota)
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
 	return nil
 }
