@@ -75,7 +75,7 @@ func writeMetrics(w io.Writer, s Status) {
 			if help, ok := field.Tag.Lookup(kind); ok {
 				name := field.Tag.Get("json") + suffix
 				family(name, kind, help)
-				fmt.Fprintf(w, "tracewell_%s %d\n", name, value)
+				fmt.Fprintf(w, "tracewell_%s %d\n", name, value.Interface())
 			}
 		}
 	}
