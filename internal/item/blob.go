@@ -19,7 +19,7 @@ type Blob struct {
 }
 
 // NewBlob hashes raw, which the caller must not change afterwards.
-func NewBlob(raw []byte) Blob { return Blob{sha256.Sum256(raw), raw} }
+func NewBlob(raw []byte) Blob { return Blob{hash: sha256.Sum256(raw), raw: raw} }
 
 // Hash returns the SHA-256 of the blob.
 func (b Blob) Hash() BlobHash { return b.hash }

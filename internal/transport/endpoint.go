@@ -22,6 +22,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,30 +32,6 @@ import (
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/recent"
 )
-
-// A Conn is a UDP socket. *net.UDPConn is one.
-type Conn interface {
-	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
-	WriteToUDPAddrPort(b []byte, addr netip.AddrPort) (int, error)
-	LocalAddr() net.Addr
-	Close() error
-}
-
-// Listen opens a UDP socket with buffers that hold a burst of replies.
-func Listen(addr string) (*net.UDPConn, error) {
-	local, err := net.ResolveUDPAddr("udp", addr)
-	if err != nil {
-		return nil, err
-	}
-	conn, err := net.ListenUDP("udp", local)
-	if err != nil {
-		return nil, err
-	}
-	// The system may grant less. That costs speed, and nothing else.
-	_ = conn.SetReadBuffer(4 << 20)
-	_ = conn.SetWriteBuffer(1 << 20)
-	return conn, nil
-}
 
 // Config sets up an [Endpoint]. The zero Config makes one that only calls.
 type Config struct {
@@ -79,7 +56,7 @@ type Stats struct {
 
 // An Endpoint makes and answers calls. It is safe for concurrent use.
 type Endpoint struct {
-	conn     Conn
+	socket   *socket
 	public   PublicKey
 	exchange *ecdh.PrivateKey
 	caller   [32]byte      // the public half of exchange
@@ -114,7 +91,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails
 	}
 	e := &Endpoint{
-		conn:        conn,
+		socket:      newSocket(conn),
 		public:      PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
 		exchange:    exchangeKey(cfg.Key),
 		upload:      newLimiter(cfg.UploadLimit),
@@ -160,7 +137,7 @@ func (e *Endpoint) RTT(addr netip.AddrPort) (time.Duration, bool) {
 // Close ends every call, closes the socket, and waits for the handlers.
 func (e *Endpoint) Close() error {
 	e.stop()
-	err := e.conn.Close()
+	err := e.socket.Close()
 	e.mu.Lock()
 	streams := e.streams
 	e.streams = nil
@@ -185,12 +162,13 @@ func (e *Endpoint) remember(addr netip.AddrPort, s session) {
 	e.sessions.Put(addr, s)
 }
 
-// send writes one datagram. A failure is the same to the protocol as a loss.
+// send writes a datagram, or a train of them of which all but the last are
+// full. A failure is the same to the protocol as a loss.
 func (e *Endpoint) send(packet []byte, to netip.AddrPort, class Class) {
 	if e.upload != nil && !e.upload.AllowN(time.Now(), len(packet)) {
 		return
 	}
-	if _, err := e.conn.WriteToUDPAddrPort(packet, to); err != nil {
+	if e.socket.write(packet, to) != nil {
 		return
 	}
 	e.sent.Add(uint64(len(packet)))
@@ -200,18 +178,19 @@ func (e *Endpoint) send(packet []byte, to netip.AddrPort, class Class) {
 }
 
 func (e *Endpoint) receive() {
-	buf := make([]byte, MaxDatagram+1)
 	for e.ctx.Err() == nil {
-		n, from, err := e.conn.ReadFromUDPAddrPort(buf)
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		train, size, from, err := e.socket.read()
+		if errors.Is(err, net.ErrClosed) {
 			return
-		case err != nil:
-			// Some systems report an earlier send's ICMP error here.
-			time.Sleep(time.Millisecond)
-		case n >= headerSize && n <= MaxDatagram:
-			e.received.Add(uint64(n))
-			e.dispatch(buf[:n], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
+		} else if err != nil {
+			time.Sleep(time.Millisecond) // some systems report an earlier send's ICMP error here
+			continue
+		}
+		e.received.Add(uint64(len(train)))
+		for packet := range slices.Chunk(train, max(size, 1)) {
+			if len(packet) >= headerSize && len(packet) <= MaxDatagram {
+				e.dispatch(packet, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
+			}
 		}
 	}
 }

@@ -30,8 +30,14 @@ type transfer struct {
 	due    time.Time // ranks transfers: when the queue would be sent if it had the link to itself
 	active time.Time // when it last sent or was pulled
 	sent   int       // pieces, repeats too
-	// reported is what sent was at the caller's last report of speed.
-	reported int
+	sample sample
+}
+
+// A sample is what a transfer has sent since its caller last reported a speed.
+type sample struct {
+	start, end  time.Time
+	own         int // pieces of this transfer
+	first, last int // sender.sent at start and end
 }
 
 // A sender paces all long replies together. It sends the transfer that is due
@@ -43,6 +49,7 @@ type sender struct {
 
 	mu        sync.Mutex
 	link      uplink
+	sent      int // pieces of all transfers
 	transfers map[transferID]*transfer
 }
 
@@ -150,10 +157,19 @@ func (s *sender) done(id transferID, speed int) {
 
 // report passes on a caller's word, if it has been sent enough to know.
 func (s *sender) report(t *transfer, speed int) {
-	if speed > 0 && t.sent-t.reported >= speedSample {
-		t.reported = t.sent
-		s.link.report(speed)
+	m := t.sample
+	if speed <= 0 || m.own < speedSample {
+		return
 	}
+	t.sample = sample{}
+	// The caller saw only its share of a link that other replies used too.
+	all := m.last - m.first
+	arrived := max(speed, int(min(int64(speed)*int64(all)/int64(m.own), int64(s.link.pace()))))
+	// What arrives as fast as it was sent does not show that the link is slow.
+	if timeFor(all*dataPayload, arrived)*7/8 < m.end.Sub(m.start) {
+		arrived = max(arrived, s.link.speed)
+	}
+	s.link.report(arrived)
 }
 
 func (s *sender) enqueue(t *transfer, first, count int) {
@@ -205,15 +221,36 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 		first.queued[seq] = false
 	}
 	first.queue = first.queue[len(taken):]
+	m := &first.sample
+	if m.own == 0 {
+		m.start, m.first = now, s.sent
+	}
 	first.sent += len(taken)
+	s.sent += len(taken)
+	m.own, m.end, m.last = m.own+len(taken), now, s.sent
 	first.active = now
 	return first, taken, pace, true
 }
 
+var trains = sync.Pool{New: func() any { return new([maxTrain * MaxDatagram]byte) }}
+
+// transmit seals pieces end to end, and sends them in as few trains as it can.
+func (s *sender) transmit(t *transfer, seqs []int) {
+	buf := trains.Get().(*[maxTrain * MaxDatagram]byte)
+	defer trains.Put(buf)
+	n := 0
+	for i, seq := range seqs {
+		n += len(t.seal.data(buf[n:], seq, cut(t.body, seq, dataPayload)))
+		if n%MaxDatagram != 0 || i == len(seqs)-1 {
+			s.e.send(buf[:n], t.id.from, t.class)
+			n = 0
+		}
+	}
+}
+
 func (s *sender) run() {
 	var (
-		buf  [MaxDatagram]byte
-		seqs [32]int
+		seqs [maxTrain]int
 		free time.Time // when the link will have sent all that it was given
 	)
 	timer := time.NewTimer(keepReply)
@@ -236,9 +273,7 @@ func (s *sender) run() {
 			}
 			continue
 		}
-		for _, seq := range taken {
-			s.e.send(t.seal.data(buf[:], seq, cut(t.body, seq, dataPayload)), t.id.from, t.class)
-		}
+		s.transmit(t, taken)
 		if free.Before(now) {
 			free = now
 		}

@@ -307,3 +307,40 @@ func BenchmarkLoopback(b *testing.B) {
 		})
 	}
 }
+
+func TestBacklogDoesNotTalkTheLinkDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, client, to := pair(t, link(100, netsim.Path{Delay: 5 * time.Millisecond}), serveContent)
+		var wg sync.WaitGroup
+		for range 3 {
+			wg.Go(func() {
+				for range 10 {
+					if _, err := client.Call(t.Context(), to, sized(1<<20)); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		wg.Wait()
+		if speed, _ := server.Load(); speed < 80e6/8 {
+			t.Errorf("a 100 Mbit/s link is taken for %d Mbit/s", speed*8/1e6)
+		}
+	})
+}
+
+func TestRealSockets(t *testing.T) {
+	open := func(cfg transport.Config) (*transport.Endpoint, transport.Contact) {
+		conn, err := transport.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		e := transport.New(conn, cfg)
+		t.Cleanup(func() { e.Close() })
+		return e, transport.Contact{ID: e.ID(), Addr: netip.MustParseAddrPort(conn.LocalAddr().String())}
+	}
+	_, to := open(transport.Config{Handler: transport.HandlerFunc(serveContent)})
+	client, _ := open(transport.Config{})
+	for _, size := range []int{3000, 2390, 2391, 1 << 20} {
+		fetchAndCompare(t, client, to, size)
+	}
+}

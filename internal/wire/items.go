@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -32,6 +33,9 @@ func NewItemWriter(have []item.BlobHash) *ItemWriter {
 func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 	w.frame = binary.AppendUvarint(AppendKey(w.frame[:0], rec.Key), rec.Block)
 	w.frame = binary.AppendUvarint(codec.AppendBytes(w.frame, stub), uint64(len(rec.Parts)))
+	if _, size := (Read{}).Sizes(rec.Parts); len(w.reply)+len(w.frame)+size > cap(w.reply) {
+		w.reply = slices.Grow(w.reply, len(w.reply)+2*len(w.frame)+size) // append would copy it far more often
+	}
 	w.reply = codec.AppendBytes(w.reply, w.frame)
 	for _, p := range rec.Parts {
 		w.frame = appendPart(w.frame[:0], p, w.place)
