@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/report"
@@ -20,6 +21,7 @@ var (
 	pattern = flag.String("workload", "small/*", "folders to simulate: a pattern, absolute or relative to workloads/")
 	seeds   = flag.Int("seeds", 1, "how many seeds to run, counting up from the first")
 	seed    = flag.Uint64("seed", 0, "the first seed, in place of each scenario's")
+	tick    = flag.Duration("tick", time.Millisecond, "packets arrive on whole ticks: a longer one is faster, and adds to every delay")
 	out     = flag.String("out", "", "keep each run's history, report and log below this folder")
 )
 
@@ -55,7 +57,7 @@ func simulate(t *testing.T, w *workload.Workload, results string) *report.Report
 	}
 	defer file.Close()
 	log := slog.New(slog.NewTextHandler(file, nil))
-	r, err := lab.Run(t.Context(), w, world.NewSim(w.Seed, log), results, log)
+	r, err := lab.Run(t.Context(), w, world.NewSim(w.Seed, *tick, log), results, log)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -161,7 +161,7 @@ func (c *Conn) arrive(p *packet) {
 	case !ok:
 		c.stats.Overflowed++
 		p.free()
-	case c.inLine == 0 && (done <= now || c.socket != nil && done <= now+tick):
+	case c.inLine == 0 && (done <= now || c.socket != nil && done <= now+c.network.tick):
 		// A real packet was held to a whole tick by its sender already.
 		c.deliver(p)
 	default:

@@ -10,7 +10,7 @@ import (
 type Lateness [12]uint64
 
 func (l *Lateness) observe(late time.Duration, packets int) {
-	l[min(bits.Len64(uint64(late/tick)), len(l)-1)] += uint64(packets)
+	l[min(bits.Len64(uint64(late.Milliseconds())), len(l)-1)] += uint64(packets)
 }
 
 // Add counts the packets of other as well.
@@ -28,8 +28,8 @@ func (l *Lateness) Within(share float64) time.Duration {
 	}
 	for i, n := range l {
 		if seen += n; float64(seen) >= share*float64(total) {
-			return tick << i
+			return time.Millisecond << i
 		}
 	}
-	return tick << len(l)
+	return time.Millisecond << len(l)
 }

@@ -162,3 +162,29 @@ func TestRealSocketsAreDelayed(t *testing.T) {
 		t.Errorf("arrived after %v, before the path's %v", took, delay)
 	}
 }
+
+// BenchmarkPacket is the cost of one full packet on the wan model, among 10,000 sockets in memory.
+func BenchmarkPacket(b *testing.B) {
+	const sockets = 10_000
+	n := netsim.New(netsim.WAN{Seed: 1}, 1)
+	conns := make([]*netsim.Conn, sockets)
+	var readers sync.WaitGroup
+	for i := range conns {
+		conns[i] = listen(b, n, i)
+		readers.Go(func() {
+			for buf, err := make([]byte, 1400), error(nil); err == nil; {
+				_, _, err = conns[i].ReadFromUDPAddrPort(buf)
+			}
+		})
+	}
+	packet := make([]byte, 1200)
+	for i := 0; b.Loop(); i++ {
+		if _, err := conns[i%sockets].WriteToUDPAddrPort(packet, host(i*7%sockets)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for _, c := range conns {
+		c.Close()
+	}
+	readers.Wait()
+}

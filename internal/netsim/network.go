@@ -26,6 +26,7 @@ import (
 type Network struct {
 	seed    uint64
 	epoch   time.Time
+	tick    time.Duration // the step in which packets move
 	model   atomic.Pointer[Model]
 	blocked atomic.Pointer[func(from, to netip.AddrPort) bool]
 	wheels  []wheel
@@ -33,9 +34,13 @@ type Network struct {
 }
 
 // New returns a network whose random losses follow from seed.
-func New(model Model, seed uint64) *Network {
+func New(model Model, seed uint64) *Network { return NewCoarse(model, seed, time.Millisecond) }
+
+// NewCoarse returns a network whose packets move on whole ticks, so each is up
+// to a tick late. A longer tick makes larger batches, and a faster simulation.
+func NewCoarse(model Model, seed uint64, tick time.Duration) *Network {
 	const maxWheels = 16
-	n := &Network{seed: seed, epoch: time.Now(), wheels: make([]wheel, min(runtime.GOMAXPROCS(0), maxWheels))}
+	n := &Network{seed: seed, epoch: time.Now(), tick: tick, wheels: make([]wheel, min(runtime.GOMAXPROCS(0), maxWheels))}
 	for i := range n.wheels {
 		n.wheels[i].network = n
 	}

@@ -49,7 +49,7 @@ type Site struct {
 	Extra time.Duration
 }
 
-// WAN is the world-wide network of volunteers' lines that docs/lab.md describes.
+// WAN is the world-wide network of volunteers' lines that docs/workloads.md describes.
 type WAN struct{ Seed uint64 }
 
 // SiteOf draws the site of a socket, which it shares with all at its IP address.

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// tick is the step in which packets move.
-const tick = time.Millisecond
-
 // A wheel holds packets until their tick, with one timer for all of them.
 type wheel struct {
 	network *Network
@@ -27,6 +24,7 @@ type slot struct {
 
 // add holds p until the first tick that is after now and not before p.due.
 func (w *wheel) add(p *packet, now time.Duration) {
+	tick := w.network.tick
 	at := (max(p.due, now+1) + tick - 1).Truncate(tick)
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -19,6 +19,7 @@ const (
 	packetDone  = 0x13
 	packetIntro = 0x14
 	packetData  = 0x15
+	packetReset = 0x18
 
 	callOffset    = 1
 	pieceOffset   = 17
@@ -28,7 +29,7 @@ const (
 const (
 	dripBytesPerSecond = 2000
 	// dripBacklog bounds the pieces of one reply that wait. The caller pulls the others again.
-	dripBacklog = 32
+	dripBacklog = 128
 	dripCalls   = 1024
 )
 
@@ -78,10 +79,19 @@ func (c *dripConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 
 // WriteToUDPAddrPort holds back the pieces of long replies to those calls.
 func (c *dripConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	if (b[0] == packetIntro || b[0] == packetData) && c.hold(b, to) {
+	if (b[0] == packetIntro || b[0] == packetData) && c.hold(b, to) || b[0] == packetReset && c.dripping(b) {
 		return len(b), nil
 	}
 	return c.Conn.WriteToUDPAddrPort(b, to)
+}
+
+// dripping reports whether pieces of a packet's call are waiting. The peer
+// inside thinks that it sent them long ago, and resets a call that pulls them again.
+func (c *dripConn) dripping(b []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d, known := c.calls.Get(binary.BigEndian.Uint64(b[callOffset:]))
+	return known && len(d.waiting) > 0
 }
 
 // hold reports whether it has taken charge of a piece.

@@ -20,32 +20,41 @@ type Census struct {
 	Foreign []record.Foreign
 	// Hosts counts, for each item, the distinct hosts with a sound copy.
 	Hosts []int
+	// Served counts the hosts of all the peers in [Fleet.Serving] in the same way.
+	Served []int
 }
 
-// Census reads every byte on the disks of the honest running peers, and
-// compares it with the catalog. It asks no peer anything.
+// Census reads every byte on the disks of the peers that serve what they hold,
+// and compares it with the catalog. It asks no peer anything.
 func (f *Fleet) Census(truth *catalog.Catalog) (*Census, error) {
 	c := &Census{Held: map[int][]catalog.ID{}}
+	served := map[int][]catalog.ID{}
 	var mu sync.Mutex
-	err := f.each(f.Honest(), func(m *member) error {
+	err := f.each(f.Serving(), func(m *member) error {
 		held, foreign, err := f.walk(m.spec.Index, truth)
 		mu.Lock()
 		defer mu.Unlock()
-		c.Held[m.spec.Index], c.Foreign = held, append(c.Foreign, foreign...)
+		if served[m.spec.Index] = held; f.honest(m) {
+			c.Held[m.spec.Index], c.Foreign = held, append(c.Foreign, foreign...)
+		}
 		return err
 	})
-	c.Hosts = make([]int, truth.Len())
-	lastHost := slices.Repeat([]int{-1}, len(c.Hosts))
-	for _, peer := range slices.Sorted(maps.Keys(c.Held)) { // a host's peers are adjacent
+	c.Hosts, c.Served = f.countHosts(c.Held, truth.Len()), f.countHosts(served, truth.Len())
+	return c, err
+}
+
+func (f *Fleet) countHosts(held map[int][]catalog.ID, items int) []int {
+	hosts, lastHost := make([]int, items), slices.Repeat([]int{-1}, items)
+	for _, peer := range slices.Sorted(maps.Keys(held)) { // a host's peers are adjacent
 		host := f.members[peer].spec.Host
-		for _, id := range c.Held[peer] {
+		for _, id := range held[peer] {
 			if lastHost[id] != host {
 				lastHost[id] = host
-				c.Hosts[id]++
+				hosts[id]++
 			}
 		}
 	}
-	return c, err
+	return hosts
 }
 
 func (f *Fleet) walk(peer int, truth *catalog.Catalog) (held []catalog.ID, foreign []record.Foreign, err error) {

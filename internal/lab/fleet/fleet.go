@@ -255,8 +255,12 @@ func (f *Fleet) IsHonest(addr netip.AddrPort) bool {
 
 func (f *Fleet) honest(m *member) bool { return m.spec.Behaviour == workload.Honest || !f.lying.Load() }
 
-// Honest returns the honest peers that run.
-func (f *Fleet) Honest() []int { return f.where(f.honest) }
+// serves reports whether a peer hands out what it holds. A misrouter does, so
+// repair rightly counts its copies, though the sweep does not.
+func (f *Fleet) serves(m *member) bool { return f.honest(m) || m.spec.Behaviour == workload.Misroute }
+
+// Serving returns the running peers that are honest or only misroute.
+func (f *Fleet) Serving() []int { return f.where(f.serves) }
 
 // Contacts returns the peers that run.
 func (f *Fleet) Contacts() []transport.Contact {

@@ -7,7 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/node"
 )
 
-// Totals sums up the honest peers that run.
+// Totals sums up the peers in [Fleet.Serving].
 type Totals struct {
 	// Items counts the items that they say they hold.
 	Items int64
@@ -19,7 +19,7 @@ type Totals struct {
 func (f *Fleet) Measure() Totals {
 	var items, known atomic.Int64
 	f.eachRunning(f.All(), func(m *member) {
-		if f.measure(m); m.life != nil && f.honest(m) {
+		if f.measure(m); m.life != nil && f.serves(m) {
 			items.Add(int64(m.life.last.Items))
 			known.Add(int64(m.life.last.Known))
 		}

@@ -153,8 +153,10 @@ func (r *run) traffic(ctx context.Context) error {
 // watchUsage measures the peers often enough to see a folder that swells and shrinks again.
 func (r *run) watchUsage() {
 	const shortest, measurements = 5 * time.Second, 200
-	for sleep(r.watching, max(shortest, r.plan.End()/measurements)) == nil {
-		r.fleet.Measure()
+	for n := 1; sleep(r.watching, max(shortest, r.plan.End()/measurements)) == nil; n++ {
+		if totals := r.fleet.Measure(); n%6 == 0 {
+			r.log.Info("running", "at", time.Since(r.start).Round(time.Second), "of", r.plan.End().Round(time.Second), "copies", totals.Items)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/item"
@@ -17,8 +18,10 @@ const (
 	forever    = time.Duration(math.MaxInt64)
 	// joinPatience bounds the wait for tables of peers to fill.
 	joinPatience = 2 * time.Minute
-	// loadPatience is how long the load may go without progress before it is over, or has failed.
+	// loadPatience is how long the load may go without progress before it has failed.
 	loadPatience = 2 * time.Minute
+	// copyPatience is how long it may go without a new copy before it is over.
+	copyPatience = 45 * time.Second
 )
 
 func (r *run) load(ctx context.Context) error {
@@ -34,7 +37,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.awaitStored(ctx); err != nil {
 		return err
 	}
-	if _, err := r.awaitCopies(ctx, forever, loadPatience); err != nil {
+	if _, err := r.awaitCopies(ctx, forever, copyPatience); err != nil {
 		return err
 	}
 	if r.plan.BlockInterval() == 0 {
@@ -46,7 +49,7 @@ func (r *run) load(ctx context.Context) error {
 // awaitJoins waits until honest peers know, on average, nearly as many peers as there are.
 func (r *run) awaitJoins(ctx context.Context) error {
 	const enough = 0.95
-	want := enough * float64(len(r.fleet.Honest())) * float64(r.plan.Peers-1)
+	want := enough * float64(len(r.fleet.Serving())) * float64(r.plan.Peers-1)
 	began := time.Now()
 	for float64(r.fleet.Measure().Known) < want && time.Since(began) < joinPatience {
 		if err := sleep(ctx, poll); err != nil {
@@ -80,7 +83,7 @@ func (r *run) awaitStored(ctx context.Context) error {
 	return nil
 }
 
-// awaitCopies returns a census once every stored item has all its copies, or
+// awaitCopies returns a census once every published item has all its copies, or
 // limit has passed, or no peer has gained an item for patience. A census reads
 // every disk, so one is taken only when the peers' own counts stand still.
 func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*fleet.Census, error) {
@@ -91,10 +94,10 @@ func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*
 		if now := r.fleet.Measure().Items; now != items {
 			items, changed, lull = now, time.Now(), shortestLull
 		}
-		want := min(item.Copies, r.fleet.Hosts(r.fleet.Honest()))
+		want := min(item.Copies, r.fleet.Hosts(r.fleet.Serving()))
 		if time.Since(changed) >= lull && items >= int64(want*r.truth.Len()) {
 			census, err := r.fleet.Census(r.truth)
-			if err != nil || r.fewestCopies(census) >= want {
+			if err != nil || slices.Min(census.Served) >= want {
 				return census, err
 			}
 			lull = 2 * time.Since(changed)
@@ -104,15 +107,6 @@ func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*
 		}
 	}
 	return r.fleet.Census(r.truth)
-}
-
-func (r *run) fewestCopies(census *fleet.Census) int {
-	fewest := math.MaxInt
-	for _, block := range r.feed.storedBlocks() {
-		c := census.Copies(r.truth, block)
-		fewest = min(fewest, c.Bundle, c.Locator)
-	}
-	return fewest
 }
 
 func (r *run) settleAndSweep(ctx context.Context) error {

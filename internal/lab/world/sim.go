@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/disk/disktest"
@@ -22,9 +23,9 @@ type Sim struct {
 	disks   sync.Map // peer's index to *memDisk
 }
 
-// NewSim returns a world whose peers all write to one log.
-func NewSim(seed uint64, log *slog.Logger) *Sim {
-	return &Sim{network: netsim.New(netsim.LAN(), seed), log: log}
+// NewSim returns a world whose packets move on whole ticks, and whose peers all write to one log.
+func NewSim(seed uint64, tick time.Duration, log *slog.Logger) *Sim {
+	return &Sim{network: netsim.NewCoarse(netsim.LAN(), seed, tick), log: log}
 }
 
 // Simulated implements [World].

@@ -1,0 +1,158 @@
+package dishonest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+const (
+	shardBits = 4
+	partSize  = 10_000
+)
+
+var (
+	read       = wire.Read{Key: item.BundleKey(1), To: 2}
+	nearest    = wire.Nearest{Point: 7, Count: 8}
+	honestPeer = transport.Contact{ID: 7, Addr: netip.MustParseAddrPort("10.1.0.1:1")}
+	accomplice = transport.Contact{ID: 9, Addr: netip.MustParseAddrPort("10.1.0.2:1")}
+)
+
+// truth is what an honest peer that holds every item would say.
+func truth(request []byte) []byte {
+	if q, err := wire.DecodeRead(request); err == nil {
+		part := item.PackedPart{Data: bytes.Repeat([]byte{byte(q.Key.Block())}, partSize)}
+		return q.EncodeParts([]byte("proof"), []item.PackedPart{part, part})
+	}
+	if wire.Type(request[0]) == holdings.TypeSummary {
+		return (&holdings.Summary{Claims: []holdings.Claim{{Shard: 3}}}).Append(nil)
+	}
+	return wire.AppendContacts(nil, slices.Repeat([]transport.Contact{honestPeer}, nearest.Count))
+}
+
+// against runs a test in a bubble, with a function that calls a peer which has a behaviour.
+func against(t *testing.T, b workload.Behaviour, test func(t *testing.T, call func([]byte) ([]byte, error))) {
+	synctest.Test(t, func(t *testing.T) {
+		network := netsim.New(netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1)
+		theirs, err1 := network.Listen(plan.BridgeAddr(), netsim.Peer)
+		ours, err2 := network.Listen(plan.ClientAddr(0), netsim.Client)
+		if err := errors.Join(err1, err2); err != nil {
+			t.Fatal(err)
+		}
+		config := peer.Config{Root: &history.Root{ShardBits: shardBits}, Conn: theirs}
+		actor := Infect(&config, Config{
+			Behaviour: b, Dead: plan.DeadAddr, Accomplices: func() []transport.Contact { return []transport.Contact{accomplice} },
+		})
+		server := transport.New(config.Conn, transport.Config{Handler: config.Wrap(transport.HandlerFunc(
+			func(_ context.Context, req transport.Request) transport.Response {
+				return transport.Response{Body: truth(req.Body)}
+			}))})
+		defer server.Close()
+		client := transport.New(ours, transport.Config{})
+		defer client.Close()
+		call := func(request []byte) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			reply, err := client.Call(ctx, transport.Contact{Addr: plan.BridgeAddr()}, request)
+			return reply.Body, err
+		}
+		truthful := func(request []byte) {
+			start := time.Now()
+			if reply, err := call(request); !bytes.Equal(reply, truth(request)) || time.Since(start) > time.Second {
+				t.Errorf("request %#x got %d bytes after %v, and not the truth at once: %v", request[0], len(reply), time.Since(start), err)
+			}
+		}
+		truthful(read.Encode())
+		if actor.SetLying(true); b == workload.Misroute {
+			truthful(read.Encode())
+		} else {
+			truthful(nearest.Encode())
+		}
+		test(t, call)
+	})
+}
+
+func TestJunkIsNeverTheTruth(t *testing.T) {
+	against(t, workload.Junk, func(t *testing.T, call func([]byte) ([]byte, error)) {
+		var changed, shorter, swapped int
+		for i := range uint64(200) {
+			q, other := read, read
+			q.Key, other.Key = item.BundleKey(1+i%2), item.BundleKey(2-i%2)
+			reply, err := call(q.Encode())
+			switch want := truth(q.Encode()); {
+			case err != nil || bytes.Equal(reply, want):
+				t.Fatalf("reply %d is true, or failed: %v", i, err)
+			case bytes.Equal(reply, truth(other.Encode())):
+				swapped++
+			case len(reply) < len(want):
+				shorter++
+			default:
+				changed++
+			}
+		}
+		if min(changed, shorter, swapped) < 20 {
+			t.Errorf("%d replies were changed, %d shorter and %d another block's", changed, shorter, swapped)
+		}
+	})
+}
+
+func TestStallKeepsTheCallerWaiting(t *testing.T) {
+	against(t, workload.Stall, func(t *testing.T, call func([]byte) ([]byte, error)) {
+		if _, err := call(read.Encode()); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the read ended with %v", err)
+		}
+	})
+}
+
+func TestDripSendsTheTruthSlowly(t *testing.T) {
+	against(t, workload.Drip, func(t *testing.T, call func([]byte) ([]byte, error)) {
+		start := time.Now()
+		reply, err := call(read.Encode())
+		rate := float64(len(reply)) / time.Since(start).Seconds()
+		if !bytes.Equal(reply, truth(read.Encode())) || rate < 0.8*dripBytesPerSecond || rate > 1.1*dripBytesPerSecond {
+			t.Errorf("%d bytes at %.0f a second: %v", len(reply), rate, err)
+		}
+	})
+}
+
+func TestOnlyForgetClaimsWhatItWithholds(t *testing.T) {
+	for b, claims := range map[workload.Behaviour]int{workload.Deny: 0, workload.Forget: 1} {
+		against(t, b, func(t *testing.T, call func([]byte) ([]byte, error)) {
+			reply, _ := call(read.Encode())
+			if answer, err := wire.DecodeAnswer(reply); err != nil || answer.Status != wire.StatusNotHere {
+				t.Errorf("%s answers a read with %+v: %v", b, answer, err)
+			}
+			reply, _ = call(holdings.SummaryRequest{}.Append(nil))
+			if summary, err := holdings.ParseSummary(reply, shardBits); err != nil || len(summary.Claims) != claims {
+				t.Errorf("%s sums up its holdings as %+v: %v", b, summary, err)
+			}
+		})
+	}
+}
+
+func TestMisrouteNamesNoHonestPeer(t *testing.T) {
+	against(t, workload.Misroute, func(t *testing.T, call func([]byte) ([]byte, error)) {
+		for _, request := range [][]byte{nearest.Encode(), wire.SliceOf(nearest.Point, 4).Encode()} {
+			reply, _ := call(request)
+			named, err := wire.DecodeContacts(reply)
+			if len(named) != nearest.Count || slices.Contains(named, honestPeer) || !slices.Contains(named, accomplice) {
+				t.Errorf("named %v: %v", named, err)
+			}
+		}
+	})
+}
