@@ -105,15 +105,17 @@ func (r *Repairer) audit(ctx context.Context, p *partner, a audit.Audit) bool {
 	remote := r.remote(p)
 	p.auditing = true
 	r.audits.running++
-	r.start(ctx, func() func() {
+	r.startQuiet(ctx, func() func() bool {
 		err := a.Run(ctx, r.cfg.Fetcher, remote)
-		return func() {
+		return func() bool {
+			before, waited := p.record, r.audits.running == maxAudits
 			r.audits.running--
 			p.auditing, p.auditedAt = false, time.Now()
 			for k, covered := range a.Covers() {
 				p.shown[k] = p.shown[k] || err == nil && covered
 			}
 			r.judge(p, err)
+			return err != nil || p.record != before || waited
 		}
 	})
 	return true

@@ -44,9 +44,9 @@ type Config struct {
 }
 
 const (
-	// leastPause and writePause are the least time between two plans: after
-	// news from other peers, and after a write, of which there are many.
-	leastPause = 200 * time.Millisecond
+	// A plan waits for more news to gather: leastPause after any from other
+	// peers, and writePause after a write, of which there are many.
+	leastPause = 250 * time.Millisecond
 	writePause = time.Second
 	// longestPause bounds how late a change goes unseen that nothing signals,
 	// such as a far newcomer in the table.
@@ -80,7 +80,7 @@ type Repairer struct {
 	stats     Stats
 
 	jobs     sync.WaitGroup
-	outcomes chan func()
+	outcomes chan func() bool
 	pulling  chan struct{} // a slot for each pull in flight
 }
 
@@ -94,7 +94,7 @@ func New(cfg Config) *Repairer {
 		partners:  map[transport.ID]*partner{},
 		audits:    auditor{calmSince: time.Now()},
 		inspector: inspector{rebuilt: map[item.Shard]bool{}},
-		outcomes:  make(chan func()),
+		outcomes:  make(chan func() bool),
 		pulling:   make(chan struct{}, maxPulls),
 	}
 }
@@ -108,9 +108,9 @@ func (r *Repairer) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	soon := func(pause time.Duration) {
-		if at := r.now.Add(pause); at.Before(r.wake) {
+		if at := time.Now().Add(pause); at.Before(r.wake) {
 			r.wake = at
-			timer.Reset(time.Until(at))
+			timer.Reset(pause)
 		}
 	}
 	for {
@@ -121,8 +121,9 @@ func (r *Repairer) Run(ctx context.Context) {
 			r.plan(ctx)
 			timer.Reset(max(time.Until(r.wake), leastPause))
 		case apply := <-r.outcomes:
-			apply()
-			soon(leastPause)
+			if apply() {
+				soon(leastPause)
+			}
 		case <-r.cfg.Member.Changed():
 			soon(leastPause)
 		case <-r.desk.called:
@@ -136,8 +137,19 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 }
 
-// start runs a job, and then applies its outcome in Run's goroutine.
+// start runs a job, applies its outcome in Run's goroutine, and has a new plan made.
 func (r *Repairer) start(ctx context.Context, job func() (apply func())) {
+	r.startQuiet(ctx, func() func() bool {
+		apply := job()
+		return func() bool {
+			apply()
+			return true
+		}
+	})
+}
+
+// startQuiet is start for a job whose outcome says whether it calls for a new plan.
+func (r *Repairer) startQuiet(ctx context.Context, job func() (apply func() bool)) {
 	r.jobs.Go(func() {
 		select {
 		case r.outcomes <- job():

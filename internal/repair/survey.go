@@ -8,11 +8,13 @@ import (
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
 // A survey is how one shard stands, as of the present plan.
 type survey struct {
+	near nearCache
 	// held is all that this peer has of it, and size the bytes of a whole copy.
 	held holdings.Contents
 	size int64
@@ -43,6 +45,20 @@ const (
 	leastHandOver = 5
 )
 
+// A nearCache keeps the peers nearest to a shard while the table stands still.
+type nearCache struct {
+	contacts []transport.Contact
+	reach    int
+	version  uint64
+}
+
+func (c *nearCache) get(table *routing.Table, point uint64, reach int) []transport.Contact {
+	if version := table.Version(); version != c.version || reach > c.reach {
+		*c = nearCache{table.Nearest(point, reach), reach, version}
+	}
+	return c.contacts[:min(reach, len(c.contacts))]
+}
+
 // survey finds who has a shard, and on whom it belongs.
 func (r *Repairer) survey(s *shard, radius uint64) {
 	r.weigh(s)
@@ -50,7 +66,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	var nearest []transport.Contact
 	var chosen []transport.Contact
 	for reach := firstReach; ; reach *= 4 {
-		nearest = r.cfg.Table.Nearest(point, reach)
+		nearest = s.near.get(r.cfg.Table, point, reach)
 		if chosen = r.walk(s, point, nearest, target); len(chosen) == target || len(nearest) < reach || reach == lastReach {
 			break
 		}

@@ -18,12 +18,15 @@ import (
 // and an [item.Verifier].
 type Chain struct {
 	*history.Builder
-	bundleSize, locators int
-	blobs                []item.Blob
+	// BundleSize gives the size of a block's bundle. It must not change for a block that is published.
+	BundleSize func(block uint64) int
+
+	locators int
+	blobs    []item.Blob
 }
 
 func newChain(bundleSize, locators int) *Chain {
-	c := &Chain{Builder: historytest.NewBuilder(header(0)), bundleSize: bundleSize, locators: locators}
+	c := &Chain{Builder: historytest.NewBuilder(header(0)), BundleSize: func(uint64) int { return bundleSize }, locators: locators}
 	for i := range uint64(8) {
 		c.blobs = append(c.blobs, item.NewBlob(noise(^i, min(bundleSize/4, item.MaxBlobSize))))
 	}
@@ -58,7 +61,7 @@ func (c *Chain) part(key item.Key, block uint64) item.Part {
 	if key.Kind == item.Locator {
 		return item.Part{Data: noise(block, 200)}
 	}
-	return item.Part{Data: noise(block, c.bundleSize), Blobs: []item.Blob{c.blobs[block%uint64(len(c.blobs))]}}
+	return item.Part{Data: noise(block, c.BundleSize(block)), Blobs: []item.Blob{c.blobs[block%uint64(len(c.blobs))]}}
 }
 
 // Items returns a block's bundle, and then its locators.
