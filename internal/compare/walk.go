@@ -32,7 +32,8 @@ func traces(where string, verified, claimed any) *Difference {
 	switch {
 	case flat:
 		return elements(where, verified, claimed, func(i int, v, c any) *Difference {
-			return fields(within(where, fmt.Sprint("frame ", i)), v, c, "type", "traceAddress", "action", "subtraces", "error", "result")
+			keys := []string{"type", "traceAddress", "action", "subtraces", "error", "result"}
+			return fields(within(where, fmt.Sprint("frame ", i)), v, c, stated(c, keys, "blockHash", "blockNumber", "transactionHash", "transactionPosition")...)
 		})
 	case has(verified, "structLogs"):
 		if d := elements(within(where, "structLogs"), field(verified, "structLogs"), field(claimed, "structLogs"), func(i int, v, c any) *Difference {
@@ -138,12 +139,12 @@ func values(where, key string, verified, claimed any) *Difference {
 	return &Difference{where, show(verified), show(claimed)}
 }
 
-// members compares objects whose keys may be addresses or slots, in any spelling.
+// members compares objects whose keys may be addresses, slots or selectors, in any spelling.
 func members(where string, verified, claimed object) *Difference {
 	spelt := object{}
 	for _, key := range slices.Sorted(maps.Keys(claimed)) {
 		name := key
-		if digits := strings.TrimPrefix(strings.ToLower(key), "0x"); len(digits) >= 8 && isHex(digits) {
+		if digits := strings.TrimPrefix(strings.ToLower(key), "0x"); len(digits) >= 8 && isHex(digits[:8]) {
 			name = "0x" + digits
 		}
 		if _, twice := spelt[name]; twice {

@@ -13,13 +13,17 @@ import (
 type BlockTag struct {
 	number *uint64
 	hash   *larchain.Hash
+	final  bool
 }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (t *BlockTag) UnmarshalText(text []byte) error {
 	*t = BlockTag{}
 	switch string(text) {
-	case "latest", "pending", "safe", "finalized":
+	case "latest", "pending":
+		return nil
+	case "safe", "finalized":
+		t.final = true
 		return nil
 	case "earliest":
 		t.number = new(uint64)
@@ -46,7 +50,11 @@ func (t BlockTag) String() string {
 
 // Resolve returns the number of the block that the tag names.
 func (t BlockTag) Resolve(ctx context.Context, b query.Backend) (uint64, error) {
+	// A light client has only final blocks. A full node has newer ones too.
+	node, hasNewer := b.(interface{ Final() uint64 })
 	switch {
+	case t.final && hasNewer:
+		return node.Final(), nil
 	case t.number != nil:
 		return *t.number, nil
 	case t.hash == nil:

@@ -34,7 +34,7 @@ export const nameOf = (hex) => labels.get(hex) ?? short(hex);
 /** Shows an address in brief, with a colour of its own so that the eye can follow it. */
 export function address(hex) {
   const element = el("span.address", { title: hex }, nameOf(hex));
-  element.style.setProperty("--hue", parseInt(hex.slice(-6), 16) % 360);
+  element.style.setProperty("--hue", 110 + (parseInt(hex.slice(-6), 16) % 220)); // never red, which means failure
   return element;
 }
 

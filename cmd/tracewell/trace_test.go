@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/light/lighttest"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"tracewell": func() {
+		code := run()
+		if code != 0 {
+			fmt.Fprintln(os.Stderr, "exit status", code) // scripts see only whether it is 0
+		}
+		os.Exit(code)
+	}})
+}
+
+// TestTraceScripts runs each script beside a network of its own. Its root file
+// is root.json, and $TX and $TX2 are the hashes of transactions 4:1 and 5:0.
+func TestTraceScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:                 filepath.Join("testdata", "trace"),
+		RequireExplicitExec: true,
+		Setup:               startNetwork,
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"archive": withNetwork(askArchive),
+			"peers":   withNetwork(changePeers),
+			"replace": replace,
+			"root":    withNetwork(writeRoot),
+		},
+	})
+}
+
+type networkKey struct{}
+
+func startNetwork(env *testscript.Env) error {
+	conns, err := lighttest.Loopback(4)
+	if err != nil {
+		return err
+	}
+	n, err := lighttest.Start(lighttest.SmallChain, conns)
+	if err != nil {
+		return err
+	}
+	env.Defer(func() { n.Close() })
+	env.Values[networkKey{}] = n
+	env.Setenv("HOME", env.WorkDir)
+	fourth, err4 := n.Archive.TxHashes(4)
+	fifth, err5 := n.Archive.TxHashes(5)
+	if err := errors.Join(err4, err5); err != nil {
+		return err
+	}
+	env.Setenv("TX", query.ByHash(fourth[1]).String())
+	env.Setenv("TX2", query.ByHash(fifth[0]).String())
+	return os.WriteFile(filepath.Join(env.WorkDir, "root.json"), n.Root.Marshal(), 0o600)
+}
+
+func withNetwork(do func(*testscript.TestScript, *lighttest.Network, []string)) func(*testscript.TestScript, bool, []string) {
+	return func(ts *testscript.TestScript, _ bool, args []string) {
+		do(ts, ts.Value(networkKey{}).(*lighttest.Network), args)
+	}
+}
+
+func writeScriptFile(ts *testscript.TestScript, name, content string) {
+	ts.Check(os.WriteFile(ts.MkAbs(name), []byte(content), 0o600))
+}
+
+// archive TARGET TRACER FILE writes the archive's trace, and a newline.
+func askArchive(ts *testscript.TestScript, n *lighttest.Network, args []string) {
+	target, err := query.ParseTarget(args[0])
+	ts.Check(err)
+	r, err := query.Find(context.Background(), n.Archive, target)
+	ts.Check(err)
+	trace, err := n.Archive.TraceJSON(r.Block.Header.Number, r.Index, args[1])
+	ts.Check(err)
+	writeScriptFile(ts, args[2], string(trace)+"\n")
+}
+
+// peers lie|stop|grow changes all peers. To grow is to get five more blocks.
+func changePeers(ts *testscript.TestScript, n *lighttest.Network, args []string) {
+	for _, p := range n.Peers {
+		p.Lies.Store(args[0] == "lie")
+		if args[0] == "stop" {
+			p.Stop()
+		}
+	}
+	if args[0] == "grow" {
+		ts.Check(errors.Join(n.Archive.Mine(5), n.Publish()))
+	}
+}
+
+// root newest|other FILE writes a root file: this chain's newest, or another seed's.
+func writeRoot(ts *testscript.TestScript, n *lighttest.Network, args []string) {
+	a := n.Archive
+	if args[0] == "other" {
+		chain := lighttest.SmallChain
+		chain.Seed++
+		var err error
+		a, err = archive.Open(context.Background(), chain)
+		ts.Check(err)
+		defer a.Close()
+	}
+	writeScriptFile(ts, args[1], string(a.Root(n.Root.ShardBits, history.ByAddress, n.Root.Bootstrap).Marshal()))
+}
+
+// replace FILE OLD NEW changes the first OLD in a file.
+func replace(ts *testscript.TestScript, _ bool, args []string) {
+	writeScriptFile(ts, args[0], strings.Replace(ts.ReadFile(args[0]), args[1], args[2], 1))
+}

@@ -1,0 +1,174 @@
+package compare
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+// sample is a block whose one transaction calls B, which calls C, and then calls C itself many times.
+func sample(t testing.TB, index, calls int) *query.Result {
+	t.Helper()
+	user, a, b, c := vmtest.Address(0), vmtest.Address(1), vmtest.Address(2), vmtest.Address(3)
+	state := vm.NewMemoryState()
+	vmtest.Put(state, a, 100, append(vmtest.Call(b, 10), bytes.Repeat(vmtest.Asm(vmtest.Call(c, 0), vm.POP), calls)...))
+	vmtest.Put(state, b, 0, vmtest.Asm(vmtest.Call(c, 7), 0xab, 1, vm.SSTORE, 0xcd, 0, 0, vm.LOG0+1))
+	vmtest.Put(state, c, 0, vmtest.Asm(32, 0, vm.RETURN))
+	tx := &larchain.Transaction{From: user, To: &a, Gas: 5_000_000, Input: []byte{0xaa, 0xbb, 0xcc, 0xdd}}
+	x, err := vm.NewBlock(vm.Env{Number: 1}, state).Apply(tx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &query.Result{Block: &query.Block{TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*vm.Execution{x}}, Index: index}
+}
+
+func newTracer(t testing.TB, name, config string) *tracer.Tracer {
+	t.Helper()
+	with, err := tracer.New(name, json.RawMessage(config))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return with
+}
+
+func trace(t testing.TB, r *query.Result, name, config string) string {
+	t.Helper()
+	var text strings.Builder
+	if err := r.WriteTrace(t.Context(), &text, newTracer(t, name, config)); err != nil {
+		t.Fatal(err)
+	}
+	return text.String()
+}
+
+// first compares a claim under the tracer that its shape suggests.
+func first(t testing.TB, r *query.Result, text string) *Difference {
+	t.Helper()
+	claim, err := Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	name, config := claim.Tracer()
+	d, err := claim.First(t.Context(), r, newTracer(t, name, config))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+var tracers = [][2]string{
+	{"callTracer", ""}, {"callTracer", `{"withLog":true}`}, {"prestateTracer", ""}, {"prestateTracer", `{"diffMode":true}`},
+	{"flatCallTracer", ""}, {"4byteTracer", ""}, {"structLogger", ""}, {"structLogger", `{"enableMemory":true,"disableStack":true}`},
+}
+
+var hexText = regexp.MustCompile(`"0x[0-9a-f]+`)
+
+func TestSpellingIsSetAside(t *testing.T) {
+	for _, index := range []int{0, query.WholeBlock} {
+		r := sample(t, index, 1)
+		for _, with := range tracers {
+			text := trace(t, r, with[0], with[1])
+			for _, claim := range []string{
+				text,
+				`{"jsonrpc":"2.0","id":1,"result":` + text + "}\r\n",
+				hexText.ReplaceAllStringFunc(text, func(hex string) string { return `"0x` + strings.ToUpper(hex[3:]) }),
+				strings.NewReplacer(`"gasUsed":"0x`, `"gasUsed":"0x00`, `"value":"0x0",`, "", `"type":"CALL"`, `"type":"CALL","time":"1ms"`).Replace(text),
+			} {
+				if d := first(t, r, claim); d != nil {
+					t.Errorf("%v: %+v in %.300s", with, d, claim)
+				}
+			}
+		}
+	}
+}
+
+func TestEveryChangedDigitIsFound(t *testing.T) {
+	r := sample(t, query.WholeBlock, 1)
+	digit := regexp.MustCompile(`[0-9a-f]"[,}\]]|[0-9][,}\]]`)
+	for _, with := range tracers {
+		text := trace(t, r, with[0], with[1])
+		for _, at := range digit.FindAllStringIndex(text, -1) {
+			changed := []byte(text)
+			if changed[at[0]] = '1'; text[at[0]] == '1' {
+				changed[at[0]] = '2'
+			}
+			if first(t, r, string(changed)) == nil {
+				t.Errorf("%v: missed the change at the end of %s", with, changed[max(0, at[0]-100):at[1]])
+			}
+		}
+	}
+}
+
+func TestTheFirstFrameIsNamed(t *testing.T) {
+	r := sample(t, 0, 1)
+	inner := fmt.Sprintf("call 0.0.0 (CALL to %v)", vmtest.Address(3))
+	for want, change := range map[Difference]func(root, b object){
+		{inner + ", value", "0x7", "0x8"}: func(root, b object) {
+			root["gasUsed"], root["calls"] = "0x1", list{b}
+			at(b["calls"].(list), 0).(object)["value"] = "0x8"
+		},
+		{inner + ", error", "nothing", `"\x1b[2J"`}:                             func(_, b object) { at(b["calls"].(list), 0).(object)["error"] = "\x1b[2J" },
+		{"call 0.1", fmt.Sprint("CALL to ", vmtest.Address(3)), "no such call"}: func(root, b object) { root["calls"] = list{b} },
+		{"call 0.2", "no such call", fmt.Sprint("CALL to ", vmtest.Address(2))}: func(root, b object) { root["calls"] = append(root["calls"].(list), b) },
+	} {
+		var root object
+		if err := json.Unmarshal([]byte(trace(t, r, "callTracer", "")), &root); err != nil {
+			t.Fatal(err)
+		}
+		change(root, at(root["calls"].(list), 0).(object))
+		claim, _ := json.Marshal(root)
+		if got := first(t, r, string(claim)); got == nil || *got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}
+}
+
+func TestEmptyClaimsDiffer(t *testing.T) {
+	for _, index := range []int{0, query.WholeBlock} {
+		for _, claim := range []string{`{}`, `[]`, `[null]`, `[{}]`, `{"structLogs":[]}`, `{"pre":{},"post":{}}`} {
+			if first(t, sample(t, index, 1), claim) == nil {
+				t.Errorf("%s passes for index %d", claim, index)
+			}
+		}
+	}
+}
+
+func FuzzClaim(f *testing.F) {
+	r := sample(f, 0, 1)
+	for _, with := range tracers {
+		f.Add(trace(f, r, with[0], with[1]))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := Parse([]byte(text)); err != nil {
+			return
+		}
+		if d := first(t, r, text); d != nil && strings.ContainsFunc(d.Where+d.Verified+d.Claimed, func(r rune) bool { return r < ' ' }) {
+			t.Errorf("a control character in %q", *d)
+		}
+	})
+}
+
+func BenchmarkFirst(b *testing.B) {
+	for _, name := range []string{"callTracer", "structLogger"} {
+		for _, calls := range []int{1, 500} {
+			r := sample(b, 0, calls)
+			text := trace(b, r, name, "")
+			b.Run(fmt.Sprintf("%s/%d calls", name, calls), func(b *testing.B) {
+				b.SetBytes(int64(len(text)))
+				for b.Loop() {
+					if d := first(b, r, text); d != nil {
+						b.Fatal(d)
+					}
+				}
+			})
+		}
+	}
+}
