@@ -29,7 +29,7 @@ const (
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
 	// of patience. The sender gets more of it, since there is no other after it.
 	leastProgress  = 16 << 10
-	peerPatience   = time.Second
+	peerPatience   = 3 * time.Second
 	senderPatience = 10 * time.Second
 )
 
@@ -67,19 +67,22 @@ func (in *intake) run(ctx context.Context, lacking [][]item.Key) error {
 // rest from the sender.
 func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error {
 	for len(keys) > 0 {
+		patience := peerPatience
+		if !in.usable(source) {
+			source, patience = 0, senderPatience
+		}
 		var items []item.Verified
-		var err error
-		if in.usable(source) {
-			if items, err = in.pull(ctx, in.sources[source], keys, peerPatience); err != nil {
-				in.mu.Lock()
-				in.poor.set(source)
-				in.mu.Unlock()
-			}
-		} else if err = whileBusy(ctx, func() (err error) {
-			items, err = in.pull(ctx, in.sources[0], keys, senderPatience)
+		err := whileBusy(ctx, patience, func() (err error) {
+			items, err = in.pull(ctx, in.sources[source], keys, patience)
 			return err
-		}); err != nil {
+		})
+		switch {
+		case err != nil && source == 0:
 			return blame(err)
+		case err != nil:
+			in.mu.Lock()
+			in.poor.set(source)
+			in.mu.Unlock()
 		}
 		if err := in.keep(items); err != nil {
 			return err
@@ -197,9 +200,9 @@ func diskRefusal(err error) error {
 	return fmt.Errorf("%w: %w", ErrFailing, err)
 }
 
-// whileBusy repeats a call to a sender that has no room for the reply yet.
-func whileBusy(ctx context.Context, call func() error) error {
-	giveUp := time.Now().Add(senderPatience)
+// whileBusy repeats a call to a node that has no room for the reply yet.
+func whileBusy(ctx context.Context, patience time.Duration, call func() error) error {
+	giveUp := time.Now().Add(patience)
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
 		if err := call(); !errors.Is(err, transport.ErrBusy) || time.Now().After(giveUp) {
 			return err

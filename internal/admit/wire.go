@@ -39,8 +39,8 @@ const (
 
 	maxManifest = MaxKeys*(1+32+1) + MaxSources*28 + 16
 	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
-	// pullKeys is the most keys in one pull, which must fit a datagram.
-	pullKeys = (transport.MaxRequest - 1) / (1 + 32)
+	// pullKeys is the most keys in one pull, as many as fit a datagram.
+	pullKeys = 32
 )
 
 // A peer's reasons to refuse a whole batch.

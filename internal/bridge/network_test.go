@@ -266,7 +266,7 @@ func (r *run) until(tb testing.TB, block uint64, limit time.Duration) {
 
 func (r *run) stop() {
 	r.cancel()
-	<-r.done
+	_ = r.wait(time.Hour) // those that care how it ended have waited already
 }
 
 func (r *run) stored() map[uint64]time.Time {

@@ -16,8 +16,9 @@ const (
 	maxOffers     = 256
 	offersPerPeer = 2
 	// An offer is late after lateFactor times the usual time, and at least
-	// minPatience. Its lots then go to others too, but its receipt still counts.
-	minPatience = 2500 * time.Millisecond
+	// minPatience, in which a peer can give up on a source and fall back. Its
+	// lots then go to others too, but its receipt still counts.
+	minPatience = 4 * time.Second
 	lateFactor  = 4
 	// checkOneIn is how often a vetted peer's receipt is spot-checked.
 	checkOneIn = 16
@@ -163,7 +164,7 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 func (pl *placer) judge(o outcome, now time.Time) {
 	p := o.peer
 	for _, c := range o.Poor {
-		pl.peer(c, now).poorUntil = now.Add(poorFor)
+		pl.peer(c, now).letDown(now)
 	}
 	switch {
 	case o.err != nil:

@@ -14,8 +14,10 @@ const (
 	firstRest      = 500 * time.Millisecond
 	maxRest        = 10 * time.Second
 	maxDoubtedRest = 5 * time.Minute
-	// poorFor is how long a peer that has failed another is not named as a source.
-	poorFor = 30 * time.Second
+	// A source that fails another peer owes poorEach, which time pays off. While
+	// it owes over poorLimit it is not named, so one bad moment does not count.
+	poorEach  = 5 * time.Second
+	poorLimit = 10 * time.Second
 	// forgetAfter is how long the record of an unused peer is kept.
 	forgetAfter = 20 * time.Minute
 )
@@ -33,7 +35,7 @@ type peer struct {
 
 	strikes   int // failures in a row
 	restUntil time.Time
-	poorUntil time.Time
+	owesUntil time.Time
 	// vetted says that its last spot check passed; doubted that it failed, and
 	// that the peer has gone on signing since.
 	vetted, doubted bool
@@ -61,4 +63,11 @@ func (p *peer) dueTrial(now time.Time) bool { return p.idle() && !now.Before(p.r
 // mayRecover reports whether an unreliable peer is worth a wait, if there is no other.
 func (p *peer) mayRecover() bool { return p.strikes <= 2 }
 
-func (p *peer) goodSource(now time.Time) bool { return p.reliable() && !now.Before(p.poorUntil) }
+// letDown notes another peer's word that this one failed it as a source.
+func (p *peer) letDown(now time.Time) {
+	p.owesUntil = now.Add(min(max(p.owesUntil.Sub(now), 0)+poorEach, 4*poorLimit))
+}
+
+func (p *peer) goodSource(now time.Time) bool {
+	return p.strikes == 0 && p.owesUntil.Sub(now) <= poorLimit
+}

@@ -18,6 +18,10 @@ const (
 	minWindow, maxWindow = 2 << 20, 16 << 20
 	windowDelay          = 3 * time.Second
 
+	// maxSeeds is how many copies are sent one by one, in search of a peer
+	// that will pass them on, before the bridge sends all the rest itself.
+	maxSeeds = 2
+
 	// tickEvery is how often late offers are looked for, and retryEvery how
 	// often lots that ran out of peers are planned again.
 	tickEvery  = 250 * time.Millisecond
@@ -122,9 +126,9 @@ func (pl *placer) plan(ctx context.Context, t *lot) {
 		return
 	}
 	taken, want := t.hosts(sound|expected), item.Copies
-	seeding := t.fanOut && holders == 0
+	seeding := t.fanOut && holders < maxSeeds && t.source(nil, time.Now()) == nil
 	if seeding {
-		want = 1
+		want = holders + 1
 	}
 	if len(taken) >= want {
 		return

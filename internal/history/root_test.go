@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -116,4 +117,16 @@ func FuzzParseRoot(f *testing.F) {
 			t.Fatalf("the file does not read back: %v", err)
 		}
 	})
+}
+
+func TestExamplesInTheProtocolReference(t *testing.T) {
+	page := must(os.ReadFile("../../docs/protocol/history.md"))
+	blocks := regexp.MustCompile("(?s)```(?:json|hex)\n(.*?)```").FindAllSubmatch(page, -1)
+	a := must(history.ParseRoot(blocks[0][1])).Anchor()
+	for i, block := range []uint64{1, 4} {
+		p, _, err := a.Verify(must(hex.DecodeString(replace(string(blocks[1+i][1]), `\s`, ""))))
+		if err != nil || p.Number() != block || p.Hash() != header(block) {
+			t.Errorf("the proof of block %d: %v", block, err)
+		}
+	}
 }
