@@ -60,7 +60,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 				p.workload = *plantWorkload
 			}
 			results := t.TempDir()
-			cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSimulate$", "-workload", p.workload, "-out", results)
+			cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSimulate$", "-workload", p.workload, "-tick", tick.String(), "-out", results)
 			cmd.Env = append(os.Environ(), "PLANT="+p.name)
 			output, err := cmd.CombinedOutput()
 			t.Logf("with the fault planted:\n%s", output)

@@ -149,9 +149,9 @@ func commonest[K comparable](all outcomes, key func(outcome) K) outcomes {
 	groups := map[K]outcomes{}
 	var best outcomes
 	for _, o := range all {
-		group := append(groups[key(o)], o)
-		if groups[key(o)] = group; len(group) > len(best) {
-			best = group
+		k := key(o)
+		if groups[k] = append(groups[k], o); len(groups[k]) > len(best) {
+			best = groups[k]
 		}
 	}
 	return best

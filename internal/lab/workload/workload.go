@@ -37,7 +37,25 @@ func Load(dir string) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Workload{scenario, requests}, nil
+	w := &Workload{scenario, requests}
+	if n := w.peersEver(); n > MaxPeers {
+		return nil, fmt.Errorf("%s: churn and joins would bring about %.0f peers in all, and the limit is %d", dir, n, MaxPeers)
+	}
+	return w, nil
+}
+
+// peersEver returns about how many peers take part, at one time or another.
+func (w *Workload) peersEver() float64 {
+	peers := float64(w.Peers) * (1 + w.ChurnPerHour*w.End().Hours())
+	for _, e := range w.Events {
+		switch e.Do {
+		case Join:
+			peers += e.Share * float64(w.Peers)
+		case Surround:
+			peers += float64(e.Count)
+		}
+	}
+	return peers
 }
 
 // LoadScenario reads and validates a scenario.json.
