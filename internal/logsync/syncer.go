@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/routing"
@@ -151,9 +152,9 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 			}
 			if s.cfg.Log.Size() > 0 && len(s.cfg.Log.Missing()) == 0 && ok {
 				pause = eagerPoll
-				poll.Reset(idlePoll/2 + rand.N(idlePoll))
+				poll.Reset(beat.Align(idlePoll/2 + rand.N(idlePoll)))
 			} else {
-				poll.Reset(pause)
+				poll.Reset(beat.Align(pause))
 				pause = min(pause+pause/8, idlePoll)
 			}
 		}
