@@ -104,8 +104,9 @@ func (r *run) plan(now time.Time) bool {
 		}
 		r.begin(h, gap, now)
 	}
-	// Fetches that share the link slow each other, which no other holder would mend.
-	slack := margin * time.Duration(max(1, r.f.transfers.Load()))
+	// No other holder would mend a slow link of our own, or one that other fetches share.
+	sharing := max(1, int(r.f.transfers.Load())) * r.f.cfg.Endpoint.Strain()
+	slack := margin * time.Duration(sharing)
 	for {
 		last, o, finish, left := r.slowest(now, slack)
 		if last == nil {
@@ -115,7 +116,7 @@ func (r *run) plan(now time.Time) bool {
 		at, best := 0, finish-slack-finish/8
 		for _, h := range r.holders {
 			if h.idle() {
-				if i, f := split(last, o, h); max(f, timeFor(left, downlink/int(slack/margin))) < best {
+				if i, f := split(last, o, h); max(f, timeFor(left, downlink/sharing)) < best {
 					thief, at, best = h, i, f
 				}
 			}

@@ -87,7 +87,7 @@ func (s *Server) Serve(_ context.Context, req transport.Request) transport.Respo
 	}
 	resp := transport.Response{Body: s.answer(q, req), Class: transport.Client}
 	if q.Upkeep {
-		resp.Class = transport.Background
+		resp.Class = transport.Urgent // an audit that waits fails an honest peer
 	}
 	return resp
 }

@@ -106,6 +106,14 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 	return s
 }
 
+// Strain says how congested the endpoint's own link has been lately: 1 if it
+// has not, and more as long replies keep losing pieces.
+func (e *Endpoint) Strain() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return max(1, maxFirstWindow/2/e.firstWindow)
+}
+
 // forget ends the endpoint's part in a call. A long reply shows whether the
 // first window suits the endpoint's link.
 func (e *Endpoint) forget(s *Stream) {
@@ -114,9 +122,9 @@ func (e *Endpoint) forget(s *Stream) {
 	delete(e.streams, s.id)
 	switch w := s.window; {
 	case w == nil:
-	case w.congested:
+	case w.congested():
 		e.firstWindow = min(e.firstWindow, max(s.firstWindow/2, 2*minWindow))
 	case w.missing == 0 && len(w.have) >= speedSample:
-		e.firstWindow = min(e.firstWindow+minWindow, maxFirstWindow)
+		e.firstWindow = min(e.firstWindow+e.firstWindow/8, maxFirstWindow)
 	}
 }

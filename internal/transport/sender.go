@@ -30,6 +30,7 @@ type transfer struct {
 	due    time.Time // ranks transfers: when the queue would be sent if it had the link to itself
 	active time.Time // when it last sent or was pulled
 	sent   int       // pieces, repeats too
+	fresh  int       // the first piece after all that have been sent
 	sample sample
 }
 
@@ -217,9 +218,15 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 	pace = s.link.pace()
 	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
 	taken = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], first.queue)]
+	repeats := 0
 	for _, seq := range taken {
 		first.queued[seq] = false
+		if seq < first.fresh {
+			repeats++
+		}
+		first.fresh = max(first.fresh, seq+1)
 	}
+	s.link.sending(now, len(taken), repeats)
 	first.queue = first.queue[len(taken):]
 	m := &first.sample
 	if m.own == 0 {

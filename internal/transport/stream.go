@@ -204,7 +204,11 @@ func (s *Stream) pull(now time.Time) {
 		n = max(0, min(n, int(limit.TokensAt(now))/MaxDatagram))
 		limit.ReserveN(now, n*MaxDatagram)
 	}
-	for seqs := s.window.take(n); len(seqs) > 0; {
+	s.sendPull(s.window.take(n), now)
+}
+
+func (s *Stream) sendPull(seqs []int, now time.Time) {
+	for len(seqs) > 0 {
 		speed := 0
 		if bytes := s.flow.Received - s.reported.Received; bytes >= reportEvery*dataPayload {
 			speed = Progress{Received: bytes, First: s.reported.Last, Last: now}.Speed()
@@ -246,7 +250,7 @@ func (s *Stream) expire() {
 		s.sendAsk(now)
 	default:
 		s.backoff = min(2*s.backoff, max(maxBackoff, s.patience()))
-		s.window.silence()
+		s.sendPull(s.window.silence(), now)
 		s.pull(now)
 		s.pulled = now
 	}

@@ -344,3 +344,29 @@ func TestRealSockets(t *testing.T) {
 		fetchAndCompare(t, client, to, size)
 	}
 }
+
+func TestStandingBacklogDoesNotOverflowTheUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(10, netsim.Path{Delay: 40 * time.Millisecond, Loss: 0.003}), 1)
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
+		const callers, calls, size = 12, 8, 300_000
+		began := time.Now()
+		var wg sync.WaitGroup
+		for i := range callers {
+			client := start(t, n, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 3, 0, byte(i)}), 1), transport.Config{}, nil)
+			wg.Go(func() {
+				for range calls {
+					if _, err := client.Call(t.Context(), transport.Contact{Addr: serverAddr}, sized(size)); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		wg.Wait()
+		overhead := float64(server.Stats().Sent) / (callers * calls * size)
+		mbit := callers * calls * size * 8 / 1e6 / time.Since(began).Seconds()
+		if t.Logf("sent %.3f times the replies, which came at %.1f Mbit/s", overhead, mbit); overhead > 1.12 || mbit < 8 {
+			t.Fail()
+		}
+	})
+}

@@ -3,6 +3,7 @@ package transport
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // Speeds, in bytes a second.
@@ -23,6 +24,10 @@ type uplink struct {
 	count   int
 	// climbing is set while replies arrive as fast as they are paced.
 	climbing bool
+
+	// ceiling, if not zero, holds the pace down while pieces are being lost.
+	ceiling int
+	tally   tally
 }
 
 func newUplink(limit int) uplink {
@@ -36,6 +41,9 @@ func newUplink(limit int) uplink {
 // report takes the second best of the last reports: a slow caller or a single
 // boast changes nothing.
 func (u *uplink) report(speed int) {
+	if u.count == 0 {
+		u.ceiling = 0
+	}
 	u.reports[u.count%len(u.reports)] = speed
 	u.count++
 	sorted := u.reports
@@ -52,5 +60,50 @@ func (u *uplink) pace() int {
 	if u.climbing {
 		extra = u.speed
 	}
-	return u.speed + min(extra, u.limit-u.speed)
+	pace := u.speed + min(extra, u.limit-u.speed)
+	if u.ceiling > 0 {
+		return min(pace, u.ceiling)
+	}
+	return pace
+}
+
+// A tally counts the pieces that all transfers have sent since its start.
+type tally struct {
+	start, last   time.Time
+	sent, repeats int
+	// settling is set just after a cut, while losses at the old pace are still being reported.
+	settling bool
+}
+
+const (
+	// A tally is judged once it has this many pieces and has run this long.
+	tallyPieces = 128
+	tallyTime   = 200 * time.Millisecond
+	// A ceiling ends after a pause in sending.
+	ceilingLife = 2 * time.Second
+)
+
+// sending counts pieces on their way out. The pace that probes for a faster
+// link would overflow a router's queue if it were kept up, so once over 3% of
+// all pieces go twice, the pace drops to just under what got through, and
+// creeps up from there.
+func (u *uplink) sending(now time.Time, pieces, repeats int) {
+	t := &u.tally
+	if now.Sub(t.last) > ceilingLife {
+		u.ceiling, *t = 0, tally{start: now}
+	}
+	t.last, t.sent, t.repeats = now, t.sent+pieces, t.repeats+repeats
+	if u.count == 0 && u.ceiling == 0 && t.sent >= maxFirstWindow {
+		u.ceiling = min(leastSpeed, u.limit) // a guess is good for one flight
+	}
+	if t.sent < tallyPieces || now.Sub(t.start) < tallyTime {
+		return
+	}
+	cut := !t.settling && t.repeats*100 > t.sent*3
+	if through := int64(max(t.sent-t.repeats, t.sent/2)); cut {
+		u.ceiling = max(int(int64(u.pace())*through/int64(t.sent)*15/16), min(leastSpeed, u.limit))
+	} else if u.ceiling += u.ceiling / 48; u.ceiling > 2*u.speed {
+		u.ceiling = 0
+	}
+	*t = tally{start: now, last: now, settling: cut}
 }

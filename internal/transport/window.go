@@ -1,5 +1,7 @@
 package transport
 
+import "slices"
+
 // Windows, in pieces.
 const (
 	minWindow = 8
@@ -25,7 +27,8 @@ type window struct {
 
 	size      int
 	slowStart bool
-	congested bool // it has been cut at least once
+	losses    int // seen as gaps
+	silences  int // since the last piece came
 	// A round is one window's worth of pieces that came or were lost.
 	roundLeft, roundLost int
 	roundCut             bool
@@ -45,6 +48,7 @@ func (w *window) arrived(seq int) bool {
 	}
 	w.have[seq] = true
 	w.missing--
+	w.silences = 0
 	for at, s := range w.flight {
 		if s == seq {
 			w.inFlight--
@@ -62,7 +66,7 @@ func (w *window) arrived(seq int) bool {
 	return true
 }
 
-// giveUp counts as lost what has not come of the first n pieces in flight.
+// giveUp takes as lost what has not come of the first n pieces in flight.
 func (w *window) giveUp(n int) {
 	for ; n > 0; n-- {
 		if seq := w.flight[0]; !w.have[seq] {
@@ -77,9 +81,10 @@ func (w *window) giveUp(n int) {
 // count halves the window once in a round that loses over 2%, and adds to it
 // after one that does not. Rarer losses are taken for noise on the line.
 func (w *window) count(lost int) {
+	w.losses += lost
 	if w.roundLost += lost; !w.roundCut && w.roundLost > 2+w.size/50 {
 		w.size = max(w.size/2, minWindow)
-		w.slowStart, w.congested, w.roundCut = false, true, true
+		w.slowStart, w.roundCut = false, true
 		w.roundLeft = w.inFlight + 1 // losses among these have the same cause
 	}
 	if w.roundLeft--; w.roundLeft <= 0 {
@@ -90,8 +95,19 @@ func (w *window) count(lost int) {
 	}
 }
 
-// silence counts all that is in flight as lost.
-func (w *window) silence() { w.giveUp(len(w.flight)) }
+// silence returns the last pieces in flight, to be asked for again. If the
+// flight is only waiting in the peer's queue that costs nothing, and if it was
+// lost, their arrival shows so. Only silence that repeats cuts the window.
+func (w *window) silence() []int {
+	if w.silences++; w.silences > 3 {
+		w.size, w.slowStart = max(w.size/2, minWindow), false
+	}
+	tail := slices.Clone(w.flight[max(0, len(w.flight)-reorderLimit):])
+	return slices.DeleteFunc(tail, func(seq int) bool { return w.have[seq] })
+}
+
+// congested reports whether so much was lost that the first window was too large.
+func (w *window) congested() bool { return w.losses > 4+(len(w.have)-w.missing)/16 }
 
 // room returns how many pieces to ask for now.
 func (w *window) room() int {
