@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -42,7 +43,9 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	r, err := lab.RunProcesses(ctx, w, []string{self, "lab", "child"}, c.Out, slog.New(slog.NewTextHandler(os.Stderr, nil)))
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return fmt.Errorf("interrupted, with no report: the history so far is in %s", c.Out)
+	} else if err != nil {
 		return err
 	}
 	r.Summarize(os.Stdout)
@@ -84,7 +87,7 @@ func (c *labGenerateCmd) Run() error {
 		Variant: generate.Variant(c.Variant), Clients: c.Clients, Rate: c.Rate, Duration: c.Duration, AuditorRate: c.AuditorRate,
 	})
 	if err != nil {
-		return err
+		return codedError{err, exitUsage}
 	}
 	return w.Save(c.Out)
 }
