@@ -39,6 +39,12 @@ parallel. Free gas matters here: if balances depended on gas used, the model wou
 Header hashes chain, so no formula gives them. One full run writes an index with a header and a root for
 each epoch, and a worker starts from the header before its range.
 
+    tracewell larchain index --seed 1 --blocks 2000000 --out ledger.index
+
+That took 17 minutes, 11,000 s of CPU and 10 GB at its peak, for a file of 700 KB. The model agreed with the VM in
+every stretch. From the index, one core opened blocks 1,998,001 to 2,000,000 in 24 s, and built their
+bundles in 14 s more, with a peak of 1.4 GB resident. Their tapes average 157 kB.
+
 ## Reaching the sizes
 
 The contracts import OpenZeppelin, which gives the hot ones real bulk: roles, timelocks, permits, votes.
