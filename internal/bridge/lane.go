@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// bundleMemory bounds the bundles that one lane has unsettled.
-	bundleMemory = 128 << 20
+	// A lane has bundlesPerPeer bytes of bundles unsettled for each peer, within
+	// these bounds. More would only lengthen the queues that locators wait in.
+	bundlesPerPeer         = 512 << 10
+	minBundles, maxBundles = 16 << 20, 128 << 20
 	// Locators go out in waves, so that each peer gets many in one batch. A
 	// wave has wavePerPeer for each peer, within these bounds.
 	wavePerPeer      = 64
@@ -47,13 +49,13 @@ const (
 type lane struct {
 	*Bridge
 	priority priority
-	// These are taken by the bytes of unsettled bundles and the number of
+	// These are taken by the weight of unsettled bundles and the number of
 	// unsettled locators.
 	bundles, locators *semaphore.Weighted
 }
 
 func newLane(b *Bridge, p priority) *lane {
-	return &lane{b, p, semaphore.NewWeighted(bundleMemory), semaphore.NewWeighted(2*maxWave + item.MaxParts)}
+	return &lane{b, p, semaphore.NewWeighted(maxBundles), semaphore.NewWeighted(2*maxWave + item.MaxParts)}
 }
 
 // A loaded block is verified, and ready to send.
@@ -80,7 +82,7 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		for _, rec := range next.records {
 			if rec.Key.Kind == item.Locator {
 				w.add(l.sharding.Of(rec.Key), rec, b)
-			} else if err := l.send(ctx, l.bundles, admit.Size(rec), true, new(lot).add(rec, b)); err != nil {
+			} else if err := l.send(ctx, l.bundles, l.weigh(rec), true, new(lot).add(rec, b)); err != nil {
 				return err
 			}
 		}
@@ -92,6 +94,12 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		}
 	}
 	return l.sendWave(ctx, w)
+}
+
+// weigh returns a bundle's share of a lane's memory, which is larger in a small network.
+func (l *lane) weigh(rec *item.Record) int {
+	room := min(max(bundlesPerPeer*l.table.Len(), minBundles), maxBundles)
+	return min(admit.Size(rec), room) * (maxBundles / room)
 }
 
 // A wave gathers locators into lots by shard.

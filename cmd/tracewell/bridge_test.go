@@ -1,0 +1,58 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// TestBridgeScripts runs each script beside five empty peers. Their root file is
+// root.json, and $SOURCE is an archive of 12 blocks.
+func TestBridgeScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers})
+}
+
+func startEmptyPeers(env *testscript.Env) error {
+	a, err := archive.Open(context.Background(), archive.Config{Seed: 1, Blocks: 12, BlockScale: 0.1, StateScale: 0.01})
+	if err != nil {
+		return err
+	}
+	source := httptest.NewServer(a.Handler())
+	env.Defer(func() {
+		source.Close()
+		a.Close()
+	})
+	env.Setenv("SOURCE", source.URL)
+	root := a.Root(4, history.ByAddress, nil)
+	if err := os.WriteFile(filepath.Join(env.WorkDir, "lonely.json"), root.Marshal(), 0o600); err != nil {
+		return err
+	}
+	for i := range 5 {
+		conn, err := transport.Listen(fmt.Sprintf("127.0.0.%d:0", 2+i))
+		if err != nil {
+			return err
+		}
+		if i == 0 {
+			root.Bootstrap = []string{conn.LocalAddr().String()}
+		}
+		p, err := peer.Start(peer.Config{Root: root, Conn: conn, FS: disktest.NewMem(), Capacity: 1 << 30, Verifier: bundle.Verifier{}})
+		if err != nil {
+			return err
+		}
+		env.Defer(func() { p.Close() })
+	}
+	return os.WriteFile(filepath.Join(env.WorkDir, "root.json"), bytes.ReplaceAll(root.Marshal(), []byte("\n"), []byte("\r\n")), 0o600)
+}
