@@ -88,7 +88,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				theirs := filled(t, c.theyLack)
 				tally := must(ContentsOf(theirs, 0, blocks))[1]
-				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, NewServer(theirs, nil))}
+				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, NewServer(theirs, nil, nil))}
 				batches := Batches(must(comparison.Gaps(t.Context(), whole, tally)))
 				if comparison.Listings > c.mostListings {
 					t.Errorf("took %d listings", comparison.Listings)
@@ -122,7 +122,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 
 func TestSamplingShowsUpAnInflatedClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		remote := connect(t, NewServer(filled(t, func(n int) bool { return n%10 != 0 }), nil))
+		remote := connect(t, NewServer(filled(t, func(n int) bool { return n%10 != 0 }), nil, nil))
 		const kept = blocks * perBlock / 10
 		if entries := must(remote.Entries(t.Context(), whole)); len(entries) != kept {
 			t.Fatalf("%d entries, want %d", len(entries), kept)
@@ -156,4 +156,16 @@ func TestInventedListingsEnd(t *testing.T) {
 			t.Errorf("err = %v", err)
 		}
 	})
+}
+
+func TestABrokenOffBatchResumesAtItsLastBlock(t *testing.T) {
+	batch := Batch{Blocks: []store.Range{{From: 1, To: 3}, {From: 5, To: 9}, {From: 12, To: 13}}, Count: 7}
+	var received []item.Verified
+	for _, block := range []uint64{1, 2, 6, 6} {
+		received = append(received, must(item.Verify(anything{}, item.Key{}, historytest.Proven(block, [32]byte{}), make([]item.Part, 1))))
+	}
+	rest := batch.After(received)
+	if want := []store.Range{{From: 6, To: 9}, {From: 12, To: 13}}; rest.Count != 5 || !slices.Equal(rest.Blocks, want) {
+		t.Errorf("what is left = %+v", rest)
+	}
 }

@@ -102,3 +102,25 @@ func (b *Batch) add(gap Gap) bool {
 	b.Count, b.Bytes = b.Count+gap.Count, b.Bytes+gap.Bytes
 	return true
 }
+
+// After returns what is left of a batch once a reply has broken off after
+// some items. They come in order of block, so it starts at the last one's. If
+// the sender skipped any, the count shows it.
+func (b Batch) After(received []item.Verified) Batch {
+	if len(received) == 0 {
+		return b
+	}
+	last := received[len(received)-1].Item().Block
+	rest := Batch{Count: b.Count, Bytes: b.Bytes}
+	for _, v := range received {
+		if v.Item().Block < last {
+			rest.Count--
+		}
+	}
+	for _, blocks := range b.Blocks {
+		if blocks.To > last {
+			rest.Blocks = append(rest.Blocks, store.Range{From: max(blocks.From, last), To: blocks.To})
+		}
+	}
+	return rest
+}

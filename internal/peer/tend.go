@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -51,7 +52,7 @@ func (p *Peer) tend(ctx context.Context) {
 			p.desk.Changed()
 		}
 		if !passed {
-			timer.Reset(time.Second)
+			timer.Reset(beat.Align(time.Second))
 			continue
 		}
 		p.saveAddresses()

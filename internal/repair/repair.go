@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/holdings"
@@ -46,7 +47,7 @@ type Config struct {
 const (
 	// A plan waits for more news to gather: leastPause after any from other
 	// peers, and writePause after a write, of which there are many.
-	leastPause = 250 * time.Millisecond
+	leastPause = 200 * time.Millisecond
 	writePause = time.Second
 	// longestPause bounds how late a change goes unseen that nothing signals,
 	// such as a far newcomer in the table.
@@ -110,7 +111,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	soon := func(pause time.Duration) {
 		if at := time.Now().Add(pause); at.Before(r.wake) {
 			r.wake = at
-			timer.Reset(pause)
+			timer.Reset(beat.Align(pause))
 		}
 	}
 	for {
@@ -119,7 +120,7 @@ func (r *Repairer) Run(ctx context.Context) {
 			return
 		case <-timer.C:
 			r.plan(ctx)
-			timer.Reset(max(time.Until(r.wake), leastPause))
+			timer.Reset(beat.Align(max(time.Until(r.wake), leastPause)))
 		case apply := <-r.outcomes:
 			if apply() {
 				soon(leastPause)

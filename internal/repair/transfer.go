@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/store"
@@ -133,7 +135,7 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	pull := holdings.Pull{Shard: t.shard, Kind: kind, Urgent: t.urgent, Blocks: batch.Blocks}
+	pull := holdings.Pull{Shard: t.shard, Kind: kind, Urgent: t.urgent}
 	var have []item.Blob
 	if kind == item.Bundle {
 		have = t.r.syncs.popular.get(t.r.cfg.Store)
@@ -145,23 +147,33 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 	err := t.fromAny(ctx, func(remote holdings.Remote) error {
 		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(batch.Bytes))
 		defer cancel()
+		pull.Blocks = batch.Blocks
 		items, err := t.pull(ctx, remote.Peer, pull, have)
 		if stored = t.r.desk.put(items); stored != nil {
 			return nil
 		}
 		t.items.Add(uint64(len(items)))
+		t.bytes.Add(size(items))
 		if err == nil && len(items) < batch.Count {
 			return holdings.ErrShort
 		}
+		if err != nil && !errors.Is(err, history.ErrBehind) {
+			batch = batch.After(items)
+		}
 		return err
 	})
-	if stored != nil {
-		return stored
+	return cmp.Or(stored, err)
+}
+
+// size returns the bytes in items, without their blobs.
+func size(items []item.Verified) (bytes uint64) {
+	for _, v := range items {
+		bytes += uint64(len(v.Stub()))
+		for _, part := range v.Item().Parts {
+			bytes += uint64(len(part.Data))
+		}
 	}
-	if err == nil {
-		t.bytes.Add(uint64(batch.Bytes))
-	}
-	return err
+	return bytes
 }
 
 // pull returns, once each, the items that a request asks for and a peer sends.
