@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/generate"
+	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
@@ -19,6 +20,9 @@ func init() { register("lab", "Measure a network under load, faults and liars.",
 type labCmd struct {
 	Run      labRunCmd      `cmd:"" help:"Run a workload on real processes, and check that every promise holds."`
 	Generate labGenerateCmd `cmd:"" help:"Write the reference workload, or a variant of it."`
+	Machine  labMachineCmd  `cmd:"" help:"Run one machine's part of a workload that several share."`
+	Collect  labCollectCmd  `cmd:"" help:"Write a small record of what a machine has seen so far."`
+	Merge    labMergeCmd    `cmd:"" help:"Check the machines' records against the chain, and write one report."`
 
 	Child         labChildCmd     `cmd:"" hidden:""`
 	DishonestPeer labDishonestCmd `cmd:"" hidden:""`
@@ -38,19 +42,29 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 	if c.Seed != nil {
 		w.Seed = *c.Seed
 	}
-	self, err := os.Executable()
+	command, err := labChildCommand()
 	if err != nil {
 		return err
 	}
-	r, err := lab.RunProcesses(ctx, w, []string{self, "lab", "child"}, c.Out, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	r, err := lab.RunProcesses(ctx, w, command, c.Out, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if errors.Is(err, context.Canceled) {
 		return fmt.Errorf("interrupted, with no report: the history so far is in %s", c.Out)
 	} else if err != nil {
 		return err
 	}
+	return verdict(r, c.Out)
+}
+
+func labChildCommand() ([]string, error) {
+	self, err := os.Executable()
+	return []string{self, "lab", "child"}, err
+}
+
+// verdict shows a report, and fails if a promise was broken.
+func verdict(r *report.Report, out string) error {
 	r.Summarize(os.Stdout)
 	if len(r.Broken) > 0 {
-		return fmt.Errorf("not every promise held: see %s", filepath.Join(c.Out, lab.ReportFile))
+		return fmt.Errorf("not every promise held: see %s", filepath.Join(out, lab.ReportFile))
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 const (
 	HistoryFile = "history.jsonl"
 	ReportFile  = "report.json"
+	dataDir     = "peer-data"
 	logsDir     = "peer-logs"
 )
 
@@ -35,14 +36,11 @@ func RunProcesses(ctx context.Context, w *workload.Workload, command []string, o
 		return nil, err
 	}
 	defer folder.Close()
-	data, logs := filepath.Join(out, "peer-data"), filepath.Join(out, logsDir)
+	data, logs := filepath.Join(out, dataDir), filepath.Join(out, logsDir)
 	if err := errors.Join(os.RemoveAll(data), os.RemoveAll(logs)); err != nil {
 		return nil, err
 	}
-	place, err := world.NewReal(world.RealConfig{
-		Seed: w.Seed, Command: command, DataDir: data, LogDir: logs,
-		PowerLoss: slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Do == workload.PowerLoss }),
-	})
+	place, err := world.NewReal(realConfig(w, command, out, nil))
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +48,20 @@ func RunProcesses(ctx context.Context, w *workload.Workload, command []string, o
 	return Run(ctx, w, place, out, log)
 }
 
+func realConfig(w *workload.Workload, command []string, dir string, machines *world.Machines) world.RealConfig {
+	return world.RealConfig{
+		Seed: w.Seed, Command: command, DataDir: filepath.Join(dir, dataDir), LogDir: filepath.Join(dir, logsDir), Machines: machines,
+		PowerLoss: slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Do == workload.PowerLoss }),
+	}
+}
+
 // Run runs a workload in a world, and writes the history and the report into out.
 func Run(ctx context.Context, w *workload.Workload, place world.World, out string, log *slog.Logger) (*report.Report, error) {
+	return writeRun(out, func(history *os.File) error { return runner.Run(ctx, w, place, history, log) })
+}
+
+// writeRun has a history written into out, and computes its report.
+func writeRun(out string, write func(history *os.File) error) (*report.Report, error) {
 	reportPath := filepath.Join(out, ReportFile)
 	if err := errors.Join(os.MkdirAll(out, 0o755), disk.IgnoreMissing(os.Remove(reportPath))); err != nil {
 		return nil, err
@@ -61,7 +71,7 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out strin
 		return nil, err
 	}
 	defer history.Close()
-	if err := runner.Run(ctx, w, place, history, log); err != nil {
+	if err := write(history); err != nil {
 		return nil, err
 	}
 	if _, err := history.Seek(0, io.SeekStart); err != nil {
@@ -71,9 +81,13 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out strin
 	if err != nil {
 		return nil, err
 	}
-	text, err := json.MarshalIndent(r, "", "  ")
+	return r, writeJSON(reportPath, r)
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return r, os.WriteFile(reportPath, append(text, '\n'), 0o644)
+	return os.WriteFile(path, append(text, '\n'), 0o644)
 }

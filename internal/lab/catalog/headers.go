@@ -50,10 +50,15 @@ func (h *Headers) Wrong(ctx context.Context, block, known uint64, proof []byte) 
 	if h.log.Size() < known {
 		_, _ = h.Log(ctx) // if this fails, so does Prove
 	}
+	want, err := h.Proof(ctx, block, known)
+	return err == nil && !bytes.Equal(proof, want)
+}
+
+// Proof returns a block's proof for an asker whose checkpoint has size known.
+func (h *Headers) Proof(ctx context.Context, block, known uint64) ([]byte, error) {
 	stub, err := h.Stub(ctx, block)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	want, err := h.log.Prove(block, stub, known)
-	return err == nil && !bytes.Equal(proof, want)
+	return h.log.Prove(block, stub, known)
 }

@@ -57,15 +57,20 @@ func (f *Fleet) countHosts(held map[int][]catalog.ID, items int) []int {
 	return hosts
 }
 
-func (f *Fleet) walk(peer int, truth *catalog.Catalog) (held []catalog.ID, foreign []record.Foreign, err error) {
+// Walk visits every record on a peer's disk, whether or not the peer runs.
+func (f *Fleet) Walk(peer int, visit func(*item.Record) error) error {
 	folder, err := f.world.Disk(peer).Inspect()
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	if closer, ok := folder.(io.Closer); ok {
 		defer closer.Close()
 	}
-	err = store.Walk(folder, func(r *item.Record) error {
+	return store.Walk(folder, visit)
+}
+
+func (f *Fleet) walk(peer int, truth *catalog.Catalog) (held []catalog.ID, foreign []record.Foreign, err error) {
+	err = f.Walk(peer, func(r *item.Record) error {
 		if id, ok := truth.Match(r); ok {
 			held = append(held, id)
 		} else {

@@ -27,11 +27,15 @@ type Fleet struct {
 	world   world.World
 	history *record.Writer
 	members []*member
+	own     []int // the peers that it runs
 	byAddr  map[netip.AddrPort]*member
 
 	accomplices []transport.Contact
 	lying       atomic.Bool
 	metering    atomic.Bool
+	// What all peers have used, in all of their lives.
+	upkeep atomic.Uint64
+	cpuMS  atomic.Int64
 }
 
 type member struct {
@@ -58,21 +62,20 @@ func New(p *plan.Plan, w world.World, history *record.Writer) *Fleet {
 	f := &Fleet{world: w, history: history, members: make([]*member, len(p.Cast)), byAddr: map[netip.AddrPort]*member{}}
 	for i, traits := range p.Cast {
 		f.members[i] = &member{turn: make(chan struct{}, 1), spec: node.Spec{Peer: traits, Index: i, Key: p.Key(i)}}
-		f.byAddr[traits.Addr] = f.members[i]
+		f.byAddr[traits.Addr], f.own = f.members[i], append(f.own, i)
 	}
 	f.lying.Store(p.HonestUntil == nil)
 	f.listAccomplices()
 	return f
 }
 
-// All returns every peer's index.
-func (f *Fleet) All() []int {
-	all := make([]int, len(f.members))
-	for i := range all {
-		all[i] = i
-	}
-	return all
+// Restrict leaves some peers to other machines. Call it before any has started.
+func (f *Fleet) Restrict(own func(peer int) bool) {
+	f.own = slices.DeleteFunc(f.own, func(peer int) bool { return !own(peer) })
 }
+
+// All returns the index of every peer that the fleet runs. The caller must not change the list.
+func (f *Fleet) All() []int { return f.own }
 
 // each runs do on some peers side by side, with each one's turn held.
 func (f *Fleet) each(peers []int, do func(*member) error) error {
@@ -258,6 +261,17 @@ func (f *Fleet) honest(m *member) bool { return m.spec.Behaviour == workload.Hon
 // serves reports whether a peer hands out what it holds. A misrouter does, so
 // repair rightly counts its copies, though the sweep does not.
 func (f *Fleet) serves(m *member) bool { return f.honest(m) || m.spec.Behaviour == workload.Misroute }
+
+// Honest returns the running peers that have told no lie.
+func (f *Fleet) Honest() []int { return f.where(f.honest) }
+
+// Behaviour returns that of the peer at an address, on whatever machine.
+func (f *Fleet) Behaviour(addr netip.AddrPort) workload.Behaviour {
+	if m := f.byAddr[addr]; m != nil {
+		return m.spec.Behaviour
+	}
+	return workload.Honest
+}
 
 // Serving returns the running peers that are honest or only misroute.
 func (f *Fleet) Serving() []int { return f.where(f.serves) }

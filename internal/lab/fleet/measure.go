@@ -1,10 +1,13 @@
 package fleet
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/node"
+	"github.com/larchain/tracewell/internal/lab/record"
 )
 
 // Totals sums up the peers in [Fleet.Serving].
@@ -13,6 +16,9 @@ type Totals struct {
 	Items int64
 	// Known counts the entries in their tables of peers.
 	Known int64
+	// Upkeep and CPU are what peers of every kind have used since the start.
+	Upkeep uint64
+	CPU    record.MS
 }
 
 // Measure takes the usage and the folder's size of every running peer.
@@ -24,7 +30,7 @@ func (f *Fleet) Measure() Totals {
 			known.Add(int64(m.life.last.Known))
 		}
 	})
-	return Totals{items.Load(), known.Load()}
+	return Totals{items.Load(), known.Load(), f.upkeep.Load(), record.MS(f.cpuMS.Load())}
 }
 
 func (f *Fleet) measure(m *member) {
@@ -33,6 +39,8 @@ func (f *Fleet) measure(m *member) {
 		return
 	}
 	l := m.life
+	f.upkeep.Add(status.Usage.UpkeepBytes - l.last.Usage.UpkeepBytes)
+	f.cpuMS.Add(int64(status.Usage.CPU) - int64(l.last.Usage.CPU))
 	l.last, l.peakBytes = status, max(l.peakBytes, status.Bytes)
 	if f.metering.Load() {
 		l.to = status.Usage
@@ -70,4 +78,19 @@ func (f *Fleet) Holders(key item.Key, cached bool) []int {
 		status, _ := f.ask(m, node.Command{Holds: &key, Cached: cached}) // one that cannot answer serves nothing
 		return status.Holds
 	})
+}
+
+// Served returns, for each host, which of some blocks its peers in [Fleet.Serving] have on disk, in order.
+func (f *Fleet) Served(blocks []uint64) map[int][]uint64 {
+	var mu sync.Mutex
+	served := map[int][]uint64{}
+	f.eachRunning(f.Serving(), func(m *member) {
+		status, _ := f.ask(m, node.Command{Blocks: blocks}) // one that cannot answer serves nothing
+		mu.Lock()
+		defer mu.Unlock()
+		held := slices.Concat(served[m.spec.Host], status.Blocks)
+		slices.Sort(held)
+		served[m.spec.Host] = slices.Compact(held)
+	})
+	return served
 }

@@ -45,6 +45,8 @@ type Command struct {
 	// Cached from a cache too. Asking that way often would fill the cache.
 	Holds  *item.Key `json:",omitempty"`
 	Cached bool      `json:",omitempty"`
+	// Blocks asks which of them the peer would serve from its disk.
+	Blocks []uint64 `json:",omitempty"`
 	// Measure asks for usage, and the size of the store.
 	Measure bool `json:",omitempty"`
 }
@@ -52,6 +54,7 @@ type Command struct {
 // A Status answers a [Command].
 type Status struct {
 	Holds   bool
+	Blocks  []uint64
 	Usage   record.Usage // since the peer started
 	Bytes   int64        // of the files in its folder
 	Items   int
@@ -118,6 +121,11 @@ func (n *Node) Do(c Command) (s Status, err error) {
 	}
 	if c.Holds != nil {
 		s.Holds = n.holds(*c.Holds, c.Cached)
+	}
+	for _, block := range c.Blocks {
+		if n.holds(item.BundleKey(block), false) {
+			s.Blocks = append(s.Blocks, block)
+		}
 	}
 	if c.Measure {
 		s.Usage = record.Usage{

@@ -13,6 +13,7 @@ const (
 	clientBase  = 10<<24 | 64<<16
 	probeBase   = 10<<24 | 128<<16
 	deadBase    = 10<<24 | 192<<16
+	bridgeBase  = 10<<24 | 200<<16
 )
 
 func address(base uint32, offset, port int) netip.AddrPort {
@@ -31,6 +32,9 @@ func ProbeAddr(n int) netip.AddrPort { return address(probeBase, n%(deadBase-pro
 
 // BridgeAddr returns the bridge's address.
 func BridgeAddr() netip.AddrPort { return address(serviceBase, 1, 1) }
+
+// RangeBridgeAddr returns the address of one machine's bridge in a [Spread].
+func RangeBridgeAddr(machine int) netip.AddrPort { return address(bridgeBase, machine, 1) }
 
 // StrangerAddr returns the address from which the nth forgery comes.
 func StrangerAddr(n int) netip.AddrPort { return address(serviceBase+2, n%(hostBase-serviceBase-2), 1) }

@@ -47,6 +47,13 @@ type Entry struct {
 	Clients  *Clients  `json:"clients,omitempty"`
 	Copies   *Copies   `json:"copies,omitempty"`
 	Foreign  *Foreign  `json:"foreign,omitempty"`
+
+	Machine   *Machine   `json:"machine,omitempty"`
+	Milestone *Milestone `json:"milestone,omitempty"`
+	Pulse     *Pulse     `json:"pulse,omitempty"`
+	Watched   *Watched   `json:"watched,omitempty"`
+	Suspect   *Suspect   `json:"suspect,omitempty"`
+	Holdings  *Holdings  `json:"holdings,omitempty"`
 }
 
 // Run opens a history.

@@ -22,8 +22,11 @@ type Writer struct {
 }
 
 // NewWriter starts a history, and its clock.
-func NewWriter(out io.Writer, run Run) *Writer {
-	w := &Writer{start: time.Now(), out: bufio.NewWriterSize(out, 1<<16)}
+func NewWriter(out io.Writer, run Run) *Writer { return NewWriterAt(out, run, time.Now()) }
+
+// NewWriterAt starts a history whose clock reads zero at start.
+func NewWriterAt(out io.Writer, run Run, start time.Time) *Writer {
+	w := &Writer{start: start, out: bufio.NewWriterSize(out, 1<<16)}
 	w.lines = json.NewEncoder(w.out)
 	run.Version = Version
 	w.Add(Entry{Run: &run})
@@ -36,6 +39,11 @@ func (w *Writer) Time(t time.Time) MS { return Millis(t.Sub(w.start)) }
 // Add stamps an entry with the time, and appends it. Flush reports any error.
 func (w *Writer) Add(e Entry) {
 	e.At = w.Time(time.Now())
+	w.Copy(e)
+}
+
+// Copy appends an entry that has its time already.
+func (w *Writer) Copy(e Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err == nil {

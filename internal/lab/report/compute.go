@@ -201,7 +201,7 @@ func (h *history) freshness() Freshness {
 		f.FreshMaxS, f.FreshOutageMaxS = max(f.FreshMaxS, wait), max(f.FreshOutageMaxS, total)
 		waits = append(waits, float64(wait))
 	}
-	f.FreshP50S = percentile(waits, 0.5)
+	f.FreshP50S = Percentile(waits, 0.5)
 	return f
 }
 
@@ -226,7 +226,7 @@ func (h *history) resources(requests int) Resources {
 		rss = append(rss, float64(p.PeakRSS)/1e6)
 	}
 	r.OverCapacity = len(over)
-	r.PeerRSSMaxMB, r.PeerRSSP50MB = percentile(rss, 1), percentile(rss, 0.5)
+	r.PeerRSSMaxMB, r.PeerRSSP50MB = Percentile(rss, 1), Percentile(rss, 0.5)
 	r.PeerCPUPercent = 100 * Figure(sum.CPU/sum.Uptime)
 	r.UpkeepKbit = 8 * Figure(sum.UpkeepBytes) / Figure(sum.Uptime)
 	r.ServedKbit = 8 * Figure(sum.ServedBytes) / Figure(sum.Uptime)
@@ -253,7 +253,7 @@ func (h *history) pace(requests outcomes) Pace {
 		LoadS:        seconds(h.phases[record.Traffic] - h.phases[record.Load]),
 		TrafficS:     seconds(h.phases[record.Settle] - h.phases[record.Traffic]),
 		SettleS:      seconds(h.phases[record.Sweep] - h.phases[record.Settle]),
-		SendLagP99MS: percentile(lags, 0.99), SendLagMaxMS: percentile(lags, 1),
+		SendLagP99MS: Percentile(lags, 0.99), SendLagMaxMS: Percentile(lags, 1),
 		PacketLateP99MS: Figure(record.Millis(late.Within(0.99))),
 	}
 }

@@ -99,7 +99,8 @@ func rank(share float64, n int) int {
 	return max(0, int(math.Ceil(share*float64(n)-roundoff))-1)
 }
 
-func percentile(samples []float64, share float64) Figure {
+// Percentile sorts samples, and returns the one at a share of them, by nearest rank.
+func Percentile(samples []float64, share float64) Figure {
 	if len(samples) == 0 {
 		return Figure(math.NaN())
 	}

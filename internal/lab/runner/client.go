@@ -36,6 +36,8 @@ type attempt struct {
 	// fetching is the time that has gone into fetches.
 	fetching record.MS
 	invalid  []record.Invalid // in the fetch that is under way
+	suspects []record.Suspect // likewise
+	block    uint64
 }
 
 type attemptKey struct{}
@@ -60,7 +62,7 @@ func (r *run) newClient(addr netip.AddrPort) (*client, error) {
 
 // trace makes a request, and fills in its outcome. It fails only if ctx ends.
 func (c *client) trace(ctx context.Context, target query.Target, req *record.Request) error {
-	a := &attempt{}
+	a := &attempt{block: req.Block}
 	req.Sent = c.run.history.Time(time.Now())
 	result, err := query.FindWithin(context.WithValue(ctx, attemptKey{}, a), c.run.plan.Deadline.Duration(), c, target)
 	found := c.run.history.Time(time.Now())
@@ -109,6 +111,10 @@ func (c *client) Asked(ctx context.Context, peer transport.Contact) {
 
 // Consumed implements [fetch.Observer]. It compares each part with the chain's own.
 func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
+	if c.run.archive == nil {
+		c.suspect(ctx, got)
+		return
+	}
 	_, block, _ := c.run.truth.Find(got.Key)
 	if !got.Broken && c.run.truth.HasPart(got.Key, got.Index, got.Part) &&
 		(got.Index > 0 || !c.run.headers.Wrong(ctx, block, got.Known, got.Proof)) {
@@ -134,6 +140,11 @@ func (c *client) Banned(ctx context.Context, peer transport.Contact, why error) 
 			a.invalid[i].Detected = true
 		}
 	}
+	for i := range a.suspects {
+		if a.suspects[i].Peer == peer.Addr {
+			a.suspects[i].Detected = true
+		}
+	}
 }
 
 // Fetched implements [fetch.Observer].
@@ -144,7 +155,10 @@ func (c *client) Fetched(ctx context.Context, key item.Key, t fetch.Timing, _ er
 	for _, invalid := range a.invalid {
 		c.run.history.Add(record.Entry{Invalid: &invalid})
 	}
-	a.invalid = nil
+	for _, suspect := range a.suspects {
+		c.run.history.Add(record.Entry{Suspect: &suspect})
+	}
+	a.invalid, a.suspects = nil, nil
 	a.fetching += record.Millis(t.Done)
 	a.spent.Bytes += t.Bytes
 	if key.Kind == item.Locator {

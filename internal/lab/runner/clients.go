@@ -21,22 +21,24 @@ import (
 // clients makes a run's requests, and keeps what is needed to check their answers.
 type clients struct {
 	run    *run
+	sends  func(workload.Request) bool
 	probes atomic.Int64 // new clients made by the lab itself
 
 	mu       sync.Mutex
 	lastID   int
-	answered map[uint64][]answer // by block
+	answered map[uint64][]Answer // by block
 	state    int                 // the most bytes that a client would save
 }
 
-type answer struct {
-	id     int
-	target query.Target
-	tracer string
+// An Answer names a request that was answered.
+type Answer struct {
+	ID     int
+	Target query.Target
+	Tracer string
 }
 
 func newClients(r *run) *clients {
-	return &clients{run: r, lastID: len(r.plan.Requests), answered: map[uint64][]answer{}}
+	return &clients{run: r, sends: func(workload.Request) bool { return true }, lastID: len(r.plan.Requests), answered: map[uint64][]Answer{}}
 }
 
 // A user is one of the workload's clients, which exists from its first request to its last.
@@ -52,6 +54,9 @@ func (cs *clients) send(ctx context.Context) error {
 	r := cs.run
 	users := map[int]*user{}
 	for _, line := range r.plan.Requests {
+		if !cs.sends(line) {
+			continue
+		}
 		if users[line.Client] == nil {
 			users[line.Client] = &user{asked: map[uint64]bool{}}
 		}
@@ -60,6 +65,9 @@ func (cs *clients) send(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		for i, line := range r.plan.Requests {
+			if !cs.sends(line) {
+				continue
+			}
 			due := r.start.Add(line.At())
 			if err := sleep(ctx, time.Until(due)); err != nil {
 				return err
@@ -106,7 +114,12 @@ func (cs *clients) aim(line workload.Request, req *record.Request) query.Target 
 	}
 	req.Block = r.feed.resolve(line.Block)
 	req.Stored = r.feed.isStored(req.Block)
-	hashes, _ := r.archive.TxHashes(req.Block) // a block that does not exist yet has none
+	hashes, _ := r.hashes.TxHashes(req.Block) // a block that does not exist yet has none
+	return Aim(line, hashes, req)
+}
+
+// Aim returns what a line asks for among the transactions of req.Block, and notes it in req.
+func Aim(line workload.Request, hashes [][32]byte, req *record.Request) query.Target {
 	if line.Tx == nil || len(hashes) == 0 {
 		req.By, req.Index = workload.ByPosition, query.WholeBlock
 		return query.ByBlock(req.Block)
@@ -132,7 +145,7 @@ func (cs *clients) note(target query.Target, req *record.Request) {
 	if req.Digest != "" {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		cs.answered[req.Block] = append(cs.answered[req.Block], answer{req.ID, target, req.Tracer})
+		cs.answered[req.Block] = append(cs.answered[req.Block], Answer{req.ID, target, req.Tracer})
 	}
 }
 
@@ -213,28 +226,31 @@ func (cs *clients) check(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, answers := range cs.answered {
-		group.Go(func() error {
-			archive := &replayOnce{Backend: cs.run.archive}
-			digests := map[answer]string{}
-			for _, a := range answers {
-				question := answer{target: a.target, tracer: a.tracer}
-				want, known := digests[question]
-				if !known {
-					// If the archive gives no answer the digest is empty, and the client's is wrong.
-					if result, err := query.Find(ctx, archive, a.target); err == nil {
-						want, _ = digest(ctx, result, a.tracer)
-					}
-					digests[question] = want
-				}
-				if ctx.Err() != nil {
-					return ctx.Err()
-				}
-				cs.run.history.Add(record.Entry{Check: &record.Check{ID: a.id, Digest: want}})
-			}
-			return nil
-		})
+		group.Go(func() error { return Check(ctx, cs.run.archive, answers, cs.run.history) })
 	}
 	return group.Wait()
+}
+
+// Check records an archive's answers to some requests for one block.
+func Check(ctx context.Context, archive query.Backend, answers []Answer, out *record.Writer) error {
+	archive = &replayOnce{Backend: archive}
+	digests := map[Answer]string{}
+	for _, a := range answers {
+		question := Answer{Target: a.Target, Tracer: a.Tracer}
+		want, known := digests[question]
+		if !known {
+			// If the archive gives no answer the digest is empty, and the client's is wrong.
+			if result, err := query.Find(ctx, archive, a.Target); err == nil {
+				want, _ = digest(ctx, result, a.Tracer)
+			}
+			digests[question] = want
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		out.Add(record.Entry{Check: &record.Check{ID: a.ID, Digest: want}})
+	}
+	return nil
 }
 
 // replayOnce is a backend that remembers its latest block, replayed whole.

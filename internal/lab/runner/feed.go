@@ -16,18 +16,23 @@ import (
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // A feed runs the product's bridge, and counts its receipts again for itself.
 type feed struct {
-	run *run
+	run      *run
+	source   bridge.Source
+	addr     netip.AddrPort
+	from, to uint64 // as in a [bridge.Config]
 
 	// One goroutine at a time starts and stops the bridge.
 	disk    *disktest.Mem
-	kill    func() // nil while the bridge is down
-	outages int    // stop_bridges events that are on
+	kill    func()        // nil while the bridge is down
+	ended   chan struct{} // closed when the latest bridge has
+	outages int           // stop_bridges events that are on
 
 	mu      sync.Mutex
 	signers map[catalog.ID][]netip.Addr // for blocks that are not stored yet
@@ -37,7 +42,7 @@ type feed struct {
 }
 
 func newFeed(r *run) *feed {
-	return &feed{run: r, disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
+	return &feed{run: r, addr: plan.BridgeAddr(), disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
 }
 
 // catalogued is a source whose items are all entered in a catalog.
@@ -56,31 +61,33 @@ func (s catalogued) Items(ctx context.Context, block uint64) ([]item.Item, error
 
 func (f *feed) start() error {
 	r := f.run
-	conn, err := r.world.Listen(plan.BridgeAddr(), netsim.Peer)
+	conn, err := r.world.Listen(f.addr, netsim.Peer)
 	if err != nil {
 		return err
 	}
 	b, err := bridge.Open(bridge.Config{
-		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{r.archive, r.truth}, Verifier: bundle.Verifier{},
+		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.Verifier{},
+		From: f.from, To: f.to,
 		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
 	})
 	if err != nil {
 		return fmt.Errorf("starting the bridge: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() {
-		if err := b.Run(ctx); ctx.Err() == nil {
+	f.ended = make(chan struct{})
+	go func() {
+		defer close(f.ended)
+		if err := b.Run(ctx); ctx.Err() == nil && (err != nil || f.to == 0) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			f.err = errors.Join(errors.New("the bridge stopped by itself"), err)
 		}
-	})
+	}()
 	f.kill = func() {
 		conn.SetPaused(true)
 		f.disk = f.disk.Clone()
 		cancel()
-		running.Wait()
+		<-f.ended
 	}
 	return nil
 }
@@ -160,10 +167,7 @@ func (f *feed) storedBlocks() []uint64 {
 
 // resolve turns a workload's block, which may count back from the newest stored one, into a number.
 func (f *feed) resolve(block int64) uint64 {
-	if block > 0 {
-		return uint64(block)
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return uint64(max(1, int64(f.newest)+block+1))
+	return workload.Request{Block: block}.Resolve(f.newest)
 }

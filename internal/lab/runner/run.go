@@ -29,7 +29,10 @@ type run struct {
 	history *record.Writer
 	log     *slog.Logger
 
-	archive *archive.Archive
+	archive *archive.Archive // nil on one of several machines
+	hashes  interface {
+		TxHashes(block uint64) ([][32]byte, error)
+	}
 	truth   *catalog.Catalog
 	headers *catalog.Headers
 	roots   []*history.Root // by edition
@@ -66,11 +69,13 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Wr
 		return err
 	}
 	defer r.archive.Close()
-	r.makeRoots()
+	r.hashes = r.archive
+	r.makeRoots(r.archive.Root)
 	r.headers = catalog.NewHeaders(r.roots[0], r.archive)
 	r.fleet = fleet.New(r.plan, place, r.history)
 	defer r.fleet.Close()
 	r.feed = newFeed(r)
+	r.feed.source = r.archive
 	defer r.feed.stop()
 	r.clients = newClients(r)
 	r.watching, r.unwatch = context.WithCancel(ctx)
@@ -95,25 +100,25 @@ func (r *run) stopWatching() {
 }
 
 // makeRoots makes every root file now, so that all pin the chain as it is at the start.
-func (r *run) makeRoots() {
+func (r *run) makeRoots(root rootMaker) {
 	for _, edition := range r.plan.Bootstrap {
 		var bootstrap []string
 		for _, addr := range edition {
 			bootstrap = append(bootstrap, addr.String())
 		}
-		r.roots = append(r.roots, r.archive.Root(r.plan.Sharding(), history.ByAddress, bootstrap))
+		r.roots = append(r.roots, root(r.plan.Sharding(), history.ByAddress, bootstrap))
 	}
 }
 
 // root returns the root file that a newcomer gets now.
 func (r *run) root() *history.Root {
-	if r.start.IsZero() {
+	if r.start.IsZero() || time.Now().Before(r.start) {
 		return r.roots[0]
 	}
 	return r.roots[min(int(time.Since(r.start)/r.plan.Renewal), len(r.roots)-1)]
 }
 
-func (r *run) traffic(ctx context.Context) error {
+func (r *run) prepareTraffic() error {
 	var rolledBack []int
 	for _, s := range r.plan.Steps {
 		if s.Do == workload.Rollback {
@@ -125,8 +130,13 @@ func (r *run) traffic(ctx context.Context) error {
 	}
 	r.setWeather()
 	r.fleet.StartMetering()
-	before := r.world.Process()
+	return nil
+}
 
+func (r *run) traffic(ctx context.Context) error {
+	if err := r.prepareTraffic(); err != nil {
+		return err
+	}
 	r.enter(record.Traffic)
 	r.start = time.Now()
 	r.archive.SetInterval(r.plan.BlockInterval())
@@ -139,12 +149,18 @@ func (r *run) traffic(ctx context.Context) error {
 			r.watchFreshness(stopped)
 		})
 	}
+	defer r.archive.SetInterval(0)
+	return r.driveTraffic(ctx)
+}
+
+// driveTraffic sends the requests and takes the steps.
+func (r *run) driveTraffic(ctx context.Context) error {
+	before := r.world.Process()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.clients.send(ctx) })
 	group.Go(func() error { return r.takeSteps(ctx) })
 	err := group.Wait()
 
-	r.archive.SetInterval(0)
 	r.fleet.StopMetering()
 	r.history.Add(record.Entry{Clients: &record.Clients{MaxStateBytes: r.clients.maxState(), Process: r.world.Process().Since(before)}})
 	return err

@@ -39,6 +39,14 @@ type Request struct {
 // At returns when the request is sent.
 func (r Request) At() time.Duration { return Seconds(r.AtMS / 1000).Duration() }
 
+// Resolve returns the number of the request's block, given the newest that is stored.
+func (r Request) Resolve(newest uint64) uint64 {
+	if r.Block > 0 {
+		return uint64(r.Block)
+	}
+	return uint64(max(1, int64(newest)+r.Block+1))
+}
+
 // ParseRequests reads and validates the text of a requests.jsonl.
 func ParseRequests(data []byte) ([]Request, error) {
 	var requests []Request

@@ -105,6 +105,15 @@ func (s *Scenario) Validate() error {
 	return errors.Join(p...)
 }
 
+// ParseEvents reads and validates a JSON list of more events for the scenario.
+func (s Scenario) ParseEvents(data []byte) ([]Event, error) {
+	s.Events = nil
+	if err := decode(data, &s.Events); err != nil {
+		return nil, err
+	}
+	return s.Events, s.Validate()
+}
+
 // BlockInterval returns the pace at which the chain grows, or 0.
 func (s *Scenario) BlockInterval() time.Duration { return Seconds(s.BlockIntervalMS / 1000).Duration() }
 

@@ -18,7 +18,7 @@ type (
 	birth struct {
 		Spec    node.Spec
 		Dir     string
-		Layout  loopback
+		Layout  site
 		Weather Weather
 		// Volatile keeps unsynced writes in the process, to die with it.
 		Volatile bool

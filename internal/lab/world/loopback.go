@@ -55,15 +55,31 @@ func (l loopback) inward(addr netip.AddrPort) (netip.AddrPort, bool) {
 	return move(addr, realNet, planNet, l.Base, 0)
 }
 
+// A layout translates between a plan's addresses and those of real sockets.
+type layout interface {
+	outward(netip.AddrPort) (netip.AddrPort, bool)
+	inward(netip.AddrPort) (netip.AddrPort, bool)
+}
+
+// A site is where a world's sockets are: on some machines, or else on the loopback.
+type site struct {
+	Machines *Machines
+	Loopback loopback
+}
+
 // listen opens a shaped socket at one of a plan's addresses.
-func (l loopback) listen(n *netsim.Network, addr netip.AddrPort, role netsim.Role) (*netsim.Conn, error) {
+func (s site) listen(n *netsim.Network, addr netip.AddrPort, role netsim.Role) (*netsim.Conn, error) {
+	l, needs := layout(s.Loopback), "all of 127.0.0.0/8, as Linux has"
+	if s.Machines != nil {
+		l, needs = s.Machines, "this machine to have the address that is listed for it"
+	}
 	local, ok := l.outward(addr)
 	if !ok {
 		return nil, errors.New(addr.String() + " is not an address of the plan's")
 	}
 	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(local))
 	if err != nil {
-		return nil, fmt.Errorf("%w (the lab needs all of 127.0.0.0/8, as Linux has, and a file for each client: see ulimit -n)", err)
+		return nil, fmt.Errorf("%w (the lab needs %s, and a file for each client: see ulimit -n)", err, needs)
 	}
 	return n.Wrap(translated{socket, l, addr}, role), nil
 }
@@ -71,7 +87,7 @@ func (l loopback) listen(n *netsim.Network, addr netip.AddrPort, role netsim.Rol
 // translated is a real socket that goes by a plan's addresses.
 type translated struct {
 	*net.UDPConn
-	layout loopback
+	layout layout
 	addr   netip.AddrPort
 }
 

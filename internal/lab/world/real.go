@@ -31,13 +31,15 @@ type RealConfig struct {
 	DataDir, LogDir string
 	// PowerLoss says that peers may lose power, which costs them some memory.
 	PowerLoss bool
+	// Machines, if not nil, makes this world one machine's part of a larger one.
+	Machines *Machines
 }
 
 // Real is a [World] in which each peer is a process with its own socket and
 // folder on this machine.
 type Real struct {
 	config  RealConfig
-	layout  loopback
+	layout  site
 	lock    *net.UDPConn
 	network *netsim.Network
 
@@ -59,7 +61,7 @@ func NewReal(c RealConfig) (*Real, error) {
 		return nil, err
 	}
 	return &Real{
-		config: c, layout: layout, lock: lock, network: netsim.New(netsim.LAN(), c.Seed),
+		config: c, layout: site{c.Machines, layout}, lock: lock, network: netsim.New(netsim.LAN(), c.Seed),
 		weather: Weather{Seed: c.Seed}, children: map[*child]struct{}{},
 	}, nil
 }

@@ -57,28 +57,39 @@ func (x *Index) hashOfLast(block uint64) [32]byte {
 	return x.lastHeaders[block/history.EpochSize].Hash()
 }
 
-// Checkpoint implements [history.Feed], for the whole chain.
-func (r *Range) Checkpoint(context.Context) ([]byte, error) {
-	return r.index.root.Anchor().Marshal(), nil
+// Checkpoint implements [history.Feed].
+func (x *Index) Checkpoint(context.Context) ([]byte, error) { return x.root.Anchor().Marshal(), nil }
+
+// EpochRoots implements [history.Feed].
+func (x *Index) EpochRoots(_ context.Context, first uint64, count int) ([][32]byte, error) {
+	if !spans(0, uint64(len(x.epochs)), first, count) {
+		return nil, fmt.Errorf("%w: the index has %d closed epochs", history.ErrBehind, len(x.epochs))
+	}
+	return x.epochs[first:][:count], nil
 }
 
-// EpochRoots implements [history.Feed], for the whole chain.
-func (r *Range) EpochRoots(_ context.Context, first uint64, count int) ([][32]byte, error) {
-	if !spans(0, uint64(len(r.index.epochs)), first, count) {
-		return nil, fmt.Errorf("%w: the index has %d closed epochs", history.ErrBehind, len(r.index.epochs))
+// HeaderHashes implements [history.Feed], for the chain's last two epochs.
+func (x *Index) HeaderHashes(_ context.Context, first uint64, count int) ([][32]byte, error) {
+	if !spans(x.tailStart(), x.Blocks()+1, first, count) {
+		return nil, fmt.Errorf("%w: the headers from %d on are not at hand", history.ErrBehind, first)
 	}
-	return r.index.epochs[first:][:count], nil
+	return x.tail[first-x.tailStart():][:count], nil
+}
+
+// Checkpoint implements [history.Feed], for the whole chain.
+func (r *Range) Checkpoint(ctx context.Context) ([]byte, error) { return r.index.Checkpoint(ctx) }
+
+// EpochRoots implements [history.Feed], for the whole chain.
+func (r *Range) EpochRoots(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	return r.index.EpochRoots(ctx, first, count)
 }
 
 // HeaderHashes implements [history.Feed], for the range and the chain's last two epochs.
-func (r *Range) HeaderHashes(_ context.Context, first uint64, count int) ([][32]byte, error) {
-	switch tail := r.index.tailStart(); {
-	case spans(tail, r.index.Blocks()+1, first, count):
-		return r.index.tail[first-tail:][:count], nil
-	case spans(r.base, r.Tip()+1, first, count):
+func (r *Range) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	if spans(r.base, r.Tip()+1, first, count) {
 		return r.headerHashes(first, first+uint64(count)), nil
 	}
-	return nil, fmt.Errorf("%w: this range has the headers from %d to %d", history.ErrBehind, r.base, r.Tip())
+	return r.index.HeaderHashes(ctx, first, count)
 }
 
 // spans reports whether count numbers from first on lie from start up to end.

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab"
+	"github.com/larchain/tracewell/internal/lab/merge"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/textfile"
+)
+
+const (
+	recordSuffix = ".record"
+	maxListFile  = 1 << 20
+)
+
+// sharedRunFlags are the same for every machine of a run, and for its merge.
+type sharedRunFlags struct {
+	Workload string `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
+	Index    string `required:"" type:"path" placeholder:"FILE" help:"The index of the workload's chain, from \"larchain index\"."`
+}
+
+func (f sharedRunFlags) load() (*workload.Workload, *archive.Index, error) {
+	w, err := workload.Load(f.Workload)
+	if err != nil {
+		return nil, nil, err
+	}
+	index, err := archive.LoadIndex(f.Index)
+	return w, index, err
+}
+
+type labMachineCmd struct {
+	Shared    sharedRunFlags `embed:""`
+	Machines  string         `required:"" type:"path" placeholder:"FILE" help:"Every machine's IPv4 address or name, one to a line."`
+	Self      int            `required:"" placeholder:"N" help:"This machine's place in that list, from 0."`
+	Start     time.Time      `required:"" placeholder:"TIME" help:"When the traffic begins, such as 2027-01-05T14:30:00Z. The load has until then."`
+	Data      string         `required:"" type:"path" placeholder:"DIR" help:"The folder for the peers' data and this machine's history."`
+	FirstPort uint16         `default:"7000" placeholder:"N" help:"The first of the UDP ports that each machine uses."`
+}
+
+func (c *labMachineCmd) Run(ctx context.Context) (err error) {
+	m := lab.Machine{Self: c.Self, FirstPort: c.FirstPort, Start: c.Start, Dir: c.Data}
+	if m.Workload, m.Index, err = c.Shared.load(); err != nil {
+		return err
+	}
+	if m.Addrs, err = readMachines(ctx, c.Machines); err != nil {
+		return err
+	}
+	if m.Command, err = labChildCommand(); err != nil {
+		return err
+	}
+	return m.Run(ctx, slog.Default())
+}
+
+func readMachines(ctx context.Context, path string) (addrs []netip.Addr, err error) {
+	text, err := textfile.Read(path, maxListFile)
+	if err != nil {
+		return nil, err
+	}
+	for name := range strings.FieldsSeq(string(text)) {
+		found, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		addrs = append(addrs, found[0].Unmap())
+	}
+	return addrs, nil
+}
+
+type labCollectCmd struct {
+	Data string `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may still be running."`
+	Out  string `required:"" type:"path" placeholder:"DIR" help:"The folder to write the record into."`
+}
+
+func (c *labCollectCmd) Run() error {
+	r, err := merge.Collect(c.Data)
+	if err != nil {
+		return err
+	}
+	if r.Lives == 0 {
+		return fmt.Errorf("no machine has started in %s", c.Data)
+	}
+	if err := os.MkdirAll(c.Out, 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(filepath.Join(c.Out, fmt.Sprint("machine-", r.Machine.Index, recordSuffix)))
+	if err != nil {
+		return err
+	}
+	fmt.Println(r.Summary())
+	return errors.Join(r.Encode(file), file.Close())
+}
+
+type labMergeCmd struct {
+	Shared  sharedRunFlags `embed:""`
+	Records []string       `arg:"" name:"records-dir" type:"path" help:"Folders to search for the records of \"lab collect\"."`
+	Faults  string         `type:"path" placeholder:"FILE" help:"A JSON list of the events that were brought on the machines from outside."`
+	Out     string         `required:"" type:"path" placeholder:"DIR" help:"Where the history and the reports go."`
+}
+
+func (c *labMergeCmd) Run(ctx context.Context) (err error) {
+	var in merge.Input
+	if in.Workload, in.Index, err = c.Shared.load(); err != nil {
+		return err
+	}
+	if c.Faults != "" {
+		text, err := textfile.Read(c.Faults, maxListFile)
+		if err != nil {
+			return err
+		}
+		if in.Faults, err = in.Workload.ParseEvents(text); err != nil {
+			return fmt.Errorf("%s: %w", c.Faults, err)
+		}
+	}
+	for _, dir := range c.Records {
+		if err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, recordSuffix) {
+				return err
+			}
+			r, err := readRecord(path)
+			in.Records = append(in.Records, r)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	r, figures, err := lab.Merge(ctx, in, c.Out, slog.Default())
+	if err != nil {
+		return err
+	}
+	figures.Summarize(os.Stdout)
+	return verdict(r, c.Out)
+}
+
+func readRecord(path string) (*merge.Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	r, err := merge.Decode(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}

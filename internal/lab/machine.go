@@ -1,0 +1,141 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/lab/merge"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/report"
+	"github.com/larchain/tracewell/internal/lab/runner"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+)
+
+// MachinesFile is where a merge leaves the figures that only a run on several machines has.
+const MachinesFile = "machines.json"
+
+// A Machine is one of several that share a run. All of them must be given the
+// same values, but for Self and Dir.
+type Machine struct {
+	Workload *workload.Workload
+	Index    *archive.Index
+	// Addrs has every machine's address, and Self is this one's place among them.
+	Addrs     []netip.Addr
+	Self      int
+	FirstPort uint16
+	// Start is when the traffic begins.
+	Start time.Time
+	// Dir keeps the peers' data and the machine's history. On the folder of an
+	// earlier start, the machine carries on.
+	Dir string
+	// Command starts a process that calls [world.ServeChild].
+	Command []string
+}
+
+func fits(w *workload.Workload, x *archive.Index) error {
+	if c := (ledger.Config{Seed: w.Seed, BlockScale: w.BlockScale, StateScale: w.StateScale}); c != x.Config() || w.Blocks != x.Blocks() {
+		return fmt.Errorf("the workload has %d blocks of the ledger %+v, and the index %d of %+v", w.Blocks, c, x.Blocks(), x.Config())
+	}
+	return nil
+}
+
+// Run runs the machine's part of the workload, up to the end of its sweep.
+func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
+	if m.Self < 0 || m.Self >= len(m.Addrs) {
+		return fmt.Errorf("there is no machine %d among %d, which count from 0", m.Self, len(m.Addrs))
+	}
+	if err := fits(m.Workload, m.Index); err != nil {
+		return err
+	}
+	part := runner.Share{Plan: plan.Make(m.Workload), Machine: m.Self, Index: m.Index, Start: m.Start}
+	if part.Spread, err = part.Plan.Spread(len(m.Addrs)); err != nil {
+		return err
+	}
+	machines, err := world.NewMachines(part.Spread, m.Addrs, m.FirstPort)
+	if err != nil {
+		return err
+	}
+	folder, err := disk.Open(m.Dir) // keeps a second run out
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	self := record.Machine{Index: m.Self, Of: len(m.Addrs), Start: m.Start.UnixMilli()}
+	earlier, err := merge.Collect(m.Dir)
+	if err != nil {
+		return err
+	}
+	if earlier.Lives > 0 && earlier.Machine != self {
+		return fmt.Errorf("%s belongs to another run or machine: give this one an empty folder", m.Dir)
+	}
+	part.Published = earlier.Reached(record.Published)
+
+	place, err := world.NewReal(realConfig(m.Workload, m.Command, m.Dir, machines))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, place.Close()) }()
+	file, err := merge.NewLife(m.Dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	history := record.NewWriterAt(file, record.Run{Scenario: m.Workload.Scenario}, m.Start)
+	history.Add(record.Entry{Machine: &self})
+
+	group, ctx := errgroup.WithContext(ctx)
+	ended := make(chan struct{})
+	group.Go(func() error {
+		defer close(ended)
+		return runner.RunShare(ctx, part, place, history, log)
+	})
+	group.Go(func() error { return keepDurable(history, file, ended) })
+	return group.Wait()
+}
+
+// keepDurable bounds what a power loss takes from a history.
+func keepDurable(history *record.Writer, file *os.File, ended <-chan struct{}) error {
+	tick := time.NewTicker(2 * time.Second)
+	defer tick.Stop()
+	for last := false; !last; {
+		select {
+		case <-tick.C:
+		case <-ended:
+			last = true
+		}
+		if err := errors.Join(history.Flush(), file.Sync()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Merge joins machines' records into one history, compares it with the chain,
+// and writes the history and the reports into out.
+func Merge(ctx context.Context, in merge.Input, out string, log *slog.Logger) (*report.Report, *merge.Figures, error) {
+	if err := fits(in.Workload, in.Index); err != nil {
+		return nil, nil, err
+	}
+	var figures *merge.Figures
+	r, err := writeRun(out, func(history *os.File) (err error) {
+		figures, err = merge.Write(ctx, in, history, log)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return r, figures, writeJSON(filepath.Join(out, MachinesFile), figures)
+}

@@ -1,0 +1,96 @@
+package merge
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+)
+
+// copies counts what the sweeps found.
+//
+// Bundles are counted one by one. Locators are too many for that, but every one
+// that a sweep counted was verified and distinct, so a peer that has as many of
+// a shard as the chain has, has them all. A peer with fewer counts for none, which
+// makes the figure a lower bound, provided that every block was stored.
+type copies struct {
+	sharding item.Sharding
+	hosts    []map[int]holding // by shard
+
+	mu       sync.Mutex
+	expected []int          // locators, by shard
+	shardsOf [][]item.Shard // of each block's locators
+	whole    []int          // hosts with all of a shard's locators; nil until it is needed
+}
+
+// A holding is what one host has of one shard.
+type holding struct {
+	locators int
+	bundles  []byte
+}
+
+func newCopies(w *workload.Workload) *copies {
+	sharding := item.Sharding(w.Sharding())
+	return &copies{
+		sharding: sharding, hosts: make([]map[int]holding, sharding.Count()),
+		expected: make([]int, sharding.Count()), shardsOf: make([][]item.Shard, w.Blocks+1),
+	}
+}
+
+func (c *copies) add(peer *record.Holdings) error {
+	for i, shard := range peer.Shards {
+		bundles, err := hex.DecodeString(peer.Bundles[i])
+		if err != nil || uint32(shard) >= c.sharding.Count() {
+			return fmt.Errorf("it has a shard %d with the bundles %q", shard, peer.Bundles[i])
+		}
+		if c.hosts[shard] == nil {
+			c.hosts[shard] = map[int]holding{}
+		}
+		h := c.hosts[shard][peer.Host]
+		if len(h.bundles) > len(bundles) {
+			h.bundles, bundles = bundles, h.bundles
+		}
+		for i, bits := range h.bundles {
+			bundles[i] |= bits
+		}
+		c.hosts[shard][peer.Host] = holding{max(h.locators, peer.Locators[i]), bundles}
+	}
+	return nil
+}
+
+// expect notes the hashes that a stored block has locators for. It is safe for concurrent use.
+func (c *copies) expect(block uint64, hashes [][32]byte) {
+	shards := make([]item.Shard, len(hashes))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, hash := range hashes {
+		shards[i] = c.sharding.Of(item.LocatorKey(hash))
+		c.expected[shards[i]]++
+	}
+	c.shardsOf[block] = shards
+}
+
+// of returns a block's copies, once every holding and block has been noted.
+func (c *copies) of(block uint64) record.Copies {
+	if c.whole == nil {
+		c.whole = make([]int, len(c.hosts))
+		for shard, hosts := range c.hosts {
+			for _, h := range hosts {
+				c.whole[shard] += int(flag(h.locators >= c.expected[shard]))
+			}
+		}
+	}
+	found := record.Copies{Block: block, Locator: math.MaxInt}
+	for _, shard := range c.shardsOf[block] {
+		found.Locator = min(found.Locator, c.whole[shard])
+	}
+	n := block >> c.sharding
+	for _, h := range c.hosts[c.sharding.Of(item.BundleKey(block))] {
+		found.Bundle += int(flag(n/8 < uint64(len(h.bundles)) && h.bundles[n/8]>>(n%8)&1 == 1))
+	}
+	return found
+}

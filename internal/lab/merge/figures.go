@@ -1,0 +1,123 @@
+package merge
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/report"
+	"github.com/larchain/tracewell/internal/lab/runner"
+)
+
+// Figures says how the machines of a run fared.
+type Figures struct {
+	// Of the Machines, Recorded gave a record, and Swept finished. Restarts counts their starts after the first.
+	Machines int `json:"machines"`
+	Recorded int `json:"recorded"`
+	Swept    int `json:"swept"`
+	Restarts int `json:"restarts"`
+	// JoinS runs from a machine's start until its peers know nearly all others,
+	// and PublishS from the start of its bridge until that has settled its range.
+	JoinS    Spread `json:"join_s"`
+	PublishS Spread `json:"publish_s"`
+	// BackfillS runs from the start of the first bridge until the last block counted as stored.
+	BackfillS  report.Figure `json:"backfill_s"`
+	BlocksPerS report.Figure `json:"backfill_blocks_per_s"`
+	Receipts   int           `json:"receipts"`
+	// RepairS runs from a watched block's fall below its full copies until it
+	// has them again. Unrepaired counts those that were still short at the end.
+	RepairS    Spread `json:"repair_s"`
+	Unrepaired int    `json:"unrepaired"`
+	// Timeline counts time from the start of the traffic.
+	Timeline []Moment `json:"timeline"`
+
+	began record.MS
+}
+
+// A Spread sums up some measurements.
+type Spread struct {
+	Count  int           `json:"count"`
+	Median report.Figure `json:"median"`
+	Max    report.Figure `json:"max"`
+}
+
+func spreadOf(samples []float64) Spread {
+	return Spread{len(samples), report.Percentile(samples, 0.5), report.Percentile(samples, 1)}
+}
+
+// A Moment is the mean of the machines' pulses at one time.
+type Moment struct {
+	AtS int `json:"at_s"`
+	// Items, Known and UpkeepKbit are for one peer, and the processor's shares for one machine.
+	Items      report.Figure `json:"items"`
+	Known      report.Figure `json:"known"`
+	UpkeepKbit report.Figure `json:"upkeep_kbit"`
+	PeersCPU   report.Figure `json:"peers_cpu_percent"`
+	OwnCPU     report.Figure `json:"lab_cpu_percent"`
+}
+
+func measure(in Input) *Figures {
+	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), began: never}
+	var joins, publishes []float64
+	firstBridge, lastStored, stored := never, -never, map[uint64]bool{}
+	pulses := map[int][]record.Pulse{}
+	for _, r := range in.Records {
+		f.Restarts, f.Receipts = f.Restarts+r.Lives-1, f.Receipts+r.Receipts
+		var started, publishing record.MS
+		for _, e := range r.Entries {
+			switch {
+			case e.Machine != nil:
+				started, f.began = e.At, min(f.began, e.At)
+			case e.Pulse != nil:
+				n := int(math.Floor(float64(e.At / record.Millis(runner.PulseEvery))))
+				pulses[n] = append(pulses[n], *e.Pulse)
+			case e.Milestone == nil:
+			case *e.Milestone == record.Joined:
+				joins = append(joins, float64(e.At-started)/1000)
+			case *e.Milestone == record.Publishing:
+				publishing, firstBridge = e.At, min(firstBridge, e.At)
+			case *e.Milestone == record.Published:
+				publishes = append(publishes, float64(e.At-publishing)/1000)
+			case *e.Milestone == record.Swept:
+				f.Swept++
+			}
+		}
+		for at, s := range r.stored {
+			lastStored, stored[s.Block] = max(lastStored, at), true
+		}
+	}
+	f.JoinS, f.PublishS = spreadOf(joins), spreadOf(publishes)
+	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
+	f.BlocksPerS = report.Figure(len(stored)) / f.BackfillS
+	for _, n := range slices.Sorted(maps.Keys(pulses)) {
+		f.Timeline = append(f.Timeline, moment(n, pulses[n], float64(in.Workload.Peers)/float64(f.Machines)))
+	}
+	return f
+}
+
+func moment(n int, pulses []record.Pulse, peersEach float64) Moment {
+	var sum record.Pulse
+	for _, p := range pulses {
+		sum.Serving, sum.Items, sum.Known = sum.Serving+p.Serving, sum.Items+p.Items, sum.Known+p.Known
+		sum.Upkeep, sum.PeersCPU, sum.OwnCPU = sum.Upkeep+p.Upkeep, sum.PeersCPU+p.PeersCPU, sum.OwnCPU+p.OwnCPU
+	}
+	serving, ms := report.Figure(sum.Serving), report.Figure(len(pulses))*report.Figure(record.Millis(runner.PulseEvery))
+	return Moment{
+		AtS: n * int(runner.PulseEvery.Seconds()), Items: report.Figure(sum.Items) / serving, Known: report.Figure(sum.Known) / serving,
+		UpkeepKbit: 8 * report.Figure(sum.Upkeep) / ms / report.Figure(peersEach),
+		PeersCPU:   100 * report.Figure(sum.PeersCPU) / ms, OwnCPU: 100 * report.Figure(sum.OwnCPU) / ms,
+	}
+}
+
+// Summarize writes the chief figures for a person to read.
+func (f *Figures) Summarize(w io.Writer) {
+	fmt.Fprintf(w, "machines   %d, of which %d gave a record and %d finished; %d restarts\n", f.Machines, f.Recorded, f.Swept, f.Restarts)
+	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s\n", f.JoinS.Median, f.JoinS.Max)
+	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second\n", f.BackfillS, f.BlocksPerS)
+	if f.RepairS.Count+f.Unrepaired > 0 {
+		fmt.Fprintf(w, "repair     %d watched blocks, median %.0f s, longest %.0f s; %d still short\n", f.RepairS.Count, f.RepairS.Median, f.RepairS.Max, f.Unrepaired)
+	}
+}

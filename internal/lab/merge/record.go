@@ -1,0 +1,229 @@
+// Package merge makes one history of the records of machines that shared a run.
+package merge
+
+import (
+	"compress/gzip"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/lab/record"
+)
+
+// A Record is what one machine has recorded so far, in few bytes. Its two most
+// numerous kinds of entry are kept as tables, without what the plan says already.
+type Record struct {
+	Version  int            `json:"version"`
+	Machine  record.Machine `json:"machine"`
+	Lives    int            `json:"lives"`
+	Receipts int            `json:"receipts"`
+	// Entries has the entries that are in neither table, in order.
+	Entries []record.Entry `json:"entries"`
+	// Answers has the workload's requests that were answered, and Digests their digests.
+	Answers [answerColumns][]int64 `json:"answers"`
+	Digests []byte                 `json:"digests"`
+	// Stored has the blocks that the bridge counted as stored.
+	Stored [storedColumns][]int64 `json:"stored"`
+}
+
+// The columns of the tables. Those marked "step" hold the difference from the row above.
+const (
+	answerID = iota // step
+	answerFirst
+	answerRepeat
+	answerKB
+	answerAsked
+	answerSpent   // and those after it, in the order of spentTimes, in ticks
+	answerColumns = answerSpent + 7
+)
+
+const (
+	storedBlock  = iota // step
+	storedSecond        // step
+	storedHosts
+	storedColumns
+)
+
+const (
+	tick        = record.MS(0.5)
+	digestBytes = 12
+	// maxRecord bounds a record once it is decompressed.
+	maxRecord = 1 << 30
+)
+
+func spentTimes(s *record.Spent) [answerColumns - answerSpent]*record.MS {
+	return [...]*record.MS{&s.Lag, &s.Locator, &s.Holders, &s.FirstByte, &s.Transfer, &s.Verify, &s.Trace}
+}
+
+const lifePattern = "life-*.jsonl"
+
+// NewLife creates the history of a machine's next start. Each start has its
+// own, so that a line torn by a crash ends a file.
+func NewLife(dir string) (*os.File, error) {
+	lives, err := filepath.Glob(filepath.Join(dir, lifePattern))
+	if err != nil {
+		return nil, err
+	}
+	return os.Create(filepath.Join(dir, fmt.Sprintf("life-%04d.jsonl", len(lives))))
+}
+
+// Collect reads a machine's folder, whether the machine runs, has finished or has crashed.
+func Collect(dir string) (*Record, error) {
+	lives, err := filepath.Glob(filepath.Join(dir, lifePattern))
+	if err != nil {
+		return nil, err
+	}
+	r := &Record{Version: record.Version}
+	for _, path := range lives {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		for e, err := range record.Read(file) {
+			if err == nil { // else the last line is torn, or being written
+				r.add(e)
+			}
+		}
+		if err := file.Close(); err != nil {
+			return nil, err
+		}
+	}
+	for _, column := range [][]int64{r.Answers[answerID], r.Stored[storedBlock], r.Stored[storedSecond]} {
+		for i := len(column) - 1; i > 0; i-- {
+			column[i] -= column[i-1]
+		}
+	}
+	return r, nil
+}
+
+func (r *Record) add(e record.Entry) {
+	switch {
+	case e.Run != nil:
+	case e.Receipt != nil:
+		r.Receipts++
+	case e.Stored != nil:
+		addRow(r.Stored[:], int64(e.Stored.Block), int64(math.Ceil(float64(e.At)/1000)), int64(e.Stored.Hosts))
+	case e.Request != nil && e.Request.Digest != "" && !e.Request.Probe:
+		q := e.Request
+		row := []int64{int64(q.ID), flag(q.First), flag(q.Repeat), int64(q.Spent.Bytes+500) / 1000, int64(q.Spent.Asked)}
+		for _, spent := range spentTimes(&q.Spent) {
+			row = append(row, int64(math.Round(float64(*spent/tick))))
+		}
+		addRow(r.Answers[:], row...)
+		digest, _ := hex.DecodeString(q.Digest) // a damaged one is a wrong answer
+		r.Digests = append(r.Digests, append(digest, make([]byte, digestBytes)...)[:digestBytes]...)
+	default:
+		if e.Machine != nil {
+			r.Machine, r.Lives = *e.Machine, r.Lives+1
+		}
+		e.At = record.MS(math.Round(float64(e.At)))
+		r.Entries = append(r.Entries, e)
+	}
+}
+
+func addRow(table [][]int64, row ...int64) {
+	for i, v := range row {
+		table[i] = append(table[i], v)
+	}
+}
+
+func flag(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// Reached reports whether the machine has passed a milestone.
+func (r *Record) Reached(m record.Milestone) bool {
+	return slices.ContainsFunc(r.Entries, func(e record.Entry) bool { return e.Milestone != nil && *e.Milestone == m })
+}
+
+// Summary says in a line how the machine stands.
+func (r *Record) Summary() string {
+	state, pulse, refused := record.Milestone("started"), record.Pulse{}, 0
+	for _, e := range r.Entries {
+		switch {
+		case e.Milestone != nil:
+			state = *e.Milestone
+		case e.Pulse != nil:
+			pulse = *e.Pulse
+		case e.Request != nil && e.Request.Digest == "":
+			refused++
+		}
+	}
+	return fmt.Sprintf("%s: %d stored, %d items held, %d answered, %d refused",
+		state, len(r.Stored[storedBlock]), pulse.Items, len(r.Answers[answerID]), refused)
+}
+
+// answers yields the table of answers, with all but the plan's fields filled in.
+func (r *Record) answers(yield func(*record.Request) bool) {
+	var id int
+	for i, step := range r.Answers[answerID] {
+		id += int(step)
+		q := &record.Request{
+			ID: id, First: r.Answers[answerFirst][i] != 0, Repeat: r.Answers[answerRepeat][i] != 0,
+			Digest: hex.EncodeToString(r.Digests[i*digestBytes:][:digestBytes]),
+			Spent:  record.Spent{Bytes: int(r.Answers[answerKB][i]) * 1000, Asked: int(r.Answers[answerAsked][i])},
+		}
+		for column, spent := range spentTimes(&q.Spent) {
+			*spent = record.MS(r.Answers[answerSpent+column][i]) * tick
+		}
+		if !yield(q) {
+			return
+		}
+	}
+}
+
+// stored yields the table of stored blocks.
+func (r *Record) stored(yield func(record.MS, record.Stored) bool) {
+	var block, second int64
+	for i, hosts := range r.Stored[storedHosts] {
+		block, second = block+r.Stored[storedBlock][i], second+r.Stored[storedSecond][i]
+		if !yield(record.MS(1000*second), record.Stored{Block: uint64(block), Hosts: int(hosts)}) {
+			return
+		}
+	}
+}
+
+// Encode writes the record as compressed JSON.
+func (r *Record) Encode(out io.Writer) error {
+	packed, err := gzip.NewWriterLevel(out, gzip.BestCompression)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(packed).Encode(r), packed.Close())
+}
+
+// Decode reads what Encode wrote.
+func Decode(in io.Reader) (*Record, error) {
+	text, err := gzip.NewReader(in)
+	if err != nil {
+		return nil, fmt.Errorf("not a machine's record: %w", err)
+	}
+	r := &Record{}
+	if err := json.NewDecoder(io.LimitReader(text, maxRecord)).Decode(r); err != nil {
+		return nil, fmt.Errorf("not a machine's record: %w", err)
+	}
+	if r.Version != record.Version {
+		return nil, fmt.Errorf("the record has version %d, and this program reads version %d", r.Version, record.Version)
+	}
+	ragged := func(table [][]int64) bool {
+		return slices.ContainsFunc(table, func(column []int64) bool { return len(column) != len(table[0]) })
+	}
+	if ragged(r.Answers[:]) || ragged(r.Stored[:]) || len(r.Digests) != digestBytes*len(r.Answers[answerID]) ||
+		r.Machine.Index < 0 || r.Machine.Index >= r.Machine.Of ||
+		slices.ContainsFunc(r.Entries, func(e record.Entry) bool {
+			h := e.Holdings
+			return h != nil && (len(h.Locators) != len(h.Shards) || len(h.Bundles) != len(h.Shards))
+		}) {
+		return nil, errors.New("the record is damaged")
+	}
+	return r, nil
+}

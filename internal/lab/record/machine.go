@@ -1,0 +1,80 @@
+package record
+
+import "github.com/larchain/tracewell/internal/item"
+
+// The entries in this file come from one of several machines that share a run.
+// It has no archive of the whole chain, so it notes what it sees, to be judged
+// when the records are merged. Its clock reads zero when the traffic starts.
+
+// Machine is recorded each time that a machine starts.
+type Machine struct {
+	Index int `json:"index"`
+	Of    int `json:"of"`
+	// Start is that of the traffic, in milliseconds since 1970. It tells runs apart.
+	Start int64 `json:"start"`
+}
+
+// A Milestone is a point in a machine's part of a run.
+type Milestone string
+
+// The milestones, in order.
+const (
+	Joined     Milestone = "joined"     // its peers know nearly all the others
+	Publishing Milestone = "publishing" // its bridge has started
+	Published  Milestone = "published"  // its bridge has ended, with every block settled
+	Swept      Milestone = "swept"      // it has read all of its disks
+)
+
+// A Pulse is how a machine stands. Items and Known sum up its serving peers.
+type Pulse struct {
+	Serving int   `json:"serving"`
+	Items   int64 `json:"items"`
+	Known   int64 `json:"known"`
+	// Upkeep is the bytes that all of its peers have sent to others than
+	// clients since the last pulse, and PeersCPU and OwnCPU the time that they
+	// and the lab's process have used.
+	Upkeep   uint64 `json:"upkeep_bytes"`
+	PeersCPU int64  `json:"peers_cpu_ms"`
+	OwnCPU   int64  `json:"own_cpu_ms"`
+}
+
+// Watched is recorded when there is a change in which of a sample of blocks a host serves.
+type Watched struct {
+	Host   int      `json:"host"`
+	Blocks []uint64 `json:"blocks"`
+}
+
+// A Suspect is consecutive parts that a client consumed from a peer that sends junk.
+type Suspect struct {
+	Contact
+	// Block is that of the request, and Hash the locator's, unless the item is a bundle.
+	Block uint64 `json:"block"`
+	Hash  []byte `json:"hash,omitempty"`
+	From  int    `json:"from"`
+	To    int    `json:"to"` // after the last
+	// Digest covers the parts, and the history proof that came with part 0.
+	Digest uint64 `json:"digest"`
+	// Broken says that the last part did not decode, or was cut off cleanly.
+	Broken   bool `json:"broken,omitempty"`
+	Detected bool `json:"detected"`
+}
+
+// Key returns the key of the item.
+func (s *Suspect) Key() item.Key {
+	if s.Hash == nil {
+		return item.BundleKey(s.Block)
+	}
+	var hash [32]byte
+	copy(hash[:], s.Hash)
+	return item.LocatorKey(hash)
+}
+
+// Holdings is the items on one honest peer's disk that passed verification at
+// the sweep. Its lists have an element for each shard.
+type Holdings struct {
+	Host     int          `json:"host"`
+	Shards   []item.Shard `json:"shards"`
+	Locators []int        `json:"locators"`
+	// Bundles has bit n%8 of byte n/8 set for the shard's nth block, in hex.
+	Bundles []string `json:"bundles"`
+}
