@@ -26,7 +26,7 @@ type traceCmd struct {
 	Hashes   string `group:"Many targets, to JSON lines" placeholder:"FILE" help:"Trace the hashes in this file."`
 	Out      string `group:"Many targets, to JSON lines" placeholder:"FILE" help:"Write the lines here, not to standard output."`
 	Resume   bool   `group:"Many targets, to JSON lines" help:"Add to --out only the targets that it lacks."`
-	Parallel int    `group:"Many targets, to JSON lines" default:"16" help:"Targets to fetch at once."`
+	Parallel int    `group:"Many targets, to JSON lines" default:"64" help:"The most targets to fetch at once."`
 
 	target query.Target
 	list   batch.List // empty for one target that is printed by itself

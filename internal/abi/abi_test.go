@@ -113,6 +113,7 @@ func savedForms() map[string]string {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
 	return map[string]string{
 		"a list":                plain,
+		"from a chat":           "```json\n// payroll\n" + plain + "\n```\n",
 		"from Notepad":          "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
 		"from PowerShell":       utf16,
 		"Hardhat and Foundry":   `{"contractName":"P","abi":` + plain + `,"bytecode":"0x00","source":"function other(uint x)"}`,

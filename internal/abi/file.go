@@ -59,12 +59,18 @@ func (d *Dictionary) loadFile(path string) error {
 // compilers, frameworks and explorers write them; or what solc --abi prints; or
 // signatures, one a line.
 func (d *Dictionary) Add(text []byte) error {
+	lines := textfile.Lines(string(text))
+	for i, line := range lines {
+		if remark.MatchString(line) {
+			lines[i] = "" // and not dropped, so that errors name the right line
+		}
+	}
 	var f finder
 	var err error
-	if start := bytes.TrimSpace(text); len(start) > 0 && bytes.ContainsAny(start[:1], `[{"`) {
-		err = f.inJSON(text)
+	if rest := strings.Join(lines, "\n"); startsJSON.MatchString(rest) && !bytes.Contains(text, []byte(solcHeading)) {
+		err = f.inJSON([]byte(rest))
 	} else {
-		err = f.inLines(string(text))
+		err = f.inLines(lines)
 	}
 	if err != nil {
 		return err
@@ -83,18 +89,22 @@ func (d *Dictionary) Add(text []byte) error {
 // A finder collects entries.
 type finder struct{ specs []entrySpec }
 
+// solcHeading comes before each contract's ABI, which is one line.
+const solcHeading = "\nContract JSON ABI"
+
 var (
-	// remark matches the lines that say nothing: comments, and solc's headings.
-	remark = regexp.MustCompile(`^(#.*|//.*|=======.*|Contract JSON ABI|)$`)
+	// remark matches the lines that say nothing: comments, fences, and solc's headings.
+	remark     = regexp.MustCompile("^\\s*(#|//|```|=======|Contract JSON ABI)")
+	startsJSON = regexp.MustCompile(`^\s*[\[{"]`)
 	// script matches a line that starts an ABI in JavaScript or TypeScript.
 	script = regexp.MustCompile(`^(import|export|const|let|var|module\.exports)\b`)
 )
 
-func (f *finder) inLines(text string) error {
-	for i, line := range textfile.Lines(text) {
+func (f *finder) inLines(lines []string) error {
+	for i, line := range lines {
 		var err error
 		switch line = strings.TrimSpace(line); {
-		case remark.MatchString(line):
+		case line == "":
 		case script.MatchString(line):
 			err = errors.New("this is JavaScript; save the ABI as JSON, with JSON.stringify(abi)")
 		case line[0] == '[':

@@ -11,15 +11,17 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/pipeline"
 	"github.com/larchain/tracewell/internal/query"
 )
 
-// lookAhead is how many times Parallel may wait behind one slow target.
-const lookAhead = 6
+const (
+	// lookAhead is how many times Parallel may wait behind one slow target.
+	lookAhead = 3
+	// giveUpAfter targets in a row that are unavailable mean that the network is.
+	giveUpAfter = 6
+)
 
 // A Job says how to trace each target of a list.
 type Job struct {
@@ -28,7 +30,7 @@ type Job struct {
 	// Label is the tracer's name and options. Each line repeats it, so that
 	// lines of different tracers are never mixed by resuming.
 	Label string
-	// Parallel is how many targets are fetched at once.
+	// Parallel is the most targets that are fetched at once.
 	Parallel int
 	// Timeout is how long one try at fetching a target may take.
 	Timeout time.Duration
@@ -45,24 +47,28 @@ type fetched struct {
 }
 
 // Run writes a line for each target that is not refused, in the list's order.
+// It stops at a refusal that the targets after it would get too.
 func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
-	slots := semaphore.NewWeighted(int64(j.Parallel))
+	slots := newThrottle(j.Parallel)
 	fetch := func(ctx context.Context, t query.Target) fetched {
 		f := fetched{target: t}
 		if j.Done[t] {
 			return f
 		}
-		if f.err = slots.Acquire(ctx, 1); f.err != nil {
-			return f
+		find := func() (err error) {
+			f.result, err = query.FindWithin(ctx, j.Timeout, j.Backend, t)
+			return err
 		}
-		defer slots.Release(1)
 		// The batch's own traffic may be why a first try ran out of time.
-		if f.result, f.err = query.FindWithin(ctx, j.Timeout, j.Backend, t); errors.Is(f.err, query.Unavailable) {
-			f.result, f.err = query.FindWithin(ctx, j.Timeout, j.Backend, t)
-		}
+		f.err = slots.do(ctx, func() error {
+			if err := find(); !errors.Is(err, query.Unavailable) {
+				return err
+			}
+			return find()
+		})
 		return f
 	}
-	out := bufio.NewWriterSize(w, 64<<10)
+	out, unavailable := bufio.NewWriterSize(w, 64<<10), 0
 	for f := range pipeline.Map(ctx, list.Targets, j.Parallel*lookAhead, fetch) {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -71,7 +77,13 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			f.err = j.writeLine(ctx, out, f)
 		}
 		refusal, refused := errors.AsType[*query.Refusal](f.err)
-		if f.err != nil && (!refused || refusal.Reason == query.ConflictingCheckpoints) {
+		if errors.Is(f.err, query.Unavailable) {
+			unavailable++
+		} else {
+			unavailable = 0
+		}
+		hopeless := unavailable == giveUpAfter || errors.Is(f.err, query.ConflictingCheckpoints) || list.rising && errors.Is(f.err, query.TooRecent)
+		if f.err != nil && !refused || hopeless {
 			return f.err
 		}
 		j.Report(f.target, refusal)

@@ -1,8 +1,10 @@
 package batch
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,39 +22,78 @@ const (
 )
 
 // hashHeading matches the heading of a column of transaction hashes.
-var hashHeading = regexp.MustCompile(`(?i)^(tx|txn|transaction)?[ _-]?hash$`)
+var hashHeading = regexp.MustCompile(`(?i)^\PL*(tx|txn|transaction)?[ _-]?hash\PL*$`)
 
 // parseHashes finds the hashes in a text, and drops repeats. No line is skipped
-// silently, but for comments, lines without words, and headings before the first hash.
+// silently, but for comments, lines without words, and titles before the first hash.
 func parseHashes(text string) ([]query.Target, error) {
-	var (
-		targets []query.Target
-		seen    = map[query.Target]bool{}
-		in      column
-	)
-	for i, line := range textfile.Lines(text) {
+	l := hashList{seen: map[query.Target]bool{}}
+	lines := textfile.Lines(text)
+	for i, line := range lines {
 		if line = withoutComment(line); !strings.ContainsFunc(line, inWord) {
 			continue
 		}
-		found, err := hashesIn(in.cell(line))
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
-		case len(found) == 0 && (len(targets) > 0 || in.separator != 0):
-			return nil, fmt.Errorf("line %d has no hash: %.80q; start a comment with #", i+1, line)
-		case len(found) == 0:
-			in = headedColumn(line)
-		}
-		for _, t := range found {
-			if !seen[t] {
-				seen[t], targets = true, append(targets, t)
+		if len(l.targets) == 0 {
+			if separator, column, ok := headings(line); ok {
+				return l.withColumn(table(strings.Join(lines[i+1:], "\n"), separator), column, i+1)
 			}
 		}
+		if err := l.add(line, i+1, len(l.targets) > 0); err != nil {
+			return nil, err
+		}
 	}
-	if len(targets) == 0 {
+	return l.result()
+}
+
+type hashList struct {
+	targets []query.Target
+	seen    map[query.Target]bool
+}
+
+// add takes in the hashes of a line, or of a cell on that line.
+func (l *hashList) add(text string, line int, required bool) error {
+	found, err := hashesIn(text)
+	if err != nil {
+		return fmt.Errorf("line %d: %w", line, err)
+	} else if len(found) == 0 && required {
+		return fmt.Errorf("line %d has no hash, but %.80q; start a comment with #", line, text)
+	}
+	for _, t := range found {
+		if !l.seen[t] {
+			l.seen[t], l.targets = true, append(l.targets, t)
+		}
+	}
+	return nil
+}
+
+// withColumn reads the rows of a spreadsheet, which start after some lines.
+func (l *hashList) withColumn(rows *csv.Reader, column, after int) ([]query.Target, error) {
+	for {
+		row, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			return l.result()
+		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", after+bad.StartLine, bad.Err)
+		}
+		if !slices.ContainsFunc(row, func(cell string) bool { return strings.ContainsFunc(cell, inWord) }) {
+			continue
+		}
+		line, _ := rows.FieldPos(0)
+		cell := ""
+		if column < len(row) {
+			cell = row[column]
+		}
+		if err := l.add(cell, after+line, true); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (l *hashList) result() ([]query.Target, error) {
+	if len(l.targets) == 0 {
 		return nil, errors.New("no hash found: a hash is 0x and 64 hex digits")
 	}
-	return targets, nil
+	return l.targets, nil
 }
 
 // withoutComment drops a line that starts with # or //, and such an ending from
@@ -103,44 +144,21 @@ func words(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return !inWord(r) })
 }
 
-// A column is where a spreadsheet's rows have their hash. The zero column is the whole line.
-type column struct {
-	separator byte
-	index     int
-}
-
-// headedColumn returns the column of hashes, if a row of headings names one.
-func headedColumn(line string) column {
-	for _, separator := range []byte(",;\t|") {
-		if row := cells(line, separator); len(row) > 1 {
-			if i := slices.IndexFunc(row, hashHeading.MatchString); i >= 0 {
-				return column{separator, i}
+// headings reports whether a line heads a spreadsheet that has a column of hashes.
+func headings(line string) (separator rune, column int, ok bool) {
+	for _, separator := range ",;\t|" {
+		if row, _ := table(line, separator).Read(); len(row) > 1 {
+			if column = slices.IndexFunc(row, hashHeading.MatchString); column >= 0 {
+				return separator, column, true
 			}
 		}
 	}
-	return column{}
+	return 0, 0, false
 }
 
-func (c column) cell(line string) string {
-	if c.separator == 0 {
-		return line
-	}
-	if row := cells(line, c.separator); c.index < len(row) {
-		return row[c.index]
-	}
-	return ""
-}
-
-// cells splits a row at each separator that is not in quotes.
-func cells(line string, separator byte) []string {
-	var row []string
-	start, quoted := 0, false
-	for i := 0; i <= len(line); i++ {
-		if i == len(line) || line[i] == separator && !quoted {
-			row, start = append(row, strings.Trim(line[start:i], "\" \u00a0")), i+1
-		} else if line[i] == '"' {
-			quoted = !quoted
-		}
-	}
-	return row
+func table(text string, separator rune) *csv.Reader {
+	r := csv.NewReader(strings.NewReader(text))
+	r.Comma, r.Comment, r.FieldsPerRecord, r.ReuseRecord = separator, '#', -1, true
+	r.TrimLeadingSpace = separator != '\t'
+	return r
 }

@@ -27,7 +27,7 @@ var lists = []string{
 	"<A>, <B>",
 	"https://explorer.example/tx/<A>#logs\n- <B>",
 	"Export of 5 May\n\nTxhash;From;Value\n<A>;<from>;1,5\n;;\n<B>;<from>;2\n",
-	"\"Block Hash\",\"Note\",\"Transaction Hash\"\n\"<C>\",\"one, two\",\"<A>\"\n\"<C>\",\"\",\"<B>\"\n",
+	"\"Block Hash\",\"Note\",\"Transaction Hash\"\n\"<C>\",\"one,\ntwo\",\"<A>\"\n\"<C>\",\"\",\"<B>\"\n",
 	"n\tblock_hash\ttx_hash\n\t<C>\t<A>\n2\t<C>\t<B>\n",
 }
 

@@ -14,10 +14,16 @@ import (
 type List struct {
 	Targets iter.Seq[query.Target]
 	Len     int64
+	// rising is set if no target is older than one before it.
+	rising bool
 }
 
 // One returns the list of one target.
-func One(t query.Target) List { return List{slices.Values([]query.Target{t}), 1} }
+func One(t query.Target) List { return listOf([]query.Target{t}) }
+
+func listOf(targets []query.Target) List {
+	return List{Targets: slices.Values(targets), Len: int64(len(targets))}
+}
 
 var rangeText = regexp.MustCompile(`^\s*(\w+)\s*(?:\.\.|-)\s*(\w+)\s*$`)
 
@@ -34,10 +40,13 @@ func ParseRange(text string) (List, bool, error) {
 		return List{}, true, fmt.Errorf("%.80q is not a range of blocks: FIRST..LAST needs 1 <= FIRST <= LAST", text)
 	}
 	blocks := func(yield func(query.Target) bool) {
-		for n := first; n <= last && yield(query.ByBlock(n)); n++ {
+		for n := first; n <= last; n++ {
+			if !yield(query.ByBlock(n)) {
+				return
+			}
 		}
 	}
-	return List{blocks, int64(last - first + 1)}, true, nil
+	return List{blocks, int64(last - first + 1), true}, true, nil
 }
 
 // maxListSize holds about four million hashes.
@@ -54,5 +63,5 @@ func LoadHashes(path string) (List, error) {
 	if err != nil {
 		return List{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return List{slices.Values(targets), int64(len(targets))}, nil
+	return listOf(targets), nil
 }

@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,14 +76,14 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 	}
 }
 
-// A gapped backend refuses one block.
+// A gapped backend refuses the blocks from first to last.
 type gapped struct {
 	query.Backend
-	block uint64
+	first, last uint64
 }
 
 func (g gapped) Replay(ctx context.Context, block uint64, txs int) (*query.Block, error) {
-	if block == g.block {
+	if g.first <= block && block <= g.last {
 		return nil, query.Refuse(query.Unavailable, "gone")
 	}
 	return g.Backend.Replay(ctx, block, txs)
@@ -93,7 +94,7 @@ func TestRefusedTargetIsReportedAndLaterAdded(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "out.jsonl")
 	var refused []query.Target
 	first := job
-	first.Backend = gapped{job.Backend, 3}
+	first.Backend = gapped{job.Backend, 3, 3}
 	first.Report = func(t query.Target, r *query.Refusal) {
 		if r != nil {
 			refused = append(refused, t)
@@ -106,6 +107,17 @@ func TestRefusedTargetIsReportedAndLaterAdded(t *testing.T) {
 	added, kept := bytes.CutPrefix(resume(t, job, list, path), before)
 	if !kept || !bytes.HasPrefix(added, []byte(`{"target":"3",`)) || bytes.Count(added, []byte("\n")) != 1 {
 		t.Errorf("resuming added %.100s", added)
+	}
+}
+
+func TestDeadNetworkEndsALongRange(t *testing.T) {
+	job, _ := newJob(t, "callTracer")
+	job.Backend = gapped{job.Backend, 2, 1 << 40}
+	list, _, err := ParseRange("1..1000000000000")
+	must(t, err)
+	var lines bytes.Buffer
+	if err := job.Run(t.Context(), list, &lines); !errors.Is(err, query.Unavailable) || bytes.Count(lines.Bytes(), []byte("\n")) != 1 {
+		t.Errorf("got %v after %d bytes", err, lines.Len())
 	}
 }
 

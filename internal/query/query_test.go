@@ -20,7 +20,7 @@ func TestParseTarget(t *testing.T) {
 		"17":                           ByBlock(17),
 		"017":                          ByBlock(17),
 		"0x11":                         ByBlock(17),
-		" 17 : 0\r":                    ByPosition(17, 0),
+		"17 : 0\r\n":                   ByPosition(17, 0),
 		hash.String():                  ByHash(hash),
 		hash.String()[2:]:              ByHash(hash),
 		strings.ToUpper(hash.String()): ByHash(hash),

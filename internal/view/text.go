@@ -44,9 +44,9 @@ type printer struct {
 }
 
 // Write prints the verdict, which names what the result was verified against,
-// and then each transaction.
+// and then each transaction. A refusal comes before any output.
 func (t Text) Write(w io.Writer, r *query.Result, against string) error {
-	p := printer{t, bufio.NewWriter(w)}
+	p := printer{t, bufio.NewWriterSize(w, 64<<10)}
 	h := r.Block.Header
 	p.field("Verified", "%s against %s", p.paint(green, "✓"), against)
 	p.field("Block", "%d  %v", h.Number, h.Hash())
@@ -55,6 +55,8 @@ func (t Text) Write(w io.Writer, r *query.Result, against string) error {
 		tx, err := Explain(x, t.Names)
 		if r.Index == query.WholeBlock {
 			p.line("\n%s", p.paint(faint, strings.Repeat("─", 79)))
+		} else if err != nil {
+			return query.RefuseLarge(err) // the verdict is still in the buffer
 		}
 		if err != nil {
 			p.field("Transaction", "%d:%d  %v", h.Number, x.Index, x.Tx.Hash())

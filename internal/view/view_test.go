@@ -71,13 +71,13 @@ func wantText(t *testing.T, options Text, r *query.Result, want string) {
 	if !strings.HasPrefix(got, "Verified     ✓ against root.json\n") {
 		t.Errorf("the verdict does not come first:\n%s", got)
 	}
-	got = noise.ReplaceAllString(got[strings.Index(got, "Status"):], "")
+	got = noise.ReplaceAllString(got, "")
 	if got != strings.TrimPrefix(want, "\n") {
 		t.Errorf("got:\n%s\nwant:%s", got, want)
 	}
 }
 
-var noise = regexp.MustCompile(`(?m)^(From|Gas|Calls) .*\n|  [0-9,]+ gas|0x[0-9a-f]{40} `)
+var noise = regexp.MustCompile(`(?m)^(Verified|Block| {12}|Transaction|From|Gas|Calls) .*\n|  [0-9,]+ gas|0x[0-9a-f]{40} `)
 
 func TestFailureIsTracedToItsOrigin(t *testing.T) {
 	r := run(t,
