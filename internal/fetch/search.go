@@ -249,23 +249,25 @@ func (s *search) denied() bool {
 	return 2*denials > len(nearest)
 }
 
-// absent reports whether to give up before the deadline. A block that the
-// checkpoint covers exists, so for that it is never.
-func (s *search) absent() bool {
+// exists reports whether the item is known to exist: a block that the checkpoint covers does.
+func (s *search) exists() bool {
 	key := s.r.want.Key
-	if key.Kind == item.Bundle && key.Block() < s.r.anchor.Size() {
-		return false
-	}
-	return len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 && s.denied()
+	return key.Kind == item.Bundle && key.Block() < s.r.anchor.Size()
+}
+
+// absent reports whether to give up before the deadline.
+func (s *search) absent() bool {
+	return !s.exists() && len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 && s.denied()
 }
 
 func (s *search) verdict() error {
 	liars := len(s.r.liars)
 	switch {
-	case liars > 0 && liars == len(s.r.offered):
+	case liars < len(s.r.offered):
+	case s.denied() && (liars == 0 || !s.exists()):
+		return ErrNotFound // a liar's offer is no sign that there is anything to offer
+	case liars > 0:
 		return fmt.Errorf("%w: %d sent an %w", ErrUnavailable, liars, item.ErrInvalid)
-	case len(s.r.offered) == 0 && s.denied():
-		return ErrNotFound
 	}
 	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, len(s.ranked), len(s.asked))
 }

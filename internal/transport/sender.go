@@ -168,7 +168,7 @@ func (s *sender) report(t *transfer, speed int) {
 	arrived := max(speed, int(min(int64(speed)*int64(all)/int64(m.own), int64(s.link.pace()))))
 	// What arrives as fast as it was sent does not show that the link is slow.
 	if timeFor(all*dataPayload, arrived)*7/8 < m.end.Sub(m.start) {
-		arrived = max(arrived, s.link.speed)
+		arrived = max(arrived, min(s.link.speed, s.link.pace()))
 	}
 	s.link.report(arrived)
 }
@@ -176,6 +176,9 @@ func (s *sender) report(t *transfer, speed int) {
 func (s *sender) enqueue(t *transfer, first, count int) {
 	for seq := first; seq < min(first+count, t.seal.total) && len(t.queue) < maxWindow; seq++ {
 		if !t.queued[seq] {
+			if seq < t.fresh {
+				s.link.tally.repeats++
+			}
 			t.queued[seq] = true
 			t.queue = append(t.queue, seq)
 		}
@@ -218,15 +221,11 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 	pace = s.link.pace()
 	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
 	taken = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], first.queue)]
-	repeats := 0
 	for _, seq := range taken {
 		first.queued[seq] = false
-		if seq < first.fresh {
-			repeats++
-		}
 		first.fresh = max(first.fresh, seq+1)
 	}
-	s.link.sending(now, len(taken), repeats)
+	s.link.sending(now, len(taken))
 	first.queue = first.queue[len(taken):]
 	m := &first.sample
 	if m.own == 0 {

@@ -22,7 +22,7 @@ const (
 	// speedSample is the fewest pieces whose arrival tells a speed.
 	speedSample = 24
 	// reportEvery is the number of pieces between reports of speed within one reply.
-	reportEvery = 256
+	reportEvery = 128
 	// maxRetries bounds how often a peer may ask for the address to be proved.
 	maxRetries = 2
 )

@@ -85,14 +85,14 @@ const (
 
 // sending counts pieces on their way out. The pace that probes for a faster
 // link would overflow a router's queue if it were kept up, so once over 3% of
-// all pieces go twice, the pace drops to just under what got through, and
+// all pieces are pulled again, the pace drops to just under what got through, and
 // creeps up from there.
-func (u *uplink) sending(now time.Time, pieces, repeats int) {
+func (u *uplink) sending(now time.Time, pieces int) {
 	t := &u.tally
 	if now.Sub(t.last) > ceilingLife {
 		u.ceiling, *t = 0, tally{start: now}
 	}
-	t.last, t.sent, t.repeats = now, t.sent+pieces, t.repeats+repeats
+	t.last, t.sent = now, t.sent+pieces
 	if u.count == 0 && u.ceiling == 0 && t.sent >= maxFirstWindow {
 		u.ceiling = min(leastSpeed, u.limit) // a guess is good for one flight
 	}
