@@ -96,6 +96,9 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 		return err
 	}
 	logger.Info("started", "id", p.Contact().ID, "listen", conn.LocalAddr(), "data", c.Data, "capacity", c.Capacity)
+	if shed := p.Stats().Store.Shed; shed > 0 {
+		logger.Warn("the folder held more than --capacity, so the farthest shards were dropped", "shards", shed)
+	}
 	return errors.Join(attend(ctx, p, dir, config.Advertise, web, logger), p.Close())
 }
 

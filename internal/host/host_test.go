@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"runtime"
+	"runtime/metrics"
 	"strings"
 	"syscall"
 	"testing"
@@ -63,4 +65,24 @@ func TestListenWaitsForALateAddress(t *testing.T) {
 			t.Errorf("listen = %v after %v, and logged %q", err, time.Since(up), &log)
 		}
 	})
+}
+
+func TestTheCollectorFollowsTheHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	BeFrugal()
+	settlesAt := func(want uint64) {
+		t.Helper()
+		percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		for range 1000 {
+			runtime.GC()
+			if metrics.Read(percent); percent[0].Value.Uint64() == want {
+				return
+			}
+		}
+		t.Errorf("GOGC stays at %d, want %d", percent[0].Value.Uint64(), want)
+	}
+	burst := make([]byte, 40<<20)
+	settlesAt(30)
+	runtime.KeepAlive(burst)
+	settlesAt(100)
 }

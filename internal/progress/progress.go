@@ -30,7 +30,7 @@ type Bar struct {
 // Start shows a bar at zero.
 func Start(w io.Writer, label string, total int64) *Bar {
 	b := &Bar{w: w, label: label, total: total, printed: time.Now()}
-	if f, ok := w.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
+	if isScreen(w) {
 		b.screen = mpb.New(mpb.WithOutput(w), mpb.WithWidth(40))
 		b.bar = b.screen.AddBar(0,
 			mpb.PrependDecorators(decor.Name(label, decor.WC{W: 18, C: decor.DindentRight})),
@@ -38,6 +38,16 @@ func Start(w io.Writer, label string, total int64) *Bar {
 		b.bar.SetTotal(total, false)
 	}
 	return b
+}
+
+// isScreen is false for a terminal with no size, on which nothing would be drawn.
+func isScreen(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	width, height, err := term.GetSize(int(f.Fd()))
+	return err == nil && width > 0 && height > 0
 }
 
 // Set says how much is done.

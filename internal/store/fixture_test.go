@@ -115,6 +115,8 @@ func must(t testing.TB, err error) {
 	}
 }
 
+func fingerprint(key item.Key) uint64 { return scramble(idOf(key.Name)) }
+
 func shardOf(v item.Verified) item.Shard { return testConfig.Sharding.Of(v.Item().Key) }
 
 // served returns the items that s serves, and fails if it serves one wrongly.
@@ -149,7 +151,7 @@ func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 	for _, v := range items {
 		if it := v.Item(); blocks.contains(it.Block) {
 			id := tableOf(it.Key.Kind, shardOf(v))
-			want[id] = Summary{Count: want[id].Count + 1, Digest: want[id].Digest + Fingerprint(it.Key)}
+			want[id] = Summary{Count: want[id].Count + 1, Digest: want[id].Digest + fingerprint(it.Key)}
 		}
 	}
 	for shard := range item.Shard(testConfig.Sharding.Count()) {
@@ -161,7 +163,7 @@ func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 			listed := Summary{Count: len(list)}
 			for _, e := range list {
 				listed.Bytes += int64(e.Size)
-				listed.Digest += Fingerprint(e.Key)
+				listed.Digest += fingerprint(e.Key)
 			}
 			if w := want[tableOf(kind, shard)]; got != listed || got.Count != w.Count || got.Digest != w.Digest {
 				t.Fatalf("shard %d, kind %d, blocks %v: summary %+v, listed %+v, want %+v", shard, kind, blocks, got, listed, w)

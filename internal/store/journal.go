@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/disk"
 )
@@ -161,6 +163,9 @@ func (j *journal) checkpoint() error {
 	return err
 }
 
+// parallelSyncs lets a file system serve several fsyncs with one flush.
+const parallelSyncs = 8
+
 func (j *journal) syncAndEmpty() error {
 	if j.doubtful {
 		// After a failed fsync the next may succeed with nothing written.
@@ -168,10 +173,13 @@ func (j *journal) syncAndEmpty() error {
 			return err
 		}
 	}
+	var syncs errgroup.Group
+	syncs.SetLimit(parallelSyncs)
 	for _, id := range slices.Sorted(maps.Keys(j.unsynced)) {
-		if err := disk.IgnoreMissing(j.fs.Sync(j.file(id, "data"))); err != nil {
-			return err
-		}
+		syncs.Go(func() error { return disk.IgnoreMissing(j.fs.Sync(j.file(id, "data"))) })
+	}
+	if err := syncs.Wait(); err != nil {
+		return err
 	}
 	if err := j.fs.SyncDir(); err != nil {
 		return err

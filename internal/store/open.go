@@ -76,6 +76,7 @@ func (s *Store) shrink() error {
 		if err := s.drop(shards[:n]); err != nil {
 			return err
 		}
+		s.shed += n
 		if err := s.sweep(); err != nil {
 			return err
 		}

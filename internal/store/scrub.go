@@ -36,7 +36,8 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 		}
 	}
 	s.scrubbed = scrubCursor{}
-	return true, nil
+	// Emptying the journal leaves no byte unchecked, and gives its room back.
+	return true, s.change(s.settle)
 }
 
 func (s *Store) scrub(t *table, budget *int64) (finished bool, err error) {

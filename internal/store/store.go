@@ -66,6 +66,8 @@ type Store struct {
 	tables map[tableID]*table
 	failed error // of the last write
 
+	shed int // set by Open
+
 	version atomic.Uint64
 	damaged atomic.Uint64
 }
@@ -150,13 +152,18 @@ type Stats struct {
 	Blobs                Summary
 	// Damaged counts the items, blobs and indexes found damaged since Open.
 	Damaged uint64
+	// Shed counts the shards that Open dropped to fit a smaller capacity.
+	Shed int
 	// WriteError is why the disk refused the last write, or empty.
 	WriteError string
 }
 
 // Stats returns the store's totals, without reading the disk.
 func (s *Store) Stats() Stats {
-	st := Stats{Capacity: s.quota.Capacity(), Used: s.quota.Used(), Free: s.Free(), Shards: len(s.Shards()), Damaged: s.damaged.Load()}
+	st := Stats{
+		Capacity: s.quota.Capacity(), Used: s.quota.Used(), Free: s.Free(),
+		Shards: len(s.Shards()), Damaged: s.damaged.Load(), Shed: s.shed,
+	}
 	totals := map[item.Kind]*Summary{item.Bundle: &st.Bundles, item.Locator: &st.Locators, blobKind: &st.Blobs}
 	s.mu.RLock()
 	defer s.mu.RUnlock()

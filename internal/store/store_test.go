@@ -218,7 +218,7 @@ func TestCapacityIsKeptAndUsed(t *testing.T) {
 			}
 		}
 		holdsExactly(t, s, items)
-		if used := s.Stats().Used; used > smaller || used < smaller-8_000_000 || len(kept) == 0 {
+		if used := s.Stats().Used; used > smaller || used < smaller-8_000_000 || len(kept) == 0 || (s.Stats().Shed == 0) != (smaller == capacity) {
 			t.Errorf("at %d bytes the store uses %d, for shards %v", smaller, used, kept)
 		}
 	}
@@ -275,7 +275,7 @@ func TestReadersAreNotDisturbedByWriters(t *testing.T) {
 
 func TestFingerprintVector(t *testing.T) {
 	// The first output of SplitMix64 seeded with 0.
-	if got := Fingerprint(item.BundleKey(0)); got != 0xe220a8397b1dcdaf {
-		t.Errorf("Fingerprint = %#x", got)
+	if got := fingerprint(item.BundleKey(0)); got != 0xe220a8397b1dcdaf {
+		t.Errorf("fingerprint = %#x", got)
 	}
 }

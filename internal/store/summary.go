@@ -23,8 +23,10 @@ type Summary struct {
 	Count int
 	// Bytes is the room that the items take, without their blobs.
 	Bytes int64
-	// Digest is the sum, modulo 2^64, of each item's [Fingerprint]. Equal sets
-	// have equal digests, in whatever order they were stored.
+	// Digest is the same for equal sets, in whatever order they were stored. It
+	// tells honest holders apart, and proves nothing. It is the sum, modulo
+	// 2^64, of one output of SplitMix64 for each item, seeded with the XOR of
+	// its name's first and last eight bytes, read big-endian.
 	Digest uint64
 }
 
@@ -34,11 +36,7 @@ func (s *Summary) merge(o Summary) {
 func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), scramble(e.id)}) }
 func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -scramble(e.id)}) }
 
-// Fingerprint returns what a key adds to a digest: the first output of
-// SplitMix64, seeded with the XOR of the name's first and last eight bytes,
-// read big-endian. It tells honest holders apart, and proves nothing.
-func Fingerprint(key item.Key) uint64 { return scramble(idOf(key.Name)) }
-
+// scramble returns the first output of SplitMix64 with this seed.
 func scramble(x uint64) uint64 {
 	x += 0x9e3779b97f4a7c15
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

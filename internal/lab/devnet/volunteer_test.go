@@ -55,9 +55,19 @@ func TestVolunteers(t *testing.T) {
 	const blocks = 10
 	_, m := startDevnet(t, t.TempDir(), "--peers", "9", "--blocks", fmt.Sprint(blocks))
 	kill(t, m.ArchivePID, m.BridgePID)
+	// Nothing ever answers at the address that this one advertises.
+	deaf, err := transport.Listen("127.0.0.3:0")
+	must(t, err)
+	defer deaf.Close()
+	hidden := startVolunteer(t, m.Root, t.TempDir(), "--listen", "127.0.0.3:0", "--advertise", deaf.LocalAddr().String())
+
 	t.Run("mistakes", func(t *testing.T) { testMistakes(t, m) })
 	t.Run("retire", func(t *testing.T) { testRetire(t, m, blocks) })
 	t.Run("bandwidth", func(t *testing.T) { testBandwidth(t, m) })
+	eventually(t, "a peer says that it cannot be reached", func() bool {
+		return strings.Contains(hidden.log(), "others cannot reach this peer at "+deaf.LocalAddr().String())
+	})
+	hidden.Kill()
 	t.Run("IPv6", func(t *testing.T) { testIPv6(t, m) })
 }
 

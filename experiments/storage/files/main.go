@@ -1,0 +1,33 @@
+// Command files runs the trial on the product's store.
+package main
+
+import (
+	"github.com/larchain/tracewell/experiments/storage/trial"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/store"
+)
+
+type engine struct{ *store.Store }
+
+func (e engine) Drop(shard item.Shard) error { return e.Store.Drop(shard) }
+
+func (e engine) Get(key item.Key) error {
+	_, err := e.Store.Get(key)
+	return err
+}
+
+func main() {
+	trial.Main(func(path string) (trial.Engine, error) {
+		dir, err := disk.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		quota, err := disk.NewQuota(dir, 1<<40)
+		if err != nil {
+			return nil, err
+		}
+		s, err := store.Open(quota, store.Config{Sharding: trial.Sharding})
+		return engine{s}, err
+	})
+}

@@ -1,0 +1,42 @@
+# A peer's memory and CPU
+
+**Decision.** A peer runs on two processors, and lowers `GOGC` as its live heap grows, so that it has about 6 MB
+of garbage at any size (`internal/host/runtime.go`).
+
+## The problem
+
+A peer must stay under 60 MB resident, and should stay under 35. An idle one did: in a devnet of 24 peers and
+1,100 blocks the median was 28 MB, of which 13 MB is the program's own pages, and 0.24% of a core over 20 s. But the
+peak while blocks loaded was 54 MB for the median peer and 76 MB for the worst.
+
+## What was tried
+
+Each row is one `devnet --blocks 400 --block-interval 0`, read from `/proc`. The machine, a 32-core AMD EPYC, had
+a load of 70 to 300 from other work. So the CPU column is rough, and only rows of one group compare.
+
+| setting | peak, median peer, MB | peak, worst, MB | CPU of all peers, s |
+| --- | --- | --- | --- |
+| 32 processors | 56 | 84 | 111 |
+| 2 processors | 44 | 58 | 74 |
+| 1 processor | 39 | 54 | 82 |
+| *all below on 2 processors, after a change to the transport* | | | |
+| `GOGC=100` | 45 | 60 | 60 |
+| `GOGC=200` | 58 | 70 | 54 |
+| `GOGC=50` | 38 | 62 | 98 |
+| memory limit 22 MiB | 33 | 52 | 119 |
+| memory limit 32 MiB | 40 | 51 | 75 |
+| memory limit 32 MiB, `GOGC=200` | 42 | 47 | 67 |
+| *two runs of each, in turn* | | | |
+| `GOGC=100` | 46, 45 | 70, 58 | 49, 48 |
+| **`GOGC` from 100 down to 30, by live heap** | **40, 38** | **48, 49** | **62, 53** |
+
+A memory limit does about as well here. But a busy peer may hold 16 MB of replies, and a limit near the live heap
+doubled the CPU, as the row for 22 MiB shows. That would come just when clients are waiting. The sliding `GOGC`
+has no such cliff, and costs 10 to 25% more CPU in a burst of writes. The peak is within 60 MB, and not within 35.
+
+One processor saves a little more, but then a reply to a client would wait for a block's replay. That was not measured.
+
+## Metrics without the Prometheus library
+
+A program that only serves one request had 6.8 MB resident, and 10.0 MB with `client_golang` v1.25.0 and its default
+handler. A peer has only plain counters and gauges, so it writes the text format itself, in 20 lines.
