@@ -190,7 +190,7 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 	const headAndOnePart = 2
 	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
 	for range 2 {
-		summary, err := m.remote.Summary(ctx, size)
+		summary, err := m.remote.Summary(ctx, holdings.SummaryRequest{Below: size})
 		if err == nil {
 			a := audit.Draw(summary.Claims, size)
 			a.Parts = headAndOnePart

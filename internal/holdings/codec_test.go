@@ -74,7 +74,7 @@ func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
 }
 
 func FuzzRequests(f *testing.F) {
-	f.Add(SummaryRequest{Below: 500}.Append(nil))
+	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
 	f.Add(appendList(nil, Slice{Shard: 1, Kind: item.Bundle, Blocks: store.All}))

@@ -51,6 +51,9 @@ func (c *Comparison) walk(ctx context.Context, s Slice, theirs Tally, v visitor)
 	if err != nil {
 		return err
 	}
+	if l.count() < theirs.Count {
+		return ErrShort
+	}
 	if l.parts == nil {
 		return v.listed(s.Blocks, l.entries)
 	}

@@ -142,12 +142,12 @@ func TestSamplingShowsUpAnInflatedClaim(t *testing.T) {
 
 func TestInventedListingsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		huge := Tally{Count: 1000, Bytes: 1 << 30}
+		huge := Tally{Count: 1, Bytes: 1 << 30}
 		remote := connect(t, transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
 			slice := must(parseList(req.Body))
-			var l listing
+			l := listing{entries: []store.Entry{{Block: slice.Blocks.From}}}
 			if slice.Blocks.To-slice.Blocks.From > 1 {
-				l.parts = slices.Repeat([]Tally{huge}, len(split(slice.Blocks)))
+				l = listing{parts: slices.Repeat([]Tally{huge}, len(split(slice.Blocks)))}
 			}
 			return transport.Response{Body: l.append(nil, slice)}
 		}))

@@ -56,6 +56,14 @@ type listing struct {
 	parts   []Tally
 }
 
+func (l listing) count() int {
+	n := len(l.entries)
+	for _, part := range l.parts {
+		n += part.Count
+	}
+	return n
+}
+
 // list returns the listing of a slice of the store.
 func list(st *store.Store, s Slice) (listing, error) {
 	whole, err := st.Summary(s.Shard, s.Kind, s.Blocks)

@@ -36,9 +36,9 @@ func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
 	return reply.Body, nil
 }
 
-// Summary returns what the peer claims to hold of the blocks below a number.
-func (r Remote) Summary(ctx context.Context, below uint64) (*Summary, error) {
-	body, err := r.call(ctx, transport.Ask{Body: SummaryRequest{below}.Append(nil), Limit: maxSummary})
+// Summary returns what the peer claims to hold.
+func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error) {
+	body, err := r.call(ctx, transport.Ask{Body: q.Append(nil), Limit: q.replySize()})
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxSuspects bounds [Summary.Suspects].
 	MaxSuspects = 8
-	// maxSummary bounds an encoded summary. It fits some 70,000 claims.
-	maxSummary = 2 << 20
+	// MaxClaims bounds [SummaryRequest.Limit].
+	MaxClaims = 1 << 16
 )
 
 // A SummaryRequest asks a peer what it holds.
@@ -22,17 +22,40 @@ type SummaryRequest struct {
 	// Below leaves this block and later ones out of the tallies. Two holders
 	// then agree even while a bridge is writing the newest blocks to them.
 	Below uint64
+	// Limit bounds the claims; zero means MaxClaims. A peer with more gives
+	// those whose shards are nearest to Near.
+	Limit int
+	Near  item.Shard
+}
+
+func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
+
+// replySize bounds the reply.
+func (q SummaryRequest) replySize() int {
+	const header, claim = 128, 48
+	return header + claim*q.limit()
+}
+
+// Select returns those of a peer's shards that the request asks about, in order.
+func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
+	if len(shards) > q.limit() {
+		slices.SortFunc(shards, func(a, b item.Shard) int { return cmp.Compare(a^q.Near, b^q.Near) })
+		shards = shards[:q.limit()]
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
-	return binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
+	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near))
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := openRequest(body, TypeSummary)
-	q := SummaryRequest{Below: r.Uvarint()}
+	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
 	return q, r.Finish()
 }
 
@@ -52,7 +75,7 @@ type Claim struct {
 type Summary struct {
 	// LogSize is the number of blocks that the peer can prove.
 	LogSize uint64
-	// Newer says that it has items which the request left out.
+	// Newer says that it has items in these shards which the tallies leave out.
 	Newer bool
 	// Spare is the size of the largest further shard that it would take.
 	Spare int64

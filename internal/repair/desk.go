@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -51,6 +52,8 @@ type notice struct {
 	radius   uint64
 	suspects []transport.ID
 	stats    Stats
+	// version is that of the store when the plan began.
+	version uint64
 }
 
 // mail is what has happened at the desk since the last plan.
@@ -112,7 +115,7 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 		return transport.Response{NeedProof: true}
 	}
 	if q, err := holdings.ParseSummaryRequest(req.Body); err == nil {
-		return transport.Response{Body: d.summary(q.Below).Append(nil), Class: transport.Urgent}
+		return transport.Response{Body: d.summary(q).Append(nil), Class: transport.Urgent}
 	}
 	n, err := holdings.ParseNudge(req.Body)
 	if err != nil {
@@ -130,7 +133,7 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 
 // summary returns this peer's claims. The tallies are the store's own at this
 // moment, so a peer never vouches for what it has lost or not yet fetched.
-func (d *Desk) summary(below uint64) *holdings.Summary {
+func (d *Desk) summary(q holdings.SummaryRequest) *holdings.Summary {
 	d.mu.Lock()
 	n, filling := d.notice, maps.Clone(d.mail.filling)
 	d.mu.Unlock()
@@ -142,17 +145,20 @@ func (d *Desk) summary(below uint64) *holdings.Summary {
 	}
 	slices.Sort(shards)
 	s := &holdings.Summary{LogSize: d.log.Size(), Spare: roughly(n.spare), Suspects: n.suspects}
-	items := 0
-	for _, shard := range slices.Compact(shards) {
-		if contents, err := holdings.ContentsOf(d.store, shard, below); err == nil {
-			items += contents.Count()
-			s.Claims = append(s.Claims, holdings.Claim{
-				Shard: shard, Surplus: n.shards[shard] != answered, Filling: time.Now().Before(filling[shard]), Contents: contents,
-			})
+	now := time.Now()
+	for _, shard := range q.Select(slices.Compact(shards)) {
+		contents, err := holdings.ContentsOf(d.store, shard, q.Below)
+		if err != nil {
+			continue
+		}
+		s.Claims = append(s.Claims, holdings.Claim{
+			Shard: shard, Surplus: n.shards[shard] != answered, Filling: now.Before(filling[shard]), Contents: contents,
+		})
+		if q.Below < s.LogSize && !s.Newer {
+			all, err := holdings.ContentsOf(d.store, shard, everything)
+			s.Newer = err == nil && !all.Same(contents)
 		}
 	}
-	all := d.store.Stats()
-	s.Newer = all.Bundles.Count+all.Locators.Count > items
 	return s
 }
 
@@ -183,14 +189,14 @@ func (d *Desk) post(n notice, below uint64) {
 	d.notice, d.below = n, below
 	idle := len(d.writers) == 0
 	d.mu.Unlock()
-	summary := d.summary(below)
+	summary := d.summary(holdings.SummaryRequest{Below: below, Limit: math.MaxInt})
 	summary.LogSize = 0
 	hash := fnv.New64a()
 	hash.Write(summary.Append(nil))
 	d.mu.Lock()
 	d.status = hash.Sum(nil)
 	d.mu.Unlock()
-	if n.stats.Retiring && n.stats.Shards == 0 && idle {
+	if n.stats.Retiring && n.stats.Shards == 0 && idle && n.version == d.store.Version() {
 		select {
 		case <-d.retired:
 		default:

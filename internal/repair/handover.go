@@ -110,7 +110,7 @@ func (r *Repairer) release(s *shard, proved holdings.Contents) {
 // prove checks that a peer answers for a shard, lists all of ours, and serves
 // an item of each kind that this peer draws.
 func (r *Repairer) prove(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
-	summary, err := remote.Summary(ctx, everything)
+	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
 	if err != nil {
 		return err
 	}

@@ -150,7 +150,7 @@ func (r *Repairer) nearestShards() []item.Shard {
 	free := max(width-bits.LeadingZeros64(self^uint64(near[len(near)-1].ID))+1, 0)
 	var shards []item.Shard
 	for i := range item.Shard(min(1<<min(free, width), maxInspected)) {
-		id := item.Shard(self>>(64-width)) ^ i
+		id := r.home() ^ i
 		point := r.cfg.Sharding.Point(id)
 		if rival := r.cfg.Table.Nearest(point, 1); len(rival) == 0 || point^self < point^uint64(rival[0].ID) {
 			shards = append(shards, id)

@@ -178,12 +178,24 @@ func (r *Repairer) startPolls(ctx context.Context) {
 	}
 }
 
+// summaryRequest asks for several times the claims that a peer is expected to
+// have, which bounds what a partner can make this peer remember.
+func (r *Repairer) summaryRequest() holdings.SummaryRequest {
+	const leastClaims, margin = 512, 6
+	expected := int(r.cfg.Sharding.Count()) * item.Copies / (r.cfg.Table.Len() + 1)
+	return holdings.SummaryRequest{
+		Below: r.horizon.below,
+		Limit: min(max(margin*expected, 2*len(r.shards), leastClaims), holdings.MaxClaims),
+		Near:  r.home(),
+	}
+}
+
 func (r *Repairer) poll(ctx context.Context, p *partner) {
-	remote, below := r.remote(p), r.horizon.below
+	remote, q := r.remote(p), r.summaryRequest()
 	p.polling, p.stale, p.polledAt, p.polledStatus = true, false, r.now, p.status
 	r.polls++
 	r.start(ctx, func() func() {
-		summary, err := remote.Summary(ctx, below)
+		summary, err := remote.Summary(ctx, q)
 		return func() {
 			r.polls--
 			if p.polling = false; err != nil {
@@ -198,7 +210,7 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 			if items > p.items {
 				p.grewAt = time.Now()
 			}
-			p.summary, p.below, p.items, p.misses = summary, below, items, 0
+			p.summary, p.below, p.items, p.misses = summary, q.Below, items, 0
 			r.heedSuspects(p)
 			r.cfg.Hint(p.contact, summary.LogSize)
 		}

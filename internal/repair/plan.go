@@ -108,7 +108,7 @@ func (r *Repairer) allot(shards []*shard) notice {
 	if r.retiring {
 		spare = 0
 	}
-	n := notice{spare: spare, shards: make(map[item.Shard]role, len(needs))}
+	n := notice{version: r.contents.version, spare: spare, shards: make(map[item.Shard]role, len(needs))}
 	for _, need := range needs {
 		n.shards[need.Shard] = yielded
 	}

@@ -167,6 +167,9 @@ func (r *Repairer) due(t time.Time) bool {
 	return !t.After(r.now)
 }
 
+// home returns the shard in whose part of the space this peer lies.
+func (r *Repairer) home() item.Shard { return item.Shard(r.self.ID >> (64 - r.cfg.Sharding)) }
+
 func (r *Repairer) remote(p *partner) holdings.Remote {
 	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: p.contact}
 }

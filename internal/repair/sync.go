@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 )
 
@@ -119,7 +120,8 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 			r.stats.ItemsPulled += job.items.Load()
 			r.stats.BytesPulled += job.bytes.Load()
 			for i, c := range sources {
-				if err == nil {
+				// Another source's word is not taken for what this one has.
+				if err == nil && job.sources[i].listed == len(holdings.Kinds) {
 					t := c.tie(s.id)
 					t.absorbed, t.damaged = job.theirs, damaged
 				}

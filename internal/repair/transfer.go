@@ -41,7 +41,7 @@ type transfer struct {
 	theirs holdings.Contents
 	urgent bool
 
-	mu      sync.Mutex // guards the fields of each source but remote
+	mu      sync.Mutex // guards active and err of each source
 	sources []*source
 
 	listings     int
@@ -51,6 +51,8 @@ type transfer struct {
 type source struct {
 	remote holdings.Remote
 	active int
+	// listed counts the kinds for which its listings were the ones compared.
+	listed int
 	// err is why it is not asked again in this transfer.
 	err error
 }
@@ -64,10 +66,12 @@ func (t *transfer) run(ctx context.Context) error {
 	}
 	for k, kind := range holdings.Kinds {
 		var gaps []holdings.Gap
-		err := t.fromAny(ctx, func(remote holdings.Remote) (err error) {
-			c := holdings.Comparison{Store: t.r.cfg.Store, Remote: remote}
+		err := t.fromAny(ctx, func(s *source) (err error) {
+			c := holdings.Comparison{Store: t.r.cfg.Store, Remote: s.remote}
 			gaps, err = c.Gaps(ctx, holdings.Slice{Shard: t.shard, Kind: kind, Blocks: store.Range{To: t.below}}, t.theirs[k])
-			t.listings += c.Listings
+			if t.listings += c.Listings; err == nil {
+				s.listed++
+			}
 			return err
 		})
 		if err != nil {
@@ -86,13 +90,13 @@ func (t *transfer) run(ctx context.Context) error {
 }
 
 // fromAny asks the least busy source, and then others, until one succeeds.
-func (t *transfer) fromAny(ctx context.Context, ask func(holdings.Remote) error) error {
+func (t *transfer) fromAny(ctx context.Context, ask func(*source) error) error {
 	for {
 		s := t.acquire()
 		if s == nil {
 			return errNoSource
 		}
-		err := ask(s.remote)
+		err := ask(s)
 		if err != nil && ctx.Err() != nil {
 			t.release(s, nil)
 			return ctx.Err()
@@ -144,11 +148,11 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 		pull.Have = append(pull.Have, blob.Hash())
 	}
 	var stored error
-	err := t.fromAny(ctx, func(remote holdings.Remote) error {
+	err := t.fromAny(ctx, func(s *source) error {
 		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(batch.Bytes))
 		defer cancel()
 		pull.Blocks = batch.Blocks
-		items, err := t.pull(ctx, remote.Peer, pull, have)
+		items, err := t.pull(ctx, s.remote.Peer, pull, have)
 		if stored = t.r.desk.put(items); stored != nil {
 			return nil
 		}
