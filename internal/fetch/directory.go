@@ -81,7 +81,7 @@ func (d *directory) afterFetch(key item.Key, s *search) {
 
 func (d *directory) copy(i int, sources []transport.Contact) {
 	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
-	contacts, ok := routing.Copy(d.ctx, d.f, slice, sources, d.f.table.In(slice))
+	contacts, ok := d.f.table.Copy(d.ctx, d.f, slice, sources)
 	if !ok {
 		return
 	}

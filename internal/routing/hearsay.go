@@ -50,7 +50,7 @@ type Caller interface {
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
 	n = min(n, wire.MaxNearest)
 	from, contacts, err := askContacts(ctx, c, to, transport.Ask{
-		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + 14*n, Limit: 4 + 26*n,
+		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + contactSize*n, Limit: 4 + 26*n,
 	})
 	SortByDistance(contacts, point)
 	return from, contacts[:min(n, len(contacts))], err

@@ -162,7 +162,7 @@ func (m *Member) Serve(_ context.Context, req transport.Request) transport.Respo
 	if q, err := wire.DecodeNearest(req.Body); err == nil {
 		contacts = m.table.Nearest(q.Point, q.Count)
 	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
-		if !req.Proved && 14*m.table.Len()>>min(s.Bits, 32) > req.Room {
+		if !req.Proved && contactSize*m.table.Len()>>min(s.Bits, 32) > req.Room {
 			return transport.Response{NeedProof: true}
 		}
 		contacts = m.table.In(s)

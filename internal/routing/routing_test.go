@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"flag"
@@ -131,8 +132,9 @@ func TestCrowdConverges(t *testing.T) {
 			for _, p := range nodes {
 				sent += p.ep.Stats().Sent
 			}
-			t.Logf("%v: tables are %.2f%% full; a peer has sent %d KB, a bootstrap peer %d KB",
-				time.Since(start), 100*share, sent/uint64(len(nodes))/1000, nodes[0].ep.Stats().Sent/1000)
+			boot := slices.MaxFunc(nodes[:4], func(a, b *node) int { return cmp.Compare(a.ep.Stats().Sent, b.ep.Stats().Sent) }).ep.Stats()
+			t.Logf("%v: tables are %.2f%% full; a peer has sent %d KB; the busiest bootstrap peer has sent %d KB and received %d KB",
+				time.Since(start), 100*share, sent/uint64(len(nodes))/1000, boot.Sent/1000, boot.Received/1000)
 			if share > 0.995 {
 				return
 			}

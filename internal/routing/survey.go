@@ -21,10 +21,11 @@ const (
 )
 
 // Copy fetches what a slice holds now, from up to three of sources in order.
-// It stops at one that confirms most of what is already believed; otherwise it
+// It stops at one that confirms most of what the table has; otherwise it
 // takes all that they say, since leaving a peer out does more harm than naming
-// one that is not there. It reports false if nobody answered.
-func Copy(ctx context.Context, c Caller, s wire.Slice, sources, believed []transport.Contact) ([]transport.Contact, bool) {
+// one that is not there. It reports false if nobody answered, and does not
+// change the table.
+func (t *Table) Copy(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]transport.Contact, bool) {
 	var all []transport.Contact
 	answered := false
 	for _, source := range sources[:min(len(sources), maxSources)] {
@@ -34,7 +35,7 @@ func Copy(ctx context.Context, c Caller, s wire.Slice, sources, believed []trans
 		if err != nil {
 			continue
 		}
-		if len(contacts) > 0 && 4*shared(contacts, believed) >= 3*len(believed) {
+		if believed := t.In(s); len(contacts) > 0 && 4*shared(contacts, believed) >= 3*len(believed) {
 			return contacts, true
 		}
 		all, answered = append(all, contacts...), true
@@ -42,26 +43,36 @@ func Copy(ctx context.Context, c Caller, s wire.Slice, sources, believed []trans
 	return all, answered
 }
 
+// shared counts the contacts that are in both lists. It sorts them.
 func shared(a, b []transport.Contact) (n int) {
-	in := make(map[transport.Contact]bool, len(b))
-	for _, c := range b {
-		in[c] = true
-	}
-	for _, c := range a {
-		if in[c] {
-			delete(in, c)
-			n++
+	SortByDistance(a, 0)
+	SortByDistance(b, 0)
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0] == b[0]:
+			n, a, b = n+1, a[1:], b[1:]
+		case a[0].ID <= b[0].ID:
+			a = a[1:]
+		default:
+			b = b[1:]
 		}
 	}
 	return n
 }
 
 // Sources returns peers to copy a slice from: its own members, who know it
-// best, and then others.
+// best, and then others. Members are drawn by place, so identities that were
+// ground to crowd one spot gain no weight.
 func (t *Table) Sources(s wire.Slice) []transport.Contact {
-	sources := t.In(s)
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	sources = sources[:min(len(sources), maxSources-1)]
+	var sources []transport.Contact
+	for range maxSources - 1 {
+		for _, c := range t.Nearest(s.Prefix|rand.Uint64()>>s.Bits, 2) {
+			if s.Contains(c.ID) && !slices.Contains(sources, c) {
+				sources = append(sources, c)
+				break
+			}
+		}
+	}
 	for range maxSources - len(sources) {
 		if c, ok := t.Random(); ok && !slices.Contains(sources, c) {
 			sources = append(sources, c)
@@ -72,7 +83,7 @@ func (t *Table) Sources(s wire.Slice) []transport.Contact {
 
 // Refresh copies one slice into the table, and reports whether anyone answered.
 func (t *Table) Refresh(ctx context.Context, c Caller, s wire.Slice) bool {
-	contacts, ok := Copy(ctx, c, s, t.Sources(s), t.In(s))
+	contacts, ok := t.Copy(ctx, c, s, t.Sources(s))
 	if ok {
 		t.Replace(s, contacts)
 	}

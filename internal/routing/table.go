@@ -11,7 +11,9 @@
 package routing
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -29,6 +31,8 @@ const (
 	farBucket = 192
 	ownBucket = 8192
 	perHost   = 8
+	// contactSize is the least that a contact takes, in a table or on the wire.
+	contactSize = 14
 )
 
 // A Table is the peers that one node has heard of, at 14 bytes each on IPv4.
@@ -67,6 +71,15 @@ func (t *Table) Version() uint64 {
 	return t.version
 }
 
+// sized returns an empty list with room for a run of buckets.
+func (t *Table) sized(first, last int) []transport.Contact {
+	size := 0
+	for _, packed := range t.buckets[first : last+1] {
+		size += len(packed)
+	}
+	return make([]transport.Contact, 0, size/contactSize)
+}
+
 func (t *Table) read(dst []transport.Contact, bucket int) []transport.Contact {
 	if t.buckets[bucket] == nil {
 		return dst
@@ -77,14 +90,17 @@ func (t *Table) read(dst []transport.Contact, bucket int) []transport.Contact {
 // SortByDistance puts the contacts nearest to point first.
 func SortByDistance(contacts []transport.Contact, point uint64) {
 	slices.SortFunc(contacts, func(a, b transport.Contact) int {
-		return cmp.Or(cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point), a.Addr.Compare(b.Addr))
+		if a.ID == b.ID {
+			return a.Addr.Compare(b.Addr)
+		}
+		return cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point)
 	})
 }
 
 // Nearest returns the n contacts nearest to point, nearest first.
 func (t *Table) Nearest(point uint64, n int) []transport.Contact {
-	var found []transport.Contact
 	t.mu.RLock()
+	found := t.sized(bucketOf(point), bucketOf(point))
 	for i := 0; i < len(t.buckets) && len(found) < n; i++ {
 		found = t.read(found, bucketOf(point)^i)
 	}
@@ -95,8 +111,8 @@ func (t *Table) Nearest(point uint64, n int) []transport.Contact {
 
 // In returns the contacts in a slice.
 func (t *Table) In(s wire.Slice) []transport.Contact {
-	var found []transport.Contact
 	t.mu.RLock()
+	found := t.sized(bucketOf(s.Prefix), bucketOf(s.Last()))
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
 		found = t.read(found, b)
 	}
@@ -138,25 +154,33 @@ func (t *Table) Merge(s wire.Slice, contacts []transport.Contact) {
 	t.update(s, contacts, func(transport.Contact) bool { return false })
 }
 
+// update drops some of a slice's contacts, and adds others where there is
+// room. Those that stay come first, and then the new ones in the order given.
 func (t *Table) update(s wire.Slice, add []transport.Contact, drop func(transport.Contact) bool) {
-	byBucket := map[int][]transport.Contact{}
-	for _, c := range add {
-		if s.Contains(c.ID) && c.ID != t.self && c.ID != 0 {
-			byBucket[bucketOf(uint64(c.ID))] = append(byBucket[bucketOf(uint64(c.ID))], c)
-		}
-	}
+	add = slices.DeleteFunc(slices.Clone(add), func(c transport.Contact) bool {
+		return !s.Contains(c.ID) || c.ID == t.self || c.ID == 0
+	})
+	slices.SortStableFunc(add, func(a, b transport.Contact) int { return bucketOf(uint64(a.ID)) - bucketOf(uint64(b.ID)) })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var contacts []transport.Contact
+	contacts := t.sized(bucketOf(s.Prefix), bucketOf(s.Prefix))
 	var packed []byte
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
 		contacts = t.read(contacts[:0], b)
 		before := len(contacts)
-		contacts = t.admit(b, append(slices.DeleteFunc(contacts, drop), byBucket[b]...))
+		contacts = slices.DeleteFunc(contacts, drop)
+		for ; len(add) > 0 && bucketOf(uint64(add[0].ID)) == b; add = add[1:] {
+			contacts = append(contacts, add[0])
+		}
+		if !t.roomFor(b, contacts) {
+			contacts = t.admit(b, contacts)
+		}
+		slices.SortStableFunc(contacts, byID)
+		contacts = slices.CompactFunc(contacts, func(a, b transport.Contact) bool { return a.ID == b.ID })
 		if packed = packed[:0]; len(contacts) > 0 {
 			packed = wire.AppendContacts(packed, contacts)
 		}
-		if !slices.Equal(packed, t.buckets[b]) {
+		if !bytes.Equal(packed, t.buckets[b]) {
 			t.buckets[b] = append([]byte(nil), packed...)
 			t.count += len(contacts) - before
 			t.version++
@@ -164,22 +188,39 @@ func (t *Table) update(s wire.Slice, add []transport.Contact, drop func(transpor
 	}
 }
 
+func byID(a, b transport.Contact) int { return cmp.Compare(a.ID, b.ID) }
+
+func (t *Table) room(bucket int) int {
+	if t.self != 0 && bucket == bucketOf(uint64(t.self)) {
+		return ownBucket
+	}
+	return farBucket
+}
+
+// roomFor reports whether a bucket surely has room for all of contacts, which
+// is the usual case. Hosts may share a counter, which can only make it say no.
+func (t *Table) roomFor(bucket int, contacts []transport.Contact) bool {
+	var counts [256]uint8
+	for _, c := range contacts {
+		ip := t.Host(c).Addr().As16()
+		i := (binary.BigEndian.Uint64(ip[:8]) ^ binary.BigEndian.Uint64(ip[8:])) * 0x9e3779b97f4a7c15 >> 56
+		if counts[i]++; counts[i] > perHost {
+			return false
+		}
+	}
+	return len(contacts) <= t.room(bucket)
+}
+
 // admit keeps, earliest first, the contacts for which a bucket has room.
 func (t *Table) admit(bucket int, contacts []transport.Contact) []transport.Contact {
-	room := farBucket
-	if t.self != 0 && bucket == bucketOf(uint64(t.self)) {
-		room = ownBucket
-	}
 	ids, hosts := make(map[transport.ID]bool, len(contacts)), make(map[netip.Prefix]int, len(contacts))
-	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool {
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
 		host := t.Host(c)
-		if len(ids) >= room || ids[c.ID] || hosts[host] >= perHost {
+		if len(ids) >= t.room(bucket) || ids[c.ID] || hosts[host] >= perHost {
 			return true
 		}
 		ids[c.ID] = true
 		hosts[host]++
 		return false
 	})
-	SortByDistance(contacts, 0)
-	return contacts
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -31,6 +32,7 @@ const (
 	// lookupEvery is the time between lookups of a settled member's own identity.
 	lookupEvery  = 2 * time.Minute
 	maxVerifying = 64
+	largeTable   = 1024
 )
 
 func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
@@ -62,7 +64,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 	defer tasks.Wait()
 	tasks.Go(func() { m.explore(ctx, c) })
 	slots := make(chan struct{}, maxVerifying)
-	timer := time.NewTimer(rand.N(round))
+	timer := time.NewTimer(beat.Align(rand.N(round)))
 	defer timer.Stop()
 	for {
 		select {
@@ -143,7 +145,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(wait/2 + rand.N(wait)):
+		case <-time.After(beat.Align(wait/2 + rand.N(wait))):
 		}
 		m.mu.Lock()
 		news := m.news
@@ -154,7 +156,9 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			wait = 4 * firstRound
 		}
 		wait = min(2*wait, round)
-		unsettled = busy || wait < round || m.table.Len() == 0
+		// A large table is dear to copy, so that stops once a copy adds next to nothing.
+		filling := before < largeTable || m.table.Len() > before+before/256
+		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
 	}
 }
 
@@ -166,30 +170,28 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 // learn takes in hearsay about a slice. What lies in the home slice counts only
 // once it has answered a ping, and so does a peer that has failed one.
 func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply func(wire.Slice, []transport.Contact)) {
-	SortByDistance(contacts, uint64(m.table.self))
-	near := 0
-	for near < len(contacts) && home.Contains(contacts[near].ID) {
-		near++
-	}
+	var near []transport.Contact
 	m.mu.Lock()
-	m.suggest(contacts[:min(near, 4*homeSize)], false)
-	var far []transport.Contact
+	far := make([]transport.Contact, 0, len(m.live)+len(contacts))
 	for _, l := range m.live {
 		far = append(far, l.Contact)
 	}
-	for _, c := range contacts[near:] {
-		if failed, ok := m.silent.Get(c); !ok || time.Since(failed) > silentFor {
+	for _, c := range contacts {
+		if home.Contains(c.ID) {
+			near = append(near, c)
+		} else if failed, ok := m.silent.Get(c); !ok || time.Since(failed) > silentFor {
 			far = append(far, c)
 		}
 	}
+	SortByDistance(near, uint64(m.table.self))
+	m.suggest(near[:min(len(near), 4*homeSize)], false)
 	m.mu.Unlock()
 	apply(s, far)
 }
 
 // copySlice refreshes one slice, and reports whether it held many unknown peers.
 func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) bool {
-	believed := m.table.In(s)
-	contacts, ok := Copy(ctx, c, s, m.table.Sources(s), believed)
+	contacts, ok := m.table.Copy(ctx, c, s, m.table.Sources(s))
 	if !ok {
 		return false
 	}
@@ -197,8 +199,10 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) bo
 		m.learn(home, s, contacts, m.table.Merge)
 		return false
 	}
+	before := m.table.Len()
 	m.learn(home, s, contacts, m.table.Replace)
-	return len(m.table.In(s)) > len(believed)*3/2+4
+	gained := m.table.Len() - before
+	return gained > (len(contacts)-gained)/2+4
 }
 
 // copyAll refreshes every slice at once: the far ones in sixteenths, and the
