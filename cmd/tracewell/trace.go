@@ -75,6 +75,9 @@ func (c *traceCmd) Run(ctx context.Context) error {
 		return withExitCode(c.many(ctx, query.Cached(client), out))
 	}
 	result, err := query.FindWithin(ctx, c.Timeout, client, c.target)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	if err == nil && c.Evidence != "" {
 		err = writeEvidence(c.Evidence, result)
 	}

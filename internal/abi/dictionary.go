@@ -41,10 +41,10 @@ func NewDictionary() *Dictionary {
 
 // An entrySpec is an entry as an ABI file spells it.
 type entrySpec struct {
-	Type    string      `json:"type"`
-	Name    string      `json:"name"`
-	Inputs  []paramSpec `json:"inputs"`
-	Outputs []paramSpec `json:"outputs"`
+	Type    string
+	Name    string
+	Inputs  []paramSpec
+	Outputs []paramSpec
 }
 
 // unnamed are the types of entry that have no selector.

@@ -2,7 +2,6 @@ package abi
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -160,14 +159,9 @@ func (f *finder) inObject(object map[string]any, expected bool) error {
 		return f.inValue(list, true)
 	}
 	_, hasInputs := object["inputs"]
-	if kind, _ := object["type"].(string); expected && (hasInputs || kind == "function") || hasInputs && kind != "" {
-		var spec entrySpec
-		text, err := json.Marshal(object)
-		if err == nil {
-			err = json.Unmarshal(text, &spec)
-		}
-		f.specs = append(f.specs, spec)
-		return err
+	if kind := member[string](object, "type"); expected && (hasInputs || kind == "function") || hasInputs && kind != "" {
+		f.specs = append(f.specs, entrySpec{kind, member[string](object, "name"), paramsIn(object, "inputs"), paramsIn(object, "outputs")})
+		return nil
 	}
 	for _, key := range slices.Sorted(maps.Keys(object)) {
 		if err := f.inValue(object[key], key == "result" || key == "ABI"); err != nil {
@@ -175,4 +169,20 @@ func (f *finder) inObject(object map[string]any, expected bool) error {
 		}
 	}
 	return nil
+}
+
+// member returns an object's member, or nothing if it is absent or of another
+// type. An entry that then lacks a name or a type fails when it is added.
+func member[T any](object any, key string) T {
+	members, _ := object.(map[string]any)
+	value, _ := members[key].(T)
+	return value
+}
+
+func paramsIn(object any, key string) []paramSpec {
+	var specs []paramSpec
+	for _, p := range member[[]any](object, key) {
+		specs = append(specs, paramSpec{member[string](p, "name"), member[string](p, "type"), member[bool](p, "indexed"), paramsIn(p, "components")})
+	}
+	return specs
 }

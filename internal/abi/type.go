@@ -52,10 +52,10 @@ type param struct {
 
 // A paramSpec is a parameter as an ABI file spells it.
 type paramSpec struct {
-	Name       string      `json:"name"`
-	Type       string      `json:"type"`
-	Indexed    bool        `json:"indexed"`
-	Components []paramSpec `json:"components"`
+	Name       string
+	Type       string
+	Indexed    bool
+	Components []paramSpec
 }
 
 var (

@@ -71,7 +71,7 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 	out, unavailable := bufio.NewWriterSize(w, 64<<10), 0
 	for f := range pipeline.Map(ctx, list.Targets, j.Parallel*lookAhead, fetch) {
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 		if f.result != nil {
 			f.err = j.writeLine(ctx, out, f)

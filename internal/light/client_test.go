@@ -11,11 +11,13 @@ import (
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/light/lighttest"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 const timeout = 10 * time.Second
@@ -24,6 +26,7 @@ type world struct {
 	*lighttest.Network
 	client *light.Client
 	conn   *netsim.Conn
+	sim    *netsim.Network
 }
 
 // onWAN runs a test with a new client and 16 peers, on simulated lines and time.
@@ -38,7 +41,7 @@ func onWAN(t *testing.T, test func(*testing.T, world)) {
 		must(t, err)
 		client := light.New(light.Config{Root: n.Root, Conn: conn})
 		defer client.Close()
-		test(t, world{n, client, conn})
+		test(t, world{n, client, conn, sim})
 	})
 }
 
@@ -148,6 +151,41 @@ func TestOnlyLiars(t *testing.T) {
 			p.Lies.Store(true)
 		}
 		wantRefusal(t, w.client, query.ByBlock(5), query.InvalidProof, timeout)
+	})
+}
+
+func TestForgedCheckpointBansItsSender(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		must(t, errors.Join(w.Archive.Mine(3), w.Publish()))
+		for _, p := range w.Peers {
+			p.Lies.Store(true)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if newest, err := w.client.Newest(ctx); err == nil {
+			t.Errorf("liars moved the checkpoint to block %d", newest)
+		}
+		if !w.client.Fetcher().Banned(transport.Contact{ID: w.Peers[0].ID}) {
+			t.Error("the identity of a bootstrap peer that lied is not banned")
+		}
+	})
+}
+
+func TestAttestersWhoSignTwoHistories(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		must(t, errors.Join(w.Archive.Mine(archive.Depth+2), w.Publish()))
+		traceOf(t, w.client, query.ByBlock(w.Archive.Final()), "callTracer")
+		must(t, w.Close())
+
+		// The same attesters and peers come back with another end to the chain.
+		fork, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(w.sim, len(w.Peers)))
+		must(t, err)
+		defer fork.Close()
+		must(t, errors.Join(fork.Archive.Reorg(5), fork.Archive.Mine(archive.Depth+4), fork.Publish()))
+		wantRefusal(t, w.client, query.ByBlock(fork.Archive.Final()), query.ConflictingCheckpoints, timeout)
+		if w.client.Fetcher().Banned(w.Peers[0].Contact) {
+			t.Error("a peer is banned for what the attesters did")
+		}
 	})
 }
 

@@ -33,6 +33,8 @@ const (
 	maxFileSize = 32 << 20
 	// abandonedAfter is the age at which a temporary file's writer must have died.
 	abandonedAfter = time.Hour
+	// codeFresh is the age up to which the code file is good enough.
+	codeFresh = 10 * time.Second
 )
 
 // Open returns a client on a new UDP socket, which keeps its state below a
@@ -71,8 +73,9 @@ func (c *Client) keepBans() {
 // A folder keeps a fetcher's state, and observes it to learn of new bans.
 type folder struct {
 	fetch.Unobserved
-	dir     string
-	unsaved atomic.Bool
+	dir       string
+	codeSound bool        // as loaded
+	unsaved   atomic.Bool // bans
 
 	mu sync.Mutex // held while bans are saved
 }
@@ -84,7 +87,7 @@ func (f *folder) load(into *fetch.Fetcher) {
 	f.loadCheckpoint(into)
 	f.loadBans(into)
 	_ = into.LoadRoutes(f.read(routesFile))
-	_ = into.LoadBlobs(f.read(codeFile))
+	f.codeSound = into.LoadBlobs(f.read(codeFile)) == nil
 }
 
 func (f *folder) loadCheckpoint(into *fetch.Fetcher) {
@@ -130,12 +133,22 @@ func (f *folder) save(from *fetch.Fetcher) error {
 		f.saveBans(from),
 		f.write(checkpointFile, from.Anchor().Marshal()),
 		f.write(routesFile, from.SaveRoutes()),
-		f.write(codeFile, from.SaveBlobs()),
+		f.saveCode(from),
 	)
 	if err != nil {
 		return fmt.Errorf("the client's state was not saved: %w", err)
 	}
 	return nil
+}
+
+// saveCode leaves a sound file as it is while it is fresh. It is by far the
+// largest, and a script that runs one trace after another would pay for it each time.
+func (f *folder) saveCode(from *fetch.Fetcher) error {
+	info, err := os.Stat(filepath.Join(f.dir, codeFile))
+	if err == nil && f.codeSound && time.Since(info.ModTime()).Abs() < codeFresh {
+		return nil
+	}
+	return f.write(codeFile, from.SaveBlobs())
 }
 
 func (f *folder) list(prefix string) (names []string) {

@@ -24,7 +24,7 @@ import (
 // A Peer is one peer of a [Network].
 type Peer struct {
 	transport.Contact
-	// Lies makes it change a byte of every item that it sends.
+	// Lies makes it change a byte of every item and checkpoint that it sends.
 	Lies atomic.Bool
 	// Silent makes it reset every call.
 	Silent atomic.Bool
@@ -54,7 +54,11 @@ func (p *Peer) start() {
 			if p.Silent.Load() {
 				return transport.Response{}
 			}
-			return routes.Load().Serve(ctx, req)
+			response := routes.Load().Serve(ctx, req)
+			if p.Lies.Load() && len(response.Body) > 0 && wire.Type(req.Body[0]) == logsync.TypeNewest {
+				response.Body = changed(response.Body)
+			}
+			return response
 		}),
 	})
 	table := routing.NewTable(p.ID, n.Root.Hosts)
@@ -82,11 +86,17 @@ func (p *Peer) get(key item.Key) (*item.Record, error) {
 	record := *stored.(*item.Record)
 	if p.Lies.Load() {
 		record.Parts = slices.Clone(record.Parts)
-		head := &record.Parts[0]
-		if head.Data = bytes.Clone(head.Data); len(head.Data) == 0 {
-			head.Data = []byte{0}
-		}
-		head.Data[len(head.Data)-1] ^= 1
+		record.Parts[0].Data = changed(record.Parts[0].Data)
 	}
 	return &record, nil
+}
+
+// changed returns a copy of data whose last byte is wrong, or is one too many.
+func changed(data []byte) []byte {
+	if len(data) == 0 {
+		return []byte{0}
+	}
+	data = bytes.Clone(data)
+	data[len(data)-1] ^= 1
+	return data
 }
