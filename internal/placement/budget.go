@@ -26,7 +26,7 @@ type Need struct {
 func (n Need) headroom(capacity int64) int64 {
 	percent := int64(4)
 	if !n.Taken {
-		percent += 8
+		percent += 2
 	}
 	if n.Duty != Chosen {
 		percent += 20
