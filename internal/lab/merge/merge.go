@@ -40,18 +40,21 @@ type merger struct {
 	copies   *copies
 }
 
+func newMerger(in Input, out io.Writer, log *slog.Logger) *merger {
+	return &merger{
+		Input: in, log: log, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
+		storedAt: slices.Repeat([]record.MS{never}, int(in.Workload.Blocks)+1),
+		requests: map[uint64][]record.Entry{}, suspects: map[uint64][]record.Entry{}, copies: newCopies(in.Workload),
+	}
+}
+
 // Write writes the history of a run, and returns the figures that a history does not give.
 func Write(ctx context.Context, in Input, out io.Writer, log *slog.Logger) (*Figures, error) {
 	var err error
 	if in.Records, err = latest(in.Records); err != nil {
 		return nil, err
 	}
-	m := &merger{
-		Input: in, log: log, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
-		storedAt: slices.Repeat([]record.MS{never}, int(in.Workload.Blocks)+1),
-		requests: map[uint64][]record.Entry{}, suspects: map[uint64][]record.Entry{}, copies: newCopies(in.Workload),
-	}
-	figures := measure(in)
+	m, figures := newMerger(in, out, log), measure(in)
 	m.writePhases(figures)
 	m.writeFaults()
 	for _, r := range m.Records {

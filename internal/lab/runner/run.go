@@ -76,6 +76,7 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Wr
 	defer r.fleet.Close()
 	r.feed = newFeed(r)
 	r.feed.source = r.archive
+	place.SetWeather(world.Weather{Seed: w.Seed, FirstPacket: w.FirstPacket.Duration()})
 	defer r.feed.stop()
 	r.clients = newClients(r)
 	r.watching, r.unwatch = context.WithCancel(ctx)

@@ -94,7 +94,7 @@ func (r *run) restartAfter(peers []int, change func(world.Disk) error) error {
 }
 
 func (r *run) setWeather() {
-	w := world.Weather{Seed: r.plan.Seed, WAN: r.plan.Network == workload.WAN}
+	w := world.Weather{Seed: r.plan.Seed, WAN: r.plan.Network == workload.WAN, FirstPacket: r.plan.FirstPacket.Duration()}
 	for _, p := range r.partitions {
 		w.Partitions = append(w.Partitions, p.Inside)
 	}

@@ -36,6 +36,7 @@ type Scenario struct {
 	CapacityMB      []float64 `json:"capacity_mb"` // least and most
 	ShardBits       uint8     `json:"shard_bits,omitempty"`
 	Network         Network   `json:"network"`
+	FirstPacket     Seconds   `json:"first_packet_s,omitempty"`
 	BlockIntervalMS float64   `json:"block_interval_ms,omitempty"`
 	Dishonest       Shares    `json:"dishonest,omitempty"`
 	HonestUntil     *Seconds  `json:"honest_until_s,omitempty"` // nil: dishonest from the load on
@@ -87,6 +88,7 @@ func (s *Scenario) Validate() error {
 	p.between("churn_per_hour", s.ChurnPerHour, 0, 1000)
 	p.between("churn_return", s.ChurnReturn, 0, 1)
 	p.between("return_after_s", float64(s.ReturnAfter), 0, maxSeconds)
+	p.between("first_packet_s", float64(s.FirstPacket), 0, 60)
 	p.between("warmup_s", float64(s.Warmup), 0, maxSeconds)
 	p.between("deadline_s", float64(s.Deadline), 0.001, maxSeconds)
 	p.between("settle_s", float64(s.Settle), 0, maxSeconds)

@@ -5,6 +5,7 @@ package world
 import (
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/lab/node"
@@ -54,16 +55,21 @@ type Disk interface {
 type Weather struct {
 	Seed uint64
 	WAN  bool
+	// FirstPacket is the longest that a path takes to be set up.
+	FirstPacket time.Duration
 	// Partitions lists, for each one that is on, the addresses inside.
 	Partitions [][]netip.Addr
 }
 
 func (w Weather) apply(n *netsim.Network) {
+	model := netsim.LAN()
 	if w.WAN {
-		n.SetModel(netsim.WAN{Seed: w.Seed})
-	} else {
-		n.SetModel(netsim.LAN())
+		model = netsim.WAN{Seed: w.Seed}
 	}
+	if w.FirstPacket > 0 {
+		model = netsim.Cold(model, w.FirstPacket)
+	}
+	n.SetModel(model)
 	if len(w.Partitions) == 0 {
 		n.Heal()
 		return

@@ -1,0 +1,134 @@
+package lab_test
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab"
+	"github.com/larchain/tracewell/internal/lab/generate"
+	"github.com/larchain/tracewell/internal/lab/merge"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/report"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+)
+
+const asPeer = "run-as-peer"
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func TestMain(m *testing.M) {
+	if !slices.Contains(os.Args, asPeer) {
+		os.Exit(m.Run())
+	}
+	if world.ServeChild(os.Stdin, os.Stdout, quiet) != nil {
+		os.Exit(1)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// runMachines runs four machines. During the traffic the last dies for good,
+// and the one before it crashes and starts again.
+func runMachines(t *testing.T) merge.Input {
+	s := workload.DefaultScenario()
+	s.Seed, s.Blocks, s.BlockScale, s.StateScale, s.Peers, s.Deadline, s.Settle = 1, 40, 0.1, 0.01, 16, 3, 0
+	s.Dishonest = workload.Shares{workload.Junk: 0.125}
+	in := merge.Input{
+		Workload: must(generate.Workload(s, generate.Traffic{Clients: 100, Rate: 60, Duration: 4 * time.Second})),
+		Index:    must(archive.BuildIndex(t.Context(), ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, s.Blocks, func(uint64) {})),
+	}
+	m := lab.Machine{
+		Workload: in.Workload, Index: in.Index, FirstPort: 7000, Start: time.Now().Add(10 * time.Second),
+		Command: []string{must(os.Executable()), asPeer},
+	}
+	for i := range byte(4) { // the process's id keeps two of these tests apart
+		m.Addrs = append(m.Addrs, netip.AddrFrom4([4]byte{127, 250 + i, byte(os.Getpid() >> 8), byte(os.Getpid())}))
+	}
+	doomed, cancel := context.WithDeadline(t.Context(), m.Start.Add(time.Second))
+	defer cancel()
+	lives := [][]context.Context{{t.Context()}, {t.Context()}, {doomed, t.Context()}, {doomed}}
+	in.Records = make([]*merge.Record, len(lives))
+	var machines sync.WaitGroup
+	for i := range lives {
+		m := m
+		m.Self, m.Dir = i, t.TempDir()
+		machines.Go(func() {
+			for _, ctx := range lives[i] {
+				if err := m.Run(ctx, quiet); err != nil && ctx != doomed {
+					t.Errorf("machine %d: %v", i, err)
+				}
+			}
+			in.Records[i] = must(merge.Collect(m.Dir))
+		})
+	}
+	machines.Wait()
+	return in
+}
+
+func TestMachines(t *testing.T) {
+	in := runMachines(t)
+	// merged passes each record through its file format, and lets a test change it.
+	merged := func(change func(*merge.Record)) (*report.Report, *merge.Figures) {
+		changed := in
+		changed.Records = nil
+		for _, r := range in.Records {
+			var file bytes.Buffer
+			if err := r.Encode(&file); err != nil {
+				t.Fatal(err)
+			}
+			r = must(merge.Decode(&file))
+			change(r)
+			changed.Records = append(changed.Records, r)
+		}
+		r, figures, err := lab.Merge(t.Context(), changed, t.TempDir(), quiet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r, figures
+	}
+	eachEntry := func(change func(record.Entry)) func(*merge.Record) {
+		return func(r *merge.Record) {
+			for _, e := range r.Entries {
+				change(e)
+			}
+		}
+	}
+
+	r, figures := merged(func(*merge.Record) {})
+	if len(r.Broken) > 0 || r.StoredBlocks != 40 || r.Checked == 0 || r.InvalidDetected == 0 || figures.Swept != 3 || figures.Restarts != 1 {
+		t.Fatalf("the merge gave %+v, %+v, %v and %+v", r.Answers, r.Safety, r.Broken, figures)
+	}
+	if r, _ := merged(func(r *merge.Record) { clear(r.Digests) }); r.Wrong != r.Checked {
+		t.Errorf("%d of %d changed answers were called wrong", r.Wrong, r.Checked)
+	}
+	if r, _ := merged(eachEntry(func(e record.Entry) {
+		if e.Suspect != nil {
+			e.Suspect.Detected = false
+		}
+	})); r.InvalidReceived == 0 || r.InvalidDetected != 0 {
+		t.Errorf("with no ban, %d of %d invalid responses count as detected", r.InvalidDetected, r.InvalidReceived)
+	}
+	if r, _ := merged(eachEntry(func(e record.Entry) {
+		if e.Holdings != nil {
+			clear(e.Holdings.Bundles)
+			clear(e.Holdings.Locators)
+		}
+	})); r.LostBlocks != 40 || r.LostLocators != 40 {
+		t.Errorf("with empty disks, %d blocks and the locators of %d are lost", r.LostBlocks, r.LostLocators)
+	}
+}

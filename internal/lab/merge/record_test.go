@@ -1,0 +1,80 @@
+package merge
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+)
+
+func TestCollectSurvivesTornHistories(t *testing.T) {
+	dir := t.TempDir()
+	want := record.Request{ID: 7, First: true, Digest: "000102030405060708090a0b", Spent: record.Spent{Locator: 41.5, Trace: 2, Bytes: 9000, Asked: 5}}
+	for range 2 {
+		file, err := NewLife(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := record.NewWriterAt(file, record.Run{}, time.Now())
+		w.Add(record.Entry{Machine: &record.Machine{Of: 1}})
+		w.Add(record.Entry{Request: &want})
+		flushed := w.Flush()
+		_, err = file.WriteString(`{"at_ms":5,"requ`)
+		if err := errors.Join(flushed, err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r, err := Collect(dir)
+	if err != nil || r.Lives != 2 || len(r.Answers[answerID]) != 2 {
+		t.Fatalf("collected %+v, %v", r, err)
+	}
+	for got := range r.answers {
+		if *got != want {
+			t.Errorf("the answer is %+v, want %+v", *got, want)
+		}
+	}
+}
+
+func TestRepairIsTimedFromTheDeathOfAMachine(t *testing.T) {
+	holds := func(at record.MS, host int) record.Entry {
+		return record.Entry{At: at, Watched: &record.Watched{Host: host, Blocks: []uint64{1}}}
+	}
+	survivor := &Record{}
+	for host := 1; host < item.Copies; host++ {
+		survivor.Entries = append(survivor.Entries, holds(0, host))
+	}
+	survivor.Entries = append(survivor.Entries, holds(50_000, item.Copies), record.Entry{At: 90_000, Phase: new(record.Sweep)})
+	var f Figures
+	repairs(Input{
+		Records: []*Record{{Entries: []record.Entry{holds(0, 0)}}, survivor},
+		Faults:  []workload.Event{{At: 20, Do: workload.Kill}},
+	}, &f)
+	if want := (Spread{1, 30, 30}); f.RepairS != want || f.Unrepaired != 0 {
+		t.Errorf("repairs are %+v with %d left, want %+v", f.RepairS, f.Unrepaired, want)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(`{"version":1,"machine":{"of":1},"stored":[[1],[2],[5]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"]}}]}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var file bytes.Buffer
+		packed, _ := gzip.NewWriterLevel(&file, gzip.NoCompression)
+		_, err := packed.Write([]byte(text))
+		if err := errors.Join(err, packed.Close()); err != nil {
+			t.Fatal(err)
+		}
+		r, err := Decode(&file)
+		if err != nil {
+			return
+		}
+		in := Input{Workload: &workload.Workload{Scenario: workload.Scenario{Blocks: 9, Peers: 1}}, Records: []*Record{r}}
+		m := newMerger(in, &file, nil)
+		repairs(in, measure(in))
+		_ = m.take(r) // it may refuse, and must not panic
+	})
+}
