@@ -150,7 +150,9 @@ func (b *Bridge) Run(ctx context.Context) error {
 		b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)
 		start(b.followPeers)
 		start(func(ctx context.Context) error { return b.followTip(ctx, tip, done.Settled) })
-		start(b.republish)
+		if b.cfg.To == 0 { // the many bridges of a backfill would each audit every peer
+			start(b.republish)
+		}
 		return newLane(b, backfill).publish(ctx, done.Settled.lacking(b.cfg.From, min(tip-1, b.last())), everything)
 	})
 	if err := tasks.Wait(); err != nil || b.journal.finished() {

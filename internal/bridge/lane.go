@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -121,10 +122,13 @@ func (w *wave) add(shard item.Shard, rec *item.Record, b *block) {
 	w.count++
 }
 
-// sendWave goes in order of shard, which keeps each peer's lots together.
+// sendWave goes in order of shard, which keeps each peer's lots together. It
+// begins anywhere, or bridges that started together would all call on the same peers.
 func (l *lane) sendWave(ctx context.Context, w wave) error {
 	var lots []*lot
-	for _, shard := range slices.Sorted(maps.Keys(w.lots)) {
+	shards := slices.Sorted(maps.Keys(w.lots))
+	first := rand.IntN(len(shards) + 1)
+	for _, shard := range slices.Concat(shards[first:], shards[:first]) {
 		lots = append(lots, w.lots[shard]...)
 	}
 	return l.send(ctx, l.locators, 1, w.count >= fanOutPerPeer*l.table.Len(), lots...)
