@@ -2,7 +2,6 @@ package batch
 
 import (
 	"io"
-	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
-	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/light/lighttest"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/query"
@@ -28,9 +26,7 @@ func TestAuditorFillsTheLine(t *testing.T) {
 		n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 450}, lighttest.Simulated(sim, 24))
 		must(t, err)
 		defer n.Close()
-		conn, err := sim.Listen(netip.MustParseAddrPort("127.9.0.1:1"), netsim.Client)
-		must(t, err)
-		client := light.New(light.Config{Root: n.Root, Conn: conn})
+		client, conn := n.NewClient(sim)
 		defer client.Close()
 		with, err := tracer.New("callTracer", nil)
 		must(t, err)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/larchain/tracewell/internal/gateway"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/light/lighttest"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/query"
@@ -38,9 +36,7 @@ func withPair(t *testing.T, test func(*testing.T, pair)) {
 		n, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(sim, 12))
 		must(t, err)
 		defer n.Close()
-		conn, err := sim.Listen(netip.MustParseAddrPort("127.9.0.1:1"), netsim.Client)
-		must(t, err)
-		client := light.New(light.Config{Root: n.Root, Conn: conn})
+		client, _ := n.NewClient(sim)
 		defer client.Close()
 		b, err := n.Archive.Replay(t.Context(), 4, 0)
 		must(t, err)

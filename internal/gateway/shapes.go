@@ -41,17 +41,23 @@ func blockOf[Tx any](b *query.Block, txs []Tx) blockShape[Tx] {
 	}
 }
 
-// A place is a transaction that was run, with the fields that say where.
-type place struct {
+// where has the fields that say where a transaction is.
+type where struct {
 	BlockHash   hash     `json:"blockHash"`
 	BlockNumber quantity `json:"blockNumber"`
 	Index       quantity `json:"transactionIndex"`
-	txHash      hash
-	x           *vm.Execution
+}
+
+// A place is a transaction that was run. No shape keeps one, since an execution
+// holds on to all the code that it used.
+type place struct {
+	where
+	txHash hash
+	x      *vm.Execution
 }
 
 func placeIn(b *query.Block, index int) place {
-	return place{b.Header.Hash(), quantity(b.Header.Number), quantity(index), b.TxHashes[index], b.Executions[index]}
+	return place{where{b.Header.Hash(), quantity(b.Header.Number), quantity(index)}, b.TxHashes[index], b.Executions[index]}
 }
 
 // each returns the shape of every transaction of a block that was run whole.
@@ -64,7 +70,7 @@ func each[T any](b *query.Block, shape func(place) T) []T {
 }
 
 type transactionShape struct {
-	place
+	where
 	Hash     hash           `json:"hash"`
 	From     address        `json:"from"`
 	To       *address       `json:"to"`
@@ -83,13 +89,13 @@ type transactionShape struct {
 func transactionOf(p place) transactionShape {
 	tx := p.x.Tx
 	return transactionShape{
-		place: p, Hash: p.txHash, From: tx.From, To: tx.To, Nonce: quantity(tx.Nonce), Gas: quantity(tx.Gas),
+		where: p.where, Hash: p.txHash, From: tx.From, To: tx.To, Nonce: quantity(tx.Nonce), Gas: quantity(tx.Gas),
 		Value: tx.Value.Hex(), Input: tx.Input, ChainID: larchain.ChainID,
 	}
 }
 
 type receiptShape struct {
-	place
+	where
 	TxHash            hash           `json:"transactionHash"`
 	From              address        `json:"from"`
 	To                *address       `json:"to"`
@@ -106,7 +112,7 @@ type receiptShape struct {
 func receiptOf(p place) receiptShape {
 	tx, receipt := p.x.Tx, p.x.Receipt
 	r := receiptShape{
-		place: p, TxHash: p.txHash, From: tx.From, To: tx.To,
+		where: p.where, TxHash: p.txHash, From: tx.From, To: tx.To,
 		GasUsed: quantity(receipt.GasUsed), CumulativeGasUsed: quantity(p.x.CumulativeGas),
 		Logs: logsOf(p), LogsBloom: bloom(receipt.Logs),
 	}
@@ -139,7 +145,7 @@ func bloom(logs []larchain.Log) []byte {
 }
 
 type logShape struct {
-	place
+	where
 	TxHash   hash           `json:"transactionHash"`
 	LogIndex quantity       `json:"logIndex"`
 	Address  address        `json:"address"`
@@ -152,7 +158,7 @@ func logsOf(p place) []logShape {
 	logs := make([]logShape, len(p.x.Receipt.Logs))
 	for i, l := range p.x.Receipt.Logs {
 		logs[i] = logShape{
-			place: p, TxHash: p.txHash, LogIndex: quantity(p.x.FirstLog + i),
+			where: p.where, TxHash: p.txHash, LogIndex: quantity(p.x.FirstLog + i),
 			Address: l.Address, Topics: append([]hash{}, l.Topics...), Data: l.Data,
 		}
 	}

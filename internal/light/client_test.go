@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,9 +36,7 @@ func onWAN(t *testing.T, test func(*testing.T, world)) {
 		n, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(sim, 16))
 		must(t, err)
 		defer n.Close()
-		conn, err := sim.Listen(netip.MustParseAddrPort("127.9.0.1:1"), netsim.Client)
-		must(t, err)
-		client := light.New(light.Config{Root: n.Root, Conn: conn})
+		client, conn := n.NewClient(sim)
 		defer client.Close()
 		test(t, world{n, client, conn, sim})
 	})

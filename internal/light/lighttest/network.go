@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -48,17 +49,21 @@ func Loopback(n int) ([]transport.Conn, error) {
 	return conns, nil
 }
 
-// Simulated returns sockets for n peers, each a host of its own, on a new simulated network.
+// Simulated returns sockets for n peers, each a host of its own, on a simulated network.
 func Simulated(sim *netsim.Network, n int) []transport.Conn {
 	conns := make([]transport.Conn, n)
 	for i := range conns {
-		conn, err := sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, 0, byte(i + 1)}), 1), netsim.Peer)
-		if err != nil {
-			panic(err) // the network was not new
-		}
-		conns[i] = conn
+		conns[i] = listen(sim, netip.AddrFrom4([4]byte{127, 1, 0, byte(i + 1)}), netsim.Peer)
 	}
 	return conns
+}
+
+func listen(sim *netsim.Network, host netip.Addr, role netsim.Role) *netsim.Conn {
+	conn, err := sim.Listen(netip.AddrPortFrom(host, 1), role)
+	if err != nil {
+		panic(err) // the test has left the address in use
+	}
+	return conn
 }
 
 // Start builds a chain, and starts a peer on each socket. The caller must close the network.
@@ -117,6 +122,12 @@ func (n *Network) Publish() error {
 		}
 	}
 	return nil
+}
+
+// NewClient returns the one client of a simulated network, and its socket. The caller must close it.
+func (n *Network) NewClient(sim *netsim.Network) (*light.Client, *netsim.Conn) {
+	conn := listen(sim, netip.MustParseAddr("127.9.0.1"), netsim.Client)
+	return light.New(light.Config{Root: n.Root, Conn: conn}), conn
 }
 
 // Lose removes an item from every peer.
