@@ -1,0 +1,94 @@
+// Command stockdht prints the latency of a trace on Tracewell beside that on
+// go-libp2p-kad-dht, with as many peers, at the same addresses of one wan
+// model. It keeps each side's samples, and plots all that it has kept.
+//
+//	go run . -peers 1000
+//
+// journal/stock-dht.md has the method.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/experiments/simkit"
+)
+
+var (
+	peers = flag.Int("peers", 1000, "peers in each network")
+	seed  = flag.Uint64("seed", 1, "seeds the wan model and every random choice")
+	out   = flag.String("out", "results", "the folder for samples")
+	plot  = flag.String("plot", "../../docs/latency.svg", "where the plot goes")
+	sides = flag.String("sides", "tracewell,stock", "the sides to run now; earlier samples stand in for the rest")
+
+	blocks   = flag.Uint64("blocks", 1000, "tracewell: blocks stored")
+	clients  = flag.Int("clients", 4000, "tracewell: clients")
+	rate     = flag.Float64("rate", 400, "tracewell: requests a second")
+	duration = flag.Duration("duration", 40*time.Second, "tracewell: how long requests are sent")
+
+	traces         = flag.Int("traces", 1000, "stock: traces, each by a new client")
+	simulatedPeers = flag.Int("simulated-peers", 2000, "stock: the most peers for a simulated clock; more take the real one, and a quiet machine")
+)
+
+// sideVariable names the side that a child process runs. Each has a process of
+// its own, as either can take tens of gigabytes.
+const sideVariable = "STOCKDHT_SIDE"
+
+func main() {
+	log.SetFlags(log.Ltime)
+	flag.Parse()
+	check(os.MkdirAll(*out, 0o755))
+	switch side := os.Getenv(sideVariable); side {
+	case tracewellSide:
+		simkit.Main(func(t *testing.T) { simkit.Simulate(t, runTracewell).save() })
+	case stockSide:
+		if *peers > *simulatedPeers {
+			runStock(false)
+		}
+		simkit.Main(func(t *testing.T) { simkit.Simulate(t, func() (any, error) { runStock(true); return nil, nil }) })
+	case "":
+		compare()
+	default:
+		log.Fatalf("there is no side %q: use %s or %s", side, tracewellSide, stockSide)
+	}
+}
+
+func compare() {
+	for _, side := range strings.FieldsFunc(*sides, func(r rune) bool { return r == ',' }) {
+		child := exec.Command(must(os.Executable()), os.Args[1:]...)
+		child.Env, child.Stdout, child.Stderr = append(os.Environ(), sideVariable+"="+side), os.Stderr, os.Stderr
+		check(child.Run())
+	}
+	var pairs []pair
+	for _, path := range must(filepath.Glob(filepath.Join(*out, "*-"+tracewellSide+".json"))) {
+		ours := must(load(path))
+		if theirs, err := load(samplesPath(stockSide, ours.Peers)); err == nil {
+			pairs = append(pairs, pair{ours, theirs})
+		}
+	}
+	for _, p := range pairs {
+		fmt.Println(p)
+	}
+	if len(pairs) > 0 {
+		check(os.WriteFile(*plot, draw(pairs), 0o644))
+	}
+}
+
+// check ends the measurement, which has no use for a failed step.
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
