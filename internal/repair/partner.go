@@ -23,8 +23,9 @@ type partner struct {
 	live        bool
 	silentSince time.Time
 	status      []byte
-	// gone says that it was live, and has been dropped from the table.
-	gone bool
+	// met says that a walk has come to it in the table, and gone that it has
+	// been dropped from there since.
+	met, gone bool
 
 	// summary is its last, or nil. It was asked for at polledAt, for blocks
 	// below, when its status was polledStatus.
@@ -111,7 +112,7 @@ func (r *Repairer) checkPartners() {
 		if p.live && !live {
 			p.silentSince = r.now
 		}
-		p.gone = !live && (p.gone || p.live || p.summary != nil) && !r.cfg.Table.Has(p.contact)
+		p.gone = !live && p.met && !r.cfg.Table.Has(p.contact)
 		p.live, p.status = live, status
 		if p.guestUntil.After(r.now) {
 			p.needed = r.now
@@ -132,22 +133,28 @@ func (r *Repairer) watchPartners() {
 }
 
 // checkCutOff notes whether most partners have fallen silent together. That
-// ends when half are back, or when the silent ones are forgotten.
+// ends when half are back, or when the silent ones are forgotten. It counts
+// hosts that walks have met, so a stranger cannot bring it on with nudges.
 func (r *Repairer) checkCutOff() {
-	const leastGone = 8 // fewer can be the holders of one shard
-	gone, live := 0, 0
+	const leastGone = item.Copies // fewer can be the holders of one shard
+	var silent, answering []transport.Contact
 	for _, p := range r.partners {
 		if p.gone {
-			gone++
-		} else if p.live {
-			live++
+			silent = append(silent, p.contact)
+		} else if p.live && p.met {
+			answering = append(answering, p.contact)
 		}
 	}
+	if len(silent) == 0 {
+		r.cutOffAt = time.Time{}
+		return
+	}
+	gone, live := r.countHosts(silent), r.countHosts(answering)
 	switch cutOff := !r.cutOffAt.IsZero(); {
 	case !cutOff && gone >= leastGone && 3*gone >= 7*live:
 		r.cutOffAt = r.now
 		r.cfg.Logger.Warn("most nearby peers are silent; copying slowly, in case this is a partition", "silent", gone, "live", live)
-	case cutOff && gone < live, gone == 0:
+	case cutOff && gone < live:
 		r.cutOffAt = time.Time{}
 	}
 }

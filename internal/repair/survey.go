@@ -102,9 +102,6 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 			s.met = append(s.met, p)
 		}
 	}
-	if s.copies < item.Copies-1 {
-		r.cfg.Member.Suggest(nearest[:min(len(nearest), firstReach)]...) // more of them may be dead
-	}
 }
 
 // walk chooses a shard's holders among the nearest peers and this one.
@@ -121,7 +118,7 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 			return !s.short && !r.retiring
 		}
 		p := r.partner(c)
-		s.met = append(s.met, p)
+		s.met, p.met = append(s.met, p), true
 		return r.keepsPlace(s, p)
 	})
 }
