@@ -32,6 +32,9 @@ const (
 	roundTime = 800 * time.Millisecond
 	// retryPause comes before peers that have answered are asked again.
 	retryPause = 150 * time.Millisecond
+	// A search lasts this many times its slowest answer before it calls an item
+	// absent. On a slow network, rounds pass before it has come near the holders.
+	patientHops = 5
 )
 
 // A standing is what has become of a probe.
@@ -48,6 +51,7 @@ const (
 type candidate struct {
 	transport.Contact
 	standing standing
+	since    time.Time
 }
 
 // A search chooses whom to ask. It is an iterative Kademlia lookup whose
@@ -60,6 +64,7 @@ type search struct {
 
 	round      int
 	roundStart time.Time
+	slowest    time.Duration // of the answers so far
 	budget     int
 	lookups    int // outstanding calls for more contacts
 }
@@ -75,7 +80,7 @@ func (s *search) width() int { return firstWidth << min(s.round, widenings) }
 
 func (s *search) ask(c transport.Contact) {
 	if s.asked[c.Addr] == nil && s.budget > 0 && c.ID != s.r.f.cfg.Endpoint.ID() && s.r.probe(c) {
-		s.asked[c.Addr] = &candidate{c, waiting}
+		s.asked[c.Addr] = &candidate{c, waiting, time.Now()}
 		s.budget--
 	}
 }
@@ -168,7 +173,7 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 	if c == nil {
 		return
 	}
-	c.Contact = from
+	c.Contact, s.slowest = from, max(s.slowest, time.Since(c.since))
 	if !slices.Contains(s.ranked, from) {
 		s.ranked = append(s.ranked, from)
 		routing.SortByDistance(s.ranked, s.point)
@@ -257,7 +262,8 @@ func (s *search) exists() bool {
 
 // absent reports whether to give up before the deadline.
 func (s *search) absent() bool {
-	return !s.exists() && len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 && s.denied()
+	return !s.exists() && len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 && s.denied() &&
+		time.Since(s.r.start) >= patientHops*s.slowest
 }
 
 func (s *search) verdict() error {
