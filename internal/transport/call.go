@@ -123,7 +123,7 @@ func (e *Endpoint) forget(s *Stream) {
 	switch w := s.window; {
 	case w == nil:
 	case w.congested():
-		e.firstWindow = min(e.firstWindow, max(s.firstWindow/2, 2*minWindow))
+		e.firstWindow = min(e.firstWindow, max(s.firstWindow/2, minFirstWindow))
 	case w.missing == 0 && len(w.have) >= speedSample:
 		e.firstWindow = min(e.firstWindow+e.firstWindow/8, maxFirstWindow)
 	}

@@ -114,7 +114,7 @@ func newLimiter(bytesPerSecond int) *rate.Limiter {
 	if bytesPerSecond <= 0 {
 		return nil
 	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/4, 2*minWindow*MaxDatagram))
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/4, 2*minFirstWindow*MaxDatagram))
 }
 
 // Key returns the endpoint's public key.

@@ -21,17 +21,18 @@ const (
 
 // A transfer is a long reply on its way out.
 type transfer struct {
-	id     transferID
-	seal   sealer
-	body   []byte
-	class  Class
-	queue  []int     // pieces to send, in order
-	queued []bool    // by sequence number
-	due    time.Time // ranks transfers: when the queue would be sent if it had the link to itself
-	active time.Time // when it last sent or was pulled
-	sent   int       // pieces, repeats too
-	fresh  int       // the first piece after all that have been sent
-	sample sample
+	id      transferID
+	seal    sealer
+	body    []byte
+	class   Class
+	queue   []int     // pieces to send, in order
+	queued  []bool    // by sequence number
+	due     time.Time // ranks transfers: when the queue would be sent if it had the link to itself
+	active  time.Time // when it last sent or was pulled
+	sent    int       // pieces, repeats too
+	fresh   int       // the first piece after all that have been sent
+	repeats int       // pieces pulled again
+	sample  sample
 }
 
 // A sample is what a transfer has sent since its caller last reported a speed.
@@ -76,7 +77,8 @@ func (e *Endpoint) Load() (speed int, wait time.Duration) {
 			waiting += len(t.queue)
 		}
 	}
-	return s.link.speed, timeFor(waiting*MaxDatagram, s.link.speed)
+	speed = min(s.link.speed, s.link.pace())
+	return speed, timeFor(waiting*MaxDatagram, speed)
 }
 
 func timeFor(bytes, speed int) time.Duration {
@@ -166,18 +168,15 @@ func (s *sender) report(t *transfer, speed int) {
 	// The caller saw only its share of a link that other replies used too.
 	all := m.last - m.first
 	arrived := max(speed, int(min(int64(speed)*int64(all)/int64(m.own), int64(s.link.pace()))))
-	// What arrives as fast as it was sent does not show that the link is slow.
-	if timeFor(all*dataPayload, arrived)*7/8 < m.end.Sub(m.start) {
-		arrived = max(arrived, min(s.link.speed, s.link.pace()))
-	}
-	s.link.report(arrived)
+	s.link.report(arrived, timeFor(all*dataPayload, arrived)*7/8 < m.end.Sub(m.start))
 }
 
 func (s *sender) enqueue(t *transfer, first, count int) {
 	for seq := first; seq < min(first+count, t.seal.total) && len(t.queue) < maxWindow; seq++ {
 		if !t.queued[seq] {
 			if seq < t.fresh {
-				s.link.tally.repeats++
+				t.repeats++
+				s.link.repeated(t.id.from.Addr(), t.repeats)
 			}
 			t.queued[seq] = true
 			t.queue = append(t.queue, seq)

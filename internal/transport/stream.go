@@ -181,7 +181,7 @@ func (s *Stream) patience() time.Duration {
 func (s *Stream) begin() {
 	now := time.Now()
 	if s.e.download != nil {
-		s.firstWindow = minWindow
+		s.firstWindow = minFirstWindow
 	}
 	s.asked, s.heard, s.backoff = now, now, s.patience()
 	s.timer = time.AfterFunc(s.backoff, s.expire)

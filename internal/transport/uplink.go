@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -9,25 +10,28 @@ import (
 // Speeds, in bytes a second.
 const (
 	assumedSpeed = 40_000_000 / 8
-	// leastSpeed bounds what slow or lying callers can do to the estimate. On
-	// a slower link, the callers' congestion windows set the pace.
-	leastSpeed = 8_000_000 / 8
+	// leastSpeed bounds what slow or lying callers can do to the estimate.
+	// Only losses by several callers take the pace lower, to leastCeiling.
+	leastSpeed   = 8_000_000 / 8
+	leastCeiling = 1_000_000 / 8
 )
 
 // An uplink estimates the speed of the endpoint's own link, from the speeds at
 // which callers say that replies arrived. Pacing near that speed keeps the queue
 // here, where it can be ranked, and not in a router, where it is dropped.
 type uplink struct {
-	limit   int
-	speed   int
-	reports [6]int
-	count   int
-	// climbing is set while replies arrive as fast as they are paced.
-	climbing bool
+	limit    int
+	speed    int
+	reports  [6]int
+	count    int
+	reported int // what they come to, however low
+	// probe is the pace to try while replies arrive as fast as they are sent.
+	probe int
 
 	// ceiling, if not zero, holds the pace down while pieces are being lost.
 	ceiling int
 	tally   tally
+	losers  [2]netip.Addr // the last callers to lose much
 }
 
 func newUplink(limit int) uplink {
@@ -35,12 +39,18 @@ func newUplink(limit int) uplink {
 		limit = math.MaxInt32
 	}
 	limit = max(limit-limit/8, 1) // the rest is for requests and short replies
-	return uplink{limit: limit, speed: min(limit, assumedSpeed)}
+	return uplink{limit: limit, speed: min(limit, assumedSpeed), tally: tally{start: time.Now()}}
 }
 
 // report takes the second best of the last reports: a slow caller or a single
-// boast changes nothing.
-func (u *uplink) report(speed int) {
+// boast changes little. keptUp means that the pieces arrived as fast as they
+// were sent, which shows that the link is no slower, and perhaps faster.
+func (u *uplink) report(speed int, keptUp bool) {
+	pace := u.pace()
+	if u.probe = 0; keptUp {
+		u.probe = int(min(2*int64(min(speed, pace)), int64(u.limit)))
+		speed = max(speed, min(u.speed, pace))
+	}
 	if u.count == 0 {
 		u.ceiling = 0
 	}
@@ -48,19 +58,13 @@ func (u *uplink) report(speed int) {
 	u.count++
 	sorted := u.reports
 	slices.Sort(sorted[:])
-	best := sorted[len(sorted)-min(2, u.count)]
-	u.climbing = speed >= u.pace()-u.pace()/8
-	u.speed = min(max(best, leastSpeed), u.limit)
+	u.reported = sorted[len(sorted)-min(2, u.count)]
+	u.speed = min(max(u.reported, leastSpeed), u.limit)
 }
 
-// pace runs above the estimate, or a faster link would never show: by a
-// quarter, or by as much again until the link's limit has been met.
+// pace runs above the estimate, or a faster link would never show.
 func (u *uplink) pace() int {
-	extra := u.speed / 4
-	if u.climbing {
-		extra = u.speed
-	}
-	pace := u.speed + min(extra, u.limit-u.speed)
+	pace := max(u.speed+min(u.speed/4, u.limit-u.speed), u.probe)
 	if u.ceiling > 0 {
 		return min(pace, u.ceiling)
 	}
@@ -69,7 +73,7 @@ func (u *uplink) pace() int {
 
 // A tally counts the pieces that all transfers have sent since its start.
 type tally struct {
-	start, last   time.Time
+	start         time.Time
 	sent, repeats int
 	// settling is set just after a cut, while losses at the old pace are still being reported.
 	settling bool
@@ -79,31 +83,43 @@ const (
 	// A tally is judged once it has this many pieces and has run this long.
 	tallyPieces = 128
 	tallyTime   = 200 * time.Millisecond
-	// A ceiling ends after a pause in sending.
-	ceilingLife = 2 * time.Second
+	// A ceiling rises by a 48th in each tallyTime, but by maxRise of them at once at most.
+	maxRise = 16
+	// heavyLoss is the number of repeats that mark a caller as having met congestion.
+	heavyLoss = 16
 )
+
+// repeated counts a piece that a caller has pulled again, for the nth time in its transfer.
+func (u *uplink) repeated(caller netip.Addr, n int) {
+	u.tally.repeats++
+	if n == heavyLoss && caller != u.losers[0] {
+		u.losers = [2]netip.Addr{caller, u.losers[0]}
+	}
+}
 
 // sending counts pieces on their way out. The pace that probes for a faster
 // link would overflow a router's queue if it were kept up, so once over 3% of
-// all pieces are pulled again, the pace drops to just under what got through, and
-// creeps up from there.
+// all pieces are pulled again, the pace drops to just under what got through,
+// and creeps up from there.
 func (u *uplink) sending(now time.Time, pieces int) {
 	t := &u.tally
-	if now.Sub(t.last) > ceilingLife {
-		u.ceiling, *t = 0, tally{start: now}
+	if t.sent += pieces; u.count == 0 && u.ceiling == 0 && t.sent >= maxFirstWindow {
+		u.ceiling = min(assumedSpeed/3, u.limit) // a guess is good for one flight
 	}
-	t.last, t.sent = now, t.sent+pieces
-	if u.count == 0 && u.ceiling == 0 && t.sent >= maxFirstWindow {
-		u.ceiling = min(leastSpeed, u.limit) // a guess is good for one flight
-	}
-	if t.sent < tallyPieces || now.Sub(t.start) < tallyTime {
+	age := now.Sub(t.start)
+	if t.sent < tallyPieces || age < tallyTime {
 		return
 	}
 	cut := !t.settling && t.repeats*100 > t.sent*3
-	if through := int64(max(t.sent-t.repeats, t.sent/2)); cut {
-		u.ceiling = max(int(int64(u.pace())*through/int64(t.sent)*15/16), min(leastSpeed, u.limit))
-	} else if u.ceiling += u.ceiling / 48; u.ceiling > 2*u.speed {
-		u.ceiling = 0
+	if cut {
+		floor := leastSpeed
+		if u.losers[1].IsValid() && u.count > 0 {
+			floor = min(max(u.reported, leastCeiling), leastSpeed) // one caller's losses may be its own link's, or lies
+		}
+		through := int64(max(t.sent-t.repeats, t.sent/2))
+		u.ceiling = max(int(int64(u.pace())*through/int64(t.sent)*15/16), min(floor, u.limit))
+	} else if u.ceiling += u.ceiling / 48 * int(min(age/tallyTime, maxRise)); u.ceiling > 2*u.speed {
+		u.ceiling, u.losers = 0, [2]netip.Addr{}
 	}
-	*t = tally{start: now, last: now, settling: cut}
+	*t = tally{start: now, settling: cut}
 }

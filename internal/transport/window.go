@@ -4,10 +4,11 @@ import "slices"
 
 // Windows, in pieces.
 const (
-	minWindow = 8
+	minWindow = 4
 	// maxFirstWindow lets a usual reply go in one paced flight. An endpoint
 	// that meets congestion starts its later calls with less.
 	maxFirstWindow = 192
+	minFirstWindow = 16
 	maxWindow      = 1024
 	// A piece is lost once one that was asked for this many places later has come.
 	reorderLimit = 3

@@ -49,7 +49,7 @@ type Read struct {
 	// Probe asks for an offer instead of the parts, unless they are short.
 	Probe bool
 	// Upkeep marks a read that serves no client. It is answered from the
-	// peer's own disk alone, and yields to clients.
+	// peer's own disk alone.
 	Upkeep bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
