@@ -54,6 +54,7 @@ func (c *child) failure(what string) error {
 // await calls ready until it holds, unless ctx or one of the children ends first.
 func await(ctx context.Context, ready func() (bool, error), children ...*child) error {
 	for {
+		began := time.Now()
 		if ok, err := ready(); ok || err != nil {
 			return err
 		}
@@ -65,7 +66,7 @@ func await(ctx context.Context, ready func() (bool, error), children ...*child) 
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(50 * time.Millisecond):
+		case <-time.After(50*time.Millisecond + time.Since(began)): // Asking must not slow the children.
 		}
 	}
 }

@@ -115,6 +115,9 @@ func (n *Net) start(ctx context.Context) error {
 	if n.SampleTx, err = sampleTransaction(ctx, n.ArchiveRPC, n.config.Blocks); err != nil {
 		return err
 	}
+	if err := n.growChain(ctx); err != nil {
+		return err
+	}
 	return writeJSON(n.folder, ManifestFile, n.Manifest)
 }
 

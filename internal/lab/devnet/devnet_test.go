@@ -109,7 +109,7 @@ func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
 		t.Errorf("another seed: %s", log)
 	}
 
-	d, second := startDevnet(t, dir, flags...)
+	d, second := startDevnet(t, dir, append(flags, "--block-interval", "200ms")...)
 	behaviours := map[workload.Behaviour]int{}
 	for i, p := range second.Peers {
 		if behaviours[p.Behaviour]++; p.ID != first.Peers[i].ID || p.Behaviour != first.Peers[i].Behaviour {
@@ -126,9 +126,9 @@ func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
 	victim := second.Peers[3]
 	kill(t, victim.PID)
 	start(t, victim.Command[1:]...)
-	eventually(t, "the command in the manifest has brought the peer back", func() bool {
+	eventually(t, "the command in the manifest has brought the peer back to a growing chain", func() bool {
 		status, err := monitor.Fetch(t.Context(), victim.HTTP)
-		return err == nil && status.ID == victim.ID && status.Bundles > 0
+		return err == nil && status.ID == victim.ID && status.NewestBlock > 20
 	})
 	d.Kill()
 	eventually(t, "the processes of a killed devnet are gone", func() bool { return !slices.ContainsFunc(pids(second), alive) })

@@ -51,7 +51,8 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 		}
 		bar.Set(int64(joined))
 		idle := still.observe(int64(sum + started))
-		return joined == len(n.Peers) || started == len(n.Peers) && idle > joinLimit, nil
+		// The last hundredth may be slow, and the bridge can do without them.
+		return started == len(n.Peers) && (joined >= started-started/100 || idle > joinLimit), nil
 	}, n.children[first:]...)
 }
 

@@ -28,7 +28,7 @@ func (n *Net) startArchive(ctx context.Context, l layout) error {
 	defer r.Close()
 	fmt.Fprintf(n.config.Progress, "Building a chain of %d blocks in %s\n", n.config.Blocks, n.config.Dir)
 	archive, err := n.spawn("archive", w, "larchain", "node",
-		"--seed", fmt.Sprint(l.Seed), "--blocks", fmt.Sprint(n.config.Blocks), "--block-interval", n.config.BlockInterval.String(),
+		"--seed", fmt.Sprint(l.Seed), "--blocks", fmt.Sprint(n.config.Blocks), "--block-interval", "0",
 		"--listen", "127.0.0.1:0", "--data", n.path("archive"), "--root-out", n.Root,
 		"--shard-bits", fmt.Sprint(l.ShardBits), "--hosts", "address", "--bootstrap", strings.Join(bootstrap, ","))
 	w.Close()
@@ -78,6 +78,13 @@ func (n *Net) storeBlocks(ctx context.Context) error {
 		}
 		return settled == total || stored == total && idle > settleLimit, nil
 	}, archive, b)
+}
+
+// growChain comes after storeBlocks. A bridge puts new blocks first, and on a
+// machine with too many peers for its cores they would leave the others no time.
+func (n *Net) growChain(ctx context.Context) error {
+	milliseconds := (n.config.BlockInterval + time.Millisecond - 1).Milliseconds()
+	return call(ctx, n.ArchiveRPC, new(any), "larchain_setInterval", milliseconds)
 }
 
 func (n *Net) startGateway(ctx context.Context) error {
