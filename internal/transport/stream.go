@@ -286,7 +286,7 @@ func (s *Stream) receive(p piece, now time.Time) {
 		return
 	}
 	s.heard = now
-	if !sameReply && !s.startReply(p, aead, now) || p.seq >= len(s.pieces) || !s.window.arrived(p.seq) {
+	if !sameReply && !s.startReply(p, aead, now) || p.seq >= len(s.pieces) || !s.window.arrived(p.seq, now.Sub(s.pulled) < s.session.rtt*3/4) {
 		return
 	}
 	s.pieces[p.seq] = payload

@@ -20,11 +20,11 @@ const (
 // which callers say that replies arrived. Pacing near that speed keeps the queue
 // here, where it can be ranked, and not in a router, where it is dropped.
 type uplink struct {
-	limit    int
-	speed    int
-	reports  [6]int
-	count    int
-	reported int // what they come to, however low
+	limit   int
+	speed   int
+	reports [6]int
+	count   int
+	latest  int // of the reports
 	// probe is the pace to try while replies arrive as fast as they are sent.
 	probe int
 
@@ -58,8 +58,8 @@ func (u *uplink) report(speed int, keptUp bool) {
 	u.count++
 	sorted := u.reports
 	slices.Sort(sorted[:])
-	u.reported = sorted[len(sorted)-min(2, u.count)]
-	u.speed = min(max(u.reported, leastSpeed), u.limit)
+	u.speed = min(max(sorted[len(sorted)-min(2, u.count)], leastSpeed), u.limit)
+	u.latest = speed
 }
 
 // pace runs above the estimate, or a faster link would never show.
@@ -112,10 +112,13 @@ func (u *uplink) sending(now time.Time, pieces int) {
 	}
 	cut := !t.settling && t.repeats*100 > t.sent*3
 	if cut {
+		// Losses are reported late, so one overflow can cause several cuts. What
+		// is arriving bounds them, and one caller alone may be slow or lying.
 		floor := leastSpeed
 		if u.losers[1].IsValid() && u.count > 0 {
-			floor = min(max(u.reported, leastCeiling), leastSpeed) // one caller's losses may be its own link's, or lies
+			floor = leastCeiling
 		}
+		floor = max(floor, min(u.latest, u.speed)/8*7)
 		through := int64(max(t.sent-t.repeats, t.sent/2))
 		u.ceiling = max(int(int64(u.pace())*through/int64(t.sent)*15/16), min(floor, u.limit))
 	} else if u.ceiling += u.ceiling / 48 * int(min(age/tallyTime, maxRise)); u.ceiling > 2*u.speed {

@@ -21,6 +21,7 @@ const (
 type window struct {
 	have     []bool
 	missing  int
+	highest  int   // of the pieces that have come
 	next     int   // the first piece never asked for
 	flight   []int // pieces asked for, in that order; some may have come
 	inFlight int   // those that have not
@@ -42,8 +43,10 @@ func newWindow(total, first int) *window {
 	return w
 }
 
-// arrived records a piece, and reports whether it is new.
-func (w *window) arrived(seq int) bool {
+// arrived records a piece, and reports whether it is new. One that is out of
+// order and comes too soon to answer the last pull is a late first copy, and
+// says nothing about the pieces that were asked for before its second.
+func (w *window) arrived(seq int, tooSoon bool) bool {
 	if w.have[seq] {
 		return false
 	}
@@ -53,10 +56,13 @@ func (w *window) arrived(seq int) bool {
 	for at, s := range w.flight {
 		if s == seq {
 			w.inFlight--
-			w.giveUp(at + 1 - reorderLimit)
+			if seq >= w.highest || !tooSoon {
+				w.giveUp(at + 1 - reorderLimit)
+			}
 			break
 		}
 	}
+	w.highest = max(w.highest, seq)
 	for len(w.flight) > 0 && w.have[w.flight[0]] {
 		w.flight = w.flight[1:]
 	}
@@ -103,8 +109,8 @@ func (w *window) silence() []int {
 	if w.silences++; w.silences > 3 {
 		w.size, w.slowStart = max(w.size/2, minWindow), false
 	}
-	tail := slices.Clone(w.flight[max(0, len(w.flight)-reorderLimit):])
-	return slices.DeleteFunc(tail, func(seq int) bool { return w.have[seq] })
+	tail := slices.DeleteFunc(slices.Clone(w.flight), func(seq int) bool { return w.have[seq] })
+	return tail[max(0, len(tail)-reorderLimit):]
 }
 
 // congested reports whether so much was lost that the first window was too large.
