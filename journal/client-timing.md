@@ -64,7 +64,7 @@ time from 71 to 31 ms, and its best time from 46 to 20 ms.
 time, and a link or a search builds only the stretch that it lands in. This was changed on reading the code, and the
 old version was not timed.
 
-**`eth_getLogs` peaked at 167 MB**, because each log's shape pointed at its execution, and so kept all the code of
+**`eth_getLogs` took the gateway from 45 to 167 MB**. Each log's shape pointed at its execution, and so kept all the code of
 128 blocks alive. Without the pointer, a fresh gateway peaked at 112 MB. The result is still built whole, which is
 why it is limited to 50,000 logs.
 
