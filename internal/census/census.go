@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/fetch"
@@ -17,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/logsync"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 // ErrNoPeers means that no peer answered.
@@ -25,11 +25,7 @@ var ErrNoPeers = errors.New("no peer answered")
 const (
 	// parallel bounds the peers that are questioned at once.
 	parallel = 64
-	// A census goes on to the askedNearest neighbours of each peer that it
-	// finds, so that one false table hides nobody.
-	askedNearest = 12
-	helloTimeout = 4 * time.Second
-	// maxPeers bounds the contacts that are tried, since liars can invent them.
+	// maxPeers bounds the contacts that a census tries.
 	maxPeers = 1 << 17
 )
 
@@ -103,7 +99,7 @@ type member struct {
 
 // Take questions and audits every peer that it can find.
 func (t *Taker) Take(ctx context.Context) (*Census, error) {
-	live := t.crawl(ctx)
+	live := t.everyone(ctx)
 	if len(live) == 0 {
 		return nil, errors.Join(ErrNoPeers, ctx.Err())
 	}
@@ -131,37 +127,20 @@ func each(n int, do func(i int)) {
 	wg.Wait()
 }
 
-// crawl returns the peers that answer, among all that any of them knows of.
-func (t *Taker) crawl(ctx context.Context) []transport.Contact {
-	t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
-	round := t.table.Nearest(0, t.table.Len())
-	tried := map[transport.Contact]bool{}
-	for _, c := range round {
-		tried[c] = true
-	}
+// everyone returns the peers that answer, among all that any of them knows of.
+func (t *Taker) everyone(ctx context.Context) []transport.Contact {
+	var mu sync.Mutex
 	var live []transport.Contact
-	for len(round) > 0 && ctx.Err() == nil {
-		var mu sync.Mutex
-		var next []transport.Contact
-		each(len(round), func(i int) {
-			call, cancel := context.WithTimeout(ctx, helloTimeout)
-			defer cancel()
-			_, near, err := routing.AskNearest(call, t.endpoint, round[i], uint64(round[i].ID), askedNearest)
-			if err != nil {
-				t.table.Remove(round[i])
-				return
-			}
-			t.table.Add(round[i])
-			mu.Lock()
-			defer mu.Unlock()
-			live = append(live, round[i])
-			for _, c := range near {
-				if !tried[c] && len(tried) < maxPeers {
-					tried[c], next = true, append(next, c)
-				}
-			}
-		})
-		round = next
+	c := &crawl{t: t, limit: maxPeers, toward: func(id transport.ID) uint64 { return uint64(id) }, found: func(c transport.Contact) {
+		mu.Lock()
+		defer mu.Unlock()
+		live = append(live, c)
+	}}
+	if c.run(ctx, wire.MaxNearest) && len(c.tried) >= wire.MaxNearest {
+		// One answer cannot name them all, and neighbours lead only to neighbours.
+		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
+		c.try(ctx, t.table.Nearest(0, t.table.Len()), askedNearest)
+		c.tasks.Wait()
 	}
 	return live
 }
@@ -185,7 +164,7 @@ func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, e
 }
 
 // question asks a peer for its claims, and audits them. It gets two chances,
-// unless it lies.
+// unless it lies or stalls.
 func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) member {
 	const headAndOnePart = 2
 	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
@@ -196,7 +175,7 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 			a.Parts = headAndOnePart
 			m.claims, err = summary.Claims, a.Run(ctx, t.fetcher, m.remote)
 		}
-		if m.sound = err == nil; m.sound || audit.IsLie(err) {
+		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 	}

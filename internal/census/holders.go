@@ -3,10 +3,9 @@ package census
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
@@ -17,32 +16,27 @@ const (
 	// holderReach is how many peers round an item are asked for it.
 	holderReach = 192
 	// holderTimeout is how long each has to send all of it.
-	holderTimeout = 8 * time.Second
+	holderTimeout = 6 * time.Second
 )
 
 // Holders returns the peers that send a whole, valid item from their own disks
-// just now, nearest first. It asks the nearest few hundred.
+// just now, nearest first. It asks about the nearest two hundred.
 func (t *Taker) Holders(ctx context.Context, key item.Key) ([]transport.Contact, error) {
 	point := t.sharding.Point(t.sharding.Of(key))
-	t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
-	candidates := append(t.table.Nearest(point, holderReach), routing.Lookup(ctx, t.endpoint, t.table, t.root.Bootstrap, point, holderReach)...)
-	routing.SortByDistance(candidates, point)
-	candidates = slices.Compact(candidates)
-	errs := make([]error, min(len(candidates), 2*holderReach))
-	each(len(errs), func(i int) {
+	var mu sync.Mutex
+	holders := []transport.Contact{}
+	c := &crawl{t: t, limit: 8 * holderReach, toward: func(transport.ID) uint64 { return point }, found: func(c transport.Contact) {
 		read, cancel := context.WithTimeout(ctx, holderTimeout)
 		defer cancel()
-		_, errs[i] = t.fetcher.From(read, candidates[i], fetch.Want{Key: key, Upkeep: true})
-	})
-	holders, heard := []transport.Contact{}, false
-	for i, err := range errs {
-		heard = heard || err == nil || errors.Is(err, fetch.ErrNotFound) || audit.IsExcuse(err) || audit.IsLie(err)
-		if c := candidates[i]; err == nil && !slices.ContainsFunc(holders, func(h transport.Contact) bool { return h.ID == c.ID }) {
+		if _, err := t.fetcher.From(read, c, fetch.Want{Key: key, Upkeep: true}); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
 			holders = append(holders, c)
 		}
-	}
-	if !heard {
+	}}
+	if !c.run(ctx, holderReach) {
 		return nil, errors.Join(ErrNoPeers, ctx.Err())
 	}
+	routing.SortByDistance(holders, point)
 	return holders, ctx.Err()
 }

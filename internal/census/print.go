@@ -20,11 +20,9 @@ func (c *Census) Print(w io.Writer) error {
 		return t.Flush()
 	}
 	fmt.Fprintf(t, "Stored blocks\t%v\n", *c.Stored)
-	label := "Copies"
 	for copies, shards := range c.Copies {
 		if shards > 0 {
-			fmt.Fprintf(t, "%s\t%d of %s\n", label, copies, plural(uint64(shards), "shard"))
-			label = ""
+			fmt.Fprintf(t, "Shards on %s\t%d\n", plural(uint64(copies), "host"), shards)
 		}
 	}
 	var lost uint64
