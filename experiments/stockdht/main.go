@@ -28,10 +28,10 @@ var (
 	plot  = flag.String("plot", "../../docs/latency.svg", "where the plot goes")
 	sides = flag.String("sides", "tracewell,stock", "the sides to run now; earlier samples stand in for the rest")
 
-	blocks   = flag.Uint64("blocks", 1000, "tracewell: blocks stored")
-	clients  = flag.Int("clients", 4000, "tracewell: clients")
+	blocks   = flag.Uint64("blocks", 500, "tracewell: blocks stored")
+	clients  = flag.Int("clients", 3000, "tracewell: clients")
 	rate     = flag.Float64("rate", 400, "tracewell: requests a second")
-	duration = flag.Duration("duration", 40*time.Second, "tracewell: how long requests are sent")
+	duration = flag.Duration("duration", 30*time.Second, "tracewell: how long requests are sent")
 
 	traces         = flag.Int("traces", 1000, "stock: traces, each by a new client")
 	simulatedPeers = flag.Int("simulated-peers", 2000, "stock: the most peers for a simulated clock; more take the real one, and a quiet machine")

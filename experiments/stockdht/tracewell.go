@@ -21,6 +21,8 @@ const (
 	dishonestShare = 0.2
 	churnPerHour   = 0.15
 	warmup         = 5 * time.Second
+	// loadSettle starts the traffic while repair is still making the last copies.
+	loadSettle = 15 * time.Second
 )
 
 // scenario is the network of both sides. The stock side takes only its addresses.
@@ -28,6 +30,7 @@ func scenario() workload.Scenario {
 	s := workload.DefaultScenario()
 	s.Seed, s.Peers, s.Blocks, s.Network = *seed, *peers, *blocks, workload.WAN
 	s.Dishonest, s.ChurnPerHour = generate.EvenShares(dishonestShare), churnPerHour
+	s.LoadSettle = workload.Seconds(loadSettle.Seconds())
 	s.Warmup, s.Settle = workload.Seconds(warmup.Seconds()), 1
 	return s
 }
@@ -45,7 +48,7 @@ func runTracewell() (samples, error) {
 	}
 	log.Printf("the lab's history and report go in %s", dir)
 	place := world.NewSim(*seed, time.Millisecond, slog.New(slog.DiscardHandler))
-	report, err := lab.Run(context.Background(), w, place, dir, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelInfo})))
+	report, err := lab.Run(context.Background(), w, place, dir, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if err != nil {
 		return samples{}, err
 	}

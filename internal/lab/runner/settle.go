@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -37,7 +38,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.awaitStored(ctx); err != nil {
 		return err
 	}
-	if _, err := r.awaitCopies(ctx, forever, copyPatience); err != nil {
+	if _, err := r.awaitCopies(ctx, cmp.Or(r.plan.LoadSettle.Duration(), forever), copyPatience); err != nil {
 		return err
 	}
 	if r.plan.BlockInterval() == 0 {

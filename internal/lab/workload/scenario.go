@@ -43,6 +43,7 @@ type Scenario struct {
 	ChurnPerHour    float64   `json:"churn_per_hour,omitempty"`
 	ChurnReturn     float64   `json:"churn_return,omitempty"`
 	ReturnAfter     Seconds   `json:"return_after_s"`
+	LoadSettle      Seconds   `json:"load_settle_s,omitempty"` // 0: no limit
 	Warmup          Seconds   `json:"warmup_s,omitempty"`
 	Deadline        Seconds   `json:"deadline_s"`
 	Settle          Seconds   `json:"settle_s"`
@@ -89,6 +90,7 @@ func (s *Scenario) Validate() error {
 	p.between("churn_return", s.ChurnReturn, 0, 1)
 	p.between("return_after_s", float64(s.ReturnAfter), 0, maxSeconds)
 	p.between("first_packet_s", float64(s.FirstPacket), 0, 60)
+	p.between("load_settle_s", float64(s.LoadSettle), 0, maxSeconds)
 	p.between("warmup_s", float64(s.Warmup), 0, maxSeconds)
 	p.between("deadline_s", float64(s.Deadline), 0.001, maxSeconds)
 	p.between("settle_s", float64(s.Settle), 0, maxSeconds)
