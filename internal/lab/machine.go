@@ -81,7 +81,8 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if earlier.Lives > 0 && earlier.Machine != self {
 		return fmt.Errorf("%s belongs to another run or machine: give this one an empty folder", m.Dir)
 	}
-	part.Published = earlier.Reached(record.Published)
+	first, _ := part.Spread.Range(m.Self)
+	part.From = earlier.FirstUnstored(first)
 
 	place, err := world.NewReal(realConfig(m.Workload, m.Command, m.Dir, machines))
 	if err != nil {

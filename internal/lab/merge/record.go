@@ -140,9 +140,16 @@ func flag(b bool) int64 {
 	return 0
 }
 
-// Reached reports whether the machine has passed a milestone.
-func (r *Record) Reached(m record.Milestone) bool {
-	return slices.ContainsFunc(r.Entries, func(e record.Entry) bool { return e.Milestone != nil && *e.Milestone == m })
+// FirstUnstored returns the first block, from one on, that the machine has not counted as stored.
+func (r *Record) FirstUnstored(from uint64) uint64 {
+	stored := map[uint64]bool{}
+	for _, s := range r.stored {
+		stored[s.Block] = true
+	}
+	for stored[from] {
+		from++
+	}
+	return from
 }
 
 // Summary says in a line how the machine stands.

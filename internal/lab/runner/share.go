@@ -34,8 +34,9 @@ type Share struct {
 	Index   *archive.Index
 	// Start is when the traffic begins. The load has until then.
 	Start time.Time
-	// Published says that the machine's bridge finished in an earlier life.
-	Published bool
+	// From is the first block of its range that no earlier life counted as
+	// stored. Those before it are not offered again, so a loss of them would show.
+	From uint64
 }
 
 type share struct {
@@ -144,12 +145,11 @@ func (s *share) reach(m record.Milestone) {
 
 // publish runs a bridge for the machine's range, until every block is settled.
 func (s *share) publish(ctx context.Context) (err error) {
-	if s.Published {
+	f := s.feed
+	f.addr, f.from = plan.RangeBridgeAddr(s.Machine), s.From
+	if _, f.to = s.Spread.Range(s.Machine); f.from > f.to {
 		return nil
 	}
-	f := s.feed
-	f.addr = plan.RangeBridgeAddr(s.Machine)
-	f.from, f.to = s.Spread.Range(s.Machine)
 	if f.source, err = s.Index.Open(ctx, f.from, f.to); err != nil {
 		return err
 	}
