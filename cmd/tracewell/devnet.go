@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
@@ -65,6 +67,13 @@ func (s *shares) UnmarshalText(text []byte) error {
 }
 
 func (c *devnetCmd) Run(ctx context.Context) (err error) {
+	// A closed terminal or pipe must not leave gigabytes in a temporary folder.
+	hangups := []os.Signal{syscall.SIGPIPE}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		hangups = append(hangups, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(ctx, hangups...)
+	defer stop()
 	if c.Dir == "" {
 		if c.Dir, err = os.MkdirTemp("", "tracewell-devnet-"); err != nil {
 			return err

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -132,6 +135,22 @@ func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
 	})
 	d.Kill()
 	eventually(t, "the processes of a killed devnet are gone", func() bool { return !slices.ContainsFunc(pids(second), alive) })
+}
+
+func TestAHangupRemovesTheTemporaryFolder(t *testing.T) {
+	temp := t.TempDir()
+	t.Setenv("TMPDIR", temp)
+	d := start(t, "devnet", "--peers", "5", "--blocks", "3")
+	eventually(t, "the devnet has a folder", func() bool { return strings.Contains(d.log(), temp) })
+	hangup := syscall.SIGHUP
+	if signal.Ignored(hangup) { // The tests run under nohup, and so does the devnet.
+		hangup = syscall.SIGTERM
+	}
+	d.Signal(hangup)
+	<-d.Done()
+	if left, err := os.ReadDir(temp); err != nil || len(left) > 0 {
+		t.Errorf("left behind: %v, %v", left, err)
+	}
 }
 
 func TestWrongUsage(t *testing.T) {
