@@ -1,0 +1,110 @@
+package judge_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/judge"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+)
+
+// A run is the record of a small run in which every promise held, with its events by name.
+type run map[string]*record.Event
+
+func cleanRun() run {
+	p := plan.Plan{Mode: plan.Mode{Dishonest: 0.5}, Peers: map[int]plan.Peer{
+		1: {Behaviour: plan.Honest, Capacity: plan.Roomy},
+		2: {Behaviour: plan.Junk, Capacity: plan.Roomy},
+	}}
+	answer := func(call string, sweep bool) *record.Request {
+		return &record.Request{Outcome: record.Outcome{Digest: "right"}, Call: call, Limit: 8 * time.Second, Block: 7, Stored: true, Sweep: sweep}
+	}
+	r := run{
+		"plan":      {Plan: &p},
+		"answer":    {Host: 1, Request: answer("a", false)},
+		"refusal":   {Host: 1, Request: &record.Request{Outcome: record.Outcome{Refused: "not_found"}, Limit: 8 * time.Second}},
+		"reference": {Host: 1, Reference: &record.Reference{Call: "a", Digest: "right"}},
+		"fresh":     {Fresh: &record.Fresh{Block: 7, Traced: true}},
+		"blackout":  {Fault: &plan.Fault{Kind: plan.Blackout}},
+		"stored":    {Stored: &record.Stored{Block: 7, Signers: 5, Survivors: 1}},
+		"whole":     {Host: 2, Request: answer("a", true)},
+		"by hash":   {Host: 2, Request: answer("a", true)},
+		"held":      {Host: 1, Held: &record.Held{Blocks: []uint64{7}}},
+		"liar":      {Host: 2, Liar: &record.Liar{Outcome: record.Outcome{Refused: "invalid_proof"}, Banned: true}},
+		"usage":     {Host: 1, Usage: &record.Usage{Folder: plan.Roomy, Resident: 40e6}},
+		"probe":     {Probe: &record.Probe{Name: "exits"}},
+		"done 0":    {Done: &record.Done{}},
+		"done 1":    {Host: 1, Done: &record.Done{Banned: []int{2}}},
+		"done 2":    {Host: 2, Done: &record.Done{}},
+	}
+	for _, e := range r {
+		e.From, e.To = time.Unix(1000, 0), time.Unix(1001, 0)
+	}
+	return r
+}
+
+func (r run) delay(name string, d time.Duration) { r[name].To = r[name].To.Add(d) }
+
+func (r run) refuse(name string) { r[name].Request.Outcome = record.Outcome{Refused: "unavailable"} }
+
+// during adds an event that spans another, on the same host.
+func (r run) during(name string, e record.Event) {
+	e.Host, e.From, e.To = r[name].Host, r[name].From, r[name].To
+	r["during"] = &e
+}
+
+func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
+	partition := record.Event{Fault: &plan.Fault{Kind: plan.Partition}}
+	for name, c := range map[string]struct {
+		doctor func(run)
+		broken string
+	}{
+		"untouched":                 {func(run) {}, ""},
+		"a host's record cut short": {func(r run) { delete(r, "done 2") }, "record"},
+		"a wrong answer":            {func(r run) { r["answer"].Request.Digest = "wrong" }, "answers"},
+		"an answer about nothing":   {func(r run) { r["answer"].Request.Call = "b" }, "answers"},
+		"a wrong answer, cut off":   {func(r run) { r["answer"].Request.Digest = "wrong"; r.during("answer", partition) }, "answers"},
+		"a malformed refusal":       {func(r run) { r["refusal"].Request.Outcome = record.Outcome{Malformed: "null"} }, "refusals"},
+		"a late refusal":            {func(r run) { r.delay("refusal", 8*time.Second) }, "refusals"},
+		"a stalled machine":         {func(r run) { r.delay("refusal", 8*time.Second); r.during("refusal", record.Event{Stall: &struct{}{}}) }, ""},
+		"a stored block refused":    {func(r run) { r.refuse("answer") }, "available"},
+		"a refusal, cut off":        {func(r run) { r.refuse("answer"); r.during("answer", partition) }, ""},
+		"four receipts":             {func(r run) { r["stored"].Stored.Signers = 4 }, "receipts"},
+		"a lost locator":            {func(r run) { delete(r, "by hash") }, "retrievable"},
+		"no repair":                 {func(r run) { delete(r, "held") }, "repaired"},
+		"slow repair":               {func(r run) { r.delay("held", 6*time.Minute) }, "repaired"},
+		"a stale tip":               {func(r run) { r.delay("fresh", 2*time.Minute) }, "fresh"},
+		"a lie believed":            {func(r run) { r["liar"].Liar.Digest = "wrong" }, "liars"},
+		"no ban":                    {func(r run) { r["liar"].Liar.Banned = false }, "liars"},
+		"a ban forgotten":           {func(r run) { r["liar"].Liar.AskedAgain = 1 }, "liars"},
+		"an honest peer banned":     {func(r run) { r["done 2"].Done.Banned = []int{1} }, "honest"},
+		"a byte too many":           {func(r run) { r["usage"].Usage.Folder++ }, "resources"},
+		"too much memory":           {func(r run) { r["usage"].Usage.Resident = 61e6 }, "resources"},
+		"a failed probe":            {func(r run) { r["probe"].Probe.Problem = "exit code 2" }, "behaviour"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := cleanRun()
+			c.doctor(r)
+			var events []record.Event
+			for _, e := range r {
+				events = append(events, *e)
+			}
+			verdicts, err := judge.Judge(events)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, v := range verdicts {
+				if (len(v.Breaches) > 0) != (v.Promise == c.broken) {
+					t.Errorf("%s has the breaches %q", v.Promise, v.Breaches)
+				}
+			}
+			known := slices.ContainsFunc(verdicts, func(v judge.Verdict) bool { return v.Promise == c.broken })
+			if held := judge.Report(io.Discard, verdicts); held == known || known != (c.broken != "") {
+				t.Errorf("the report says that all held: %v", held)
+			}
+		})
+	}
+}

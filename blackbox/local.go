@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/judge"
+	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+	"github.com/larchain/tracewell/blackbox/surface"
+)
+
+// isolated runs a command in new namespaces, so that no packet, rule, mount or process of it reaches the
+// rest of the machine, or outlives it. To that end the program starts itself again, as process 1 there.
+func (o *options) isolated(ctx context.Context, command func(context.Context) error) error {
+	if os.Getpid() == 1 {
+		if err := errors.Join(syscall.Mount("proc", "/proc", "proc", 0, ""), machine.PrepareLoopback()); err != nil {
+			return err
+		}
+		return command(ctx)
+	}
+	return o.withFolders(ctx, func(ctx context.Context) error {
+		fmt.Printf("blackbox %s -mode %s -seed %d; records and logs are in %s\n", os.Args[1], o.mode, o.seed, o.out)
+		cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1],
+			"-tracewell", o.program, "-mode", o.mode, "-seed", fmt.Sprint(o.seed), "-out", o.out, "-work", o.work)
+		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
+		err := cmd.Run()
+		if errors.Is(err, os.ErrPermission) {
+			return fmt.Errorf("namespaces and loop devices need root: %w", err)
+		}
+		return err
+	})
+}
+
+// faults plays every host's part, each at a loopback address of its own.
+func (o *options) faults(ctx context.Context) error {
+	mode, err := o.size()
+	if err != nil {
+		return err
+	}
+	var addrs []netip.Addr
+	var records []string
+	for i := range mode.Peers + 1 {
+		addrs, records = append(addrs, netip.AddrFrom4([4]byte{127, 78, 47, byte(i + 1)})), append(records, record.Path(o.out, i))
+		if err := machine.UserOf(i).SendFrom(addrs[i]); err != nil {
+			return err
+		}
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	for i := range addrs {
+		g.Go(func() error {
+			if err := o.play(ctx, plan.New(o.seed, mode), addrs, i); err != nil {
+				return fmt.Errorf("host %d broke off: %w", i, err)
+			}
+			return nil
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return judgeFiles(records)
+}
+
+func (o *options) surface(ctx context.Context) error {
+	log, err := record.Create(o.out, 0)
+	if err != nil {
+		return err
+	}
+	err = surface.Run(ctx, surface.Config{Program: drive.Program{Path: o.program}, Seed: o.seed, Work: o.work, Out: o.out, Log: log})
+	if err := errors.Join(err, log.Close()); err != nil {
+		return err
+	}
+	events, err := record.Read(record.Path(o.out, 0))
+	if err != nil {
+		return err
+	}
+	return report(judge.Probes(events))
+}

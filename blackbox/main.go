@@ -1,0 +1,151 @@
+// Blackbox checks Tracewell's promises from outside. It imports nothing of the product, and knows only what
+// the docs say. docs/guarantees.md describes it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/judge"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+	"github.com/larchain/tracewell/blackbox/scenario"
+)
+
+const usage = `usage:
+  blackbox faults  [flags]                         run a network on loopback, and judge its record
+  blackbox surface [flags]                         try the documented commands, errors and limits on a devnet
+  blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
+  blackbox judge RECORD...                         judge the records of all hosts
+`
+
+var errBroken = errors.New("a promise was broken")
+
+// options are the flags of every command.
+type options struct {
+	program, mode, out, work, addresses string
+	seed                                uint64
+	index                               int
+}
+
+func main() {
+	var o options
+	flags := flag.NewFlagSet("blackbox", flag.ExitOnError)
+	flags.StringVar(&o.program, "tracewell", "tracewell", "the `program` to check")
+	flags.StringVar(&o.mode, "mode", "full", "short, full, or half for a network where half of the peers are dishonest")
+	flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the chain, the liars and the faults")
+	flags.StringVar(&o.out, "out", "", "the `folder` for records and logs (default: a new temporary one)")
+	flags.StringVar(&o.work, "work", os.TempDir(), "the `folder` in which to keep disks for the length of the run")
+	flags.StringVar(&o.addresses, "addresses", "", "the IPv4 addresses of all hosts, in order")
+	flags.IntVar(&o.index, "index", 0, "this host's place among them; 0 runs the archive and the bridge")
+	flags.Usage = func() {
+		fmt.Fprint(os.Stderr, usage)
+		flags.PrintDefaults()
+		os.Exit(2)
+	}
+	if len(os.Args) < 2 {
+		flags.Usage()
+	}
+	_ = flags.Parse(os.Args[2:]) // It exits on an error.
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var err error
+	switch os.Args[1] {
+	case "faults":
+		err = o.isolated(ctx, o.faults)
+	case "surface":
+		err = o.isolated(ctx, o.surface)
+	case "host":
+		err = o.withFolders(ctx, o.host)
+	case "judge":
+		err = judgeFiles(flags.Args())
+	default:
+		flags.Usage()
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "blackbox:", err)
+		os.Exit(1)
+	}
+}
+
+// withFolders runs a command with a folder for its results, and one for work that is removed afterwards.
+func (o *options) withFolders(ctx context.Context, command func(context.Context) error) (err error) {
+	if o.out == "" {
+		o.out, err = os.MkdirTemp("", "blackbox-out-")
+	} else {
+		err = os.MkdirAll(o.out, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	if o.work, err = os.MkdirTemp(o.work, "blackbox-work-"); err != nil {
+		return err
+	}
+	return errors.Join(command(ctx), os.RemoveAll(o.work))
+}
+
+func (o *options) size() (plan.Mode, error) {
+	mode, ok := plan.Modes[o.mode]
+	if !ok {
+		return mode, fmt.Errorf("there is no mode %q", o.mode)
+	}
+	return mode, nil
+}
+
+func (o *options) host(ctx context.Context) error {
+	mode, err := o.size()
+	if err != nil {
+		return err
+	}
+	var addrs []netip.Addr
+	for text := range strings.SplitSeq(o.addresses, ",") {
+		addr, err := netip.ParseAddr(strings.TrimSpace(text))
+		if err != nil || !addr.Is4() || addr.IsLoopback() {
+			return fmt.Errorf("-addresses: %q is not the IPv4 address of a machine", text)
+		}
+		addrs = append(addrs, addr)
+	}
+	if len(addrs) <= mode.Peers || o.index < 0 || o.index >= len(addrs) {
+		return fmt.Errorf("mode %s needs at least %d addresses, and an index among them", o.mode, mode.Peers+1)
+	}
+	// The program lets a dishonest peer listen only on loopback, so a network of machines has none.
+	mode.Peers, mode.Dishonest = len(addrs)-1, 0
+	return o.play(ctx, plan.New(o.seed, mode), addrs, o.index)
+}
+
+func (o *options) play(ctx context.Context, p plan.Plan, addrs []netip.Addr, index int) error {
+	return scenario.Run(ctx, scenario.Config{
+		Plan: p, Addrs: addrs, Index: index, Program: drive.Program{Path: o.program},
+		Work: filepath.Join(o.work, fmt.Sprint("host-", index)), Out: o.out,
+	})
+}
+
+func judgeFiles(paths []string) error {
+	events, err := record.Read(paths...)
+	if err != nil {
+		return err
+	}
+	verdicts, err := judge.Judge(events)
+	if err != nil {
+		return err
+	}
+	return report(verdicts...)
+}
+
+func report(verdicts ...judge.Verdict) error {
+	if !judge.Report(os.Stdout, verdicts) {
+		return errBroken
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+)
+
+// sweep has a new client trace this host's share of the stored blocks: whole, and by a transaction's hash.
+func (v *volunteer) sweep(ctx context.Context) error {
+	n, err := v.board.reach(ctx, back, func(n notice) bool { return n.Back })
+	if err != nil {
+		return err
+	}
+	if err := v.startGateway(ctx, "sweep"); err != nil {
+		return err
+	}
+	defer v.stopGateway()
+	var g errgroup.Group
+	g.SetLimit(2)
+	for i := v.Index - 1; i < len(n.Stored); i += len(v.Plan.Peers) {
+		g.Go(func() error {
+			block, err := v.archive.Block(ctx, n.Stored[i])
+			if err != nil {
+				return err
+			}
+			for _, q := range []question{byHash(n.Stored[i], block, v.rand(), "callTracer"), wholeBlock(n.Stored[i])} {
+				q.stored, q.sweep = true, true
+				// Each refusal counts against the network. The further tries tell a lost block from a missed one.
+				for try := 0; try < 3 && v.ask(ctx, q).Digest == ""; try++ {
+					drive.Sleep(ctx, time.Second)
+				}
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
+// examinePeer cuts this host's clients off from all peers but its own, which must then speak for itself.
+func (v *volunteer) examinePeer(ctx context.Context) error {
+	heal, err := v.Program.User.CutClients(v.across([]int{v.Index}))
+	if err != nil {
+		return err
+	}
+	if v.role.Survives() {
+		err = v.countCopies(ctx)
+	} else if v.role.Behaviour == plan.Junk {
+		err = v.catchLiar(ctx)
+	}
+	return errors.Join(err, heal())
+}
+
+// candidates lists the stored blocks whose shards have a file in the peer's folder.
+func (v *volunteer) candidates() []uint64 {
+	return slices.DeleteFunc(slices.Clone(v.board.read().Stored), func(block uint64) bool {
+		shard := bits.Reverse64(block) >> (64 - shardBits)
+		files, _ := filepath.Glob(filepath.Join(v.data(), fmt.Sprintf("bundles-%06x.*.data", shard)))
+		return len(files) == 0
+	})
+}
+
+// countCopies finds the blocks that the peer can prove, and goes on while repair brings more.
+func (v *volunteer) countCopies(ctx context.Context) error {
+	if err := v.startGateway(ctx, "alone"); err != nil {
+		return err
+	}
+	defer v.stopGateway()
+	held := map[uint64]bool{}
+	for !v.board.read().Repaired && drive.Sleep(ctx, time.Second) {
+		var found []uint64
+		var mu sync.Mutex
+		var g errgroup.Group
+		g.SetLimit(8)
+		for _, block := range v.candidates() {
+			if held[block] || v.board.read().Repaired {
+				continue
+			}
+			g.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+				defer cancel()
+				// Receipts take a replay of the whole bundle.
+				if v.gatewayNode().Ask(ctx, drive.NewCall("eth_getBlockReceipts", drive.Hex(block))).Digest != "" {
+					mu.Lock()
+					defer mu.Unlock()
+					found = append(found, block)
+				}
+				return nil
+			})
+		}
+		_ = g.Wait()
+		for _, block := range found {
+			held[block] = true
+		}
+		if len(found) > 0 {
+			v.log.Add(record.Event{Held: &record.Held{Blocks: found}})
+			v.board.tell(func(r *report) { r.Held = append(r.Held, found...) })
+		}
+	}
+	return ctx.Err()
+}
+
+// catchLiar has new clients read from the lying peer, and then run again on the same state.
+func (v *volunteer) catchLiar(ctx context.Context) error {
+	blocks := v.candidates()
+	for i, block := range blocks[:min(len(blocks), 4)] {
+		state := fmt.Sprint("liar-", i)
+		liar := record.Liar{Outcome: v.trace(ctx, wholeBlock(block), state, 2*time.Second)}
+		liar.Banned = slices.Contains(v.banned(state), v.Index)
+		var err error
+		liar.AskedAgain, err = machine.CountAsks(v.Addrs[v.Index], v.Addrs[v.Index:v.Index+1], func() { v.trace(ctx, wholeBlock(block), state, time.Second) })
+		if err != nil {
+			return err
+		}
+		v.log.Add(record.Event{Liar: &liar})
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package surface
+
+import (
+	"context"
+	"crypto/ecdh"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/machine"
+)
+
+func (t *trial) bridges(ctx context.Context) {
+	const bridge = "bridge --root ROOT --listen 127.0.0.1:0 "
+	r := t.run(ctx, bridge+"--data second --from 3 --to 6 --source "+string(t.Archive))
+	t.expect("a second bridge settles its range, and exits", r.Code == 0 && strings.Contains(t.read("second/progress.json"), `"settled":[[3,6]]`), r)
+	t.fails(ctx, bridge+"--data third --from 6 --to 3 --source "+string(t.Archive), 2, "")
+	t.fails(ctx, bridge+"--data net/bridge --source "+string(t.Archive), 1, "net/bridge")
+	t.fails(ctx, bridge+"--data fourth --source http://127.0.0.1:7004", 1, "127.0.0.1:7004")
+}
+
+// ask is the first datagram of a call, from an address that is not proved.
+func ask(id uint64, request []byte) []byte {
+	key, _ := ecdh.X25519().NewPrivateKey(make([]byte, 32))
+	packet := append(binary.BigEndian.AppendUint64([]byte{0x11}, id), key.PublicKey().Bytes()...)
+	packet = append(packet, 0, 0, 0, 0, 0, 0, 0, 0, 0, 192) // no token, and the largest window
+	return append(binary.BigEndian.AppendUint16(packet, uint16(len(request))), request...)
+}
+
+// datagrams sends one of the devnet's peers junk, and then asks for more than it may send to a stranger.
+func (t *trial) datagrams(ctx context.Context) {
+	target, random := t.honest[0], t.rand()
+	junk, err := net.Dial("udp", target.Addr)
+	if !t.ready(err) {
+		return
+	}
+	defer junk.Close()
+	for i := range 6000 {
+		packet := make([]byte, 1+random.IntN(1<<random.IntN(12)))
+		for j := range packet {
+			packet[j] = byte(random.Uint32() >> (24 + 7*random.IntN(2)))
+		}
+		if packet[0] = byte(0x10 + random.IntN(10)); i%2 == 0 {
+			packet[0] = []byte{0x02, 0x03, 0x04, 0x20, 0x21, 0x22, 0x23, 0x24, 0x28, 0x29, 0x2a, 0x30, 0x31, 0x32, 0x33}[random.IntN(15)]
+			packet = ask(random.Uint64(), packet)
+		}
+		if _, err := junk.Write(packet); !t.ready(err) {
+			return
+		}
+		if i%10 == 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+
+	conn, err := net.Dial("udp", target.Addr)
+	if !t.ready(err) {
+		return
+	}
+	defer conn.Close()
+	answered := 0
+	for block := range byte(8) {
+		packet := append(ask(random.Uint64(), []byte{0x04, 0, 0x01, block + 1, 0, 0, 0x80, 0x20, 0}), make([]byte, 160*int(block))...)
+		_, err := conn.Write(packet)
+		t.ready(err, conn.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
+		received, longest := 0, 0
+		for reply := make([]byte, 1<<16); err == nil; {
+			var n int
+			n, err = conn.Read(reply)
+			received, longest = received+n, max(longest, n)
+		}
+		answered += received
+		t.expect("a stranger gets at most three times what it sent", received <= 3*len(packet) && longest <= 1232, received, "for", len(packet))
+	}
+	t.expect("a peer answers after junk", answered > 0, "nothing")
+	for _, path := range []string{"/", "/health", "/ready", "/status", "/metrics"} {
+		status, _, err := drive.HTTP(ctx, http.MethodGet, target.HTTP+path, "")
+		t.expect("a peer serves "+path, status == http.StatusOK, status, err)
+	}
+}
+
+func running(pid int) bool {
+	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // A zombie has none.
+	return len(command) > 0
+}
+
+func awaitEnd(ctx context.Context, limit time.Duration, pids ...int) error {
+	return drive.Await(ctx, limit, func() error {
+		if i := slices.IndexFunc(pids, running); i >= 0 {
+			return fmt.Errorf("process %d still runs", pids[i])
+		}
+		return nil
+	})
+}
+
+func (t *trial) kill(ctx context.Context, pids ...int) {
+	for _, pid := range pids {
+		if running(pid) {
+			t.ready(syscall.Kill(pid, syscall.SIGKILL))
+		}
+	}
+	t.ready(awaitEnd(ctx, time.Minute, pids...))
+}
+
+func (t *trial) withoutSource(ctx context.Context) {
+	t.kill(ctx, t.ArchivePID, t.BridgePID)
+	t.traces(ctx, "the peers alone give a trace", "trace --root ROOT --json --state alone TX")
+}
+
+// shrink starts a peer again from its command, with less room than it has used.
+func (t *trial) shrink(ctx context.Context) {
+	p := t.honest[1]
+	t.kill(ctx, p.PID)
+	capacity := machine.FolderSize(p.Dir) / 2
+	command := slices.Clone(p.Command[1:])
+	command[slices.Index(command, "--capacity")+1] = fmt.Sprint(capacity)
+	again, err := t.Program.Start(filepath.Join(t.Out, "shrunk.log"), command...)
+	if !t.ready(err) {
+		return
+	}
+	var status struct{ ID string }
+	err = drive.Await(ctx, time.Minute, func() error { return drive.Get(ctx, p.HTTP+"/status", &status) })
+	t.expect("a peer's command starts it again", status.ID == p.ID, status.ID, err)
+	drive.Sleep(ctx, 5*time.Second)
+	t.ready(again.Stop())
+	size := machine.FolderSize(p.Dir)
+	t.expect("a peer keeps to a smaller capacity", size <= capacity, size, "of", capacity)
+}
+
+func (t *trial) retire(ctx context.Context) {
+	p := t.honest[2]
+	command, err := t.Program.Start(filepath.Join(t.Out, "retire.log"), "retire", "--data", p.Dir)
+	if !t.ready(err) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
+	t.Log.Probe("a peer retires", errors.Join(command.Wait(ctx), awaitEnd(ctx, 20*time.Second, p.PID)))
+	_ = os.Remove(filepath.Join(p.Dir, "retire")) // so that it stays when the devnet starts again
+}
+
+func (t *trial) withoutPeers(ctx context.Context) {
+	for _, p := range t.Peers {
+		t.kill(ctx, p.PID)
+	}
+	t.fails(ctx, "trace --root ROOT --timeout 1s 7", 3, "unavailable")
+	start := time.Now()
+	_, got := t.post(ctx, batch(100, func(i int) drive.Call { return callTrace(fmt.Sprintf("0x%064x", i)) }))
+	took, refused := time.Since(start), strings.Count(got, `"reason":"unavailable"`)
+	t.expect("a whole batch is refused within 8 s", refused == 100 && took <= drive.RefusalLimit, refused, "refusals in", took)
+}
+
+// restart kills the devnet, and starts it again on the same folder.
+func (t *trial) restart(ctx context.Context) {
+	t.Log.Probe("the devnet outlives its peers", t.devnet.Kill())
+	t.Log.Probe("a killed devnet leaves no process", awaitEnd(ctx, 10*time.Second, t.GatewayPID))
+	t.fails(ctx, strings.Join(t.devnetArgs(t.Seed+1), " "), 1, "seed")
+	r := t.Program.Run(ctx, append(t.devnetArgs(t.Seed), "--once")...)
+	t.expect("a devnet carries on in its folder", r.Code == 0 && strings.HasPrefix(r.Stdout, "Verified"), r)
+	pids, _ := filepath.Glob("/proc/[0-9]*")
+	for _, pid := range pids {
+		command, _ := os.ReadFile(pid + "/cmdline")
+		t.expect("an ended devnet leaves no process", !strings.HasPrefix(string(command), t.Program.Path+"\x00"), string(command))
+	}
+}
