@@ -63,10 +63,15 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSimulate$", "-workload", p.workload, "-tick", tick.String(), "-out", results)
 			cmd.Env = append(os.Environ(), "PLANT="+p.name)
 			output, err := cmd.CombinedOutput()
-			t.Logf("with the fault planted:\n%s", output)
+			t.Cleanup(func() {
+				if t.Failed() {
+					t.Logf("the planted run said:\n%s", output)
+				}
+			})
 			verdict := readVerdict(t, folders(t, filepath.Join(results, "*"))[0])
+			t.Logf("with the fault planted: %s", strings.Join(verdict.Broken, "; "))
 			if err == nil || !slices.ContainsFunc(verdict.Broken, func(b string) bool { return strings.Contains(b, p.caught) }) {
-				t.Errorf("the report has %q, and nothing about %q", verdict.Broken, p.caught)
+				t.Errorf("the report has nothing about %q", p.caught)
 			}
 		})
 	}
