@@ -40,3 +40,14 @@ One processor saves a little more, but then a reply to a client would wait for a
 
 A program that only serves one request had 6.8 MB resident, and 10.0 MB with `client_golang` v1.25.0 and its default
 handler. A peer has only plain counters and gauges, so it writes the text format itself, in 20 lines.
+
+## Where the rest goes
+
+Heap profiles at each peer's peak, with 20 peers taking 1,200 blocks, had 11 MB live on average: 3.3 MB of items
+being read, 1.8 MB in replays, 1.8 MB of replies to other peers, and 1.7 MB in the store's batch. A batch then gathered
+up to 6 MB before it was stored, and up to 32 replays could overlap. Bounding those at 1 MB and 2 moved the peak only
+from 42 to 40 MB for the median peer, and from 49 to 48 for the worst. It is kept for the worst case that it removes.
+
+Loading is mostly verification. `devnet --once` took 167 s of CPU for 1,000 blocks on the loaded machine: 117 s in
+peers, of which 44 s was replay and 18 s the store; 25 s in the archive; 12 s in the bridge. Held to two of that
+machine's hyperthreads, 200 blocks took 40 s and 300 took 54 s, and 1,000 were under half done at 110 s.

@@ -22,9 +22,11 @@ import (
 const (
 	// parallelPulls is how many pulls one batch has under way.
 	parallelPulls = 4
-	// flushBytes leaves room for a batch's blobs to unpack, so that a batch
-	// within BatchBytes is one write.
-	flushBytes = 3 * BatchBytes
+	// flushBytes is how much a batch gathers before it stores it. More would
+	// save no fsync, since the store commits about this much at a time.
+	flushBytes = 1 << 20
+	// parallelChecks is how many items all batches together replay at once.
+	parallelChecks = 2
 
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
 	// of patience. The sender gets more of it, since there is no other after it.
@@ -133,7 +135,9 @@ func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.
 		if err != nil {
 			return items, err
 		}
+		in.checking <- struct{}{}
 		verified, err := item.Verify(in.cfg.Verifier, key, header, it.Parts)
+		<-in.checking
 		if err != nil {
 			return items, err
 		}

@@ -70,6 +70,7 @@ type Server struct {
 	cfg      Config
 	endpoint atomic.Pointer[transport.Endpoint]
 	large    chan struct{} // a lock, held to pull a reply past pullBytes
+	checking chan struct{} // has a value for each item that is being verified
 
 	mu        sync.Mutex
 	senders   []netip.Prefix // the host of each batch in hand
@@ -80,7 +81,10 @@ type Server struct {
 // New returns a server, which is busy until it is attached.
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	return &Server{cfg: cfg, large: make(chan struct{}, 1), shunned: recent.New[netip.AddrPort, time.Time](64)}
+	return &Server{
+		cfg: cfg, large: make(chan struct{}, 1), checking: make(chan struct{}, parallelChecks),
+		shunned: recent.New[netip.AddrPort, time.Time](64),
+	}
 }
 
 // Attach gives the server the endpoint through which it pulls.

@@ -34,7 +34,7 @@ const (
 	MaxKeys = 4096
 	// MaxSources bounds the peers that it names to pull from.
 	MaxSources = 64
-	// BatchBytes is the [Size] up to which a batch costs the peer one write.
+	// BatchBytes is the [Size] up to which a sender fills a batch.
 	BatchBytes = 2 << 20
 
 	maxManifest = MaxKeys*(1+32+1) + MaxSources*28 + 16
