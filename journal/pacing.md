@@ -2,7 +2,7 @@
 
 A reply of 120 KB should leave in one flight, or slow start costs two more round trips. But a peer may have 10 Mbit/s behind
 a queue of 125 KB, and nearly every caller is new, so no per-connection state can learn that. The knowledge has to live in the
-peer: one estimate of its link, and one pace for all replies. Getting that right took five tries. Each failure is now a test in
+peer: one estimate of its link, and one pace for all replies. Getting that right took six tries. Each failure is now a test in
 `internal/transport`, or a scene in `experiments/transport`.
 
 | try | what happened | how it showed |
@@ -16,7 +16,15 @@ peer: one estimate of its link, and one pace for all replies. Getting that right
 Two more came from running beside other traffic. On a 2 Mbit/s uplink at a quarter of its capacity, 23% of packets were dropped,
 because the floor of 8 Mbit/s guarded against lying callers. Letting losses by two different callers go under the floor brought that
 to 11% (stock QUIC: 9%). My first form of that let late repeats cut the pace several times for one overflow, and throughput on 10 Mbit/s fell to
-7.5; the cut now stops at what callers report.
+7.5; the cut now stops at what is known to arrive, and goes under the floor only on the third cut there, which leaves 16% dropped.
+
+The tests still failed one run in ten. Scaling a report by its share was noise: the caller's interval and the peer's are a window
+apart. I tuned floors and filters for several rounds before seeing that the scaling was not needed at all. A link with a backlog
+measures itself, as what it carries without loss, and callers' reports matter only for lone replies. With that, 180 runs of 180 passed.
+One test changed on the way: it read the estimate once, at the end, and now takes the mean of 15 readings, with the same limit.
+
+A late first copy of a piece that had been pulled again was taken as proof that everything before its second copy was lost. It
+showed up only when parity pieces made such copies common; see [racing.md](racing.md).
 
 ## Still wrong
 

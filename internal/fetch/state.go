@@ -20,7 +20,7 @@ import (
 const stateVersion = 1
 
 func seal(body []byte) []byte {
-	b := append([]byte{stateVersion}, body...)
+	b := append(append(make([]byte, 0, 1+len(body)+4), stateVersion), body...)
 	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
@@ -108,11 +108,11 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 	return r.Finish()
 }
 
-// SaveBlobs returns the cached blobs that requests name.
+// SaveBlobs returns the cached blobs.
 func (f *Fetcher) SaveBlobs() []byte {
 	f.blobs.mu.Lock()
 	defer f.blobs.mu.Unlock()
-	var b []byte
+	b := make([]byte, 0, f.blobs.limit+8*len(f.blobs.entries))
 	for _, e := range f.blobs.entries {
 		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(e.uses)), e.Bytes())
 	}

@@ -33,13 +33,14 @@ type transfer struct {
 	fresh   int       // the first piece after all that have been sent
 	repeats int       // pieces pulled again
 	sample  sample
+	// sentBefore is what all transfers had sent before its first piece.
+	sentBefore int
 }
 
 // A sample is what a transfer has sent since its caller last reported a speed.
 type sample struct {
-	start, end  time.Time
-	own         int // pieces of this transfer
-	first, last int // sender.sent at start and end
+	start, end time.Time
+	pieces     int
 }
 
 // A sender paces all long replies together. It sends the transfer that is due
@@ -77,7 +78,7 @@ func (e *Endpoint) Load() (speed int, wait time.Duration) {
 			waiting += len(t.queue)
 		}
 	}
-	speed = min(s.link.speed, s.link.pace())
+	speed = min(s.link.speed, max(s.link.pace(), s.link.arriving)) // a passing cut is not the link's speed
 	return speed, timeFor(waiting*MaxDatagram, speed)
 }
 
@@ -158,17 +159,15 @@ func (s *sender) done(id transferID, speed int) {
 	}
 }
 
-// report passes on a caller's word, if it has been sent enough to know.
+// report passes on a caller's word, if it has been sent enough to know, and
+// had the link to itself: otherwise it saw only its share.
 func (s *sender) report(t *transfer, speed int) {
 	m := t.sample
-	if speed <= 0 || m.own < speedSample {
+	if speed <= 0 || m.pieces < speedSample || t.sent < (s.sent-t.sentBefore)*7/8 {
 		return
 	}
 	t.sample = sample{}
-	// The caller saw only its share of a link that other replies used too.
-	all := m.last - m.first
-	arrived := max(speed, int(min(int64(speed)*int64(all)/int64(m.own), int64(s.link.pace()))))
-	s.link.report(arrived, timeFor(all*dataPayload, arrived)*7/8 < m.end.Sub(m.start))
+	s.link.report(speed, timeFor(m.pieces*dataPayload, speed)*7/8 < m.end.Sub(m.start))
 }
 
 func (s *sender) enqueue(t *transfer, first, count int) {
@@ -227,12 +226,15 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 	s.link.sending(now, len(taken))
 	first.queue = first.queue[len(taken):]
 	m := &first.sample
-	if m.own == 0 {
-		m.start, m.first = now, s.sent
+	if m.pieces == 0 {
+		m.start = now
+	}
+	if first.sent == 0 {
+		first.sentBefore = s.sent
 	}
 	first.sent += len(taken)
 	s.sent += len(taken)
-	m.own, m.end, m.last = m.own+len(taken), now, s.sent
+	m.pieces, m.end = m.pieces+len(taken), now
 	first.active = now
 	return first, taken, pace, true
 }

@@ -311,6 +311,7 @@ func BenchmarkLoopback(b *testing.B) {
 func TestBacklogDoesNotTalkTheLinkDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, client, to := pair(t, link(100, netsim.Path{Delay: 5 * time.Millisecond}), serveContent)
+		speeds := make(chan int, 30)
 		var wg sync.WaitGroup
 		for range 3 {
 			wg.Go(func() {
@@ -318,11 +319,18 @@ func TestBacklogDoesNotTalkTheLinkDown(t *testing.T) {
 					if _, err := client.Call(t.Context(), to, sized(1<<20)); err != nil {
 						t.Error(err)
 					}
+					speed, _ := server.Load()
+					speeds <- speed
 				}
 			})
 		}
 		wg.Wait()
-		if speed, _ := server.Load(); speed < 80e6/8 {
+		// The estimate is a sawtooth, so its mean over the second half counts.
+		speed := 0
+		for i := range 30 {
+			speed += <-speeds * (i / 15) / 15
+		}
+		if speed < 80e6/8 {
 			t.Errorf("a 100 Mbit/s link is taken for %d Mbit/s", speed*8/1e6)
 		}
 	})

@@ -24,14 +24,16 @@ type uplink struct {
 	speed   int
 	reports [6]int
 	count   int
-	latest  int // of the reports
+	// arriving is like speed, but has no floor, and follows a steep fall at once.
+	arriving int
 	// probe is the pace to try while replies arrive as fast as they are sent.
 	probe int
 
 	// ceiling, if not zero, holds the pace down while pieces are being lost.
-	ceiling int
-	tally   tally
-	losers  [2]netip.Addr // the last callers to lose much
+	ceiling   int
+	tally     tally
+	losers    [2]netip.Addr // the last callers to lose much
+	floorCuts int           // cuts in a row at about leastSpeed or under
 }
 
 func newUplink(limit int) uplink {
@@ -45,21 +47,23 @@ func newUplink(limit int) uplink {
 // report takes the second best of the last reports: a slow caller or a single
 // boast changes little. keptUp means that the pieces arrived as fast as they
 // were sent, which shows that the link is no slower, and perhaps faster.
-func (u *uplink) report(speed int, keptUp bool) {
-	pace := u.pace()
+func (u *uplink) report(arrived int, keptUp bool) {
+	speed, pace := arrived, u.pace()
 	if u.probe = 0; keptUp {
-		u.probe = int(min(2*int64(min(speed, pace)), int64(u.limit)))
-		speed = max(speed, min(u.speed, pace))
+		u.probe = int(min(2*int64(min(arrived, pace)), int64(u.limit)))
 	}
 	if u.count == 0 {
 		u.ceiling = 0
+	} else if keptUp {
+		speed = max(arrived, u.speed)
 	}
 	u.reports[u.count%len(u.reports)] = speed
 	u.count++
 	sorted := u.reports
 	slices.Sort(sorted[:])
-	u.speed = min(max(sorted[len(sorted)-min(2, u.count)], leastSpeed), u.limit)
-	u.latest = speed
+	best := sorted[len(sorted)-min(2, u.count)]
+	u.speed = min(max(best, leastSpeed), u.limit)
+	u.arriving = min(best/2, arrived) * 2
 }
 
 // pace runs above the estimate, or a faster link would never show.
@@ -110,19 +114,31 @@ func (u *uplink) sending(now time.Time, pieces int) {
 	if t.sent < tallyPieces || age < tallyTime {
 		return
 	}
-	cut := !t.settling && t.repeats*100 > t.sent*3
+	lossy := t.repeats*100 > t.sent*3
+	cut := lossy && !t.settling
 	if cut {
-		// Losses are reported late, so one overflow can cause several cuts. What
-		// is arriving bounds them, and one caller alone may be slow or lying.
-		floor := leastSpeed
-		if u.losers[1].IsValid() && u.count > 0 {
-			floor = leastCeiling
-		}
-		floor = max(floor, min(u.latest, u.speed)/8*7)
-		through := int64(max(t.sent-t.repeats, t.sent/2))
-		u.ceiling = max(int(int64(u.pace())*through/int64(t.sent)*15/16), min(floor, u.limit))
+		u.cut(max(t.sent-t.repeats, t.sent/2), t.sent)
 	} else if u.ceiling += u.ceiling / 48 * int(min(age/tallyTime, maxRise)); u.ceiling > 2*u.speed {
 		u.ceiling, u.losers = 0, [2]netip.Addr{}
 	}
+	// A link that is never idle tells its own speed: what it carries without loss.
+	if carried := int(float64(t.sent*dataPayload) / age.Seconds()); !lossy && carried > min(u.speed, u.pace()/4*3) {
+		u.report(carried, true)
+	}
 	*t = tally{start: now, settling: cut}
+}
+
+// cut lowers the pace to just under the share of pieces that got through.
+// Losses are reported late, so one overflow can cause several cuts; what is
+// known to arrive bounds them. One caller alone may be slow, or lying.
+func (u *uplink) cut(through, sent int) {
+	floor := leastSpeed
+	if u.pace() > leastSpeed+leastSpeed/8 {
+		u.floorCuts = 0
+	} else if u.floorCuts++; u.floorCuts > 2 && u.losers[1].IsValid() {
+		floor = leastCeiling
+	}
+	ceiling := int(int64(u.pace()) * int64(through) / int64(sent) * 15 / 16)
+	u.ceiling, u.probe = min(max(ceiling, floor, u.arriving/4*3), u.limit), 0
+	u.arriving = min(u.arriving, u.ceiling)
 }
