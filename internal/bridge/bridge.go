@@ -98,7 +98,7 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
-	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Logger: cfg.Logger})
+	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
 	b.placer = newPlacer(b)
 	return b, nil

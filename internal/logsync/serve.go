@@ -36,6 +36,9 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 		hashes, err = log.EpochRoots(ctx, q.number, q.count)
 	case TypeHeaderHashes:
 		hashes, err = log.HeaderHashes(ctx, q.number, q.count)
+		if err != nil && req.Proved && s.cfg.Source != nil && log.Fill(ctx, s.cfg.Source, q.number/history.EpochSize) == nil {
+			hashes, err = log.HeaderHashes(ctx, q.number, q.count)
+		}
 	case TypeAnnounce:
 		s.Hint(transport.Contact{Addr: req.From}, q.number)
 	default:

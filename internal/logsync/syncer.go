@@ -43,6 +43,9 @@ type Config struct {
 	Log *history.Log
 	// Table supplies the peers to tell and to ask.
 	Table *routing.Table
+	// Source, if not nil, has every epoch. A bridge has one, and answers from it
+	// those peers that missed the end of an epoch while no bridge was running.
+	Source history.Feed
 	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
 	Logger *slog.Logger
 }
@@ -177,11 +180,6 @@ func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
 		s.mu.Lock()
 		s.shunned.Put(h.from.Addr, time.Now().Add(shunFor))
 		s.mu.Unlock()
-	}
-	for _, epoch := range log.Missing() {
-		if err == nil || errors.Is(err, history.ErrBehind) {
-			err = log.Fill(ctx, &remote{caller: c, peer: h.from}, epoch)
-		}
 	}
 }
 

@@ -9,6 +9,7 @@ package logsync
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -110,9 +111,18 @@ func Announce(ctx context.Context, c routing.Caller, to transport.Contact, size 
 	return err
 }
 
-// Pull advances a log to what another node has.
+// Pull advances a log to what another node has. It also asks that node for the
+// epochs that the log has missed the end of, since it may be the only one that
+// has them; if it does not, the log goes on listing them as missing.
 func Pull(ctx context.Context, c routing.Caller, from transport.Contact, log *history.Log) error {
-	return log.Pull(ctx, &remote{caller: c, peer: from, have: log.Size()})
+	err := log.Pull(ctx, &remote{caller: c, peer: from, have: log.Size()})
+	filled := err
+	for _, epoch := range log.Missing() {
+		if filled == nil || errors.Is(filled, history.ErrBehind) {
+			filled = log.Fill(ctx, &remote{caller: c, peer: from}, epoch)
+		}
+	}
+	return err
 }
 
 // A remote is another node's log as a feed, for one pull.
