@@ -1,15 +1,20 @@
 package repair_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 // simulate runs a test on a network that has been loaded, and has settled.
@@ -124,5 +129,58 @@ func TestChurnLosesNothing(t *testing.T) {
 		n.AwaitCopies(item.Copies, time.Minute)
 		time.Sleep(30 * time.Second)
 		checkFindable(t, n)
+	})
+}
+
+// Items of an open epoch are proved from the epoch's header hashes. If the chain
+// moves on by whole epochs while no bridge runs, no peer sees the last of them.
+func TestOldItemsOutliveAGapBetweenBridges(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 7, Peers: 16, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
+		n.Chain.Grow(3 * history.EpochSize)
+		newest := n.Chain.Size() - 1
+		if err := n.Publish(t.Context(), newest, newest); err != nil {
+			t.Fatal(err)
+		}
+		n.Kill(n.Some(4)...)
+		time.Sleep(90 * time.Second)
+		holders := n.Sweep()
+		for block := uint64(1); block <= 32; block++ {
+			if got := len(holders[item.BundleKey(block)]); got < item.Copies {
+				t.Fatalf("block %d has %d copies", block, got)
+			}
+		}
+	})
+}
+
+// A holder that lists an item and never sends it must not hold up the rest.
+func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
+	withheld := store.Range{From: 1, To: 2}
+	withhold := func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if pull, err := holdings.ParsePull(req.Body); err == nil && pull.Kind == item.Bundle && pull.Blocks[0].From < withheld.To {
+					pull.Blocks[0].From = min(withheld.To, pull.Blocks[0].To)
+					req.Body = pull.Append(nil)
+				}
+				return h.Serve(ctx, req)
+			})
+		}
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, Configure: withhold})
+		n.Kill(n.Sweep()[item.BundleKey(1)][:3]...)
+		time.Sleep(2 * time.Minute)
+		holders := n.Sweep()
+		for _, key := range n.Keys()[1:] {
+			if len(holders[key]) < item.Copies {
+				t.Fatalf("%v has %d copies", key, len(holders[key]))
+			}
+		}
+		before := n.Total(listings)
+		time.Sleep(2 * time.Minute)
+		if got := n.Total(listings) - before; got > 2*16 { // the wait is 80 s or more by now
+			t.Errorf("%d more listings in two minutes", got)
+		}
 	})
 }

@@ -25,7 +25,9 @@ const (
 	// fillingPatience is the longest that a sync waits for a bridge to finish.
 	fillingPatience = 45 * time.Second
 	// After a sync has failed, its source or else its shard rests this long.
-	syncRest = 5 * time.Second
+	// The shard's rest doubles while syncs bring nothing, so many times.
+	syncRest     = 5 * time.Second
+	syncBackoffs = 5
 	// failingRest is for a source that fails audits, and was the only one.
 	failingRest = 2 * time.Minute
 )
@@ -125,10 +127,17 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 					t := c.tie(s.id)
 					t.absorbed, t.damaged = job.theirs, damaged
 				}
-				r.blame(c.partner, job.sources[i].err)
+				if r.blame(c.partner, job.sources[i].err); job.sources[i].short {
+					r.blame(c.partner, holdings.ErrShort)
+				}
+			}
+			if err == nil || job.items.Load() > 0 {
+				s.fruitless = 0
+			} else if s.fruitless++; s.fruitless > 1 {
+				s.rest = time.Now().Add(syncRest << min(s.fruitless-1, syncBackoffs))
 			}
 			if err != nil && !errors.Is(err, errNoSource) {
-				s.rest = time.Now().Add(syncRest)
+				s.rest = later(s.rest, time.Now().Add(syncRest))
 				if !errors.Is(err, disk.ErrFull) && ctx.Err() == nil {
 					r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,7 @@ type transfer struct {
 	theirs holdings.Contents
 	urgent bool
 
-	mu      sync.Mutex // guards active and err of each source
+	mu      sync.Mutex // guards active, err and short of each source
 	sources []*source
 
 	listings     int
@@ -55,6 +56,8 @@ type source struct {
 	listed int
 	// err is why it is not asked again in this transfer.
 	err error
+	// short says that it sent less than it listed.
+	short bool
 }
 
 // run returns nil once this peer has all that one of the sources lists. Bundles
@@ -85,6 +88,9 @@ func (t *transfer) run(ctx context.Context) error {
 		if err := pulls.Wait(); err != nil {
 			return err
 		}
+	}
+	if slices.ContainsFunc(t.sources, func(s *source) bool { return s.short }) {
+		return errNoSource
 	}
 	return nil
 }
@@ -159,7 +165,7 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 		t.items.Add(uint64(len(items)))
 		t.bytes.Add(size(items))
 		if err == nil && len(items) < batch.Count {
-			return holdings.ErrShort
+			t.fellShort(s)
 		}
 		if err != nil && !errors.Is(err, history.ErrBehind) {
 			batch = batch.After(items)
@@ -167,6 +173,14 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 		return err
 	})
 	return cmp.Or(stored, err)
+}
+
+// fellShort notes that a source left items out. It may still send the other
+// batches, and the next sync will ask another for just what is lacking.
+func (t *transfer) fellShort(s *source) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.short = true
 }
 
 // size returns the bytes in items, without their blobs.
