@@ -41,7 +41,10 @@ func (c *peerCmd) Validate() error {
 		return errors.New("--max-transfers must be at least 1")
 	}
 	_, err := host.ParseAdvertised(c.Advertise, 1)
-	return err
+	if c.HTTP != "" {
+		err = errors.Join(err, host.CheckAddress("--http", c.HTTP))
+	}
+	return errors.Join(err, host.CheckAddress("--listen", c.Listen))
 }
 
 func (c *peerCmd) Run(ctx context.Context) error {

@@ -88,7 +88,7 @@ func TestGatewayEqualsTheArchive(t *testing.T) {
 		for _, call := range []string{
 			`eth_chainId`, `net_version`,
 			`eth_getBlockByNumber "0x4",false`, `eth_getBlockByNumber "0x4",true`, `eth_getBlockByHash BLOCK,true`,
-			`eth_getBlockByNumber "earliest",true`, `eth_getBlockByNumber "finalized",false`,
+			`eth_getBlockByNumber "0x1",true`, `eth_getLogs {"fromBlock":"earliest","toBlock":"0x14"}`, `eth_getBlockByNumber "finalized",false`,
 			`eth_getBlockTransactionCountByNumber "0x4"`, `eth_getBlockTransactionCountByHash BLOCK`,
 			`eth_getTransactionByHash TX`, `eth_getTransactionReceipt TX`, `eth_getBlockReceipts "0x5"`,
 			`eth_getTransactionByBlockNumberAndIndex "0x6","0x0"`, `eth_getTransactionByBlockHashAndIndex BLOCK,"0x1"`,
@@ -112,6 +112,9 @@ func TestGatewayEqualsTheArchive(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
+		if got := ask(t, p.light, `eth_getBlockByNumber "earliest",true`).String(); got != "unsupported" {
+			t.Errorf("block 0, which bridges do not publish: %s", got)
+		}
 		for _, c := range []struct{ call, light, full string }{
 			{`debug_traceTransaction UNKNOWN`, "not_found", "-32000 transaction not found"},
 			{`debug_traceBlockByHash UNKNOWN`, "not_found", "-32000 block " + larchain.Hash{1}.String() + " not found"},

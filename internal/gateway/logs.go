@@ -68,7 +68,8 @@ func (f *logFilter) blocks(ctx context.Context, b query.Backend) ([]uint64, erro
 	case last-first >= maxLogBlocks:
 		return nil, query.Refuse(query.TooLarge, "eth_getLogs covers at most %d blocks at a time", maxLogBlocks)
 	}
-	numbers := make([]uint64, last-first+1)
+	first = max(first, 1) // block 0 has no logs
+	numbers := make([]uint64, last+1-first)
 	for i := range numbers {
 		numbers[i] = first + uint64(i)
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -27,11 +28,23 @@ func ListenTCP(ctx context.Context, flag, addr string, logger *slog.Logger) (net
 	return listen(ctx, flag, addr, logger, func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) })
 }
 
-func listen[T any](ctx context.Context, flag, addr string, logger *slog.Logger, open func(string) (T, error)) (none T, _ error) {
-	addr = strings.TrimSpace(addr)
-	if _, _, err := net.SplitHostPort(addr); err != nil {
-		return none, fmt.Errorf("%s %q: write HOST:PORT, such as 127.0.0.1:7847 or [::1]:7847", flag, addr)
+// CheckAddress reports a flag's value that is not of the form HOST:PORT.
+func CheckAddress(flag, addr string) error {
+	_, port, err := net.SplitHostPort(strings.TrimSpace(addr))
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
 	}
+	if err != nil {
+		return fmt.Errorf("%s %q: write HOST:PORT, such as 127.0.0.1:7847 or [::1]:7847", flag, addr)
+	}
+	return nil
+}
+
+func listen[T any](ctx context.Context, flag, addr string, logger *slog.Logger, open func(string) (T, error)) (none T, _ error) {
+	if err := CheckAddress(flag, addr); err != nil {
+		return none, err
+	}
+	addr = strings.TrimSpace(addr)
 	for warned := false; ; warned = true {
 		socket, err := open(addr)
 		switch {

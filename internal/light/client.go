@@ -77,6 +77,9 @@ func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position
 
 // Replay implements [query.Backend].
 func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	if number == 0 {
+		return nil, query.Refuse(query.Unsupported, "block 0 has no transactions, and peers do not store it")
+	}
 	defer c.keepBans()
 	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs}
 	covered := number < c.fetcher.Anchor().Size()

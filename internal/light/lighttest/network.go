@@ -103,7 +103,7 @@ func (n *Network) Publish() error {
 		}
 		return packed[b.Hash()]
 	}
-	for ; n.published < n.log.Size(); n.published++ {
+	for n.published = max(n.published, 1); n.published < n.log.Size(); n.published++ {
 		header, err := n.log.Header(n.published)
 		if errors.Is(err, history.ErrBehind) {
 			if err = n.log.Fill(ctx, n.Archive, n.published/history.EpochSize); err == nil {
