@@ -14,6 +14,8 @@ const (
 	// margin is the least gain for which work is moved, and the least time
 	// by which a first byte may be late.
 	margin = 15 * time.Millisecond
+	// farRTT is the round trip from which a transfer is insured.
+	farRTT = 80 * time.Millisecond
 	// never stands for the finishing time of a transfer that is overdue.
 	never = time.Hour
 	// crawl is the finishing time past which a fetch looks for more holders.
@@ -122,12 +124,29 @@ func (r *run) plan(now time.Time) bool {
 			}
 		}
 		if thief == nil {
+			r.insure(now, sharing)
 			return finish < crawl
 		}
 		if r.begin(thief, span{at, last.wanted.to}, now) {
 			if last.spare = at == last.wanted.from; !last.spare {
 				last.wanted.to = at
 			}
+		}
+	}
+}
+
+// insure has a second holder send the same parts as a far one, before that one
+// has had time to fail. Where a round trip takes much longer than the bytes
+// do, finding out first would cost more than receiving them twice.
+func (r *run) insure(now time.Time, sharing int) {
+	for _, t := range slices.Clone(r.transfers) {
+		size := t.holder.size(t.wanted)
+		if t.spare || t.insured || t.holder.rtt < max(farRTT, 2*timeFor(size, downlink/sharing)) || t.stream.Progress().Total > 0 {
+			continue
+		}
+		// A holder with a queue has no bytes to spare.
+		if h := r.cheapest(t.wanted); h != nil && h.Wait < margin && r.begin(h, t.wanted, now) {
+			t.insured, r.transfers[len(r.transfers)-1].spare = true, true
 		}
 	}
 }

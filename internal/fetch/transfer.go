@@ -33,6 +33,8 @@ type transfer struct {
 	wanted  span // what is still expected of it
 	// spare is set once others have taken over all of its parts. It runs on, in case it wins.
 	spare bool
+	// insured is set once a spare has been started beside it.
+	insured bool
 }
 
 // A span is the parts from index from up to, but not including, to.

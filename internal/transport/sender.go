@@ -179,6 +179,9 @@ func (s *sender) enqueue(t *transfer, first, count int) {
 			}
 			t.queued[seq] = true
 			t.queue = append(t.queue, seq)
+			if spare, ok := spareFor(seq, t.seal.total); ok && seq >= t.fresh && t.class == Client {
+				t.queue = append(t.queue, spare)
+			}
 		}
 	}
 }
@@ -220,8 +223,10 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
 	taken = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], first.queue)]
 	for _, seq := range taken {
-		first.queued[seq] = false
-		first.fresh = max(first.fresh, seq+1)
+		if seq < first.seal.total {
+			first.queued[seq] = false
+			first.fresh = max(first.fresh, seq+1)
+		}
 	}
 	s.link.sending(now, len(taken))
 	first.queue = first.queue[len(taken):]
@@ -245,9 +250,10 @@ var trains = sync.Pool{New: func() any { return new([maxTrain * MaxDatagram]byte
 func (s *sender) transmit(t *transfer, seqs []int) {
 	buf := trains.Get().(*[maxTrain * MaxDatagram]byte)
 	defer trains.Put(buf)
+	var spare [dataPayload]byte
 	n := 0
 	for i, seq := range seqs {
-		n += len(t.seal.data(buf[n:], seq, cut(t.body, seq, dataPayload)))
+		n += len(t.seal.data(buf[n:], seq, payload(&spare, t.body, seq, t.seal.total)))
 		if n%MaxDatagram != 0 || i == len(seqs)-1 {
 			s.e.send(buf[:n], t.id.from, t.class)
 			n = 0

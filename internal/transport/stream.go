@@ -117,7 +117,10 @@ func (s *Stream) next() (piece []byte, last bool, err error) {
 		case s.window != nil && s.read == len(s.pieces):
 			err = io.EOF
 		case s.window != nil && s.window.have[s.read] && (!s.intro || s.window.missing == 0):
-			piece, s.pieces[s.read] = s.pieces[s.read], nil
+			piece = s.pieces[s.read]
+			if s.read >= groupSize {
+				s.pieces[s.read-groupSize] = nil // no spare can need it now
+			}
 			s.read++
 			last = s.read == len(s.pieces)
 			s.mu.Unlock()
@@ -286,7 +289,13 @@ func (s *Stream) receive(p piece, now time.Time) {
 		return
 	}
 	s.heard = now
-	if !sameReply && !s.startReply(p, aead, now) || p.seq >= len(s.pieces) || !s.window.arrived(p.seq, now.Sub(s.pulled) < s.session.rtt*3/4) {
+	if !sameReply && !s.startReply(p, aead, now) {
+		return
+	}
+	if p.seq >= len(s.pieces) {
+		p.seq, ok = rebuild(payload, p.seq-len(s.pieces), s.pieces, s.window.have)
+	}
+	if !ok || !s.window.arrived(p.seq, now.Sub(s.pulled) < s.session.rtt*3/4) {
 		return
 	}
 	s.pieces[p.seq] = payload

@@ -378,3 +378,27 @@ func TestStandingBacklogDoesNotOverflowTheUplink(t *testing.T) {
 		}
 	})
 }
+
+func TestAnyOneLossCostsNoRoundTrip(t *testing.T) {
+	const delay, pieces = 100 * time.Millisecond, 60
+	for lost := range pieces {
+		synctest.Test(t, func(t *testing.T) {
+			var once sync.Once
+			drop := func(b []byte) []byte {
+				if b[0] == 0x15 && int(binary.BigEndian.Uint16(b[17:])) == lost {
+					once.Do(func() { b = nil })
+				}
+				return b
+			}
+			n := netsim.New(link(100, netsim.Path{Delay: delay}), 1)
+			server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, drop)
+			client, to := start(t, n, clientAddr, transport.Config{}, nil), transport.Contact{ID: server.ID(), Addr: serverAddr}
+			fetchAndCompare(t, client, to, 1)
+			began := time.Now()
+			fetchAndCompare(t, client, to, pieces*1195-100)
+			if trips := time.Since(began) / (2 * delay); trips != 1 {
+				t.Errorf("without piece %d, the reply took %d round trips", lost, trips)
+			}
+		})
+	}
+}

@@ -1,0 +1,46 @@
+# Racing, hedging and striping
+
+## The problem
+
+A tenth of holders stall, drip or lie, and they advertise the best lines. Honest lines differ tenfold, and 0.3% of packets are lost.
+The first simulation of the reference traffic put the slowest 1% at locator 154, holders 178, first byte 212 and transfer 278 ms, against
+56, 54, 54 and 39 for the median. Three round trips to a far holder are a floor; the rest was recovery.
+
+## What was built
+
+All variants probe the likely holders at once, and read from the first to offer. They differ in what comes next.
+
+| variant | rule | p50 | p95 | p99 | p99.9 | first p99 | bytes sent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| race | the first holder has a second to itself | 216 | 711 | 1,218 | 1,617 | 1,549 | 0.87 |
+| hedge | another takes over all that is left, once it would finish sooner | 203 | 486 | 686 | 963 | 905 | 1.02 |
+| stripe | the same, or only the tail, split so that both finish together | 202 | 492 | 682 | 950 | 946 | 1 |
+| stripe + parity | one XOR piece after each 24 | 196 | 476 | 638 | 908 | 876 | 1.05 |
+| stripe + insurance | a second holder at once, if the first is over 80 ms away | 204 | 485 | 633 | 861 | 932 | 1.10 |
+| **all three (the product)** | | **196** | **476** | **605** | **822** | **873** | 1.16 |
+
+Milliseconds of simulated time, so CPU is free. One run each, of 9,482 warm requests, on commit `d1cb16a` with
+`lab generate --seed 2 --peers 200 --blocks 400 --clients 2000 --rate 200 --duration 70s`: the reference workload scaled down, with its
+liars and churn. Two runs of nearly the same code differed by 5 ms at p99. Storage is the same in all. `race-only.patch` and
+`hedge-only.patch` in `experiments/variants` are the losers; "stripe" is that commit itself.
+
+## What it shows
+
+- Hedging on progress is nearly the whole gain over a race. One rule, "move work when that finishes sooner", covers stalls, drips and slow lines.
+- I expected striping to cut the p99, and it does not: the usual prefix of 110 KB is gone in one flight before a second holder could start. It
+  stays because it is eight lines, and moves 6 KB less than a full takeover in the median request, and 80 KB less in the slowest 1%.
+- A quarter of transfers lose a packet, and recovery takes a round trip. Parity removes that for 5% more bytes.
+- Insurance removes the wait for a stall to show, where that wait is long. It is skipped when the second holder has a queue, or the client's line is shared.
+- Together they cost 16% more bytes for 11% off the p99. A peer sends about 1.2 Mbit/s to clients at this load, so that is cheap.
+
+In the slowest 1% that is left, the three round trips are 519 of 677 ms. These are clients with no holder in their region.
+
+## What failed
+
+Parity first made things worse: p50 240, p99 875, and 30% more bytes. A rebuilt piece had already been pulled again, so it stood last in the
+flight, and its arrival marked everything before it as lost. The same fault was there for any reordered packet.
+
+## Not built
+
+Having the locator's holder introduce the client to the bundle's holders would save half a round trip. But it makes peers send to an address
+on a third party's word, which breaks the limit on amplification.
