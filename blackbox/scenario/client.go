@@ -51,6 +51,9 @@ func (h *host) draw(ctx context.Context, n notice, r *rand.Rand) (question, erro
 	case 2:
 		number = n.Final + uint64(pick(r, 0, 1, 2, r.IntN(128)))
 	}
+	// A restarting archive holds its callers, who would then all go at once.
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
 	b, err := h.archive.Block(ctx, number)
 	if err != nil {
 		return question{}, err
