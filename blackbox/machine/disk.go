@@ -2,10 +2,12 @@ package machine
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,10 +52,16 @@ func (d Disk) CutPower() error {
 	if err := errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlushing), dir.Close()); err != nil {
 		return err
 	}
-	if err := tool("umount", d.Dir); err != nil {
-		return err
+	// A child that another goroutine is starting holds copies of our descriptors for a moment.
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		err := unix.Unmount(d.Dir, 0)
+		if err == nil {
+			return d.mount()
+		}
+		if !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
+			return fmt.Errorf("unmount %s: %w", d.Dir, err)
+		}
 	}
-	return d.mount()
 }
 
 // Sync makes all writes durable.
