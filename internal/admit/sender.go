@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -44,6 +46,9 @@ type Result struct {
 	Held []bool
 	// Poor lists the sources that the peer says failed it.
 	Poor []transport.Contact
+	// Reaction is how soon after the offer the peer asked for the manifest, which
+	// takes it no work. So it shows the queues on the way. It is zero if unknown.
+	Reaction time.Duration
 }
 
 // A Sender offers batches, and serves each for as long as its offer is open.
@@ -56,6 +61,12 @@ type Sender struct {
 	mu        sync.Mutex
 	manifests map[batchID]onOffer[[]byte]
 	records   map[item.Key]onOffer[*item.Record]
+	reactions map[offerTo]time.Time // of open offers; zero until the peer has reacted
+}
+
+type offerTo struct {
+	id   batchID
+	peer netip.AddrPort
 }
 
 // An onOffer is something that open offers refer to.
@@ -77,7 +88,10 @@ func count[K comparable, T any](m map[K]onOffer[T], key K, value T, urgent bool,
 
 // NewSender returns a sender that completes short stubs from log.
 func NewSender(chainID uint64, log *history.Log) *Sender {
-	return &Sender{chainID: chainID, log: log, manifests: map[batchID]onOffer[[]byte]{}, records: map[item.Key]onOffer[*item.Record]{}}
+	return &Sender{
+		chainID: chainID, log: log, manifests: map[batchID]onOffer[[]byte]{},
+		records: map[item.Key]onOffer[*item.Record]{}, reactions: map[offerTo]time.Time{},
+	}
 }
 
 // Offer has a peer store a batch, and waits for its receipt for as long as ctx
@@ -89,7 +103,9 @@ func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Conta
 	s.count(o.id, encoded, batch, +1)
 	defer s.count(o.id, encoded, batch, -1)
 
+	stop := s.timeReaction(offerTo{o.id, to.Addr})
 	reply, err := c.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer})
+	reaction := stop()
 	if err != nil {
 		return Result{}, err
 	}
@@ -97,7 +113,7 @@ func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Conta
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Receipt: Receipt{Holder: reply.From, Signer: reply.Key, Signature: a.signature}}
+	result := Result{Receipt: Receipt{Holder: reply.From, Signer: reply.Key, Signature: a.signature}, Reaction: reaction}
 	next := 0
 	for _, lot := range batch.Lots {
 		before := len(result.Receipt.Keys)
@@ -118,6 +134,19 @@ func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Conta
 		return Result{}, ErrBadReceipt
 	}
 	return result, nil
+}
+
+func (s *Sender) timeReaction(o offerTo) (stop func() time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reactions[o] = time.Time{}
+	offered := time.Now()
+	return func() time.Duration {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		defer delete(s.reactions, o)
+		return max(0, s.reactions[o].Sub(offered))
+	}
 }
 
 // manifest also returns the size of history that the batch needs.
@@ -154,6 +183,9 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 		if id := r.Hash(); r.Finish() == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
+			if at, open := s.reactions[offerTo{id, req.From}]; open && at.IsZero() {
+				s.reactions[offerTo{id, req.From}] = time.Now()
+			}
 			return transport.Response{Body: s.manifests[id].value, Class: transport.Urgent}
 		}
 	case TypePull:

@@ -48,8 +48,9 @@ func (pl *placer) list(p *peer, pr priority) {
 // dispatch opens offers to the peers that have waited longest. Lots pile up at
 // a peer meanwhile, so the busier the bridge is, the larger its batches are.
 func (pl *placer) dispatch(ctx context.Context) {
+	limits := [priorities]int{urgent: maxOffers, backfill: pl.throttle.limit()}
 	for pr := range priorities {
-		for len(pl.ready[pr]) > 0 && pl.prompt[pr] < maxOffers {
+		for len(pl.ready[pr]) > 0 && pl.prompt[pr] < limits[pr] {
 			p := pl.ready[pr][0]
 			pl.ready[pr], p.listed[pr] = pl.ready[pr][1:], false
 			pl.open(ctx, p, pr)
@@ -138,6 +139,9 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 		p.late--
 	} else {
 		pl.prompt[o.priority]--
+	}
+	if o.Reaction > 0 && o.priority == backfill {
+		pl.throttle.observe(o.Reaction)
 	}
 	wasReliable := p.strikes == 0
 	pl.judge(o, now)

@@ -46,7 +46,8 @@ type placer struct {
 	offers map[*offer]struct{}
 	prompt [priorities]int // offers that are open, and not late
 	// usual is a running mean of the time that an offer takes.
-	usual time.Duration
+	usual    time.Duration
+	throttle throttle
 
 	backlog      []*lot // backfill that waits for the window
 	window, sent int
@@ -58,6 +59,7 @@ func newPlacer(b *Bridge) *placer {
 	return &placer{
 		Bridge: b, arrivals: make(chan []*lot, 64), outcomes: make(chan outcome, 64),
 		peers: map[transport.Contact]*peer{}, offers: map[*offer]struct{}{}, window: minWindow,
+		throttle: throttle{offers: firstOffers},
 	}
 }
 

@@ -104,6 +104,25 @@ func (c *Conn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	return len(b), nil
 }
 
+// WriteTrain hands datagrams of a size to a real socket in one call, if that
+// takes them so and the network would do nothing to them.
+func (c *Conn) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	socket, ok := c.socket.(interface {
+		WriteTrain([]byte, int, netip.AddrPort) bool
+	})
+	if to = unmap(to); !ok || *c.network.model.Load() != LAN() || c.network.blocks(c.addr, to) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.paused || !socket.WriteTrain(train, size, to) {
+		return false
+	}
+	c.stats.SentBytes += uint64(len(train))
+	c.stats.SentPackets += uint64((len(train) + size - 1) / size)
+	return true
+}
+
 // depart puts a packet on the line up, and appends the times at which its
 // copies, if any, reach the far end's line.
 func (c *Conn) depart(arrivals []time.Duration, size int, now time.Duration, access Access, path Path) ([]time.Duration, error) {

@@ -55,7 +55,7 @@ func (r *Repairer) startAudits(ctx context.Context) {
 		}
 		wait, doubted := p.record.Retry()
 		switch {
-		case r.audits.running == maxAudits:
+		case r.audits.running >= r.atOnce(maxAudits):
 			return
 		case doubted || p.excuses > 0:
 			if r.due(p.auditedAt.Add(max(wait, time.Duration(p.excuses)*excuseGap))) {
@@ -108,7 +108,7 @@ func (r *Repairer) audit(ctx context.Context, p *partner, a audit.Audit) bool {
 	r.startQuiet(ctx, func() func() bool {
 		err := a.Run(ctx, r.cfg.Fetcher, remote)
 		return func() bool {
-			before, waited := p.record, r.audits.running == maxAudits
+			before, waited := p.record, r.audits.running >= r.atOnce(maxAudits)
 			r.audits.running--
 			p.auditing, p.auditedAt = false, time.Now()
 			for k, covered := range a.Covers() {

@@ -87,6 +87,8 @@ type Desk struct {
 	mail     mail
 	writers  map[item.Shard]int
 	dropping map[item.Shard]bool
+
+	backfillSince, backfillLast time.Time
 }
 
 func newDesk(cfg Config) *Desk {
@@ -257,6 +259,7 @@ func (d *Desk) Put(items []item.Verified) error {
 		defer d.mu.Unlock()
 		until := time.Now().Add(fillingFor)
 		for _, v := range items {
+			d.noteBackfill(v.Item().Block)
 			if it := v.Item(); it.Block < d.below || d.below == 0 {
 				d.mail.filling[d.sharding.Of(it.Key)] = until
 			}

@@ -174,7 +174,7 @@ func (r *Repairer) startPolls(ctx context.Context) {
 		return
 	}
 	for _, p := range r.partners {
-		if !p.live || p.polling || !p.needed.Equal(r.now) || r.polls == maxPolls {
+		if !p.live || p.polling || !p.needed.Equal(r.now) || r.polls >= r.atOnce(maxPolls) {
 			continue
 		}
 		outdated := p.summary == nil || p.stale || p.misses > 0 || !bytes.Equal(p.status, p.polledStatus) ||

@@ -119,6 +119,10 @@ func (r *Repairer) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+			if wait := r.standAside(); wait > 0 {
+				timer.Reset(wait)
+				continue
+			}
 			r.plan(ctx)
 			timer.Reset(beat.Align(max(time.Until(r.wake), leastPause)))
 		case apply := <-r.outcomes:

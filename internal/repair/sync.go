@@ -60,7 +60,7 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			written = written || c.claim.Filling
 		}
 		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(c.restUntil) })
-		loaded := r.syncs.running >= maxSyncs || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
+		loaded := r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
 		if len(sources) > 0 && !loaded && !s.busy && r.due(s.rest) && (!written || r.due(s.behindSince.Add(fillingPatience))) {
 			r.sync(ctx, s, sources, damaged)
 		}

@@ -65,6 +65,7 @@ type Endpoint struct {
 	server   *server       // nil without a handler
 
 	sent, received, sentToClients atomic.Uint64
+	lateness                      atomic.Int64 // a [time.Duration]
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
@@ -133,6 +134,10 @@ func (e *Endpoint) RTT(addr netip.AddrPort) (time.Duration, bool) {
 	s := e.session(addr)
 	return s.rtt, s.rtt > 0
 }
+
+// Lateness returns a running mean of how much longer than a round trip replies
+// take to begin. That is the queue on a crowded line or machine, here or there.
+func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.lateness.Load()) }
 
 // Close ends every call, closes the socket, and waits for the handlers.
 func (e *Endpoint) Close() error {

@@ -17,6 +17,8 @@ const (
 	backgroundDelay = time.Second
 	// burst is how far the sender may run ahead of its pace.
 	burst = 2 * time.Millisecond
+	// backgroundBurst is longer, since a small machine spends more on waking for a train than on its pieces.
+	backgroundBurst = 20 * time.Millisecond
 )
 
 // A transfer is a long reply on its way out.
@@ -220,7 +222,11 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 		return nil, nil, 0, len(s.transfers) > 0
 	}
 	pace = s.link.pace()
-	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
+	span := burst
+	if first.class == Background {
+		span = backgroundBurst
+	}
+	perBurst := int(int64(pace) * int64(span) / int64(time.Second) / MaxDatagram)
 	taken = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], first.queue)]
 	for _, seq := range taken {
 		if seq < first.seal.total {

@@ -38,6 +38,21 @@ const (
 	maxTrainRead = 64 << 10
 )
 
+// A TrainWriter is a [Conn] that wraps a socket, and can hand it trains whole.
+type TrainWriter interface {
+	// WriteTrain sends datagrams of a size, or else reports false and sends nothing.
+	WriteTrain(train []byte, size int, to netip.AddrPort) bool
+}
+
+// WriteTrain does what a [TrainWriter] does on a real socket, for an endpoint's trains.
+func WriteTrain(conn *net.UDPConn, train []byte, size int, to netip.AddrPort) bool {
+	if trainOption == nil || size != MaxDatagram {
+		return false
+	}
+	_, _, err := conn.WriteMsgUDPAddrPort(train, trainOption, to)
+	return err == nil
+}
+
 // A socket moves trains over a Conn.
 type socket struct {
 	Conn
@@ -71,11 +86,12 @@ func (s *socket) read() (train []byte, size int, from netip.AddrPort, err error)
 }
 
 func (s *socket) write(train []byte, to netip.AddrPort) error {
+	if w, ok := s.Conn.(TrainWriter); ok && len(train) > MaxDatagram && w.WriteTrain(train, MaxDatagram, to) {
+		return nil
+	}
 	tried := s.offload != nil && len(train) > MaxDatagram && !s.noTrains.Load()
-	if tried {
-		if _, _, err := s.offload.WriteMsgUDPAddrPort(train, trainOption, to); err == nil {
-			return nil
-		}
+	if tried && WriteTrain(s.offload, train, MaxDatagram, to) {
+		return nil
 	}
 	for packet := range slices.Chunk(train, MaxDatagram) {
 		if _, err := s.WriteToUDPAddrPort(packet, to); err != nil {

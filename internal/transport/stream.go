@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"encoding/binary"
@@ -48,6 +49,7 @@ type Stream struct {
 	retries     int
 	timer       *time.Timer
 	backoff     time.Duration // the present wait for an answer
+	began       time.Time     // zero once a reply has
 	asked       time.Time     // zero once an answer could be to either of two asks
 	pulled      time.Time     // the last ask or pull
 	heard       time.Time
@@ -175,10 +177,11 @@ func (s *Stream) end(err error) {
 
 // patience is how long an answer to an ask or pull may take.
 func (s *Stream) patience() time.Duration {
+	slack := timerSlack + 2*s.e.Lateness()
 	if s.session.rtt == 0 {
-		return assumedRTT*3/2 + timerSlack
+		return assumedRTT*3/2 + slack
 	}
-	return s.session.rtt*5/4 + timerSlack
+	return s.session.rtt*5/4 + slack
 }
 
 func (s *Stream) begin() {
@@ -186,7 +189,7 @@ func (s *Stream) begin() {
 	if s.e.download != nil {
 		s.firstWindow = minFirstWindow
 	}
-	s.asked, s.heard, s.backoff = now, now, s.patience()
+	s.began, s.asked, s.heard, s.backoff = now, now, now, s.patience()
 	s.timer = time.AfterFunc(s.backoff, s.expire)
 	s.sendAsk(now)
 }
@@ -355,6 +358,12 @@ func (s *Stream) authenticate(p piece, sameReply bool) (payload []byte, aead cip
 
 // startReply takes the first piece to come of a reply. It reports whether there is one.
 func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
+	if !s.began.IsZero() {
+		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
+		late := min(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0), maxBackoff)
+		s.e.lateness.Add(int64(late-s.e.Lateness()) / 32)
+		s.began = time.Time{}
+	}
 	if !s.asked.IsZero() {
 		// A slow handler only ever adds to a sample, so a low one counts at once.
 		sample := max(now.Sub(s.asked), time.Microsecond)

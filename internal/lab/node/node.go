@@ -159,11 +159,23 @@ type meter struct {
 	upkeep, served atomic.Uint64
 }
 
-func (m *meter) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+func (m *meter) count(bytes, datagrams int, to netip.AddrPort) {
 	counter := &m.upkeep
 	if plan.IsClient(to) {
 		counter = &m.served
 	}
-	counter.Add(uint64(len(b) + netsim.HeaderBytes))
+	counter.Add(uint64(bytes + datagrams*netsim.HeaderBytes))
+}
+
+func (m *meter) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	m.count(len(b), 1, to)
 	return m.Conn.WriteToUDPAddrPort(b, to)
+}
+
+func (m *meter) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	w, ok := m.Conn.(transport.TrainWriter)
+	if ok = ok && w.WriteTrain(train, size, to); ok {
+		m.count(len(train), (len(train)+size-1)/size, to)
+	}
+	return ok
 }

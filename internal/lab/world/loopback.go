@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 // A loopback puts a plan's addresses on this machine: 10.a.b.c:p becomes
@@ -98,6 +99,11 @@ func (t translated) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error)
 		return t.UDPConn.WriteToUDPAddrPort(b, to)
 	}
 	return len(b), nil
+}
+
+func (t translated) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	to, ok := t.layout.outward(to)
+	return ok && transport.WriteTrain(t.UDPConn, train, size, to)
 }
 
 func (t translated) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
