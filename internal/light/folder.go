@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,11 +26,7 @@ const (
 	// that it knows to a new one, and only then removes those that it has read,
 	// so processes need no lock to keep each other's bans.
 	bansPrefix = "bans-"
-	tempPrefix = "temp-"
 
-	maxFileSize = 32 << 20
-	// abandonedAfter is the age at which a temporary file's writer must have died.
-	abandonedAfter = time.Hour
 	// codeFresh is the age up to which the code file is good enough.
 	codeFresh = 10 * time.Second
 )
@@ -53,10 +47,9 @@ func Open(root *history.Root, stateDir string) (*Client, error) {
 		}
 		stateDir = filepath.Join(cache, "tracewell")
 	}
-	// Each root file has a folder of its own: the honest peers of one network
-	// would look like liars to a client of another.
-	name := sha256.Sum256(root.Marshal())
-	f := &folder{dir: filepath.Join(stateDir, fmt.Sprintf("%x", name[:8]))}
+	// Bans belong to a network, and outlast its root files. The honest peers of
+	// one network would look like liars to a client of another.
+	f := &folder{own: subfolder(stateDir, root.Marshal()), bans: subfolder(stateDir, []byte(root.Network()))}
 	c := New(Config{Root: root, Conn: conn, Observer: f})
 	c.folder = f
 	f.load(c.fetcher)
@@ -73,7 +66,7 @@ func (c *Client) keepBans() {
 // A folder keeps a fetcher's state, and observes it to learn of new bans.
 type folder struct {
 	fetch.Unobserved
-	dir       string
+	own, bans dir
 	codeSound bool        // as loaded
 	unsaved   atomic.Bool // bans
 
@@ -86,21 +79,21 @@ func (f *folder) Banned(context.Context, transport.Contact, error) { f.unsaved.S
 func (f *folder) load(into *fetch.Fetcher) {
 	f.loadCheckpoint(into)
 	f.loadBans(into)
-	_ = into.LoadRoutes(f.read(routesFile))
-	f.codeSound = into.LoadBlobs(f.read(codeFile)) == nil
+	_ = into.LoadRoutes(f.own.read(routesFile))
+	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
 }
 
 func (f *folder) loadCheckpoint(into *fetch.Fetcher) {
-	if saved, err := into.Anchor().Restore(f.read(checkpointFile)); err == nil {
+	if saved, err := into.Anchor().Restore(f.own.read(checkpointFile)); err == nil {
 		_ = into.Advance(saved) // Restore has just found that the two agree.
 	}
 }
 
 // loadBans returns the files that it has read.
 func (f *folder) loadBans(into *fetch.Fetcher) []string {
-	names := f.list(bansPrefix)
+	names := f.bans.list(bansPrefix)
 	for _, name := range names {
-		_ = into.LoadBans(f.read(name))
+		_ = into.LoadBans(f.bans.read(name))
 	}
 	return names
 }
@@ -112,27 +105,24 @@ func (f *folder) saveBans(from *fetch.Fetcher) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	merged := f.loadBans(from)
-	if err := f.write(bansPrefix+rand.Text(), from.SaveBans()); err != nil {
+	if err := f.bans.write(bansPrefix+rand.Text(), from.SaveBans()); err != nil {
 		f.unsaved.Store(true)
 		return err
 	}
 	for _, name := range merged {
-		_ = os.Remove(filepath.Join(f.dir, name)) // Another process may have been first.
+		_ = os.Remove(f.bans.path(name)) // Another process may have been first.
 	}
 	return nil
 }
 
 func (f *folder) save(from *fetch.Fetcher) error {
-	for _, name := range f.list(tempPrefix) {
-		if info, err := os.Lstat(filepath.Join(f.dir, name)); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(f.dir, name))
-		}
-	}
+	f.own.tidy()
+	f.bans.tidy()
 	f.loadCheckpoint(from) // another process may have saved a newer one
 	err := cmp.Or(
 		f.saveBans(from),
-		f.write(checkpointFile, from.Anchor().Marshal()),
-		f.write(routesFile, from.SaveRoutes()),
+		f.own.write(checkpointFile, from.Anchor().Marshal()),
+		f.own.write(routesFile, from.SaveRoutes()),
 		f.saveCode(from),
 	)
 	if err != nil {
@@ -144,45 +134,9 @@ func (f *folder) save(from *fetch.Fetcher) error {
 // saveCode leaves a sound file as it is while it is fresh. It is by far the
 // largest, and a script that runs one trace after another would pay for it each time.
 func (f *folder) saveCode(from *fetch.Fetcher) error {
-	info, err := os.Stat(filepath.Join(f.dir, codeFile))
+	info, err := os.Stat(f.own.path(codeFile))
 	if err == nil && f.codeSound && time.Since(info.ModTime()).Abs() < codeFresh {
 		return nil
 	}
-	return f.write(codeFile, from.SaveBlobs())
-}
-
-func (f *folder) list(prefix string) (names []string) {
-	entries, _ := os.ReadDir(f.dir)
-	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), prefix) {
-			names = append(names, e.Name())
-		}
-	}
-	return names
-}
-
-// read returns nothing for a file that is missing, huge, or would block.
-func (f *folder) read(name string) []byte {
-	path := filepath.Join(f.dir, name)
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > maxFileSize {
-		return nil
-	}
-	data, _ := os.ReadFile(path)
-	return data
-}
-
-// write replaces a file in one step, so that no reader sees half of it.
-func (f *folder) write(name string, data []byte) error {
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
-		return err
-	}
-	temp := filepath.Join(f.dir, tempPrefix+rand.Text())
-	err := os.WriteFile(temp, data, 0o600)
-	if err == nil {
-		err = os.Rename(temp, filepath.Join(f.dir, name))
-	}
-	if err != nil {
-		_ = os.Remove(temp)
-	}
-	return err
+	return f.own.write(codeFile, from.SaveBlobs())
 }

@@ -78,6 +78,27 @@ func TestBansOfClientsThatShareAFolderAllLast(t *testing.T) {
 	}
 }
 
+func TestBansOutlastANewerRootFile(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	old := open(t, n, dir)
+	catch(t, n, old, 0)
+	must(t, errors.Join(old.Close(), n.Archive.Mine(5), n.Publish()))
+
+	n.Root = n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap[1:])
+	newer := open(t, n, dir)
+	defer newer.Close()
+	if !newer.Fetcher().Banned(n.Peers[0].Contact) {
+		t.Error("a newer root file has lifted the ban")
+	}
+
+	n.Root.ChainID++
+	other := open(t, n, dir)
+	defer other.Close()
+	if other.Fetcher().Banned(n.Peers[0].Contact) {
+		t.Error("the ban holds on another chain")
+	}
+}
+
 func TestDamagedStateCostsNothing(t *testing.T) {
 	n := onLoopback(t)
 	for name, damage := range map[string]func(path string, data []byte) error{
