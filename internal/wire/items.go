@@ -40,8 +40,10 @@ func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 	for _, p := range rec.Parts {
 		w.frame = appendPart(w.frame[:0], p, w.place)
 		w.reply = codec.AppendBytes(w.reply, w.frame)
+		// The reader numbers every blob that comes whole, even one that the part has twice.
+		known := w.count
 		for _, blob := range p.Blobs {
-			if w.place(blob.Hash) < 0 {
+			if i := w.place(blob.Hash); i < 0 || i >= known {
 				w.blobs[blob.Hash] = w.count
 				w.count++
 			}

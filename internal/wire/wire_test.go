@@ -86,6 +86,21 @@ func TestBatchSendsEachBlobOnce(t *testing.T) {
 	}
 }
 
+// A reader that numbered blobs differently would take an honest sender for a liar.
+func TestBlobTwiceInOnePartShiftsNoOther(t *testing.T) {
+	twice := item.Item{Key: sample.Key, Parts: []item.Part{{Data: []byte("head"), Blobs: []item.Blob{shared, shared}}}}
+	items, w := []item.Item{twice, sample, sample}, wire.NewItemWriter(nil)
+	for _, it := range items {
+		w.Add(it.Pack(nil, item.Blob.Pack), nil)
+	}
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(w.Bytes())), nil)
+	for i, want := range items {
+		if got, _, err := r.Next(); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("item %d came out changed: %v", i, err)
+		}
+	}
+}
+
 func FuzzMessages(f *testing.F) {
 	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
 		f.Add(seed)
