@@ -169,3 +169,17 @@ func TestABrokenOffBatchResumesAtItsLastBlock(t *testing.T) {
 		t.Errorf("what is left = %+v", rest)
 	}
 }
+
+// A census lists the bundles of peers that it does not trust, and keeps the entries.
+func TestBundleListingsAreNoLongerThanTheirShard(t *testing.T) {
+	const sharding = item.Sharding(16)
+	slice := Slice{Kind: item.Bundle, Blocks: store.Range{To: 18_000_000}} // 275 bundles
+	for name, invented := range map[string]listing{
+		"split for no reason": {parts: slices.Repeat([]Tally{{Count: 1}}, fanout)},
+		"one block twice":     {entries: make([]store.Entry, 2)},
+	} {
+		if _, err := parseListing(invented.append(nil, slice), slice, sharding); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}

@@ -109,8 +109,9 @@ func parseListing(body []byte, s Slice, sharding item.Sharding) (listing, error)
 	var l listing
 	var isSplit bool
 	if readFlags(r, &isSplit); isSplit {
-		if s.Blocks.To-s.Blocks.From < 2 {
-			r.Fail("one block is split")
+		blocks := s.Blocks.To - s.Blocks.From
+		if blocks < 2 || s.Kind == item.Bundle && blocks <= uint64(listedWhole(item.Bundle))<<sharding {
+			r.Fail("a slice is split that is short enough to list")
 			return listing{}, r.Err()
 		}
 		for range split(s.Blocks) {
@@ -127,6 +128,9 @@ func parseListing(body []byte, s Slice, sharding item.Sharding) (listing, error)
 		}
 		if block >= s.Blocks.To || sharding.Of(e.Key) != s.Shard {
 			r.Fail("entry outside the slice")
+		}
+		if n := len(l.entries); n > 0 && l.entries[n-1].Key == e.Key {
+			r.Fail("entry is repeated")
 		}
 		l.entries = append(l.entries, e)
 	}
