@@ -10,7 +10,7 @@ import (
 
 const (
 	// replyMemory bounds the replies that are kept for sending. The last one taken in may pass it.
-	replyMemory = 16 << 20
+	replyMemory = 12 << 20
 	// keepReply is how long a reply is kept after its last piece was sent.
 	keepReply = 3 * time.Second
 	// backgroundDelay is how long background pieces let others pass.
@@ -27,6 +27,7 @@ type transfer struct {
 	seal    sealer
 	body    []byte
 	class   Class
+	spares  bool      // whether spare pieces go with it
 	queue   []int     // pieces to send, in order
 	queued  []bool    // by sequence number
 	due     time.Time // ranks transfers: when the queue would be sent if it had the link to itself
@@ -92,11 +93,14 @@ func timeFor(bytes, speed int) time.Duration {
 func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Response, window int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held, heldForHost, forHost int
+	var held, heldForHost, forHost, waiting int
 	for _, t := range s.transfers {
-		held += len(t.body)
+		held += cap(t.body) // a reply that was built piece by piece may take twice its length
+		if t.class != Background {
+			waiting += len(t.queue)
+		}
 		if t.id.from.Addr() == id.from.Addr() {
-			heldForHost += len(t.body)
+			heldForHost += cap(t.body)
 			forHost++
 		}
 	}
@@ -108,10 +112,22 @@ func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Res
 		return false
 	}
 	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, queued: make([]bool, seal.total)}
+	t.spares = t.class == Client && waiting == 0 // on a full link they would cost more time than they save
 	s.transfers[id] = t
 	s.enqueue(t, 0, min(max(window, 1), maxFirstWindow))
 	s.schedule(t, true)
 	return true
+}
+
+// asked returns the transfer of which more is wanted, or nil. It drops one that
+// has been sent three times over: a caller that loses so much has no use for the
+// rest, and forged packets must not replay a reply at its caller for ever.
+func (s *sender) asked(id transferID) *transfer {
+	if t := s.transfers[id]; t != nil && t.sent <= 3*t.seal.total+maxFirstWindow {
+		return t
+	}
+	delete(s.transfers, id)
+	return nil
 }
 
 // askedAgain reports whether a repeated request already has a reply. If all
@@ -119,7 +135,7 @@ func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Res
 func (s *sender) askedAgain(id transferID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.transfers[id]
+	t := s.asked(id)
 	if t != nil && len(t.queue) == 0 {
 		s.enqueue(t, 0, 1)
 		s.schedule(t, true)
@@ -131,14 +147,8 @@ func (s *sender) askedAgain(id transferID) bool {
 func (s *sender) pull(id transferID, r *codec.Reader) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.transfers[id]
+	t := s.asked(id)
 	if t == nil {
-		return false
-	}
-	// A caller that loses this much has no use for the rest, and the bound
-	// keeps a forged pull from replaying a reply at its caller for ever.
-	if t.sent > 3*t.seal.total+maxFirstWindow {
-		delete(s.transfers, id)
 		return false
 	}
 	s.report(t, int(r.Uint32()))
@@ -181,7 +191,7 @@ func (s *sender) enqueue(t *transfer, first, count int) {
 			}
 			t.queued[seq] = true
 			t.queue = append(t.queue, seq)
-			if spare, ok := spareFor(seq, t.seal.total); ok && seq >= t.fresh && t.class == Client {
+			if spare, ok := spareFor(seq, t.seal.total); ok && seq >= t.fresh && t.spares {
 				t.queue = append(t.queue, spare)
 			}
 		}

@@ -298,7 +298,7 @@ func (s *Stream) receive(p piece, now time.Time) {
 	if p.seq >= len(s.pieces) {
 		p.seq, ok = rebuild(payload, p.seq-len(s.pieces), s.pieces, s.window.have)
 	}
-	if !ok || !s.window.arrived(p.seq, now.Sub(s.pulled) < s.session.rtt*3/4) {
+	if !ok || !s.filled(p.seq, payload) || !s.window.arrived(p.seq, now.Sub(s.pulled) < s.session.rtt*3/4) {
 		return
 	}
 	s.pieces[p.seq] = payload
@@ -317,6 +317,12 @@ func (s *Stream) receive(p piece, now time.Time) {
 			s.signal()
 		}
 	}
+}
+
+// filled reports whether a piece is full, as all but the last must be. Otherwise
+// a peer could seem to make progress at no cost.
+func (s *Stream) filled(seq int, payload []byte) bool {
+	return seq == len(s.pieces)-1 || len(payload) == dataPayload || s.intro && len(payload) == introPayload
 }
 
 // authenticate opens a piece, and learns the peer's key and token from an intro.

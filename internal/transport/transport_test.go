@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,6 +132,34 @@ func TestUnprovedAddressGetsAtMostThreeTimesItsBytes(t *testing.T) {
 					t.Errorf("reply of %d, expecting %d: %d bytes in, %d out", size, expect, in, out)
 				}
 			}
+		}
+	})
+}
+
+// Whoever sees a call go by can repeat its ask, in the caller's name.
+func TestRepeatedAsksDoNotReplayAReplyForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(netsim.LAN(), 1)
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
+		conn, _ := n.Listen(clientAddr, netsim.Peer)
+		var ask atomic.Pointer[[]byte]
+		client := transport.New(tapped{conn, func(b []byte) []byte {
+			if b[0] != 0x11 {
+				return nil // the peer never hears that the call is done
+			}
+			ask.Store(&b)
+			return b
+		}}, transport.Config{})
+		defer client.Close()
+		fetchAndCompare(t, client, transport.Contact{ID: server.ID(), Addr: serverAddr}, 10_000)
+		forged := bytes.Clone(*ask.Load())
+		clear(forged[41:49]) // it needs no token
+		for range 2000 {
+			_, _ = conn.WriteToUDPAddrPort(forged, serverAddr)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if stats := server.Stats(); stats.Sent > 3*stats.Received+250*transport.MaxDatagram {
+			t.Errorf("%d bytes in, %d out", stats.Received, stats.Sent)
 		}
 	})
 }
@@ -311,7 +340,6 @@ func BenchmarkLoopback(b *testing.B) {
 func TestBacklogDoesNotTalkTheLinkDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, client, to := pair(t, link(100, netsim.Path{Delay: 5 * time.Millisecond}), serveContent)
-		speeds := make(chan int, 30)
 		var wg sync.WaitGroup
 		for range 3 {
 			wg.Go(func() {
@@ -319,18 +347,11 @@ func TestBacklogDoesNotTalkTheLinkDown(t *testing.T) {
 					if _, err := client.Call(t.Context(), to, sized(1<<20)); err != nil {
 						t.Error(err)
 					}
-					speed, _ := server.Load()
-					speeds <- speed
 				}
 			})
 		}
 		wg.Wait()
-		// The estimate is a sawtooth, so its mean over the second half counts.
-		speed := 0
-		for i := range 30 {
-			speed += <-speeds * (i / 15) / 15
-		}
-		if speed < 80e6/8 {
+		if speed, _ := server.Load(); speed < 80e6/8 {
 			t.Errorf("a 100 Mbit/s link is taken for %d Mbit/s", speed*8/1e6)
 		}
 	})

@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A deafConn sends nowhere, and receives nothing until it is closed.
+type deafConn struct {
+	Conn
+	closed chan struct{}
+}
+
+func (c deafConn) ReadFromUDPAddrPort([]byte) (int, netip.AddrPort, error) {
+	<-c.closed
+	return 0, netip.AddrPort{}, net.ErrClosed
+}
+
+func (deafConn) WriteToUDPAddrPort(b []byte, _ netip.AddrPort) (int, error) { return len(b), nil }
+
+func (c deafConn) Close() error {
+	close(c.closed)
+	return nil
+}
+
+// FuzzSealedPieces plays a peer that owns its key and keeps no other rule. Each
+// four bytes of the script are one piece: flags, sequence, total and length.
+func FuzzSealedPieces(f *testing.F) {
+	const intro, newSalt, pause, full = 1, 2, 4, 255
+	f.Add([]byte{intro, 0, 1, 9})
+	f.Add([]byte{intro, 0, 0, 0, newSalt, 0, 3, full, newSalt, 3, 3, full, newSalt | pause, 2, 3, 7})
+	f.Add([]byte{intro, 0, 0, 0, newSalt, 0, 200, 0, newSalt, 1, 200, 0})
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	public := PublicKey(key.Public().(ed25519.PublicKey))
+	f.Fuzz(func(t *testing.T, script []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			e := New(deafConn{closed: make(chan struct{})}, Config{})
+			defer e.Close()
+			shared, err := agree(exchangeKey(key), e.caller[:], public)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := e.Open(t.Context(), Contact{ID: public.ID()}, Ask{})
+			read := make(chan Reply)
+			go func() {
+				reply, _ := s.Finish()
+				read <- reply
+			}()
+			for ; len(script) >= 4; script = script[4:] {
+				flags, seq, length := script[0], int(script[1]), int(script[3])
+				seal := sealer{call: s.id, salt: uint64(flags & newSalt), total: int(script[2])}
+				seal.aead = shared.replyCipher(s.id, seal.salt, sha256.Sum256(nil))
+				if flags&intro != 0 {
+					e.dispatch(seal.intro(seq, public, 1, make([]byte, length*introPayload/full)), s.to.Addr)
+				} else {
+					e.dispatch(seal.data(make([]byte, MaxDatagram), seq, make([]byte, length*dataPayload/full)), s.to.Addr)
+				}
+				if synctest.Wait(); flags&pause != 0 {
+					time.Sleep(time.Second)
+				}
+			}
+			reply := <-read
+			// Whoever judges a reply by its progress must be able to count on that.
+			if s.window != nil && s.flow.Received < (len(s.pieces)-s.window.missing-1)*introPayload {
+				t.Errorf("%d pieces were taken, with %d bytes in all", len(s.pieces)-s.window.missing, s.flow.Received)
+			}
+			if len(reply.Body) > s.flow.Total {
+				t.Errorf("a reply of %d bytes was announced as %d", len(reply.Body), s.flow.Total)
+			}
+		})
+	})
+}
