@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -64,6 +65,8 @@ func (r *run) deliver(d delivery) error {
 			r.forgetBlobs()
 		case IsLie(err):
 			r.caught(d.from, err)
+		case errors.Is(err, history.ErrBeyondPin) && r.want.Key.Kind == item.Locator:
+			r.passOver(d.from, err)
 		default:
 			return err
 		}
@@ -100,7 +103,9 @@ func (r *run) check(d delivery) error {
 
 func (r *run) checkHead(d delivery, head item.Part) error {
 	header, anchor, err := r.anchor.Verify(d.proof)
-	if err != nil {
+	if errors.Is(err, history.ErrBeyondPin) && r.exists() {
+		return fmt.Errorf("%w: the proof is of a block past the pin", history.ErrInvalid)
+	} else if err != nil {
 		return err
 	}
 	if err := r.f.Advance(anchor); err != nil {

@@ -112,6 +112,9 @@ type Want struct {
 	Parts int
 	// Upkeep marks a read that serves no client: see wire.Read.
 	Upkeep bool
+	// Optional marks a read that is not worth a wide search. It asks only the
+	// likely holders, and gives up as soon as none of them offers the item.
+	Optional bool
 }
 
 // A Result is the verified first parts of an item.

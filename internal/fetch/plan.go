@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -201,6 +202,11 @@ func (r *run) slowest(now time.Time, slack time.Duration) (last *transfer, o out
 		}
 		view := judge(t.holder, t.asked, now.Sub(t.started), t.stream.Progress(), now, slack)
 		wanted := share(t.holder, t.asked, t.wanted.to)
+		// Bytes that keep coming after the parts should have ended are no progress.
+		if view.received > 0 && view.left(wanted) == 0 {
+			t.overdue = cmp.Or(t.overdue, now)
+			view.delay = max(view.delay, now.Sub(t.overdue))
+		}
 		// A holder that claims a huge reply must not make the link look full.
 		left += min(view.left(wanted), t.holder.size(t.wanted))
 		if f := view.until(wanted); last == nil || f > finish {

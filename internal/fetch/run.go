@@ -52,6 +52,7 @@ type run struct {
 	liars     map[netip.AddrPort]bool
 	offered   map[netip.AddrPort]bool // said that they hold the item
 	failure   error                   // the latest
+	pastPin   error                   // set once a peer's proof has rested on a checkpoint that cannot be checked
 }
 
 func newRun(ctx context.Context, f *Fetcher, want Want) *run {
@@ -70,6 +71,11 @@ func newRun(ctx context.Context, f *Fetcher, want Want) *run {
 		r.have = f.blobs.best(haveLength)
 	}
 	return r
+}
+
+// exists reports whether the item is known to exist: a block that the checkpoint covers does.
+func (r *run) exists() bool {
+	return r.want.Key.Kind == item.Bundle && r.want.Key.Block() < r.anchor.Size()
 }
 
 // post has the loop call event, unless the run is over.
@@ -193,6 +199,9 @@ func (r *run) probed(reply transport.Reply, q wire.Read, have []item.Blob) error
 	r.found(reply.From)
 	r.firstByte(time.Now())
 	r.timing.Bytes += len(reply.Body)
+	if r.search != nil {
+		r.search.heard(reply.From, wire.Answer{Status: wire.StatusParts})
+	}
 	var fatal error
 	// Reading from memory cannot fail.
 	_ = readParts(bufio.NewReaderSize(bytes.NewReader(reply.Body[1:]), 16), reply.From, q, have, func(d delivery) {
@@ -200,9 +209,6 @@ func (r *run) probed(reply transport.Reply, q wire.Read, have []item.Blob) error
 			fatal = r.deliver(d)
 		}
 	})
-	if r.search != nil {
-		r.search.heard(reply.From, wire.Answer{Status: wire.StatusParts})
-	}
 	return fatal
 }
 
@@ -261,6 +267,18 @@ func (r *run) caught(liar transport.Contact, why error) {
 	r.liars[liar.Addr], r.offered[liar.Addr] = true, true
 	r.discard(func(d delivery) bool { return d.from.Addr == liar.Addr })
 	r.dropHolder(liar.Addr)
+}
+
+// passOver takes a peer whose proof cannot be checked for one that lacks the
+// item. Anyone can make such a proof, so it must not end the fetch.
+func (r *run) passOver(peer transport.Contact, why error) {
+	r.failure, r.pastPin = why, why
+	delete(r.offered, peer.Addr)
+	r.discard(func(d delivery) bool { return d.from.Addr == peer.Addr })
+	r.dropHolder(peer.Addr)
+	if r.search != nil {
+		r.search.mark(peer, lacks)
+	}
 }
 
 // forgetBlobs has the rest of the item sent with all of its blobs.

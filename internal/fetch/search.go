@@ -76,7 +76,15 @@ func newSearch(r *run) *search {
 	return s
 }
 
-func (s *search) width() int { return firstWidth << min(s.round, widenings) }
+// doublings returns how often the search has widened.
+func (s *search) doublings() int {
+	if s.r.want.Optional {
+		return 0
+	}
+	return min(s.round, widenings)
+}
+
+func (s *search) width() int { return firstWidth << s.doublings() }
 
 func (s *search) ask(c transport.Contact) {
 	if s.asked[c.Addr] == nil && s.budget > 0 && c.ID != s.r.f.cfg.Endpoint.ID() && s.r.probe(c) {
@@ -95,7 +103,7 @@ func (s *search) askNearest(contacts []transport.Contact) {
 		if len(hosts) == s.width() || s.outranked(c) {
 			break
 		}
-		if hosts[host] < perHost<<min(s.round, widenings) && !s.r.f.Banned(c) {
+		if hosts[host] < perHost<<s.doublings() && !s.r.f.Banned(c) {
 			hosts[host]++
 			chosen = append(chosen, c)
 		}
@@ -124,11 +132,11 @@ func (s *search) startRound(now time.Time) {
 		}
 	}
 	s.askNearest(f.table.Nearest(s.point, 2*s.width()))
-	guides := f.guides.pick(guidesAsked << min(s.round, 2))
+	guides := f.guides.pick(guidesAsked << min(s.doublings(), 2))
 	for _, c := range guides {
 		s.ask(c)
 	}
-	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.round == widenings {
+	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.round == widenings && !s.r.want.Optional {
 		s.bootstrap()
 	}
 	if s.round > 0 {
@@ -198,12 +206,16 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 }
 
 func (s *search) failed(peer transport.Contact, err error) {
-	c := s.asked[peer.Addr]
-	if c == nil {
-		return
+	if errors.Is(err, transport.ErrBusy) {
+		s.mark(peer, later)
+	} else {
+		s.mark(peer, silent)
 	}
-	if c.standing = silent; errors.Is(err, transport.ErrBusy) {
-		c.standing = later
+}
+
+func (s *search) mark(peer transport.Contact, as standing) {
+	if c := s.asked[peer.Addr]; c != nil {
+		c.standing = as
 	}
 }
 
@@ -221,7 +233,7 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 		return roundTime / 4, nil
 	case age < limit:
 		return limit - age, nil
-	case s.round >= widenings && s.absent():
+	case s.round >= widenings && s.absent(), s.r.want.Optional && s.unpromised():
 		return 0, s.verdict()
 	}
 	s.round++
@@ -254,23 +266,21 @@ func (s *search) denied() bool {
 	return 2*denials > len(nearest)
 }
 
-// exists reports whether the item is known to exist: a block that the checkpoint covers does.
-func (s *search) exists() bool {
-	key := s.r.want.Key
-	return key.Kind == item.Bundle && key.Block() < s.r.anchor.Size()
-}
+// unpromised reports whether no peer, liars apart, has said that it holds the item or may.
+func (s *search) unpromised() bool { return len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 }
 
 // absent reports whether to give up before the deadline.
 func (s *search) absent() bool {
-	return !s.exists() && len(s.r.offered) == len(s.r.liars) && s.count(later) == 0 && s.denied() &&
-		time.Since(s.r.start) >= patientHops*s.slowest
+	return !s.r.exists() && s.unpromised() && s.denied() && time.Since(s.r.start) >= patientHops*s.slowest
 }
 
 func (s *search) verdict() error {
 	liars := len(s.r.liars)
 	switch {
 	case liars < len(s.r.offered):
-	case s.denied() && (liars == 0 || !s.exists()):
+	case s.r.pastPin != nil:
+		return s.r.pastPin
+	case s.denied() && (liars == 0 || !s.r.exists()):
 		return ErrNotFound // a liar's offer is no sign that there is anything to offer
 	case liars > 0:
 		return fmt.Errorf("%w: %d sent an %w", ErrUnavailable, liars, item.ErrInvalid)

@@ -31,6 +31,8 @@ type transfer struct {
 	started time.Time
 	asked   span // what the request named
 	wanted  span // what is still expected of it
+	// overdue is when, by its holder's account, the wanted parts had all come; or zero.
+	overdue time.Time
 	// spare is set once others have taken over all of its parts. It runs on, in case it wins.
 	spare bool
 	// insured is set once a spare has been started beside it.

@@ -34,7 +34,8 @@ type listCheck struct {
 }
 
 func (listVerifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
-	if key != item.BundleKey(header.Number()) || sha256.Sum256(head.Data) != header.Hash() || len(head.Blobs) > 0 {
+	named := key == item.BundleKey(header.Number()) || key == item.LocatorKey(header.Hash())
+	if !named || sha256.Sum256(head.Data) != header.Hash() || len(head.Blobs) > 0 {
 		return nil, item.ErrInvalid
 	}
 	return &listCheck{head: head.Data}, nil

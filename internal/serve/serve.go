@@ -154,10 +154,11 @@ func (s *Server) record(q wire.Read, asker netip.Addr) *item.Record {
 // fillTimeout bounds the fetch of a copy for the cache.
 const fillTimeout = 4 * time.Second
 
+// fill asks few peers, since each would count its probe as demand, and search in turn.
 func (s *Server) fill(key item.Key) {
 	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
 	defer cancel()
-	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: key})
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: key, Optional: true})
 	if err == nil {
 		it := item.Item{Key: key, Block: result.Header.Number(), Parts: result.Parts}
 		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), keepWhileAsked)
