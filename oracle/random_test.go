@@ -42,7 +42,7 @@ func compareRandom(t *testing.T, seed uint64, seen map[string]int) {
 
 func TestRandomPrograms(t *testing.T) {
 	seen := map[string]int{}
-	for seed := range uint64(400) {
+	for seed := range uint64(500) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { compareRandom(t, seed, seen) })
 	}
 	all := fmt.Sprint(seen)

@@ -186,3 +186,15 @@ func TestBytes(t *testing.T) {
 		}
 	}
 }
+
+func FuzzBytes(f *testing.F) {
+	for _, text := range []string{"5 GB", "1.5tib", ".5k", "4611686018427387903", "-1"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var size disk.Bytes
+		if size.UnmarshalText([]byte(text)) == nil && (size < 0 || size.String() == "") {
+			t.Errorf("%q reads as %d", text, size)
+		}
+	})
+}
