@@ -99,7 +99,7 @@ func (h history) resources() Verdict {
 			v.breach(e, "the folder held %d bytes of %d", u.Folder, peer.Capacity)
 		}
 		if u.Resident > memoryLimit {
-			v.breach(e, "the peer had %d MB resident", u.Resident/1e6)
+			v.breach(e, "the peer had %.1f MB resident at %s", float64(u.Resident)/1e6, u.ResidentAt.UTC().Format(time.TimeOnly))
 		}
 	})
 	v.Figures = fmt.Sprintf("at most %.0f%% of a capacity, and %d MB resident", 100*fullest, resident/1e6)

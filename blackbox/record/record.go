@@ -88,8 +88,9 @@ type Liar struct {
 
 // Usage is the most that a host's peer was seen to take.
 type Usage struct {
-	Folder   int64 `json:"folder"`
-	Resident int64 `json:"resident"`
+	Folder     int64     `json:"folder"`
+	Resident   int64     `json:"resident"`
+	ResidentAt time.Time `json:"resident_at"`
 }
 
 // A Probe is one documented behaviour that was tried. It has a problem if it did not hold.

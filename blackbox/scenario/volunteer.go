@@ -113,7 +113,9 @@ func (v *volunteer) measure() {
 	if size := machine.FolderSize(v.data()); size > v.usage.Folder {
 		v.usage.Folder = max(v.usage.Folder, min(size, machine.FolderSize(v.data())))
 	}
-	v.usage.Resident = max(v.usage.Resident, machine.PeakResident(v.peer.PID()))
+	if resident := machine.PeakResident(v.peer.PID()); resident > v.usage.Resident {
+		v.usage.Resident, v.usage.ResidentAt = resident, time.Now()
+	}
 }
 
 func (v *volunteer) weather(ctx context.Context) error {
