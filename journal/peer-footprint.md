@@ -51,3 +51,11 @@ from 42 to 40 MB for the median peer, and from 49 to 48 for the worst. It is kep
 Loading is mostly verification. `devnet --once` took 167 s of CPU for 1,000 blocks on the loaded machine: 117 s in
 peers, of which 44 s was replay and 18 s the store; 25 s in the archive; 12 s in the bridge. Held to two of that
 machine's hyperthreads, 200 blocks took 40 s and 300 took 54 s, and 1,000 were under half done at 110 s.
+
+## Repair sets the peak
+
+With all of that, the workload `long/kill-holders` (48 real peers, 3,000 blocks, `wan`) still had a peer at 80 MB. Cut
+to 2,000 blocks, and with heap profiling on, it gave 71 MB. In the five worst peers, replies to repair pulls were 69% of a
+live heap of 24 to 31 MB. The sender's bound of 16 MB counted each reply's length, but such a reply is built by
+doubling. The bound now counts capacity, and is 12 MB. The same 2,000 blocks, without profiling, then peaked at 59 MB, with
+the median peer at 45. That is one run, and little margin. These processes also carry the lab's link shaping.
