@@ -26,6 +26,7 @@ var (
 	seed  = flag.Uint64("seed", 1, "seeds the wan model and every random choice")
 	out   = flag.String("out", "results", "the folder for samples")
 	plot  = flag.String("plot", "../../docs/latency.svg", "where the plot goes")
+	large = flag.Int("large", 2000, "with more peers, the stock side takes the real clock and a quiet machine, and Tracewell's tables start converged too")
 	sides = flag.String("sides", "tracewell,stock", "the sides to run now; earlier samples stand in for the rest")
 
 	blocks   = flag.Uint64("blocks", 500, "tracewell: blocks stored")
@@ -33,8 +34,7 @@ var (
 	rate     = flag.Float64("rate", 400, "tracewell: requests a second")
 	duration = flag.Duration("duration", 30*time.Second, "tracewell: how long requests are sent")
 
-	traces         = flag.Int("traces", 1000, "stock: traces, each by a new client")
-	simulatedPeers = flag.Int("simulated-peers", 2000, "stock: the most peers for a simulated clock; more take the real one, and a quiet machine")
+	traces = flag.Int("traces", 1000, "stock: traces, each by a new client")
 )
 
 // sideVariable names the side that a child process runs. Each has a process of
@@ -49,7 +49,7 @@ func main() {
 	case tracewellSide:
 		simkit.Main(func(t *testing.T) { simkit.Simulate(t, runTracewell).save() })
 	case stockSide:
-		if *peers > *simulatedPeers {
+		if *peers > *large {
 			runStock(false)
 		}
 		simkit.Main(func(t *testing.T) { simkit.Simulate(t, func() (any, error) { runStock(true); return nil, nil }) })

@@ -12,9 +12,13 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/generate"
+	labnode "github.com/larchain/tracewell/internal/lab/node"
+	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
@@ -35,8 +39,30 @@ func scenario() workload.Scenario {
 	return s
 }
 
-// runTracewell runs the lab's simulation, with no short cut: peers join from
-// the root file, a bridge stores the blocks, and every answer is checked.
+// A converged world starts the first peers with each other in their tables.
+// Those that churn brings in join from the root file.
+type converged struct {
+	world.World
+	everyone []transport.Contact
+}
+
+func converge(place world.World, p *plan.Plan) converged {
+	c := converged{World: place}
+	for i, peer := range p.Cast[:p.Peers] {
+		c.everyone = append(c.everyone, labnode.Spec{Peer: peer, Key: p.Key(i)}.Contact())
+	}
+	routing.SortByDistance(c.everyone, 0)
+	return c
+}
+
+func (c converged) Start(spec labnode.Spec) (world.Peer, error) {
+	if spec.Index < len(c.everyone) {
+		spec.Known = c.everyone
+	}
+	return c.World.Start(spec)
+}
+
+// runTracewell runs the lab's simulation: a bridge stores the blocks, and every answer is checked.
 func runTracewell() (samples, error) {
 	w, err := generate.Workload(scenario(), generate.Traffic{Variant: generate.Reference, Clients: *clients, Rate: *rate, Duration: *duration})
 	if err != nil {
@@ -47,17 +73,21 @@ func runTracewell() (samples, error) {
 		return samples{}, err
 	}
 	log.Printf("the lab's history and report go in %s", dir)
-	place := world.NewSim(*seed, time.Millisecond, slog.New(slog.DiscardHandler))
+	var place world.World = world.NewSim(*seed, time.Millisecond, slog.New(slog.DiscardHandler))
+	tables := "peers join from the root file"
+	if *peers > *large {
+		place, tables = converge(place, plan.Make(w)), "peers' tables start converged"
+	}
 	report, err := lab.Run(context.Background(), w, place, dir, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if err != nil {
 		return samples{}, err
 	}
 	report.Summarize(os.Stderr)
 	s := samples{Side: tracewellSide, Peers: *peers, Seed: *seed, Method: fmt.Sprintf(
-		"the product on a simulated clock, where CPU is free; peers join and blocks are stored by the real paths; "+
+		"the product on a simulated clock, where CPU is free; %s; a bridge stores "+
 			"%d blocks, code included; %d clients that start from the root file, %v requests/s for %v; "+
 			"%v%% dishonest, %v%% churn an hour; %d answers checked, %d wrong, %d promises broken",
-		*blocks, *clients, *rate, *duration, 100*dishonestShare, 100*churnPerHour, report.Checked, report.Wrong, len(report.Broken))}
+		tables, *blocks, *clients, *rate, *duration, 100*dishonestShare, 100*churnPerHour, report.Checked, report.Wrong, len(report.Broken))}
 	return s, s.readHistory(filepath.Join(dir, lab.HistoryFile))
 }
 

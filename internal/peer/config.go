@@ -28,6 +28,8 @@ type Config struct {
 
 	// Key is the peer's identity. If nil, it is [Identity] of FS.
 	Key ed25519.PrivateKey
+	// Known is hints of other peers, with which the table starts.
+	Known []transport.Contact
 	// Advertise is where others reach the peer, if not where its packets come from.
 	Advertise netip.AddrPort
 	// UploadLimit and DownloadLimit cap traffic, in bytes a second. Zero is no cap.

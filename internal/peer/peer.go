@@ -91,6 +91,7 @@ func (p *Peer) open(cfg *Config) error {
 	p.folder = quota
 	p.log = historydisk.Open(cfg.Root, quota)
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
+	p.table.Merge(wire.Slice{}, cfg.Known)
 	return nil
 }
 

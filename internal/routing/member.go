@@ -50,7 +50,7 @@ type Member struct {
 	pinging  map[transport.Contact]bool                // queued or in flight
 	silent   *recent.Map[transport.Contact, time.Time] // failed a ping, and when
 	lost     []transport.Contact                       // answered once and then failed, oldest first
-	news     int                                       // peers that came to life since the last round
+	news     int                                       // unknown peers that answered since the last round
 	reached  time.Time
 }
 
@@ -233,9 +233,11 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 		return
 	}
 	m.live[n.ID] = &live{n, now}
-	m.table.Add(n.Contact)
+	if !m.table.Has(n.Contact) {
+		m.table.Add(n.Contact)
+		m.news++
+	}
 	m.silent.Delete(n.Contact)
-	m.news++
 	signal(m.changed)
 	if i := slices.Index(m.lost, n.Contact); i >= 0 {
 		m.lost = slices.Delete(m.lost, i, i+1)

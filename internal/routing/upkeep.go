@@ -128,9 +128,9 @@ func (m *Member) due() []transport.Contact {
 // changes much, as at the start or after a partition, it copies all of it in
 // quick rounds. Otherwise it takes a few slices in each round.
 func (m *Member) explore(ctx context.Context, c Caller) {
-	var lookedUp time.Time
+	lookedUp := time.Now()
 	cursor, wait := rand.Uint64(), firstRound
-	for unsettled := true; ; {
+	for unsettled := m.table.Len() < largeTable; ; {
 		before := m.table.Len()
 		if unsettled || time.Since(lookedUp) > lookupEvery {
 			m.lookUpSelf(ctx, c)

@@ -143,22 +143,21 @@ func (e *Endpoint) Open(ctx context.Context, to transport.Contact, ask transport
 		return e.Endpoint.Open(ctx, to, ask)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	s, offset := newStream(to, cancel), 0
+	s, offset, headRead := newStream(to, cancel), 0, make(chan bool, 1)
 	if e.mode == Head {
 		offset = headSize
-	}
-	rest := sync.OnceValues(func() (io.Reader, error) { return e.request(ctx, to, ask.Body, offset) })
-	e.tasks.Go(func() {
-		if e.mode == Head {
-			e.tasks.Go(func() { _, _ = rest() }) // its outcome is read below
+		e.tasks.Go(func() {
 			head := e.Endpoint.Open(ctx, to, transport.Ask{Body: append([]byte{typeHead}, ask.Body...)})
 			defer head.Close()
-			if !s.take(head, nil, false) {
-				return
-			}
+			headRead <- s.take(head, nil, false)
+		})
+	} else {
+		headRead <- true
+	}
+	e.tasks.Go(func() {
+		if rest, err := e.request(ctx, to, ask.Body, offset); <-headRead {
+			s.take(rest, err, true)
 		}
-		r, err := rest()
-		s.take(r, err, true)
 	})
 	return s
 }

@@ -29,6 +29,8 @@ type Spec struct {
 	Index int
 	Key   ed25519.PrivateKey
 	Root  []byte // the root file
+	// Known fills its table at the start, which spares a large simulation the join.
+	Known []transport.Contact `json:",omitempty"`
 	Conduct
 }
 
@@ -83,7 +85,7 @@ func Start(spec Spec, conn transport.Conn, fs disk.FS, log *slog.Logger) (*Node,
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{}, Key: spec.Key, Logger: log,
+		Verifier: bundle.Verifier{}, Key: spec.Key, Known: spec.Known, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,
