@@ -128,7 +128,9 @@ func (t *trial) forkedRoot(ctx context.Context) {
 	if !t.ready(err) || !t.ready(drive.Await(ctx, time.Minute, func() error { return fork.Do(ctx, drive.NewCall("eth_chainId"), new(any)) })) {
 		return
 	}
-	t.fails(ctx, "trace --root fork.json --timeout 3s 5", 3, "refused")
+	t.fails(ctx, "trace --root fork.json --timeout 5s --state mixed 5", 3, "refused")
+	r := t.run(ctx, "trace --root ROOT --timeout 5s --state mixed 5")
+	t.expect("a root file of another history gets no peer banned for the right one", r.Code == 0, r)
 	t.fails(ctx, "trace --root fork.json --timeout 3s --state fork-state "+fmt.Sprint(blocks), 3, "conflicting_checkpoints")
 	t.run(ctx, "trace --root ROOT --evidence pinned.evidence 5")
 	t.fails(ctx, "verify --root fork.json pinned.evidence", 3, "conflicting_checkpoints")
