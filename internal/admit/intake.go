@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -211,10 +212,8 @@ func whileBusy(ctx context.Context, patience time.Duration, call func() error) e
 		if err := call(); !errors.Is(err, transport.ErrBusy) || time.Now().After(giveUp) {
 			return err
 		}
-		select {
-		case <-time.After(pause + rand.N(pause)):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := beat.Sleep(ctx, pause+rand.N(pause)); err != nil {
+			return err
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package beat puts upkeep timers on a common beat.
+// Package beat helps loops to wait, and puts upkeep timers on a common beat.
 //
 // A peer's timers that fall close together then cost one wake-up. In a
 // simulation, where each distinct instant runs alone, peers share instants

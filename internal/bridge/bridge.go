@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/history/historydisk"
@@ -198,7 +199,7 @@ func (b *Bridge) followSource(ctx context.Context) error {
 			recorded = final
 			b.journal.record(ctx, entry{final: final})
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := beat.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 		if err := b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
@@ -217,7 +218,7 @@ func (b *Bridge) followPeers(ctx context.Context) error {
 		if b.table.Len() < item.Copies {
 			pause = time.Second
 		}
-		if err := sleep(ctx, pause); err != nil {
+		if err := beat.Sleep(ctx, pause); err != nil {
 			return err
 		}
 		b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)

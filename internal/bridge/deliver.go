@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -46,7 +47,7 @@ func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.
 	for try := 1; ; try++ {
 		d.Result, d.err = b.sender.Offer(offering, b.endpoint, to, batch)
 		busy := errors.Is(d.err, admit.ErrBusy) || errors.Is(d.err, transport.ErrBusy)
-		if !busy || try == busyTries || sleep(offering, busyPause<<try/2+rand.N(busyPause)) != nil {
+		if !busy || try == busyTries || beat.Sleep(offering, busyPause<<try/2+rand.N(busyPause)) != nil {
 			break
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/census"
 	"github.com/larchain/tracewell/internal/item"
 )
@@ -31,7 +32,7 @@ func (b *Bridge) republish(ctx context.Context) error {
 	)
 	for {
 		expected = max(expected, b.table.Len())
-		if err := sleep(ctx, censusEvery+time.Duration(expected)*censusPerPeer); err != nil {
+		if err := beat.Sleep(ctx, censusEvery+time.Duration(expected)*censusPerPeer); err != nil {
 			return err
 		}
 		settled := b.Progress().Settled

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 )
 
@@ -39,18 +40,9 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 			return fmt.Errorf("cannot %s: %w", what, err)
 		}
 		b.warner.warn("waiting for the source", "to", what, "err", err)
-		if err := sleep(ctx, pause); err != nil {
+		if err := beat.Sleep(ctx, pause); err != nil {
 			return err
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

@@ -85,14 +85,7 @@ func (s *Syncer) Hint(from transport.Contact, size uint64) {
 	// One hint an address, and the oldest makes way, so no few nodes can crowd out the rest.
 	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.from.Addr.Addr() == from.Addr.Addr() })
 	s.hints = append(s.hints[max(len(s.hints)+1-maxHints, 0):], hint{from, size})
-	s.signal()
-}
-
-func (s *Syncer) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	beat.Signal(s.wake)
 }
 
 // nextHint takes a hint that is still news, at random.
@@ -145,7 +138,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 		case <-s.wake:
 			if h, ok := s.nextHint(); ok {
 				start(h)
-				s.signal()
+				beat.Signal(s.wake)
 			}
 		case <-poll.C:
 			s.save()
@@ -199,9 +192,8 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 			}
 			partner = transport.Contact{}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(announceGap):
+		if beat.Sleep(ctx, announceGap) != nil {
+			return
 		}
 		select {
 		case <-ctx.Done():

@@ -50,7 +50,7 @@ func FuzzRequests(f *testing.F) {
 			target := n.Nodes[0]
 			before := target.Peer.Stats().Store
 			for r := codec.NewReader(script); r.Len() > 0; {
-				_, _ = stranger.Call(t.Context(), target.Contact, r.Bytes())
+				_, _ = stranger.Do(t.Context(), target.Contact, transport.Ask{Body: r.Bytes()})
 			}
 			time.Sleep(time.Second)
 			if after := target.Peer.Stats().Store; after.Bundles != before.Bundles || after.Locators != before.Locators {

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
 )
 
@@ -75,7 +76,7 @@ func Request(ctx context.Context, dir string, report func(left int)) error {
 		case !held:
 			return ErrNotRunning
 		}
-		if err := sleep(ctx, busyPoll); err != nil {
+		if err := beat.Sleep(ctx, busyPoll); err != nil {
 			return err
 		}
 	}
@@ -88,7 +89,7 @@ func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error
 		if _, err := fsys.Size(File); err == nil {
 			break
 		}
-		if err := sleep(ctx, idlePoll); err != nil {
+		if err := beat.Sleep(ctx, idlePoll); err != nil {
 			return err
 		}
 	}
@@ -107,14 +108,5 @@ func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error
 			return disk.Replace(fsys, File, fmt.Appendln(nil, done))
 		case <-time.After(busyPoll):
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

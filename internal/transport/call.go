@@ -43,13 +43,8 @@ type Reply struct {
 	Body []byte
 }
 
-// Call sends a request and waits for the whole reply. A peer can keep a call
+// Do sends a request and waits for the whole reply. A peer can keep a call
 // waiting for as long as ctx lasts.
-func (e *Endpoint) Call(ctx context.Context, to Contact, request []byte) (Reply, error) {
-	return e.Do(ctx, to, Ask{Body: request})
-}
-
-// Do is Call with more said about the reply.
 func (e *Endpoint) Do(ctx context.Context, to Contact, ask Ask) (Reply, error) {
 	return e.Open(ctx, to, ask).Finish()
 }

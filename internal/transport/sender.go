@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/codec"
 )
 
@@ -208,10 +209,7 @@ func (s *sender) schedule(t *transfer, wasIdle bool) {
 	if wasIdle || due.After(t.due) {
 		t.due = due
 	}
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	beat.Signal(s.wake)
 }
 
 // next takes up to len(seqs) pieces from the transfer that is due first, and

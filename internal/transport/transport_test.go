@@ -223,7 +223,7 @@ func TestSlowHandlerKeepsItsCallerAndOverloadIsRefused(t *testing.T) {
 		errs := make([]error, 200)
 		var wg sync.WaitGroup
 		for i := range errs {
-			wg.Go(func() { _, errs[i] = client.Call(t.Context(), to, sized(1)) })
+			wg.Go(func() { _, errs[i] = client.Do(t.Context(), to, transport.Ask{Body: sized(1)}) })
 		}
 		wg.Wait()
 		count := map[error]int{}
@@ -265,7 +265,7 @@ func TestCancelledCallsLeaveNothing(t *testing.T) {
 		before := runtime.NumGoroutine()
 		for i := range 1000 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%5)*time.Millisecond)
-			_, _ = client.Call(ctx, to, sized(100_000))
+			_, _ = client.Do(ctx, to, transport.Ask{Body: sized(100_000)})
 			cancel()
 		}
 		time.Sleep(10 * time.Second)
@@ -304,7 +304,7 @@ func FuzzDatagram(f *testing.F) {
 			defer client.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			if reply, err := client.Call(ctx, transport.Contact{ID: server.ID(), Addr: serverAddr}, nil); err == nil && !bytes.Equal(reply.Body, content(5000)) {
+			if reply, err := client.Do(ctx, transport.Contact{ID: server.ID(), Addr: serverAddr}, transport.Ask{}); err == nil && !bytes.Equal(reply.Body, content(5000)) {
 				t.Error("a forged datagram changed the reply")
 			}
 		})
@@ -329,7 +329,7 @@ func BenchmarkLoopback(b *testing.B) {
 			client, _ := open(transport.Config{})
 			b.SetBytes(int64(size))
 			for b.Loop() {
-				if _, err := client.Call(b.Context(), transport.Contact{Addr: addr}, nil); err != nil {
+				if _, err := client.Do(b.Context(), transport.Contact{Addr: addr}, transport.Ask{}); err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -344,7 +344,7 @@ func TestBacklogDoesNotTalkTheLinkDown(t *testing.T) {
 		for range 3 {
 			wg.Go(func() {
 				for range 10 {
-					if _, err := client.Call(t.Context(), to, sized(1<<20)); err != nil {
+					if _, err := client.Do(t.Context(), to, transport.Ask{Body: sized(1 << 20)}); err != nil {
 						t.Error(err)
 					}
 				}
@@ -385,7 +385,7 @@ func TestStandingBacklogDoesNotOverflowTheUplink(t *testing.T) {
 			client := start(t, n, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 3, 0, byte(i)}), 1), transport.Config{}, nil)
 			wg.Go(func() {
 				for range calls {
-					if _, err := client.Call(t.Context(), transport.Contact{Addr: serverAddr}, sized(size)); err != nil {
+					if _, err := client.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size)}); err != nil {
 						t.Error(err)
 					}
 				}

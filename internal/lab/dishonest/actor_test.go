@@ -68,7 +68,7 @@ func against(t *testing.T, b workload.Behaviour, test func(t *testing.T, call fu
 		call := func(request []byte) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			reply, err := client.Call(ctx, transport.Contact{Addr: plan.BridgeAddr()}, request)
+			reply, err := client.Do(ctx, transport.Contact{Addr: plan.BridgeAddr()}, transport.Ask{Body: request})
 			return reply.Body, err
 		}
 		truthful := func(request []byte) {

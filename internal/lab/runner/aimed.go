@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
@@ -84,7 +85,7 @@ func chooseVictims(census *fleet.Census, aimed catalog.ID, serving []int, keep i
 
 // watchRepair records each rise in an item's copies, until it has them all.
 func (r *run) watchRepair(key item.Key, killed record.MS) {
-	for most, watching := -1, true; most < item.Copies && watching; watching = sleep(r.watching, poll) == nil {
+	for most, watching := -1, true; most < item.Copies && watching; watching = beat.Sleep(r.watching, poll) == nil {
 		if copies := r.fleet.Hosts(r.fleet.Holders(key, false)); copies > most {
 			most = copies
 			r.history.Add(record.Entry{Repaired: &record.Repaired{Item: key.String(), Killed: killed, Copies: copies}})

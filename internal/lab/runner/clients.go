@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -69,7 +70,7 @@ func (cs *clients) send(ctx context.Context) error {
 				continue
 			}
 			due := r.start.Add(line.At())
-			if err := sleep(ctx, time.Until(due)); err != nil {
+			if err := beat.Sleep(ctx, time.Until(due)); err != nil {
 				return err
 			}
 			u := users[line.Client]

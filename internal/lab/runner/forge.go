@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/plan"
@@ -156,5 +157,5 @@ func (r *run) forgeCheckpoint(ctx context.Context, n int, peers []transport.Cont
 	if err != nil {
 		return what, err
 	}
-	return what, errors.Join(logsync.Announce(ctx, endpoint, to, log.Size()), sleep(ctx, stay), endpoint.Close())
+	return what, errors.Join(logsync.Announce(ctx, endpoint, to, log.Size()), beat.Sleep(ctx, stay), endpoint.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/lab/record"
 )
 
@@ -36,7 +37,7 @@ func (r *run) watchFreshness(stopped <-chan struct{}) {
 		for final := r.archive.Final(); next <= final; next += stride {
 			waiting = append(waiting, next)
 		}
-		givingUp := sleep(r.watching, freshPoll) != nil
+		givingUp := beat.Sleep(r.watching, freshPoll) != nil
 		rest := waiting[:0]
 		for _, block := range waiting {
 			if givingUp || r.feed.isStored(block) {
@@ -54,7 +55,7 @@ func (r *run) watchFreshness(stopped <-chan struct{}) {
 func (r *run) timeBlock(block uint64) {
 	final, _ := r.archive.FinalAt(block)
 	fresh := record.Fresh{Block: block, Final: r.history.Time(final)}
-	for wait := time.Duration(0); !fresh.Traceable && sleep(r.watching, wait) == nil; wait = poll {
+	for wait := time.Duration(0); !fresh.Traceable && beat.Sleep(r.watching, wait) == nil; wait = poll {
 		var err error
 		if fresh.Traceable, err = r.clients.traceAsNewcomer(r.watching, block); err != nil && r.watching.Err() == nil {
 			r.log.Error("timing a new block", "block", block, "error", err)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
@@ -170,23 +171,9 @@ func (r *run) driveTraffic(ctx context.Context) error {
 // watchUsage measures the peers often enough to see a folder that swells and shrinks again.
 func (r *run) watchUsage() {
 	const shortest, measurements = 5 * time.Second, 200
-	for n := 1; sleep(r.watching, max(shortest, r.plan.End()/measurements)) == nil; n++ {
+	for n := 1; beat.Sleep(r.watching, max(shortest, r.plan.End()/measurements)) == nil; n++ {
 		if totals := r.fleet.Measure(); n%6 == 0 {
 			r.log.Info("running", "at", time.Since(r.start).Round(time.Second), "of", r.plan.End().Round(time.Second), "copies", totals.Items)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -53,7 +54,7 @@ func (r *run) awaitJoins(ctx context.Context) error {
 	want := enough * float64(len(r.fleet.Serving())) * float64(r.plan.Peers-1)
 	began := time.Now()
 	for float64(r.fleet.Measure().Known) < want && time.Since(began) < joinPatience {
-		if err := sleep(ctx, poll); err != nil {
+		if err := beat.Sleep(ctx, poll); err != nil {
 			return err
 		}
 	}
@@ -65,7 +66,7 @@ func (r *run) awaitStored(ctx context.Context) error {
 	const reportEvery = 10 * time.Second
 	var stored uint64
 	for grew, reported := time.Now(), time.Now(); stored < r.plan.Blocks; {
-		if err := sleep(ctx, poll); err != nil {
+		if err := beat.Sleep(ctx, poll); err != nil {
 			return err
 		}
 		if err := r.feed.failure(); err != nil {
@@ -103,7 +104,7 @@ func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*
 			}
 			lull = 2 * time.Since(changed)
 		}
-		if err := sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
+		if err := beat.Sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
 			return nil, err
 		}
 	}

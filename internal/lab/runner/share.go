@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
@@ -215,7 +216,7 @@ func (s *share) traffic(ctx context.Context) error {
 	}
 	s.clients.sends = s.sends(time.Since(s.start))
 	const lead = 2 * time.Second
-	if err := sleep(ctx, time.Until(s.start)-lead); err != nil {
+	if err := beat.Sleep(ctx, time.Until(s.start)-lead); err != nil {
 		return err
 	}
 	if err := s.prepareTraffic(); err != nil {

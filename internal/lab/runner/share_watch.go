@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/fleet"
@@ -31,7 +32,7 @@ const (
 func (s *share) watchPulse() {
 	var last fleet.Totals
 	var lastCPU record.MS
-	for sleep(s.watching, PulseEvery) == nil {
+	for beat.Sleep(s.watching, PulseEvery) == nil {
 		now, cpu := s.fleet.Measure(), s.world.Process().CPU
 		s.history.Add(record.Entry{Pulse: &record.Pulse{
 			Serving: len(s.fleet.Serving()), Items: now.Items, Known: now.Known,
@@ -49,7 +50,7 @@ func (s *share) watchSample() {
 		sample[i] = 1 + random.Uint64N(s.plan.Blocks)
 	}
 	last := map[int][]uint64{}
-	for wait := time.Duration(0); sleep(s.watching, wait) == nil; wait = watchEvery {
+	for wait := time.Duration(0); beat.Sleep(s.watching, wait) == nil; wait = watchEvery {
 		now := s.fleet.Served(sample)
 		for _, host := range s.Spread.Hosts[s.Machine] {
 			if before, seen := last[host]; !seen || !slices.Equal(before, now[host]) {
@@ -63,7 +64,7 @@ func (s *share) watchSample() {
 // sweep has a new client trace some blocks, stops the peers once every other
 // machine's client has had its time, and then reads their disks.
 func (s *share) sweep(ctx context.Context) error {
-	if err := sleep(ctx, time.Until(s.sweepTime())); err != nil {
+	if err := beat.Sleep(ctx, time.Until(s.sweepTime())); err != nil {
 		return err
 	}
 	s.enter(record.Sweep)
@@ -73,7 +74,7 @@ func (s *share) sweep(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := sleep(ctx, time.Until(over)); err != nil {
+	if err := beat.Sleep(ctx, time.Until(over)); err != nil {
 		return err
 	}
 	s.stopWatching()

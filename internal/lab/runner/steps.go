@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -17,7 +18,7 @@ const corruptedBytes = 16
 // takeSteps takes the plan's steps in order, each at its time or as soon as the last is done.
 func (r *run) takeSteps(ctx context.Context) error {
 	for i, s := range r.plan.Steps {
-		if err := sleep(ctx, time.Until(r.start.Add(s.At))); err != nil {
+		if err := beat.Sleep(ctx, time.Until(r.start.Add(s.At))); err != nil {
 			return err
 		}
 		if s.Event != nil {

@@ -1,0 +1,27 @@
+package beat
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for a time, or until ctx ends and then returns its error.
+func Sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// Signal wakes a loop that waits on a channel with room for one value. It never
+// blocks, and signals that come before the loop has woken count as one.
+func Signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
