@@ -66,7 +66,8 @@ func (c *Comparison) walk(ctx context.Context, s Slice, theirs Tally, v visitor)
 }
 
 // Gaps returns, in order, where the peer has items of a slice that the store
-// lacks. No gap is over [PullSize], unless it holds one block.
+// lacks. No gap is over [PullSize], unless it holds one block. After an error
+// it returns those found so far.
 func (c *Comparison) Gaps(ctx context.Context, s Slice, theirs Tally) ([]Gap, error) {
 	var gaps []Gap
 	err := c.walk(ctx, s, theirs, visitor{

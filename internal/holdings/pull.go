@@ -19,11 +19,12 @@ const (
 
 // A Pull asks for the items of one kind in a shard, in some ranges of blocks.
 // The reply is an item stream, which may stop early after twice [PullSize].
+// An empty one means that the peer has nothing to send just now.
 type Pull struct {
 	Shard item.Shard
 	Kind  item.Kind
-	// Urgent says that copies are few, so the reply should not yield to clients.
-	Urgent bool
+	// Copies is how many the asker knows of. The fewer, the higher the pull ranks.
+	Copies uint8
 	// Blocks are in order, and do not overlap.
 	Blocks []store.Range
 	// Have names blobs that need not be sent.
@@ -39,7 +40,7 @@ func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	b = append(b, byte(p.Kind), flags(p.Urgent), byte(len(p.Blocks)))
+	b = append(b, byte(p.Kind), p.Copies, byte(len(p.Blocks)))
 	var base uint64
 	for _, blocks := range p.Blocks {
 		b, base = appendRange(b, blocks, base), blocks.To
@@ -54,8 +55,7 @@ func (p Pull) Append(b []byte) []byte {
 // ParsePull reads what [Pull.Append] wrote.
 func ParsePull(body []byte) (Pull, error) {
 	r := openRequest(body, TypePull)
-	p := Pull{Shard: readShard(r), Kind: readKind(r)}
-	readFlags(r, &p.Urgent)
+	p := Pull{Shard: readShard(r), Kind: readKind(r), Copies: r.Byte()}
 	var base uint64
 	for range r.Int(maxRanges) {
 		blocks := readRange(r, base)

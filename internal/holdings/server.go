@@ -14,11 +14,18 @@ import (
 const (
 	// maxLists bounds the lists that read the disk at once.
 	maxLists = 4
-	// pullBacklog is how much of the link's time replies to pulls may have
-	// booked when the next is read. More would only take memory, and hold up
-	// the audits by which this peer keeps its place.
-	pullBacklog = time.Second
+	// fewCopies is the most copies at which a pull ranks with clients.
+	fewCopies = 4
+	// A faster link gets no longer a backlog than one of backlogSpeed bytes a second.
+	backlogSpeed = 3 << 20
 )
+
+// backlog returns how much of the link's time may be booked for a pull to be
+// answered. A holder that is the last of some shards thus spends its link on
+// those, and askers take the rest from others.
+func (p Pull) backlog() time.Duration {
+	return 200*time.Millisecond + 1600*time.Millisecond/time.Duration(max(p.Copies, 1))
+}
 
 // A Server answers requests of [TypeList] and [TypePull] from a store.
 type Server struct {
@@ -26,10 +33,11 @@ type Server struct {
 	log   *history.Log
 	load  func() (speed int, wait time.Duration)
 	lists chan struct{}
-	// turn is held by the pull that is next, and guards linkFree: when the
-	// replies so far will have been sent.
-	turn     chan struct{}
-	linkFree time.Time
+	// turn is held by the pull that is being read, and guards owed: the bytes
+	// of earlier replies that the link had yet to send at owedAt.
+	turn   chan struct{}
+	owed   float64
+	owedAt time.Time
 }
 
 // NewServer returns a server of a store, whose stubs the log completes. load
@@ -47,7 +55,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return inTurn(ctx, s.lists, func() transport.Response { return s.list(slice) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
-		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(ctx, pull) })
+		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull) })
 	}
 	return transport.Response{}
 }
@@ -70,21 +78,19 @@ func (s *Server) list(slice Slice) transport.Response {
 	return transport.Response{Body: l.append(nil, slice), Class: transport.Urgent}
 }
 
-func (s *Server) pull(ctx context.Context, p Pull) transport.Response {
-	select {
-	case <-time.After(time.Until(s.linkFree.Add(-pullBacklog))):
-	case <-ctx.Done():
-		return transport.Response{}
+func (s *Server) pull(p Pull) transport.Response {
+	// What is owed is kept in bytes, so that it stays right when the speed turns out lower.
+	speed, _ := s.load()
+	now := time.Now()
+	s.owed, s.owedAt = max(s.owed-now.Sub(s.owedAt).Seconds()*float64(speed), 0), now
+	if s.owed > p.backlog().Seconds()*float64(min(speed, backlogSpeed)) {
+		return transport.Response{Body: []byte{}}
 	}
 	resp := transport.Response{Body: s.items(p), Class: transport.Background}
-	if p.Urgent {
+	if p.Copies <= fewCopies {
 		resp.Class = transport.Urgent
 	}
-	if now := time.Now(); s.linkFree.Before(now) {
-		s.linkFree = now
-	}
-	speed, _ := s.load()
-	s.linkFree = s.linkFree.Add(time.Duration(len(resp.Body)) * time.Second / time.Duration(speed))
+	s.owed += float64(len(resp.Body))
 	return resp
 }
 

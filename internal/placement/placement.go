@@ -81,3 +81,15 @@ func BlocksIn(sharding item.Sharding, shard item.Shard, below uint64) int {
 	}
 	return int((below-1-first)/uint64(sharding.Count())) + 1
 }
+
+// Pullers returns how many new holders should copy a shard at once from so many
+// sources: one from a last holder, and soon all of them.
+func Pullers(sources int) int { return sources * sources }
+
+// Before orders a shard's new holders for taking turns. Each shard has another
+// order, so that they share the first copies out between them.
+func Before(shard item.Shard, a, b uint64) bool {
+	const golden = 0x9e3779b97f4a7c15
+	salt := (uint64(shard) + 1) * golden
+	return (a^salt)*golden < (b^salt)*golden
+}

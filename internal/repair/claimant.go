@@ -21,6 +21,9 @@ type claimant struct {
 // counts reports whether the claimant's copy is one of the eight.
 func (c claimant) counts() bool { return c.whole && c.record.Sound() }
 
+// lacking returns about how many of its bytes this peer lacks.
+func (c claimant) lacking() int64 { return max(c.claim.Contents.Bytes()-c.ours.Bytes(), 0) }
+
 func (s *survey) claimant(p *partner) (claimant, bool) {
 	for i := range s.claimants {
 		if s.claimants[i].partner == p {

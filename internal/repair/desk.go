@@ -254,12 +254,15 @@ func (d *Desk) Get(key item.Key) (*item.Record, error) { return d.store.Get(key)
 
 // Put stores what a bridge has sent, as [store.Store.Put] does.
 func (d *Desk) Put(items []item.Verified) error {
+	backfill := d.isBackfill(items)
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		if backfill {
+			d.noteBackfill()
+		}
 		until := time.Now().Add(fillingFor)
 		for _, v := range items {
-			d.noteBackfill(v.Item().Block)
 			if it := v.Item(); it.Block < d.below || d.below == 0 {
 				d.mail.filling[d.sharding.Of(it.Key)] = until
 			}

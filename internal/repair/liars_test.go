@@ -1,15 +1,22 @@
 package repair_test
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 // A cast gives some nodes a behaviour, which they show once it is turned on.
@@ -105,5 +112,62 @@ func TestSurroundingAKeyWithFakersLeavesEightCopies(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		n.Kill(slices.Clone(n.Sweep()[key][:4])...)
 		n.AwaitCopies(item.Copies, 3*time.Minute)
+	})
+}
+
+func TestRewritingOldItemsDoesNotStopRepair(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 15, Peers: 16, ShardBits: 4, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
+		n.Chain.Grow(3 * history.EpochSize) // which makes the first blocks old
+		ctx, stop := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer stop()
+		n.Kill(n.Some(3)...)
+		for range 12 {
+			stranger := n.Bridge(1, 4)
+			writers.Go(func() { _ = stranger.Run(ctx) })
+			time.Sleep(5 * time.Second)
+		}
+		holders := n.Sweep()
+		for block := uint64(1); block <= 32; block++ {
+			if got := len(holders[item.BundleKey(block)]); got < item.Copies {
+				t.Fatalf("block %d has %d copies", block, got)
+			}
+		}
+	})
+}
+
+// The liar serves what it has, so it is sound, but it claims a little more than
+// anyone else and then takes its time over every listing.
+func TestASourceThatDragsOutListingsHoldsUpNoShard(t *testing.T) {
+	const bits = 4
+	var lying atomic.Bool
+	drag := func(node *peertest.Node, cfg *peer.Config) {
+		if node.Index != 0 {
+			return
+		}
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				resp := h.Serve(ctx, req)
+				switch kind := wire.Type(req.Body[0]); {
+				case !lying.Load() || resp.Body == nil:
+				case kind == holdings.TypeSummary:
+					summary, _ := holdings.ParseSummary(resp.Body, bits)
+					for i := range summary.Claims {
+						summary.Claims[i].Contents[1].Count++
+					}
+					resp.Body = summary.Append(nil)
+				case kind == holdings.TypeList:
+					time.Sleep(9 * time.Second)
+				}
+				return resp
+			})
+		}
+	}
+	simulate(t, peertest.Options{Seed: 16, Peers: 16, ShardBits: bits, Blocks: 32, Configure: drag}, func(_ *testing.T, n *peertest.Network) {
+		n.Kill(n.Nodes[10:13]...)
+		lying.Store(true)
+		time.Sleep(90 * time.Second)
+		n.AwaitCopies(item.Copies, 0)
 	})
 }

@@ -46,6 +46,8 @@ type partner struct {
 	nudging bool
 	// restUntil keeps syncs away from it after one has failed.
 	restUntil time.Time
+	// soleSyncs counts those that are running with it as their only source.
+	soleSyncs int
 	ties      map[item.Shard]*tie
 }
 
@@ -59,6 +61,9 @@ type tie struct {
 	nudgedAt time.Time
 	// told is what this peer held when it last nudged.
 	told holdings.Contents
+	// letdowns counts the syncs in a row that brought nothing, and the next waits for restUntil.
+	letdowns  int
+	restUntil time.Time
 	// absorbed is a claim of which this peer has every item. That was checked
 	// when its store had found this much damage.
 	absorbed holdings.Contents

@@ -21,8 +21,6 @@ type shard struct {
 	// busy says that a sync or a proof is running; neither starts before rest.
 	busy bool
 	rest time.Time
-	// fruitless counts the syncs in a row that have failed and brought nothing.
-	fruitless int
 	// behindSince is when a partner was first seen to have more, or zero.
 	behindSince time.Time
 	// handedOver is what a retiring peer has proved that others hold.

@@ -82,7 +82,8 @@ type Repairer struct {
 
 	jobs     sync.WaitGroup
 	outcomes chan func() bool
-	pulling  chan struct{} // a slot for each pull in flight
+	// pulling and rescuing have a slot for each pull in flight.
+	pulling, rescuing chan struct{}
 }
 
 // New returns a repairer that is not yet running.
@@ -97,6 +98,7 @@ func New(cfg Config) *Repairer {
 		inspector: inspector{rebuilt: map[item.Shard]bool{}},
 		outcomes:  make(chan func() bool),
 		pulling:   make(chan struct{}, maxPulls),
+		rescuing:  make(chan struct{}, maxRescues),
 	}
 }
 

@@ -1,6 +1,10 @@
 package repair
 
-import "time"
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+)
 
 const (
 	// A bridge that writes blocks this far behind the tip is making a backfill.
@@ -33,11 +37,29 @@ func (r *Repairer) atOnce(most int) int {
 	return most
 }
 
-// noteBackfill is called for each write of a bridge's. The caller holds d.mu.
-func (d *Desk) noteBackfill(block uint64) {
-	if block+backfillDepth >= d.log.Size() {
-		return
+// isBackfill reports whether a write brings old items that belong here and are
+// not here yet. Anyone may write, but in a settled network nobody has such
+// items, so a stranger cannot keep repair standing aside.
+func (d *Desk) isBackfill(items []item.Verified) bool {
+	elsewhere := map[item.Shard]bool{}
+	for _, v := range items {
+		it := v.Item()
+		shard := d.sharding.Of(it.Key)
+		if it.Block+backfillDepth >= d.log.Size() || elsewhere[shard] {
+			continue
+		}
+		point := d.sharding.Point(shard)
+		near := d.table.Nearest(point, item.Copies)
+		elsewhere[shard] = len(near) == item.Copies && point^uint64(near[item.Copies-1].ID) < point^uint64(d.self)
+		if !elsewhere[shard] && !d.store.Has(it.Key) {
+			return true
+		}
 	}
+	return false
+}
+
+// noteBackfill is called after each write of one. The caller holds d.mu.
+func (d *Desk) noteBackfill() {
 	if time.Since(d.backfillLast) > backfillLull {
 		d.backfillSince = time.Now()
 	}

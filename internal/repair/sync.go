@@ -6,28 +6,35 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/placement"
 )
 
 const (
 	// Many small shards are copied at once, since each takes several round
-	// trips. Large ones go two at a time, so that the order means something.
+	// trips. Large ones go three at a time, so that the order means something.
 	maxSyncs     = 12
-	leastSyncs   = 2
+	leastSyncs   = 3
 	maxSyncBytes = 8 << 20
-	// fewCopies is the most copies at which repair ranks with clients.
-	fewCopies = 4
+	// maxSoleSyncs is how many of them may hang on one partner alone.
+	maxSoleSyncs = 2
+	// A peer waits its turn for a scarce shard for turnPatience after those
+	// ahead of it last grew, and for longestTurn in all.
+	turnPatience = 20 * time.Second
+	longestTurn  = 3 * time.Minute
 	// fillingPatience is the longest that a sync waits for a bridge to finish.
 	fillingPatience = 45 * time.Second
 	// After a sync has failed, its source or else its shard rests this long.
-	// The shard's rest doubles while syncs bring nothing, so many times.
+	// A source that brings nothing of a shard rests from it twice as long each
+	// time, so many times.
 	syncRest     = 5 * time.Second
-	syncBackoffs = 5
+	syncBackoffs = 7
 	// failingRest is for a source that fails audits, and was the only one.
 	failingRest = 2 * time.Minute
 )
@@ -59,12 +66,46 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			c.guestUntil = later(c.guestUntil, r.now.Add(syncRest))
 			written = written || c.claim.Filling
 		}
-		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(c.restUntil) })
+		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
 		loaded := r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
-		if len(sources) > 0 && !loaded && !s.busy && r.due(s.rest) && (!written || r.due(s.behindSince.Add(fillingPatience))) {
+		if s.copies <= 1 {
+			loaded = r.syncs.running >= r.atOnce(2*maxSyncs)
+		}
+		if len(sources) == 0 || loaded || s.busy || !r.due(s.rest) || written && !r.due(s.behindSince.Add(fillingPatience)) {
+			continue
+		}
+		if sources = fullest(sources); (len(sources) > 1 || sources[0].soleSyncs < maxSoleSyncs) && !r.waitsTurn(s, sources) {
 			r.sync(ctx, s, sources, damaged)
 		}
 	}
+}
+
+// fullest returns the source that has most, and all that have the same, in random order.
+func fullest(sources []claimant) []claimant {
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	best := slices.MaxFunc(sources, func(a, b claimant) int {
+		return cmp.Or(cmp.Compare(a.claim.Contents[0].Count, b.claim.Contents[0].Count),
+			cmp.Compare(a.claim.Contents[1].Count, b.claim.Contents[1].Count))
+	})
+	return slices.DeleteFunc(sources, func(c claimant) bool { return !c.claim.Contents.Same(best.claim.Contents) })
+}
+
+// waitsTurn reports whether other new holders should copy a scarce shard
+// first. Seven that all pull from a last holder would each get a seventh of
+// its line, when the first of them could be passing the shard on.
+func (r *Repairer) waitsTurn(s *shard, sources []claimant) bool {
+	if sources[0].lacking() < holdings.PullSize/4 || r.due(s.behindSince.Add(longestTurn)) {
+		return false
+	}
+	chosen, ahead := len(s.holders) < item.Copies, 0
+	for _, p := range s.holders {
+		c, ok := s.claimant(p)
+		before := !chosen || placement.Before(s.id, uint64(p.contact.ID), uint64(r.self.ID))
+		if before && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
+			ahead++
+		}
+	}
+	return ahead >= placement.Pullers(len(sources))
 }
 
 func later(a, b time.Time) time.Time {
@@ -98,46 +139,48 @@ func (s *shard) sources(damaged uint64) []claimant {
 	return sources
 }
 
-// sync pulls from the source that has most, and from all that have the same.
+// sync pulls from sources that all have the same.
 func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damaged uint64) {
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	best := slices.MaxFunc(sources, func(a, b claimant) int {
-		return cmp.Or(cmp.Compare(a.claim.Contents[0].Count, b.claim.Contents[0].Count),
-			cmp.Compare(a.claim.Contents[1].Count, b.claim.Contents[1].Count))
-	})
-	sources = slices.DeleteFunc(sources, func(c claimant) bool { return !c.claim.Contents.Same(best.claim.Contents) })
-	job := &transfer{r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, urgent: s.copies <= fewCopies}
+	best, sole := sources[0], 0
+	if len(sources) == 1 {
+		sole = 1
+	}
+	job := &transfer{
+		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.copies, item.Copies)),
+		have: sync.OnceValue(func() []item.Blob { return r.syncs.popular.get(r.cfg.Store) }),
+	}
 	for _, c := range sources {
 		job.sources = append(job.sources, &source{remote: r.remote(c.partner)})
 	}
-	bytes := max(best.claim.Contents.Bytes()-best.ours.Bytes(), 0)
-	s.busy = true
+	bytes := best.lacking()
+	s.busy, best.soleSyncs = true, best.soleSyncs+sole
 	r.syncs.running, r.syncs.bytes = r.syncs.running+1, r.syncs.bytes+bytes
 	r.start(ctx, func() func() {
 		err := job.run(ctx)
 		return func() {
-			s.busy, s.behindSince = false, time.Time{}
+			s.busy, s.behindSince, best.soleSyncs = false, time.Time{}, best.soleSyncs-sole
 			r.syncs.running, r.syncs.bytes = r.syncs.running-1, r.syncs.bytes-bytes
 			r.stats.Listings += uint64(job.listings)
 			r.stats.ItemsPulled += job.items.Load()
 			r.stats.BytesPulled += job.bytes.Load()
+			local := err != nil && !errors.Is(err, errNoSource)
 			for i, c := range sources {
+				t := c.tie(s.id)
+				if err == nil || job.items.Load() > 0 {
+					t.letdowns = 0
+				} else if !local {
+					t.restUntil, t.letdowns = time.Now().Add(syncRest<<min(t.letdowns, syncBackoffs)), t.letdowns+1
+				}
 				// Another source's word is not taken for what this one has.
 				if err == nil && job.sources[i].listed == len(holdings.Kinds) {
-					t := c.tie(s.id)
 					t.absorbed, t.damaged = job.theirs, damaged
 				}
 				if r.blame(c.partner, job.sources[i].err); job.sources[i].short {
 					r.blame(c.partner, holdings.ErrShort)
 				}
 			}
-			if err == nil || job.items.Load() > 0 {
-				s.fruitless = 0
-			} else if s.fruitless++; s.fruitless > 1 {
-				s.rest = time.Now().Add(syncRest << min(s.fruitless-1, syncBackoffs))
-			}
-			if err != nil && !errors.Is(err, errNoSource) {
-				s.rest = later(s.rest, time.Now().Add(syncRest))
+			if local {
+				s.rest = time.Now().Add(syncRest)
 				if !errors.Is(err, disk.ErrFull) && ctx.Err() == nil {
 					r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/audit"
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/holdings"
@@ -22,11 +24,21 @@ import (
 
 const (
 	// maxPulls bounds a peer's pulls in flight, and so the memory that they take.
-	maxPulls = 6
-	// pullsPerShard is how many of them one shard may use.
-	pullsPerShard = 4
+	// maxRescues more are kept for shards with one copy left.
+	maxPulls   = 6
+	maxRescues = 3
+	// One shard may use pullsPerShard of them, and pullsPerSource for each source.
+	pullsPerShard  = 4
+	pullsPerSource = 2
+	// A source that invents differences holds a shard up for no longer than these.
+	transferTime = 2 * time.Minute
+	listingTime  = 30 * time.Second
 	// pullSlack is how much longer a pull may take than an audit of as many bytes.
 	pullSlack = 10 * time.Second
+	// While every source is busy, a batch is asked for again after about
+	// busyPause, so many times.
+	busyPause  = 400 * time.Millisecond
+	busyRounds = 25
 )
 
 var (
@@ -40,13 +52,16 @@ type transfer struct {
 	shard  item.Shard
 	below  uint64
 	theirs holdings.Contents
-	urgent bool
+	copies uint8
+	// have returns the blobs that need not be sent.
+	have func() []item.Blob
 
 	mu      sync.Mutex // guards active, err and short of each source
 	sources []*source
 
 	listings     int
 	items, bytes atomic.Uint64
+	incomplete   atomic.Bool
 }
 
 type source struct {
@@ -60,65 +75,92 @@ type source struct {
 	short bool
 }
 
-// run returns nil once this peer has all that one of the sources lists. Bundles
-// go first, since locators can be made from them and not the other way round.
+// run returns nil once this peer has all that one of the sources lists, and
+// errNoSource if the sources have not delivered that in time. What has come
+// stays, so the next transfer goes on from there.
 func (t *transfer) run(ctx context.Context) error {
 	// After a power loss, an item is of use only with the history that proves it.
 	if err := t.r.cfg.Log.Sync(); err != nil {
 		return err
 	}
-	for k, kind := range holdings.Kinds {
-		var gaps []holdings.Gap
-		err := t.fromAny(ctx, func(s *source) (err error) {
-			c := holdings.Comparison{Store: t.r.cfg.Store, Remote: s.remote}
-			gaps, err = c.Gaps(ctx, holdings.Slice{Shard: t.shard, Kind: kind, Blocks: store.Range{To: t.below}}, t.theirs[k])
-			if t.listings += c.Listings; err == nil {
-				s.listed++
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		pulls, ctx := errgroup.WithContext(ctx)
-		pulls.SetLimit(pullsPerShard)
-		for _, batch := range holdings.Batches(gaps) {
-			pulls.Go(func() error { return t.fill(ctx, kind, batch) })
-		}
-		if err := pulls.Wait(); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, transferTime)
+	defer cancel()
+	// Bundles go first, since locators can be made from them and not the other way round.
+	for k := range holdings.Kinds {
+		switch err := t.copyKind(ctx, k); {
+		case err == nil:
+		case ctx.Err() != nil, errors.Is(err, transport.ErrBusy):
+			return errNoSource
+		default:
 			return err
 		}
 	}
-	if slices.ContainsFunc(t.sources, func(s *source) bool { return s.short }) {
+	if t.incomplete.Load() {
 		return errNoSource
 	}
 	return nil
 }
 
-// fromAny asks the least busy source, and then others, until one succeeds.
+func (t *transfer) copyKind(ctx context.Context, k int) error {
+	slice := holdings.Slice{Shard: t.shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.below}}
+	var gaps []holdings.Gap
+	err := t.fromAny(ctx, func(s *source) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, listingTime)
+		defer cancel()
+		c := holdings.Comparison{Store: t.r.cfg.Store, Remote: s.remote}
+		gaps, err = c.Gaps(ctx, slice, t.theirs[k])
+		if t.listings += c.Listings; err == nil {
+			s.listed++
+		} else if ctx.Err() != nil && len(gaps) > 0 {
+			t.incomplete.Store(true)
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	pulls, ctx := errgroup.WithContext(ctx)
+	pulls.SetLimit(min(pullsPerShard, pullsPerSource*len(t.sources)))
+	for _, batch := range holdings.Batches(gaps) {
+		pulls.Go(func() error { return t.fill(ctx, slice.Kind, batch) })
+	}
+	return pulls.Wait()
+}
+
+// fromAny asks the least active source, and then others, until one succeeds.
+// If some were only busy, the error is [transport.ErrBusy].
 func (t *transfer) fromAny(ctx context.Context, ask func(*source) error) error {
+	var busy []*source
 	for {
-		s := t.acquire()
-		if s == nil {
+		s := t.acquire(busy)
+		if s == nil && busy != nil {
+			return transport.ErrBusy
+		} else if s == nil {
 			return errNoSource
 		}
-		err := ask(s)
-		if err != nil && ctx.Err() != nil {
+		switch err := ask(s); {
+		case err == nil:
+			t.release(s, nil)
+			return nil
+		case ctx.Err() != nil:
 			t.release(s, nil)
 			return ctx.Err()
-		}
-		if t.release(s, err); err == nil {
-			return nil
+		case errors.Is(err, transport.ErrBusy):
+			t.release(s, nil)
+			busy = append(busy, s)
+		default:
+			t.release(s, err)
 		}
 	}
 }
 
-func (t *transfer) acquire() *source {
+func (t *transfer) acquire(except []*source) *source {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var best *source
 	for _, s := range t.sources {
-		if s.err == nil && (best == nil || s.active < best.active) {
+		if s.err == nil && !slices.Contains(except, s) && (best == nil || s.active < best.active) {
 			best = s
 		}
 	}
@@ -136,19 +178,39 @@ func (t *transfer) release(s *source, err error) {
 	}
 }
 
-// fill pulls one batch and stores it. It keeps what a source that falls short
-// did send, since that may be the only copy.
+// fill pulls one batch, waiting for a while if its sources are busy.
 func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	for range busyRounds {
+		if err := t.try(ctx, kind, &batch); !errors.Is(err, transport.ErrBusy) {
+			return err
+		}
+		select {
+		case <-time.After(beat.Align(busyPause/2 + rand.N(busyPause))):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	t.incomplete.Store(true)
+	return nil
+}
+
+// try pulls a batch and stores it. It keeps what a source that breaks off did
+// send, since that may be the only copy, and leaves the rest in batch.
+func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batch) error {
+	slots := t.r.pulling
+	if t.copies <= 1 {
+		slots = t.r.rescuing
+	}
 	select {
-	case t.r.pulling <- struct{}{}:
-		defer func() { <-t.r.pulling }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	pull := holdings.Pull{Shard: t.shard, Kind: kind, Urgent: t.urgent}
+	pull := holdings.Pull{Shard: t.shard, Kind: kind, Copies: t.copies}
 	var have []item.Blob
 	if kind == item.Bundle {
-		have = t.r.syncs.popular.get(t.r.cfg.Store)
+		have = t.have()
 	}
 	for _, blob := range have {
 		pull.Have = append(pull.Have, blob.Hash())
@@ -159,6 +221,9 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 		defer cancel()
 		pull.Blocks = batch.Blocks
 		items, err := t.pull(ctx, s.remote.Peer, pull, have)
+		if len(items) == 0 {
+			return cmp.Or(err, transport.ErrBusy)
+		}
 		if stored = t.r.desk.put(items); stored != nil {
 			return nil
 		}
@@ -168,7 +233,7 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 			t.fellShort(s)
 		}
 		if err != nil && !errors.Is(err, history.ErrBehind) {
-			batch = batch.After(items)
+			*batch = batch.After(items)
 		}
 		return err
 	})
@@ -181,6 +246,7 @@ func (t *transfer) fellShort(s *source) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.short = true
+	t.incomplete.Store(true)
 }
 
 // size returns the bytes in items, without their blobs.
@@ -212,38 +278,4 @@ func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdin
 		},
 	})
 	return items, err
-}
-
-// popularBlobs is the blobs that pulls say they have. It is safe for concurrent use.
-type popularBlobs struct {
-	mu      sync.Mutex
-	hashes  []item.BlobHash
-	bundles int // in the store when they were chosen
-}
-
-// get returns the blobs that most of a store's bundles use. It chooses them
-// again when the store has doubled.
-func (p *popularBlobs) get(s *store.Store) []item.Blob {
-	p.mu.Lock()
-	hashes, bundles := p.hashes, s.Stats().Bundles.Count
-	outdated := bundles > 2*p.bundles
-	if outdated {
-		p.bundles = bundles
-	}
-	p.mu.Unlock()
-	if outdated {
-		hashes = s.PopularBlobs(holdings.MaxHave)
-		p.mu.Lock()
-		p.hashes = hashes
-		p.mu.Unlock()
-	}
-	var blobs []item.Blob
-	for _, hash := range hashes {
-		if packed, err := s.Blob(hash); err == nil {
-			if blob, err := item.Unpack(packed.Packed); err == nil {
-				blobs = append(blobs, blob)
-			}
-		}
-	}
-	return blobs
 }
