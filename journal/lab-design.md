@@ -52,3 +52,10 @@ Six wrong answers is few enough that a run could have none by chance, so that wo
   and the wrapper now drops those resets.
 - **`forget` keeps its data.** The wrapper never yields an item, and the sweep ignores its disk. A peer that
   really kept nothing would need invented digests, which are easier to see through than true ones.
+
+## First results
+
+All twelve small workloads kept every promise in simulation on five seeds each, with never fewer than 6 honest copies
+at the sweep. On real processes, `long/kill-holders` killed 7 of a block's 8 holders among 48 peers with 3,000
+full-size blocks, on `wan`. The block had 5 copies again after 27 s and 8 after 87 s, and none of 154 requests was
+refused. The largest peer reached 74 MB of resident memory in that run, load included.
