@@ -26,7 +26,7 @@ var (
 	seed  = flag.Uint64("seed", 1, "seeds the wan model and every random choice")
 	out   = flag.String("out", "results", "the folder for samples")
 	plot  = flag.String("plot", "../../docs/latency.svg", "where the plot goes")
-	large = flag.Int("large", 2000, "with more peers, the stock side takes the real clock and a quiet machine, and Tracewell's tables start converged too")
+	large = flag.Int("large", 2000, "with more peers, the stock side takes the real clock and a quiet machine, and Tracewell too starts with full tables and disks")
 	sides = flag.String("sides", "tracewell,stock", "the sides to run now; earlier samples stand in for the rest")
 
 	blocks   = flag.Uint64("blocks", 500, "tracewell: blocks stored")

@@ -12,21 +12,17 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/generate"
-	labnode "github.com/larchain/tracewell/internal/lab/node"
-	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
 	dishonestShare = 0.2
 	churnPerHour   = 0.15
 	warmup         = 5 * time.Second
-	// loadSettle starts the traffic while repair is still making the last copies.
-	loadSettle = 15 * time.Second
+	// loadSettle is short, so the traffic meets the first audits and the last copies.
+	loadSettle = 5 * time.Second
 )
 
 // scenario is the network of both sides. The stock side takes only its addresses.
@@ -34,32 +30,9 @@ func scenario() workload.Scenario {
 	s := workload.DefaultScenario()
 	s.Seed, s.Peers, s.Blocks, s.Network = *seed, *peers, *blocks, workload.WAN
 	s.Dishonest, s.ChurnPerHour = generate.EvenShares(dishonestShare), churnPerHour
-	s.LoadSettle = workload.Seconds(loadSettle.Seconds())
+	s.HeadStart, s.LoadSettle = *peers > *large, workload.Seconds(loadSettle.Seconds())
 	s.Warmup, s.Settle = workload.Seconds(warmup.Seconds()), 1
 	return s
-}
-
-// A converged world starts the first peers with each other in their tables.
-// Those that churn brings in join from the root file.
-type converged struct {
-	world.World
-	everyone []transport.Contact
-}
-
-func converge(place world.World, p *plan.Plan) converged {
-	c := converged{World: place}
-	for i, peer := range p.Cast[:p.Peers] {
-		c.everyone = append(c.everyone, labnode.Spec{Peer: peer, Key: p.Key(i)}.Contact())
-	}
-	routing.SortByDistance(c.everyone, 0)
-	return c
-}
-
-func (c converged) Start(spec labnode.Spec) (world.Peer, error) {
-	if spec.Index < len(c.everyone) {
-		spec.Known = c.everyone
-	}
-	return c.World.Start(spec)
 }
 
 // runTracewell runs the lab's simulation: a bridge stores the blocks, and every answer is checked.
@@ -73,10 +46,10 @@ func runTracewell() (samples, error) {
 		return samples{}, err
 	}
 	log.Printf("the lab's history and report go in %s", dir)
-	var place world.World = world.NewSim(*seed, time.Millisecond, slog.New(slog.DiscardHandler))
-	tables := "peers join from the root file"
-	if *peers > *large {
-		place, tables = converge(place, plan.Make(w)), "peers' tables start converged"
+	place := world.NewSim(*seed, time.Millisecond, slog.New(slog.DiscardHandler))
+	start := "peers join from the root file, and a bridge stores the blocks"
+	if w.HeadStart {
+		start = "peers start with converged tables, and the blocks in place"
 	}
 	report, err := lab.Run(context.Background(), w, place, dir, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if err != nil {
@@ -84,10 +57,10 @@ func runTracewell() (samples, error) {
 	}
 	report.Summarize(os.Stderr)
 	s := samples{Side: tracewellSide, Peers: *peers, Seed: *seed, Method: fmt.Sprintf(
-		"the product on a simulated clock, where CPU is free; %s; a bridge stores "+
+		"the product on a simulated clock, where CPU is free; %s; "+
 			"%d blocks, code included; %d clients that start from the root file, %v requests/s for %v; "+
 			"%v%% dishonest, %v%% churn an hour; %d answers checked, %d wrong, %d promises broken",
-		tables, *blocks, *clients, *rate, *duration, 100*dishonestShare, 100*churnPerHour, report.Checked, report.Wrong, len(report.Broken))}
+		start, *blocks, *clients, *rate, *duration, 100*dishonestShare, 100*churnPerHour, report.Checked, report.Wrong, len(report.Broken))}
 	return s, s.readHistory(filepath.Join(dir, lab.HistoryFile))
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -136,6 +137,21 @@ func (f *Fleet) Start(peers []int, root []byte) error {
 		m.life = &life{Peer: peer}
 		return nil
 	})
+}
+
+// Introduce has peers that have not started yet start with each other in their
+// tables. It returns their contacts, in order.
+func (f *Fleet) Introduce(peers []int) []transport.Contact {
+	contacts := make([]transport.Contact, len(peers))
+	for i, peer := range peers {
+		contacts[i] = f.members[peer].spec.Contact()
+	}
+	known := slices.Clone(contacts)
+	routing.SortByDistance(known, 0) // which a table takes in quickest
+	for _, peer := range peers {
+		f.members[peer].spec.Known = known
+	}
+	return contacts
 }
 
 // Kill stops peers without notice.

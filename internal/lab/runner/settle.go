@@ -27,6 +27,9 @@ const (
 )
 
 func (r *run) load(ctx context.Context) error {
+	if r.plan.HeadStart {
+		return r.headStart(ctx)
+	}
 	if err := r.fleet.Start(r.fleet.All()[:r.plan.Peers], r.root().Marshal()); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ type Scenario struct {
 	ChurnPerHour    float64   `json:"churn_per_hour,omitempty"`
 	ChurnReturn     float64   `json:"churn_return,omitempty"`
 	ReturnAfter     Seconds   `json:"return_after_s"`
+	HeadStart       bool      `json:"head_start,omitempty"`
 	LoadSettle      Seconds   `json:"load_settle_s,omitempty"` // 0: no limit
 	Warmup          Seconds   `json:"warmup_s,omitempty"`
 	Deadline        Seconds   `json:"deadline_s"`

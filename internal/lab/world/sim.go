@@ -45,6 +45,9 @@ func (s *Sim) SetWeather(w Weather) { w.apply(s.network) }
 // Disk implements [World].
 func (s *Sim) Disk(peer int) Disk { return s.disk(peer) }
 
+// Folder returns a peer's folder, for writing while the peer is down.
+func (s *Sim) Folder(peer int) disk.FS { return s.disk(peer).current() }
+
 func (s *Sim) disk(peer int) *memDisk {
 	d, _ := s.disks.LoadOrStore(peer, &memDisk{now: disktest.NewMem(), snapshot: disktest.NewMem()})
 	return d.(*memDisk)

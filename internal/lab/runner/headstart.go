@@ -1,0 +1,125 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/history/historydisk"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// headStart stands in for the joins and the bridge, which cost a simulation of
+// 20,000 peers hours of CPU. It fills the first peers' tables and disks as a
+// settled network would have, and starts them.
+func (r *run) headStart(ctx context.Context) error {
+	sim, ok := r.world.(*world.Sim)
+	if !ok {
+		return errors.New("head_start works only in a simulation")
+	}
+	first := r.fleet.All()[:r.plan.Peers]
+	holdings, err := r.deal(ctx, r.fleet.Introduce(first))
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, peer := range first {
+		group.Go(func() error { return r.fill(ctx, sim.Folder(peer), r.plan.Cast[peer].Capacity, holdings[peer]) })
+	}
+	if err := errors.Join(group.Wait(), r.fleet.Start(first, r.root().Marshal())); err != nil {
+		return err
+	}
+	r.log.Info("peers have started with full tables and disks", "peers", len(first))
+	if r.plan.BlockInterval() > 0 {
+		if err := r.feed.start(); err != nil {
+			return err
+		}
+	}
+	return beat.Sleep(ctx, r.plan.LoadSettle.Duration())
+}
+
+// deal returns the items that belong on each peer, and counts every block as stored.
+func (r *run) deal(ctx context.Context, peers []transport.Contact) ([][]item.Verified, error) {
+	root, log := r.root(), history.NewLog(r.root())
+	if err := log.Pull(ctx, r.archive); err != nil {
+		return nil, err
+	}
+	table, index := routing.NewTable(0, root.Hosts), map[transport.ID]int{}
+	for i, c := range peers {
+		table.Add(c)
+		index[c.ID] = i
+	}
+	sharding, holdings := item.Sharding(root.ShardBits), make([][]item.Verified, len(peers))
+	for block := range r.plan.Blocks + 1 {
+		items, err := r.verifiedItems(ctx, log, block)
+		if err != nil {
+			return nil, err
+		}
+		fewest := len(peers)
+		for _, it := range items {
+			// Dishonest peers get their copies too, but like repair this does not count them.
+			var hosts []netip.Prefix
+			nearest := table.Nearest(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies)
+			placement.Choose(nearest, item.Copies, table.Host, func(c transport.Contact) bool {
+				peer := index[c.ID]
+				if holdings[peer] = append(holdings[peer], it); !slices.Contains(hosts, table.Host(c)) {
+					hosts = append(hosts, table.Host(c))
+				}
+				return slices.Contains([]workload.Behaviour{workload.Honest, workload.Misroute}, r.plan.Cast[peer].Behaviour)
+			})
+			fewest = min(fewest, len(hosts))
+		}
+		if block > 0 {
+			r.feed.stored[block], r.feed.newest = true, block // no bridge runs yet
+			r.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: fewest}})
+		}
+	}
+	return holdings, nil
+}
+
+func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64) ([]item.Verified, error) {
+	items, err := catalogued{r.archive, r.truth}.Items(ctx, block)
+	if err = errors.Join(err, log.Fill(ctx, r.archive, block/history.EpochSize)); err != nil {
+		return nil, err
+	}
+	header, err := log.Header(block)
+	verified := make([]item.Verified, len(items))
+	for i := 0; i < len(items) && err == nil; i++ {
+		verified[i], err = item.Verify(bundle.Verifier{}, items[i].Key, header, items[i].Parts)
+	}
+	return verified, err
+}
+
+// fill writes history and some items into a peer's folder.
+func (r *run) fill(ctx context.Context, folder disk.FS, capacity int64, items []item.Verified) error {
+	root := r.root()
+	log := historydisk.Open(root, folder)
+	if err := errors.Join(log.Pull(ctx, r.archive), log.Sync()); err != nil {
+		return err
+	}
+	quota, err := disk.NewQuota(folder, capacity)
+	if err != nil {
+		return err
+	}
+	s, err := store.Open(quota, store.Config{Sharding: item.Sharding(root.ShardBits), Network: root.Network()})
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.Put(items), s.Close())
+}
