@@ -19,7 +19,7 @@ type Figures struct {
 	Recorded int `json:"recorded"`
 	Swept    int `json:"swept"`
 	Restarts int `json:"restarts"`
-	// JoinS runs from a machine's start until its peers know nearly all others,
+	// JoinS runs from the start of a machine's peers until they know nearly all others,
 	// and PublishS from the start of its bridge until that has settled its range.
 	JoinS    Spread `json:"join_s"`
 	PublishS Spread `json:"publish_s"`
@@ -75,6 +75,8 @@ func measure(in Input) *Figures {
 				n := int(math.Floor(float64(e.At / record.Millis(runner.PulseEvery))))
 				pulses[n] = append(pulses[n], *e.Pulse)
 			case e.Milestone == nil:
+			case *e.Milestone == record.Prepared:
+				started = e.At
 			case *e.Milestone == record.Joined:
 				joins = append(joins, float64(e.At-started)/1000)
 			case *e.Milestone == record.Publishing:

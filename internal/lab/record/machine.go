@@ -19,6 +19,7 @@ type Milestone string
 
 // The milestones, in order.
 const (
+	Prepared   Milestone = "prepared"   // it has its range of blocks, and starts its peers
 	Joined     Milestone = "joined"     // its peers know nearly all the others
 	Publishing Milestone = "publishing" // its bridge has started
 	Published  Milestone = "published"  // its bridge has ended, with every block settled

@@ -73,6 +73,9 @@ func RunShare(ctx context.Context, part Share, place world.World, out *record.Wr
 	r.watching, r.unwatch = context.WithCancel(ctx)
 	defer r.stopWatching()
 
+	if err := s.prepare(ctx); err != nil {
+		return err
+	}
 	if err := r.fleet.Start(s.catchUp(), r.root().Marshal()); err != nil {
 		return err
 	}
@@ -144,15 +147,26 @@ func (s *share) reach(m record.Milestone) {
 	s.history.Add(record.Entry{Milestone: &m})
 }
 
+// prepare does the long computing before the peers start. Beside twenty busy
+// ones, this process would get a twentieth of the processor.
+func (s *share) prepare(ctx context.Context) (err error) {
+	if err := s.learnHashes(ctx); err != nil {
+		return fmt.Errorf("finding the hashes to ask for: %w", err)
+	}
+	f := s.feed
+	f.addr, f.from = plan.RangeBridgeAddr(s.Machine), s.From
+	if _, f.to = s.Spread.Range(s.Machine); f.from <= f.to && time.Now().Before(s.sweepTime()) {
+		f.source, err = s.Index.Open(ctx, f.from, f.to)
+	}
+	s.reach(record.Prepared)
+	return err
+}
+
 // publish runs a bridge for the machine's range, until every block is settled.
 func (s *share) publish(ctx context.Context) (err error) {
 	f := s.feed
-	f.addr, f.from = plan.RangeBridgeAddr(s.Machine), s.From
-	if _, f.to = s.Spread.Range(s.Machine); f.from > f.to {
+	if f.source == nil {
 		return nil
-	}
-	if f.source, err = s.Index.Open(ctx, f.from, f.to); err != nil {
-		return err
 	}
 	s.reach(record.Publishing)
 	if err := f.start(); err != nil {
@@ -211,9 +225,6 @@ func (s *share) learnHashes(ctx context.Context) error {
 }
 
 func (s *share) traffic(ctx context.Context) error {
-	if err := s.learnHashes(ctx); err != nil {
-		return fmt.Errorf("finding the hashes to ask for: %w", err)
-	}
 	s.clients.sends = s.sends(time.Since(s.start))
 	const lead = 2 * time.Second
 	if err := beat.Sleep(ctx, time.Until(s.start)-lead); err != nil {
