@@ -123,7 +123,7 @@ func (s *share) audit(peer int, log *history.Log, blobs *recent.Map[string, item
 	}
 	shards := map[item.Shard]holding{}
 	err := s.fleet.Walk(peer, func(r *item.Record) error {
-		if verify(r, log, blobs) != nil {
+		if !sound(r, log, blobs) {
 			s.history.Add(record.Entry{Foreign: &record.Foreign{Peer: peer, Item: r.Key.String()}})
 			return nil
 		}
@@ -146,10 +146,10 @@ func (s *share) audit(peer int, log *history.Log, blobs *recent.Map[string, item
 	return err
 }
 
-func verify(r *item.Record, log *history.Log, blobs *recent.Map[string, item.Blob]) error {
+func sound(r *item.Record, log *history.Log, blobs *recent.Map[string, item.Blob]) bool {
 	header, err := log.Check(r.Block, r.Stub)
 	if err != nil {
-		return err
+		return false
 	}
 	parts := make([]item.Part, len(r.Parts))
 	for i, part := range r.Parts {
@@ -158,7 +158,7 @@ func verify(r *item.Record, log *history.Log, blobs *recent.Map[string, item.Blo
 			blob, ok := blobs.Get(string(packed.Packed))
 			if !ok {
 				if blob, err = item.Unpack(packed.Packed); err != nil {
-					return err
+					return false
 				}
 				blobs.Put(string(packed.Packed), blob)
 			}
@@ -166,5 +166,5 @@ func verify(r *item.Record, log *history.Log, blobs *recent.Map[string, item.Blo
 		}
 	}
 	_, err = item.Verify(bundle.Verifier{}, r.Key, header, parts)
-	return err
+	return err == nil
 }
