@@ -16,7 +16,7 @@ import (
 const (
 	maxGuides = 12
 	// maxEntries bootstrap entries are asked at once.
-	maxEntries = 8
+	maxEntries = 6
 )
 
 // guides are the peers with the shortest round trips. Any peer's table can

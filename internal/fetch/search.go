@@ -64,9 +64,11 @@ type search struct {
 
 	round      int
 	roundStart time.Time
-	slowest    time.Duration // of the answers so far
-	budget     int
-	lookups    int // outstanding calls for more contacts
+	widened    int // rounds that ended with the network answering
+	// fastest and slowest are of the answers so far.
+	fastest, slowest time.Duration
+	budget           int
+	lookups          int // outstanding calls for more contacts
 }
 
 func newSearch(r *run) *search {
@@ -81,8 +83,12 @@ func (s *search) doublings() int {
 	if s.r.want.Optional {
 		return 0
 	}
-	return min(s.round, widenings)
+	return min(s.widened, widenings)
 }
+
+// sluggish reports whether nobody has answered, or only slowly. That is
+// overload or a bad line, which asking more peers would make worse.
+func (s *search) sluggish() bool { return len(s.ranked) == 0 || s.fastest > roundTime/2 }
 
 func (s *search) width() int { return firstWidth << s.doublings() }
 
@@ -136,7 +142,7 @@ func (s *search) startRound(now time.Time) {
 	for _, c := range guides {
 		s.ask(c)
 	}
-	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.round == widenings && !s.r.want.Optional {
+	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.widened == widenings && !s.r.want.Optional {
 		s.bootstrap()
 	}
 	if s.round > 0 {
@@ -181,7 +187,11 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 	if c == nil {
 		return
 	}
-	c.Contact, s.slowest = from, max(s.slowest, time.Since(c.since))
+	took := time.Since(c.since)
+	if len(s.ranked) == 0 || took < s.fastest {
+		s.fastest = took
+	}
+	c.Contact, s.slowest = from, max(s.slowest, took)
 	if !slices.Contains(s.ranked, from) {
 		s.ranked = append(s.ranked, from)
 		routing.SortByDistance(s.ranked, s.point)
@@ -222,7 +232,11 @@ func (s *search) mark(peer transport.Contact, as standing) {
 // step starts another round if this one has failed, and says when to look again.
 func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 	age, limit := now.Sub(s.roundStart), roundTime
-	if s.r.probing == 0 && s.lookups == 0 && len(s.r.transfers) == 0 {
+	settled := s.r.probing == 0 && s.lookups == 0 && len(s.r.transfers) == 0
+	if s.sluggish() {
+		limit = max(roundTime<<min(s.round, 2), 2*s.slowest)
+	}
+	if settled {
 		limit = 0
 		if s.round >= widenings && !s.absent() || s.count(later) > 0 {
 			limit = min(retryPause<<min(s.round, 2), roundTime)
@@ -233,10 +247,12 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 		return roundTime / 4, nil
 	case age < limit:
 		return limit - age, nil
-	case s.round >= widenings && s.absent(), s.r.want.Optional && s.unpromised():
+	case s.widened >= widenings && s.absent(), s.r.want.Optional && s.unpromised():
 		return 0, s.verdict()
 	}
-	s.round++
+	if s.round++; len(s.ranked) > 0 {
+		s.widened++
+	}
 	s.startRound(now)
 	return time.Millisecond, nil
 }
