@@ -1,0 +1,56 @@
+# Checking the promises from outside
+
+The lab is built from the product's packages, so a wrong belief in them can be in the lab too. Its power loss, for one, is a
+model of what fsync does. `blackbox/` was written from the docs and `--help` alone, without reading the product or the lab.
+
+## Choices
+
+| question | chosen | what lost, and why |
+| --- | --- | --- |
+| power loss | each peer has an ext4 image, which is shut down without flushing its journal, and mounted again | SIGKILL alone keeps the page cache, so it tests no fsync |
+| hosts | one private network namespace, a loopback address and a user ID for each host, and routing rules that match the user | a namespace for each host, on a switch, was built first. Dishonest peers listen only on loopback, so they would not start. Runs on separate machines have no liars for that reason |
+| partitions | a route to a device where packets vanish | a blackhole route gives the sender an error, which a real partition does not |
+| counting copies | a client that can reach one peer must verify the block | `tracewell status` is the product's own opinion |
+| hiding a loss | the bridge never returns from the blackout | a running bridge publishes lost blocks again |
+| the reference | the archive is asked at the end of the run | asked at once, it would agree with an answer about a block that is later reorganised |
+| starting together | host 0 publishes each phase's time | a start time fixed beforehand needs a guess at how long the load takes |
+
+## Runs
+
+All were on one machine of 32 cores that other work kept at a load average of 90 to 350, so the waits say little.
+
+| commit | mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| d4b8723 | short with 12 peers, 995821817 | 1,052 of 1,052 | 0 of 793 | 149 of 149 | 9 s | 40 MB |
+| 853ed06 | full, 373110358 | 15,393 of 15,393 | 0 of 10,869 | 610 of 610 | 42 s | **76 MB** |
+| 516076c | half, 328866870 | 11,901 of 11,901 | 0 of 8,353 | 382 of 382 | 21 s | **82 MB** |
+| b225b70 | full, 644943626 | 15,159 of 15,159 | 0 of 10,689 | 611 of 611 | 26 s | **61 MB** |
+| b225b70 | `host` in 15 namespaces, no liars, 4242 | 1,168 of 1,168 | 0 of 887 | 145 of 145 | 7 s | 41 MB |
+
+## What it found
+
+| fault | state |
+| --- | --- |
+| The gateway looked for block 0 for 8 s, and called it `unavailable`. So `eth_getLogs` from `earliest` could never succeed | fixed in 6b485ec |
+| A port of 99999 gave exit code 1, not 2 | fixed in 6b485ec |
+| Honest peers passed 60 MB resident in each of the three longer runs. In the last, most peaks fell in or just after a partition | open |
+| Since 4ecc049, one trace with a root file of a forked history banned all 8 honest holders under the right root file too | open |
+| A peer with `--download-limit '4 Mbps'` received 4.29 Mbit/s (measured by hand) | open |
+| The docs said that a pin which contradicts an evidence file is always noticed. A file about a block after the pin may share no node with it, and is accepted on its signatures | docs corrected |
+
+Two refusals in the first full run took 10.8 and 11.3 s. The checker's own requests had queued at a restarting archive, and then
+went out all at once, on a machine at load 200. It now gives those requests up, and no refusal was late in the runs above that
+followed. That does not show that a gateway with no CPU to spare keeps to 8 s.
+
+Three probes first expected more than the docs promise, and were corrected: damaged evidence is a refusal, not exit code 1; a
+bridge waits for a source that is behind its pin, even of another chain; and the evidence case above. One `half` run broke off
+when the checker could not unmount a disk, and was run again on the same seed.
+
+## What it cannot see
+
+- Replies are encrypted, so it cannot tell that *every* lie is detected. It sees that no wrong answer comes, and that a client
+  alone with a liar refuses, bans it, and sends it nothing after a restart.
+- It reads bans by looking for addresses in the state folder, and does not see the bans of peers and bridges.
+- It counts copies of bundles. Locators are tried only through the whole network, one for each block.
+- Every peer here is a near neighbour of every other, on links with no delay. Routing at scale is the lab's to test.
+- Its judge is shown to fail on doctored records, but no fault was planted in the product for it.
