@@ -56,6 +56,34 @@ eighth block of the sample, at commit 5b98dca. Both proofs were then hashed with
 So the tape costs no more than the multiproof in storage or CPU, and saves a trace 43% of its bytes and
 57% of its verifying.
 
+## On the network
+
+The rivals are patches in [experiments/variants](../experiments/variants), against commit d90e4ff. The workload is the
+reference one scaled down: 200 peers on `wan`, 20% dishonest, 100% churn an hour, 400 blocks, and 2,000 clients that
+send 200 requests a second for 70 s. The clock is simulated, so computing adds nothing to latency.
+
+Each cell has seeds 2 and 3, with one run of each: about 9,450 warm requests and 570 first ones. A first p99 rests on
+six samples, and a gap of 100 ms in it means little. Calls, bytes sent to clients, and the CPU of the whole simulation are
+for each request. Storage is for each honest copy of a block. No answer was wrong, and no stored transaction refused.
+
+|  | p50, ms | p99, ms | first p99 | calls | KB sent | KB stored | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **one bundle, prefix** | 205 / 219 | 671 / 719 | 970 / 885 | 36 / 37 | 142 / 150 | 242 / 255 | 19 / 22 |
+| three lookups | 218 / 227 | 675 / 722 | 973 / 891 | 69 / 70 | 160 / 167 | 249 / 262 | 28 / 30 |
+| one bundle, whole | 229 / 248 | 769 / 813 | 1,015 / 1,000 | 37 / 38 | 244 / 262 | 242 / 255 | 27 / 28 |
+
+**The whole witness** costs about 25 ms at p50, 95 ms at p99, and nearly three quarters more bytes. On a real clock it
+would also verify for 2 ms longer.
+
+**Three lookups** lose far less than one might expect: 10 ms at p50, and nothing measurable at p99. This is their best
+form. All three keys follow from the block's number, so the lookups run side by side, and the two small ones seldom
+outlast the witness. What they cost is nearly twice the calls, a third to a half more CPU, and two more sets of
+holders that must each be alive. Lookups made one after another were not run.
+
+The header and the block were real items there, stored and repaired under their own keys. But the witness was the
+product's bundle, which repeats the head and its transactions. Leaving those out would save about 7 of the 17 KB more
+that it sends.
+
 ## Smaller choices
 
 - **Inputs are packed.** Dropping the leading zeros of each 32-byte word took transactions from 9.3 to

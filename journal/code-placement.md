@@ -63,3 +63,42 @@ of it:
 | the 256 most used | 448 KB | 4.8 | 22 |
 
 The ranks come from the same sample, so these are the best that a cache of each size can do.
+
+## On the network
+
+[bundle-shape.md](bundle-shape.md#on-the-network) gives the workload and the method. Cells have seeds 2 and 3.
+
+|  | p50, ms | p99, ms | first p99 | calls | KB sent | KB stored | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **once a peer** | 205 / 219 | 671 / 719 | 970 / 885 | 36 / 37 | 142 / 150 | 242 / 255 | 19 / 22 |
+| inlined | 209 / 224 | 690 / 717 | 946 / 926 | 37 / 37 | 164 / 170 | 285 / 303 | 19 / 23 |
+| under its own hash | 295 / 319 | 938 / 931 | 1,448 / 1,355 | 179 / 182 | 278 / 284 | 248 / 263 | 45 / 45 |
+
+**Inlining** costs almost no time. It sends 14% more, as a client's cache is of no use, and stores 18% more. Both gaps
+are at their smallest here: a client makes 7 requests, and a peer holds about 20 blocks and so shares little code. At
+7,200 blocks the gap in storage is 31%.
+
+**Code under its own hash** adds about 95 ms at p50, 240 ms at p99, and five times the calls. The variant is built to do
+well: a part lists its contracts' hashes, and the client looks up at once all that its 2 MB cache lacks. Each lookup is
+the product's, which races all likely holders, so a thriftier one would send less and wait longer. It saves no storage
+here, because peers still keep the code that they need to verify their bundles.
+
+### The flood
+
+This ran once, with seed 2, on 5,000 [static peers](routing.md#method) with 200 blocks. 300 clients with no code cache send
+100 requests a second for 15 s, and the 851 warm ones of the last 10 s are timed. The *crowd* imitates the rest of the
+peak. It is 2,000 more clients that make only the lookups for the five hottest contracts, as often as 2,000 traces a
+second would.
+
+| code | crowd | demand caches | p50, ms | p95 | p99 | refused, of 1,547 | busiest peer, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **once a peer** | has no key to ask for | on | **224** | **496** | **730** | 0 | 5.5 |
+| under its own hash | no | on | 442 | 979 | 1,243 | 0 | 4.2 |
+| the same | yes | on | 470 | 995 | 1,362 | 0 | 39 |
+| the same | yes | off | 2,584 | 7,983 | refused | 44 | 53 |
+
+With caches off, five keys slow nearly every trace, and 3% are refused at the 10 s deadline. Racing makes it worse than
+the estimate under "Lookups and load", since every holder answers every lookup. The product's demand caches absorb nearly
+all of it, so the flood alone would not have ruled this design out. The extra lookups do, even on an idle network.
+
+No row carries the crowd's bundles. A crowd that kept its code would ask for each key only once.

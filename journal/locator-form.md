@@ -56,3 +56,30 @@ the memory that it aims to use, or else a further file to check and repair. That
 
 Two small savings were kept. A block hash's locator has no data, since history proves all of it. The
 block's number and the transaction root are not in a locator, since they follow from the rest.
+
+## Hints on the network
+
+[bundle-shape.md](bundle-shape.md#on-the-network) gives the workload and the method. Cells have seeds 2 and 3.
+
+In the variant, a client gets only a block and an index. It follows every distinct hint at once, drops a bundle whose head
+lacks the hash, and bans those who named it. It ignores a hint past its checkpoint. Only the reading is built: peers
+still keep proved locators and strip them as they answer. So the storage of hints is the computed figure above, and
+their cost to repair is not counted here.
+
+|  | p50, ms | p99, ms | first p99 | calls | KB sent | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| **proofs** | 205 / 219 | 671 / 719 | 970 / 885 | 36 / 37 | 142 / 150 | 19 / 22 |
+| hints | 202 / 215 | 684 / 711 | 917 / 1,081 | 41 / 43 | 157 / 166 | 22 / 25 |
+
+There a thirtieth of the peers send junk. In one more run of each, a fifth did, and nobody was dishonest in any other
+way. It had seed 2, 200 blocks, and 700 clients that sent 120 requests a second for 48 s: 3,809 warm and 172 first.
+
+|  | p50, ms | p99, ms | first p99 | calls | KB sent | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| **proofs** | 215 | 757 | 953 | 31 | 137 | 17 |
+| hints | 215 | 722 | 1,136 | 53 | 248 | 24 |
+
+Both forms take three round trips, and their latencies cannot be told apart. A false hint costs no round trip, since the
+true one is followed beside it. It costs bytes: the client starts on a wrong bundle before its head shows the lie. So a
+reply of a few bytes from a liar draws a transfer from honest peers, and hints send 10% more in all, or 82% more among
+many liars. A proof stops the lie in the datagram that carries it.
