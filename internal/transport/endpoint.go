@@ -41,7 +41,7 @@ type Config struct {
 	Handler Handler
 	// UploadLimit caps all that is sent, in bytes a second. Zero is no cap.
 	UploadLimit int
-	// DownloadLimit caps the long replies that are pulled, in bytes a second. Zero is no cap.
+	// DownloadLimit caps the replies to its own calls, in bytes a second. Zero is no cap.
 	DownloadLimit int
 	// MaxTransfers caps the requests that are being answered at once. Zero means 256.
 	MaxTransfers int
@@ -61,7 +61,7 @@ type Endpoint struct {
 	exchange *ecdh.PrivateKey
 	caller   [32]byte      // the public half of exchange
 	upload   *rate.Limiter // nil without a cap
-	download *rate.Limiter // likewise
+	download *downloadCap  // likewise
 	server   *server       // nil without a handler
 
 	sent, received, sentToClients atomic.Uint64
@@ -96,7 +96,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 		public:      PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
 		exchange:    exchangeKey(cfg.Key),
 		upload:      newLimiter(cfg.UploadLimit),
-		download:    newLimiter(cfg.DownloadLimit),
+		download:    newDownloadCap(cfg.DownloadLimit),
 		streams:     map[callID]*Stream{},
 		sessions:    recent.New[netip.AddrPort, session](256),
 		firstWindow: maxFirstWindow,
@@ -209,6 +209,9 @@ func (e *Endpoint) dispatch(packet []byte, from netip.AddrPort) {
 			e.server.handle(t, transferID{from, call}, r, len(packet))
 		}
 	case typeIntro, typeData, typeWorking, typeBusy, typeReset:
+		if e.download != nil {
+			e.download.arrived(time.Now(), len(packet))
+		}
 		e.mu.Lock()
 		s := e.streams[call]
 		e.mu.Unlock()

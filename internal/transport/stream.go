@@ -181,7 +181,7 @@ func (s *Stream) patience() time.Duration {
 func (s *Stream) begin() {
 	now := time.Now()
 	if s.e.download != nil {
-		s.firstWindow = minFirstWindow
+		s.firstWindow = 1 // the rest must be pulled, and so waits for the cap
 	}
 	s.began, s.asked, s.heard, s.backoff = now, now, now, s.patience()
 	s.timer = time.AfterFunc(s.backoff, s.expire)
@@ -201,8 +201,11 @@ func (s *Stream) sendAsk(now time.Time) {
 func (s *Stream) pull(now time.Time) {
 	n := s.window.room()
 	if limit := s.e.download; limit != nil && n > 0 {
-		n = max(0, min(n, int(limit.TokensAt(now))/MaxDatagram))
-		limit.ReserveN(now, n*MaxDatagram)
+		least := 0
+		if s.window.inFlight == 0 && now.Sub(s.heard) > keepReply/3 {
+			least = 1 // or the peer would drop the reply
+		}
+		n = limit.allow(now, least, n)
 	}
 	s.sendPull(s.window.take(n), now)
 }

@@ -257,6 +257,31 @@ func TestCaps(t *testing.T) {
 	}
 }
 
+func TestDownloadCapCoversManyShortReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, burst = 100_000, 60_000
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
+		client := start(t, n, clientAddr, transport.Config{DownloadLimit: limit}, nil)
+		began := time.Now()
+		var wg sync.WaitGroup
+		for range 12 {
+			wg.Go(func() {
+				for range 10 {
+					if _, err := client.Do(t.Context(), transport.Contact{ID: server.ID(), Addr: serverAddr}, transport.Ask{Body: sized(15_000)}); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		wg.Wait()
+		allowed := limit * time.Since(began).Seconds()
+		if got := float64(client.Stats().Received); got > allowed+burst || got < allowed*0.8 {
+			t.Errorf("received %.0f bytes in the time for %.0f", got, allowed)
+		}
+	})
+}
+
 func TestCancelledCallsLeaveNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, client, to := pair(t, link(100, netsim.Path{Delay: time.Millisecond}), serveContent)

@@ -38,7 +38,7 @@ type window struct {
 
 // newWindow returns the window of a reply whose request asked for first pieces.
 func newWindow(total, first int) *window {
-	w := &window{have: make([]bool, total), missing: total, size: first, slowStart: true, roundLeft: first}
+	w := &window{have: make([]bool, total), missing: total, size: max(first, minFirstWindow), slowStart: true, roundLeft: first}
 	w.take(first)
 	return w
 }
