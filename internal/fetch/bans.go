@@ -22,9 +22,21 @@ const (
 	shunAddress = 24 * time.Hour
 )
 
+// A Scope says how far the proof of a lie reaches.
+type Scope uint8
+
+const (
+	// ThisChain is the scope of a reply that is wrong whatever checkpoint is trusted.
+	ThisChain Scope = iota
+	// ThisRoot is that of a history proof that fails. If the attesters have signed
+	// two histories, the root file may pin one and an honest sender have the other.
+	ThisRoot
+)
+
 type ban struct {
-	addr netip.AddrPort
-	at   time.Time
+	addr  netip.AddrPort
+	at    time.Time
+	scope Scope
 }
 
 type bans struct {
@@ -39,6 +51,9 @@ func newBans() *bans {
 
 // add and has need b.mu.
 func (b *bans) add(id transport.ID, entry ban) {
+	if old, ok := b.ids.Get(id); ok {
+		entry.scope = min(entry.scope, old.scope)
+	}
 	b.ids.Put(id, entry)
 	b.addrs.Put(entry.addr, entry.at)
 }
@@ -56,8 +71,12 @@ func IsLie(err error) bool {
 
 // Ban drops a peer, as a reply has named it, for a lie in that reply.
 func (f *Fetcher) Ban(ctx context.Context, liar transport.Contact, why error) {
+	scope := ThisChain
+	if errors.Is(why, history.ErrInvalid) {
+		scope = ThisRoot
+	}
 	f.bans.mu.Lock()
-	f.bans.add(liar.ID, ban{liar.Addr, time.Now()})
+	f.bans.add(liar.ID, ban{liar.Addr, time.Now(), scope})
 	f.cfg.Observer.Banned(ctx, liar, why)
 	f.bans.mu.Unlock()
 	f.guides.drop(liar.Addr)

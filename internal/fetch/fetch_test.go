@@ -132,7 +132,7 @@ func TestOnlyLiarsMeansRefusalAndBansSurviveARestart(t *testing.T) {
 			t.Errorf("error = %v", err)
 		}
 		next := w.client()
-		if err := errors.Join(next.LoadBans(c.SaveBans()), next.LoadRoutes(c.SaveRoutes()), next.LoadBlobs(c.SaveBlobs())); err != nil {
+		if err := errors.Join(next.LoadBans(fetch.ThisChain, c.SaveBans(fetch.ThisChain)), next.LoadRoutes(c.SaveRoutes()), next.LoadBlobs(c.SaveBlobs())); err != nil {
 			t.Fatal(err)
 		}
 		for _, p := range liars {
@@ -269,9 +269,9 @@ func FuzzSavedState(f *testing.F) {
 		synctest.Test(t, func(t *testing.T) {
 			c := newWorld(t, netsim.LAN(), 4, listItem(0, 0)).client()
 			for _, saved := range [][]byte{body, fetch.Seal(body)} {
-				_, _, _ = c.LoadBans(saved), c.LoadRoutes(saved), c.LoadBlobs(saved)
+				_, _, _ = c.LoadBans(fetch.ThisChain, saved), c.LoadRoutes(saved), c.LoadBlobs(saved)
 			}
-			if err := errors.Join(c.LoadBans(c.SaveBans()), c.LoadRoutes(c.SaveRoutes()), c.LoadBlobs(c.SaveBlobs())); err != nil {
+			if err := errors.Join(c.LoadBans(fetch.ThisChain, c.SaveBans(fetch.ThisChain)), c.LoadRoutes(c.SaveRoutes()), c.LoadBlobs(c.SaveBlobs())); err != nil {
 				t.Errorf("saved state does not load: %v", err)
 			}
 		})

@@ -50,26 +50,28 @@ func readTime(r *codec.Reader) time.Time {
 	return time.Unix(int64(seconds), 0)
 }
 
-// SaveBans returns the peers that have lied.
-func (f *Fetcher) SaveBans() []byte {
+// SaveBans returns the bans of one scope.
+func (f *Fetcher) SaveBans(scope Scope) []byte {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
 	var b []byte
 	for id, entry := range f.bans.ids.All {
-		b = appendTime(wire.AppendContacts(b, []transport.Contact{{ID: id, Addr: entry.addr}}), entry.at)
+		if entry.scope == scope {
+			b = appendTime(wire.AppendContacts(b, []transport.Contact{{ID: id, Addr: entry.addr}}), entry.at)
+		}
 	}
 	return seal(b)
 }
 
 // LoadBans adds saved bans to those in force.
-func (f *Fetcher) LoadBans(saved []byte) error {
+func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
 	r := unseal(saved)
 	for r.Len() > 0 {
 		liars, at := wire.ReadContacts(r, nil), readTime(r)
 		if r.Err() == nil && len(liars) == 1 && liars[0].ID != 0 {
-			f.bans.add(liars[0].ID, ban{liars[0].Addr, at})
+			f.bans.add(liars[0].ID, ban{liars[0].Addr, at, scope})
 		}
 	}
 	return r.Finish()

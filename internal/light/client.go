@@ -56,7 +56,9 @@ func (c *Client) Close() error {
 }
 
 // RoutingSize returns the bytes that the client's addresses and bans take when saved.
-func (c *Client) RoutingSize() int { return len(c.fetcher.SaveRoutes()) + len(c.fetcher.SaveBans()) }
+func (c *Client) RoutingSize() int {
+	return len(c.fetcher.SaveRoutes()) + len(c.fetcher.SaveBans(fetch.ThisChain)) + len(c.fetcher.SaveBans(fetch.ThisRoot))
+}
 
 // Locate implements [query.Backend].
 func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position, error) {

@@ -47,9 +47,9 @@ func Open(root *history.Root, stateDir string) (*Client, error) {
 		}
 		stateDir = filepath.Join(cache, "tracewell")
 	}
-	// Bans belong to a network, and outlast its root files. The honest peers of
-	// one network would look like liars to a client of another.
-	f := &folder{own: subfolder(stateDir, root.Marshal()), bans: subfolder(stateDir, []byte(root.Network()))}
+	// Most bans outlast a root file, but none is taken to another network: the
+	// honest peers of one would look like liars to a client of the other.
+	f := &folder{own: subfolder(stateDir, root.Marshal()), chain: subfolder(stateDir, []byte(root.Network()))}
 	c := New(Config{Root: root, Conn: conn, Observer: f})
 	c.folder = f
 	f.load(c.fetcher)
@@ -66,9 +66,9 @@ func (c *Client) keepBans() {
 // A folder keeps a fetcher's state, and observes it to learn of new bans.
 type folder struct {
 	fetch.Unobserved
-	own, bans dir
-	codeSound bool        // as loaded
-	unsaved   atomic.Bool // bans
+	own, chain dir
+	codeSound  bool        // as loaded
+	unsaved    atomic.Bool // bans
 
 	mu sync.Mutex // held while bans are saved
 }
@@ -78,7 +78,8 @@ func (f *folder) Banned(context.Context, transport.Contact, error) { f.unsaved.S
 // load takes in whatever is sound. The rest is written afresh on saving.
 func (f *folder) load(into *fetch.Fetcher) {
 	f.loadCheckpoint(into)
-	f.loadBans(into)
+	loadBans(f.chain, fetch.ThisChain, into)
+	loadBans(f.own, fetch.ThisRoot, into)
 	_ = into.LoadRoutes(f.own.read(routesFile))
 	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
 }
@@ -90,10 +91,10 @@ func (f *folder) loadCheckpoint(into *fetch.Fetcher) {
 }
 
 // loadBans returns the files that it has read.
-func (f *folder) loadBans(into *fetch.Fetcher) []string {
-	names := f.bans.list(bansPrefix)
+func loadBans(d dir, scope fetch.Scope, into *fetch.Fetcher) []string {
+	names := d.list(bansPrefix)
 	for _, name := range names {
-		_ = into.LoadBans(f.bans.read(name))
+		_ = into.LoadBans(scope, d.read(name))
 	}
 	return names
 }
@@ -104,20 +105,27 @@ func (f *folder) saveBans(from *fetch.Fetcher) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	merged := f.loadBans(from)
-	if err := f.bans.write(bansPrefix+rand.Text(), from.SaveBans()); err != nil {
+	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.own, fetch.ThisRoot, from))
+	if err != nil {
 		f.unsaved.Store(true)
+	}
+	return err
+}
+
+func mergeBans(d dir, scope fetch.Scope, from *fetch.Fetcher) error {
+	merged := loadBans(d, scope, from)
+	if err := d.write(bansPrefix+rand.Text(), from.SaveBans(scope)); err != nil {
 		return err
 	}
 	for _, name := range merged {
-		_ = os.Remove(f.bans.path(name)) // Another process may have been first.
+		_ = os.Remove(d.path(name)) // Another process may have been first.
 	}
 	return nil
 }
 
 func (f *folder) save(from *fetch.Fetcher) error {
 	f.own.tidy()
-	f.bans.tidy()
+	f.chain.tidy()
 	f.loadCheckpoint(from) // another process may have saved a newer one
 	err := cmp.Or(
 		f.saveBans(from),

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/light/lighttest"
 	"github.com/larchain/tracewell/internal/query"
@@ -96,6 +97,25 @@ func TestBansOutlastANewerRootFile(t *testing.T) {
 	defer other.Close()
 	if other.Fetcher().Banned(n.Peers[0].Contact) {
 		t.Error("the ban holds on another chain")
+	}
+}
+
+func TestRootFileOfAnotherHistoryBansNobodyForTheRightOne(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	config := lighttest.SmallChain
+	config.BlockScale /= 2
+	fork, err := archive.Open(t.Context(), config)
+	must(t, err)
+	defer fork.Close()
+	misled, err := light.Open(fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), dir)
+	must(t, err)
+	catch(t, n, misled, 0) // whose proof misses the pin, before its data is looked at
+	must(t, misled.Close())
+
+	c := open(t, n, dir)
+	defer c.Close()
+	if c.Fetcher().Banned(n.Peers[0].Contact) {
+		t.Error("an honest peer is banned")
 	}
 }
 
