@@ -59,3 +59,10 @@ func (r Result) Outcome() record.Outcome {
 	}
 	return record.Outcome{Malformed: r.String()}
 }
+
+var bootstrap = regexp.MustCompile(`"bootstrap": \[[^\]]*\]`)
+
+// BootstrapFrom edits a root file to name just one peer.
+func BootstrapFrom(root []byte, addr string) []byte {
+	return bootstrap.ReplaceAll(root, fmt.Appendf(nil, `"bootstrap": [%q]`, addr))
+}

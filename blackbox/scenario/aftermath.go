@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +52,8 @@ func (v *volunteer) sweep(ctx context.Context) error {
 
 // examinePeer cuts this host's clients off from all peers but its own, which must then speak for itself.
 func (v *volunteer) examinePeer(ctx context.Context) error {
-	if err := v.bootstrapFromOwnPeer(); err != nil {
+	root := drive.BootstrapFrom(v.board.read().Root, v.addr(v.Index, machine.PeerPort))
+	if err := os.WriteFile(v.root(), root, 0o644); err != nil {
 		return err
 	}
 	heal, err := v.Program.User.CutClients(v.across([]int{v.Index}))
@@ -66,12 +66,6 @@ func (v *volunteer) examinePeer(ctx context.Context) error {
 		err = v.catchLiar(ctx)
 	}
 	return errors.Join(err, heal())
-}
-
-// bootstrapFromOwnPeer edits the root file, so that new clients waste no time on peers out of reach.
-func (v *volunteer) bootstrapFromOwnPeer() error {
-	list := fmt.Appendf(nil, `"bootstrap": [%q]`, v.addr(v.Index, machine.PeerPort))
-	return os.WriteFile(v.root(), regexp.MustCompile(`"bootstrap": \[[^\]]*\]`).ReplaceAll(v.board.read().Root, list), 0o644)
 }
 
 // candidates lists the stored blocks whose shards have a file in the peer's folder.

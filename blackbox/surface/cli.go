@@ -128,8 +128,9 @@ func (t *trial) forkedRoot(ctx context.Context) {
 	if !t.ready(err) || !t.ready(drive.Await(ctx, time.Minute, func() error { return fork.Do(ctx, drive.NewCall("eth_chainId"), new(any)) })) {
 		return
 	}
-	t.fails(ctx, "trace --root fork.json --timeout 5s --state mixed 5", 3, "refused")
-	r := t.run(ctx, "trace --root ROOT --timeout 5s --state mixed 5")
+	// Both root files lead to one peer, so a ban on it would leave the second with no way in.
+	t.fails(ctx, "trace --root fork.json --timeout 2s --state mixed 1..8", 3, "invalid_proof")
+	r := t.run(ctx, "trace --state mixed 5 --root", t.file("one-way.json", string(drive.BootstrapFrom([]byte(t.read(t.Root)), t.honest[0].Addr))))
 	t.expect("a root file of another history gets no peer banned for the right one", r.Code == 0, r)
 	t.fails(ctx, "trace --root fork.json --timeout 3s --state fork-state "+fmt.Sprint(blocks), 3, "conflicting_checkpoints")
 	t.run(ctx, "trace --root ROOT --evidence pinned.evidence 5")
