@@ -18,9 +18,10 @@ import (
 const (
 	offerTimeout = time.Minute
 	checkTimeout = 5 * time.Second
-	// A busy peer is asked again a few times, since the next nearest is a worse home.
-	busyTries = 3
-	busyPause = 150 * time.Millisecond
+	// A busy peer is asked again, since the next nearest is a worse home. The
+	// pause doubles, busyDoublings times at most.
+	busyPause     = 150 * time.Millisecond
+	busyDoublings = 3
 )
 
 // A verdict is the result of a spot check.
@@ -39,15 +40,19 @@ type delivery struct {
 	err     error
 }
 
-// deliver offers a batch and records the receipt. If asked to, it then reads
-// one of the items back.
-func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.Batch, check bool) (d delivery) {
+// deliver offers a batch, for as long as wait if the peer is busy, and records
+// the receipt. If asked to, it then reads one of the items back.
+func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.Batch, wait time.Duration, check bool) (d delivery) {
 	offering, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	for try := 1; ; try++ {
+	for try, began := 0, time.Now(); ; try++ {
 		d.Result, d.err = b.sender.Offer(offering, b.endpoint, to, batch)
 		busy := errors.Is(d.err, admit.ErrBusy) || errors.Is(d.err, transport.ErrBusy)
-		if !busy || try == busyTries || beat.Sleep(offering, busyPause<<try/2+rand.N(busyPause)) != nil {
+		if try > 0 {
+			d.Reaction = time.Since(began) // a queue at the peer is a queue too
+		}
+		pause := busyPause<<min(try, busyDoublings) + rand.N(busyPause)
+		if !busy || time.Since(began)+pause > wait || beat.Sleep(offering, pause) != nil {
 			break
 		}
 	}

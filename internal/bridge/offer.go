@@ -20,6 +20,10 @@ const (
 	// lots then go to others too, but its receipt still counts.
 	minPatience = 4 * time.Second
 	lateFactor  = 4
+	// A busy peer is waited for, and longer in a backfill if it has not failed
+	// before. Each lot that goes past it leaves a hole in a shard, and holes
+	// cost repair far more than whole shards do.
+	shortWait, longWait = time.Second, 15 * time.Second
 	// checkOneIn is how often a vetted peer's receipt is spot-checked.
 	checkOneIn = 16
 )
@@ -30,6 +34,7 @@ type offer struct {
 	priority priority
 	lots     []*lot
 	began    time.Time
+	wait     time.Duration
 	late     bool
 }
 
@@ -62,7 +67,7 @@ func (pl *placer) dispatch(ctx context.Context) {
 // open offers a peer as much of its queue as fits a batch.
 func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 	var (
-		o          = &offer{peer: p, priority: pr, began: time.Now()}
+		o          = &offer{peer: p, priority: pr, began: time.Now(), wait: shortWait}
 		batch      = admit.Batch{Urgent: pr == urgent}
 		sources    []*peer
 		keys, size int
@@ -85,12 +90,15 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 		return
 	}
 	p.queues[pr] = slices.Delete(p.queues[pr], 0, len(o.lots))
+	if pr == backfill && p.strikes == 0 {
+		o.wait = longWait
+	}
 	p.open[pr]++
 	pl.prompt[pr]++
 	pl.offers[o] = struct{}{}
 	check := p.vetted && rand.IntN(checkOneIn) == 0 || !p.vetted && !o.began.Before(p.restUntil)
 	pl.couriers.Go(func() {
-		result := pl.deliver(ctx, p.Contact, batch, check)
+		result := pl.deliver(ctx, p.Contact, batch, o.wait, check)
 		select {
 		case pl.outcomes <- outcome{o, result}:
 		case <-ctx.Done():
@@ -101,7 +109,7 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 func (pl *placer) markLate(ctx context.Context) {
 	patience := max(minPatience, lateFactor*pl.usual)
 	for o := range pl.offers {
-		if o.late || time.Since(o.began) < patience {
+		if o.late || time.Since(o.began) < max(patience, o.wait) {
 			continue
 		}
 		o.late = true
