@@ -17,7 +17,7 @@ model of what fsync does. `blackbox/` was written from the docs and `--help` alo
 
 ## Runs
 
-All were on one machine of 32 cores that other work kept at a load average of 90 to 350, so the waits say little.
+All were on one machine of 32 cores that other work kept at a load average of 40 to 350, so the waits say little.
 
 | commit | mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -26,6 +26,10 @@ All were on one machine of 32 cores that other work kept at a load average of 90
 | 516076c | half, 328866870 | 11,901 of 11,901 | 0 of 8,353 | 382 of 382 | 21 s | **82 MB** |
 | b225b70 | full, 644943626 | 15,159 of 15,159 | 0 of 10,689 | 611 of 611 | 26 s | **61 MB** |
 | b225b70 | `host` in 15 namespaces, no liars, 4242 | 1,168 of 1,168 | 0 of 887 | 145 of 145 | 7 s | 41 MB |
+| 35d23e0 | short, held to 2 cores, 984663930 | 1,128 of 1,128 | 0 of 823 | 119 of 119 | 43 s | 41 MB |
+| 06a3248 | half, 866663602 | 13,342 of 13,342 | 0 of 9,343 | 388 of 388 | 12 s | 54 MB |
+
+`surface` passed its 264 probes at 146ed9d. On 2 cores both parts took 248 s together. No run was on separate machines.
 
 ## What it found
 
@@ -33,9 +37,9 @@ All were on one machine of 32 cores that other work kept at a load average of 90
 | --- | --- |
 | The gateway looked for block 0 for 8 s, and called it `unavailable`. So `eth_getLogs` from `earliest` could never succeed | fixed in 6b485ec |
 | A port of 99999 gave exit code 1, not 2 | fixed in 6b485ec |
-| Honest peers passed 60 MB resident in each of the three longer runs. In the last, most peaks fell in or just after a partition | open |
-| Since 4ecc049, one trace with a root file of a forked history banned all 8 honest holders under the right root file too | open |
-| A peer with `--download-limit '4 Mbps'` received 4.29 Mbit/s (measured by hand) | open |
+| Honest peers passed 60 MB resident in three of the four longer runs. At b225b70 most peaks fell in or just after a partition | open |
+| Since 4ecc049, one trace with a root file of a forked history banned all 8 honest holders under the right root file too. The first probe for it passed on the faulty code, since other peers were left to ask; the present one fails there | fixed in e511e43 |
+| A peer with `--download-limit '4 Mbps'` received 4.29 Mbit/s (measured by hand) | fixed in 189df61: 4.01 |
 | The docs said that a pin which contradicts an evidence file is always noticed. A file about a block after the pin may share no node with it, and is accepted on its signatures | docs corrected |
 
 Two refusals in the first full run took 10.8 and 11.3 s. The checker's own requests had queued at a restarting archive, and then
