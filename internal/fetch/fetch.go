@@ -55,7 +55,8 @@ type Fetcher struct {
 	blobs     *blobCache
 	guides    guides
 	bans      *bans
-	transfers atomic.Int32 // fetches that are reading a long reply
+	transfers atomic.Int32  // fetches that are reading a long reply
+	checking  chan struct{} // has a value for each item of a batch that is being verified
 
 	mu     sync.Mutex
 	anchor history.Anchor
@@ -67,6 +68,7 @@ func New(cfg Config) *Fetcher {
 		cfg.Observer = Unobserved{}
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: newBlobCache(0)}
+	f.checking = make(chan struct{}, parallelChecks)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
 		f.directory = newDirectory(f)

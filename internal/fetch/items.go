@@ -13,6 +13,10 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
+// parallelChecks is how many items all batches together replay at once. A replay
+// takes several times its item's size, and a peer has no more processors.
+const parallelChecks = 2
+
 // A Batch is a request whose reply a wire.ItemWriter writes.
 type Batch struct {
 	Request []byte
@@ -69,5 +73,7 @@ func (f *Fetcher) verify(it item.Item, stub history.Stub) (item.Verified, error)
 	if err != nil {
 		return item.Verified{}, err
 	}
+	f.checking <- struct{}{}
+	defer func() { <-f.checking }()
 	return item.Verify(f.cfg.Verifier, it.Key, header, it.Parts)
 }

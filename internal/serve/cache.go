@@ -9,6 +9,8 @@ import (
 
 const (
 	cacheBytes = 6 << 20
+	// briefBytes is the part of it for records that the disk has too.
+	briefBytes = 2 << 20
 	// recordOverhead is about what an entry and each of its parts cost beside their bytes.
 	recordOverhead = 256
 	// keepForRead spans the time from a probe to the read that follows it.
@@ -22,6 +24,7 @@ type cache struct {
 	mu      sync.Mutex
 	entries map[item.Key]*entry
 	size    int
+	brief   int         // of size, in entries that are kept for keepForRead
 	sweeper *time.Timer // runs only while there are entries
 }
 
@@ -30,6 +33,13 @@ type entry struct {
 	size    int
 	keep    time.Duration
 	expires time.Time
+}
+
+func (e *entry) briefSize() int {
+	if e.keep == keepForRead {
+		return e.size
+	}
+	return 0
 }
 
 func newCache() *cache { return &cache{entries: map[item.Key]*entry{}} }
@@ -55,15 +65,15 @@ func (c *cache) put(rec *item.Record, keep time.Duration) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.size > cacheBytes || c.entries[rec.Key] != nil {
+	if e.size > cacheBytes || e.briefSize() > briefBytes || c.entries[rec.Key] != nil {
 		return
 	}
 	c.entries[rec.Key] = e
-	c.size += e.size
-	for c.size > cacheBytes {
+	c.size, c.brief = c.size+e.size, c.brief+e.briefSize()
+	for c.size > cacheBytes || c.brief > briefBytes {
 		first := e
 		for _, other := range c.entries {
-			if other.expires.Before(first.expires) {
+			if other.expires.Before(first.expires) && (c.size > cacheBytes || other.briefSize() > 0) {
 				first = other
 			}
 		}
@@ -76,7 +86,7 @@ func (c *cache) put(rec *item.Record, keep time.Duration) {
 
 func (c *cache) remove(e *entry) {
 	delete(c.entries, e.rec.Key)
-	c.size -= e.size
+	c.size, c.brief = c.size-e.size, c.brief-e.briefSize()
 }
 
 func (c *cache) sweep() {
