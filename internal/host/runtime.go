@@ -8,13 +8,13 @@ import (
 )
 
 // BeFrugal tunes the Go runtime, for good, for a process that is a guest on its
-// machine. GOMAXPROCS and GOGC in the environment override it.
+// machine. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment override it.
 func BeFrugal() {
 	// Each processor has caches of its own, and lets one more block be replayed at once.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 	}
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(100)
 	}
 }
@@ -28,14 +28,22 @@ func retune(percent int) {
 		percent = next
 		debug.SetGCPercent(percent)
 	}
+	debug.SetMemoryLimit(memoryLimit(live[0].Value.Uint64()))
 	runtime.AddCleanup(new(*byte), retune, percent)
 }
 
 // gcPercent allows about the same amount of garbage at any size of heap, where
-// the default would double a burst. Unlike a memory limit it never makes the
+// the default would double a burst. Unlike a fixed limit it never makes the
 // collector run without pause, which would slow a peer when it is busiest.
 func gcPercent(live uint64) int {
 	const garbage = 6 << 20
 	tenths := 10 * garbage / max(live, 1)
 	return 10 * int(min(max(tenths, 3), 10))
+}
+
+// memoryLimit has the runtime hand back the free pages that a burst leaves,
+// before it takes more. It stays well above the live heap, for the same reason.
+func memoryLimit(live uint64) int64 {
+	const least, beside = 36 << 20, 14 << 20 // stacks, the runtime's own tables, and garbage
+	return int64(max(least, live+beside))
 }
