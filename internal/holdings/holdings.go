@@ -149,12 +149,3 @@ func readFlags(r *codec.Reader, bits ...*bool) {
 		*bit = b>>i&1 == 1
 	}
 }
-
-// openRequest returns a reader of a request's fields.
-func openRequest(body []byte, want wire.Type) *codec.Reader {
-	r := codec.NewReader(body)
-	if wire.Type(r.Byte()) != want {
-		r.Fail("wrong type")
-	}
-	return r
-}

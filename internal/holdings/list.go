@@ -6,6 +6,7 @@ import (
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 const (
@@ -44,7 +45,7 @@ func appendList(b []byte, s Slice) []byte {
 }
 
 func parseList(body []byte) (Slice, error) {
-	r := openRequest(body, TypeList)
+	r := wire.OpenRequest(body, TypeList)
 	s := Slice{Shard: readShard(r), Kind: readKind(r), Blocks: readRange(r, 0)}
 	return s, r.Finish()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 // MaxNudged bounds [Nudge.Shards], so that a nudge fits one request.
@@ -30,7 +31,7 @@ func (n Nudge) Append(b []byte) []byte {
 
 // ParseNudge reads what [Nudge.Append] wrote.
 func ParseNudge(body []byte) (Nudge, error) {
-	r := openRequest(body, TypeNudge)
+	r := wire.OpenRequest(body, TypeNudge)
 	n := Nudge{From: transport.ID(r.Uint64())}
 	for range r.Int(MaxNudged) {
 		n.Shards = append(n.Shards, readShard(r))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 const (
@@ -54,7 +55,7 @@ func (p Pull) Append(b []byte) []byte {
 
 // ParsePull reads what [Pull.Append] wrote.
 func ParsePull(body []byte) (Pull, error) {
-	r := openRequest(body, TypePull)
+	r := wire.OpenRequest(body, TypePull)
 	p := Pull{Shard: readShard(r), Kind: readKind(r), Copies: r.Byte()}
 	var base uint64
 	for range r.Int(maxRanges) {

@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 const (
@@ -54,7 +55,7 @@ func (q SummaryRequest) Append(b []byte) []byte {
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
-	r := openRequest(body, TypeSummary)
+	r := wire.OpenRequest(body, TypeSummary)
 	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
 	return q, r.Finish()
 }

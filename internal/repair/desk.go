@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/holdings"
@@ -104,13 +105,6 @@ func newDesk(cfg Config) *Desk {
 	}
 }
 
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
-}
-
 // Serve implements [transport.Handler].
 func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Response {
 	if !req.Proved {
@@ -129,7 +123,7 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 		return transport.Response{}
 	}
 	d.mail.nudges = append(d.mail.nudges, nudge{transport.Contact{ID: n.From, Addr: req.From}, n.Shards})
-	signal(d.called)
+	beat.Signal(d.called)
 	return transport.Response{Body: []byte{0}, Class: transport.Urgent}
 }
 
@@ -291,7 +285,7 @@ func (d *Desk) put(items []item.Verified) error {
 	}
 	d.mail.full = d.mail.full || errors.Is(err, disk.ErrFull)
 	if len(items) > 0 {
-		signal(d.written)
+		beat.Signal(d.written)
 	}
 	return err
 }
@@ -329,7 +323,7 @@ func (d *Desk) drop(shard item.Shard, proved holdings.Contents) (dropped bool, e
 }
 
 // Changed tells repair that the store has changed by itself, as when it finds damage.
-func (d *Desk) Changed() { signal(d.written) }
+func (d *Desk) Changed() { beat.Signal(d.written) }
 
 // Retire makes the peer refuse new items, for good, and returns once others
 // have proved that they hold all that it has. Nothing is removed.
@@ -337,7 +331,7 @@ func (d *Desk) Retire(ctx context.Context) error {
 	d.mu.Lock()
 	d.mail.retiring = true
 	d.mu.Unlock()
-	signal(d.called)
+	beat.Signal(d.called)
 	select {
 	case <-d.retired:
 		return nil

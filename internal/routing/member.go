@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -136,7 +137,7 @@ func (m *Member) suggest(contacts []transport.Contact, firstHand bool) {
 			(firstHand || time.Since(failed) > silentFor) {
 			m.pinging[c] = true
 			m.toVerify = append(m.toVerify, c)
-			signal(m.wake)
+			beat.Signal(m.wake)
 		}
 	}
 }
@@ -144,13 +145,6 @@ func (m *Member) suggest(contacts []transport.Contact, firstHand bool) {
 func (m *Member) isLive(c transport.Contact) bool {
 	l := m.live[c.ID]
 	return l != nil && l.Contact == c
-}
-
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
 }
 
 // Serve implements [transport.Handler].
@@ -228,7 +222,7 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 		l := m.live[n.ID]
 		if l.seen = now; !bytes.Equal(l.Status, n.Status) {
 			l.Status = n.Status
-			signal(m.changed)
+			beat.Signal(m.changed)
 		}
 		return
 	}
@@ -238,7 +232,7 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 		m.news++
 	}
 	m.silent.Delete(n.Contact)
-	signal(m.changed)
+	beat.Signal(m.changed)
 	if i := slices.Index(m.lost, n.Contact); i >= 0 {
 		m.lost = slices.Delete(m.lost, i, i+1)
 		// If a partition has healed, the others are back too.
@@ -253,6 +247,6 @@ func (m *Member) failed(c transport.Contact) {
 	if m.isLive(c) {
 		delete(m.live, c.ID)
 		m.lost = append(m.lost[max(0, len(m.lost)+1-maxLost):], c)
-		signal(m.changed)
+		beat.Signal(m.changed)
 	}
 }

@@ -81,7 +81,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 				tasks.Go(func() {
 					m.ping(ctx, c, to)
 					<-slots
-					signal(m.wake)
+					beat.Signal(m.wake)
 				})
 			}
 		}

@@ -81,7 +81,7 @@ func (q Read) Encode() []byte {
 
 // DecodeRead reads a request.
 func DecodeRead(body []byte) (Read, error) {
-	r := request(body, TypeRead)
+	r := OpenRequest(body, TypeRead)
 	flags := r.Int(flagProbe | flagUpkeep)
 	q := Read{
 		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0,

@@ -7,8 +7,8 @@ import (
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-// request returns a reader of what follows a request's type.
-func request(body []byte, want Type) *codec.Reader {
+// OpenRequest returns a reader of what follows a request's type.
+func OpenRequest(body []byte, want Type) *codec.Reader {
 	r := codec.NewReader(body)
 	if Type(r.Byte()) != want {
 		r.Fail("another type of request")
@@ -37,7 +37,7 @@ func (p Ping) Encode() []byte {
 
 // DecodePing reads a request.
 func DecodePing(body []byte) (Ping, error) {
-	r := request(body, TypePing)
+	r := OpenRequest(body, TypePing)
 	p := Ping{transport.Contact{ID: transport.ID(r.Uint64())}}
 	if r.Len() > 0 {
 		if from := ReadContacts(r, nil); len(from) == 1 && from[0].ID == p.From.ID {
@@ -88,7 +88,7 @@ func (n Nearest) Encode() []byte {
 
 // DecodeNearest reads a request.
 func DecodeNearest(body []byte) (Nearest, error) {
-	r := request(body, TypeNearest)
+	r := OpenRequest(body, TypeNearest)
 	return Nearest{Point: r.Uint64(), Count: r.Int(MaxNearest)}, r.Finish()
 }
 
@@ -117,6 +117,6 @@ func (s Slice) Encode() []byte {
 
 // DecodeSlice reads a request.
 func DecodeSlice(body []byte) (Slice, error) {
-	r := request(body, TypeSlice)
+	r := OpenRequest(body, TypeSlice)
 	return SliceOf(r.Uint64(), r.Int(64)), r.Finish()
 }
