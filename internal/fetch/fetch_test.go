@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"go.uber.org/goleak"
+
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/netsim"
@@ -239,16 +241,17 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 4, listItem(0, 1000, someBlobs(8)...), listItem(1, 0))
 		w.place(0, w.peers)
 		c := w.client()
-		usage := func() (int, uint64) {
+		usage := func() uint64 {
 			time.Sleep(time.Minute)
 			runtime.GC()
 			runtime.GC()
 			var m runtime.MemStats
 			runtime.ReadMemStats(&m)
-			return runtime.NumGoroutine(), m.HeapAlloc
+			synctest.Wait()
+			return m.HeapAlloc
 		}
 		w.mustGet(c, 0, 0)
-		goroutines, heap := usage()
+		heap, goroutines := usage(), goleak.IgnoreCurrent()
 		for i := range 10_000 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%7)*500*time.Microsecond)
 			if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(uint64(i % 2))}); err == nil {
@@ -256,9 +259,10 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 			}
 			cancel()
 		}
-		if g, h := usage(); g > goroutines || h > heap+512<<10 {
-			t.Errorf("%d goroutines and %d bytes, from %d and %d", g, h, goroutines, heap)
+		if h := usage(); h > heap+512<<10 {
+			t.Errorf("a heap of %d bytes, from %d", h, heap)
 		}
+		goleak.VerifyNone(t, goroutines)
 	})
 }
 

@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"go.uber.org/goleak"
 
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/transport"
@@ -287,15 +288,17 @@ func TestCancelledCallsLeaveNothing(t *testing.T) {
 		server, client, to := pair(t, link(100, netsim.Path{Delay: time.Millisecond}), serveContent)
 		fetchAndCompare(t, client, to, 10)
 		synctest.Wait()
-		before := runtime.NumGoroutine()
+		before := goleak.IgnoreCurrent()
 		for i := range 1000 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%5)*time.Millisecond)
 			_, _ = client.Do(ctx, to, transport.Ask{Body: sized(100_000)})
 			cancel()
 		}
 		time.Sleep(10 * time.Second)
-		if _, wait := server.Load(); wait != 0 || runtime.NumGoroutine() > before {
-			t.Errorf("queue of %v and %d goroutines, from none and %d", wait, runtime.NumGoroutine(), before)
+		synctest.Wait()
+		goleak.VerifyNone(t, before)
+		if _, wait := server.Load(); wait != 0 {
+			t.Errorf("a queue of %v is left", wait)
 		}
 	})
 }
