@@ -125,14 +125,9 @@ func (m *machine) execute(f *frame, op Op, q *quote) (output []byte, err error) 
 		f.memory[offset] = byte(f.pop().Uint64())
 	case BLOBHASH:
 		f.peek(0).Clear()
-	case CALLDATALOAD:
-		var word [32]byte
-		copyPadded(word[:], f.input, f.peek(0))
-		f.peek(0).SetBytes32(word[:])
-	case CLZ:
-		f.peek(0).SetUint64(uint64(256 - f.peek(0).BitLen()))
-	case MUL, DIV, SDIV, MOD, SMOD, EXP, SIGNEXTEND, SLT, SGT, BYTE, SHL, SHR, SAR, ADDMOD, MULMOD:
-		f.opArithmetic(op)
+	case EXP:
+		base := f.pop()
+		f.peek(0).Exp(base, f.peek(0))
 	default:
 		word, ok := m.constant(f, op)
 		if !ok {
@@ -146,18 +141,8 @@ func (m *machine) execute(f *frame, op Op, q *quote) (output []byte, err error) 
 // constant returns the word pushed by an opcode that takes no operands.
 func (m *machine) constant(f *frame, op Op) (word uint256.Int, ok bool) {
 	switch op {
-	case ADDRESS:
-		word.SetBytes20(f.self.address[:])
 	case ORIGIN:
 		word.SetBytes20(m.origin[:])
-	case CALLER:
-		word.SetBytes20(f.caller[:])
-	case CALLVALUE:
-		word = f.value
-	case CALLDATASIZE:
-		word[0] = uint64(len(f.input))
-	case RETURNDATASIZE:
-		word[0] = uint64(len(f.returnData))
 	case SELFBALANCE:
 		word = f.self.Balance
 	case GAS:
@@ -189,53 +174,6 @@ func (m *machine) constant(f *frame, op Op) (word uint256.Int, ok bool) {
 func (f *frame) copyIn(src []byte) {
 	copyPadded(f.slice(f.peek(0), f.peek(2)), src, f.peek(1))
 	f.height -= 3
-}
-
-// opArithmetic runs the arithmetic that is too long for runPlain.
-func (f *frame) opArithmetic(op Op) {
-	x := f.pop()
-	switch y := f.peek(0); op {
-	case MUL:
-		y.Mul(x, y)
-	case DIV:
-		y.Div(x, y)
-	case SDIV:
-		y.SDiv(x, y)
-	case MOD:
-		y.Mod(x, y)
-	case SMOD:
-		y.SMod(x, y)
-	case EXP:
-		y.Exp(x, y)
-	case SIGNEXTEND:
-		y.ExtendSign(y, x)
-	case SLT:
-		setFlag(y, x.Slt(y))
-	case SGT:
-		setFlag(y, x.Sgt(y))
-	case BYTE:
-		y.Byte(x)
-	case SHL:
-		y.Lsh(y, shiftCount(x))
-	case SHR:
-		y.Rsh(y, shiftCount(x))
-	case SAR:
-		y.SRsh(y, shiftCount(x))
-	case ADDMOD:
-		f.height--
-		f.peek(0).AddMod(x, y, f.peek(0))
-	case MULMOD:
-		f.height--
-		f.peek(0).MulMod(x, y, f.peek(0))
-	}
-}
-
-// shiftCount caps a shift at 256, past which all shifts are alike.
-func shiftCount(x *uint256.Int) uint {
-	if x.LtUint64(256) {
-		return uint(x[0])
-	}
-	return 256
 }
 
 func (m *machine) opStorage(f *frame, op Op, e *slot) error {

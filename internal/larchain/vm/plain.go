@@ -3,14 +3,15 @@ package vm
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/holiman/uint256"
 )
 
 // Over nine in ten instructions that run are plain: they have a fixed price,
-// and move or compare words within their frame. They have a loop of their own.
-// It calls no function that is not inlined, so its state stays in registers,
-// and it leaves every failure and all tracing to machine.step.
+// and need nothing outside their frame. They have a loop of their own. It calls
+// no function that is not inlined, so its state stays in registers, and it
+// leaves every failure and all tracing to machine.step.
 
 // A kind is a case of that loop. Unlike opcodes, kinds are dense, so the
 // compiler makes a jump table of them.
@@ -39,6 +40,8 @@ const (
 	kindOr
 	kindXor
 	kindNot
+	kindCompute // by frame.compute
+	kindNone
 )
 
 // A plainSpec is a spec cut down to what the loop needs.
@@ -60,6 +63,9 @@ var plain = func() (p [256]plainSpec) {
 	}
 	for op := PUSH2 + 1; op <= PUSH32; op++ {
 		kinds[op] = kindPush
+	}
+	for _, op := range computed {
+		kinds[op] = kindCompute
 	}
 	for n := range Op(16) {
 		kinds[DUP1+n], kinds[SWAP1+n] = kindDup, kindSwap
@@ -84,11 +90,8 @@ func (f *frame) stepPlain(op Op) error {
 	switch {
 	case ran:
 	case op == JUMP || op == JUMPI:
-		to := f.peek(0)
-		if f.height -= specs[op].pops; !f.code.isTarget(to) {
-			return errJump
-		}
-		f.pc = int(to.Uint64())
+		f.height -= specs[op].pops
+		return errJump
 	default: // a PUSH that the end of the code cuts short
 		var operand [32]byte
 		copy(operand[:], f.code.bytes[f.pc+1:])
@@ -98,40 +101,83 @@ func (f *frame) stepPlain(op Op) error {
 	return nil
 }
 
-// runPlain runs instructions until one is not plain, would fail or grow memory,
-// or jumps to a target that is not yet known. That one is left untouched.
+// runPlain runs instructions until one is not plain or would fail. That one is
+// left untouched.
 func (f *frame) runPlain() {
-	code, pc, gas, height := f.code.bytes, f.pc, f.gas, f.height
+	for {
+		switch f.runInline() {
+		case kindCompute:
+			op := Op(f.code.bytes[f.pc])
+			f.pc, f.gas = f.pc+1, f.gas-specs[op].gas
+			f.compute(op)
+		case kindJump, kindJumpIf:
+			if !f.code.isTarget(f.peek(0)) {
+				return
+			}
+		case kindLoad, kindStore:
+			if !f.buyWord() {
+				return
+			}
+		default:
+			return
+		}
+	}
+}
+
+// buyWord grows memory for the next instruction, an MLOAD or MSTORE, if the
+// frame can pay for both.
+func (f *frame) buyWord() bool {
+	size, fits := f.memoryNeeded(MSTORE)
+	gas, err := f.growthGas(size)
+	if !fits || err != nil || gas+specs[MSTORE].gas > f.gas {
+		return false
+	}
+	f.gas -= gas
+	f.grow(size)
+	return true
+}
+
+// runInline is the loop. It also stops before an instruction that needs a call:
+// to compute, to check a new jump target, or to grow memory. It returns the kind
+// of the instruction that it stopped at, if that has its gas and its operands.
+func (f *frame) runInline() kind {
+	code, pc, gas, height := slices.Clip(f.code.bytes), f.pc, f.gas, f.height
 	// Heights are checked against the spec, so the mask only spares a second check.
 	at := func(i int) *uint256.Int { return &f.stack[i&(maxStack-1)] }
 loop:
-	for uint(pc) < uint(len(code)) {
+	for {
+		if uint(pc) >= uint(len(code)) {
+			f.pc, f.gas, f.height = pc, gas, height
+			return kindNone
+		}
 		spec := &plain[code[pc]]
 		if gas < uint64(spec.gas) || uint(height-int(spec.pops)) > uint(spec.room) {
-			break
+			f.pc, f.gas, f.height = pc, gas, height
+			return kindNone
 		}
+		pc, gas = pc+1, gas-uint64(spec.gas)
 		switch spec.kind {
 		case kindPush0:
 			*at(height) = uint256.Int{}
 			height++
 		case kindPush1:
-			if pc+1 >= len(code) {
+			if uint(pc) >= uint(len(code)) {
 				break loop
 			}
-			*at(height) = uint256.Int{uint64(code[pc+1])}
+			*at(height) = uint256.Int{uint64(code[pc])}
 			pc, height = pc+1, height+1
 		case kindPush2:
-			if pc+2 >= len(code) {
+			if uint(pc+1) >= uint(len(code)) {
 				break loop
 			}
-			*at(height) = uint256.Int{uint64(code[pc+1])<<8 | uint64(code[pc+2])}
+			*at(height) = uint256.Int{uint64(code[pc])<<8 | uint64(code[pc+1])}
 			pc, height = pc+2, height+1
 		case kindPush:
-			end := pc + int(Op(code[pc])-PUSH0)
-			if end >= len(code) {
+			end := pc + int(Op(code[pc-1])-PUSH0)
+			if end > len(code) {
 				break loop
 			}
-			setOperand(at(height), code[pc+1:end+1])
+			setOperand(at(height), code[pc:end])
 			pc, height = end, height+1
 		case kindDup:
 			move(at(height), at(height-int(spec.pops)))
@@ -156,8 +202,8 @@ loop:
 			if !f.code.targets.has(to) {
 				break loop
 			}
-			pc, height = int(to[0])-1, height-int(spec.pops)
-			if gas > uint64(spec.gas) { // run the JUMPDEST too
+			pc, height = int(to[0]), height-int(spec.pops)
+			if gas > 0 { // run the JUMPDEST too
 				pc, gas = pc+1, gas-1
 			}
 		case kindLoad:
@@ -201,11 +247,13 @@ loop:
 			at(height-1).Xor(at(height), at(height-1))
 		case kindNot:
 			at(height - 1).Not(at(height - 1))
+		default:
+			break loop
 		}
-		gas -= uint64(spec.gas)
-		pc++
 	}
-	f.pc, f.gas, f.height = pc, gas, height
+	spec := &plain[code[pc-1]]
+	f.pc, f.gas, f.height = pc-1, gas+uint64(spec.gas), height
+	return spec.kind
 }
 
 // move copies limb by limb: assigning a whole word would call memmove.
