@@ -31,11 +31,13 @@ func newPairHasher() *pairHasher {
 	return h
 }
 
-func (h *pairHasher) sum(p *pair) Hash {
+// raise replaces d with its parent, the inner node that has it on one side.
+func (h *pairHasher) raise(d *digest, side int, sibling *digest) {
 	const magicSize = 4 // what comes before the digest in the marshalled state
-	*(*pair)(h.padded[:]) = *p
+	(*pair)(h.padded[:]).set(side, d, sibling)
 	h.sha.Reset()
 	h.sha.Write(h.padded[:])
 	h.state, _ = h.sha.AppendBinary(h.state[:0]) // never fails
-	return Hash(h.state[magicSize:])
+	sum := Hash(h.state[magicSize:])
+	d.hash, d.kind = sum, kindInner
 }

@@ -14,38 +14,26 @@ var ErrTape = errors.New("wrong tape")
 // that it returns is proved, and each sequence of reads has exactly one tape
 // that it accepts.
 type Reader struct {
-	top    fork                   // has the root on its left
-	forks  []*[forksPerChunk]fork // in chunks, so that they never move
-	opened int32                  // the number of forks
-	leaves []Write
+	root   digest
+	first  *entry // opens the root
 	tape   codec.Reader
 	hasher *pairHasher
+
+	spareEntries []entry
+	spareHashes  []Hash
 }
-
-// A fork is an inner node that has been opened.
-type fork struct {
-	pair
-	// below is zero for a side that is not open. Otherwise it counts from one
-	// into the forks for an inner node, or into the leaves for a leaf.
-	below [2]int32
-}
-
-const forksPerChunk = 215 // fills 16 KiB
-
-// closed reports whether a side holds keys that no entry has shown.
-func (f *fork) closed(side int) bool { return f.below[side] == 0 && f.kind(side) != kindEmpty }
 
 // NewReader returns a Reader that trusts root.
 func NewReader(root Hash) *Reader {
 	r := &Reader{hasher: newPairHasher()}
 	if root != (Hash{}) {
-		r.top.set(0, &digest{root, kindInner}) // or a leaf: the first entry tells
+		r.root = digest{root, kindInner} // or a leaf: only the hash is used
 	}
 	return r
 }
 
-// Load sets the stretch of tape that the next reads use. The values that they
-// return share its memory.
+// Load sets the stretch of tape that the next reads use. The Reader and the
+// values that it returns share its memory, so the caller must not change it.
 func (r *Reader) Load(stretch []byte) { r.tape = *codec.NewReader(stretch) }
 
 // Finish returns an error if a read from the stretch failed, or any of it is unread.
@@ -60,74 +48,56 @@ func (r *Reader) Finish() error {
 // earlier reads have shown that already, it takes the next entry of the tape.
 // After an error the Reader must be dropped.
 func (r *Reader) Get(path Path) ([]byte, error) {
-	f, side, depth := &r.top, 0, 0
-	for ; f.kind(side) == kindInner && f.below[side] != 0; depth++ {
-		f, side = r.fork(f.below[side]), path.bit(depth)
-	}
-	leaf := f.below[side]
-	if f.closed(side) {
-		if leaf = r.readEntry(f, side, &path, depth); r.tape.Err() != nil {
-			return nil, r.Finish()
+	var above *entry
+	link, depth := &r.first, 0
+	for *link != nil {
+		above = *link
+		if depth = parting(&path, &above.path); depth >= above.bottom() {
+			return above.valueAt(&path), nil
 		}
+		link = above.branch(depth)
 	}
-	if leaf != 0 && r.leaves[leaf-1].Path == path {
-		return r.leaves[leaf-1].Value, nil
+	trusted := r.root
+	if above != nil {
+		trusted, depth = above.sibling(depth), depth+1
 	}
-	return nil, nil
+	if trusted.kind == kindEmpty {
+		return nil, nil
+	}
+	e := r.readEntry(&path, depth, &trusted.hash)
+	if r.tape.Err() != nil {
+		return nil, r.Finish()
+	}
+	*link = e
+	return e.valueAt(&path), nil
 }
 
-func (r *Reader) fork(n int32) *fork {
-	i := uint32(n - 1)
-	return &r.forks[i/forksPerChunk][i%forksPerChunk]
-}
-
-// readEntry opens a path from one side of top, at depth, and returns the leaf
-// that it ends at, if any. It changes top only if the entry hashes to that side.
-func (r *Reader) readEntry(top *fork, topSide int, path *Path, depth int) (leaf int32) {
+// readEntry takes the entry that opens a path from a trusted node at depth.
+// The result is worthless if the tape has failed.
+func (r *Reader) readEntry(path *Path, depth int, trusted *Hash) *entry {
 	tag := r.tape.Int((maxDepth-depth+1)*int(endings) - 1)
 	levels, end := tag/int(endings), ending(tag%int(endings))
-	kinds := r.tape.Take((levels + 3) / 4)
-	if r.tape.Err() != nil {
-		return 0
+	e := &take(&r.spareEntries, 1, 16)[0]
+	e.path, e.depth, e.below = *path, depth, take(&r.spareHashes, levels, maxDepth)
+	if e.kinds = r.tape.Take((levels + 3) / 4); r.tape.Err() != nil {
+		return nil
 	}
-	if levels%4 != 0 && kinds[len(kinds)-1]>>(levels%4*2) != 0 {
+	if levels%4 != 0 && e.kinds[len(e.kinds)-1]>>(levels%4*2) != 0 {
 		r.tape.Fail("spare bits are set")
 	}
-
-	first := r.opened + 1
-	r.opened += int32(levels)
-	for len(r.forks)*forksPerChunk < int(r.opened) {
-		r.forks = append(r.forks, new([forksPerChunk]fork))
+	e.siblings = r.tape.Take(e.siblingsAbove(levels) * len(Hash{}))
+	var d digest
+	if end != endsEmpty {
+		e.end, e.leaf = kindLeaf, r.readLeaf(end, path)
+		d = leafDigest(&e.leaf.Path, e.leaf.Value)
 	}
-	for i := range levels {
-		f, sibling := r.fork(first+int32(i)), 1-path.bit(depth+i)
-		if f.setKind(sibling, kind(kinds[i/4]>>(i%4*2)&3)); f.kind(sibling) != kindEmpty {
-			r.tape.Fill(f.hash(sibling)[:])
-		}
-	}
-
-	d, leaf := r.readEnding(end, path)
-	below := leaf
-	for i := levels - 1; i >= 0; i-- {
-		f, side := r.fork(first+int32(i)), path.bit(depth+i)
-		f.set(side, &d)
-		f.below[side], below = below, first+int32(i)
-		d.hash, d.kind = r.hasher.sum(&f.pair), kindInner
-	}
-	if d.hash != *top.hash(topSide) {
+	if r.tape.Err() == nil && e.hashUp(r.hasher, d) != *trusted {
 		r.tape.Fail("an entry does not hash to its trusted node")
 	}
-	if r.tape.Err() == nil {
-		top.setKind(topSide, d.kind)
-		top.below[topSide] = below
-	}
-	return leaf
+	return e
 }
 
-func (r *Reader) readEnding(end ending, path *Path) (d digest, leaf int32) {
-	if end == endsEmpty {
-		return digest{}, 0
-	}
+func (r *Reader) readLeaf(end ending, path *Path) Write {
 	w := Write{Path: *path}
 	if end == endsOther {
 		if w.Path = r.tape.Hash(); w.Path == *path {
@@ -135,46 +105,67 @@ func (r *Reader) readEnding(end ending, path *Path) (d digest, leaf int32) {
 		}
 	}
 	w.Value = r.tape.Take(r.tape.Int(MaxValue))
-	r.leaves = append(r.leaves, w)
-	return leafDigest(&w.Path, w.Value), int32(len(r.leaves))
+	return w
+}
+
+// take returns n zero elements from spare, which is refilled a chunk at a time.
+func take[T any](spare *[]T, n, chunk int) []T {
+	if len(*spare) < n {
+		*spare = make([]T, chunk)
+	}
+	taken := (*spare)[:n]
+	*spare = (*spare)[n:]
+	return taken
 }
 
 // Root returns the root that the tree would have after the writes, which needs
 // no more tape. It fails if a path is written that no read has reached.
 func (r *Reader) Root(writes []Write) (Hash, error) {
-	top := r.top
-	if !r.write(&top, 0, 0, byPath(writes)) {
+	root := r.root
+	if len(writes) > 0 && !r.writeBranch(&root, r.first, 0, byPath(writes)) {
 		return Hash{}, fmt.Errorf("%w: a key is written that was never read", ErrTape)
 	}
-	return *top.hash(0), nil
+	return root.hash, nil
 }
 
-// write gives one side of f, at depth, its hash and kind after sorted writes.
-// f is the caller's own copy.
-func (r *Reader) write(f *fork, side, depth int, writes []Write) bool {
+// writeBranch updates d, the node at depth that e opens, for some sorted writes.
+// It reports false if the node holds keys and e is nil.
+func (r *Reader) writeBranch(d *digest, e *entry, depth int, writes []Write) bool {
 	switch {
-	case len(writes) == 0:
+	case d.kind == kindEmpty:
+		*d = digestAfter(nil, writes, depth)
 		return true
-	case f.closed(side):
-		return false
-	case f.kind(side) != kindInner:
-		leaf := f.below[side]
-		d := digestOf(merge(make([]Write, 0, 2), r.leaves[max(leaf-1, 0):leaf], writes), depth)
-		f.set(side, &d)
-		return true
-	}
-	child, sides := *r.fork(f.below[side]), split(writes, depth)
-	if !r.write(&child, 0, depth+1, sides[0]) || !r.write(&child, 1, depth+1, sides[1]) {
+	case e == nil:
 		return false
 	}
-	if !lifts(child.kind(0), child.kind(1)) {
-		*f.hash(side) = r.hasher.sum(&child.pair)
+	return r.write(d, e, depth, writes)
+}
+
+// write sets d to the node of e at depth, after some sorted writes.
+func (r *Reader) write(d *digest, e *entry, depth int, writes []Write) bool {
+	if depth == e.bottom() {
+		var leaves []Write
+		if e.end == kindLeaf {
+			leaves = []Write{e.leaf}
+		}
+		*d = digestAfter(leaves, writes, depth)
 		return true
 	}
-	lone := 0
-	if child.kind(0) == kindEmpty {
-		lone = 1
+	sides, side := split(writes, depth), e.path.bit(depth)
+	child, sibling := e.child(depth), e.sibling(depth)
+	if len(sides[side]) > 0 && !r.write(&child, e, depth+1, sides[side]) ||
+		len(sides[1-side]) > 0 && !r.writeBranch(&sibling, *e.branch(depth), depth+1, sides[1-side]) {
+		return false
 	}
-	f.set(side, &digest{*child.hash(lone), child.kind(lone)})
+	if *d = child; !lifts(child.kind, sibling.kind) {
+		r.hasher.raise(d, side, &sibling)
+	} else if child.kind == kindEmpty {
+		*d = sibling
+	}
 	return true
+}
+
+// digestAfter hashes the subtree at depth that holds the leaves, after sorted writes.
+func digestAfter(leaves, writes []Write, depth int) digest {
+	return digestOf(merge(make([]Write, 0, 2), leaves, writes), depth)
 }

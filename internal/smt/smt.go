@@ -69,24 +69,19 @@ func leafDigest(path *Path, value []byte) digest {
 // A pair is an inner node's children, laid out as the bytes that its hash covers.
 type pair [1 + 2*len(Hash{})]byte
 
-func (p *pair) hash(side int) *Hash { return (*Hash)(p[1+side*len(Hash{}):]) }
-
-func (p *pair) kind(side int) kind { return kind(p[0] >> (2 - 2*side) & 3) }
-
-func (p *pair) setKind(side int, k kind) {
-	shift := 2 - 2*side
-	p[0] = 0x10 | p[0]&^(3<<shift) | byte(k)<<shift
-}
-
-func (p *pair) set(side int, d *digest) {
-	p.setKind(side, d.kind)
-	*p.hash(side) = d.hash
+// set puts child on one side, and its sibling on the other.
+func (p *pair) set(side int, child, sibling *digest) {
+	side &= 1 // spares the checks of bounds
+	p[0] = 0x10 | byte(child.kind)<<(2-2*side) | byte(sibling.kind)<<(2*side)
+	// By way of variables, the hashes are copied without calls to memmove.
+	own, other := child.hash, sibling.hash
+	*(*Hash)(p[1+side*len(own):]) = own
+	*(*Hash)(p[1+(1-side)*len(own):]) = other
 }
 
 func innerDigest(left, right *digest) digest {
 	var p pair
-	p.set(0, left)
-	p.set(1, right)
+	p.set(0, left, right)
 	return digest{sha256.Sum256(p[:]), kindInner}
 }
 

@@ -133,9 +133,15 @@ func TestOldVersionsStayReadableDuringUpdates(t *testing.T) {
 func TestPairHasherIsSHA256(t *testing.T) {
 	h, random := newPairHasher(), rand.NewChaCha8([32]byte{})
 	for range 100 {
-		var p pair
-		if _, err := random.Read(p[:]); err != nil || h.sum(&p) != sha256.Sum256(p[:]) {
-			t.Fatalf("the hash of %x is %x, %v", p, h.sum(&p), err)
+		left, right := digest{kind: kindLeaf}, digest{kind: kindInner}
+		_, _ = random.Read(left.hash[:]) // never fails
+		_, _ = random.Read(right.hash[:])
+		want := sha256.Sum256(slices.Concat([]byte{0x16}, left.hash[:], right.hash[:]))
+		l, r := left, right
+		h.raise(&l, 0, &right)
+		h.raise(&r, 1, &left)
+		if l != (digest{want, kindInner}) || r != l {
+			t.Fatalf("the parent of %x and %x is %x or %x, want %x", left, right, l, r, want)
 		}
 	}
 }

@@ -1,0 +1,98 @@
+package smt
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// An entry is a proved part of a path: from a node that an earlier entry showed
+// only as a sibling, down to a leaf or an empty subtree. Its siblings stay on
+// the tape, where they cost no copying and no memory.
+type entry struct {
+	path  Path // the one that was read
+	depth int  // of its top
+	// kinds and siblings are as on the tape: two bits for each level, and a
+	// hash for each level whose sibling is not empty.
+	kinds, siblings []byte
+	below           []Hash // for each level, the child that is on the path
+	end             kind
+	leaf            Write // if that is how it ends
+	// branches lists, by next, the entries that open its siblings.
+	branches, next *entry
+}
+
+// bottom returns the depth of the entry's end.
+func (e *entry) bottom() int { return e.depth + len(e.below) }
+
+// valueAt returns the value at a path that reaches the entry's end.
+func (e *entry) valueAt(path *Path) []byte {
+	if e.leaf.Path != *path {
+		return nil
+	}
+	return e.leaf.Value
+}
+
+func (e *entry) siblingKind(level int) kind { return kind(e.kinds[level>>2] >> (level & 3 * 2) & 3) }
+
+// siblingsAbove returns how many of the first levels have a hash in siblings.
+func (e *entry) siblingsAbove(levels int) (n int) {
+	for i := 0; i < levels; i += 4 {
+		kinds := e.kinds[i>>2] & (0xff >> (2 * max(i+4-levels, 0)))
+		n += bits.OnesCount8((kinds | kinds>>1) & 0b01010101)
+	}
+	return n
+}
+
+// sibling returns the child off the path, of the node at depth.
+func (e *entry) sibling(depth int) digest {
+	level := depth - e.depth
+	k := e.siblingKind(level)
+	if k == kindEmpty {
+		return digest{}
+	}
+	return digest{Hash(e.siblings[e.siblingsAbove(level)*len(Hash{}):]), k}
+}
+
+// child returns the child on the path, of the node at depth.
+func (e *entry) child(depth int) digest {
+	if depth+1 == e.bottom() {
+		return digest{e.below[depth-e.depth], e.end}
+	}
+	return digest{e.below[depth-e.depth], kindInner}
+}
+
+// branch returns the link to the entry that opens the sibling at depth, or
+// else the nil link that is to hold it.
+func (e *entry) branch(depth int) **entry {
+	link := &e.branches
+	for *link != nil && (*link).depth != depth+1 {
+		link = &(*link).next
+	}
+	return link
+}
+
+// hashUp fills in below from the entry's end, d, and returns the hash of its top.
+func (e *entry) hashUp(h *pairHasher, d digest) Hash {
+	siblings := e.siblings
+	for level := len(e.below) - 1; level >= 0; level-- {
+		sibling := digest{kind: e.siblingKind(level)}
+		if sibling.kind != kindEmpty {
+			last := len(siblings) - len(Hash{})
+			sibling.hash, siblings = Hash(siblings[last:]), siblings[:last]
+		}
+		e.below[level] = d.hash
+		h.raise(&d, e.path.bit(e.depth+level), &sibling)
+	}
+	return d.hash
+}
+
+// parting returns the depth of the node at which two paths take different
+// sides, or maxDepth if they are the same.
+func parting(a, b *Path) int {
+	for i := 0; i < len(a); i += 8 {
+		if differ := binary.BigEndian.Uint64(a[i:]) ^ binary.BigEndian.Uint64(b[i:]); differ != 0 {
+			return 8*i + bits.LeadingZeros64(differ)
+		}
+	}
+	return maxDepth
+}
