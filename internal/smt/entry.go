@@ -7,22 +7,19 @@ import (
 
 // An entry is a proved part of a path: from a node that an earlier entry showed
 // only as a sibling, down to a leaf or an empty subtree. Its siblings stay on
-// the tape, where they cost no copying and no memory.
+// the tape, and the hashes on its path are not kept: to compute again the few
+// that a new root needs costs less than the memory for all.
 type entry struct {
-	path  Path // the one that was read
-	depth int  // of its top
+	path          Path // the one that was read
+	depth, bottom int  // the depths of its top and of its end
 	// kinds and siblings are as on the tape: two bits for each level, and a
 	// hash for each level whose sibling is not empty.
 	kinds, siblings []byte
-	below           []Hash // for each level, the child that is on the path
 	end             kind
 	leaf            Write // if that is how it ends
 	// branches lists, by next, the entries that open its siblings.
 	branches, next *entry
 }
-
-// bottom returns the depth of the entry's end.
-func (e *entry) bottom() int { return e.depth + len(e.below) }
 
 // valueAt returns the value at a path that reaches the entry's end.
 func (e *entry) valueAt(path *Path) []byte {
@@ -53,14 +50,6 @@ func (e *entry) sibling(depth int) digest {
 	return digest{Hash(e.siblings[e.siblingsAbove(level)*len(Hash{}):]), k}
 }
 
-// child returns the child on the path, of the node at depth.
-func (e *entry) child(depth int) digest {
-	if depth+1 == e.bottom() {
-		return digest{e.below[depth-e.depth], e.end}
-	}
-	return digest{e.below[depth-e.depth], kindInner}
-}
-
 // branch returns the link to the entry that opens the sibling at depth, or
 // else the nil link that is to hold it.
 func (e *entry) branch(depth int) **entry {
@@ -71,19 +60,21 @@ func (e *entry) branch(depth int) **entry {
 	return link
 }
 
-// hashUp fills in below from the entry's end, d, and returns the hash of its top.
-func (e *entry) hashUp(h *pairHasher, d digest) Hash {
+// node hashes its way from the entry's end up to the node on the path at depth.
+func (e *entry) node(h *pairHasher, depth int) (d digest) {
+	if e.end == kindLeaf {
+		d = leafDigest(&e.leaf.Path, e.leaf.Value)
+	}
 	siblings := e.siblings
-	for level := len(e.below) - 1; level >= 0; level-- {
-		sibling := digest{kind: e.siblingKind(level)}
+	for at := e.bottom - 1; at >= depth; at-- {
+		sibling := digest{kind: e.siblingKind(at - e.depth)}
 		if sibling.kind != kindEmpty {
 			last := len(siblings) - len(Hash{})
 			sibling.hash, siblings = Hash(siblings[last:]), siblings[:last]
 		}
-		e.below[level] = d.hash
-		h.raise(&d, e.path.bit(e.depth+level), &sibling)
+		h.raise(&d, e.path.bit(at), &sibling)
 	}
-	return d.hash
+	return d
 }
 
 // parting returns the depth of the node at which two paths take different

@@ -18,9 +18,7 @@ type Reader struct {
 	first  *entry // opens the root
 	tape   codec.Reader
 	hasher *pairHasher
-
-	spareEntries []entry
-	spareHashes  []Hash
+	spare  []entry
 }
 
 // NewReader returns a Reader that trusts root.
@@ -52,7 +50,7 @@ func (r *Reader) Get(path Path) ([]byte, error) {
 	link, depth := &r.first, 0
 	for *link != nil {
 		above = *link
-		if depth = parting(&path, &above.path); depth >= above.bottom() {
+		if depth = parting(&path, &above.path); depth >= above.bottom {
 			return above.valueAt(&path), nil
 		}
 		link = above.branch(depth)
@@ -77,8 +75,11 @@ func (r *Reader) Get(path Path) ([]byte, error) {
 func (r *Reader) readEntry(path *Path, depth int, trusted *Hash) *entry {
 	tag := r.tape.Int((maxDepth-depth+1)*int(endings) - 1)
 	levels, end := tag/int(endings), ending(tag%int(endings))
-	e := &take(&r.spareEntries, 1, 16)[0]
-	e.path, e.depth, e.below = *path, depth, take(&r.spareHashes, levels, maxDepth)
+	if len(r.spare) == 0 {
+		r.spare = make([]entry, 16)
+	}
+	e := &r.spare[0]
+	r.spare, e.path, e.depth, e.bottom = r.spare[1:], *path, depth, depth+levels
 	if e.kinds = r.tape.Take((levels + 3) / 4); r.tape.Err() != nil {
 		return nil
 	}
@@ -86,12 +87,10 @@ func (r *Reader) readEntry(path *Path, depth int, trusted *Hash) *entry {
 		r.tape.Fail("spare bits are set")
 	}
 	e.siblings = r.tape.Take(e.siblingsAbove(levels) * len(Hash{}))
-	var d digest
 	if end != endsEmpty {
 		e.end, e.leaf = kindLeaf, r.readLeaf(end, path)
-		d = leafDigest(&e.leaf.Path, e.leaf.Value)
 	}
-	if r.tape.Err() == nil && e.hashUp(r.hasher, d) != *trusted {
+	if r.tape.Err() == nil && e.node(r.hasher, depth).hash != *trusted {
 		r.tape.Fail("an entry does not hash to its trusted node")
 	}
 	return e
@@ -106,16 +105,6 @@ func (r *Reader) readLeaf(end ending, path *Path) Write {
 	}
 	w.Value = r.tape.Take(r.tape.Int(MaxValue))
 	return w
-}
-
-// take returns n zero elements from spare, which is refilled a chunk at a time.
-func take[T any](spare *[]T, n, chunk int) []T {
-	if len(*spare) < n {
-		*spare = make([]T, chunk)
-	}
-	taken := (*spare)[:n]
-	*spare = (*spare)[n:]
-	return taken
 }
 
 // Root returns the root that the tree would have after the writes, which needs
@@ -141,9 +130,13 @@ func (r *Reader) writeBranch(d *digest, e *entry, depth int, writes []Write) boo
 	return r.write(d, e, depth, writes)
 }
 
-// write sets d to the node of e at depth, after some sorted writes.
+// write sets d to the node of e at depth, after sorted writes, if any.
 func (r *Reader) write(d *digest, e *entry, depth int, writes []Write) bool {
-	if depth == e.bottom() {
+	if len(writes) == 0 {
+		*d = e.node(r.hasher, depth)
+		return true
+	}
+	if depth == e.bottom {
 		var leaves []Write
 		if e.end == kindLeaf {
 			leaves = []Write{e.leaf}
@@ -152,14 +145,14 @@ func (r *Reader) write(d *digest, e *entry, depth int, writes []Write) bool {
 		return true
 	}
 	sides, side := split(writes, depth), e.path.bit(depth)
-	child, sibling := e.child(depth), e.sibling(depth)
-	if len(sides[side]) > 0 && !r.write(&child, e, depth+1, sides[side]) ||
+	sibling := e.sibling(depth)
+	if !r.write(d, e, depth+1, sides[side]) ||
 		len(sides[1-side]) > 0 && !r.writeBranch(&sibling, *e.branch(depth), depth+1, sides[1-side]) {
 		return false
 	}
-	if *d = child; !lifts(child.kind, sibling.kind) {
+	if !lifts(d.kind, sibling.kind) {
 		r.hasher.raise(d, side, &sibling)
-	} else if child.kind == kindEmpty {
+	} else if d.kind == kindEmpty {
 		*d = sibling
 	}
 	return true
