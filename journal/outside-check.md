@@ -37,7 +37,7 @@ All were on one machine of 32 cores that other work kept at a load average of 40
 | --- | --- |
 | The gateway looked for block 0 for 8 s, and called it `unavailable`. So `eth_getLogs` from `earliest` could never succeed | fixed in 6b485ec |
 | A port of 99999 gave exit code 1, not 2 | fixed in 6b485ec |
-| Honest peers passed 60 MB resident in three of the four longer runs. At b225b70 most peaks fell in or just after a partition | open |
+| Honest peers passed 60 MB resident in three of the four longer runs. At b225b70 most peaks fell in or just after a partition | fixed in a754566: 47 MB in one run. See [review.md](review.md) |
 | Since 4ecc049, one trace with a root file of a forked history banned all 8 honest holders under the right root file too. The first probe for it passed on the faulty code, since other peers were left to ask; the present one fails there | fixed in e511e43 |
 | A peer with `--download-limit '4 Mbps'` received 4.29 Mbit/s (measured by hand) | fixed in 189df61: 4.01 |
 | The docs said that a pin which contradicts an evidence file is always noticed. A file about a block after the pin may share no node with it, and is accepted on its signatures | docs corrected |

@@ -34,6 +34,9 @@ A memory limit does about as well here. But a busy peer may hold 16 MB of replie
 doubled the CPU, as the row for 22 MiB shows. That would come just when clients are waiting. The sliding `GOGC`
 has no such cliff, and costs 10 to 25% more CPU in a burst of writes. The peak is within 60 MB, and not within 35.
 
+Under faults the peak was higher than in a devnet. [review.md](review.md) says what held it, and why a memory limit that
+slides with the live heap was added.
+
 One processor saves a little more, but then a reply to a client would wait for a block's replay. That was not measured.
 
 ## Metrics without the Prometheus library

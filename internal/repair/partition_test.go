@@ -43,7 +43,7 @@ func TestTheSmallSideOfAPartitionCopiesLittle(t *testing.T) {
 		}
 		before := held()
 		n.Partition(small)
-		time.Sleep(time.Minute) // after which it adds a copy each minute
+		time.Sleep(75 * time.Second)
 		after := held()
 		t.Logf("the small side went from %d items to %d", before, after)
 		if after > 2*before { // full repair would store over four times as much

@@ -1,0 +1,71 @@
+# A review of the code
+
+A reader who had written none of it followed one trace, one write and one repair through the packages. Each suspicion
+was first made into a test that failed. No way was found to get a wrong trace, or to lose a confirmed write.
+
+## Faults found
+
+| fault | measured before the fix | fix, and its test |
+| --- | --- | --- |
+| With a root file that has no attesters, any peer could end any request by showing a later checkpoint, and was not banned | a refusal, with an honest holder up | a lie for a pinned block, "not here" for a locator: `TestUncheckableCheckpointEndsNoRequest` |
+| A holder that put all of its offer's bytes in the last part seemed about to finish for as long as it sent anything | a refusal at 10 s, with an honest holder up | bytes past the promised end are not progress: `TestFalseSizesDoNotHoldAFetch` |
+| Empty pieces counted as progress | | all but the last must be full: `FuzzSealedPieces` |
+| A cache's search for a copy counted as demand at every peer that it asked, and they searched in turn | 64 requests for a hash that does not exist caused 12,773, among 200 peers | it asks the nearest 11 hosts only, and causes 293: `TestDemandForNothingSetsOffNoChainOfSearches` |
+| A repeated ask, with no token, had a piece sent again without end | 22 bytes out for each in | the bound on pulls covers asks: `TestRepeatedAsksDoNotReplayAReplyForEver` |
+| The first 16 pieces of each call passed the download cap | 35 times the cap, in replies of 15 KB. It also made a devnet test fail now and then | every reply is paid for: `TestDownloadCapCoversManyShortReplies` |
+| Spare pieces were sent on a full link | `TestStandingBacklogDoesNotOverflowTheUplink` failed 7 runs in 10 | none for a reply that queues; 20 runs of 20 pass |
+| A newer root file lifted a client's bans | | bans are kept by chain: `TestBansOutlastANewerRootFile` |
+| A part with one blob twice put the two ends' numbering apart, so an honest sender's later items were wrong. Larchain makes no such part | | `TestBlobTwiceInOnePartShiftsNoOther` |
+| A peer could draw a census out over 5,000 listings of 4,097 entries | | `TestBundleListingsAreNoLongerThanTheirShard` |
+| One stranger could keep repair standing aside, and one slow partner could take every slot for syncs | found by reading | `internal/repair/liars_test.go` |
+| OpenZeppelin's licence was missing | | it is beside the contracts |
+
+**One fix was wrong.** Keeping every ban by chain let a root file of a forked history ban honest peers under the right
+one too. The [outside check](outside-check.md) found that. A path that misses a pin shows only that two sides disagree, so
+such a ban now stays with its root file (`TestRootFileOfAnotherHistoryBansNobodyForTheRightOne`).
+
+## Memory
+
+Heap profiles were taken at each new peak of `blackbox faults -mode half -seed 328866870`, which had shown 82 MB. The worst
+live heap was 30 MB: up to 11 MB in replays of repaired items, nine at a time on two processors, and up to 6 MB of records
+that the cache had just read from disk. Now two replay at once, and such records get 2 MB. One run each:
+
+| build | worst honest peak, MB |
+| --- | --- |
+| before, with the profiler linked in | 61 |
+| both changes, with the profiler | 59 |
+| both changes | 53 |
+| **and a memory limit of 36 MiB, or the live heap and 14 if that is more** | **47** |
+
+The first two rows show little gain: audits, eight at a time, then made the peak. The last two ran side by side, and the
+limit cost 2% more user CPU for the whole network.
+
+## Tests that had been changed
+
+Every commit that took a line out of a test or a workload was listed, and those of fault tests were read.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestBacklogDoesNotTalkTheLinkDown` | one last reading became a mean of 15 | Weaker: a mean forgives a late fall. The estimate was no sawtooth by then: in 12 runs it never fell, and ended at 103 to 123 Mbit/s against a limit of 80. The first assertion is back |
+| `TestTheSmallSideOfAPartitionCopiesLittle` | the partition went from 75 s to 60 s | Weaker. 75 s is back, and passed 25 runs of 25, the closest with 788 items against a limit of 792 |
+| the oracle's `TestRandomPrograms` | 500 seeds became 400 | Weaker. 500 pass, and are back |
+| workloads `small/tip` and `small/churn` | half the block rate; 177 s for 300 s, with more churn an hour | Lighter, to save time. The old ones were run again, and every promise held |
+| workload `small/tight`, `repair/room_test.go` | more data; fewer and larger disks, with less to spare in all | Not weaker in room. The second has 16 peers for 24 |
+| `TestGatewayEqualsTheArchive` | no longer asks for block 0 | Follows a documented change: peers do not store it |
+
+## Left as it is
+
+- **Someone on the path can have an honest peer's address shunned for a day**, by answering a call that names no key, or
+  the forger's own, with a lie. The honest key is not banned. Without shunning, a liar would only need a new key.
+- **Two hosts can take all eight of a peer's slots for writes**, by offering batches and never sending them. Bridges go
+  on to other peers, but the same two hosts could do it to every peer.
+- Forged addresses can still make a peer fetch four items a second for its cache.
+- A sector that fails to read, as opposed to reading wrong, is taken for a passing fault. Its item is not served, but stays
+  listed, and a batch that includes it is refused.
+- `bridge.ReadReceipts` is the only reader of the receipt files, and no command calls it.
+
+## Fuzzing
+
+`scripts/fuzz` runs each target for 10 minutes on one core. Seven targets were added. `FuzzDatagram` could never get past the
+cipher, so `FuzzSealedPieces` plays a peer that owns its key. `FuzzReplies` answers a whole fetch, and `peer.FuzzRequests` asks a
+whole peer.
