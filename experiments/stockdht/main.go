@@ -25,7 +25,7 @@ var (
 	peers = flag.Int("peers", 1000, "peers in each network")
 	seed  = flag.Uint64("seed", 1, "seeds the wan model and every random choice")
 	out   = flag.String("out", "results", "the folder for samples")
-	plot  = flag.String("plot", "../../docs/latency.svg", "where the plot goes")
+	plot  = flag.String("plot", "../../docs/images/latency.svg", "where the plot goes")
 	large = flag.Int("large", 2000, "with more peers, the stock side takes the real clock and a quiet machine, and Tracewell too starts with full tables and disks")
 	sides = flag.String("sides", "tracewell,stock", "the sides to run now; earlier samples stand in for the rest")
 
@@ -34,7 +34,7 @@ var (
 	rate     = flag.Float64("rate", 400, "tracewell: requests a second")
 	duration = flag.Duration("duration", 30*time.Second, "tracewell: how long requests are sent")
 
-	traces = flag.Int("traces", 1000, "stock: traces, each by a new client")
+	traces = flag.Int("traces", 600, "stock: traces, each by a new client")
 )
 
 // sideVariable names the side that a child process runs. Each has a process of
