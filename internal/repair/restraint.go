@@ -12,7 +12,7 @@ const (
 	// Repair stands aside until such writes have paused for backfillLull, since
 	// every tally that it could compare is stale at once. But after
 	// longestAside it works for workSpell, so that a long backfill is safe too.
-	backfillLull = 10 * time.Second
+	backfillLull = 30 * time.Second
 	longestAside = 15 * time.Minute
 	workSpell    = 3 * time.Minute
 	// crowded is the lateness of replies at which repair does one thing at a

@@ -53,11 +53,13 @@ type Member struct {
 	lost     []transport.Contact                       // answered once and then failed, oldest first
 	news     int                                       // unknown peers that answered since the last round
 	reached  time.Time
+	pingTime time.Duration // a running mean
 }
 
 type live struct {
 	Neighbour
-	seen time.Time
+	seen, pinged time.Time
+	misses       int // excused, in a row
 }
 
 // Types lists the requests that a [Member] serves.
@@ -203,12 +205,16 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.pinging, to)
+	if m.isLive(to) {
+		m.live[to.ID].pinged = start
+	}
 	switch {
 	case err == nil:
+		m.timePing(time.Since(start))
 		m.answered(Neighbour{Contact: to, Key: reply.Key, Status: pong.Status, Since: time.Now()}, pong.Known)
 	case ctx.Err() != nil, busy(err):
 	case time.Since(start) > pingTimeout+time.Second: // it was this process that stood still
-	default:
+	case !m.excuse(to):
 		m.failed(to)
 	}
 }
@@ -220,13 +226,13 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 	}
 	if m.isLive(n.Contact) {
 		l := m.live[n.ID]
-		if l.seen = now; !bytes.Equal(l.Status, n.Status) {
+		if l.seen, l.misses = now, 0; !bytes.Equal(l.Status, n.Status) {
 			l.Status = n.Status
 			beat.Signal(m.changed)
 		}
 		return
 	}
-	m.live[n.ID] = &live{n, now}
+	m.live[n.ID] = &live{Neighbour: n, seen: now, pinged: now}
 	if !m.table.Has(n.Contact) {
 		m.table.Add(n.Contact)
 		m.news++
@@ -236,8 +242,10 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 	if i := slices.Index(m.lost, n.Contact); i >= 0 {
 		m.lost = slices.Delete(m.lost, i, i+1)
 		// If a partition has healed, the others are back too.
-		m.silent = newSilent()
-		m.suggest(m.lost, true)
+		if !m.crowded() {
+			m.silent = newSilent()
+			m.suggest(m.lost, true)
+		}
 	}
 }
 

@@ -76,7 +76,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 				tasks.Go(func() { m.ping(ctx, c, to) })
 			}
 		case <-m.wake:
-			for _, to := range m.takeSuggested(cap(slots) - len(slots)) {
+			for _, to := range m.takeSuggested(len(slots)) {
 				slots <- struct{}{}
 				tasks.Go(func() {
 					m.ping(ctx, c, to)
@@ -88,10 +88,14 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 	}
 }
 
-func (m *Member) takeSuggested(n int) []transport.Contact {
+func (m *Member) takeSuggested(verifying int) []transport.Contact {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	n = min(n, len(m.toVerify))
+	most := maxVerifying
+	if m.crowded() {
+		most = crowdedVerifying
+	}
+	n := min(max(most-verifying, 0), len(m.toVerify))
 	taken := m.toVerify[:n:n]
 	m.toVerify = m.toVerify[n:]
 	return taken
@@ -117,7 +121,7 @@ func (m *Member) due() []transport.Contact {
 	if n := len(m.lost); n > 0 {
 		contacts = append(contacts, m.lost[rand.N(n)], m.lost[n-1-rand.N(min(n, 4))])
 	}
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
+	return slices.DeleteFunc(m.thin(contacts), func(c transport.Contact) bool {
 		again := m.pinging[c]
 		m.pinging[c] = true
 		return again
