@@ -61,20 +61,23 @@ func (e *entry) branch(depth int) **entry {
 }
 
 // node hashes its way from the entry's end up to the node on the path at depth.
-func (e *entry) node(h *pairHasher, depth int) (d digest) {
+func (e *entry) node(c *climber, depth int) digest {
+	var empty digest
 	if e.end == kindLeaf {
-		d = leafDigest(&e.leaf.Path, e.leaf.Value)
+		c.startAtLeaf(&e.leaf)
+	} else {
+		c.start(&empty)
 	}
 	siblings := e.siblings
 	for at := e.bottom - 1; at >= depth; at-- {
-		sibling := digest{kind: e.siblingKind(at - e.depth)}
-		if sibling.kind != kindEmpty {
+		k, hash := e.siblingKind(at-e.depth), &empty.hash
+		if k != kindEmpty {
 			last := len(siblings) - len(Hash{})
-			sibling.hash, siblings = Hash(siblings[last:]), siblings[:last]
+			hash, siblings = (*Hash)(siblings[last:]), siblings[:last]
 		}
-		h.raise(&d, e.path.bit(at), &sibling)
+		c.up(e.path.bit(at), k, hash)
 	}
-	return d
+	return c.digest()
 }
 
 // parting returns the depth of the node at which two paths take different

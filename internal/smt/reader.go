@@ -14,16 +14,16 @@ var ErrTape = errors.New("wrong tape")
 // that it returns is proved, and each sequence of reads has exactly one tape
 // that it accepts.
 type Reader struct {
-	root   digest
-	first  *entry // opens the root
-	tape   codec.Reader
-	hasher *pairHasher
-	spare  []entry
+	root    digest
+	first   *entry // opens the root
+	tape    codec.Reader
+	climber *climber
+	spare   []entry
 }
 
 // NewReader returns a Reader that trusts root.
 func NewReader(root Hash) *Reader {
-	r := &Reader{hasher: newPairHasher()}
+	r := &Reader{climber: newClimber()}
 	if root != (Hash{}) {
 		r.root = digest{root, kindInner} // or a leaf: only the hash is used
 	}
@@ -90,7 +90,7 @@ func (r *Reader) readEntry(path *Path, depth int, trusted *Hash) *entry {
 	if end != endsEmpty {
 		e.end, e.leaf = kindLeaf, r.readLeaf(end, path)
 	}
-	if r.tape.Err() == nil && e.node(r.hasher, depth).hash != *trusted {
+	if r.tape.Err() == nil && e.node(r.climber, depth).hash != *trusted {
 		r.tape.Fail("an entry does not hash to its trusted node")
 	}
 	return e
@@ -133,7 +133,7 @@ func (r *Reader) writeBranch(d *digest, e *entry, depth int, writes []Write) boo
 // write sets d to the node of e at depth, after sorted writes, if any.
 func (r *Reader) write(d *digest, e *entry, depth int, writes []Write) bool {
 	if len(writes) == 0 {
-		*d = e.node(r.hasher, depth)
+		*d = e.node(r.climber, depth)
 		return true
 	}
 	if depth == e.bottom {
@@ -151,7 +151,9 @@ func (r *Reader) write(d *digest, e *entry, depth int, writes []Write) bool {
 		return false
 	}
 	if !lifts(d.kind, sibling.kind) {
-		r.hasher.raise(d, side, &sibling)
+		r.climber.start(d)
+		r.climber.up(side, sibling.kind, &sibling.hash)
+		*d = r.climber.digest()
 	} else if d.kind == kindEmpty {
 		*d = sibling
 	}

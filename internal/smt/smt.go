@@ -60,28 +60,33 @@ type digest struct {
 }
 
 func leafDigest(path *Path, value []byte) digest {
-	var b [1 + len(path) + MaxValue]byte
-	copy(b[1:], path[:])
-	copy(b[1+len(path):], value)
-	return digest{sha256.Sum256(b[:1+len(path)+len(value)]), kindLeaf}
+	if len(value) > MaxValue {
+		panic("smt: a value is longer than MaxValue")
+	}
+	b := make([]byte, 0, 1+len(Path{})+MaxValue)
+	return digest{sha256.Sum256(appendLeafMessage(b, path, value)), kindLeaf}
+}
+
+// appendLeafMessage appends the bytes that a leaf's hash covers.
+func appendLeafMessage(b []byte, path *Path, value []byte) []byte {
+	return append(append(append(b, 0), path[:]...), value...)
 }
 
 // A pair is an inner node's children, laid out as the bytes that its hash covers.
 type pair [1 + 2*len(Hash{})]byte
 
-// set puts child on one side, and its sibling on the other.
-func (p *pair) set(side int, child, sibling *digest) {
-	side &= 1 // spares the checks of bounds
-	p[0] = 0x10 | byte(child.kind)<<(2-2*side) | byte(sibling.kind)<<(2*side)
-	// By way of variables, the hashes are copied without calls to memmove.
-	own, other := child.hash, sibling.hash
-	*(*Hash)(p[1+side*len(own):]) = own
-	*(*Hash)(p[1+(1-side)*len(own):]) = other
+func (p *pair) hash(side int) *Hash { return (*Hash)(p[1+side&1*len(Hash{}):]) }
+
+// setKinds sets the kinds of the child on one side, and of its sibling.
+func (p *pair) setKinds(side int, child, sibling kind) {
+	shift := side & 1 * 2
+	p[0] = 0x10 | byte(child)<<(2-shift) | byte(sibling)<<shift
 }
 
 func innerDigest(left, right *digest) digest {
 	var p pair
-	p.set(0, left, right)
+	p.setKinds(0, left.kind, right.kind)
+	*p.hash(0), *p.hash(1) = left.hash, right.hash
 	return digest{sha256.Sum256(p[:]), kindInner}
 }
 

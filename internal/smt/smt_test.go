@@ -130,18 +130,19 @@ func TestOldVersionsStayReadableDuringUpdates(t *testing.T) {
 }
 
 // This fails if a release of Go changes the marshalled state of SHA-256.
-func TestPairHasherIsSHA256(t *testing.T) {
-	h, random := newPairHasher(), rand.NewChaCha8([32]byte{})
-	for range 100 {
-		left, right := digest{kind: kindLeaf}, digest{kind: kindInner}
-		_, _ = random.Read(left.hash[:]) // never fails
-		_, _ = random.Read(right.hash[:])
-		want := sha256.Sum256(slices.Concat([]byte{0x16}, left.hash[:], right.hash[:]))
-		l, r := left, right
-		h.raise(&l, 0, &right)
-		h.raise(&r, 1, &left)
-		if l != (digest{want, kindInner}) || r != l {
-			t.Fatalf("the parent of %x and %x is %x or %x, want %x", left, right, l, r, want)
+func TestClimberIsSHA256(t *testing.T) {
+	c, random := newClimber(), rand.NewChaCha8([32]byte{})
+	for size := MaxValue; size >= 0; size-- {
+		leaf, sibling := Write{key(size), make([]byte, size)}, Hash(key(-1))
+		_, _ = random.Read(leaf.Value) // never fails
+		want := sha256.Sum256(slices.Concat([]byte{0}, leaf.Path[:], leaf.Value))
+		want = sha256.Sum256(slices.Concat([]byte{0x16}, want[:], sibling[:]))
+		want = sha256.Sum256(slices.Concat([]byte{0x16}, sibling[:], want[:]))
+		c.startAtLeaf(&leaf)
+		c.up(0, kindInner, &sibling)
+		c.up(1, kindLeaf, &sibling)
+		if got := c.digest(); got != (digest{want, kindInner}) {
+			t.Fatalf("two levels above a value of %d bytes: %x, want %x", size, got, want)
 		}
 	}
 }
