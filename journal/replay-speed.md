@@ -50,7 +50,7 @@ of jumps, and was dropped too. Only the code of the first and the chosen version
 `sha256.Sum256` of a 65-byte tree node took 190 ns, of which 105 was compression. Writing two blocks that are
 padded already and reading the state back took 128, so the tape reader does that.
 
-## Where it stands
+## After the first pass
 
 Two runs of `go run ./race -rounds 15`, under a load of 70 to 90:
 
@@ -64,7 +64,53 @@ Two runs of `go run ./race -rounds 15`, under a load of 70 to 90:
 So a verified trace is about as fast as this geth's unverified one, and the aim of twice as fast is not met. With
 the struct logger (50 blocks, one run) it is 4.7 times as fast.
 
-SHA-256 compression alone is 28% of a verified trace, which is over half of what twice geth's speed would allow.
-The rest of the way needs several hash lanes in assembly, and so running on tape entries before they are checked.
-That was not built: it weakens the rule that the VM sees only proved values, to save a fraction of a
-millisecond in a request that waits hundreds for the network.
+## A second pass
+
+With code to decompress, a trace was still slower than geth's. Under the profiler the tape took 34% of a verified
+trace, the inner loop 19%, and allocating 11%: half a block allocated 500 KB, half of that in the tape reader.
+
+The measure was the mean, over 100 or 150 blocks, of the best of 25 verified traces. Three or four copies of each
+build ran at once, under a load of 80 to 160, and the table has the median copy. Only the two figures of one row
+compare, and differences under 2% are noise.
+
+| change | µs before | after | kept |
+| --- | --- | --- | --- |
+| one record for each tape entry, with its siblings left on the tape, and not a 76-byte node for each level | 1,410 | 1,388 | yes |
+| run arithmetic and call data by a call from inside the inner loop | 1,388 | 1,409 | no: the loop spilled four registers on each instruction |
+| the same from just outside the loop, with new jump targets; charge gas before the switch | 1,386 | 1,345 | yes |
+| grow memory there too; fetch an entry's siblings together before hashing | 1,442 | 1,443 | the first, which gave 1% from trusted state |
+| keep no hashes of an entry's own path, and compute again those that a new root needs | 1,430 | 1,400 | yes |
+| copy each digest from the hash's state straight into the next message; pad leaves by hand too | 1,414 | 1,378 | yes |
+| profile-guided optimisation | 1,443 | 1,432 | no |
+| fuse `PUSH2` with its jump, again; give the Zstandard decoder more memory | 1,390 | 1,382 | no |
+| Keccak by the standard library's assembly, through SHA-3's marshalled state | 1,340 | 1,348 | no |
+| key the map of slots by a 64-bit hash | 1,340 | 1,347 | no |
+| touch each cache line of a stretch of tape when it is loaded | 1,442 | 1,392 | no: the race's tapes are cold, but a client's has just arrived |
+| **all that was kept** | **1,533** | **1,378** | |
+
+The code of the losing rows was not kept. Verifying a whole block, as a peer does, went from 4.1 to 3.2 ms and from
+957 to 592 KB allocated (`BenchmarkLedger/verify`, best of 15, four copies of each). In a profile of
+`devnet --once --blocks 400` taken just before the last kept change, no function had over 8%, and the kernel had 27%.
+
+The first row was expected to give 9%, since it removed most copying and half of the reader's memory. The hashes of
+a path wait for one another, and the time moved into those waits. Dropping the path's hashes was expected to slow
+peers, which need some of them again. It made them faster: 3.7 to 3.3 ms a block.
+
+## Where it stands
+
+Three runs of `go run ./race -rounds 15`, under a load of 50 to 67, each beside a run of the code before this pass:
+
+| `callTracer` of a mid-block transaction | mean µs | speed | speed before |
+| --- | --- | --- | --- |
+| geth, from trusted state in memory | 1,669; 2,573; 1,638 | 1 | 1 |
+| Tracewell, from the same | 812; 1,081; 795 | 2.06; 2.38; 2.06 | 1.94; 2.02; 1.91 |
+| verified | 1,509; 2,009; 1,458 | 1.11; 1.28; 1.12 | 0.98; 1.10; 0.98 |
+| verified, with all code decompressed first | 1,748; 2,475; 1,723 | 0.95; 1.04; 0.95 | 0.86; 0.93; 0.84 |
+
+A busy machine slows geth more than it slows hashing, so the first and third runs are the ones to go by. A verified
+trace is now faster than geth's unverified one. With all code to decompress it is still 5% slower, and twice as fast
+is not met in either case.
+
+SHA-256 compression is about a quarter of a verified trace. The rest of the way needs several hash lanes in
+assembly, and so running on tape entries before they are checked. That was not built: it weakens the rule that the
+VM sees only proved values, to save a fraction of a millisecond in a request that waits hundreds for the network.
