@@ -52,6 +52,7 @@ Every commit that took a line out of a test or a workload was listed, and those 
 | workloads `small/tip` and `small/churn` | half the block rate; 177 s for 300 s, with more churn an hour | Lighter, to save time. The old ones were run again, and every promise held |
 | workload `small/tight`, `repair/room_test.go` | more data; fewer and larger disks, with less to spare in all | Not weaker in room. The second has 16 peers for 24 |
 | `TestGatewayEqualsTheArchive` | no longer asks for block 0 | Follows a documented change: peers do not store it |
+| `TestCancelledCallsLeaveNothing`, `TestAbandonedFetchesLeaveNothing` | a count of goroutines became goleak | As strict: a leak can no longer hide behind another goroutine's end. Its retries allow under a second more, after 10 s or a minute |
 
 ## Left as it is
 
@@ -69,3 +70,10 @@ Every commit that took a line out of a test or a workload was listed, and those 
 `scripts/fuzz` runs each target for 10 minutes on one core. Seven targets were added. `FuzzDatagram` could never get past the
 cipher, so `FuzzSealedPieces` plays a peer that owns its key. `FuzzReplies` answers a whole fetch, and `peer.FuzzRequests` asks a
 whole peer.
+
+All 44 targets ran their 10 minutes, with no finding, at the lowest priority on a loaded machine. Most made 0.3 to 10 million
+runs. Those that simulate a network, or run geth, made far fewer: `peer.FuzzRequests` 3,486, the oracle's 3,313 and
+`FuzzReplies` 56,176. Nine targets whose code had changed since ran again at 5359e58. One of them, `FuzzListing`, ended at
+10 minutes with "context deadline exceeded" and no failing input, which seems to be the fuzzer's own stop.
+
+With two processors each, the packages' tests took 850 s of CPU in all, 340 s of it in `workloads` and 200 s in `lab/devnet`.
