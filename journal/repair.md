@@ -69,7 +69,8 @@ The data is bundles with one locator a block, and checking it takes no simulated
 ## Partitions
 
 With 10 of 60 peers cut off, the small side went from 396 items to 2,048 in a minute. Aiming for 2 copies at
-first, once 70% of the watched hosts are silent, it went to 554. The price is six minutes to 8 copies if those
+first, once 70% of the watched hosts are silent, it went to 554. With a third copy after one minute, a partition of 75 s
+still went over its test's limit of 792 in 2 runs of 36. The third now waits for two minutes, and the worst of 70 runs was 659. The price is seven minutes to 8 copies if those
 hosts are really dead. A side of over 30% is not damped, and copies all that it has.
 
 ## Still slow

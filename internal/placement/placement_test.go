@@ -59,7 +59,7 @@ func TestSizeRisesAtOnceAndFallsSlowly(t *testing.T) {
 }
 
 func TestCopiesWhileCutOff(t *testing.T) {
-	for silent, want := range map[time.Duration]int{0: 2, 3 * time.Minute: 5, time.Hour: 8} {
+	for silent, want := range map[time.Duration]int{0: 2, 119 * time.Second: 2, 3 * time.Minute: 4, time.Hour: 8} {
 		if got := CopiesWhileCutOff(silent, 8); got != want {
 			t.Errorf("after %v: %d, want %d", silent, got, want)
 		}

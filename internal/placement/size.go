@@ -28,8 +28,8 @@ func (s *Size) Observe(peers int, now time.Time) int {
 // CopiesWhileCutOff returns how many copies a peer aims for when most of the
 // network has been silent for so long. It is probably on the small side of a
 // partition, where full repair would multiply what everyone holds. But the
-// others may be dead, so it makes lone copies safe at once, and adds a copy
-// each minute.
+// others may be dead, so it makes lone copies safe at once. Once two minutes
+// have ruled out a short outage, it adds a copy each minute.
 func CopiesWhileCutOff(silent time.Duration, copies int) int {
-	return min(copies, 2+int(silent/time.Minute))
+	return min(copies, max(2, 1+int(silent/time.Minute)))
 }
