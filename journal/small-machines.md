@@ -9,7 +9,7 @@ dishonest. Each row is one run of one to four minutes, read on two or three mach
 
 ## The problem
 
-At `d4b8723` one bridge stored 1,000 blocks on 100 peers in 22 s, on a large machine. On the small ones,
+One bridge had stored 1,000 blocks on 100 peers in 22 s, on a large machine. On the small ones, at `d4b8723`,
 two minutes after the bridges started, a machine held 126 bundles of the 16,000 that were due, was gaining
 under one a second, and no block was stored. Every core was full: 33% user, 46% system, 20% stolen, and 29,000
 context switches a second for about 3,000 datagrams sent. So a lone datagram cost a few hundred
@@ -45,13 +45,49 @@ Two more changes came from reading the code, and were not measured alone. Every 
 locators at shard 0, so all would have called on the same peers together; now each begins at a random shard.
 And every bridge took a census that audits every peer; now only one that follows the chain does.
 
+## Holes in shards
+
+With that, 19 bridges stored 64,000 blocks on 100 peers in 446 s (`e9aef48`). But repair then ran for 24 minutes, to
+the end of the run, and added 40% to the items held. A profile had comparisons of listings as dear as the pulls.
+
+A peer takes 8 batches at a time. A bridge that was told "busy" three times in a second went on to the next nearest
+peer, so each of a shard's first dozen or more holders had a different part of it. Now a backfill waits 15 s for a peer
+that has not failed before (`b753499`). With 16 bridges, 32 peers and 12,000 small blocks on one busy computer, side by side:
+
+| | backfill | mean honest copies in the end | on disk |
+| --- | --- | --- | --- |
+| passing a busy peer | 37 s, and then 40 s of repair | 10.5 | 3.7 GB |
+| waiting for it | 61 s, and then about 10 s | 8.4 | 3.1 GB |
+
+## A storm of pings
+
+The run with 2,000 blocks a machine (`ab028b3`) never finished its load. Bridges on fast machines were done in ten minutes. Writes
+then paused for over 10 s at a time, so repair began, with many holes to fill. It took the cores from the remaining
+bridges, and 16 minutes in, pings began to time out. In two minutes tables fell from 313 peers to 142, and later to
+under 100. Clients were refused four times in five. Of the asks that three peers sent in 8 s, 224 of 242 were pings.
+
+From the code, the loop was this: a dropped peer that answers again looks like a healed partition, and has 32 more pinged. And each
+drop makes repair walk on to more partners, who are all pinged in every round.
+
+A death does not slow the answers of the living, so a member now watches the mean time of its answered pings, and past 500 ms it sends
+few and excuses silences (`886f100`). Repair also waits 30 s for a backfill. In a simulation with 40% loss and slow paths, traffic
+is 1.4 times that of calm with the change, and 2.5 times without. The same 16 disks were restarted with it. Tables filled again under
+full cores, and stayed full for five minutes. That is weak evidence: clients had stopped by then, and a restart alone might have done the same.
+
 ## What still goes badly
 
-When all 16 machines lost power a quarter of the way through the load, each bridge had up to 128 MB of bundles
-under way. The peers came back first, and repair began to finish that work. It made steady progress, with two
-failed audits on the machine that was read, but stored about 2 MB/s a machine where the bridges store 5. The lab's
-process got 2 to 4% of the core, and after five minutes its bridges were not yet back. The run was given up
-without a sweep. A machine now builds its range before it starts its peers.
+- **Ranges are fixed, and slow machines' bridges get least.** Of 71 bridges, the median finished in 507 s, and 3 had not after
+  17 minutes. Their own machine's queue holds them to 4 offers.
+- **Repair fills any core that it is given.** It is thriftier when replies are late, but twenty peers that are each thrifty are not.
+  After a partition of 71 machines, clients' p50 went from 0.8 s to 9.5 s.
+- **A power loss early in a load** leaves each bridge's 128 MB of bundles half copied. Repair stored about 2 MB/s a machine where
+  bridges store 5, and the lab's process got 2 to 4% of the core. After five minutes its bridges were not back, and that run was
+  given up. A machine now builds its range before it starts its peers.
+- **A power loss of all 16 machines after a load** of 8,000 blocks (`9abd053`) lost nothing. But repair then took a peer from 12,300
+  items to 23,700 in six minutes, and 13% of requests were refused meanwhile. Slow first answers probably let further peers take shards
+  over; that was not traced. Tables fell to 77% at the restart and came back, with clients running from the fifth minute.
+
+So the test on 1,000 machines was not attempted.
 
 ## First packets that take seconds
 
