@@ -17,7 +17,7 @@ model of what fsync does. `blackbox/` was written from the docs and `--help` alo
 
 ## Runs
 
-All were on one machine of 32 cores that other work kept at a load average of 40 to 350, so the waits say little.
+All were on one machine of 32 cores that other work kept at a load average of 19 to 350, so the waits say little.
 
 | commit | mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -28,8 +28,24 @@ All were on one machine of 32 cores that other work kept at a load average of 40
 | b225b70 | `host` in 15 namespaces, no liars, 4242 | 1,168 of 1,168 | 0 of 887 | 145 of 145 | 7 s | 41 MB |
 | 35d23e0 | short, held to 2 cores, 984663930 | 1,128 of 1,128 | 0 of 823 | 119 of 119 | 43 s | 41 MB |
 | 06a3248 | half, 866663602 | 13,342 of 13,342 | 0 of 9,343 | 388 of 388 | 12 s | 54 MB |
+| b6e8631 | full, 955851215 | 15,709 of 15,709 | 0 of 10,271 | 584 of 584 | 8 s | 47 MB |
+| b6e8631 | half, 725326361 | 13,528 of 13,528 | 0 of 7,213 | 359 of 359 | 8 s | 46 MB |
 
-`surface` passed its 264 probes at 146ed9d. On 2 cores both parts took 248 s together. No run was on separate machines.
+Refusals are counted outside partitions. `surface` passed its 264 probes at 146ed9d. On 2 cores both parts took 248 s together.
+No run was on separate machines.
+
+The last two rows are `blackbox/run -mode full` and `-mode half` on a clean copy of b6e8631. They ran side by side, once each,
+on seeds that the checker drew, at a load of 19 to 139. All twelve verdicts of `faults` passed in both, and so did `surface`.
+
+| at b6e8631 | `full` | `half` |
+| --- | --- | --- |
+| faults, besides the blackout | 38 | 23 |
+| new blocks timed; the slowest; the slowest less outages | 36; 20.2 s; 5.5 s | 31; 18.3 s; 8.6 s |
+| clients alone with a liar that banned it for good | 4 of 4 | 8 of 8 |
+| bans looked at; of honest peers | 21; 0 | 46; 0 |
+| fullest folder, of its capacity | 98% | 97% |
+| probes in `faults` | 135 | 131 |
+| `surface`: seed; probes | 759731239; 264 | 123496933; 264 |
 
 ## What it found
 
@@ -37,7 +53,7 @@ All were on one machine of 32 cores that other work kept at a load average of 40
 | --- | --- |
 | The gateway looked for block 0 for 8 s, and called it `unavailable`. So `eth_getLogs` from `earliest` could never succeed | fixed in 6b485ec |
 | A port of 99999 gave exit code 1, not 2 | fixed in 6b485ec |
-| Honest peers passed 60 MB resident in three of the four longer runs. At b225b70 most peaks fell in or just after a partition | fixed in a754566: 47 MB in one run. See [review.md](review.md) |
+| Honest peers passed 60 MB resident in three of the first four longer runs. At b225b70 most peaks fell in or just after a partition | fixed in a754566: 47 MB in one run, and 47 and 46 MB in the two at b6e8631. See [review.md](review.md) |
 | Since 4ecc049, one trace with a root file of a forked history banned all 8 honest holders under the right root file too. The first probe for it passed on the faulty code, since other peers were left to ask; the present one fails there | fixed in e511e43 |
 | A peer with `--download-limit '4 Mbps'` received 4.29 Mbit/s (measured by hand) | fixed in 189df61: 4.01 |
 | The docs said that a pin which contradicts an evidence file is always noticed. A file about a block after the pin may share no node with it, and is accepted on its signatures | docs corrected |
@@ -57,4 +73,5 @@ when the checker could not unmount a disk, and was run again on the same seed.
 - It reads bans by looking for addresses in the state folder, and does not see the bans of peers and bridges.
 - It counts copies of bundles. Locators are tried only through the whole network, one for each block.
 - Every peer here is a near neighbour of every other, on links with no delay. Routing at scale is the lab's to test.
+- Its peers hold a few hundred blocks. Memory at real weight is in [scale.md](../docs/scale.md#churn-at-real-weight).
 - Its judge is shown to fail on doctored records, but no fault was planted in the product for it.
