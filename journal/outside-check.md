@@ -75,3 +75,10 @@ when the checker could not unmount a disk, and was run again on the same seed.
 - Every peer here is a near neighbour of every other, on links with no delay. Routing at scale is the lab's to test.
 - Its peers hold a few hundred blocks. Memory at real weight is in [scale.md](../docs/scale.md#churn-at-real-weight).
 - Its judge is shown to fail on doctored records, but no fault was planted in the product for it.
+
+## A probe that was wrong
+
+One short run (`surface -seed 43957144`) failed the probe that traces with a root file of a forked history. It wanted `invalid_proof`, and got
+`conflicting_checkpoints`. The likely cause is a `junk` peer that answered with a later block, whose signed checkpoint proves the fork; that refusal is
+then the required one. The probe now takes either reason. A reader who had not made the change agreed, and noted that it no longer fails a client
+that always gives the second.

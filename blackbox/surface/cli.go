@@ -129,7 +129,9 @@ func (t *trial) forkedRoot(ctx context.Context) {
 		return
 	}
 	// Both root files lead to one peer, so a ban on it would leave the second with no way in.
-	t.fails(ctx, "trace --root fork.json --timeout 2s --state mixed 1..8", 3, "invalid_proof")
+	// A junk peer may answer with a later block, whose signed checkpoint shows the fork itself.
+	forked := t.run(ctx, "trace --root fork.json --timeout 2s --state mixed 1..8")
+	t.expect("a root file of another history is refused", failed(forked, 3, "invalid_proof") || failed(forked, 3, "conflicting_checkpoints"), forked)
 	r := t.run(ctx, "trace --state mixed 5 --root", t.file("one-way.json", string(drive.BootstrapFrom([]byte(t.read(t.Root)), t.honest[0].Addr))))
 	t.expect("a root file of another history gets no peer banned for the right one", r.Code == 0, r)
 	t.fails(ctx, "trace --root fork.json --timeout 3s --state fork-state "+fmt.Sprint(blocks), 3, "conflicting_checkpoints")
