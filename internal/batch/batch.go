@@ -50,7 +50,8 @@ type fetched struct {
 // It stops at a refusal that the targets after it would get too.
 func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 	slots := newThrottle(j.Parallel)
-	fetch := func(ctx context.Context, t query.Target) fetched {
+	fetch := func(ctx context.Context, place turn) fetched {
+		t := place.Target
 		f := fetched{target: t}
 		if j.Done[t] {
 			return f
@@ -60,7 +61,7 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			return err
 		}
 		// The batch's own traffic may be why a first try ran out of time.
-		f.err = slots.do(ctx, func() error {
+		f.err = slots.do(ctx, place, func() error {
 			if err := find(); !errors.Is(err, query.Unavailable) {
 				return err
 			}
@@ -69,7 +70,7 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 		return f
 	}
 	out, unavailable := bufio.NewWriterSize(w, 64<<10), 0
-	for f := range pipeline.Map(ctx, list.Targets, j.Parallel*lookAhead, fetch) {
+	for f := range pipeline.Map(ctx, inTurn(list.Targets, j.Done), j.Parallel*lookAhead, fetch) {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

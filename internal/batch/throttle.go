@@ -2,8 +2,11 @@ package batch
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"time"
+
+	"github.com/larchain/tracewell/internal/query"
 )
 
 const (
@@ -38,13 +41,41 @@ func newThrottle(most int) *throttle {
 	return t
 }
 
-// do calls fetch once a slot is free, unless ctx ends first.
-func (t *throttle) do(ctx context.Context, fetch func() error) error {
-	select {
-	case <-t.free:
-	case <-ctx.Done():
-		return ctx.Err()
+// A turn is a target's place in the queue for slots. Goroutines start in any
+// order, and without one the target whose line is due could wait behind all others.
+type turn struct {
+	query.Target
+	previous <-chan struct{} // closed once the target before it has a slot
+	taken    chan struct{}
+}
+
+// inTurn gives each target that is not done its turn.
+func inTurn(targets iter.Seq[query.Target], done map[query.Target]bool) iter.Seq[turn] {
+	return func(yield func(turn) bool) {
+		previous := make(chan struct{})
+		close(previous)
+		for target := range targets {
+			next := turn{target, previous, make(chan struct{})}
+			if !yield(next) {
+				return
+			}
+			if !done[target] {
+				previous = next.taken
+			}
+		}
 	}
+}
+
+// do calls fetch once its turn has come and a slot is free, unless ctx ends first.
+func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error {
+	for _, ready := range [...]<-chan struct{}{place.previous, t.free} {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	close(place.taken)
 	start := time.Now()
 	err := fetch()
 	for range 1 + t.move(time.Since(start) > patience) {
