@@ -130,8 +130,10 @@ func TestOnlyLiarsMeansRefusalAndBansSurviveARestart(t *testing.T) {
 			})
 		}
 		c := w.client()
-		if err := w.get(c, 0, 0); !errors.Is(err, fetch.ErrUnavailable) || !errors.Is(err, item.ErrInvalid) {
-			t.Errorf("error = %v", err)
+		for _, when := range []string{"as they lie", "once they are banned"} {
+			if err := w.get(c, 0, 0); !errors.Is(err, fetch.ErrUnavailable) || !errors.Is(err, item.ErrInvalid) {
+				t.Errorf("%s: error = %v", when, err)
+			}
 		}
 		next := w.client()
 		if err := errors.Join(next.LoadBans(fetch.ThisChain, c.SaveBans(fetch.ThisChain)), next.LoadRoutes(c.SaveRoutes()), next.LoadBlobs(c.SaveBlobs())); err != nil {

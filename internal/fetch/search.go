@@ -61,6 +61,7 @@ type search struct {
 	point  uint64
 	asked  map[netip.AddrPort]*candidate
 	ranked []transport.Contact // those that have answered, nearest first
+	passed []transport.Contact // banned ones, likewise
 
 	round      int
 	roundStart time.Time
@@ -109,13 +110,24 @@ func (s *search) askNearest(contacts []transport.Contact) {
 		if len(hosts) == s.width() || s.outranked(c) {
 			break
 		}
-		if hosts[host] < perHost<<s.doublings() && !s.r.f.Banned(c) {
+		if s.r.f.Banned(c) {
+			s.passOver(c)
+		} else if hosts[host] < perHost<<s.doublings() {
 			hosts[host]++
 			chosen = append(chosen, c)
 		}
 	}
 	for _, c := range chosen {
 		s.ask(c)
+	}
+}
+
+// passOver remembers the nearest peers that were not asked because they are banned.
+func (s *search) passOver(c transport.Contact) {
+	if !slices.Contains(s.passed, c) {
+		s.passed = append(s.passed, c)
+		routing.SortByDistance(s.passed, s.point)
+		s.passed = s.passed[:min(len(s.passed), item.Copies)]
 	}
 }
 
@@ -290,12 +302,31 @@ func (s *search) absent() bool {
 	return !s.r.exists() && s.unpromised() && s.denied() && time.Since(s.r.start) >= patientHops*s.slowest
 }
 
+// holdersBanned reports whether half of the peers that should hold the item have lied before.
+func (s *search) holdersBanned() bool {
+	nearest := slices.Concat(s.r.f.table.Nearest(s.point, item.Copies), s.ranked, s.passed)
+	routing.SortByDistance(nearest, s.point)
+	nearest = slices.Compact(nearest)
+	nearest = nearest[:min(len(nearest), item.Copies)]
+	all := len(nearest)
+	banned := all - len(slices.DeleteFunc(nearest, s.r.f.Banned))
+	return banned > 0 && 2*banned >= all
+}
+
 func (s *search) verdict() error {
-	liars := len(s.r.liars)
+	// A holder counts as a liar also if a fetch beside this one has caught it.
+	liars := 0
+	for addr := range s.r.offered {
+		if s.r.liars[addr] || s.r.f.Banned(transport.Contact{Addr: addr}) {
+			liars++
+		}
+	}
 	switch {
 	case liars < len(s.r.offered):
 	case s.r.pastPin != nil:
 		return s.r.pastPin
+	case s.r.exists() && s.holdersBanned():
+		return fmt.Errorf("%w: many of its nearest peers have sent an %w", ErrUnavailable, item.ErrInvalid)
 	case s.denied() && (liars == 0 || !s.r.exists()):
 		return ErrNotFound // a liar's offer is no sign that there is anything to offer
 	case liars > 0:
