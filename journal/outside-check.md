@@ -82,3 +82,13 @@ One short run (`surface -seed 43957144`) failed the probe that traces with a roo
 `conflicting_checkpoints`. The likely cause is a `junk` peer that answered with a later block, whose signed checkpoint proves the fork; that refusal is
 then the required one. The probe now takes either reason. A reader who had not made the change agreed, and noted that it no longer fails a client
 that always gives the second.
+
+The next runs of the same probe, six side by side, found two faults in the product.
+
+- A batch tries an `unavailable` block twice. By the second try its holders were banned, so the refusal said `unavailable`, and pointed at the network.
+  It now says `invalid_proof` when half of the nearest peers are banned. My first guess, that a fetch alongside had caught the liars, was not the cause.
+- A range that ran past the end of the chain printed nothing for a minute. Its fetches raced for slots, so the first block could wait behind
+  nearly two hundred that do not exist. Slots now go in order.
+
+After both fixes, at `f82e6f6`, `surface` passed on six seeds. `full` (seed 40769926) and `half` (684939745) passed every verdict: 30,300 answers equal
+to the archive's, none of 20,666 stored requests refused outside partitions, and peaks of 47 and 44 MB.
