@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,12 +20,6 @@ import (
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/transport"
 )
-
-func usedCPU() time.Duration {
-	var usage syscall.Rusage
-	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // loopback opens a bare socket, on which both transports can batch their packets.
 func loopback() (*net.UDPConn, netip.AddrPort) {
@@ -48,7 +41,7 @@ func serveCPU() {
 		fmt.Println(addr)
 	}
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
-		fmt.Println(usedCPU())
+		fmt.Println(ownCost().cpu)
 	}
 }
 
@@ -82,11 +75,11 @@ func cpu() {
 		client, server := make([][]time.Duration, len(ways)), make([][]time.Duration, len(ways))
 		for range runs {
 			for i, way := range ways {
-				ours, theirs := usedCPU(), peerCPU()
+				ours, theirs := ownCost().cpu, peerCPU()
 				for range calls {
 					way.call(size)
 				}
-				client[i], server[i] = append(client[i], (usedCPU()-ours)/calls), append(server[i], (peerCPU()-theirs)/calls)
+				client[i], server[i] = append(client[i], (ownCost().cpu-ours)/calls), append(server[i], (peerCPU()-theirs)/calls)
 			}
 		}
 		for i, way := range ways {
@@ -104,12 +97,7 @@ func coldCall(peer transport.Contact) func(size int) {
 		conn, _ := loopback()
 		client := transport.New(conn, transport.Config{})
 		defer client.Close()
-		must(client.Do(context.Background(), peer, transport.Ask{Body: request(size, true), Expect: offerSize}))
-		if size > offerSize {
-			stream := client.Open(context.Background(), peer, transport.Ask{Body: request(size, false)})
-			defer stream.Close()
-			must(io.Copy(io.Discard, stream))
-		}
+		call(client, peer, size)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 const usage = `usage:
   transport neighbours MODE [SCENE]  what a mode costs other traffic on its line
   transport cpu                      CPU for a cold call, on loopback
+  transport idle [SCENE]             CPU and context switches for a call between idle processes
   transport memory                   memory for an open transfer
   transport summary NAME RUN         one line about a run of ./simulate
 MODE is tracewell, handshake, raced, 0-rtt or head.`
@@ -29,6 +30,10 @@ func main() {
 		cpu()
 	case "cpu-peer":
 		serveCPU()
+	case "idle":
+		idle(args[1])
+	case "idle-peer":
+		serveIdle()
 	case "memory":
 		simkit.Main(memory)
 	case "summary":
