@@ -21,18 +21,18 @@ import (
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-// loopback opens a bare socket, on which both transports can batch their packets.
+// loopback opens a bare socket, on which QUIC can batch its packets.
 func loopback() (*net.UDPConn, netip.AddrPort) {
-	conn := must(transport.Listen("127.0.0.1:0"))
+	conn := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	return conn, conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
 // serveCPU is the peer's process. It prints its addresses, and then its CPU time for each line of input.
 func serveCPU() {
 	cfg := holder(0)
-	conn, addr := loopback()
-	defer transport.New(conn, cfg).Close()
-	fmt.Println(addr)
+	own := must(transport.Listen("127.0.0.1:0"))
+	defer transport.New(own, cfg).Close()
+	fmt.Println(own.LocalAddr())
 	for _, tickets := range []*overquic.Tickets{nil, {}} {
 		conn, addr := loopback()
 		carrier := overquic.NewCarrier(conn, tickets)
@@ -94,8 +94,7 @@ func cpu() {
 // coldCall pays for a new endpoint each time too, as nothing else makes both sides forget.
 func coldCall(peer transport.Contact) func(size int) {
 	return func(size int) {
-		conn, _ := loopback()
-		client := transport.New(conn, transport.Config{})
+		client := transport.New(must(transport.Listen("127.0.0.1:0")), transport.Config{})
 		defer client.Close()
 		call(client, peer, size)
 	}

@@ -19,7 +19,7 @@ import (
 
 // ListenUDP opens a peer's socket. If the machine does not have the address
 // yet, as at boot, it says so and waits. Messages name the flag that set addr.
-func ListenUDP(ctx context.Context, flag, addr string, logger *slog.Logger) (*net.UDPConn, error) {
+func ListenUDP(ctx context.Context, flag, addr string, logger *slog.Logger) (*transport.Socket, error) {
 	return listen(ctx, flag, addr, logger, transport.Listen)
 }
 

@@ -22,7 +22,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,7 +55,7 @@ type Stats struct {
 
 // An Endpoint makes and answers calls. It is safe for concurrent use.
 type Endpoint struct {
-	socket   *socket
+	conn     Conn
 	public   PublicKey
 	exchange *ecdh.PrivateKey
 	caller   [32]byte      // the public half of exchange
@@ -92,7 +91,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails
 	}
 	e := &Endpoint{
-		socket:      newSocket(conn),
+		conn:        conn,
 		public:      PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
 		exchange:    exchangeKey(cfg.Key),
 		upload:      newLimiter(cfg.UploadLimit),
@@ -142,7 +141,7 @@ func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.lateness.Lo
 // Close ends every call, closes the socket, and waits for the handlers.
 func (e *Endpoint) Close() error {
 	e.stop()
-	err := e.socket.Close()
+	err := e.conn.Close()
 	e.mu.Lock()
 	streams := e.streams
 	e.streams = nil
@@ -173,7 +172,7 @@ func (e *Endpoint) send(packet []byte, to netip.AddrPort, class Class) {
 	if e.upload != nil && !e.upload.AllowN(time.Now(), len(packet)) {
 		return
 	}
-	if e.socket.write(packet, to) != nil {
+	if write(e.conn, packet, to) != nil {
 		return
 	}
 	e.sent.Add(uint64(len(packet)))
@@ -183,19 +182,18 @@ func (e *Endpoint) send(packet []byte, to netip.AddrPort, class Class) {
 }
 
 func (e *Endpoint) receive() {
+	buf := make([]byte, MaxDatagram+1)
 	for e.ctx.Err() == nil {
-		train, size, from, err := e.socket.read()
+		n, from, err := e.conn.ReadFromUDPAddrPort(buf)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
 			time.Sleep(time.Millisecond) // some systems report an earlier send's ICMP error here
 			continue
 		}
-		e.received.Add(uint64(len(train)))
-		for packet := range slices.Chunk(train, max(size, 1)) {
-			if len(packet) >= headerSize && len(packet) <= MaxDatagram {
-				e.dispatch(packet, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
-			}
+		e.received.Add(uint64(n))
+		if n >= headerSize && n <= MaxDatagram {
+			e.dispatch(buf[:n], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
 		}
 	}
 }

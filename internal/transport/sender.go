@@ -258,11 +258,11 @@ func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, 
 	return first, taken, pace, true
 }
 
-var trains = sync.Pool{New: func() any { return new([maxTrain * MaxDatagram]byte) }}
+var trains = sync.Pool{New: func() any { return new([MaxTrain * MaxDatagram]byte) }}
 
 // transmit seals pieces end to end, and sends them in as few trains as it can.
 func (s *sender) transmit(t *transfer, seqs []int) {
-	buf := trains.Get().(*[maxTrain * MaxDatagram]byte)
+	buf := trains.Get().(*[MaxTrain * MaxDatagram]byte)
 	defer trains.Put(buf)
 	var spare [dataPayload]byte
 	n := 0
@@ -277,7 +277,7 @@ func (s *sender) transmit(t *transfer, seqs []int) {
 
 func (s *sender) run() {
 	var (
-		seqs [maxTrain]int
+		seqs [MaxTrain]int
 		free time.Time // when the link will have sent all that it was given
 	)
 	timer := time.NewTimer(keepReply)

@@ -2,10 +2,15 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"net/netip"
+)
 
-var trainOption []byte
+// A Socket is a real UDP socket.
+type Socket struct{ *net.UDPConn }
 
-func enableTrains(*net.UDPConn) bool { return false }
+func newSocket(conn *net.UDPConn) (*Socket, error) { return &Socket{conn}, nil }
 
-func trainSize([]byte) int { return 0 }
+// WriteTrain reports false, as only Linux cuts trains into datagrams.
+func (*Socket) WriteTrain([]byte, int, netip.AddrPort) bool { return false }

@@ -78,7 +78,7 @@ func (s site) listen(n *netsim.Network, addr netip.AddrPort, role netsim.Role) (
 	if !ok {
 		return nil, errors.New(addr.String() + " is not an address of the plan's")
 	}
-	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(local))
+	socket, err := transport.Listen(local.String())
 	if err != nil {
 		return nil, fmt.Errorf("%w (the lab needs %s, and a file for each client: see ulimit -n)", err, needs)
 	}
@@ -87,7 +87,7 @@ func (s site) listen(n *netsim.Network, addr netip.AddrPort, role netsim.Role) (
 
 // translated is a real socket that goes by a plan's addresses.
 type translated struct {
-	*net.UDPConn
+	*transport.Socket
 	layout layout
 	addr   netip.AddrPort
 }
@@ -96,19 +96,19 @@ func (t translated) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(t.addr
 
 func (t translated) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	if to, ok := t.layout.outward(to); ok {
-		return t.UDPConn.WriteToUDPAddrPort(b, to)
+		return t.Socket.WriteToUDPAddrPort(b, to)
 	}
 	return len(b), nil
 }
 
 func (t translated) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 	to, ok := t.layout.outward(to)
-	return ok && transport.WriteTrain(t.UDPConn, train, size, to)
+	return ok && t.Socket.WriteTrain(train, size, to)
 }
 
 func (t translated) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	for {
-		n, from, err := t.UDPConn.ReadFromUDPAddrPort(b)
+		n, from, err := t.Socket.ReadFromUDPAddrPort(b)
 		if from, ok := t.layout.inward(from); ok || err != nil {
 			return n, from, err
 		}
