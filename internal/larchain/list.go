@@ -1,8 +1,9 @@
 package larchain
 
 import (
-	"crypto/sha256"
 	"math/bits"
+
+	"github.com/larchain/tracewell/internal/merkle"
 )
 
 // ListRoot returns the Merkle root of a list of hashes. The tree has the shape
@@ -75,8 +76,5 @@ func ListRootFromPath(leaf Hash, index, count int, path []Hash) (Hash, bool) {
 }
 
 func listNode(left, right Hash) Hash {
-	b := [65]byte{tagListNode}
-	copy(b[1:], left[:])
-	copy(b[33:], right[:])
-	return sha256.Sum256(b[:])
+	return merkle.Sum(tagListNode, (*merkle.Hash)(&left), (*merkle.Hash)(&right))
 }

@@ -50,7 +50,7 @@ func BenchmarkBlock(b *testing.B) {
 		tape := tapeOf(tree, touches[0]...)
 		b.SetBytes(int64(len(tape)))
 		for b.Loop() {
-			r, _, err := read(tree.Root(), tape, touches[0]...)
+			r, err := read(tree.Root(), tape, touches[0]...)
 			if err == nil {
 				_, err = r.Root(writes[0])
 			}

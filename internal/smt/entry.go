@@ -3,12 +3,14 @@ package smt
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/larchain/tracewell/internal/merkle"
 )
 
-// An entry is a proved part of a path: from a node that an earlier entry showed
-// only as a sibling, down to a leaf or an empty subtree. Its siblings stay on
-// the tape, and the hashes on its path are not kept: to compute again the few
-// that a new root needs costs less than the memory for all.
+// An entry is a part of a path: from a node that an earlier entry showed only
+// as a sibling, down to a leaf or an empty subtree. Its siblings stay on the
+// tape, and the hashes on its path are not kept: to compute again the few that
+// a new root needs costs less than the memory for all.
 type entry struct {
 	path          Path // the one that was read
 	depth, bottom int  // the depths of its top and of its end
@@ -17,9 +19,20 @@ type entry struct {
 	kinds, siblings []byte
 	end             kind
 	leaf            Write // if that is how it ends
+	top             *Hash // what it must hash to
 	// branches lists, by next, the entries that open its siblings.
 	branches, next *entry
 }
+
+// A subtree is a digest whose hash a batch may have yet to compute.
+type subtree struct {
+	merkle.Ref
+	kind kind
+}
+
+var emptyTree = subtree{Ref: merkle.Known(new(Hash))}
+
+func keep(b *merkle.Batch, d digest) subtree { return subtree{b.Keep(d.hash), d.kind} }
 
 // valueAt returns the value at a path that reaches the entry's end.
 func (e *entry) valueAt(path *Path) []byte {
@@ -41,13 +54,13 @@ func (e *entry) siblingsAbove(levels int) (n int) {
 }
 
 // sibling returns the child off the path, of the node at depth.
-func (e *entry) sibling(depth int) digest {
+func (e *entry) sibling(depth int) subtree {
 	level := depth - e.depth
 	k := e.siblingKind(level)
 	if k == kindEmpty {
-		return digest{}
+		return emptyTree
 	}
-	return digest{Hash(e.siblings[e.siblingsAbove(level)*len(Hash{}):]), k}
+	return subtree{merkle.Known((*Hash)(e.siblings[e.siblingsAbove(level)*len(Hash{}):])), k}
 }
 
 // branch returns the link to the entry that opens the sibling at depth, or
@@ -60,24 +73,31 @@ func (e *entry) branch(depth int) **entry {
 	return link
 }
 
-// node hashes its way from the entry's end up to the node on the path at depth.
-func (e *entry) node(c *climber, depth int) digest {
-	var empty digest
+// climb hashes its way from the entry's end up to the node on the path at depth.
+func (e *entry) climb(b *merkle.Batch, depth int) subtree {
+	var end digest
 	if e.end == kindLeaf {
-		c.startAtLeaf(&e.leaf)
-	} else {
-		c.start(&empty)
+		end = leafDigest(&e.leaf.Path, e.leaf.Value)
 	}
-	siblings := e.siblings
-	for at := e.bottom - 1; at >= depth; at-- {
-		k, hash := e.siblingKind(at-e.depth), &empty.hash
-		if k != kindEmpty {
+	at, siblings := keep(b, end), e.siblings
+	for d := e.bottom - 1; d >= depth; d-- {
+		sibling := subtree{emptyTree.Ref, e.siblingKind(d - e.depth)}
+		if sibling.kind != kindEmpty {
 			last := len(siblings) - len(Hash{})
-			hash, siblings = (*Hash)(siblings[last:]), siblings[:last]
+			sibling.Ref, siblings = merkle.Known((*Hash)(siblings[last:])), siblings[:last]
 		}
-		c.up(e.path.bit(at), k, hash)
+		at = parent(b, at, sibling, e.path.bit(d))
 	}
-	return c.digest()
+	return at
+}
+
+// parent returns the inner node that has child on one side. It takes the place
+// of the child's hash, which must be the batch's own.
+func parent(b *merkle.Batch, child, sibling subtree, side int) subtree {
+	// Indexing spares a branch that no processor could predict.
+	var sides [2]subtree
+	sides[side&1], sides[^side&1] = child, sibling
+	return subtree{b.AddTo(child.Hash(), innerTag(sides[0].kind, sides[1].kind), sides[0].Ref, sides[1].Ref), kindInner}
 }
 
 // parting returns the depth of the node at which two paths take different

@@ -3,48 +3,90 @@ package smt
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/merkle"
+	"github.com/larchain/tracewell/internal/slab"
 )
 
 // ErrTape marks a tape that does not prove what was read from it.
 var ErrTape = errors.New("wrong tape")
 
-// A Reader answers reads of the state under one root, from a tape. Every value
-// that it returns is proved, and each sequence of reads has exactly one tape
-// that it accepts.
+// maxUnproved bounds the entries that a Reader takes before it hashes them.
+const maxUnproved = 16
+
+// A Reader answers reads of the state under one root, from a tape. Each
+// sequence of reads has exactly one tape that it accepts.
+//
+// It hashes several entries side by side, which takes half the time. So a value
+// is only a claim until [Reader.Prove] or [Reader.Finish] has passed. After any
+// error, the Reader must be dropped.
 type Reader struct {
-	root    digest
-	first   *entry // opens the root
-	tape    codec.Reader
-	climber *climber
-	spare   []entry
+	root     Hash
+	first    *entry // opens the root
+	tape     codec.Reader
+	entries  slab.Slab[entry]
+	unproved []*entry
 }
+
+var readers = sync.Pool{New: func() any { return new(Reader) }}
 
 // NewReader returns a Reader that trusts root.
 func NewReader(root Hash) *Reader {
-	r := &Reader{climber: newClimber()}
-	if root != (Hash{}) {
-		r.root = digest{root, kindInner} // or a leaf: only the hash is used
-	}
+	r := readers.Get().(*Reader)
+	r.root = root
 	return r
+}
+
+// Release ends the use of the Reader, and lets another use its memory. It is optional.
+func (r *Reader) Release() {
+	r.entries.Reset()
+	*r = Reader{entries: r.entries, unproved: r.unproved[:0]}
+	readers.Put(r)
 }
 
 // Load sets the stretch of tape that the next reads use. The Reader and the
 // values that it returns share its memory, so the caller must not change it.
 func (r *Reader) Load(stretch []byte) { r.tape = *codec.NewReader(stretch) }
 
-// Finish returns an error if a read from the stretch failed, or any of it is unread.
-func (r *Reader) Finish() error {
-	if err := r.tape.Finish(); err != nil {
+// Prove returns nil only if every value that was read is the one under the root.
+func (r *Reader) Prove() error {
+	b := merkle.NewBatch()
+	defer b.Release()
+	var tops [maxUnproved]subtree
+	for i, e := range r.unproved {
+		tops[i] = e.climb(b, e.depth)
+	}
+	b.Run()
+	for i, e := range r.unproved {
+		if *tops[i].Hash() != *e.top {
+			r.tape.Fail("an entry does not hash to its trusted node")
+		}
+	}
+	r.unproved = r.unproved[:0]
+	if err := r.tape.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrTape, err)
 	}
 	return nil
 }
 
-// Get returns the value at a path, or nil if the key is proved absent. Unless
-// earlier reads have shown that already, it takes the next entry of the tape.
-// After an error the Reader must be dropped.
+// Finish is like [Reader.Prove], and also fails if any of the stretch is unread.
+func (r *Reader) Finish() error {
+	_ = r.tape.Finish() // the tape keeps its failure for Prove
+	return r.Prove()
+}
+
+// top returns the whole tree.
+func (r *Reader) top() subtree {
+	if r.root == (Hash{}) {
+		return emptyTree
+	}
+	return subtree{merkle.Known(&r.root), kindInner} // or a leaf: only the hash is used
+}
+
+// Get returns the value that the tape claims for a path, or nil for an absent
+// key. Unless earlier reads have shown that already, it takes the next entry.
 func (r *Reader) Get(path Path) ([]byte, error) {
 	var above *entry
 	link, depth := &r.first, 0
@@ -55,31 +97,35 @@ func (r *Reader) Get(path Path) ([]byte, error) {
 		}
 		link = above.branch(depth)
 	}
-	trusted := r.root
-	if above != nil {
-		trusted, depth = above.sibling(depth), depth+1
+	var top subtree
+	if above == nil {
+		top = r.top()
+	} else {
+		top, depth = above.sibling(depth), depth+1
 	}
-	if trusted.kind == kindEmpty {
+	if top.kind == kindEmpty {
 		return nil, nil
 	}
-	e := r.readEntry(&path, depth, &trusted.hash)
+	e := r.readEntry(&path, depth, top.Hash())
 	if r.tape.Err() != nil {
-		return nil, r.Finish()
+		return nil, r.Prove()
 	}
-	*link = e
+	*link, r.unproved = e, append(r.unproved, e)
+	if len(r.unproved) == maxUnproved {
+		if err := r.Prove(); err != nil {
+			return nil, err
+		}
+	}
 	return e.valueAt(&path), nil
 }
 
-// readEntry takes the entry that opens a path from a trusted node at depth.
+// readEntry takes the entry that opens a path from the node top at depth.
 // The result is worthless if the tape has failed.
-func (r *Reader) readEntry(path *Path, depth int, trusted *Hash) *entry {
+func (r *Reader) readEntry(path *Path, depth int, top *Hash) *entry {
 	tag := r.tape.Int((maxDepth-depth+1)*int(endings) - 1)
 	levels, end := tag/int(endings), ending(tag%int(endings))
-	if len(r.spare) == 0 {
-		r.spare = make([]entry, 16)
-	}
-	e := &r.spare[0]
-	r.spare, e.path, e.depth, e.bottom = r.spare[1:], *path, depth, depth+levels
+	e := r.entries.New()
+	e.path, e.depth, e.bottom, e.top = *path, depth, depth+levels, top
 	if e.kinds = r.tape.Take((levels + 3) / 4); r.tape.Err() != nil {
 		return nil
 	}
@@ -89,9 +135,6 @@ func (r *Reader) readEntry(path *Path, depth int, trusted *Hash) *entry {
 	e.siblings = r.tape.Take(e.siblingsAbove(levels) * len(Hash{}))
 	if end != endsEmpty {
 		e.end, e.leaf = kindLeaf, r.readLeaf(end, path)
-	}
-	if r.tape.Err() == nil && e.node(r.climber, depth).hash != *trusted {
-		r.tape.Fail("an entry does not hash to its trusted node")
 	}
 	return e
 }
@@ -110,54 +153,58 @@ func (r *Reader) readLeaf(end ending, path *Path) Write {
 // Root returns the root that the tree would have after the writes, which needs
 // no more tape. It fails if a path is written that no read has reached.
 func (r *Reader) Root(writes []Write) (Hash, error) {
-	root := r.root
-	if len(writes) > 0 && !r.writeBranch(&root, r.first, 0, byPath(writes)) {
+	if err := r.Prove(); err != nil || len(writes) == 0 {
+		return r.root, err
+	}
+	b := merkle.NewBatch()
+	defer b.Release()
+	root, ok := writeBranch(b, r.top().kind, r.first, 0, byPath(writes))
+	if !ok {
 		return Hash{}, fmt.Errorf("%w: a key is written that was never read", ErrTape)
 	}
-	return root.hash, nil
+	b.Run()
+	return *root.Hash(), nil
 }
 
-// writeBranch updates d, the node at depth that e opens, for some sorted writes.
-// It reports false if the node holds keys and e is nil.
-func (r *Reader) writeBranch(d *digest, e *entry, depth int, writes []Write) bool {
+// writeBranch returns the node at depth that e opens, after some sorted writes.
+// It reports false if the node held keys and e is nil.
+func writeBranch(b *merkle.Batch, was kind, e *entry, depth int, writes []Write) (subtree, bool) {
 	switch {
-	case d.kind == kindEmpty:
-		*d = digestAfter(nil, writes, depth)
-		return true
+	case was == kindEmpty:
+		return keep(b, digestAfter(nil, writes, depth)), true
 	case e == nil:
-		return false
+		return subtree{}, false
 	}
-	return r.write(d, e, depth, writes)
+	return e.write(b, depth, writes)
 }
 
-// write sets d to the node of e at depth, after sorted writes, if any.
-func (r *Reader) write(d *digest, e *entry, depth int, writes []Write) bool {
+// write returns the node of e at depth, after sorted writes, if any. Its hash is the batch's own.
+func (e *entry) write(b *merkle.Batch, depth int, writes []Write) (subtree, bool) {
 	if len(writes) == 0 {
-		*d = e.node(r.climber, depth)
-		return true
+		return e.climb(b, depth), true
 	}
 	if depth == e.bottom {
 		var leaves []Write
 		if e.end == kindLeaf {
 			leaves = []Write{e.leaf}
 		}
-		*d = digestAfter(leaves, writes, depth)
-		return true
+		return keep(b, digestAfter(leaves, writes, depth)), true
 	}
 	sides, side := split(writes, depth), e.path.bit(depth)
+	child, ok := e.write(b, depth+1, sides[side])
 	sibling := e.sibling(depth)
-	if !r.write(d, e, depth+1, sides[side]) ||
-		len(sides[1-side]) > 0 && !r.writeBranch(&sibling, *e.branch(depth), depth+1, sides[1-side]) {
-		return false
+	if ok && len(sides[1-side]) > 0 {
+		sibling, ok = writeBranch(b, sibling.kind, *e.branch(depth), depth+1, sides[1-side])
 	}
-	if !lifts(d.kind, sibling.kind) {
-		r.climber.start(d)
-		r.climber.up(side, sibling.kind, &sibling.hash)
-		*d = r.climber.digest()
-	} else if d.kind == kindEmpty {
-		*d = sibling
+	switch {
+	case !ok:
+		return subtree{}, false
+	case !lifts(child.kind, sibling.kind):
+		return parent(b, child, sibling, side), true
+	case child.kind == kindEmpty:
+		return keep(b, digest{*sibling.Hash(), sibling.kind}), true // no inner node, so its hash is known
 	}
-	return true
+	return child, true
 }
 
 // digestAfter hashes the subtree at depth that holds the leaves, after sorted writes.

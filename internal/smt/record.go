@@ -2,7 +2,6 @@ package smt
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/larchain/tracewell/internal/codec"
 )
@@ -109,7 +108,7 @@ type pathSet []struct {
 func (s *pathSet) add(path *Path) (top int) {
 	for i, depth := int32(0), 0; len(*s) > 0; depth++ {
 		n := &(*s)[i]
-		if top = max(top, sharedBits(path, n.path)+1); top > maxDepth {
+		if top = max(top, parting(path, n.path)+1); top > maxDepth {
 			return top
 		}
 		side := path.bit(depth)
@@ -120,13 +119,4 @@ func (s *pathSet) add(path *Path) (top int) {
 	}
 	*s = append(*s, pathSet{{path: path}}...)
 	return top
-}
-
-func sharedBits(p, q *Path) int {
-	for i := 0; i < len(p); i += 8 {
-		if x := binary.BigEndian.Uint64(p[i:]) ^ binary.BigEndian.Uint64(q[i:]); x != 0 {
-			return i*8 + bits.LeadingZeros64(x)
-		}
-	}
-	return maxDepth
 }

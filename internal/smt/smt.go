@@ -23,6 +23,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+
+	"github.com/larchain/tracewell/internal/merkle"
 )
 
 // A Hash commits to a subtree. The zero Hash is the empty tree's.
@@ -63,31 +65,14 @@ func leafDigest(path *Path, value []byte) digest {
 	if len(value) > MaxValue {
 		panic("smt: a value is longer than MaxValue")
 	}
-	b := make([]byte, 0, 1+len(Path{})+MaxValue)
-	return digest{sha256.Sum256(appendLeafMessage(b, path, value)), kindLeaf}
+	b := make([]byte, 1, 1+len(Path{})+MaxValue)
+	return digest{sha256.Sum256(append(append(b, path[:]...), value...)), kindLeaf}
 }
 
-// appendLeafMessage appends the bytes that a leaf's hash covers.
-func appendLeafMessage(b []byte, path *Path, value []byte) []byte {
-	return append(append(append(b, 0), path[:]...), value...)
-}
-
-// A pair is an inner node's children, laid out as the bytes that its hash covers.
-type pair [1 + 2*len(Hash{})]byte
-
-func (p *pair) hash(side int) *Hash { return (*Hash)(p[1+side&1*len(Hash{}):]) }
-
-// setKinds sets the kinds of the child on one side, and of its sibling.
-func (p *pair) setKinds(side int, child, sibling kind) {
-	shift := side & 1 * 2
-	p[0] = 0x10 | byte(child)<<(2-shift) | byte(sibling)<<shift
-}
+func innerTag(left, right kind) byte { return 0x10 | byte(left)<<2 | byte(right) }
 
 func innerDigest(left, right *digest) digest {
-	var p pair
-	p.setKinds(0, left.kind, right.kind)
-	*p.hash(0), *p.hash(1) = left.hash, right.hash
-	return digest{sha256.Sum256(p[:]), kindInner}
+	return digest{merkle.Sum(innerTag(left.kind, right.kind), &left.hash, &right.hash), kindInner}
 }
 
 // lifts reports whether two siblings hold at most one key between them. Their

@@ -129,24 +129,6 @@ func TestOldVersionsStayReadableDuringUpdates(t *testing.T) {
 	wg.Wait()
 }
 
-// This fails if a release of Go changes the marshalled state of SHA-256.
-func TestClimberIsSHA256(t *testing.T) {
-	c, random := newClimber(), rand.NewChaCha8([32]byte{})
-	for size := MaxValue; size >= 0; size-- {
-		leaf, sibling := Write{key(size), make([]byte, size)}, Hash(key(-1))
-		_, _ = random.Read(leaf.Value) // never fails
-		want := sha256.Sum256(slices.Concat([]byte{0}, leaf.Path[:], leaf.Value))
-		want = sha256.Sum256(slices.Concat([]byte{0x16}, want[:], sibling[:]))
-		want = sha256.Sum256(slices.Concat([]byte{0x16}, sibling[:], want[:]))
-		c.startAtLeaf(&leaf)
-		c.up(0, kindInner, &sibling)
-		c.up(1, kindLeaf, &sibling)
-		if got := c.digest(); got != (digest{want, kindInner}) {
-			t.Fatalf("two levels above a value of %d bytes: %x, want %x", size, got, want)
-		}
-	}
-}
-
 // workload returns what blocks of the usual size do to a tree of n keys.
 func workload(n, blocks int) (touches [][]Path, writes [][]Write) {
 	rng := rand.New(rand.NewPCG(1, 2))

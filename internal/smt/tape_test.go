@@ -2,6 +2,7 @@ package smt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -11,18 +12,35 @@ import (
 )
 
 // read reads the paths from a tape of one stretch, which they must use up.
-func read(root Hash, tape []byte, paths ...Path) (*Reader, [][]byte, error) {
+func read(root Hash, tape []byte, paths ...Path) (*Reader, error) {
 	r := NewReader(root)
 	r.Load(tape)
-	var values [][]byte
+	for _, p := range paths {
+		if _, err := r.Get(p); err != nil {
+			return nil, err
+		}
+	}
+	return r, r.Finish()
+}
+
+// proved returns the values that are proved before a tape is refused, if each
+// is proved as it is read. To prove them all at the end must refuse it too.
+func proved(t *testing.T, root Hash, tape []byte, paths ...Path) (values [][]byte, err error) {
+	t.Helper()
+	if _, err := read(root, tape, paths...); !errors.Is(err, ErrTape) {
+		t.Fatalf("tape %x, proved at its end: error %v, want ErrTape", tape, err)
+	}
+	r := NewReader(root)
+	defer r.Release()
+	r.Load(tape)
 	for _, p := range paths {
 		v, err := r.Get(p)
-		if err != nil {
-			return nil, values, err
+		if err = cmp.Or(err, r.Prove()); err != nil {
+			return values, err
 		}
 		values = append(values, v)
 	}
-	return r, values, r.Finish()
+	return values, r.Finish()
 }
 
 func tapeOf(t Tree, paths ...Path) []byte { return t.Record([][]Path{paths})[0] }
@@ -67,7 +85,7 @@ func TestDeleteLiftsAnUnopenedSiblingOnlyIfItIsALeaf(t *testing.T) {
 		for _, p := range others {
 			tree, want[p] = tree.Update([]Write{{p, []byte{2}}}), []byte{2}
 		}
-		r, _, err := read(tree.Root(), tapeOf(tree, gone), gone)
+		r, err := read(tree.Root(), tapeOf(tree, gone), gone)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
@@ -79,7 +97,7 @@ func TestDeleteLiftsAnUnopenedSiblingOnlyIfItIsALeaf(t *testing.T) {
 
 func TestWriteToAnUnreadKeyIsRefused(t *testing.T) {
 	tree := filled(100)
-	r, _, err := read(tree.Root(), tapeOf(tree, key(1)), key(1))
+	r, err := read(tree.Root(), tapeOf(tree, key(1)), key(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +114,7 @@ func TestEveryChangedTapeIsRefused(t *testing.T) {
 		paths := []Path{key(0), key(100), key(2), key(0), key(101), key(102)}
 		tape := tapeOf(tree, paths...)
 		refuse := func(how string, at int, changed []byte) {
-			_, values, err := read(tree.Root(), changed, paths...)
+			values, err := proved(t, tree.Root(), changed, paths...)
 			if !errors.Is(err, ErrTape) {
 				t.Fatalf("%d keys, %s at %d: error %v, want ErrTape", size, how, at, err)
 			}
@@ -120,13 +138,29 @@ func TestEveryChangedTapeIsRefused(t *testing.T) {
 	}
 }
 
+// However many entries wait to be hashed, a wrong one among them is found.
+func TestWrongEntryIsFoundInALongStretch(t *testing.T) {
+	tree := filled(500)
+	var touches [][]Path
+	for i := range 3 * maxUnproved {
+		touches = append(touches, []Path{key(i)})
+	}
+	for i, entry := range tree.Record(touches) {
+		entries := tree.Record(touches)
+		entries[i][len(entry)-1]++ // in its value
+		if values, err := proved(t, tree.Root(), slices.Concat(entries...), slices.Concat(touches...)...); err == nil || len(values) != i {
+			t.Errorf("with entry %d changed: %d reads, then %v", i, len(values), err)
+		}
+	}
+}
+
 func TestMissingEntryIsNotAbsence(t *testing.T) {
 	tree := filled(500)
 	touches := [][]Path{{key(1)}, {key(900)}, {key(2)}, {key(901)}, {key(3)}}
 	entries := tree.Record(touches)
 	for i := range entries {
 		tape := slices.Concat(slices.Delete(slices.Clone(entries), i, i+1)...)
-		if _, values, err := read(tree.Root(), tape, slices.Concat(touches...)...); !errors.Is(err, ErrTape) || len(values) != i {
+		if values, err := proved(t, tree.Root(), tape, slices.Concat(touches...)...); !errors.Is(err, ErrTape) || len(values) != i {
 			t.Errorf("without entry %d: %d reads, then %v", i, len(values), err)
 		}
 	}
@@ -152,7 +186,7 @@ func TestForgedEntriesAreRefused(t *testing.T) {
 		"varint with a spare byte":  slices.Concat([]byte{honest[0] | 0x80, 0}, honest[1:]),
 		"spare kind bits":           slices.Concat(honest[:1], []byte{honest[1] | 0x40}, honest[2:]),
 	} {
-		if _, values, err := read(tree.Root(), tape, left.Path); !errors.Is(err, ErrTape) || len(values) > 0 {
+		if values, err := proved(t, tree.Root(), tape, left.Path); !errors.Is(err, ErrTape) || len(values) > 0 {
 			t.Errorf("%s: read %x, error %v", name, values, err)
 		}
 	}
@@ -192,7 +226,7 @@ func FuzzReader(f *testing.F) {
 		f.Add(keys, tapeOf(tree, paths(keys)...))
 	}
 	f.Fuzz(func(t *testing.T, keys, tape []byte) {
-		_, _, err := read(tree.Root(), tape, paths(keys)...)
+		_, err := read(tree.Root(), tape, paths(keys)...)
 		if honest := bytes.Equal(tape, tapeOf(tree, paths(keys)...)); honest != (err == nil) {
 			t.Errorf("honest = %v, and the error is %v", honest, err)
 		}

@@ -75,6 +75,7 @@ func (f fresh) Code(hash larchain.Hash) (*vm.Code, error) {
 
 func trusting(ctx context.Context, t *target) (err error) {
 	block := vm.NewBlock(t.Env, fresh{t.Before})
+	defer block.Release()
 	var x *vm.Execution
 	for _, tx := range t.Transactions[:t.index+1] {
 		if x, err = block.Apply(tx); err != nil {

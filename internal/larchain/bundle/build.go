@@ -23,6 +23,7 @@ func Build(parent larchain.Header, b *larchain.Block, before smt.Tree, code func
 	parts, touches := make([]item.Part, 1+count), make([][]smt.Path, count)
 	state := &recorder{tree: before, code: code}
 	block := vm.NewBlock(vm.Env{Number: number, Time: b.Header.Time}, state)
+	defer block.Release()
 	for i, tx := range b.Transactions {
 		x, err := block.Apply(tx)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
@@ -42,6 +43,10 @@ func Replayed(check item.Check) (Block, bool) {
 	if !ok {
 		return Block{}, false
 	}
+	// Most callers stop here. If one feeds another part, the replay starts again.
+	if r := c.replay.Swap(nil); r != nil {
+		r.release()
+	}
 	return c.verified, true
 }
 
@@ -49,8 +54,8 @@ type bundleCheck struct {
 	head     *head
 	verified Block
 	// replay has run exactly the verified parts. It is nil before the first,
-	// after the last, and after a wrong part has spoiled it.
-	replay *replay
+	// after the last, after [Replayed], and after a wrong part has spoiled it.
+	replay atomic.Pointer[replay]
 }
 
 func openBundle(header history.Proven, part item.Part) (item.Check, error) {
@@ -89,8 +94,7 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 	if index == len(c.head.txHashes) {
 		return nil, errors.New("the block has no such transaction")
 	}
-	r := c.replay
-	c.replay = nil
+	r := c.replay.Swap(nil)
 	if r == nil {
 		// Wrong parts are rare and get their sender banned, so it is cheaper to
 		// start again after one than to keep a way back after every part.
@@ -108,6 +112,6 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 	case index == len(c.head.txHashes)-1:
 		return x, r.finish()
 	}
-	c.replay = r
+	c.replay.Store(r)
 	return x, nil
 }

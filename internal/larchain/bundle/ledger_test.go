@@ -84,6 +84,7 @@ func BenchmarkLedger(b *testing.B) {
 		for j := 1; err == nil && j <= len(parts)/2; j++ {
 			err = check.Feed(parts[j])
 		}
+		bundle.Replayed(check)
 		return err
 	})
 }

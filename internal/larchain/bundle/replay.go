@@ -12,7 +12,8 @@ import (
 )
 
 // A replay runs a block's parts in order. It is also the state that the VM
-// reads, and gives it only what is proved. After an error it must be dropped.
+// reads. The VM runs only proved code, but on values that are proved when the
+// part ends, before anything comes of them. After an error it must be dropped.
 type replay struct {
 	head  *head
 	block *vm.Block
@@ -25,6 +26,12 @@ func newReplay(h *head) *replay {
 	r := &replay{head: h, tape: smt.NewReader(h.parent.StateRoot)}
 	r.block = vm.NewBlock(vm.Env{Number: h.header.Number, Time: h.header.Time}, r)
 	return r
+}
+
+// release ends the replay, and lets another use its memory.
+func (r *replay) release() {
+	r.block.Release()
+	r.tape.Release()
 }
 
 // run runs the part of transaction index, which must use all of its tape and blobs.
@@ -55,8 +62,9 @@ func (r *replay) run(index int, part item.Part) (*vm.Execution, error) {
 	return x, nil
 }
 
-// finish checks the block's outcome, once every part has run.
+// finish checks the block's outcome, once every part has run, and ends the replay.
 func (r *replay) finish() error {
+	defer r.release()
 	root, err := r.tape.Root(TreeWrites(r.block.Writes()))
 	switch {
 	case err != nil:
@@ -72,6 +80,9 @@ func (r *replay) finish() error {
 func (r *replay) Value(key larchain.Key) ([]byte, error) { return r.tape.Get(smt.Path(key.Path())) }
 
 func (r *replay) Code(hash larchain.Hash) (*vm.Code, error) {
+	if err := r.tape.Prove(); err != nil {
+		return nil, err
+	}
 	if r.used == len(r.blobs) {
 		return nil, fmt.Errorf("code %v is missing", hash)
 	}

@@ -35,6 +35,7 @@ type Block struct {
 // out those that the chain refuses, and returns the reason for each.
 func Execute(number uint64, state vm.Reader, txs []*larchain.Transaction) (*Block, map[*larchain.Transaction]error) {
 	b, run := new(Block), vm.NewBlock(vm.Env{Number: number, Time: Time(number)}, state)
+	defer run.Release()
 	refused := map[*larchain.Transaction]error{}
 	var receipts []larchain.Hash
 	for _, tx := range txs {

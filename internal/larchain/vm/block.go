@@ -50,7 +50,14 @@ type Block struct {
 }
 
 // NewBlock returns an empty block on top of the state that r gives.
-func NewBlock(env Env, r Reader) *Block { return &Block{env: env, state: newState(r, typicalKeys)} }
+func NewBlock(env Env, r Reader) *Block { return &Block{env: env, state: newState(r)} }
+
+// Release lets another block use this one's memory, which is optional. Its
+// methods must not be called again, but all that they have returned stays valid.
+func (b *Block) Release() {
+	b.state.release()
+	b.state = nil
+}
 
 // Apply runs the block's next transaction. One that reverts or runs out of gas
 // is no error: its receipt says so.

@@ -48,7 +48,8 @@ type SlotAccess struct {
 // Rerun runs the transaction again for hooks to watch. It fails only with an
 // error that a hook returns.
 func (x *Execution) Rerun(hooks Hooks) error {
-	s := newState(nil, len(x.Accounts)+len(x.Slots))
+	s := newState(nil)
+	defer s.release()
 	for _, a := range x.Accounts {
 		s.addAccount(a.Address, a.Before, a.CodeBefore)
 	}

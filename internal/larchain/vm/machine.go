@@ -130,7 +130,7 @@ func Run(code, input []byte, hooks Hooks) (Result, error) {
 	copy(call.To[len(call.To)-len("receiver"):], "receiver")
 	world := NewMemoryState()
 	world.Put(larchain.AccountKey(call.To), larchain.Account{CodeHash: world.PutCode(code)}.Value())
-	s := newState(world, 0)
+	s := newState(world)
 	s.begin()
 	m := newMachine(Env{}, s, hooks)
 	defer m.release()

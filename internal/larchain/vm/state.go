@@ -2,12 +2,11 @@ package vm
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/slab"
 )
-
-// typicalKeys is about how many keys a block touches.
-const typicalKeys = 320
 
 // A state holds the present value of every key that a block has touched.
 //
@@ -24,8 +23,8 @@ type state struct {
 	// machine stops before anything can act on them.
 	err error
 
-	spareAccounts []account
-	spareSlots    []slot
+	accountEntries slab.Slab[account]
+	slotEntries    slab.Slab[slot]
 
 	serial          int
 	touchedAccounts []*account
@@ -88,27 +87,35 @@ func (r read) key() larchain.Key {
 	return larchain.SlotKey(r.slot.key.address, r.slot.key.slot)
 }
 
-func newState(r Reader, keys int) *state {
+var states = sync.Pool{New: func() any {
 	return &state{
-		reader:   r,
-		accounts: make(map[larchain.Address]*account, keys/3),
-		slots:    make(map[slotKey]*slot, keys*2/3),
-		reads:    make([]read, 0, keys),
+		accounts: map[larchain.Address]*account{}, slots: map[slotKey]*slot{}, codes: map[larchain.Hash]*Code{},
 	}
+}}
+
+func newState(r Reader) *state {
+	s := states.Get().(*state)
+	s.reader = r
+	return s
 }
 
-// take returns a zero entry from spare, which is refilled a few at a time.
-func take[T any](spare *[]T) *T {
-	if len(*spare) == 0 {
-		*spare = make([]T, 16)
+// release returns s to the pool, unless an unusual block has made it large.
+func (s *state) release() {
+	const most = 2048
+	if max(len(s.reads), cap(s.journal.accounts), cap(s.journal.slots)) > most {
+		return
 	}
-	entry := &(*spare)[0]
-	*spare = (*spare)[1:]
-	return entry
+	clear(s.accounts)
+	clear(s.slots)
+	clear(s.codes)
+	s.accountEntries.Reset()
+	s.slotEntries.Reset()
+	s.reader, s.reads, s.weight, s.transient, s.logs = nil, s.reads[:0], 0, nil, nil
+	states.Put(s)
 }
 
 func (s *state) addAccount(address larchain.Address, value larchain.Account, code *Code) *account {
-	a := take(&s.spareAccounts)
+	a := s.accountEntries.New()
 	a.address, a.Account, a.initial, a.code = address, value, value, code
 	s.accounts[address] = a
 	s.reads = append(s.reads, read{account: a})
@@ -116,7 +123,7 @@ func (s *state) addAccount(address larchain.Address, value larchain.Account, cod
 }
 
 func (s *state) addSlot(key slotKey, value larchain.Hash) *slot {
-	e := take(&s.spareSlots)
+	e := s.slotEntries.New()
 	e.key, e.value, e.initial = key, value, value
 	s.slots[key] = e
 	s.reads = append(s.reads, read{slot: e})
@@ -165,9 +172,6 @@ func (s *state) loadAccount(address larchain.Address) *account {
 	if err != nil {
 		s.abort(fmt.Errorf("reading the code of %v: %w", address, err))
 		return a
-	}
-	if s.codes == nil {
-		s.codes = map[larchain.Hash]*Code{}
 	}
 	s.codes[a.CodeHash], a.code, a.loadedCode = code, code, true
 	s.addWeight(len(code.Bytes()))

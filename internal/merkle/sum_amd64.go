@@ -1,0 +1,67 @@
+//go:build !purego
+
+package merkle
+
+import (
+	"math"
+	"math/big"
+	"math/bits"
+)
+
+var accelerated = hasSHA()
+
+func sumOne(n *node) {
+	if accelerated {
+		shaOne(n)
+	} else {
+		sumPortably(*n)
+	}
+}
+
+func sumTwo(a, b *node) {
+	if accelerated {
+		shaTwo(a, b)
+	} else {
+		sumPortably(*a, *b)
+	}
+}
+
+// hasSHA reports whether the processor has the SHA extensions. All that do have SSE 4.1.
+func hasSHA() bool
+
+//go:noescape
+func shaOne(n *node)
+
+//go:noescape
+func shaTwo(a, b *node)
+
+// roundConstants are those of FIPS 180-4, section 4.2.2: the first 32 bits of
+// the fractions of the cube roots of the first primes.
+var roundConstants [64]uint32
+
+// lastBlocks holds the message schedule of a node's second block, with the
+// round constants added. That block is one byte of the node and then padding,
+// so there are only 256.
+var lastBlocks [256][64]uint32
+
+func init() {
+	for n, i := int64(2), 0; i < len(roundConstants); n++ {
+		if big.NewInt(n).ProbablyPrime(0) {
+			_, fraction := math.Modf(math.Cbrt(float64(n)))
+			roundConstants[i] = uint32(fraction * (1 << 32))
+			i++
+		}
+	}
+	for last := range lastBlocks {
+		w := &lastBlocks[last]
+		w[0], w[15] = uint32(last)<<24|0x80<<16, 8*65
+		for i := 16; i < len(w); i++ {
+			x, y := w[i-15], w[i-2]
+			w[i] = w[i-16] + (bits.RotateLeft32(x, -7) ^ bits.RotateLeft32(x, -18) ^ x>>3) +
+				w[i-7] + (bits.RotateLeft32(y, -17) ^ bits.RotateLeft32(y, -19) ^ y>>10)
+		}
+		for i, k := range roundConstants {
+			w[i] += k
+		}
+	}
+}
