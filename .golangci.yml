@@ -36,6 +36,7 @@ linters:
         chain:
           files:
             - "!$test"
+            - "**/internal/merkle/*.go"
             - "**/internal/smt/*.go"
             - "**/internal/larchain/*.go"
             - "**/internal/larchain/vm/*.go"

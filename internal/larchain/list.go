@@ -11,14 +11,22 @@ import (
 // The root of no hashes is zero. A root does not fix the list's length; the
 // header does.
 func ListRoot(leaves []Hash) Hash {
-	switch len(leaves) {
-	case 0:
+	if len(leaves) == 0 {
 		return Hash{}
-	case 1:
-		return leaves[0]
+	}
+	b := merkle.NewBatch()
+	defer b.Release()
+	root := addList(b, leaves)
+	b.Run()
+	return *root.Hash()
+}
+
+func addList(b *merkle.Batch, leaves []Hash) merkle.Ref {
+	if len(leaves) == 1 {
+		return merkle.Known((*merkle.Hash)(&leaves[0]))
 	}
 	half := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
-	return listNode(ListRoot(leaves[:half]), ListRoot(leaves[half:]))
+	return b.Add(tagListNode, addList(b, leaves[:half]), addList(b, leaves[half:]))
 }
 
 // ListPaths returns, for each leaf, its siblings from the bottom up.

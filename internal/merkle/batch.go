@@ -51,17 +51,30 @@ func (b *Batch) Keep(h Hash) Ref {
 }
 
 // Add adds a node.
-func (b *Batch) Add(tag byte, left, right Ref) Ref { return b.AddTo(b.hashes.New(), tag, left, right) }
-
-// AddTo adds a node whose hash is to be written to out. That may be the hash of
-// one of its children, if no other node has that child.
-func (b *Batch) AddTo(out *Hash, tag byte, left, right Ref) Ref {
-	i := max(left.wave, right.wave)
-	if i == len(b.waves) {
-		b.waves = slices.Grow(b.waves, 1)[:i+1] // with the room that it had before
-	}
-	b.waves[i] = append(b.waves[i], node{out, left.hash, right.hash, tag})
+func (b *Batch) Add(tag byte, left, right Ref) Ref {
+	i, out := max(left.wave, right.wave), b.hashes.New()
+	*b.slot(i) = node{out, [2]*Hash{left.hash, right.hash}, tag}
 	return Ref{out, i + 1}
+}
+
+// Above adds the parent of a child that is on one side, 0 for the left. Its hash
+// takes the place of the child's, which must be the Batch's own, and have no other use.
+func (b *Batch) Above(child Ref, side int, tag byte, sibling Ref) Ref {
+	i := max(child.wave, sibling.wave)
+	n := b.slot(i)
+	// Indexing spares a branch that no processor could predict.
+	n.out, n.children[side&1], n.children[^side&1], n.tag = child.hash, child.hash, sibling.hash, tag
+	return Ref{child.hash, i + 1}
+}
+
+// slot returns a new node at the end of a wave.
+func (b *Batch) slot(wave int) *node {
+	if wave == len(b.waves) {
+		b.waves = slices.Grow(b.waves, 1)[:wave+1] // with the room that it had before
+	}
+	w := &b.waves[wave]
+	*w = append(*w, node{})
+	return &(*w)[len(*w)-1]
 }
 
 // Run computes the hashes, two at a time.
@@ -70,7 +83,7 @@ func (b *Batch) Run() {
 	for _, wave := range b.waves {
 		switch {
 		case odd == nil:
-		case wave[0].left == odd.out || wave[0].right == odd.out:
+		case wave[0].children[0] == odd.out || wave[0].children[1] == odd.out:
 			sumOne(odd)
 		default:
 			sumTwo(odd, &wave[0])

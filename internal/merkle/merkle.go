@@ -14,21 +14,22 @@ type Hash = [sha256.Size]byte
 
 // A node is a hash to be computed.
 type node struct {
-	out, left, right *Hash
-	tag              byte
+	out      *Hash
+	children [2]*Hash
+	tag      byte
 }
 
 // Sum returns the hash of one node.
 func Sum(tag byte, left, right *Hash) (out Hash) {
-	sumOne(&node{&out, left, right, tag})
+	sumOne(&node{&out, [2]*Hash{left, right}, tag})
 	return out
 }
 
 func sumPortably(nodes ...node) {
 	for _, n := range nodes {
 		message := [1 + 2*sha256.Size]byte{n.tag}
-		copy(message[1:], n.left[:])
-		copy(message[1+sha256.Size:], n.right[:])
+		copy(message[1:], n.children[0][:])
+		copy(message[1+sha256.Size:], n.children[1][:])
 		*n.out = sha256.Sum256(message[:])
 	}
 }

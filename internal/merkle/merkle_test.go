@@ -27,7 +27,7 @@ func TestEveryTagAndLastByte(t *testing.T) {
 		h[1][31] = byte(i)
 		want := define(tag, h[0], h[1])
 		var portable Hash
-		sumPortably(node{&portable, &h[0], &h[1], tag})
+		sumPortably(node{&portable, [2]*Hash{&h[0], &h[1]}, tag})
 		if got := Sum(tag, &h[0], &h[1]); got != want || portable != want {
 			t.Fatalf("%x %x: got %x and portably %x, want %x", tag, h, got, portable, want)
 		}
@@ -49,7 +49,14 @@ func FuzzBatch(f *testing.F) {
 		recent := func(back byte) int { return len(refs) - 1 - int(back)%min(len(refs), int(1+seed%16)) }
 		for ; len(program) >= 3; program = program[3:] {
 			tag, left, right := program[0], recent(program[1]), recent(program[2])
-			refs, want = append(refs, b.Add(tag, refs[left], refs[right])), append(want, define(tag, want[left], want[right]))
+			ref, sum := b.Add(tag, refs[left], refs[right]), define(tag, want[left], want[right])
+			switch tag % 4 {
+			case 0:
+				ref, sum = b.Above(ref, 0, tag, refs[left]), define(tag, sum, want[left])
+			case 1:
+				ref, sum = b.Above(ref, 1, tag, refs[left]), define(tag, want[left], sum)
+			}
+			refs, want = append(refs, ref), append(want, sum)
 		}
 		b.Run()
 		for i, ref := range refs {
@@ -74,10 +81,10 @@ func BenchmarkPaths(b *testing.B) {
 	}
 	at := randomHashes(2, 5)
 	for name, sum := range map[string]func(*node){"portable": func(n *node) { sumPortably(*n) }, "alone": sumOne} {
-		n := &node{out: &at[0], right: &at[0]}
+		n := &node{out: &at[0], children: [2]*Hash{1: &at[0]}}
 		run(name, 1, func() {
 			for i := range siblings {
-				n.left = &siblings[i]
+				n.children[0] = &siblings[i]
 				sum(n)
 			}
 		})
@@ -86,9 +93,9 @@ func BenchmarkPaths(b *testing.B) {
 		run(fmt.Sprint("batch-of-", paths), paths, func() {
 			batch := NewBatch()
 			for p := range paths {
-				ref := Known(&at[p])
+				ref := batch.Keep(at[p])
 				for i := range siblings {
-					ref = batch.AddTo(&at[p], 0, Known(&siblings[i]), ref)
+					ref = batch.Above(ref, 1, 0, Known(&siblings[i]))
 				}
 			}
 			batch.Run()

@@ -23,8 +23,8 @@ GLOBL swap<>(SB), RODATA|NOPTR, $16
 // START loads the first block of the node at n, by moving its children one
 // byte along to make room for the tag. It points last at the second block.
 #define START(n, last, abef, cdgh, m0, m1, m2, m3) \
-	MOVQ       node_left(n), AX;         \
-	MOVQ       node_right(n), BX;        \
+	MOVQ       node_children(n), AX;     \
+	MOVQ       node_children+8(n), BX;   \
 	MOVOU      (AX), m0;                 \
 	MOVOU      16(AX), m1;               \
 	MOVOU      (BX), m2;                 \

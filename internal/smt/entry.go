@@ -86,18 +86,10 @@ func (e *entry) climb(b *merkle.Batch, depth int) subtree {
 			last := len(siblings) - len(Hash{})
 			sibling.Ref, siblings = merkle.Known((*Hash)(siblings[last:])), siblings[:last]
 		}
-		at = parent(b, at, sibling, e.path.bit(d))
+		side := e.path.bit(d)
+		at = subtree{b.Above(at.Ref, side, innerTag(side, at.kind, sibling.kind), sibling.Ref), kindInner}
 	}
 	return at
-}
-
-// parent returns the inner node that has child on one side. It takes the place
-// of the child's hash, which must be the batch's own.
-func parent(b *merkle.Batch, child, sibling subtree, side int) subtree {
-	// Indexing spares a branch that no processor could predict.
-	var sides [2]subtree
-	sides[side&1], sides[^side&1] = child, sibling
-	return subtree{b.AddTo(child.Hash(), innerTag(sides[0].kind, sides[1].kind), sides[0].Ref, sides[1].Ref), kindInner}
 }
 
 // parting returns the depth of the node at which two paths take different

@@ -200,7 +200,7 @@ func (e *entry) write(b *merkle.Batch, depth int, writes []Write) (subtree, bool
 	case !ok:
 		return subtree{}, false
 	case !lifts(child.kind, sibling.kind):
-		return parent(b, child, sibling, side), true
+		return subtree{b.Above(child.Ref, side, innerTag(side, child.kind, sibling.kind), sibling.Ref), kindInner}, true
 	case child.kind == kindEmpty:
 		return keep(b, digest{*sibling.Hash(), sibling.kind}), true // no inner node, so its hash is known
 	}

@@ -69,10 +69,14 @@ func leafDigest(path *Path, value []byte) digest {
 	return digest{sha256.Sum256(append(append(b, path[:]...), value...)), kindLeaf}
 }
 
-func innerTag(left, right kind) byte { return 0x10 | byte(left)<<2 | byte(right) }
+// innerTag returns the tag of the inner node that has child on one side.
+func innerTag(side int, child, sibling kind) byte {
+	shift := side & 1 * 2
+	return 0x10 | byte(child)<<(2-shift) | byte(sibling)<<shift
+}
 
 func innerDigest(left, right *digest) digest {
-	return digest{merkle.Sum(innerTag(left.kind, right.kind), &left.hash, &right.hash), kindInner}
+	return digest{merkle.Sum(innerTag(0, left.kind, right.kind), &left.hash, &right.hash), kindInner}
 }
 
 // lifts reports whether two siblings hold at most one key between them. Their
