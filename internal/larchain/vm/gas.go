@@ -65,7 +65,7 @@ type quote struct {
 func (m *machine) quote(f *frame, op Op) (quote, error) {
 	spec := &specs[op]
 	q := quote{gas: spec.gas}
-	if f.height < spec.pops || f.height-spec.pops+spec.pushes > maxStack {
+	if !spec.suits(f.height) {
 		return q, spec.errStack(f.height)
 	}
 	if q.gas > f.gas {

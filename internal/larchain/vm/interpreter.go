@@ -26,8 +26,9 @@ func (m *machine) run(ctx *context, gas uint64) Result {
 	m.depth++
 	var r Result
 	for r.Err == nil {
-		if m.hooks.Step == nil {
-			f.runPlain()
+		if m.hooks.Step == nil && !f.runPlain(f.code.bytes) {
+			r.Err = errOutOfGas
+			break
 		}
 		r.Output, r.Err = m.step(f)
 	}
@@ -56,7 +57,7 @@ func (m *machine) step(f *frame) (output []byte, err error) {
 	}
 	f.gas -= q.gas
 	f.grow(q.memory)
-	if plain[op].gas != notPlain {
+	if plain[op].kind != kindNone {
 		err = f.stepPlain(op)
 	} else {
 		f.pc++

@@ -103,12 +103,23 @@ const (
 // String returns the name that geth prints.
 func (op Op) String() string { return specs[op].name }
 
+// operandSize returns how many bytes of code belong to op, after its own.
+func (op Op) operandSize() int {
+	if PUSH1 <= op && op <= PUSH32 {
+		return int(op - PUSH0)
+	}
+	return 0
+}
+
 // A spec is what an opcode needs before its operands are looked at.
 type spec struct {
 	name         string
 	gas          uint64 // the fixed part
 	pops, pushes int
 }
+
+// suits reports whether a stack of some height has the operands, and room for the results.
+func (s *spec) suits(height int) bool { return height >= s.pops && height-s.pops+s.pushes <= maxStack }
 
 // lacking names bytes that geth knows and that are invalid here. Of these,
 // Ethereum runs only BLOCKHASH and SELFDESTRUCT.

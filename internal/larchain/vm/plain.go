@@ -2,8 +2,6 @@ package vm
 
 import (
 	"encoding/binary"
-	"math"
-	"slices"
 
 	"github.com/holiman/uint256"
 )
@@ -11,7 +9,9 @@ import (
 // Over nine in ten instructions that run are plain: they have a fixed price,
 // and need nothing outside their frame. They have a loop of their own. It calls
 // no function that is not inlined, so its state stays in registers, and it
-// leaves every failure and all tracing to machine.step.
+// leaves all tracing to machine.step, and every failure but one: nothing outside
+// the frame sees a plain instruction, so the loop may run on into debt, and look
+// at its gas only when it jumps or stops.
 
 // A kind is a case of that loop. Unlike opcodes, kinds are dense, so the
 // compiler makes a jump table of them.
@@ -46,14 +46,9 @@ const (
 
 // A plainSpec is a spec cut down to what the loop needs.
 type plainSpec struct {
-	gas  uint32
-	room uint16 // how far above pops the stack may be
-	pops uint8
 	kind kind
+	gas  uint8
 }
-
-// notPlain is more gas than any frame has, so it stops the loop.
-const notPlain = math.MaxUint32
 
 var plain = func() (p [256]plainSpec) {
 	kinds := map[Op]kind{
@@ -71,20 +66,20 @@ var plain = func() (p [256]plainSpec) {
 		kinds[DUP1+n], kinds[SWAP1+n] = kindDup, kindSwap
 	}
 	for op, s := range specs {
-		p[op].gas = notPlain
+		p[op].kind = kindNone
 		if k, ok := kinds[Op(op)]; ok {
-			p[op] = plainSpec{uint32(s.gas), uint16(maxStack - s.pushes), uint8(s.pops), k}
+			p[op] = plainSpec{k, uint8(s.gas)}
 		}
 	}
 	return p
 }()
 
-// stepPlain runs one plain instruction that is paid for, by lending the loop
-// just enough gas for it. It finishes the two cases that the loop gives up on.
+// stepPlain runs one plain instruction that is paid for, by giving the loop
+// just enough code and gas for it. It finishes the two cases that the loop gives up on.
 func (f *frame) stepPlain(op Op) error {
-	left := f.gas
+	left, end := f.gas, f.pc+1+op.operandSize()
 	f.gas = specs[op].gas
-	f.runPlain()
+	f.runPlain(f.code.bytes[:min(end, len(f.code.bytes))])
 	ran := f.gas == 0
 	f.gas = left
 	switch {
@@ -95,33 +90,40 @@ func (f *frame) stepPlain(op Op) error {
 	default: // a PUSH that the end of the code cuts short
 		var operand [32]byte
 		copy(operand[:], f.code.bytes[f.pc+1:])
-		f.push().SetBytes(operand[:op-PUSH0])
-		f.pc += 1 + int(op-PUSH0)
+		f.push().SetBytes(operand[:op.operandSize()])
+		f.pc = end
 	}
 	return nil
 }
 
 // runPlain runs instructions until one is not plain or would fail. That one is
-// left untouched.
-func (f *frame) runPlain() {
-	for {
-		switch f.runInline() {
+// left untouched. It reports false if the frame ran out of gas before it.
+func (f *frame) runPlain(code []byte) bool {
+	for f.runInline(code) {
+		if f.pc >= len(code) {
+			return true
+		}
+		op := Op(code[f.pc])
+		if s := &specs[op]; plain[op].kind == kindNone || s.gas > f.gas || !s.suits(f.height) {
+			return true
+		}
+		switch plain[op].kind {
 		case kindCompute:
-			op := Op(f.code.bytes[f.pc])
 			f.pc, f.gas = f.pc+1, f.gas-specs[op].gas
 			f.compute(op)
 		case kindJump, kindJumpIf:
 			if !f.code.isTarget(f.peek(0)) {
-				return
+				return true
 			}
 		case kindLoad, kindStore:
 			if !f.buyWord() {
-				return
+				return true
 			}
 		default:
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // buyWord grows memory for the next instruction, an MLOAD or MSTORE, if the
@@ -138,60 +140,68 @@ func (f *frame) buyWord() bool {
 }
 
 // runInline is the loop. It also stops before an instruction that needs a call:
-// to compute, to check a new jump target, or to grow memory. It returns the kind
-// of the instruction that it stopped at, if that has its gas and its operands.
-func (f *frame) runInline() kind {
-	code, pc, gas, height := slices.Clip(f.code.bytes), f.pc, f.gas, f.height
-	// Heights are checked against the spec, so the mask only spares a second check.
-	at := func(i int) *uint256.Int { return &f.stack[i&(maxStack-1)] }
+// to compute, to check a new jump target, or to grow memory. It reports false if
+// the frame ran out of gas.
+func (f *frame) runInline(code []byte) bool {
+	pc, gas, height := uint(f.pc), int64(f.gas), uint(f.height)
+	// Each case checks the height, so the mask only spares a second check.
+	at := func(i uint) *uint256.Int { return &f.stack[i&(maxStack-1)] }
 loop:
-	for {
-		if uint(pc) >= uint(len(code)) {
-			f.pc, f.gas, f.height = pc, gas, height
-			return kindNone
-		}
-		spec := &plain[code[pc]]
-		if gas < uint64(spec.gas) || uint(height-int(spec.pops)) > uint(spec.room) {
-			f.pc, f.gas, f.height = pc, gas, height
-			return kindNone
-		}
-		pc, gas = pc+1, gas-uint64(spec.gas)
-		switch spec.kind {
+	for pc < uint(len(code)) {
+		op := Op(code[pc])
+		switch plain[op].kind {
 		case kindPush0:
+			if height == maxStack {
+				break loop
+			}
 			*at(height) = uint256.Int{}
 			height++
 		case kindPush1:
-			if uint(pc) >= uint(len(code)) {
+			if height == maxStack || pc+1 >= uint(len(code)) {
 				break loop
 			}
-			*at(height) = uint256.Int{uint64(code[pc])}
+			*at(height) = uint256.Int{uint64(code[pc+1])}
 			pc, height = pc+1, height+1
 		case kindPush2:
-			if uint(pc+1) >= uint(len(code)) {
+			if height == maxStack || pc+2 >= uint(len(code)) {
 				break loop
 			}
-			*at(height) = uint256.Int{uint64(code[pc])<<8 | uint64(code[pc+1])}
+			*at(height) = uint256.Int{uint64(code[pc+1])<<8 | uint64(code[pc+2])}
 			pc, height = pc+2, height+1
 		case kindPush:
-			end := pc + int(Op(code[pc-1])-PUSH0)
-			if end > len(code) {
+			end := pc + 1 + uint(op-PUSH0)
+			if height == maxStack || end > uint(len(code)) {
 				break loop
 			}
-			setOperand(at(height), code[pc:end])
-			pc, height = end, height+1
+			setOperand(at(height), code[pc+1:end])
+			pc, height = end-1, height+1
 		case kindDup:
-			move(at(height), at(height-int(spec.pops)))
+			depth := uint(op-DUP1) + 1
+			if height == maxStack || height < depth {
+				break loop
+			}
+			move(at(height), at(height-depth))
 			height++
 		case kindSwap:
-			x, y := at(height-1), at(height-int(spec.pops))
+			depth := uint(op-SWAP1) + 2
+			if height < depth {
+				break loop
+			}
+			x, y := at(height-1), at(height-depth)
 			x[0], y[0] = y[0], x[0]
 			x[1], y[1] = y[1], x[1]
 			x[2], y[2] = y[2], x[2]
 			x[3], y[3] = y[3], x[3]
 		case kindPop:
+			if height < 1 {
+				break loop
+			}
 			height--
 		case kindJumpDest:
 		case kindJumpIf:
+			if height < 2 {
+				break loop
+			}
 			if at(height - 2).IsZero() {
 				height -= 2
 				break
@@ -199,61 +209,92 @@ loop:
 			fallthrough
 		case kindJump:
 			to := at(height - 1)
-			if !f.code.targets.has(to) {
+			if height < 1 || !f.code.targets.has(to) {
 				break loop
 			}
-			pc, height = int(to[0]), height-int(spec.pops)
-			if gas > 0 { // run the JUMPDEST too
-				pc, gas = pc+1, gas-1
+			pc, height, gas = uint(to[0]), height-1-uint(op-JUMP), gas-int64(plain[op].gas)
+			if gas <= 0 {
+				break loop
 			}
+			op = JUMPDEST // which is there, and runs now
 		case kindLoad:
 			x := at(height - 1)
-			if !f.hasWord(x) {
+			if height < 1 || !f.hasWord(x) {
 				break loop
 			}
 			x.SetBytes32(f.memory[x[0]:])
 		case kindStore:
 			x := at(height - 1)
-			if !f.hasWord(x) {
+			if height < 2 || !f.hasWord(x) {
 				break loop
 			}
 			at(height - 2).PutUint256(f.memory[x[0]:])
 			height -= 2
 		case kindAdd:
+			if height < 2 {
+				break loop
+			}
 			height--
 			at(height-1).Add(at(height), at(height-1))
 		case kindSub:
+			if height < 2 {
+				break loop
+			}
 			height--
 			at(height-1).Sub(at(height), at(height-1))
 		case kindLess:
+			if height < 2 {
+				break loop
+			}
 			height--
 			setFlag(at(height-1), at(height).Lt(at(height-1)))
 		case kindGreater:
+			if height < 2 {
+				break loop
+			}
 			height--
 			setFlag(at(height-1), at(height-1).Lt(at(height)))
 		case kindEqual:
+			if height < 2 {
+				break loop
+			}
 			height--
 			setFlag(at(height-1), at(height).Eq(at(height-1)))
-		case kindIsZero:
-			setFlag(at(height-1), at(height-1).IsZero())
 		case kindAnd:
+			if height < 2 {
+				break loop
+			}
 			height--
 			at(height-1).And(at(height), at(height-1))
 		case kindOr:
+			if height < 2 {
+				break loop
+			}
 			height--
 			at(height-1).Or(at(height), at(height-1))
 		case kindXor:
+			if height < 2 {
+				break loop
+			}
 			height--
 			at(height-1).Xor(at(height), at(height-1))
+		case kindIsZero:
+			if height < 1 {
+				break loop
+			}
+			setFlag(at(height-1), at(height-1).IsZero())
 		case kindNot:
+			if height < 1 {
+				break loop
+			}
 			at(height - 1).Not(at(height - 1))
 		default:
 			break loop
 		}
+		pc, gas = pc+1, gas-int64(plain[op].gas)
 	}
-	spec := &plain[code[pc-1]]
-	f.pc, f.gas, f.height = pc-1, gas+uint64(spec.gas), height
-	return spec.kind
+	f.pc, f.gas, f.height = int(pc), uint64(max(gas, 0)), int(height)
+	return gas >= 0
 }
 
 // move copies limb by limb: assigning a whole word would call memmove.
