@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -32,6 +33,8 @@ type Dir struct {
 type handle struct {
 	*os.File
 	users int // guarded by Dir.mu; Dir.open counts as one
+	// uncached says that readCached does not work on this file.
+	uncached atomic.Bool
 }
 
 // Inspect opens a folder for reading, whether or not another process holds it.
@@ -122,10 +125,10 @@ func (d *Dir) Close() error {
 }
 
 // use calls do with the file open.
-func (d *Dir) use(name string, flag int, do func(*os.File) error) error {
+func (d *Dir) use(name string, flag int, do func(*handle) error) error {
 	h, err := d.acquire(name, flag)
 	if err == nil {
-		err = do(h.File)
+		err = do(h)
 		d.mu.Lock()
 		h.release()
 		d.mu.Unlock()
@@ -177,8 +180,9 @@ func (d *Dir) evict(name string) {
 
 // ReadAt implements [FS].
 func (d *Dir) ReadAt(name string, p []byte, off int64) error {
-	return d.use(name, 0, func(f *os.File) error {
-		_, err := f.ReadAt(p, off)
+	return d.use(name, 0, func(f *handle) error {
+		n := f.readCached(p, off)
+		_, err := f.ReadAt(p[n:], off+int64(n))
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("read %s: %w", f.Name(), io.ErrUnexpectedEOF)
 		}
@@ -188,7 +192,7 @@ func (d *Dir) ReadAt(name string, p []byte, off int64) error {
 
 // WriteAt implements [FS].
 func (d *Dir) WriteAt(name string, p []byte, off int64) error {
-	return d.use(name, os.O_CREATE, func(f *os.File) error {
+	return d.use(name, os.O_CREATE, func(f *handle) error {
 		_, err := f.WriteAt(p, off)
 		return err
 	})
@@ -196,11 +200,11 @@ func (d *Dir) WriteAt(name string, p []byte, off int64) error {
 
 // Truncate implements [FS].
 func (d *Dir) Truncate(name string, size int64) error {
-	return d.use(name, 0, func(f *os.File) error { return f.Truncate(size) })
+	return d.use(name, 0, func(f *handle) error { return f.Truncate(size) })
 }
 
 // Sync implements [FS].
-func (d *Dir) Sync(name string) error { return d.use(name, 0, (*os.File).Sync) }
+func (d *Dir) Sync(name string) error { return d.use(name, 0, (*handle).Sync) }
 
 // Rename implements [FS].
 func (d *Dir) Rename(from, to string) error {

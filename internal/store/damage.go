@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
 )
@@ -13,11 +14,12 @@ type location struct {
 	entry
 }
 
-// A damage is a read that found corrupt bytes, or a bundle whose blob is gone.
+// A damage is a read that found corrupt or unreadable bytes, or a bundle whose blob is gone.
 // The zero entry stands for the table's index.
 type damage struct {
 	location
-	missing *item.BlobHash
+	missing    *item.BlobHash
+	unreadable bool
 }
 
 func (d *damage) Error() string {
@@ -27,7 +29,7 @@ func (d *damage) Error() string {
 // blame turns errCorrupt into the damage of e, and passes other errors on.
 func (t *table) blame(err error, e entry) error {
 	if errors.Is(err, errCorrupt) {
-		return &damage{location: location{t.id, e}}
+		return &damage{location: location{t.id, e}, unreadable: errors.Is(err, errUnreadable)}
 	}
 	return err
 }
@@ -66,20 +68,36 @@ func (s *Store) mend(d *damage) error {
 	} else {
 		s.damaged.Add(1)
 	}
-	defer s.version.Add(1)
-	if d.entry != (entry{}) {
-		s.publish(s.table(d.table).without(d.entry))
-		return nil
+	if d.entry == (entry{}) {
+		return s.rebuild(d.table)
 	}
+	t := s.table(d.table).without(d.entry)
+	t.unread = t.unread || d.unreadable || d.missing != nil && s.table(blobTable(*d.missing)).unread
+	s.publish(t)
+	s.version.Add(1)
+	return nil
+}
+
+// rebuild lists a table's sound frames afresh.
+func (s *Store) rebuild(id tableID) error {
 	// The scan must not meet what a refused write left behind.
-	if err := s.settle(); err != nil {
+	if s.journal.doubtful {
+		if err := s.settle(); err != nil {
+			return err
+		}
+	}
+	t, err := s.rebuildTable(id)
+	if err != nil {
 		return err
 	}
-	t, err := s.rebuildTable(d.table)
-	if err == nil {
-		s.publish(t)
+	for blob, waiting := range s.stranded {
+		s.stranded[blob] = slices.DeleteFunc(waiting, func(l location) bool { return l.table == id })
 	}
-	return err
+	changed := t.total != s.table(id).total
+	if s.publish(t); changed {
+		s.version.Add(1)
+	}
+	return nil
 }
 
 // revive lists again the bundles that were waiting for a blob. Without this,

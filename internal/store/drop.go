@@ -49,7 +49,7 @@ func (s *Store) remove(tables ...*table) error {
 		return err
 	}
 	for _, t := range tables {
-		if err := disk.IgnoreMissing(s.fs.Remove(t.dataFile())); err != nil {
+		if err := disk.IgnoreMissing(s.fs.Remove(t.dataFile)); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -63,7 +63,7 @@ func (s *Store) remove(tables ...*table) error {
 // removeIndexes makes sure that no index outlives the data that it describes.
 func (s *Store) removeIndexes(tables ...*table) error {
 	for _, t := range tables {
-		if err := disk.IgnoreMissing(s.fs.Remove(t.indexFile())); err != nil {
+		if err := disk.IgnoreMissing(s.fs.Remove(t.indexFile)); err != nil {
 			return err
 		}
 	}
@@ -134,10 +134,10 @@ func (s *Store) compact(t *table, keep []entry) error {
 		return err
 	}
 	slices.SortFunc(keep, func(a, b entry) int { return cmp.Compare(a.off, b.off) })
-	err := disk.ReplaceWith(s.fs, t.dataFile(), func(file *disk.Writer) error {
+	err := disk.ReplaceWith(s.fs, t.dataFile, func(file *disk.Writer) error {
 		w := bufio.NewWriterSize(file, 256<<10)
 		for _, e := range keep {
-			frame, err := s.read(t.dataFile(), e.off, e.size)
+			frame, err := s.read(t.dataFile, e.off, e.size)
 			if ignoreCorrupt(err) != nil {
 				return err
 			}

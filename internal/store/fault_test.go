@@ -218,7 +218,7 @@ func TestOneBundleBringsBackAPopularBlobForAll(t *testing.T) {
 	blobs := s.table(blobTable(m.popular.Hash()))
 	e, err := blobs.find(m.popular.Hash())
 	must(t, err)
-	flip(t, mem, blobs.dataFile(), e.off+500)
+	flip(t, mem, blobs.dataFile, e.off+500)
 	version := s.Version()
 	if n := len(served(t, s, items)); n != 0 || s.Version() == version {
 		t.Fatalf("%d bundles are served without their blob", n)
@@ -262,7 +262,7 @@ func TestAFrameInsideAnItemIsNotTakenForOne(t *testing.T) {
 	forged := verified(item.BundleKey(8), 8, item.Part{Data: []byte("forged")})
 	frame := (s.salt + 1).appendFrame(nil, forged.Item().Key.Name, 8, func(b []byte) []byte { return appendItem(b, forged.Item(), forged.Stub()) })
 	must(t, errors.Join(s.Put([]item.Verified{verified(item.BundleKey(0), 0, item.Part{Data: frame})}), s.Close()))
-	flip(t, mem, s.table(tableOf(item.Bundle, 0)).dataFile(), 0)
+	flip(t, mem, s.table(tableOf(item.Bundle, 0)).dataFile, 0)
 	holdsExactly(t, open(t, mem, roomy), nil)
 }
 
@@ -277,8 +277,8 @@ func FuzzFiles(f *testing.F) {
 		tab := open(t, mem, roomy).table(tableOf(item.Bundle, 0))
 		frame := tab.salt.appendFrame(nil, v.Item().Key.Name, 0, func(b []byte) []byte { return append(b, data...) })
 		must(t, errors.Join(
-			mem.WriteAt(tab.dataFile(), slices.Concat(data, frame), 0),
-			mem.WriteAt(tab.indexFile(), data, 0),
+			mem.WriteAt(tab.dataFile, slices.Concat(data, frame), 0),
+			mem.WriteAt(tab.indexFile, data, 0),
 			mem.WriteAt(tab.journalFile(), data, 0)))
 		s := open(t, mem, roomy)
 		s.PopularBlobs(1)

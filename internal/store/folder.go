@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/item"
@@ -20,7 +21,7 @@ import (
 // ErrOtherNetwork says that a folder holds the items of another chain.
 var ErrOtherNetwork = errors.New("the folder holds the data of another network")
 
-const formatVersion = "1"
+const formatVersion = "2"
 
 // A tableID is a kind and a shard. Blobs have a kind and shards of their own.
 type tableID uint32
@@ -122,16 +123,45 @@ func (f *folder) findTables() (ids []tableID, litter []string, err error) {
 	return ids, litter, err
 }
 
-// errCorrupt marks bytes that are not as they were written. Other errors of
-// the disk may pass, so nothing is forgotten on their account.
-var errCorrupt = errors.New("corrupt")
+var (
+	// errCorrupt marks bytes that are not as they were written.
+	errCorrupt = errors.New("corrupt")
+	// errUnreadable marks bytes that the disk would not give, as in a bad
+	// sector. They count as corrupt, but may be readable again some day.
+	errUnreadable = fmt.Errorf("%w: unreadable", errCorrupt)
+)
 
-// read returns size bytes of a file. Bytes that are missing count as corrupt.
+// sectorSize is the unit in which a disk becomes unreadable.
+const sectorSize = 4096
+
+// readAt fills b from a file. Bytes that are missing or unreadable count as
+// corrupt. Any other error is the process's or the whole disk's, so nothing is
+// forgotten on its account.
+func (f *folder) readAt(name string, b []byte, off int64) error {
+	err := f.fs.ReadAt(name, b, off)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, fs.ErrNotExist):
+		return errCorrupt
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.ENOMEM):
+		return err
+	case f.fs.ReadAt(name, b, off) == nil:
+		return nil
+	}
+	if _, statErr := f.sizeOf(name); statErr != nil {
+		return err
+	}
+	return errUnreadable
+}
+
+// unreadable reports whether the sector that holds an offset is bad.
+func (f *folder) unreadable(name string, off int64) bool {
+	return errors.Is(f.readAt(name, make([]byte, 1), off-off%sectorSize), errUnreadable)
+}
+
+// read is readAt into new memory.
 func (f *folder) read(name string, off int64, size int) ([]byte, error) {
 	b := make([]byte, size)
-	err := f.fs.ReadAt(name, b, off)
-	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
-		return nil, errCorrupt
-	}
-	return b, err
+	return b, f.readAt(name, b, off)
 }

@@ -14,8 +14,10 @@ type salt uint32
 
 const sumSize = 4
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 func (s salt) sum(b []byte) uint32 {
-	return crc32.Update(uint32(s), crc32.MakeTable(crc32.Castagnoli), b)
+	return crc32.Update(uint32(s), castagnoli, b)
 }
 
 // seal fills the first bytes of b with the checksum of the rest.
@@ -75,42 +77,50 @@ func uint48(b []byte) uint64 {
 	return uint64(binary.BigEndian.Uint16(b))<<32 | uint64(binary.BigEndian.Uint32(b[2:]))
 }
 
-// readFrame returns the head and body of the frame that should be at off.
-func (f *folder) readFrame(name string, off int64, size int) (head, []byte, error) {
-	b, err := f.read(name, off, size)
-	if err != nil {
+// readFrame fills b with the frame that should be at off, and returns its head and body.
+func (f *folder) readFrame(name string, b []byte, off int64) (head, []byte, error) {
+	if err := f.readAt(name, b, off); err != nil {
 		return head{}, nil, err
 	}
 	h, headOK := f.salt.parseHead(b)
 	body, bodyOK := f.salt.unseal(b[headSize:])
-	if !headOK || !bodyOK || h.size != size {
+	if !headOK || !bodyOK || h.size != len(b) {
 		return head{}, nil, errCorrupt
 	}
 	return h, body, nil
 }
 
 // scan calls visit for each frame with a sound head between two offsets of a
-// file, stepping over whatever is not one.
-func (f *folder) scan(name string, off, end int64, visit func(off int64, h head) error) error {
-	var ahead []byte // the bytes at off
+// file. It steps over whatever is not one, and over a frame that visit finds
+// corrupt, and reports whether any of that was unreadable.
+func (f *folder) scan(name string, off, end int64, visit func(off int64, h head) error) (unread bool, err error) {
+	var (
+		buffer = make([]byte, sectorSize+headSize)
+		ahead  []byte // the bytes at off
+	)
 	for off+bodyStart <= end {
+		step, err := 1, error(nil)
 		if len(ahead) < headSize {
-			var err error
-			if ahead, err = f.read(name, off, int(min(8<<10, end-off))); err != nil {
-				return err
-			}
+			// A read stops with the head's sector, since the next may be bad.
+			ahead = buffer[:min(sectorEnd(off+headSize-1), end)-off]
+			err = f.readAt(name, ahead, off)
 		}
-		step := 1
-		if h, ok := f.salt.parseHead(ahead); ok && off+int64(h.size) <= end {
-			if err := visit(off, h); err != nil {
-				return err
-			}
-			step = h.size
+		if err != nil {
+			step, ahead = int(sectorEnd(off)-off), nil
+		} else if h, ok := f.salt.parseHead(ahead); ok && off+int64(h.size) <= end {
+			step, err = h.size, visit(off, h)
 		}
+		if ignoreCorrupt(err) != nil {
+			return unread, err
+		}
+		unread = unread || errors.Is(err, errUnreadable)
 		off, ahead = off+int64(step), ahead[min(step, len(ahead)):]
 	}
-	return nil
+	return unread, nil
 }
+
+// sectorEnd returns the offset of the sector after the one that holds off.
+func sectorEnd(off int64) int64 { return (off/sectorSize + 1) * sectorSize }
 
 // ignoreCorrupt returns err, unless it says that bytes are corrupt.
 func ignoreCorrupt(err error) error {

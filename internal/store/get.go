@@ -42,7 +42,7 @@ func (s *Store) Get(key item.Key) (*item.Record, error) {
 // blameBlob turns a blob that was not found into the damage of the item that needs it.
 func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
 	if errors.Is(err, ErrNotFound) {
-		return &damage{location{t.id, e}, &blob}
+		return &damage{location: location{t.id, e}, missing: &blob}
 	}
 	return err
 }

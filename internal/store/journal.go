@@ -22,6 +22,19 @@ type write struct {
 	data  []byte
 }
 
+const writeHeadSize = 4 + 8 + 4
+
+// appendWrite appends a write, whose data is what appendData appends, to the
+// body of a journal's frame.
+func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []byte) []byte {
+	b = binary.BigEndian.AppendUint32(b, uint32(table))
+	b = binary.BigEndian.AppendUint64(b, uint64(off))
+	start := len(b) + 4
+	b = appendData(append(b, 0, 0, 0, 0))
+	binary.BigEndian.PutUint32(b[start-4:], uint32(len(b)-start))
+	return b
+}
+
 // A journal makes writes to many files durable, all or none, with one fsync.
 //
 // Its invariant is that every byte of a data file is either synced or in the
@@ -66,18 +79,10 @@ func openJournal(f *folder) (*journal, error) {
 	return j, nil
 }
 
-// commit applies writes durably. If it fails, the journal is doubtful, and
-// takes no more until a checkpoint has succeeded.
-func (j *journal) commit(writes []write) error {
+// commit applies the writes in a frame durably. If it fails, the journal is
+// doubtful, and takes no more until a checkpoint has succeeded.
+func (j *journal) commit(frame []byte) error {
 	size := j.size.Load()
-	frame := j.salt.appendFrame(make([]byte, 0, journalCost(writes)), [32]byte{}, 0, func(b []byte) []byte {
-		for _, w := range writes {
-			b = binary.BigEndian.AppendUint32(b, uint32(w.table))
-			b = binary.BigEndian.AppendUint64(b, uint64(w.off))
-			b = codec.AppendBytes(b, w.data)
-		}
-		return b
-	})
 	err := j.fs.WriteAt(j.journalFile(), frame, size)
 	if err == nil {
 		err = j.fs.Sync(j.journalFile())
@@ -85,7 +90,7 @@ func (j *journal) commit(writes []write) error {
 	if err == nil && size == 0 {
 		err = j.fs.SyncDir() // The file may be new.
 	}
-	for _, w := range writes {
+	for _, w := range parseWrites(frame[bodyStart:]) {
 		if err == nil {
 			err = j.apply(w)
 		}
@@ -96,15 +101,6 @@ func (j *journal) commit(writes []write) error {
 	}
 	j.size.Add(int64(len(frame)))
 	return nil
-}
-
-// journalCost bounds the size of the frame that holds writes.
-func journalCost(writes []write) int64 {
-	size := int64(bodyStart)
-	for _, w := range writes {
-		size += int64(4 + 8 + binary.MaxVarintLen32 + len(w.data))
-	}
-	return size
 }
 
 func (j *journal) apply(w write) error {
@@ -121,30 +117,44 @@ func (j *journal) replay(force bool) error {
 				return nil
 			}
 		}
-		return j.apply(w)
+		if j.apply(w) == nil {
+			return nil
+		}
+		return j.applyAroundBadSectors(w)
 	})
+}
+
+// applyAroundBadSectors gives up the bytes of a write that fall in sectors
+// which can be neither written nor read. Later reads find them damaged.
+func (j *journal) applyAroundBadSectors(w write) error {
+	for len(w.data) > 0 {
+		n := min(int(sectorEnd(w.off)-w.off), len(w.data))
+		if err := j.apply(write{w.table, w.off, w.data[:n]}); err != nil && !j.unreadable(j.file(w.table, "data"), w.off) {
+			return err
+		}
+		w.off, w.data = w.off+int64(n), w.data[n:]
+	}
+	return nil
 }
 
 // eachWrite calls visit for the writes in the first size bytes of the journal.
 func (f *folder) eachWrite(size int64, visit func(write) error) error {
-	return f.scan(f.journalFile(), 0, size, func(off int64, h head) error {
-		_, body, err := f.readFrame(f.journalFile(), off, h.size)
-		if err != nil {
-			return ignoreCorrupt(err)
-		}
+	_, err := f.scan(f.journalFile(), 0, size, func(off int64, h head) error {
+		_, body, err := f.readFrame(f.journalFile(), make([]byte, h.size), off)
 		for _, w := range parseWrites(body) {
 			if err := visit(w); err != nil {
 				return err
 			}
 		}
-		return nil
+		return err
 	})
+	return err
 }
 
 func parseWrites(body []byte) []write {
 	var writes []write
 	for r := codec.NewReader(body); r.Len() > 0; {
-		w := write{tableID(r.Uint32()), int64(r.Uint64()), r.Bytes()}
+		w := write{tableID(r.Uint32()), int64(r.Uint64()), r.Take(int(r.Uint32()))}
 		if r.Err() != nil || w.off < 0 || int(w.table.kind()) >= len(kindNames) {
 			return nil
 		}

@@ -1,9 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/disk"
@@ -25,114 +25,136 @@ func (s *Store) Put(items []item.Verified) error {
 				return err
 			}
 		}
-		b := batch{}
+		b := batch{staged: map[frameName]bool{}}
 		for i, v := range items {
-			if err := s.stage(b, v); err != nil {
+			if err := s.stage(&b, v); err != nil {
 				return err
 			}
-			if b.size() >= batchSize || i == len(items)-1 {
-				if err := s.commit(b); err != nil {
+			if b.size >= batchSize || i == len(items)-1 {
+				if err := s.commit(&b); err != nil {
 					return err
 				}
-				clear(b)
+				clear(b.staged)
+				b.frames, b.size = b.frames[:0], 0
 			}
 		}
 		return nil
 	})
 }
 
-// A batch holds the frames to append to each table.
-type batch map[tableID]*frames
-
-type frames struct {
-	data []byte
-	// entries have offsets from the start of data.
-	entries map[[32]byte]entry
+// A batch lists frames to append. They are encoded once, as they are committed.
+type batch struct {
+	frames []stagedFrame
+	staged map[frameName]bool
+	size   int // no less than that of the frames
 }
 
-func (b batch) size() (size int) {
-	for _, f := range b {
-		size += len(f.data)
-	}
-	return size
+type frameName struct {
+	table tableID
+	name  [32]byte
 }
 
-func (s *Store) stage(b batch, v item.Verified) error {
+type stagedFrame struct {
+	frameName
+	block      uint64
+	appendBody func([]byte) []byte
+}
+
+func (b *batch) add(f stagedFrame, bodySize int) {
+	b.frames, b.staged[f.frameName], b.size = append(b.frames, f), true, b.size+bodyStart+bodySize
+}
+
+// stage adds to b the frames of an item and its blobs that the store lacks.
+func (s *Store) stage(b *batch, v item.Verified) error {
 	it := v.Item()
 	if len(it.Parts) == 0 || it.Block > maxBlock {
 		return fmt.Errorf("%v is not an item that can be stored", it.Key)
 	}
 	for _, p := range it.Parts {
 		for _, blob := range p.Blobs {
-			err := s.stageFrame(b, blobTable(blob.Hash()), blob.Hash(), 0, func(body []byte) []byte {
-				return append(body, blob.Pack().Packed...)
-			})
-			if err != nil {
+			name := frameName{blobTable(blob.Hash()), blob.Hash()}
+			if lacking, err := s.lacks(b, name); err != nil {
 				return err
+			} else if lacking {
+				packed := blob.Pack().Packed
+				b.add(stagedFrame{name, 0, func(body []byte) []byte { return append(body, packed...) }}, len(packed))
 			}
 		}
 	}
-	return s.stageFrame(b, tableOf(it.Key.Kind, s.config.Sharding.Of(it.Key)), it.Key.Name, it.Block, func(body []byte) []byte {
-		return appendItem(body, it, v.Stub())
-	})
+	name := frameName{tableOf(it.Key.Kind, s.config.Sharding.Of(it.Key)), it.Key.Name}
+	lacking, err := s.lacks(b, name)
+	if lacking {
+		b.add(stagedFrame{name, it.Block, func(body []byte) []byte { return appendItem(body, it, v.Stub()) }}, itemSize(it, v.Stub()))
+	}
+	return err
 }
 
-// stageFrame adds a frame to b, unless b or the table has a sound one of that name.
-func (s *Store) stageFrame(b batch, id tableID, name [32]byte, block uint64, appendBody func([]byte) []byte) error {
-	f := b[id]
-	if f == nil {
-		f = &frames{entries: map[[32]byte]entry{}}
-	} else if _, staged := f.entries[name]; staged {
-		return nil
+// lacks reports whether neither b nor its table has a sound frame of a name.
+func (s *Store) lacks(b *batch, n frameName) (bool, error) {
+	if b.staged[n] {
+		return false, nil
 	}
-	_, err := mending(s, func() (entry, error) {
-		e, _, err := s.table(id).get(name)
-		return e, err
-	})
-	if !errors.Is(err, ErrNotFound) {
-		return err
+	_, err := mending(s, func() (entry, error) { return s.table(n.table).verify(n.name) })
+	if errors.Is(err, ErrNotFound) {
+		return true, nil
 	}
-	start := len(f.data)
-	f.data = s.salt.appendFrame(f.data, name, block, appendBody)
-	f.entries[name] = entry{idOf(name), block, int64(start), len(f.data) - start}
-	b[id] = f
-	return nil
+	return false, err
 }
 
-func (s *Store) commit(b batch) error {
-	if len(b) == 0 {
+func (s *Store) commit(b *batch) error {
+	if len(b.frames) == 0 {
 		return nil
 	}
-	var (
-		writes []write
-		growth int64
-	)
 	// Blobs sort first, so a reader never finds a bundle without them.
-	for _, id := range slices.Sorted(maps.Keys(b)) {
-		end := s.table(id).end
-		writes = append(writes, write{id, end, b[id].data})
-		growth += disk.Cost(end+int64(len(b[id].data))) + int64(len(b[id].entries))*entrySize
-		if end > 0 {
-			growth -= disk.Cost(end)
+	slices.SortStableFunc(b.frames, func(a, b stagedFrame) int { return cmp.Compare(a.table, b.table) })
+	buffer := borrow(bodyStart + b.size + len(b.frames)*writeHeadSize)
+	defer buffer.release()
+	var (
+		grown   []*table
+		growth  int64
+		entries = make([]entry, 0, len(b.frames))
+	)
+	record := s.salt.appendFrame(buffer.b[:0], [32]byte{}, 0, func(body []byte) []byte {
+		for rest := b.frames; len(rest) > 0; entries = entries[:0] {
+			t := s.table(rest[0].table)
+			end := s.appendAt(t)
+			body = appendWrite(body, t.id, end, func(data []byte) []byte {
+				for ; len(rest) > 0 && rest[0].table == t.id; rest = rest[1:] {
+					f, start := rest[0], len(data)
+					data = s.salt.appendFrame(data, f.name, f.block, f.appendBody)
+					entries = append(entries, entry{idOf(f.name), f.block, end, len(data) - start})
+					end += int64(len(data) - start)
+				}
+				return data
+			})
+			grown = append(grown, t.with(entries, end))
+			if growth += disk.Cost(end) + int64(len(entries))*entrySize; t.end > 0 {
+				growth -= disk.Cost(t.end)
+			}
 		}
-	}
-	if err := s.write(writes, growth); err != nil {
+		return body
+	})
+	if err := s.write(record, growth); err != nil {
 		return err
 	}
-	for _, w := range writes {
-		entries := slices.Collect(maps.Values(b[w.table].entries))
-		for i := range entries {
-			entries[i].off += w.off
-		}
-		s.publish(s.table(w.table).with(entries, w.off+int64(len(w.data))))
+	for _, t := range grown {
+		s.publish(t)
 	}
-	for id, f := range b {
-		if id.kind() == blobKind {
-			for name := range f.entries {
-				s.revive(name)
-			}
+	for _, f := range b.frames {
+		if f.table.kind() == blobKind {
+			s.revive(f.name)
 		}
 	}
 	s.version.Add(1)
 	return nil
+}
+
+// appendAt returns the offset for more frames. A disk that cannot read the
+// file's last sector cannot add to it either, so they then go in the next.
+func (s *Store) appendAt(t *table) int64 {
+	suspect := t.unread || s.failed != nil
+	if suspect && t.end%sectorSize != 0 && s.unreadable(t.dataFile, t.end) {
+		return sectorEnd(t.end)
+	}
+	return t.end
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -12,12 +11,10 @@ import (
 // appendItem appends an item's body: the hashes of all its blobs, its stub,
 // and its parts. The hashes come first so that they can be read without the rest.
 func appendItem(b []byte, it item.Item, stub history.Stub) []byte {
-	const lengths = 2 * binary.MaxVarintLen32
-	blobs, size := 0, len(stub)+2*lengths
+	blobs := 0
 	for _, p := range it.Parts {
-		blobs, size = blobs+len(p.Blobs), size+len(p.Data)+lengths
+		blobs += len(p.Blobs)
 	}
-	b = slices.Grow(b, size+blobs*len(item.BlobHash{}))
 	b = binary.AppendUvarint(b, uint64(blobs))
 	for _, p := range it.Parts {
 		for _, blob := range p.Blobs {
@@ -31,6 +28,16 @@ func appendItem(b []byte, it item.Item, stub history.Stub) []byte {
 		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(len(p.Blobs))), p.Data)
 	}
 	return b
+}
+
+// itemSize bounds the size of an item's body.
+func itemSize(it item.Item, stub history.Stub) int {
+	const lengths = 2 * binary.MaxVarintLen32
+	size := len(stub) + 2*lengths
+	for _, p := range it.Parts {
+		size += lengths + len(p.Data) + len(p.Blobs)*len(item.BlobHash{})
+	}
+	return size
 }
 
 // readBlobs returns blobs that have only their hashes.
@@ -67,7 +74,7 @@ func parseItem(key item.Key, block uint64, body []byte) (*item.Record, []item.Pa
 func (t *table) blobsOf(e entry) ([]item.PackedBlob, error) {
 	for size := 4096; ; size *= 8 {
 		size = min(size, e.size-bodyStart)
-		b, err := t.read(t.dataFile(), e.off+bodyStart, size)
+		b, err := t.read(t.dataFile, e.off+bodyStart, size)
 		if err != nil {
 			return nil, ignoreCorrupt(err)
 		}

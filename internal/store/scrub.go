@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"math"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
 )
@@ -10,6 +10,7 @@ import (
 // A scrubCursor is the first entry that the present pass has yet to check.
 type scrubCursor struct {
 	table tableID
+	begun bool // on this table
 	id    uint64
 }
 
@@ -23,10 +24,7 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 		if t.id < s.scrubbed.table {
 			continue
 		}
-		if t.id > s.scrubbed.table {
-			s.scrubbed = scrubCursor{table: t.id}
-		}
-		finished, err := view(s, func() (bool, error) { return s.scrub(s.table(t.id), &budget) })
+		finished, err := s.scrubTable(t.id, &budget)
 		if err != nil {
 			// An unreadable file must not keep the others from being checked.
 			s.scrubbed = scrubCursor{table: t.id + 1}
@@ -40,28 +38,44 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 	return true, s.change(s.settle)
 }
 
-func (s *Store) scrub(t *table, budget *int64) (finished bool, err error) {
-	var entries []entry
-	if err := t.each(s.scrubbed.id, math.MaxUint64, func(e entry) { entries = append(entries, e) }); err != nil {
-		return false, err
-	}
-	slices.SortFunc(entries, byID)
-	for _, e := range entries {
-		if s.scrubbed.id = e.id; *budget <= 0 {
-			return false, nil
-		}
-		if err := s.check(t, e); err != nil {
+func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error) {
+	if s.scrubbed.table != id || !s.scrubbed.begun {
+		s.scrubbed = scrubCursor{table: id, begun: true}
+		if err := s.lookAgain(id); err != nil {
 			return false, err
 		}
-		*budget -= int64(e.size)
 	}
-	return true, nil
+	return view(s, func() (finished bool, err error) {
+		t, finished := s.table(id), true
+		indexErr := t.each(s.scrubbed.id, math.MaxUint64, func(e entry) bool {
+			if s.scrubbed.id, finished = e.id, *budget > 0; finished {
+				if err = s.check(t, e); err == nil {
+					*budget -= int64(e.size)
+				}
+			}
+			return finished && err == nil
+		})
+		return finished, cmp.Or(err, indexErr)
+	})
+}
+
+// lookAgain lists the frames of a table that were unreadable and no longer are.
+func (s *Store) lookAgain(id tableID) error {
+	if !s.table(id).unread {
+		return nil
+	}
+	return s.change(func() error {
+		if !s.table(id).unread { // It has been dropped meanwhile.
+			return nil
+		}
+		return s.rebuild(id)
+	})
 }
 
 // check reads an entry. For a bundle it also makes sure that the blobs, which
 // a pass checks first, are still listed.
 func (s *Store) check(t *table, e entry) error {
-	if _, _, err := t.readBody(e); err != nil || t.id.kind() != item.Bundle {
+	if _, err := t.checkBody(e); err != nil || t.id.kind() != item.Bundle {
 		return err
 	}
 	blobs, err := t.blobsOf(e)

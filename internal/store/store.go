@@ -64,7 +64,7 @@ type Store struct {
 
 	mu     sync.RWMutex
 	tables map[tableID]*table
-	failed error // of the last write
+	failed error // of the last write; the writer may read it without mu
 
 	shed int // set by Open
 
@@ -79,7 +79,7 @@ func (s *Store) table(id tableID) *table {
 	if t := s.tables[id]; t != nil {
 		return t
 	}
-	return &table{folder: &s.folder, id: id}
+	return s.emptyTable(id)
 }
 
 // allTables returns the tables that have files, in order.

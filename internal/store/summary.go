@@ -77,16 +77,12 @@ type Entry struct {
 func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
 	return view(s, func() ([]Entry, error) {
 		t := s.table(tableOf(kind, shard))
-		entries, err := t.entries(blocks)
+		entries, err := t.firstByBlock(blocks, limit)
 		if err != nil {
 			return nil, err
 		}
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.block, b.block), byID(a, b)) })
 		var list []Entry
-		for i, e := range entries {
-			if i >= limit && (i == 0 || e.block != entries[i-1].block) {
-				break
-			}
+		for _, e := range entries {
 			named, err := t.name(e)
 			if err != nil {
 				return nil, err
@@ -95,6 +91,32 @@ func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) 
 		}
 		return list, nil
 	})
+}
+
+// firstByBlock returns the entries of [Store.List]. However many the range
+// has, it holds only about twice as many as it returns.
+func (t *table) firstByBlock(blocks Range, limit int) (entries []entry, err error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	kept := limit
+	trim := func() {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.block, b.block), byID(a, b)) })
+		if len(entries) >= limit {
+			blocks.To = entries[limit-1].block + 1
+			entries = slices.DeleteFunc(entries, func(e entry) bool { return e.block >= blocks.To })
+			kept = len(entries)
+		}
+	}
+	err = t.eachIn(blocks, func(e entry) {
+		if e.block < blocks.To {
+			if entries = append(entries, e); len(entries)/2 > kept {
+				trim()
+			}
+		}
+	})
+	trim()
+	return entries, err
 }
 
 // Random returns the item that seed picks, each with the same chance, among a

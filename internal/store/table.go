@@ -1,7 +1,7 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"math"
 	"slices"
 )
@@ -10,129 +10,101 @@ import (
 // readers use it without a lock; a change makes a new one.
 type table struct {
 	*folder
-	id    tableID
+	id tableID
+	// dataFile and indexFile are names.
+	dataFile, indexFile string
+
 	end   int64 // of the data file
 	total Summary
 	index index
-	// recent holds the entries that the index lacks, in order of id.
+	// recent holds the entries that the index lacks, in order of arrival. The
+	// table's next state appends to the same array.
 	recent []entry
-	// forgotten holds the offsets of entries that the index wrongly has.
+	// forgotten holds the offsets of entries that the index wrongly has, in order.
 	forgotten []int64
 	// stale says that a restart would not arrive at this state until the
 	// index is written again.
 	stale bool
+	// unread says that frames were left out because the disk would not give
+	// them or their blobs. Each scrub looks for them again.
+	unread bool
 }
 
-func (t *table) dataFile() string  { return t.file(t.id, "data") }
-func (t *table) indexFile() string { return t.file(t.id, "index") }
-
-// loadTable opens a table's index, and scans the data that follows it.
-func (f *folder) loadTable(id tableID) (*table, error) {
-	x, err := f.openIndex(f.file(id, "index"))
-	if ignoreCorrupt(err) != nil {
-		return nil, err
-	}
-	return f.scanTable(id, x)
+func (f *folder) emptyTable(id tableID) *table {
+	return &table{folder: f, id: id, dataFile: f.file(id, "data"), indexFile: f.file(id, "index")}
 }
 
-// scanTable builds a table from an index, which may be empty, and the frames
-// that it does not cover.
-func (f *folder) scanTable(id tableID, x index) (*table, error) {
-	t := &table{folder: f, id: id, index: x, total: x.total}
-	var err error
-	if t.end, err = f.sizeOf(t.dataFile()); err != nil {
-		return nil, err
-	}
-	if x.covered > t.end {
-		return f.rebuildTable(id)
-	}
-	// Of two frames with one name, the earlier was damaged and fetched again.
-	found := map[[32]byte]entry{}
-	err = f.scan(t.dataFile(), x.covered, t.end, func(off int64, h head) error {
-		found[h.name] = entry{idOf(h.name), h.block, off, h.size}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]entry, 0, len(found))
-	for name, e := range found {
-		entries = append(entries, e)
-		old, err := t.find(name)
-		var d *damage
-		switch {
-		case err == nil:
-			t = t.without(old)
-		case errors.As(err, &d):
-			return f.rebuildTable(id)
-		case !errors.Is(err, ErrNotFound):
-			return nil, err
-		}
-	}
-	return t.with(entries, t.end), nil
-}
-
-// rebuildTable builds a table from its data alone.
-func (f *folder) rebuildTable(id tableID) (*table, error) {
-	t, err := f.scanTable(id, index{})
-	if err == nil {
-		t.stale = true
-	}
-	return t, err
-}
-
-// with returns the table with more entries, and its data grown to end.
+// with returns the table with more entries, and its data grown to end. Only
+// the published state may be given more, since its array is shared.
 func (t table) with(entries []entry, end int64) *table {
 	for _, e := range entries {
 		t.total.add(e)
 	}
-	t.recent, t.end = slices.Concat(t.recent, entries), end
-	slices.SortFunc(t.recent, byID)
+	t.recent, t.end = append(t.recent, entries...), end
 	return &t
 }
 
 // without returns the table with one of its entries forgotten.
 func (t table) without(e entry) *table {
-	if i, ok := slices.BinarySearchFunc(t.recent, e, byID); ok {
+	if i := slices.Index(t.recent, e); i >= 0 {
 		t.recent = slices.Concat(t.recent[:i], t.recent[i+1:])
 	} else {
-		t.forgotten = append(slices.Clip(t.forgotten), e.off)
+		i, _ := slices.BinarySearch(t.forgotten, e.off)
+		t.forgotten = slices.Insert(slices.Clip(t.forgotten), i, e.off)
 	}
 	t.total.remove(e)
 	t.stale = true
 	return &t
 }
 
-// each calls visit for the entries with ids from lo to hi inclusive.
-func (t *table) each(lo, hi uint64, visit func(entry)) error {
-	first, _ := slices.BinarySearchFunc(t.recent, entry{id: lo}, byID)
-	for _, e := range t.recent[first:] {
-		if e.id > hi {
-			break
+// each calls visit, in order, for the entries with ids from lo to hi
+// inclusive, until it returns false.
+func (t *table) each(lo, hi uint64, visit func(entry) bool) error {
+	var recent []entry
+	for i := range t.recent {
+		if t.recent[i].id-lo <= hi-lo {
+			recent = append(recent, t.recent[i])
 		}
-		visit(e)
 	}
-	if t.index.total.Count == 0 {
-		return nil
-	}
-	err := t.index.each(t.folder, t.indexFile(), lo, hi, func(e entry) {
-		if !slices.Contains(t.forgotten, e.off) {
-			visit(e)
+	slices.SortFunc(recent, byID)
+	more := true
+	err := t.eachIndexed(lo, hi, func(e entry) bool {
+		for ; more && len(recent) > 0 && byID(recent[0], e) < 0; recent = recent[1:] {
+			more = visit(recent[0])
 		}
+		more = more && visit(e)
+		return more
+	})
+	for ; err == nil && more && len(recent) > 0; recent = recent[1:] {
+		more = visit(recent[0])
+	}
+	return err
+}
+
+// eachIndexed is each without the recent entries.
+func (t *table) eachIndexed(lo, hi uint64, visit func(entry) bool) error {
+	err := t.index.each(t.folder, t.indexFile, lo, hi, func(e entry) bool {
+		_, forgotten := slices.BinarySearch(t.forgotten, e.off)
+		return forgotten || visit(e)
 	})
 	return t.blame(err, entry{})
 }
 
 // eachIn calls visit for the entries in a range of blocks, in no particular order.
-func (t table) eachIn(blocks Range, visit func(entry)) error {
-	if !blocks.overlaps(t.index.blocks) {
-		t.index = index{}
-	}
-	return t.each(0, math.MaxUint64, func(e entry) {
+func (t *table) eachIn(blocks Range, visit func(entry)) error {
+	inRange := func(e entry) bool {
 		if blocks.contains(e.block) {
 			visit(e)
 		}
-	})
+		return true
+	}
+	for _, e := range t.recent {
+		inRange(e)
+	}
+	if !blocks.overlaps(t.index.blocks) {
+		return nil
+	}
+	return t.eachIndexed(0, math.MaxUint64, inRange)
 }
 
 func (t *table) entries(blocks Range) (entries []entry, err error) {
@@ -142,17 +114,17 @@ func (t *table) entries(blocks Range) (entries []entry, err error) {
 
 // search returns the first entry for which match holds, among those that
 // share an id with name.
-func (t *table) search(name [32]byte, match func(entry) (bool, error)) (entry, error) {
-	var candidates []entry
-	if err := t.each(idOf(name), idOf(name), func(e entry) { candidates = append(candidates, e) }); err != nil {
-		return entry{}, err
+func (t *table) search(name [32]byte, match func(entry) (bool, error)) (found entry, err error) {
+	var ok bool
+	indexErr := t.each(idOf(name), idOf(name), func(e entry) bool {
+		found = e
+		ok, err = match(e)
+		return !ok && err == nil
+	})
+	if ok || err != nil {
+		return found, err
 	}
-	for _, e := range candidates {
-		if ok, err := match(e); ok || err != nil {
-			return e, err
-		}
-	}
-	return entry{}, ErrNotFound
+	return entry{}, cmp.Or(indexErr, ErrNotFound)
 }
 
 // find returns the entry for a name, without reading its body.
@@ -163,18 +135,26 @@ func (t *table) find(name [32]byte) (entry, error) {
 	})
 }
 
+// verify returns the entry for a name, once its body has been checked.
+func (t *table) verify(name [32]byte) (entry, error) {
+	return t.search(name, func(e entry) (bool, error) {
+		h, err := t.checkBody(e)
+		return h.name == name, err
+	})
+}
+
 // get returns the entry for a name, and its body.
 func (t *table) get(name [32]byte) (e entry, body []byte, err error) {
 	e, err = t.search(name, func(e entry) (ok bool, err error) {
 		var h head
-		h, body, err = t.readBody(e)
+		h, body, err = t.readBody(e, make([]byte, e.size))
 		return h.name == name, err
 	})
 	return e, body, err
 }
 
 func (t *table) readHead(e entry) (head, error) {
-	b, err := t.read(t.dataFile(), e.off, headSize)
+	b, err := t.read(t.dataFile, e.off, headSize)
 	if err != nil {
 		return head{}, t.blame(err, e)
 	}
@@ -185,8 +165,17 @@ func (t *table) readHead(e entry) (head, error) {
 	return h, nil
 }
 
-func (t *table) readBody(e entry) (head, []byte, error) {
-	h, body, err := t.readFrame(t.dataFile(), e.off, e.size)
+// checkBody reads an entry's frame, and keeps only its head.
+func (t *table) checkBody(e entry) (head, error) {
+	buffer := borrow(e.size)
+	defer buffer.release()
+	h, _, err := t.readBody(e, buffer.b)
+	return h, err
+}
+
+// readBody reads an entry's frame into b, which has its size.
+func (t *table) readBody(e entry, b []byte) (head, []byte, error) {
+	h, body, err := t.readFrame(t.dataFile, b, e.off)
 	if err == nil && idOf(h.name) != e.id {
 		err = errCorrupt
 	}
@@ -195,11 +184,15 @@ func (t *table) readBody(e entry) (head, []byte, error) {
 
 // reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
-	entries, err := t.entries(All)
-	if err != nil {
-		return nil, err
+	x := index{covered: t.end, total: t.total, blocks: Range{From: maxBlock}, unread: t.unread}
+	if t.index.total.Count > 0 {
+		x.blocks = t.index.blocks
 	}
-	slices.SortFunc(entries, byID)
-	x, err := t.writeIndex(t.indexFile(), t.end, entries)
-	return &table{folder: t.folder, id: t.id, end: t.end, total: x.total, index: x}, err
+	for _, e := range t.recent {
+		x.blocks = Range{min(x.blocks.From, e.block), max(x.blocks.To, e.block+1)}
+	}
+	x, err := t.writeIndex(t.indexFile, x, func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
+	next := *t
+	next.index, next.recent, next.forgotten, next.stale = x, nil, nil, false
+	return &next, err
 }

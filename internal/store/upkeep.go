@@ -14,9 +14,9 @@ const (
 	maxJournal = 32 << 20
 )
 
-// write commits writes that make the data files grow by growth bytes.
-func (s *Store) write(writes []write, growth int64) error {
-	cost := disk.Cost(journalCost(writes))
+// write commits a journal's frame that makes the data files grow by growth bytes.
+func (s *Store) write(frame []byte, growth int64) error {
+	cost := disk.Cost(int64(len(frame)))
 	room := s.room()
 	if growth+max(cost, batchSize) > room {
 		return fmt.Errorf("%w: the store has %v free", disk.ErrFull, disk.Bytes(s.Free()))
@@ -27,7 +27,7 @@ func (s *Store) write(writes []write, growth int64) error {
 			return s.note(err)
 		}
 	}
-	err := s.journal.commit(writes)
+	err := s.journal.commit(frame)
 	if err != nil {
 		_ = s.settle() // gives back the room; if it fails, the next Put tries again
 	}
@@ -48,7 +48,7 @@ func (s *Store) settle() error {
 	if s.journal.doubtful {
 		for id := range s.journal.unsynced {
 			t := s.table(id)
-			if err := disk.IgnoreMissing(s.fs.Truncate(t.dataFile(), t.end)); err != nil {
+			if err := disk.IgnoreMissing(s.fs.Truncate(t.dataFile, t.end)); err != nil {
 				return err
 			}
 		}

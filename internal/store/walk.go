@@ -26,7 +26,7 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 		journaled[w.table] = append(journaled[w.table], w.data...)
 		return nil
 	})
-	if ignoreCorrupt(err) != nil {
+	if err != nil {
 		return err
 	}
 	ids, _, err := f.findTables()
@@ -71,14 +71,14 @@ func (f *folder) eachFrame(id tableID, journaled []byte, visit func(head, []byte
 	if err != nil {
 		return err
 	}
-	err = f.scan(name, 0, size, func(off int64, h head) error {
-		_, body, err := f.readFrame(name, off, h.size)
+	_, err = f.scan(name, 0, size, func(off int64, h head) error {
+		_, body, err := f.readFrame(name, make([]byte, h.size), off)
 		if err != nil {
-			return ignoreCorrupt(err)
+			return err
 		}
 		return visit(h, body)
 	})
-	for err = ignoreCorrupt(err); err == nil && len(journaled) >= bodyStart; {
+	for err == nil && len(journaled) >= bodyStart {
 		h, ok := f.salt.parseHead(journaled)
 		if !ok || h.size > len(journaled) {
 			break

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package disk
+
+// readCached reads nothing, since only Linux has a read that cannot wait.
+func (*handle) readCached([]byte, int64) int { return 0 }

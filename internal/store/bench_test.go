@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// A backfill is what one peer among 20,000 is sent: it has about 32 shards, and
+// each bridge has a bundle and 40 locators for it.
+type backfill struct {
+	*maker
+	store *Store
+	// contracts are those that bundles share, the most popular first.
+	contracts []item.Blob
+}
+
+func newBackfill(b *testing.B) *backfill {
+	dir, err := disk.Open(b.TempDir())
+	must(b, err)
+	b.Cleanup(func() { dir.Close() })
+	f := &backfill{maker: newMaker(20)}
+	f.store, err = tryOpen(dir, roomy, Config{Sharding: 5})
+	must(b, err)
+	for range 1000 {
+		f.contracts = append(f.contracts, item.NewBlob(f.data(3000)))
+	}
+	return f
+}
+
+func (f *backfill) bundleOf(block uint64) []item.Verified {
+	parts := make([]item.Part, 56)
+	for i := range parts {
+		if parts[i].Data = f.data(2700); i%3 == 1 {
+			parts[i].Blobs = []item.Blob{f.contracts[f.IntN(1+f.IntN(len(f.contracts)))]}
+		}
+	}
+	return []item.Verified{verified(item.BundleKey(block), block%testBlocks, parts...)}
+}
+
+func (f *backfill) locatorsOf(uint64) (items []item.Verified) {
+	for range 40 {
+		items = append(items, f.locator(f.Uint64N(testBlocks)))
+	}
+	return items
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkPut reports the process's CPU time too, since most of the rest is a
+// wait for the disk. A peer's share of 2 million blocks is -benchtime 1000x.
+func BenchmarkPut(b *testing.B) {
+	for name, batch := range map[string]func(*backfill, uint64) []item.Verified{
+		"bundle": (*backfill).bundleOf, "locators": (*backfill).locatorsOf,
+	} {
+		b.Run(name, func(b *testing.B) {
+			f := newBackfill(b)
+			batches := make([][]item.Verified, b.N)
+			for i := range batches {
+				batches[i] = batch(f, uint64(i))
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			before := cpuTime(b)
+			for _, items := range batches {
+				must(b, f.store.Put(items))
+			}
+			b.ReportMetric(float64((cpuTime(b)-before).Microseconds())/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
+
+func BenchmarkGet(b *testing.B) {
+	f, keys := newBackfill(b), map[string][]item.Key{}
+	for block := range uint64(1000) {
+		bundle, locators := f.bundleOf(block), f.locatorsOf(block)
+		must(b, f.store.Put(append(locators, bundle...)))
+		keys["bundle"] = append(keys["bundle"], bundle[0].Item().Key)
+		keys["locator"] = append(keys["locator"], locators[0].Item().Key)
+		keys["miss"] = append(keys["miss"], f.locator(0).Item().Key)
+	}
+	for _, name := range []string{"bundle", "locator", "miss"} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if _, err := f.store.Get(keys[name][i%1000]); err != nil && (name != "miss" || !errors.Is(err, ErrNotFound)) {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

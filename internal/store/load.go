@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"slices"
+)
+
+// loadTable opens a table's index, and scans the data that follows it.
+func (f *folder) loadTable(id tableID) (*table, error) {
+	x, err := f.openIndex(f.file(id, "index"))
+	if ignoreCorrupt(err) != nil {
+		return nil, err
+	}
+	t, err := f.scanTable(id, x, false)
+	if d := (*damage)(nil); errors.As(err, &d) {
+		return f.rebuildTable(id)
+	}
+	return t, err
+}
+
+// rebuildTable builds a table from the sound frames of its data alone.
+func (f *folder) rebuildTable(id tableID) (*table, error) {
+	t, err := f.scanTable(id, index{}, true)
+	if err == nil {
+		t.stale = true
+	}
+	return t, err
+}
+
+// scanTable builds a table from an index, which may be empty, and the frames
+// that it does not cover. Unless it is thorough, it reads only their heads.
+func (f *folder) scanTable(id tableID, x index, thorough bool) (*table, error) {
+	t := f.emptyTable(id)
+	t.index, t.total = x, x.total
+	var err error
+	if t.end, err = f.sizeOf(t.dataFile); err != nil {
+		return nil, err
+	}
+	if x.covered > t.end {
+		return nil, t.blame(errCorrupt, entry{})
+	}
+	var found []entry
+	unread, err := f.scan(t.dataFile, x.covered, t.end, func(off int64, h head) (err error) {
+		if thorough {
+			buffer := borrow(h.size)
+			defer buffer.release()
+			_, _, err = f.readFrame(t.dataFile, buffer.b, off)
+		}
+		if err == nil {
+			found = append(found, entry{idOf(h.name), h.block, off, h.size})
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.unread = x.unread || unread
+	slices.SortFunc(found, byID)
+
+	// Of two frames with one name, the earlier was damaged and fetched again.
+	latest := found[:0]
+	for i, e := range found {
+		if slices.ContainsFunc(sharingID(found[i:]), func(later entry) bool { return t.sameName(e, later) }) {
+			continue
+		}
+		latest = append(latest, e)
+		err := t.eachIndexed(e.id, e.id, func(old entry) bool {
+			if t.sameName(old, e) {
+				t = t.without(old)
+			}
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return t.with(latest, t.end), nil
+}
+
+// sharingID returns the entries that follow the first and have its id.
+func sharingID(entries []entry) []entry {
+	end := 1
+	for end < len(entries) && entries[end].id == entries[0].id {
+		end++
+	}
+	return entries[1:end]
+}
+
+// sameName reports whether two frames have one name. If it cannot tell, both
+// stay listed until a read finds out which is damaged.
+func (t *table) sameName(a, b entry) bool {
+	first, errA := t.readHead(a)
+	second, errB := t.readHead(b)
+	return errA == nil && errB == nil && first.name == second.name
+}
