@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/host"
+	"github.com/larchain/tracewell/internal/idle"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/monitor"
 	"github.com/larchain/tracewell/internal/peer"
@@ -83,6 +84,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	}
 	defer conn.Close()
 	config := peer.Config{
+		Idle: idle.Clock(),
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{}, Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers,
 	}

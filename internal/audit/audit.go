@@ -72,6 +72,14 @@ func (a Audit) Covers() (kinds [len(holdings.Kinds)]bool) {
 // Empty reports whether the audit would read nothing.
 func (a Audit) Empty() bool { return a.Covers() == Audit{}.Covers() }
 
+// Bytes returns about how much the audit reads.
+func (a Audit) Bytes() (bytes int64) {
+	for _, p := range a.Probes {
+		bytes += p.Claim.Bytes / int64(max(p.Claim.Count, 1))
+	}
+	return bytes
+}
+
 // Run returns nil if the peer delivers a valid item for each probe, in time.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
 	for _, p := range a.Probes {
@@ -107,4 +115,9 @@ func IsLie(err error) bool { return errors.Is(err, item.ErrInvalid) || errors.Is
 // IsExcuse reports whether one failed for a reason that says nothing of the peer's disk.
 func IsExcuse(err error) bool {
 	return errors.Is(err, transport.ErrBusy) || errors.Is(err, history.ErrBehind) || errors.Is(err, item.ErrUnsupported)
+}
+
+// IsLate reports whether one ran out of time.
+func IsLate(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transport.ErrTimeout)
 }

@@ -27,6 +27,8 @@ type Gap struct {
 type Comparison struct {
 	Store  *store.Store
 	Remote Remote
+	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing.
+	Slack int64
 	// Listings counts the questions asked so far.
 	Listings int
 }
@@ -72,7 +74,7 @@ func (c *Comparison) Gaps(ctx context.Context, s Slice, theirs Tally) ([]Gap, er
 	var gaps []Gap
 	err := c.walk(ctx, s, theirs, visitor{
 		differs: func(blocks store.Range, ours, theirs Tally) bool {
-			if theirs.Count > 0 && ours.Count == 0 && theirs.Bytes <= PullSize {
+			if theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize {
 				gaps = append(gaps, Gap{blocks, theirs.Count, theirs.Bytes})
 				return false
 			}

@@ -183,3 +183,17 @@ func TestBundleListingsAreNoLongerThanTheirShard(t *testing.T) {
 		}
 	}
 }
+
+func TestSlackSavesListings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		theirs, ours := filled(t, func(int) bool { return false }), filled(t, func(n int) bool { return n%7 == 0 })
+		comparison := Comparison{Store: ours, Remote: connect(t, NewServer(theirs, nil, nil)), Slack: 64 << 10}
+		listed := 0
+		for _, gap := range must(comparison.Gaps(t.Context(), whole, must(ContentsOf(theirs, 0, blocks))[1])) {
+			listed += gap.Count
+		}
+		if comparison.Listings > 1+fanout || listed != blocks*perBlock {
+			t.Errorf("%d listings found gaps with %d items", comparison.Listings, listed)
+		}
+	})
+}

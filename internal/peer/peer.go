@@ -128,7 +128,8 @@ func (p *Peer) run(cfg Config) {
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
-		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, Hint: syncer.Hint, Logger: p.logger,
+		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, Hint: syncer.Hint,
+		Idle: cfg.Idle, Logger: p.logger,
 	})
 	p.desk = repairer.Desk()
 	p.reads = serve.New(serve.Config{
@@ -155,7 +156,9 @@ func (p *Peer) run(cfg Config) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
-	p.member.Suggest(p.loadAddresses()...)
+	known := p.loadAddresses()
+	p.table.Merge(wire.Slice{}, known)
+	p.member.Suggest(known...)
 	p.tasks.Go(func() { p.member.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { repairer.Run(ctx) })

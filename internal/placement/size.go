@@ -3,6 +3,8 @@ package placement
 import (
 	"math"
 	"time"
+
+	"github.com/larchain/tracewell/internal/item"
 )
 
 // sizeHalfLife is how slowly a network is believed to shrink.
@@ -32,4 +34,16 @@ func (s *Size) Observe(peers int, now time.Time) int {
 // have ruled out a short outage, it adds a copy each minute.
 func CopiesWhileCutOff(silent time.Duration, copies int) int {
 	return min(copies, max(2, 1+int(silent/time.Minute)))
+}
+
+// Patience returns how long to wait for a holder that may come back, before a
+// shard of some size is copied in its place. It grows with the copies that are
+// left, and with the work that a false alarm would waste. A last copy waits for nothing.
+func Patience(left int, size int64) time.Duration {
+	const (
+		least, most  = 15 * time.Second, 45 * time.Second
+		bytesASecond = 128 << 10
+	)
+	full := least + min(time.Duration(size/bytesASecond), (most-least)/time.Second)*time.Second
+	return full * time.Duration(min(max(left, 1), item.Copies-1)-1) / (item.Copies - 2)
 }

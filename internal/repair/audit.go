@@ -2,19 +2,22 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/placement"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
 	maxAudits = 8
 	// A peer makes a routine audit of one partner this often. The gap grows to
-	// the longest over 45 minutes in which no sound partner goes bad. Partners
+	// the longest over six minutes in which no sound partner goes bad. Partners
 	// pass on suspicions, so each is in effect audited as often.
 	shortestRoutine = 15 * time.Second
 	longestRoutine  = 90 * time.Second
@@ -76,7 +79,7 @@ func (r *Repairer) startAudits(ctx context.Context) {
 		}
 	}
 	if next != nil && r.due(r.audits.routineAt) {
-		gap := min(max(r.now.Sub(r.audits.calmSince)/30, shortestRoutine), longestRoutine)
+		gap := min(max(r.now.Sub(r.audits.calmSince)/4, shortestRoutine), longestRoutine)
 		first := r.audits.routineAt.IsZero()
 		r.audits.routineAt = r.now.Add(gap/2 + rand.N(gap))
 		if r.due(r.audits.routineAt); !first && !r.audit(ctx, next, r.drawAudit(next)) {
@@ -97,20 +100,40 @@ func (r *Repairer) drawAudit(p *partner) audit.Audit {
 	return a
 }
 
-// audit starts an audit, and reports false if there is nothing to ask for.
+// scarcest returns the fewest likely copies of any shard that a partner claims.
+func (r *Repairer) scarcest(p *partner) int {
+	copies := item.Copies
+	for _, c := range p.summary.Claims {
+		if s := r.shards[c.Shard]; s != nil && s.duty != placement.None {
+			copies = min(copies, s.likely)
+		}
+	}
+	return copies
+}
+
+// audit starts an audit if the pace allows, and reports false if there is nothing to ask for.
 func (r *Repairer) audit(ctx context.Context, p *partner, a audit.Audit) bool {
 	if a.Empty() {
 		return false
 	}
-	remote := r.remote(p)
+	remote, copies := r.remote(p), r.scarcest(p)
+	if !r.due(r.pace.next(copies)) {
+		return true
+	}
 	p.auditing = true
 	r.audits.running++
 	r.startQuiet(ctx, func() func() bool {
-		err := a.Run(ctx, r.cfg.Fetcher, remote)
+		err := r.pace.spend(ctx, a.Bytes(), copies)
+		if err == nil {
+			err = a.Run(ctx, r.cfg.Fetcher, remote)
+		}
 		return func() bool {
 			before, waited := p.record, r.audits.running >= r.atOnce(maxAudits)
 			r.audits.running--
-			p.auditing, p.auditedAt = false, time.Now()
+			if p.auditing = false; errors.Is(err, errNoTime) {
+				return true
+			}
+			p.auditedAt = time.Now()
 			for k, covered := range a.Covers() {
 				p.shown[k] = p.shown[k] || err == nil && covered
 			}
@@ -133,7 +156,8 @@ func (r *Repairer) judge(p *partner, err error) {
 		p.record = p.record.Condemn()
 	case !p.live:
 		return // its death says nothing of its disk
-	case audit.IsExcuse(err) && p.excuses < excusesToFail:
+	case p.excuses < excusesToFail && (audit.IsExcuse(err) || audit.IsLate(err) && (r.crowded() || p.filling())),
+		p.excuses == 0 && errors.Is(err, transport.ErrTimeout): // it may just have died, or been cut off
 		p.excuses++
 		return
 	default:

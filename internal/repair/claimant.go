@@ -68,7 +68,7 @@ func (r *Repairer) weigh(s *shard) {
 			placement.Whole(has[1].Count, max(ours[1].Count, median[1]))
 	}
 	counted := make([]transport.Contact, 0, usual)
-	if s.held.Count() > 0 && isWhole(s.held, s.held) {
+	if s.whole = s.held.Count() > 0 && isWhole(s.held, s.held); s.whole {
 		counted = append(counted, r.self)
 	}
 	for i := range s.claimants {
@@ -77,7 +77,30 @@ func (r *Repairer) weigh(s *shard) {
 			counted = append(counted, c.contact)
 		}
 	}
-	s.copies = r.countHosts(counted)
+	s.copies, s.likely = r.countHosts(counted), r.countLikely(s)
+}
+
+// countLikely counts the hosts that claim three quarters of the largest claim,
+// and are not failing audits. A false claim can lower the count for good, which
+// only hurries repair; it can raise it only until the claimant is audited.
+func (r *Repairer) countLikely(s *shard) int {
+	largest := s.held.Bytes()
+	for _, c := range s.claimants {
+		if !c.record.Failing() {
+			largest = max(largest, c.claim.Contents.Bytes())
+		}
+	}
+	hasMost := func(has holdings.Contents) bool { return has.Count() > 0 && has.Bytes() >= largest-largest/4 }
+	likely := make([]transport.Contact, 0, 32)
+	if hasMost(s.held) {
+		likely = append(likely, r.self)
+	}
+	for _, c := range s.claimants {
+		if !c.record.Failing() && hasMost(c.claim.Contents) {
+			likely = append(likely, c.contact)
+		}
+	}
+	return r.countHosts(likely)
 }
 
 func (r *Repairer) countHosts(contacts []transport.Contact) int {

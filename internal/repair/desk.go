@@ -131,7 +131,7 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 // moment, so a peer never vouches for what it has lost or not yet fetched.
 func (d *Desk) summary(q holdings.SummaryRequest) *holdings.Summary {
 	d.mu.Lock()
-	n, filling := d.notice, maps.Clone(d.mail.filling)
+	n, filling, backfill := d.notice, maps.Clone(d.mail.filling), time.Since(d.backfillLast) < backfillLull
 	d.mu.Unlock()
 	shards := d.store.Shards()
 	for shard, role := range n.shards {
@@ -148,7 +148,7 @@ func (d *Desk) summary(q holdings.SummaryRequest) *holdings.Summary {
 			continue
 		}
 		s.Claims = append(s.Claims, holdings.Claim{
-			Shard: shard, Surplus: n.shards[shard] != answered, Filling: now.Before(filling[shard]), Contents: contents,
+			Shard: shard, Surplus: n.shards[shard] != answered, Filling: backfill || now.Before(filling[shard]), Contents: contents,
 		})
 		if q.Below < s.LogSize && !s.Newer {
 			all, err := holdings.ContentsOf(d.store, shard, everything)

@@ -93,9 +93,11 @@ func (r *Repairer) startNudges(ctx context.Context, shards []*shard, filling map
 func (s *shard) needsNudge(p *partner, t *tie) bool {
 	c, ok := s.claimant(p)
 	switch {
+	case ok && c.claim.Filling:
+		return false
 	case !ok || c.claim.Surplus:
 		return p.hasRoom(s)
-	case c.claim.Filling || c.claim.Contents.Same(c.ours):
+	case c.claim.Contents.Same(c.ours):
 		return false
 	}
 	return c.claim.Contents.Fewer(c.ours) || !s.taken && !t.told.Same(s.held)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/holdings"
@@ -18,14 +19,14 @@ type partner struct {
 	// needed is the last plan in which it mattered. It also does until
 	// guestUntil, for having nudged this peer.
 	needed, guestUntil time.Time
-	// live says that it answers pings, and status is what it says in them.
-	// Otherwise silentSince is when this peer began to wait for it.
-	live        bool
-	silentSince time.Time
-	status      []byte
-	// met says that a walk has come to it in the table, and gone that it has
-	// been dropped from there since.
-	met, gone bool
+	// live says that it answers pings, and status is what it says in them. If
+	// it fails them, it has since silentSince. If neither, this peer has waited
+	// for its first answer since greetedAt.
+	live                   bool
+	status                 []byte
+	silentSince, greetedAt time.Time
+	// met says that a walk has come to it in the table, and heard that it has been known to live.
+	met, heard bool
 
 	// summary is its last, or nil. It was asked for at polledAt, for blocks
 	// below, when its status was polledStatus.
@@ -84,20 +85,22 @@ const (
 	helloPatience = 15 * time.Second
 	// pollGap is the least time between two polls of one partner.
 	pollGap = 3 * time.Second
-	// missesToFail is how many polls in a row a partner may leave unanswered.
-	missesToFail = 2
-	maxPolls     = 32
+	// missesToFail is how many polls in a row a partner may leave unanswered,
+	// or missesIfCrowded while this peer is.
+	missesToFail, missesIfCrowded = 2, 5
+	maxPolls                      = 32
 )
 
 // partner returns the record of a contact, and notes that it matters now.
 func (r *Repairer) partner(c transport.Contact) *partner {
 	p := r.partners[c.ID]
 	if p == nil {
-		p = &partner{contact: c, silentSince: r.now, ties: map[item.Shard]*tie{}}
+		p = &partner{ties: map[item.Shard]*tie{}}
 		r.partners[c.ID] = p
 	}
-	if !p.live && (p.contact != c || r.now.Sub(p.needed) > longestPause || p.gone) {
-		p.contact, p.silentSince, p.gone = c, r.now, false
+	if !p.live && (p.contact != c || r.now.Sub(p.needed) > longestPause) {
+		p.contact, p.greetedAt, p.heard = c, r.now, r.now.Before(r.resumedUntil)
+		p.silentSince, _ = r.cfg.Member.Silent(c)
 	}
 	p.needed = r.now
 	return p
@@ -115,10 +118,12 @@ func (r *Repairer) checkPartners() {
 	for _, p := range r.partners {
 		status, live := statuses[p.contact]
 		if p.live && !live {
-			p.silentSince = r.now
+			p.greetedAt = r.now
 		}
-		p.gone = !live && p.met && !r.cfg.Table.Has(p.contact)
-		p.live, p.status = live, status
+		if p.silentSince, _ = r.cfg.Member.Silent(p.contact); !p.silentSince.IsZero() {
+			p.misses = 0
+		}
+		p.live, p.status, p.heard = live, status, p.heard || live
 		if p.guestUntil.After(r.now) {
 			p.needed = r.now
 		}
@@ -144,7 +149,7 @@ func (r *Repairer) checkCutOff() {
 	const leastGone = item.Copies // fewer can be the holders of one shard
 	var silent, answering []transport.Contact
 	for _, p := range r.partners {
-		if p.gone {
+		if p.met && p.heard && !p.silentSince.IsZero() {
 			silent = append(silent, p.contact)
 		} else if p.live && p.met {
 			answering = append(answering, p.contact)
@@ -227,4 +232,9 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 			r.cfg.Hint(p.contact, summary.LogSize)
 		}
 	})
+}
+
+// filling reports whether a bridge is writing to a partner.
+func (p *partner) filling() bool {
+	return p.summary != nil && slices.ContainsFunc(p.summary.Claims, func(c holdings.Claim) bool { return c.Filling })
 }

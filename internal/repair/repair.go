@@ -40,7 +40,10 @@ type Config struct {
 	Verifier item.Verifier
 	Fetcher  *fetch.Fetcher
 	// Hint is told the size of each partner's log.
-	Hint   func(from transport.Contact, size uint64)
+	Hint func(from transport.Contact, size uint64)
+	// Idle, if not nil, returns a running total of the time for which the
+	// machine's processors have been idle. Repair then yields to other work.
+	Idle   func() time.Duration
 	Logger *slog.Logger
 }
 
@@ -52,6 +55,8 @@ const (
 	// longestPause bounds how late a change goes unseen that nothing signals,
 	// such as a far newcomer in the table.
 	longestPause = 90 * time.Second
+	// resumeTime is about how long a peer takes to meet its partners after a restart.
+	resumeTime = 30 * time.Second
 )
 
 // A Repairer is one peer's part in repair. Its [Desk] is how the rest of the
@@ -73,15 +78,19 @@ type Repairer struct {
 	size      placement.Size
 	cutOffAt  time.Time // zero unless most partners are silent
 	retiring  bool
-	audits    auditor
-	inspector inspector
-	syncs     syncLoad
-	polls     int // running
-	proofs    int // running
-	stats     Stats
+	growth    growth
+	// Partners that are met before resumedUntil were probably heard in the peer's last life.
+	resumedUntil time.Time
+	audits       auditor
+	inspector    inspector
+	syncs        syncLoad
+	polls        int // running
+	proofs       int // running
+	stats        Stats
 
 	jobs     sync.WaitGroup
 	outcomes chan func() bool
+	pace     pace
 	// pulling and rescuing have a slot for each pull in flight.
 	pulling, rescuing chan struct{}
 }
@@ -97,6 +106,7 @@ func New(cfg Config) *Repairer {
 		audits:    auditor{calmSince: time.Now()},
 		inspector: inspector{rebuilt: map[item.Shard]bool{}},
 		outcomes:  make(chan func() bool),
+		pace:      pace{idle: cfg.Idle, turn: make(chan struct{}, 1)},
 		pulling:   make(chan struct{}, maxPulls),
 		rescuing:  make(chan struct{}, maxRescues),
 	}
@@ -108,9 +118,15 @@ func (r *Repairer) Desk() *Desk { return r.desk }
 // Run repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.jobs.Wait()
+	if len(r.cfg.Store.Shards()) > 0 {
+		r.resumedUntil = time.Now().Add(resumeTime)
+	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	soon := func(pause time.Duration) {
+		if r.crowded() {
+			pause = writePause
+		}
 		if at := time.Now().Add(pause); at.Before(r.wake) {
 			r.wake = at
 			timer.Reset(beat.Align(pause))

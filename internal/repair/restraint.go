@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/larchain/tracewell/internal/item"
@@ -15,13 +16,33 @@ const (
 	backfillLull = 30 * time.Second
 	longestAside = 15 * time.Minute
 	workSpell    = 3 * time.Minute
-	// crowded is the lateness of replies at which repair does one thing at a
+	// It also does until the table has grown no more for steadyAfter: a walk
+	// through part of a table chooses the wrong holders.
+	steadyAfter = 6 * time.Second
+	// crowdedLateness is the lateness of replies at which repair does one thing at a
 	// time. With more, timeouts would make it doubt its partners, and seek others.
-	crowded = 100 * time.Millisecond
+	crowdedLateness = 100 * time.Millisecond
 )
 
-// standAside returns how long to put off a plan for the sake of a backfill.
+// A growth follows the size of the table.
+type growth struct {
+	least int       // since at
+	at    time.Time // when it last grew by over an eighth
+}
+
+// unsteady returns how much longer the table must hold still, given its size now.
+func (g *growth) unsteady(peers int) time.Duration {
+	if g.least = min(g.least, peers); g.at.IsZero() || peers > g.least+g.least/8+4 {
+		g.least, g.at = peers, time.Now()
+	}
+	return time.Until(g.at.Add(steadyAfter))
+}
+
+// standAside returns how long to put off a plan, while the table fills or for the sake of a backfill.
 func (r *Repairer) standAside() time.Duration {
+	if wait := r.growth.unsteady(r.cfg.Table.Len()); wait > 0 {
+		return min(wait, time.Second)
+	}
 	since, last, pressing := r.desk.backfill()
 	if pressing || time.Since(since)%(longestAside+workSpell) >= longestAside {
 		return 0
@@ -29,9 +50,15 @@ func (r *Repairer) standAside() time.Duration {
 	return time.Until(last.Add(backfillLull))
 }
 
+// crowded reports whether this peer's line or machine has a queue, so that a
+// late answer says little about its sender.
+func (r *Repairer) crowded() bool {
+	return r.cfg.Endpoint.Lateness() > crowdedLateness || r.pace.held()
+}
+
 // atOnce returns how many jobs of a kind may run now, given the most.
 func (r *Repairer) atOnce(most int) int {
-	if r.cfg.Endpoint.Lateness() > crowded {
+	if r.crowded() {
 		return max(most/8, 1)
 	}
 	return most
@@ -64,6 +91,8 @@ func (d *Desk) noteBackfill() {
 		d.backfillSince = time.Now()
 	}
 	d.backfillLast = time.Now()
+	// No plan will be posted meanwhile, and partners must see that this peer is filling.
+	d.status = binary.BigEndian.AppendUint64(nil, uint64(d.backfillLast.Truncate(backfillLull).Unix()))
 }
 
 // backfill returns when the latest one began and last wrote, and whether there

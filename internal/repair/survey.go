@@ -25,6 +25,10 @@ type survey struct {
 	duty         placement.Duty
 	// copies counts the hosts with a whole, audited copy, this one included.
 	copies int
+	// likely counts those that seem to have most of it, before any audit. It
+	// says how urgent the shard is. whole says that this peer has all of it.
+	likely int
+	whole  bool
 	// spared says that enough holders have such a copy without this peer.
 	spared bool
 }
@@ -34,7 +38,8 @@ const (
 	firstReach = 24
 	lastReach  = 384
 	// takePatience is how long a nudged peer has to take a shard. It must
-	// first audit the peers nearer than itself.
+	// first audit the peers nearer than itself. This and the next are for a
+	// shard's last copy, and grow with its [placement.Patience].
 	takePatience = 15 * time.Second
 	// A holder with part of a shard keeps its place for lagPatience after its
 	// holdings last grew, and for longestLag in all.
@@ -86,10 +91,15 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 		enough = max(len(chosen), min(leastHandOver, r.countHosts(nearest)), 1)
 	}
 	s.spared = sound >= enough
+	for _, p := range s.holders {
+		if p.summary == nil && p.silentSince.IsZero() {
+			s.likely++
+		}
+	}
 
 	switch {
 	case s.duty == placement.Chosen:
-	case s.taken && !s.spared: // until those who displace this peer have the shard
+	case s.taken && s.whole && !s.spared: // until those who displace this peer have the shard
 		s.duty = placement.Chosen
 	case point^uint64(r.self.ID) <= radius && (s.taken || r.cutOffAt.IsZero()):
 		s.duty = placement.InRadius
@@ -111,6 +121,7 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 		place = len(nearest)
 	}
 	s.duty, s.met = placement.None, s.met[:0]
+	left := target - 1 // copies, if the next silent holder is dead
 	candidates := slices.Insert(slices.Clip(nearest), place, r.self)
 	return placement.Choose(candidates, target, r.cfg.Table.Host, func(c transport.Contact) bool {
 		if c == r.self {
@@ -119,8 +130,24 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 		}
 		p := r.partner(c)
 		s.met, p.met = append(s.met, p), true
-		return r.keepsPlace(s, p)
+		if p.silentSince.IsZero() {
+			return r.keepsPlace(s, p)
+		}
+		awaited := r.awaits(s, p, left)
+		if awaited {
+			left--
+		}
+		return awaited
 	})
+}
+
+// awaits reports whether a silent partner keeps its place, with so many copies left.
+func (r *Repairer) awaits(s *shard, p *partner, left int) bool {
+	patience := placement.Patience(left, s.size)
+	if !p.heard {
+		patience /= 4 // whoever nudged this peer has done the waiting
+	}
+	return !p.record.Failing() && !r.due(p.silentSince.Add(patience))
 }
 
 // keepsPlace reports whether a partner holds a shard, or can be expected to
@@ -128,26 +155,26 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 // not bring in another holder.
 func (r *Repairer) keepsPlace(s *shard, p *partner) bool {
 	switch {
-	case p.record.Failing(), p.misses >= missesToFail:
+	case p.record.Failing(), p.misses >= missesIfCrowded, p.misses >= missesToFail && !r.crowded():
 		return false
 	case !p.live:
-		return !r.due(p.silentSince.Add(helloPatience))
+		return !r.due(p.greetedAt.Add(helloPatience))
 	case p.summary == nil:
 		return true
 	}
-	t := p.tie(s.id)
+	t, patience := p.tie(s.id), placement.Patience(s.likely, s.size)
 	c, ok := s.claimant(p)
-	if !ok || c.claim.Surplus {
+	if !ok || c.claim.Surplus && !c.claim.Filling {
 		t.laggingSince = time.Time{}
 		since(&t.expectedSince, p.hasRoom(s), r.now)
 		// A peer that goes on claiming nothing at all is not waited for shard by shard.
-		return p.hasRoom(s) && !r.due(cmp.Or(p.emptySince, t.expectedSince).Add(takePatience))
+		return p.hasRoom(s) && !r.due(cmp.Or(p.emptySince, t.expectedSince).Add(takePatience+patience))
 	}
 	t.expectedSince = time.Time{}
 	if since(&t.laggingSince, !c.whole, r.now); c.whole {
 		return true
 	}
-	moving := !r.due(t.laggingSince.Add(lagPatience)) || !r.due(p.grewAt.Add(lagPatience))
+	moving := c.claim.Filling || !r.due(later(t.laggingSince, p.grewAt).Add(lagPatience+2*patience))
 	return moving && !r.due(t.laggingSince.Add(longestLag))
 }
 

@@ -57,7 +57,7 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	}
 	// Peers that lack the same shards start on different ones, and then have more to offer each other.
 	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
-	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.copies, b.copies) })
+	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.likely, b.likely) })
 	for _, s := range behind {
 		sources := s.sources(damaged)
 		_, written := filling[s.id]
@@ -68,10 +68,11 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 		}
 		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
 		loaded := r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
-		if s.copies <= 1 {
+		if s.likely <= 1 {
 			loaded = r.syncs.running >= r.atOnce(2*maxSyncs)
 		}
-		if len(sources) == 0 || loaded || s.busy || !r.due(s.rest) || written && !r.due(s.behindSince.Add(fillingPatience)) {
+		if len(sources) == 0 || loaded || s.busy || !r.due(later(s.rest, r.pace.next(s.likely))) ||
+			written && !r.due(s.behindSince.Add(fillingPatience)) {
 			continue
 		}
 		if sources = fullest(sources); (len(sources) > 1 || sources[0].soleSyncs < maxSoleSyncs) && !r.waitsTurn(s, sources) {
@@ -146,29 +147,34 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 		sole = 1
 	}
 	job := &transfer{
-		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.copies, item.Copies)),
+		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.likely, item.Copies)),
 		have: sync.OnceValue(func() []item.Blob { return r.syncs.popular.get(r.cfg.Store) }),
 	}
 	for _, c := range sources {
 		job.sources = append(job.sources, &source{remote: r.remote(c.partner)})
 	}
 	bytes := best.lacking()
-	s.busy, best.soleSyncs = true, best.soleSyncs+sole
+	running, stop := context.WithCancel(ctx)
+	s.busy, s.stopSync, best.soleSyncs = true, stop, best.soleSyncs+sole
 	r.syncs.running, r.syncs.bytes = r.syncs.running+1, r.syncs.bytes+bytes
 	r.start(ctx, func() func() {
-		err := job.run(ctx)
+		defer stop()
+		err := job.run(running)
+		paused := errors.Is(err, errNoTime) || running.Err() != nil
 		return func() {
-			s.busy, s.behindSince, best.soleSyncs = false, time.Time{}, best.soleSyncs-sole
+			if s.busy, s.stopSync, best.soleSyncs = false, nil, best.soleSyncs-sole; !paused {
+				s.behindSince = time.Time{}
+			}
 			r.syncs.running, r.syncs.bytes = r.syncs.running-1, r.syncs.bytes-bytes
 			r.stats.Listings += uint64(job.listings)
 			r.stats.ItemsPulled += job.items.Load()
 			r.stats.BytesPulled += job.bytes.Load()
-			local := err != nil && !errors.Is(err, errNoSource)
+			local := err != nil && !paused && !errors.Is(err, errNoSource)
 			for i, c := range sources {
 				t := c.tie(s.id)
 				if err == nil || job.items.Load() > 0 {
 					t.letdowns = 0
-				} else if !local {
+				} else if !local && !paused {
 					t.restUntil, t.letdowns = time.Now().Add(syncRest<<min(t.letdowns, syncBackoffs)), t.letdowns+1
 				}
 				// Another source's word is not taken for what this one has.
@@ -181,7 +187,7 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 			}
 			if local {
 				s.rest = time.Now().Add(syncRest)
-				if !errors.Is(err, disk.ErrFull) && ctx.Err() == nil {
+				if !errors.Is(err, disk.ErrFull) {
 					r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
 				}
 			}

@@ -33,6 +33,11 @@ const (
 	// A source that invents differences holds a shard up for no longer than these.
 	transferTime = 2 * time.Minute
 	listingTime  = 30 * time.Second
+	// listingWorth is the most bytes that are pulled again to save a listing,
+	// which costs a call, and a read of the disk for each locator.
+	listingWorth = 64 << 10
+	// listingCost is what a comparison counts for in the pace, in bytes.
+	listingCost = 8 << 10
 	// pullSlack is how much longer a pull may take than an audit of as many bytes.
 	pullSlack = 10 * time.Second
 	// While every source is busy, a batch is asked for again after about
@@ -76,9 +81,12 @@ type source struct {
 }
 
 // run returns nil once this peer has all that one of the sources lists, and
-// errNoSource if the sources have not delivered that in time. What has come
-// stays, so the next transfer goes on from there.
+// errNoSource if the sources have not delivered that in time, or errNoTime. What
+// has come stays, so the next transfer goes on from there.
 func (t *transfer) run(ctx context.Context) error {
+	if err := t.r.pace.spend(ctx, listingCost, int(t.copies)); err != nil {
+		return err
+	}
 	// After a power loss, an item is of use only with the history that proves it.
 	if err := t.r.cfg.Log.Sync(); err != nil {
 		return err
@@ -107,7 +115,7 @@ func (t *transfer) copyKind(ctx context.Context, k int) error {
 	err := t.fromAny(ctx, func(s *source) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, listingTime)
 		defer cancel()
-		c := holdings.Comparison{Store: t.r.cfg.Store, Remote: s.remote}
+		c := holdings.Comparison{Store: t.r.cfg.Store, Remote: s.remote, Slack: listingWorth}
 		gaps, err = c.Gaps(ctx, slice, t.theirs[k])
 		if t.listings += c.Listings; err == nil {
 			s.listed++
@@ -121,11 +129,15 @@ func (t *transfer) copyKind(ctx context.Context, k int) error {
 		return err
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
+	var paused error
 	pulls.SetLimit(min(pullsPerShard, pullsPerSource*len(t.sources)))
 	for _, batch := range holdings.Batches(gaps) {
+		if paused = t.r.pace.spend(ctx, batch.Bytes, int(t.copies)); paused != nil {
+			break
+		}
 		pulls.Go(func() error { return t.fill(ctx, slice.Kind, batch) })
 	}
-	return pulls.Wait()
+	return cmp.Or(pulls.Wait(), paused)
 }
 
 // fromAny asks the least active source, and then others, until one succeeds.
@@ -220,8 +232,8 @@ func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batc
 		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(batch.Bytes))
 		defer cancel()
 		pull.Blocks = batch.Blocks
-		items, err := t.pull(ctx, s.remote.Peer, pull, have)
-		if len(items) == 0 {
+		items, sent, err := t.pull(ctx, s.remote.Peer, pull, have)
+		if sent == 0 || len(items) == 0 && err != nil {
 			return cmp.Or(err, transport.ErrBusy)
 		}
 		if stored = t.r.desk.put(items); stored != nil {
@@ -229,7 +241,7 @@ func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batc
 		}
 		t.items.Add(uint64(len(items)))
 		t.bytes.Add(size(items))
-		if err == nil && len(items) < batch.Count {
+		if err == nil && sent < batch.Count {
 			t.fellShort(s)
 		}
 		if err != nil && !errors.Is(err, history.ErrBehind) {
@@ -260,15 +272,20 @@ func size(items []item.Verified) (bytes uint64) {
 	return bytes
 }
 
-// pull returns, once each, the items that a request asks for and a peer sends.
+// pull returns, once each, the items that a request asks for, a peer sends and
+// the store lacks. It also counts them together with those that the store has.
 // Any valid item proves itself, but a source must not choose what fills this disk.
-func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdings.Pull, have []item.Blob) ([]item.Verified, error) {
-	var items []item.Verified
+func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdings.Pull, have []item.Blob) (items []item.Verified, sent int, err error) {
 	seen := map[item.Key]bool{}
-	err := t.r.cfg.Fetcher.Items(ctx, from, fetch.Batch{
+	err = t.r.cfg.Fetcher.Items(ctx, from, fetch.Batch{
 		Request: pull.Append(nil),
 		Have:    have,
-		Wanted:  func(key item.Key) bool { return !seen[key] },
+		Wanted: func(key item.Key) bool {
+			if !seen[key] && t.r.cfg.Store.Has(key) {
+				seen[key] = true
+			}
+			return !seen[key]
+		},
 		Each: func(v item.Verified) error {
 			if !pull.Asks(v.Item(), t.r.cfg.Sharding) {
 				return errUnasked
@@ -277,5 +294,5 @@ func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdin
 			return nil
 		},
 	})
-	return items, err
+	return items, len(seen), err
 }

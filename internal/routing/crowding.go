@@ -50,8 +50,8 @@ func (m *Member) thin(round []transport.Contact) []transport.Contact {
 		if m.isLive(c) {
 			return m.live[c.ID].pinged
 		}
-		failed, _ := m.silent.Get(c)
-		return failed
+		s, _ := m.silent.Get(c)
+		return s.last
 	}
 	slices.SortStableFunc(round, func(a, b transport.Contact) int { return pinged(a).Compare(pinged(b)) })
 	return round[:min(len(round), crowdedRound)]

@@ -47,11 +47,11 @@ type Member struct {
 	mu       sync.Mutex
 	live     map[transport.ID]*live
 	watched  []transport.Contact
-	toVerify []transport.Contact                       // heard of, and worth a ping
-	pinging  map[transport.Contact]bool                // queued or in flight
-	silent   *recent.Map[transport.Contact, time.Time] // failed a ping, and when
-	lost     []transport.Contact                       // answered once and then failed, oldest first
-	news     int                                       // unknown peers that answered since the last round
+	toVerify []transport.Contact        // heard of, and worth a ping
+	pinging  map[transport.Contact]bool // queued or in flight
+	silent   *recent.Map[transport.Contact, silence]
+	lost     []transport.Contact // answered once and then failed, oldest first
+	news     int                 // unknown peers that answered since the last round
 	reached  time.Time
 	pingTime time.Duration // a running mean
 }
@@ -78,12 +78,8 @@ func NewMember(cfg MemberConfig) *Member {
 	}
 }
 
-func newSilent() *recent.Map[transport.Contact, time.Time] {
-	return recent.New[transport.Contact, time.Time](256)
-}
-
 // Neighbours returns the live peers among the nearest and the watched, nearest
-// first. One that dies leaves this list and the table within 15 seconds.
+// first. One that dies leaves this list within 15 seconds.
 func (m *Member) Neighbours() []Neighbour {
 	contacts := m.closeWatch()
 	m.mu.Lock()
@@ -125,18 +121,14 @@ func (m *Member) Reached() time.Time {
 	return m.reached
 }
 
-const (
-	maxToVerify = 512
-	// silentFor is how long hearsay cannot have a silent peer pinged again.
-	silentFor = 2 * time.Minute
-)
+const maxToVerify = 512
 
 // suggest queues pings. firstHand means that the peers themselves have just called.
 func (m *Member) suggest(contacts []transport.Contact, firstHand bool) {
 	for _, c := range contacts {
-		failed, _ := m.silent.Get(c)
+		s, _ := m.silent.Get(c)
 		if c.ID != m.table.self && !m.isLive(c) && !m.pinging[c] && len(m.toVerify) < maxToVerify &&
-			(firstHand || time.Since(failed) > silentFor) {
+			(firstHand || time.Since(s.last) > silentFor) {
 			m.pinging[c] = true
 			m.toVerify = append(m.toVerify, c)
 			beat.Signal(m.wake)
@@ -188,9 +180,6 @@ func (m *Member) pong(req transport.Request, from transport.Contact) transport.R
 	return transport.Response{Body: pong.Encode(), Class: transport.Urgent}
 }
 
-// maxLost bounds the peers that are tried again, in case a partition hid them.
-const maxLost = 32
-
 // ping calls a peer, and records whether it lives.
 func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	call, cancel := context.WithTimeout(ctx, pingTimeout)
@@ -237,24 +226,6 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 		m.table.Add(n.Contact)
 		m.news++
 	}
-	m.silent.Delete(n.Contact)
+	m.found(n.Contact)
 	beat.Signal(m.changed)
-	if i := slices.Index(m.lost, n.Contact); i >= 0 {
-		m.lost = slices.Delete(m.lost, i, i+1)
-		// If a partition has healed, the others are back too.
-		if !m.crowded() {
-			m.silent = newSilent()
-			m.suggest(m.lost, true)
-		}
-	}
-}
-
-func (m *Member) failed(c transport.Contact) {
-	m.table.Remove(c)
-	m.silent.Put(c, time.Now())
-	if m.isLive(c) {
-		delete(m.live, c.ID)
-		m.lost = append(m.lost[max(0, len(m.lost)+1-maxLost):], c)
-		beat.Signal(m.changed)
-	}
 }

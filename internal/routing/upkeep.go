@@ -28,7 +28,7 @@ const (
 	// homeSweep is the time in which all of the home slice is pinged.
 	homeSweep = 3 * time.Minute
 	// slicesPerRound bounds the far slices that a round refreshes.
-	slicesPerRound = 4
+	slicesPerRound = 2
 	// lookupEvery is the time between lookups of a settled member's own identity.
 	lookupEvery  = 2 * time.Minute
 	maxVerifying = 64
@@ -107,10 +107,7 @@ func (m *Member) due() []transport.Contact {
 	contacts, home := m.closeWatch(), m.table.In(m.home())
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool {
-		failed, _ := m.silent.Get(c)
-		return time.Since(failed) < silentFor
-	})
+	contacts = slices.DeleteFunc(contacts, m.givenUp)
 	maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
 	quota := len(contacts) + 1 + 2*len(home)*int(round)/int(homeSweep)
 	for _, c := range home {
@@ -172,7 +169,7 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 }
 
 // learn takes in hearsay about a slice. What lies in the home slice counts only
-// once it has answered a ping, and so does a peer that has failed one.
+// once it has answered a ping, and so does a peer that has been dropped.
 func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply func(wire.Slice, []transport.Contact)) {
 	var near []transport.Contact
 	m.mu.Lock()
@@ -183,7 +180,7 @@ func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply f
 	for _, c := range contacts {
 		if home.Contains(c.ID) {
 			near = append(near, c)
-		} else if failed, ok := m.silent.Get(c); !ok || time.Since(failed) > silentFor {
+		} else if !m.givenUp(c) {
 			far = append(far, c)
 		}
 	}

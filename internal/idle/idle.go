@@ -1,0 +1,2 @@
+// Package idle tells how much processor time the machine leaves unused.
+package idle

@@ -1,0 +1,125 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+const (
+	// scarce is the most copies at which a shard is repaired whatever else the machine has to do.
+	scarce = 2
+	// lookTime is how long a look at the processors takes.
+	lookTime = 200 * time.Millisecond
+	// A look that finds them idle allows a ration of bytes for each idle
+	// processor, up to maxRations.
+	ration     = holdings.PullSize
+	maxRations = 4
+	// After one that finds them busy, the next waits about firstRest, and then
+	// twice as long each time, up to longestRest.
+	firstRest   = 500 * time.Millisecond
+	longestRest = 4 * time.Second
+)
+
+var errNoTime = errors.New("the machine is busy")
+
+// A pace holds repair to the processor time that nothing else on the machine
+// wants. Peers on one machine share it as stations share a radio channel: each
+// listens before it takes its turn, and backs off at random. It is safe for concurrent use.
+type pace struct {
+	// idle is [Config.Idle].
+	idle func() time.Duration
+	// turn is held while spending, and so during a look. It guards credit.
+	turn   chan struct{}
+	credit int64
+
+	mu                   sync.Mutex
+	rest                 time.Duration // zero unless the last look was in vain
+	restUntil, grantedAt time.Time
+}
+
+// wanted returns the share of a processor that must be idle for the sake of a
+// shard with so many copies, and the longest that it goes without a ration.
+// That is a minute for one with all its copies, and half as long for each less.
+func wanted(copies int) (idle float64, starved time.Duration) {
+	copies = min(copies, item.Copies)
+	return float64(copies-scarce) / 10, time.Minute >> (item.Copies - copies)
+}
+
+// next returns when it is worth trying to spend on a shard with so many copies.
+func (p *pace) next(copies int) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, starved := wanted(copies); copies <= scarce {
+		return time.Time{}
+	} else if latest := p.grantedAt.Add(starved); latest.Before(p.restUntil) {
+		return latest
+	}
+	return p.restUntil
+}
+
+// held reports whether the machine was busy at the last look, if that was lately.
+func (p *pace) held() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.restUntil) < longestRest
+}
+
+// spend returns nil if so many bytes may be fetched and checked now, for a
+// shard with so many copies, and otherwise errNoTime.
+func (p *pace) spend(ctx context.Context, bytes int64, copies int) error {
+	if p.idle == nil || copies <= scarce {
+		return nil
+	}
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if p.credit <= 0 {
+		if time.Now().Before(p.next(copies)) {
+			return errNoTime
+		}
+		began, before := time.Now(), p.idle()
+		if err := beat.Sleep(ctx, lookTime); err != nil {
+			return err
+		}
+		idle := float64(p.idle()-before) / float64(time.Since(began))
+		if !p.grant(idle, copies) {
+			return errNoTime
+		}
+		p.credit = max(p.credit, -ration/2) + ration*int64(min(max(idle, 1), maxRations))
+	}
+	p.credit -= bytes
+	return nil
+}
+
+// grant notes how many processors a look found idle, and reports whether repair may go on.
+func (p *pace) grant(idle float64, copies int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	enough, starved := wanted(copies)
+	if idle >= enough {
+		p.rest, p.grantedAt = 0, now
+		return true
+	}
+	p.rest = min(max(2*p.rest, firstRest), longestRest)
+	p.restUntil = now.Add(p.rest/2 + rand.N(p.rest))
+	// Time in which nothing was wanted is not starvation, or every peer would take a ration at once.
+	if p.rest == firstRest {
+		p.grantedAt = now
+	}
+	if now.Sub(p.grantedAt) < starved {
+		return false
+	}
+	p.grantedAt = now
+	return true
+}

@@ -1,0 +1,82 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/recent"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// grace is how long a peer that has fallen silent stays in the table. Others
+	// copy that table, so a restart or a short partition must leave no hole in it.
+	grace = 90 * time.Second
+	// silentFor is how long hearsay cannot have a silent peer pinged again.
+	silentFor = 2 * time.Minute
+	// maxLost bounds the peers that are tried again, in case a partition hid them.
+	maxLost = 32
+)
+
+// A silence is a run of failed pings.
+type silence struct{ first, last time.Time }
+
+// final reports whether it has outlasted the grace.
+func (s silence) final() bool { return s.last.Sub(s.first) >= grace }
+
+func newSilent() *recent.Map[transport.Contact, silence] {
+	return recent.New[transport.Contact, silence](512)
+}
+
+// Silent reports whether a peer has failed its latest ping, and when that run of failures began.
+func (m *Member) Silent(c transport.Contact) (since time.Time, silent bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, silent := m.silent.Get(c)
+	return s.first, silent
+}
+
+// The methods below run with m.mu held.
+
+// givenUp reports whether a peer has been dropped so lately that others still name it.
+func (m *Member) givenUp(c transport.Contact) bool {
+	s, _ := m.silent.Get(c)
+	return s.final() && time.Since(s.last) < silentFor
+}
+
+func (m *Member) failed(c transport.Contact) {
+	s, again := m.silent.Get(c)
+	if s.last = time.Now(); !again {
+		s.first = s.last
+		beat.Signal(m.changed)
+	}
+	if m.silent.Put(c, s); s.final() {
+		m.table.Remove(c)
+	}
+	switch {
+	case m.isLive(c):
+		delete(m.live, c.ID)
+		m.lost = append(m.lost[max(0, len(m.lost)+1-maxLost):], c)
+	case !again && !m.crowded():
+		// The first packets on a path can take seconds, so a stranger gets a second ping.
+		m.suggest([]transport.Contact{c}, true)
+	}
+}
+
+// found ends a peer's silence. If a partition has healed, the others are back too.
+func (m *Member) found(c transport.Contact) {
+	s, _ := m.silent.Get(c)
+	m.silent.Delete(c)
+	i := slices.Index(m.lost, c)
+	if i < 0 {
+		return
+	}
+	if m.lost = slices.Delete(m.lost, i, i+1); m.crowded() {
+		return
+	}
+	if s.final() {
+		m.silent = newSilent()
+	}
+	m.suggest(m.lost, true)
+}
