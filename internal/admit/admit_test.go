@@ -192,6 +192,15 @@ func TestPeerTakesOnlyItsShardsAndPullsNothingTwice(t *testing.T) {
 	})
 }
 
+func TestLocatorsComeWithTheManifest(t *testing.T) {
+	simulate(t, func(w *world) {
+		h, s, locators := w.holder(nil, nil), w.sender(nil), w.all[:len(w.all)-len(w.bundles)]
+		if must(s.offer(h, Lot{Records: locators})); h.store.Stats().Locators.Count != len(locators) || len(s.pulls) > 0 {
+			t.Errorf("the peer holds %d of %d locators, after %d pulls", h.store.Stats().Locators.Count, len(locators), len(s.pulls))
+		}
+	})
+}
+
 func TestWrongItemsEarnNoReceipt(t *testing.T) {
 	simulate(t, func(w *world) {
 		h, good := w.holder(nil, nil), w.bundles[bundletest.Tour]
@@ -271,12 +280,16 @@ func TestBusyPeerRefusesAtOnceAndStallersLoseTheirPlaces(t *testing.T) {
 				t.Errorf("got %v after %v, want %v", err, time.Since(began), want)
 			}
 		}
-		for range maxBatches / maxPerHost {
-			s := w.sender(stall)
-			for range maxPerHost {
+		for host := range maxHosts {
+			must(w.sender(nil).offer(h, Lot{Records: w.all[host : host+1]})) // fewer hosts cannot keep another out
+			s, places := w.sender(stall), 1
+			if host == 0 {
+				places += maxFurther
+			}
+			for range places {
 				stalled.Go(func() { refused(s, ErrUnreachable, 2*senderPatience) })
 			}
-			time.Sleep(time.Second)
+			time.Sleep(200 * time.Millisecond)
 			refused(s, ErrBusy, 50*time.Millisecond)
 		}
 		refused(w.sender(nil), ErrBusy, 50*time.Millisecond)

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -49,13 +51,39 @@ type intake struct {
 	size     int // of gathered
 }
 
-// run returns once every key, listed by source, is durable, and so is all that
-// the peer had before. Every error
-// matches one of the refusals.
-func (in *intake) run(ctx context.Context, lacking [][]item.Key) error {
+// unwrap gathers the lacking items that came with the manifest, and returns the
+// rest. If one is wrong, the pull of it finds out who is to blame.
+func (in *intake) unwrap(enclosed []byte, lacking []entry) []entry {
+	wanted := make(map[item.Key]bool, len(lacking))
+	for _, e := range lacking {
+		wanted[e.key] = true
+	}
+	for reader := wire.NewItemReader(bufio.NewReader(bytes.NewReader(enclosed)), nil); ; {
+		it, stub, err := reader.Next()
+		if err != nil {
+			break
+		} else if !wanted[it.Key] {
+			continue
+		}
+		verified, err := in.verify(it.Key, it, stub)
+		if err != nil {
+			break
+		}
+		in.gathered, wanted[it.Key] = append(in.gathered, verified), false
+	}
+	return slices.DeleteFunc(lacking, func(e entry) bool { return !wanted[e.key] })
+}
+
+// run returns once every entry's item is durable, and so is all that the peer
+// had before. Every error matches one of the refusals.
+func (in *intake) run(ctx context.Context, lacking []entry) error {
+	bySource := make([][]item.Key, len(in.sources))
+	for _, e := range lacking {
+		bySource[e.source] = append(bySource[e.source], e.key)
+	}
 	pulls, ctx := errgroup.WithContext(ctx)
 	pulls.SetLimit(parallelPulls)
-	for source, keys := range lacking {
+	for source, keys := range bySource {
 		for chunk := range slices.Chunk(keys, pullKeys) {
 			pulls.Go(func() error { return in.fetch(ctx, source, chunk) })
 		}
@@ -132,19 +160,23 @@ func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.
 		case err != nil:
 			return items, err
 		}
-		header, err := in.cfg.Log.Check(it.Block, stub)
-		if err != nil {
-			return items, err
-		}
-		in.checking <- struct{}{}
-		verified, err := item.Verify(in.cfg.Verifier, key, header, it.Parts)
-		<-in.checking
+		verified, err := in.verify(key, it, stub)
 		if err != nil {
 			return items, err
 		}
 		items = append(items, verified)
 	}
 	return items, nil
+}
+
+func (in *intake) verify(key item.Key, it item.Item, stub history.Stub) (item.Verified, error) {
+	header, err := in.cfg.Log.Check(it.Block, stub)
+	if err != nil {
+		return item.Verified{}, err
+	}
+	in.checking <- struct{}{}
+	defer func() { <-in.checking }()
+	return item.Verify(in.cfg.Verifier, key, header, it.Parts)
 }
 
 // closeIfSlow closes a stream that stalls or drips, until stop is called.

@@ -100,8 +100,9 @@ func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Conta
 	m, size := batch.manifest()
 	encoded := m.encode()
 	o := offer{sha256.Sum256(encoded), size}
-	s.count(o.id, encoded, batch, +1)
-	defer s.count(o.id, encoded, batch, -1)
+	preface := append(codec.AppendBytes(nil, encoded), s.enclosure(batch)...)
+	s.count(o.id, preface, batch, +1)
+	defer s.count(o.id, preface, batch, -1)
 
 	stop := s.timeReaction(offerTo{o.id, to.Addr})
 	reply, err := c.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer})
@@ -134,6 +135,30 @@ func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Conta
 		return Result{}, ErrBadReceipt
 	}
 	return result, nil
+}
+
+// enclosure returns the locators that go with a batch's manifest. They are
+// small, so sending some that the peer has is cheaper than a call for the rest.
+func (s *Sender) enclosure(batch Batch) []byte {
+	w := wire.NewItemWriter(nil)
+	for _, lot := range batch.Lots {
+		for _, rec := range lot.Records {
+			if lot.Source == (transport.Contact{}) && rec.Key.Kind == item.Locator && len(w.Bytes())+Size(rec) <= maxEnclosed {
+				w.Add(rec, s.stub(rec))
+			}
+		}
+	}
+	return w.Bytes()
+}
+
+// stub returns a record's stub, as complete as the log can make it.
+func (s *Sender) stub(rec *item.Record) history.Stub {
+	if len(rec.Stub) < history.StubSize {
+		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
+			return stub
+		}
+	}
+	return rec.Stub
 }
 
 func (s *Sender) timeReaction(o offerTo) (stop func() time.Duration) {
@@ -186,7 +211,11 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 			if at, open := s.reactions[offerTo{id, req.From}]; open && at.IsZero() {
 				s.reactions[offerTo{id, req.From}] = time.Now()
 			}
-			return transport.Response{Body: s.manifests[id].value, Class: transport.Urgent}
+			resp := transport.Response{Body: s.manifests[id].value}
+			if s.manifests[id].urgent {
+				resp.Class = transport.Urgent
+			}
+			return resp
 		}
 	case TypePull:
 		if !req.Proved {
@@ -210,12 +239,7 @@ func (s *Sender) servePull(keys []item.Key) (resp transport.Response) {
 		if on.value == nil {
 			return nil, nil
 		}
-		if len(on.value.Stub) < history.StubSize {
-			if stub, err := s.log.Complete(on.value.Block, on.value.Stub); err == nil {
-				return on.value, stub
-			}
-		}
-		return on.value, on.value.Stub
+		return on.value, s.stub(on.value)
 	})
 	resp.Body = body
 	return resp

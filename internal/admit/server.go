@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	// maxBatches bounds the batches in hand, and maxPerHost those of one host.
-	maxBatches = 8
-	maxPerHost = 4
+	// A peer has one batch in hand from each of up to maxHosts hosts, and
+	// maxFurther more from all of them together. So fewer hosts cannot keep another out.
+	maxHosts   = 8
+	maxFurther = 3
 	// shunFor is how long a sender is told "busy" after it has sent junk.
 	shunFor = 30 * time.Second
 	// fullFor is how long a peer that ran out of room refuses without trying.
@@ -73,7 +74,8 @@ type Server struct {
 	checking chan struct{} // has a value for each item that is being verified
 
 	mu        sync.Mutex
-	senders   []netip.Prefix // the host of each batch in hand
+	inHand    map[netip.Prefix]int // batches, by the sender's host
+	batches   int                  // their sum
 	shunned   *recent.Map[netip.AddrPort, time.Time]
 	fullUntil time.Time
 }
@@ -83,7 +85,7 @@ func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
 		cfg: cfg, large: make(chan struct{}, 1), checking: make(chan struct{}, parallelChecks),
-		shunned: recent.New[netip.AddrPort, time.Time](64),
+		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
 
@@ -141,25 +143,27 @@ func (s *Server) answer(ctx context.Context, from netip.AddrPort, o offer) []byt
 func (s *Server) enter(from netip.AddrPort) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	host, fromHost := s.cfg.Root.Hosts.Of(from.Addr()), 0
-	for _, h := range s.senders {
-		if h == host {
-			fromHost++
-		}
+	host := s.cfg.Root.Hosts.Of(from.Addr())
+	room := len(s.inHand) < maxHosts
+	if s.inHand[host] > 0 {
+		room = s.batches-len(s.inHand) < maxFurther
 	}
-	until, _ := s.shunned.Get(from)
-	if s.endpoint.Load() == nil || len(s.senders) == maxBatches || fromHost == maxPerHost || time.Now().Before(until) {
+	if until, _ := s.shunned.Get(from); s.endpoint.Load() == nil || !room || time.Now().Before(until) {
 		return false
 	}
-	s.senders = append(s.senders, host)
+	s.inHand[host]++
+	s.batches++
 	return true
 }
 
 func (s *Server) leave(from netip.AddrPort, outcome error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i := slices.Index(s.senders, s.cfg.Root.Hosts.Of(from.Addr()))
-	s.senders = slices.Delete(s.senders, i, i+1)
+	host := s.cfg.Root.Hosts.Of(from.Addr())
+	s.batches--
+	if s.inHand[host]--; s.inHand[host] == 0 {
+		delete(s.inHand, host)
+	}
 	switch now := time.Now(); {
 	case errors.Is(outcome, ErrRejected):
 		s.shunned.Put(from, now.Add(shunFor))
@@ -176,14 +180,14 @@ func (s *Server) full() bool {
 
 // take does all that an offer asks. Every error matches one of the refusals.
 func (s *Server) take(ctx context.Context, sender transport.Contact, o offer) (answer, error) {
-	m, err := s.preface(ctx, sender, o)
+	m, enclosed, err := s.preface(ctx, sender, o)
 	if err != nil {
 		return answer{}, blame(err)
 	}
 	var (
 		a        = answer{held: newBitmap(len(m.entries))}
 		keys     []item.Key
-		lacking  = make([][]item.Key, len(m.sources))
+		lacking  []entry
 		seen     = make(map[item.Key]bool, len(m.entries))
 		takes    = map[item.Shard]bool{}
 		sharding = item.Sharding(s.cfg.Root.ShardBits)
@@ -206,11 +210,11 @@ func (s *Server) take(ctx context.Context, sender transport.Contact, o offer) (a
 			if s.full() {
 				return answer{}, ErrFull
 			}
-			lacking[e.source] = append(lacking[e.source], e.key)
+			lacking = append(lacking, e)
 		}
 	}
 	in := &intake{Server: s, sources: m.sources, poor: newBitmap(len(m.sources))}
-	if err := in.run(ctx, lacking); err != nil {
+	if err := in.run(ctx, in.unwrap(enclosed, lacking)); err != nil {
 		return answer{}, err
 	}
 	// Without its history the peer could not prove the items after a power loss.
@@ -221,28 +225,31 @@ func (s *Server) take(ctx context.Context, sender transport.Contact, o offer) (a
 	return a, nil
 }
 
-// preface fetches the manifest, and the history that the batch needs.
-func (s *Server) preface(ctx context.Context, sender transport.Contact, o offer) (manifest, error) {
+// preface fetches the history that a batch needs, its manifest, and the items that come with that.
+func (s *Server) preface(ctx context.Context, sender transport.Contact, o offer) (m manifest, enclosed []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
 	defer cancel()
 	e := s.endpoint.Load()
 	if s.cfg.Log.Size() < o.size {
 		if err := logsync.Pull(ctx, e, sender, s.cfg.Log); err != nil {
-			return manifest{}, err
+			return m, nil, err
 		}
 	}
 	var reply transport.Reply
-	err := whileBusy(ctx, senderPatience, func() (err error) {
-		reply, err = e.Do(ctx, sender, transport.Ask{Body: append([]byte{byte(TypeManifest)}, o.id[:]...), Limit: maxManifest})
+	err = whileBusy(ctx, senderPatience, func() (err error) {
+		reply, err = e.Do(ctx, sender, transport.Ask{Body: append([]byte{byte(TypeManifest)}, o.id[:]...), Limit: maxManifest + maxEnclosed})
 		return err
 	})
 	if err != nil {
-		return manifest{}, err
+		return m, nil, err
 	}
-	if sha256.Sum256(reply.Body) != o.id {
-		return manifest{}, fmt.Errorf("%w: not the manifest that was offered", codec.ErrMalformed)
+	r := codec.NewReader(reply.Body)
+	encoded := r.Bytes()
+	if sha256.Sum256(encoded) != o.id {
+		return m, nil, fmt.Errorf("%w: not the manifest that was offered", codec.ErrMalformed)
 	}
-	return decodeManifest(reply.Body, sender)
+	m, err = decodeManifest(encoded, sender)
+	return m, r.Take(r.Len()), err
 }
 
 // blame turns a failure to fetch from a sender into a refusal.

@@ -22,7 +22,7 @@ import (
 const (
 	// TypeOffer asks a peer to store a batch, and is answered with a receipt.
 	TypeOffer wire.Type = 0x28
-	// TypeManifest asks a sender what is in a batch that it has offered.
+	// TypeManifest asks a sender what is in a batch that it has offered, and for its first locators.
 	TypeManifest wire.Type = 0x29
 	// TypePull asks a sender or a peer for whole items.
 	TypePull wire.Type = 0x2a
@@ -38,6 +38,8 @@ const (
 	BatchBytes = 2 << 20
 
 	maxManifest = MaxKeys*(1+32+1) + MaxSources*28 + 16
+	// maxEnclosed bounds the locators that come with a manifest.
+	maxEnclosed = 128 << 10
 	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
 	// pullKeys is the most keys in one pull, as many as fit a datagram.
 	pullKeys = 32

@@ -18,10 +18,9 @@ import (
 const (
 	offerTimeout = time.Minute
 	checkTimeout = 5 * time.Second
-	// A busy peer is asked again, since the next nearest is a worse home. The
-	// pause doubles, busyDoublings times at most.
-	busyPause     = 150 * time.Millisecond
-	busyDoublings = 3
+	// A peer that is too busy for new blocks is asked again a few times, since the next nearest is a worse home.
+	busyPause = 150 * time.Millisecond
+	busyTries = 3
 )
 
 // A verdict is the result of a spot check.
@@ -40,44 +39,44 @@ type delivery struct {
 	err     error
 }
 
-// deliver offers a batch, for as long as wait if the peer is busy, and records
-// the receipt. If asked to, it then reads one of the items back.
-func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.Batch, wait time.Duration, check bool) (d delivery) {
+func (d delivery) busy() bool {
+	return errors.Is(d.err, admit.ErrBusy) || errors.Is(d.err, transport.ErrBusy)
+}
+
+// sample returns one of the records that the peer has signed for, or nil.
+func (d delivery) sample(batch admit.Batch) *item.Record {
+	var held []admit.Lot
+	for i, yes := range d.Held {
+		if yes {
+			held = append(held, batch.Lots[i])
+		}
+	}
+	if len(held) == 0 {
+		return nil
+	}
+	records := held[rand.IntN(len(held))].Records
+	return records[rand.IntN(len(records))]
+}
+
+// deliver offers a batch, and records the receipt.
+func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.Batch) (d delivery) {
 	offering, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	for try, began := 0, time.Now(); ; try++ {
+	for try := 1; ; try++ {
 		d.Result, d.err = b.sender.Offer(offering, b.endpoint, to, batch)
-		busy := errors.Is(d.err, admit.ErrBusy) || errors.Is(d.err, transport.ErrBusy)
-		if try > 0 {
-			d.Reaction = time.Since(began) // a queue at the peer is a queue too
-		}
-		pause := busyPause<<min(try, busyDoublings) + rand.N(busyPause)
-		if !busy || time.Since(began)+pause > wait || beat.Sleep(offering, pause) != nil {
+		if !d.busy() || !batch.Urgent || try == busyTries || beat.Sleep(offering, time.Duration(try)*busyPause+rand.N(busyPause)) != nil {
 			break
 		}
 	}
-	if d.err != nil || len(d.Receipt.Keys) == 0 {
-		return d
-	}
-	receipt := d.Receipt
-	b.journal.record(ctx, entry{receipt: &receipt})
-	var held []*item.Record
-	for i, lot := range batch.Lots {
-		if check && d.Held[i] {
-			held = append(held, lot.Records[rand.IntN(len(lot.Records))])
-		}
-	}
-	if len(held) > 0 {
-		if d.verdict = failed; b.readsBack(ctx, to, held[rand.IntN(len(held))]) {
-			d.verdict = passed
-		}
+	if receipt := d.Receipt; len(receipt.Keys) > 0 {
+		b.journal.record(ctx, entry{receipt: &receipt})
 	}
 	return d
 }
 
-// readsBack reports whether a peer answers an ordinary read of a random part
-// of a record with the bytes that the bridge has.
-func (b *Bridge) readsBack(ctx context.Context, from transport.Contact, rec *item.Record) bool {
+// check finds out whether a peer answers an ordinary read of a random part of a
+// record with the bytes that the bridge has.
+func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	i := rand.IntN(len(rec.Parts))
@@ -88,10 +87,13 @@ func (b *Bridge) readsBack(ctx context.Context, from transport.Contact, rec *ite
 	reply, err := b.endpoint.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: admit.Size(rec) + 4096})
 	r := codec.NewReader(reply.Body)
 	if err != nil || wire.Status(r.Byte()) != wire.StatusParts {
-		return false
+		return failed
 	}
 	if i == 0 {
 		r.Bytes() // the history proof
 	}
-	return bytes.Equal(codec.NewReader(r.Bytes()).Bytes(), rec.Parts[i].Data)
+	if !bytes.Equal(codec.NewReader(r.Bytes()).Bytes(), rec.Parts[i].Data) {
+		return failed
+	}
+	return passed
 }

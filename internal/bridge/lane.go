@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,14 +19,11 @@ import (
 )
 
 const (
-	// A lane has bundlesPerPeer bytes of bundles unsettled for each peer, within
-	// these bounds. More would only lengthen the queues that locators wait in.
-	bundlesPerPeer         = 512 << 10
-	minBundles, maxBundles = 16 << 20, 128 << 20
-	// Locators go out in waves, so that each peer gets many in one batch. A
-	// wave has wavePerPeer for each peer, within these bounds.
-	wavePerPeer      = 64
-	minWave, maxWave = 1 << 12, 1 << 17
+	// Blocks go out in waves, so that one offer brings a peer all of its share.
+	// A wave has wavePerPeer bytes for each peer, within these bounds, and a
+	// lane has room for two.
+	wavePerPeer      = 320 << 10
+	minWave, maxWave = 16 << 20, 640 << 20
 	// fanOutPerPeer is how many locators a wave needs for each peer before
 	// it is worth more calls to have peers pass them on.
 	fanOutPerPeer = 16
@@ -50,14 +45,11 @@ const (
 type lane struct {
 	*Bridge
 	priority priority
-	// These are taken by the weight of unsettled bundles and the number of
-	// unsettled locators.
-	bundles, locators *semaphore.Weighted
+	// memory is taken by the weight of unsettled items.
+	memory *semaphore.Weighted
 }
 
-func newLane(b *Bridge, p priority) *lane {
-	return &lane{b, p, semaphore.NewWeighted(maxBundles), semaphore.NewWeighted(2*maxWave + item.MaxParts)}
-}
+func newLane(b *Bridge, p priority) *lane { return &lane{b, p, semaphore.NewWeighted(2 * maxWave)} }
 
 // A loaded block is verified, and ready to send.
 type loaded struct {
@@ -70,7 +62,7 @@ func everything(item.Key) bool { return true }
 
 // publish returns once the placer has been given the wanted items of the blocks.
 func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func(item.Key) bool) error {
-	w := wave{}
+	w := newWave()
 	load := func(ctx context.Context, number uint64) loaded {
 		records, err := l.load(ctx, number, wanted)
 		return loaded{number, records, err}
@@ -81,73 +73,65 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		}
 		b := &block{number: next.number, unstored: len(next.records), unsettled: len(next.records)}
 		for _, rec := range next.records {
-			if rec.Key.Kind == item.Locator {
-				w.add(l.sharding.Of(rec.Key), rec, b)
-			} else if err := l.send(ctx, l.bundles, l.weigh(rec), true, new(lot).add(rec, b)); err != nil {
+			weight := l.weigh(rec)
+			if err := l.memory.Acquire(ctx, weight); err != nil {
 				return err
 			}
+			w.add(l.sharding.Of(rec.Key), rec, b, weight)
 		}
-		if w.count >= min(max(wavePerPeer*l.table.Len(), minWave), maxWave) {
-			if err := l.sendWave(ctx, w); err != nil {
+		if w.weight >= maxWave {
+			if err := l.send(ctx, w); err != nil {
 				return err
 			}
-			w = wave{}
+			w = newWave()
 		}
 	}
-	return l.sendWave(ctx, w)
+	return l.send(ctx, w)
 }
 
-// weigh returns a bundle's share of a lane's memory, which is larger in a small network.
-func (l *lane) weigh(rec *item.Record) int {
-	room := min(max(bundlesPerPeer*l.table.Len(), minBundles), maxBundles)
-	return min(admit.Size(rec), room) * (maxBundles / room)
+// weigh returns an item's share of a lane's memory, which is larger in a small network.
+func (l *lane) weigh(rec *item.Record) int64 {
+	size := min(max(wavePerPeer*int64(l.table.Len()), minWave), maxWave)
+	return min(int64(admit.Size(rec))*maxWave/size, maxWave/2)
 }
 
-// A wave gathers locators into lots by shard.
+// A wave gathers items into lots: each bundle alone, and locators by shard.
 type wave struct {
-	lots  map[item.Shard][]*lot
-	count int
+	bundles, locators []*lot
+	filling           map[item.Shard]*lot
+	count             int // of locators
+	weight            int64
 }
 
-func (w *wave) add(shard item.Shard, rec *item.Record, b *block) {
-	if w.lots == nil {
-		w.lots = map[item.Shard][]*lot{}
+func newWave() wave { return wave{filling: map[item.Shard]*lot{}} }
+
+func (w *wave) add(shard item.Shard, rec *item.Record, b *block, weight int64) {
+	t := w.filling[shard]
+	switch {
+	case rec.Key.Kind == item.Bundle:
+		t = &lot{}
+		w.bundles = append(w.bundles, t)
+	case t == nil || len(t.records) == maxLot:
+		t = &lot{}
+		w.filling[shard], w.locators = t, append(w.locators, t)
+		fallthrough
+	default:
+		w.count++
 	}
-	lots := w.lots[shard]
-	if len(lots) == 0 || len(lots[len(lots)-1].records) == maxLot {
-		lots = append(lots, &lot{})
-		w.lots[shard] = lots
-	}
-	lots[len(lots)-1].add(rec, b)
-	w.count++
+	t.records, t.blocks, t.size = append(t.records, rec), append(t.blocks, b), t.size+admit.Size(rec)
+	t.weight, w.weight = t.weight+weight, w.weight+weight
 }
 
-// sendWave goes in order of shard, which keeps each peer's lots together. It
-// begins anywhere, or bridges that started together would all call on the same peers.
-func (l *lane) sendWave(ctx context.Context, w wave) error {
-	var lots []*lot
-	shards := slices.Sorted(maps.Keys(w.lots))
-	first := rand.IntN(len(shards) + 1)
-	for _, shard := range slices.Concat(shards[first:], shards[:first]) {
-		lots = append(lots, w.lots[shard]...)
-	}
-	return l.send(ctx, l.locators, 1, w.count >= fanOutPerPeer*l.table.Len(), lots...)
-}
-
-// send waits for memory, at a weight for each record, and hands lots to the placer.
-func (l *lane) send(ctx context.Context, memory *semaphore.Weighted, weight int, fanOut bool, lots ...*lot) error {
-	var total int64
-	for _, t := range lots {
-		share := int64(weight * len(t.records))
-		t.priority, t.fanOut, t.release = l.priority, fanOut, func() { memory.Release(share) }
-		t.point = l.sharding.Point(l.sharding.Of(t.records[0].Key))
-		total += share
-	}
-	if err := memory.Acquire(ctx, total); err != nil {
-		return err
+// send hands a wave to the placer.
+func (l *lane) send(ctx context.Context, w wave) error {
+	manyLocators := w.count >= fanOutPerPeer*l.table.Len()
+	for _, t := range slices.Concat(w.bundles, w.locators) {
+		key := t.records[0].Key
+		t.priority, t.memory, t.point = l.priority, l.memory, l.sharding.Point(l.sharding.Of(key))
+		t.fanOut = key.Kind == item.Bundle || manyLocators
 	}
 	select {
-	case l.placer.arrivals <- lots:
+	case l.placer.arrivals <- arrival{l.priority, w.bundles, w.locators}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/admit"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 )
@@ -27,23 +28,16 @@ type lot struct {
 	priority priority
 	// fanOut says to send the lot to one peer, from which the others get it.
 	fanOut bool
-	// release gives the lane its memory back.
-	release func()
+	// weight is what the lot has taken of its lane's memory.
+	weight int64
+	memory *semaphore.Weighted
 
 	placings        []placing
 	stored, settled bool
-	// admitted is when the lot took its share of the window, while it has it.
-	admitted time.Time
 	// short is when it ran out of peers to try.
 	short time.Time
 	// parked is set while it is on the placer's list of lots to try again.
 	parked bool
-}
-
-func (t *lot) add(rec *item.Record, b *block) *lot {
-	t.records, t.blocks = append(t.records, rec), append(t.blocks, b)
-	t.size += admit.Size(rec)
-	return t
 }
 
 // A placing is where a lot stands with one peer.
@@ -109,12 +103,4 @@ func (t *lot) source(named []*peer, now time.Time) *peer {
 		return nil
 	}
 	return fit[rand.IntN(len(fit))]
-}
-
-// cost returns the bytes that the bridge itself expects to send for the lot.
-func (t *lot) cost() int {
-	if t.fanOut {
-		return t.size
-	}
-	return t.size * item.Copies
 }

@@ -20,10 +20,10 @@ const (
 	// lots then go to others too, but its receipt still counts.
 	minPatience = 4 * time.Second
 	lateFactor  = 4
-	// A busy peer is waited for, and longer in a backfill if it has not failed
-	// before. Each lot that goes past it leaves a hole in a shard, and holes
-	// cost repair far more than whole shards do.
-	shortWait, longWait = time.Second, 15 * time.Second
+	// A backfill waits longer for a peer that has not failed before. Each lot
+	// that goes past it leaves a hole in a shard, and holes cost repair far more
+	// than whole shards do.
+	longPatience = 20 * time.Second
 	// checkOneIn is how often a vetted peer's receipt is spot-checked.
 	checkOneIn = 16
 )
@@ -34,8 +34,10 @@ type offer struct {
 	priority priority
 	lots     []*lot
 	began    time.Time
-	wait     time.Duration
-	late     bool
+	// patient says that the peer is worth a long wait.
+	patient, late bool
+	// load is zero once the offer no longer keeps others from being opened.
+	load load
 }
 
 func (pl *placer) enqueue(t *lot, p *peer, s stage) {
@@ -53,29 +55,46 @@ func (pl *placer) list(p *peer, pr priority) {
 // dispatch opens offers to the peers that have waited longest. Lots pile up at
 // a peer meanwhile, so the busier the bridge is, the larger its batches are.
 func (pl *placer) dispatch(ctx context.Context) {
-	limits := [priorities]int{urgent: maxOffers, backfill: pl.throttle.limit()}
 	for pr := range priorities {
-		for len(pl.ready[pr]) > 0 && pl.prompt[pr] < limits[pr] {
+		for len(pl.ready[pr]) > 0 && pl.hasRoom(pr) {
 			p := pl.ready[pr][0]
-			pl.ready[pr], p.listed[pr] = pl.ready[pr][1:], false
+			pl.ready[pr] = pl.ready[pr][1:]
+			if c := pl.hosts[p.host]; pr == backfill && c != nil && !c.lets(p) {
+				continue
+			}
+			p.listed[pr] = false
 			pl.open(ctx, p, pr)
 			pl.list(p, pr)
 		}
 	}
 }
 
+func (pl *placer) hasRoom(pr priority) bool {
+	l := pl.loads[pr]
+	return l.offers < maxOffers && (pr == urgent || l.fullOffers() < pl.throttle.limit() && l.direct < int(pl.window))
+}
+
+// unload makes room for other offers, once one is answered or slow.
+func (pl *placer) unload(o *offer) {
+	if o.priority == backfill {
+		pl.window.observe(o.load.direct, time.Since(o.began))
+	}
+	pl.loads[o.priority].add(o.load, -1)
+	o.load = load{}
+}
+
 // open offers a peer as much of its queue as fits a batch.
 func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 	var (
-		o          = &offer{peer: p, priority: pr, began: time.Now(), wait: shortWait}
-		batch      = admit.Batch{Urgent: pr == urgent}
-		sources    []*peer
-		keys, size int
+		o       = &offer{peer: p, priority: pr, began: time.Now(), patient: pr == backfill && p.strikes == 0, load: load{offers: 1}}
+		batch   = admit.Batch{Urgent: pr == urgent}
+		sources []*peer
+		keys    int
 	)
 	p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(t *lot) bool { return t.settled })
 	for _, t := range p.queues[pr] {
-		keys, size = keys+len(t.records), size+t.size
-		if len(o.lots) > 0 && (keys > admit.MaxKeys || size > admit.BatchBytes || len(sources) == admit.MaxSources) {
+		keys += len(t.records)
+		if len(o.lots) > 0 && (keys > admit.MaxKeys || o.load.size+t.size > admit.BatchBytes || len(sources) == admit.MaxSources) {
 			break
 		}
 		next := admit.Lot{Records: t.records}
@@ -83,22 +102,29 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 			if next.Source = source.Contact; !slices.Contains(sources, source) {
 				sources = append(sources, source)
 			}
+		} else {
+			o.load.direct += t.size
 		}
+		o.load.size += t.size
 		o.lots, batch.Lots = append(o.lots, t), append(batch.Lots, next)
 	}
 	if len(o.lots) == 0 {
 		return
 	}
 	p.queues[pr] = slices.Delete(p.queues[pr], 0, len(o.lots))
-	if pr == backfill && p.strikes == 0 {
-		o.wait = longWait
-	}
 	p.open[pr]++
-	pl.prompt[pr]++
+	pl.loads[pr].add(o.load, +1)
 	pl.offers[o] = struct{}{}
 	check := p.vetted && rand.IntN(checkOneIn) == 0 || !p.vetted && !o.began.Before(p.restUntil)
 	pl.couriers.Go(func() {
-		result := pl.deliver(ctx, p.Contact, batch, o.wait, check)
+		result := pl.deliver(ctx, p.Contact, batch)
+		if rec := result.sample(batch); check && rec != nil {
+			select {
+			case pl.answered <- o:
+				result.verdict = pl.check(ctx, p.Contact, rec)
+			case <-ctx.Done():
+			}
+		}
 		select {
 		case pl.outcomes <- outcome{o, result}:
 		case <-ctx.Done():
@@ -109,12 +135,15 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 func (pl *placer) markLate(ctx context.Context) {
 	patience := max(minPatience, lateFactor*pl.usual)
 	for o := range pl.offers {
-		if o.late || time.Since(o.began) < max(patience, o.wait) {
+		age := time.Since(o.began)
+		if age >= patience {
+			pl.unload(o)
+		}
+		if o.late || age < patience || o.patient && age < longPatience {
 			continue
 		}
 		o.late = true
 		o.peer.late++
-		pl.prompt[o.priority]--
 		pl.withdraw(ctx, o.peer)
 		for _, t := range o.lots {
 			t.move(o.peer, unlikely)
@@ -143,13 +172,17 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 	p, now := o.peer, time.Now()
 	delete(pl.offers, o.offer)
 	p.open[o.priority]--
+	pl.unload(o.offer)
 	if o.late {
 		p.late--
-	} else {
-		pl.prompt[o.priority]--
 	}
-	if o.Reaction > 0 && o.priority == backfill {
-		pl.throttle.observe(o.Reaction)
+	if o.priority == backfill {
+		if o.Reaction > 0 {
+			pl.throttle.observe(o.Reaction)
+		}
+		if pl.postpone(o, now) {
+			return
+		}
 	}
 	wasReliable := p.strikes == 0
 	pl.judge(o, now)

@@ -33,6 +33,9 @@ type peer struct {
 	listed [priorities]bool // on the placer's ready list
 	late   int              // open offers that have outlasted patience
 
+	// excused says that its last offer got no answer, and was not held against it.
+	excused bool
+
 	strikes   int // failures in a row
 	restUntil time.Time
 	owesUntil time.Time

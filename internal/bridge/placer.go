@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -13,11 +14,6 @@ import (
 )
 
 const (
-	// The backfill admits lots while the bytes that it has to send itself fit a
-	// window, which grows while they leave within windowDelay and else shrinks.
-	minWindow, maxWindow = 2 << 20, 16 << 20
-	windowDelay          = 3 * time.Second
-
 	// maxSeeds is how many copies are sent one by one, in search of a peer
 	// that will pass them on, before the bridge sends all the rest itself.
 	maxSeeds = 2
@@ -37,29 +33,36 @@ var reaches = [...]int{2 * item.Copies, 16 * item.Copies}
 // All of its state belongs to the goroutine of run.
 type placer struct {
 	*Bridge
-	arrivals chan []*lot
+	arrivals chan arrival
+	answered chan *offer // have their receipts, and wait for a spot check
 	outcomes chan outcome
 	couriers sync.WaitGroup
 
 	peers  map[transport.Contact]*peer
-	ready  [priorities][]*peer // have lots queued
+	hosts  map[netip.Prefix]*crowd // those that have lately had no time for the backfill
+	ready  [priorities][]*peer     // have lots queued
 	offers map[*offer]struct{}
-	prompt [priorities]int // offers that are open, and not late
+	loads  [priorities]load
 	// usual is a running mean of the time that an offer takes.
 	usual    time.Duration
 	throttle throttle
+	window   window
 
-	backlog      []*lot // backfill that waits for the window
-	window, sent int
-	parked       []*lot
-	retried      time.Time
+	parked  []*lot
+	retried time.Time
+}
+
+// An arrival is the lots of one wave.
+type arrival struct {
+	priority          priority
+	bundles, locators []*lot
 }
 
 func newPlacer(b *Bridge) *placer {
 	return &placer{
-		Bridge: b, arrivals: make(chan []*lot, 64), outcomes: make(chan outcome, 64),
-		peers: map[transport.Contact]*peer{}, offers: map[*offer]struct{}{}, window: minWindow,
-		throttle: throttle{offers: firstOffers},
+		Bridge: b, arrivals: make(chan arrival), answered: make(chan *offer), outcomes: make(chan outcome, 64),
+		peers: map[transport.Contact]*peer{}, hosts: map[netip.Prefix]*crowd{}, offers: map[*offer]struct{}{},
+		throttle: throttle{offers: firstOffers}, window: minWindow,
 	}
 }
 
@@ -68,47 +71,40 @@ func (pl *placer) run(ctx context.Context) error {
 	var tick <-chan time.Time
 	for {
 		select {
-		case lots := <-pl.arrivals:
-			for _, t := range lots {
-				if t.priority == urgent {
-					pl.plan(ctx, t)
-				} else {
-					pl.backlog = append(pl.backlog, t)
-				}
-			}
+		case a := <-pl.arrivals:
+			// The peers that are sent the bundles come first. By the time of
+			// the others' turn, one offer can name those as sources too.
+			pl.admit(ctx, a.priority, a.bundles)
+			pl.admit(ctx, a.priority, a.locators)
+		case o := <-pl.answered:
+			pl.unload(o)
 		case o := <-pl.outcomes:
 			pl.conclude(ctx, o)
 		case <-tick:
 			tick = nil
 			pl.markLate(ctx)
+			pl.wakeCrowds()
 			pl.retry(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		for len(pl.backlog) > 0 && pl.sent < pl.window {
-			t := pl.backlog[0]
-			pl.backlog[0], pl.backlog = nil, pl.backlog[1:]
-			t.admitted, pl.sent = time.Now(), pl.sent+t.cost()
-			pl.plan(ctx, t)
-		}
 		pl.dispatch(ctx)
-		if tick == nil && len(pl.offers)+len(pl.parked) > 0 {
+		if tick == nil && len(pl.offers)+len(pl.parked)+len(pl.hosts) > 0 {
 			tick = time.After(tickEvery)
 		}
 	}
 }
 
-// leaveWindow is called when the bridge expects to send no more of a lot.
-func (pl *placer) leaveWindow(t *lot) {
-	if t.admitted.IsZero() {
-		return
+// admit plans new lots. Their peers take turns in random order, so that bridges
+// do not call on the same ones together, and a peer that stands in for a failed
+// neighbour has often not had its turn yet.
+func (pl *placer) admit(ctx context.Context, pr priority, lots []*lot) {
+	before := len(pl.ready[pr])
+	for _, t := range lots {
+		pl.plan(ctx, t)
 	}
-	change := t.cost() / 2
-	if time.Since(t.admitted) > windowDelay {
-		change = -change
-	}
-	pl.window = min(max(pl.window+change, minWindow), maxWindow)
-	t.admitted, pl.sent = time.Time{}, pl.sent-t.cost()
+	listed := pl.ready[pr][before:]
+	rand.Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
 }
 
 // plan counts a lot's receipts, and queues it for as many more peers as it needs.
@@ -119,9 +115,6 @@ func (pl *placer) plan(ctx context.Context, t *lot) {
 	holders := len(t.hosts(sound))
 	if holders >= Quorum {
 		pl.countStored(ctx, t)
-	}
-	if holders >= Quorum || holders > 0 && t.fanOut {
-		pl.leaveWindow(t)
 	}
 	if holders >= item.Copies {
 		pl.settle(ctx, t)
@@ -205,7 +198,6 @@ func (pl *placer) makeDo(ctx context.Context, t *lot, s search) {
 	if t.short.IsZero() {
 		t.short = time.Now()
 	}
-	pl.leaveWindow(t)
 	hope := s.mayRecover || slices.ContainsFunc(t.placings, func(p placing) bool { return p.stage == unlikely && p.peer.mayRecover() })
 	if !hope || time.Since(t.short) >= grace {
 		signed := t.hosts(sound | doubtful)
@@ -261,7 +253,7 @@ func (pl *placer) countStored(ctx context.Context, t *lot) {
 
 func (pl *placer) settle(ctx context.Context, t *lot) {
 	t.settled = true
-	t.release()
+	t.memory.Release(t.weight)
 	for _, b := range t.blocks {
 		if b.unsettled--; b.unsettled == 0 {
 			pl.journal.record(ctx, entry{settled: b.number})

@@ -1,9 +1,19 @@
 package bridge
 
-import "time"
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+)
 
 const (
-	// The backfill has from leastOffers to maxOffers open.
+	minWindow, maxWindow = 4 << 20, 16 << 20
+	windowDelay          = 3 * time.Second
+
+	// offerCost is the bytes of items that are as much work as the calls, keys
+	// and sync of one offer, with a margin for its round trips.
+	offerCost = 256 << 10
+	// The backfill has from leastOffers to maxOffers full offers open, or as many smaller ones as make the same load.
 	leastOffers, firstOffers = 4, 8
 	// tolerableQueue is how much slower than at their best peers may react.
 	tolerableQueue = 80 * time.Millisecond
@@ -13,7 +23,32 @@ const (
 	reactionSamples = 32
 )
 
-// A throttle sets how many offers the backfill has open, by the queues that they
+// A load is what some open offers ask of the network.
+type load struct {
+	offers int
+	// size counts the bytes of their items, and direct those that the bridge sends itself.
+	size, direct int
+}
+
+func (l *load) add(other load, times int) {
+	l.offers, l.size, l.direct = l.offers+times*other.offers, l.size+times*other.size, l.direct+times*other.direct
+}
+
+// fullOffers returns the load as a number of offers of the largest size.
+func (l load) fullOffers() int { return (l.size + l.offers*offerCost) / (admit.BatchBytes + offerCost) }
+
+// A window bounds the bytes that the backfill has to send itself. It grows while
+// they are taken within windowDelay, and else shrinks.
+type window int
+
+func (w *window) observe(direct int, took time.Duration) {
+	if took > windowDelay {
+		direct = -direct
+	}
+	*w = min(max(*w+window(direct/2), minWindow), maxWindow)
+}
+
+// A throttle sets how many full offers the backfill has open, by the queues that they
 // meet. Peers do seven eighths of the work among themselves, so the bridge's own
 // link says nothing of whether they keep up, least of all with other bridges.
 type throttle struct {

@@ -1,0 +1,92 @@
+package bridge
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// The pause between offers to a crowded host doubles with each that it turns
+	// away, and halves with each that it takes. At the longest, a thousand
+	// bridges send it about as many as one small machine can take.
+	shortestPause, longestPause = 200 * time.Millisecond, 25 * time.Second
+	// crowdPatience is how long a host may take nothing before its lots go to others.
+	crowdPatience = 90 * time.Second
+)
+
+// A crowd is a host that has had no time for the backfill. Its peers share a
+// line and perhaps a processor, so they wait together, while other hosts go on.
+type crowd struct {
+	pause time.Duration
+	next  time.Time // for an offer
+	// stuck is when it began to turn offers away, or zero if it took the last.
+	stuck   time.Time
+	waiting []*peer
+}
+
+// lets reports whether it is a peer's turn. If not, the peer waits for [placer.wakeCrowds].
+func (c *crowd) lets(p *peer) bool {
+	now := time.Now()
+	if now.Before(c.next) {
+		c.waiting = append(c.waiting, p)
+		return false
+	}
+	c.setPause(c.pause, now)
+	return true
+}
+
+func (c *crowd) setPause(pause time.Duration, now time.Time) {
+	c.pause, c.next = pause, now.Add(pause/2+rand.N(pause+1))
+}
+
+// wakeCrowds puts the peers whose wait is over first in line.
+func (pl *placer) wakeCrowds() {
+	now := time.Now()
+	var woken []*peer
+	for host, c := range pl.hosts {
+		switch {
+		case c.pause < shortestPause, len(c.waiting) == 0 && now.Sub(c.next) > crowdPatience:
+			woken = append(woken, c.waiting...)
+			delete(pl.hosts, host)
+		case len(c.waiting) > 0 && !now.Before(c.next):
+			woken, c.waiting = append(woken, c.waiting[0]), c.waiting[1:]
+		}
+	}
+	pl.ready[backfill] = slices.Insert(pl.ready[backfill], 0, woken...)
+}
+
+// postpone puts a backfill's lots back in the queue of a peer that was too busy
+// for them, or was silent once, and reports whether it did.
+func (pl *placer) postpone(o outcome, now time.Time) bool {
+	p, c := o.peer, pl.hosts[o.peer.host]
+	silent := errors.Is(o.err, transport.ErrTimeout) || errors.Is(o.err, admit.ErrUnreachable)
+	excuse := silent && !p.excused
+	if !o.busy() {
+		p.excused = silent
+	}
+	if o.err == nil && c != nil {
+		c.stuck = time.Time{}
+		c.setPause(c.pause/2, now)
+	}
+	if !o.patient || o.late || !p.reliable() || !o.busy() && !excuse {
+		return false
+	}
+	if c == nil {
+		c = &crowd{}
+		pl.hosts[p.host] = c
+	}
+	if c.stuck.IsZero() {
+		c.stuck = now
+	} else if now.Sub(c.stuck) > crowdPatience {
+		return false
+	}
+	c.setPause(min(max(2*c.pause, shortestPause), longestPause), now)
+	p.queues[backfill] = slices.Insert(p.queues[backfill], 0, o.lots...)
+	pl.list(p, backfill)
+	return true
+}
