@@ -18,11 +18,13 @@ import (
 func init() { register("lab", "Measure a network under load, faults and liars.", &labCmd{}) }
 
 type labCmd struct {
-	Run      labRunCmd      `cmd:"" help:"Run a workload on real processes, and check that every promise holds."`
-	Generate labGenerateCmd `cmd:"" help:"Write the reference workload, or a variant of it."`
-	Machine  labMachineCmd  `cmd:"" help:"Run one machine's part of a workload that several share."`
-	Collect  labCollectCmd  `cmd:"" help:"Write a small record of what a machine has seen so far."`
-	Merge    labMergeCmd    `cmd:"" help:"Check the machines' records against the chain, and write one report."`
+	Run       labRunCmd       `cmd:"" help:"Run a workload on real processes, and check that every promise holds."`
+	Generate  labGenerateCmd  `cmd:"" help:"Write the reference workload, or a variant of it."`
+	Machine   labMachineCmd   `cmd:"" help:"Run one machine's part of a workload that several share."`
+	Start     labStartCmd     `cmd:"" help:"Tell a machine when the traffic begins."`
+	Reference labReferenceCmd `cmd:"" help:"Work out the true answers to a workload, for a merge."`
+	Collect   labCollectCmd   `cmd:"" help:"Say how a machine stands, and write a small record of what it has seen."`
+	Merge     labMergeCmd     `cmd:"" help:"Check the machines' records against the reference, and write one report."`
 
 	Child         labChildCmd     `cmd:"" hidden:""`
 	DishonestPeer labDishonestCmd `cmd:"" hidden:""`

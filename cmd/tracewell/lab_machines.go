@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -15,8 +16,10 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/merge"
+	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/progress"
 	"github.com/larchain/tracewell/internal/textfile"
 )
 
@@ -25,7 +28,7 @@ const (
 	maxListFile  = 1 << 20
 )
 
-// sharedRunFlags are the same for every machine of a run, and for its merge.
+// sharedRunFlags are the same for every machine of a run, and for its reference.
 type sharedRunFlags struct {
 	Workload string `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
 	Index    string `required:"" type:"path" placeholder:"FILE" help:"The index of the workload's chain, from \"larchain index\"."`
@@ -44,13 +47,12 @@ type labMachineCmd struct {
 	Shared    sharedRunFlags `embed:""`
 	Machines  string         `required:"" type:"path" placeholder:"FILE" help:"Every machine's IPv4 address or name, one to a line."`
 	Self      int            `required:"" placeholder:"N" help:"This machine's place in that list, from 0."`
-	Start     time.Time      `required:"" placeholder:"TIME" help:"When the traffic begins, such as 2027-01-05T14:30:00Z. The load has until then."`
 	Data      string         `required:"" type:"path" placeholder:"DIR" help:"The folder for the peers' data and this machine's history."`
 	FirstPort uint16         `default:"7000" placeholder:"N" help:"The first of the UDP ports that each machine uses."`
 }
 
 func (c *labMachineCmd) Run(ctx context.Context) (err error) {
-	m := lab.Machine{Self: c.Self, FirstPort: c.FirstPort, Start: c.Start, Dir: c.Data}
+	m := lab.Machine{Self: c.Self, FirstPort: c.FirstPort, Dir: c.Data}
 	if m.Workload, m.Index, err = c.Shared.load(); err != nil {
 		return err
 	}
@@ -78,9 +80,38 @@ func readMachines(ctx context.Context, path string) (addrs []netip.Addr, err err
 	return addrs, nil
 }
 
+type labStartCmd struct {
+	At   time.Time `arg:"" name:"time" help:"The same for every machine, such as 2027-01-05T14:30:00Z."`
+	Data string    `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may be running already."`
+}
+
+func (c *labStartCmd) Run() error { return merge.SetStart(c.Data, c.At) }
+
+type labReferenceCmd struct {
+	Shared sharedRunFlags `embed:""`
+	Out    string         `required:"" type:"path" placeholder:"FILE" help:"The file to write."`
+}
+
+func (c *labReferenceCmd) Run(ctx context.Context) error {
+	w, index, err := c.Shared.load()
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(c.Out)
+	if err != nil {
+		return err
+	}
+	bar := progress.Start(os.Stderr, "Running blocks", int64(w.Blocks))
+	r, err := reference.Compute(ctx, w, index, func(done uint64) { bar.Set(int64(done)) })
+	if bar.Stop(); err == nil {
+		err = r.Encode(file)
+	}
+	return errors.Join(err, file.Close())
+}
+
 type labCollectCmd struct {
 	Data string `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may still be running."`
-	Out  string `required:"" type:"path" placeholder:"DIR" help:"The folder to write the record into."`
+	Out  string `type:"path" placeholder:"DIR" help:"The folder to write the record into. Without it, only a line is printed."`
 }
 
 func (c *labCollectCmd) Run() error {
@@ -91,6 +122,9 @@ func (c *labCollectCmd) Run() error {
 	if r.Lives == 0 {
 		return fmt.Errorf("no machine has started in %s", c.Data)
 	}
+	if fmt.Println(r.Summary()); c.Out == "" {
+		return nil
+	}
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return err
 	}
@@ -98,20 +132,25 @@ func (c *labCollectCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Println(r.Summary())
 	return errors.Join(r.Encode(file), file.Close())
 }
 
 type labMergeCmd struct {
-	Shared  sharedRunFlags `embed:""`
-	Records []string       `arg:"" name:"records-dir" type:"path" help:"Folders to search for the records of \"lab collect\"."`
-	Faults  string         `type:"path" placeholder:"FILE" help:"A JSON list of the events that were brought on the machines from outside."`
-	Out     string         `required:"" type:"path" placeholder:"DIR" help:"Where the history and the reports go."`
+	Workload  string   `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
+	Reference string   `required:"" type:"path" placeholder:"FILE" help:"The workload's true answers, from \"lab reference\"."`
+	Records   []string `arg:"" name:"records-dir" type:"path" help:"Folders to search for the records of \"lab collect\"."`
+	Faults    string   `type:"path" placeholder:"FILE" help:"A JSON list of the events that were brought on the machines from outside."`
+	Out       string   `required:"" type:"path" placeholder:"DIR" help:"Where the history and the reports go."`
 }
 
-func (c *labMergeCmd) Run(ctx context.Context) (err error) {
+func (c *labMergeCmd) Run() (err error) {
 	var in merge.Input
-	if in.Workload, in.Index, err = c.Shared.load(); err != nil {
+	if in.Workload, err = workload.Load(c.Workload); err != nil {
+		return err
+	}
+	if in.Reference, err = decodeFile(c.Reference, func(file io.Reader) (*reference.Reference, error) {
+		return reference.Decode(file, in.Workload)
+	}); err != nil {
 		return err
 	}
 	if c.Faults != "" {
@@ -128,14 +167,14 @@ func (c *labMergeCmd) Run(ctx context.Context) (err error) {
 			if err != nil || !strings.HasSuffix(path, recordSuffix) {
 				return err
 			}
-			r, err := readRecord(path)
+			r, err := decodeFile(path, merge.Decode)
 			in.Records = append(in.Records, r)
 			return err
 		}); err != nil {
 			return err
 		}
 	}
-	r, figures, err := lab.Merge(ctx, in, c.Out, slog.Default())
+	r, figures, err := lab.Merge(in, c.Out)
 	if err != nil {
 		return err
 	}
@@ -143,13 +182,13 @@ func (c *labMergeCmd) Run(ctx context.Context) (err error) {
 	return verdict(r, c.Out)
 }
 
-func readRecord(path string) (*merge.Record, error) {
+func decodeFile[T any](path string, decode func(io.Reader) (*T, error)) (*T, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	r, err := merge.Decode(file)
+	r, err := decode(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -16,12 +16,12 @@ import (
 	"github.com/larchain/tracewell/internal/lab/merge"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/runner"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/ledger"
 )
 
 // MachinesFile is where a merge leaves the figures that only a run on several machines has.
@@ -36,20 +36,11 @@ type Machine struct {
 	Addrs     []netip.Addr
 	Self      int
 	FirstPort uint16
-	// Start is when the traffic begins.
-	Start time.Time
 	// Dir keeps the peers' data and the machine's history. On the folder of an
-	// earlier start, the machine carries on.
+	// earlier start, the machine carries on. The traffic waits for [merge.SetStart] on it.
 	Dir string
 	// Command starts a process that calls [world.ServeChild].
 	Command []string
-}
-
-func fits(w *workload.Workload, x *archive.Index) error {
-	if c := (ledger.Config{Seed: w.Seed, BlockScale: w.BlockScale, StateScale: w.StateScale}); c != x.Config() || w.Blocks != x.Blocks() {
-		return fmt.Errorf("the workload has %d blocks of the ledger %+v, and the index %d of %+v", w.Blocks, c, x.Blocks(), x.Config())
-	}
-	return nil
 }
 
 // Run runs the machine's part of the workload, up to the end of its sweep.
@@ -57,10 +48,11 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if m.Self < 0 || m.Self >= len(m.Addrs) {
 		return fmt.Errorf("there is no machine %d among %d, which count from 0", m.Self, len(m.Addrs))
 	}
-	if err := fits(m.Workload, m.Index); err != nil {
+	if err := reference.Fits(m.Workload, m.Index); err != nil {
 		return err
 	}
-	part := runner.Share{Plan: plan.Make(m.Workload), Machine: m.Self, Index: m.Index, Start: m.Start}
+	part := runner.Share{Plan: plan.Make(m.Workload), Machine: m.Self, Index: m.Index}
+	part.Start = func() (time.Time, error) { return merge.Start(m.Dir) }
 	if part.Spread, err = part.Plan.Spread(len(m.Addrs)); err != nil {
 		return err
 	}
@@ -73,18 +65,20 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer folder.Close()
-	self := record.Machine{Index: m.Self, Of: len(m.Addrs), Start: m.Start.UnixMilli()}
+	self := record.Machine{Index: m.Self, Of: len(m.Addrs), Zero: time.Now().UnixMilli()}
 	earlier, err := merge.Collect(m.Dir)
 	if err != nil {
 		return err
 	}
-	if earlier.Lives > 0 && earlier.Machine != self {
+	if earlier.Lives > 0 && (earlier.Machine.Index != self.Index || earlier.Machine.Of != self.Of) {
 		return fmt.Errorf("%s belongs to another run or machine: give this one an empty folder", m.Dir)
 	}
 	first, _ := part.Spread.Range(m.Self)
 	part.From = earlier.FirstUnstored(first)
 
-	place, err := world.NewReal(realConfig(m.Workload, m.Command, m.Dir, machines))
+	// Among twenty equals, the bridge and the clients would get a twentieth of a busy core.
+	politely := append([]string{"nice"}, m.Command...)
+	place, err := world.NewReal(realConfig(m.Workload, politely, m.Dir, machines))
 	if err != nil {
 		return err
 	}
@@ -94,7 +88,7 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer file.Close()
-	history := record.NewWriterAt(file, record.Run{Scenario: m.Workload.Scenario}, m.Start)
+	history := record.NewWriterAt(file, record.Run{Scenario: m.Workload.Scenario}, time.UnixMilli(self.Zero))
 	history.Add(record.Entry{Machine: &self})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -124,15 +118,12 @@ func keepDurable(history *record.Writer, file *os.File, ended <-chan struct{}) e
 	return nil
 }
 
-// Merge joins machines' records into one history, compares it with the chain,
+// Merge joins machines' records into one history, compares it with the reference,
 // and writes the history and the reports into out.
-func Merge(ctx context.Context, in merge.Input, out string, log *slog.Logger) (*report.Report, *merge.Figures, error) {
-	if err := fits(in.Workload, in.Index); err != nil {
-		return nil, nil, err
-	}
+func Merge(in merge.Input, out string) (*report.Report, *merge.Figures, error) {
 	var figures *merge.Figures
 	r, err := writeRun(out, func(history *os.File) (err error) {
-		figures, err = merge.Write(ctx, in, history, log)
+		figures, err = merge.Write(in, history)
 		return err
 	})
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/generate"
 	"github.com/larchain/tracewell/internal/lab/merge"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
@@ -48,18 +49,22 @@ func runMachines(t *testing.T) merge.Input {
 	s := workload.DefaultScenario()
 	s.Seed, s.Blocks, s.BlockScale, s.StateScale, s.Peers, s.Deadline, s.Settle = 1, 40, 0.1, 0.01, 16, 3, 0
 	s.Dishonest = workload.Shares{workload.Junk: 0.125}
-	in := merge.Input{
-		Workload: must(generate.Workload(s, generate.Traffic{Clients: 100, Rate: 60, Duration: 4 * time.Second})),
-		Index:    must(archive.BuildIndex(t.Context(), ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, s.Blocks, func(uint64) {})),
+	in := merge.Input{Workload: must(generate.Workload(s, generate.Traffic{Clients: 100, Rate: 60, Duration: 4 * time.Second}))}
+	index := must(archive.BuildIndex(t.Context(), ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, s.Blocks, func(uint64) {}))
+	var file bytes.Buffer
+	if err := must(reference.Compute(t.Context(), in.Workload, index, func(uint64) {})).Encode(&file); err != nil {
+		t.Fatal(err)
 	}
+	in.Reference = must(reference.Decode(&file, in.Workload))
+	start := time.Now().Add(10 * time.Second)
 	m := lab.Machine{
-		Workload: in.Workload, Index: in.Index, FirstPort: 7000, Start: time.Now().Add(10 * time.Second),
+		Workload: in.Workload, Index: index, FirstPort: 7000,
 		Command: []string{must(os.Executable()), asPeer},
 	}
 	for i := range byte(4) { // the process's id keeps two of these tests apart
 		m.Addrs = append(m.Addrs, netip.AddrFrom4([4]byte{127, 250 + i, byte(os.Getpid() >> 8), byte(os.Getpid())}))
 	}
-	doomed, cancel := context.WithDeadline(t.Context(), m.Start.Add(time.Second))
+	doomed, cancel := context.WithDeadline(t.Context(), start.Add(time.Second))
 	defer cancel()
 	lives := [][]context.Context{{t.Context()}, {t.Context()}, {doomed, t.Context()}, {doomed}}
 	in.Records = make([]*merge.Record, len(lives))
@@ -67,6 +72,12 @@ func runMachines(t *testing.T) merge.Input {
 	for i := range lives {
 		m := m
 		m.Self, m.Dir = i, t.TempDir()
+		machines.Go(func() {
+			time.Sleep(time.Second) // it is told while it runs
+			if err := merge.SetStart(m.Dir, start); err != nil {
+				t.Error(err)
+			}
+		})
 		machines.Go(func() {
 			for _, ctx := range lives[i] {
 				if err := m.Run(ctx, quiet); err != nil && ctx != doomed {
@@ -95,7 +106,7 @@ func TestMachines(t *testing.T) {
 			change(r)
 			changed.Records = append(changed.Records, r)
 		}
-		r, figures, err := lab.Merge(t.Context(), changed, t.TempDir(), quiet)
+		r, figures, err := lab.Merge(changed, t.TempDir())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
-	"sync"
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -21,10 +20,8 @@ type copies struct {
 	sharding item.Sharding
 	hosts    []map[int]holding // by shard
 
-	mu       sync.Mutex
-	expected []int          // locators, by shard
-	shardsOf [][]item.Shard // of each block's locators
-	whole    []int          // hosts with all of a shard's locators; nil until it is needed
+	expected []int // locators, by shard
+	whole    []int // hosts with all of a shard's locators; nil until it is needed
 }
 
 // A holding is what one host has of one shard.
@@ -37,7 +34,7 @@ func newCopies(w *workload.Workload) *copies {
 	sharding := item.Sharding(w.Sharding())
 	return &copies{
 		sharding: sharding, hosts: make([]map[int]holding, sharding.Count()),
-		expected: make([]int, sharding.Count()), shardsOf: make([][]item.Shard, w.Blocks+1),
+		expected: make([]int, sharding.Count()),
 	}
 }
 
@@ -62,20 +59,15 @@ func (c *copies) add(peer *record.Holdings) error {
 	return nil
 }
 
-// expect notes the hashes that a stored block has locators for. It is safe for concurrent use.
-func (c *copies) expect(block uint64, hashes [][32]byte) {
-	shards := make([]item.Shard, len(hashes))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, hash := range hashes {
-		shards[i] = c.sharding.Of(item.LocatorKey(hash))
-		c.expected[shards[i]]++
+// expect notes the shards of a stored block's locators.
+func (c *copies) expect(locators []item.Shard) {
+	for _, shard := range locators {
+		c.expected[shard]++
 	}
-	c.shardsOf[block] = shards
 }
 
 // of returns a block's copies, once every holding and block has been noted.
-func (c *copies) of(block uint64) record.Copies {
+func (c *copies) of(block uint64, locators []item.Shard) record.Copies {
 	if c.whole == nil {
 		c.whole = make([]int, len(c.hosts))
 		for shard, hosts := range c.hosts {
@@ -85,7 +77,7 @@ func (c *copies) of(block uint64) record.Copies {
 		}
 	}
 	found := record.Copies{Block: block, Locator: math.MaxInt}
-	for _, shard := range c.shardsOf[block] {
+	for _, shard := range locators {
 		found.Locator = min(found.Locator, c.whole[shard])
 	}
 	n := block >> c.sharding

@@ -26,7 +26,10 @@ type Figures struct {
 	// BackfillS runs from the start of the first bridge until the last block counted as stored.
 	BackfillS  report.Figure `json:"backfill_s"`
 	BlocksPerS report.Figure `json:"backfill_blocks_per_s"`
-	Receipts   int           `json:"receipts"`
+	// Unstored counts the blocks that never did. Unless it is zero, a peer's locators
+	// of those may hide its lack of others, so locators' copies are estimates.
+	Unstored int `json:"unstored"`
+	Receipts int `json:"receipts"`
 	// RepairS runs from a watched block's fall below its full copies until it
 	// has them again. Unrepaired counts those that were still short at the end.
 	RepairS    Spread `json:"repair_s"`
@@ -75,7 +78,7 @@ func measure(in Input) *Figures {
 				n := int(math.Floor(float64(e.At / record.Millis(runner.PulseEvery))))
 				pulses[n] = append(pulses[n], *e.Pulse)
 			case e.Milestone == nil:
-			case *e.Milestone == record.Prepared:
+			case *e.Milestone == record.Joining:
 				started = e.At
 			case *e.Milestone == record.Joined:
 				joins = append(joins, float64(e.At-started)/1000)
@@ -93,6 +96,7 @@ func measure(in Input) *Figures {
 	}
 	f.JoinS, f.PublishS = spreadOf(joins), spreadOf(publishes)
 	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
+	f.Unstored = int(in.Workload.Blocks) - len(stored)
 	f.BlocksPerS = report.Figure(len(stored)) / f.BackfillS
 	for _, n := range slices.Sorted(maps.Keys(pulses)) {
 		f.Timeline = append(f.Timeline, moment(n, pulses[n], float64(in.Workload.Peers)/float64(f.Machines)))
@@ -119,6 +123,9 @@ func (f *Figures) Summarize(w io.Writer) {
 	fmt.Fprintf(w, "machines   %d, of which %d gave a record and %d finished; %d restarts\n", f.Machines, f.Recorded, f.Swept, f.Restarts)
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s\n", f.JoinS.Median, f.JoinS.Max)
 	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second\n", f.BackfillS, f.BlocksPerS)
+	if f.Unstored > 0 {
+		fmt.Fprintf(w, "unstored   %d blocks, so the copies of locators are estimates\n", f.Unstored)
+	}
 	if f.RepairS.Count+f.Unrepaired > 0 {
 		fmt.Fprintf(w, "repair     %d watched blocks, median %.0f s, longest %.0f s; %d still short\n", f.RepairS.Count, f.RepairS.Median, f.RepairS.Max, f.Unrepaired)
 	}

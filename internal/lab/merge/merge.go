@@ -2,24 +2,23 @@ package merge
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/reference"
+	"github.com/larchain/tracewell/internal/lab/runner"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/larchain/archive"
 )
 
 // Input is what a merge needs.
 type Input struct {
-	Workload *workload.Workload
-	Index    *archive.Index
+	Workload  *workload.Workload
+	Reference *reference.Reference
 	// Records may have several of one machine, of which the latest counts, and none of another.
 	Records []*Record
 	// Faults lists what was done to the machines from outside, which they cannot know.
@@ -31,60 +30,51 @@ var never = record.MS(math.Inf(1))
 type merger struct {
 	Input
 	out *record.Writer
-	log *slog.Logger
 
 	storedAt []record.MS // by block
-	// requests and suspects wait, by block, for the chain's side of the story.
-	requests map[uint64][]record.Entry
-	suspects map[uint64][]record.Entry
 	copies   *copies
 }
 
-func newMerger(in Input, out io.Writer, log *slog.Logger) *merger {
+func newMerger(in Input, out io.Writer) *merger {
 	return &merger{
-		Input: in, log: log, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
-		storedAt: slices.Repeat([]record.MS{never}, int(in.Workload.Blocks)+1),
-		requests: map[uint64][]record.Entry{}, suspects: map[uint64][]record.Entry{}, copies: newCopies(in.Workload),
+		Input: in, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
+		storedAt: slices.Repeat([]record.MS{never}, int(in.Workload.Blocks)+1), copies: newCopies(in.Workload),
 	}
 }
 
 // Write writes the history of a run, and returns the figures that a history does not give.
-func Write(ctx context.Context, in Input, out io.Writer, log *slog.Logger) (*Figures, error) {
+func Write(in Input, out io.Writer) (*Figures, error) {
 	var err error
 	if in.Records, err = latest(in.Records); err != nil {
 		return nil, err
 	}
-	m, figures := newMerger(in, out, log), measure(in)
+	m, figures := newMerger(in, out), measure(in)
 	m.writePhases(figures)
 	m.writeFaults()
-	for _, r := range m.Records {
-		if err := m.take(r); err != nil {
-			return nil, fmt.Errorf("machine %d's record is not of this workload: %w", r.Machine.Index, err)
+	for _, take := range []func(*Record) error{m.takeStored, m.take} {
+		for _, r := range m.Records {
+			if err := take(r); err != nil {
+				return nil, fmt.Errorf("machine %d's record is not of this workload: %w", r.Machine.Index, err)
+			}
 		}
 	}
 	for _, e := range repairs(in, figures) {
 		m.out.Copy(e)
 	}
-	if err := m.judge(ctx); err != nil {
-		return nil, err
-	}
 	if figures.Swept > 0 {
-		for block, at := range m.storedAt {
-			if at != never {
-				m.out.Copy(record.Entry{At: m.sweepTime(), Copies: new(m.copies.of(uint64(block)))})
-			}
-		}
+		m.writeCopies()
 	}
 	return figures, m.out.Flush()
 }
 
 // latest returns the fullest record of each machine, in order.
 func latest(records []*Record) ([]*Record, error) {
+	records = slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return !r.Started })
 	if len(records) == 0 {
-		return nil, errors.New("there are no records to merge")
+		return nil, errors.New("there is no record of a machine that was given a start time")
 	}
 	for _, r := range records {
-		if first := records[0].Machine; r.Machine.Of != first.Of || r.Machine.Start != first.Start {
+		if first := records[0].Machine; r.Machine.Of != first.Of || r.Machine.Zero != first.Zero {
 			return nil, errors.New("the records come from different runs")
 		}
 	}
@@ -102,12 +92,22 @@ func (r *Record) end() record.MS {
 	return r.Entries[len(r.Entries)-1].At
 }
 
-func (m *merger) sweepTime() record.MS {
-	return record.Millis(m.Workload.End() + m.Workload.Deadline.Duration() + m.Workload.Settle.Duration())
+func (m *merger) writeCopies() {
+	for block, at := range m.storedAt {
+		if at != never {
+			m.copies.expect(m.Reference.Shards[block])
+		}
+	}
+	swept := record.Millis(runner.SweepAt(m.Workload))
+	for block, at := range m.storedAt {
+		if at != never {
+			m.out.Copy(record.Entry{At: swept, Copies: new(m.copies.of(uint64(block), m.Reference.Shards[block]))})
+		}
+	}
 }
 
 func (m *merger) writePhases(f *Figures) {
-	times := []record.MS{f.began, 0, record.Millis(m.Workload.End()), m.sweepTime()}
+	times := []record.MS{f.began, 0, record.Millis(m.Workload.End()), record.Millis(runner.SweepAt(m.Workload))}
 	for i, phase := range []record.Phase{record.Load, record.Traffic, record.Settle, record.Sweep} {
 		m.out.Copy(record.Entry{At: times[i], Phase: &phase})
 	}
@@ -128,8 +128,7 @@ func (m *merger) writeFaults() {
 	}
 }
 
-// take passes on the entries of a record that need no judging, and keeps the rest.
-func (m *merger) take(r *Record) error {
+func (m *merger) takeStored(r *Record) error {
 	for at, stored := range r.stored {
 		if stored.Block > m.Workload.Blocks {
 			return fmt.Errorf("it has block %d", stored.Block)
@@ -137,28 +136,35 @@ func (m *merger) take(r *Record) error {
 		m.storedAt[stored.Block] = min(m.storedAt[stored.Block], at)
 		m.out.Copy(record.Entry{At: at, Stored: &stored})
 	}
+	return nil
+}
+
+// take passes on the rest of a record, once every stored block is known.
+func (m *merger) take(r *Record) error {
 	for q := range r.answers {
-		if q.ID < 1 || q.ID > len(m.Workload.Requests) {
-			return fmt.Errorf("it has request %d", q.ID)
+		line, err := m.complete(q)
+		if err != nil {
+			return err
 		}
-		line := m.Workload.Requests[q.ID-1]
-		q.Client, q.By, q.Tracer, q.Due = line.Client, line.By, line.Tracer, record.MS(line.AtMS)
-		if line.By != workload.ByUnknown {
-			q.Block = line.Resolve(m.Workload.Blocks)
-		}
+		q.Client, q.Due = line.Client, record.MS(line.AtMS)
+		q.Sent = q.Due + q.Spent.Lag
 		e := record.Entry{At: q.Due, Request: q}
 		for _, spent := range spentTimes(&q.Spent) {
 			e.At += *spent
 		}
-		q.Sent = q.Due + q.Spent.Lag
-		m.requests[q.Block] = append(m.requests[q.Block], e)
+		m.writeRequest(e)
 	}
 	for _, e := range r.Entries {
 		switch {
 		case e.Request != nil:
-			m.requests[e.Request.Block] = append(m.requests[e.Request.Block], e)
+			if _, err := m.complete(e.Request); err != nil {
+				return err
+			}
+			m.writeRequest(e)
 		case e.Suspect != nil:
-			m.suspects[e.Suspect.Block] = append(m.suspects[e.Suspect.Block], e)
+			if s := e.Suspect; m.Reference.Wrong(s) {
+				m.out.Copy(record.Entry{At: e.At, Invalid: &record.Invalid{Contact: s.Contact, Item: s.Key().String(), Detected: s.Detected}})
+			}
 		case e.Holdings != nil:
 			if err := m.copies.add(e.Holdings); err != nil {
 				return err
@@ -169,4 +175,34 @@ func (m *merger) take(r *Record) error {
 		}
 	}
 	return nil
+}
+
+// lineOf returns the index of the workload's line that a request was, or that a probe repeated.
+func (m *merger) lineOf(q *record.Request) int {
+	if q.Probe {
+		return q.ID - 1 - len(m.Workload.Requests)
+	}
+	return q.ID - 1
+}
+
+// complete fills in what a request asked for, and returns its line.
+func (m *merger) complete(q *record.Request) (workload.Request, error) {
+	i := m.lineOf(q)
+	if i < 0 || i >= len(m.Workload.Requests) {
+		return workload.Request{}, fmt.Errorf("it has request %d", q.ID)
+	}
+	line, want := m.Workload.Requests[i], m.Reference.Answers[i]
+	if q.By, q.Index, q.Tracer = want.By, want.Index, line.Tracer; line.By != workload.ByUnknown {
+		q.Block = line.Resolve(m.Workload.Blocks)
+	}
+	return line, nil
+}
+
+// writeRequest writes a complete request, and what its answer should have been.
+func (m *merger) writeRequest(e record.Entry) {
+	q := e.Request
+	q.Stored = q.Block <= m.Workload.Blocks && m.storedAt[q.Block] <= q.Due
+	if m.out.Copy(e); q.Digest != "" {
+		m.out.Copy(record.Entry{At: e.At, Check: &record.Check{ID: q.ID, Digest: m.Reference.Answers[m.lineOf(q)].Digest}})
+	}
 }

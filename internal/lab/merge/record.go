@@ -9,20 +9,23 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
 // A Record is what one machine has recorded so far, in few bytes. Its two most
 // numerous kinds of entry are kept as tables, without what the plan says already.
 type Record struct {
-	Version  int            `json:"version"`
-	Machine  record.Machine `json:"machine"`
-	Lives    int            `json:"lives"`
-	Receipts int            `json:"receipts"`
+	Version int `json:"version"`
+	// Machine's clock is that of every entry. If Started, it reads zero when the traffic begins.
+	Machine record.Machine `json:"machine"`
+	Started bool           `json:"started"`
+	Lives   int            `json:"lives"`
+	// Receipts counts the bridge's, and Signed the items in them.
+	Receipts int `json:"receipts"`
+	Signed   int `json:"signed"`
 	// Entries has the entries that are in neither table, in order.
 	Entries []record.Entry `json:"entries"`
 	// Answers has the workload's requests that were answered, and Digests their digests.
@@ -61,52 +64,11 @@ func spentTimes(s *record.Spent) [answerColumns - answerSpent]*record.MS {
 	return [...]*record.MS{&s.Lag, &s.Locator, &s.Holders, &s.FirstByte, &s.Transfer, &s.Verify, &s.Trace}
 }
 
-const lifePattern = "life-*.jsonl"
-
-// NewLife creates the history of a machine's next start. Each start has its
-// own, so that a line torn by a crash ends a file.
-func NewLife(dir string) (*os.File, error) {
-	lives, err := filepath.Glob(filepath.Join(dir, lifePattern))
-	if err != nil {
-		return nil, err
-	}
-	return os.Create(filepath.Join(dir, fmt.Sprintf("life-%04d.jsonl", len(lives))))
-}
-
-// Collect reads a machine's folder, whether the machine runs, has finished or has crashed.
-func Collect(dir string) (*Record, error) {
-	lives, err := filepath.Glob(filepath.Join(dir, lifePattern))
-	if err != nil {
-		return nil, err
-	}
-	r := &Record{Version: record.Version}
-	for _, path := range lives {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		for e, err := range record.Read(file) {
-			if err == nil { // else the last line is torn, or being written
-				r.add(e)
-			}
-		}
-		if err := file.Close(); err != nil {
-			return nil, err
-		}
-	}
-	for _, column := range [][]int64{r.Answers[answerID], r.Stored[storedBlock], r.Stored[storedSecond]} {
-		for i := len(column) - 1; i > 0; i-- {
-			column[i] -= column[i-1]
-		}
-	}
-	return r, nil
-}
-
 func (r *Record) add(e record.Entry) {
 	switch {
 	case e.Run != nil:
 	case e.Receipt != nil:
-		r.Receipts++
+		r.Receipts, r.Signed = r.Receipts+1, r.Signed+e.Receipt.Items
 	case e.Stored != nil:
 		addRow(r.Stored[:], int64(e.Stored.Block), int64(math.Ceil(float64(e.At)/1000)), int64(e.Stored.Hosts))
 	case e.Request != nil && e.Request.Digest != "" && !e.Request.Probe:
@@ -119,9 +81,6 @@ func (r *Record) add(e record.Entry) {
 		digest, _ := hex.DecodeString(q.Digest) // a damaged one is a wrong answer
 		r.Digests = append(r.Digests, append(digest, make([]byte, digestBytes)...)[:digestBytes]...)
 	default:
-		if e.Machine != nil {
-			r.Machine, r.Lives = *e.Machine, r.Lives+1
-		}
 		e.At = record.MS(math.Round(float64(e.At)))
 		r.Entries = append(r.Entries, e)
 	}
@@ -152,21 +111,28 @@ func (r *Record) FirstUnstored(from uint64) uint64 {
 	return from
 }
 
-// Summary says in a line how the machine stands.
+// Summary says how the machine stands, in about twenty characters.
 func (r *Record) Summary() string {
-	state, pulse, refused := record.Milestone("started"), record.Pulse{}, 0
+	state, pulse, refused := record.Joining, record.Pulse{}, 0
 	for _, e := range r.Entries {
 		switch {
-		case e.Milestone != nil:
+		case e.Milestone != nil && (state != record.Running || *e.Milestone == record.Swept):
 			state = *e.Milestone
 		case e.Pulse != nil:
 			pulse = *e.Pulse
-		case e.Request != nil && e.Request.Digest == "":
+		case e.Request != nil && e.Request.Digest == "" && e.Request.By != workload.ByUnknown:
 			refused++
 		}
 	}
-	return fmt.Sprintf("%s: %d stored, %d items held, %d answered, %d refused",
-		state, len(r.Stored[storedBlock]), pulse.Items, len(r.Answers[answerID]), refused)
+	switch state {
+	case record.Joining, record.Joined:
+		return fmt.Sprintf("%s %d", state, pulse.Known/int64(max(pulse.Serving, 1)))
+	case record.Publishing:
+		return fmt.Sprintf("load %dk %d %dk", r.Signed/1000, len(r.Stored[storedBlock]), pulse.Items/1000)
+	case record.Published:
+		return fmt.Sprintf("done %dk", pulse.Items/1000)
+	}
+	return fmt.Sprintf("%s %d/%d %dk", state, len(r.Answers[answerID]), refused, pulse.Items/1000)
 }
 
 // answers yields the table of answers, with all but the plan's fields filled in.

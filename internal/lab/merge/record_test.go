@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
@@ -37,6 +38,26 @@ func TestCollectSurvivesTornHistories(t *testing.T) {
 		if *got != want {
 			t.Errorf("the answer is %+v, want %+v", *got, want)
 		}
+	}
+}
+
+func TestTheStartIsSetOnceAndTimesCountFromIt(t *testing.T) {
+	dir, zero := t.TempDir(), time.UnixMilli(1e12)
+	file, err := NewLife(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := record.NewWriterAt(file, record.Run{}, zero)
+	w.Copy(record.Entry{Machine: &record.Machine{Of: 1, Zero: zero.UnixMilli()}})
+	w.Copy(record.Entry{At: 62_000, Request: &record.Request{Due: 61_000}})
+	if err := errors.Join(w.Flush(), file.Close(), SetStart(dir, zero.Add(time.Minute)), SetStart(dir, zero.Add(time.Minute))); err != nil {
+		t.Fatal(err)
+	}
+	if SetStart(dir, zero) == nil {
+		t.Error("the start was moved")
+	}
+	if r, err := Collect(dir); err != nil || r.Entries[1].At != 2000 || r.Entries[1].Request.Due != 1000 {
+		t.Errorf("collected %+v, %v", r, err)
 	}
 }
 
@@ -72,9 +93,12 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		in := Input{Workload: &workload.Workload{Scenario: workload.Scenario{Blocks: 9, Peers: 1}}, Records: []*Record{r}}
-		m := newMerger(in, &file, nil)
+		in := Input{
+			Workload:  &workload.Workload{Scenario: workload.Scenario{Blocks: 9, Peers: 1}, Requests: make([]workload.Request, 2)},
+			Reference: &reference.Reference{Answers: make([]reference.Answer, 2)}, Records: []*Record{r},
+		}
+		m := newMerger(in, &file)
 		repairs(in, measure(in))
-		_ = m.take(r) // it may refuse, and must not panic
+		_ = errors.Join(m.takeStored(r), m.take(r)) // they may refuse, and must not panic
 	})
 }

@@ -4,14 +4,14 @@ import "github.com/larchain/tracewell/internal/item"
 
 // The entries in this file come from one of several machines that share a run.
 // It has no archive of the whole chain, so it notes what it sees, to be judged
-// when the records are merged. Its clock reads zero when the traffic starts.
+// when the records are merged.
 
 // Machine is recorded each time that a machine starts.
 type Machine struct {
 	Index int `json:"index"`
 	Of    int `json:"of"`
-	// Start is that of the traffic, in milliseconds since 1970. It tells runs apart.
-	Start int64 `json:"start"`
+	// Zero is when this history's clock read zero, in milliseconds since 1970.
+	Zero int64 `json:"zero"`
 }
 
 // A Milestone is a point in a machine's part of a run.
@@ -19,10 +19,11 @@ type Milestone string
 
 // The milestones, in order.
 const (
-	Prepared   Milestone = "prepared"   // it has its range of blocks, and starts its peers
-	Joined     Milestone = "joined"     // its peers know nearly all the others
+	Joining    Milestone = "joining"    // its peers have started
+	Joined     Milestone = "joined"     // they know nearly all the others
 	Publishing Milestone = "publishing" // its bridge has started
 	Published  Milestone = "published"  // its bridge has ended, with every block settled
+	Running    Milestone = "running"    // its traffic has begun
 	Swept      Milestone = "swept"      // it has read all of its disks
 )
 
@@ -53,7 +54,7 @@ type Suspect struct {
 	Hash  []byte `json:"hash,omitempty"`
 	From  int    `json:"from"`
 	To    int    `json:"to"` // after the last
-	// Digest covers the parts, and the history proof that came with part 0.
+	// Digest is the sum of those of the parts, which cover the history proof that came with part 0.
 	Digest uint64 `json:"digest"`
 	// Broken says that the last part did not decode, or was cut off cleanly.
 	Broken   bool `json:"broken,omitempty"`

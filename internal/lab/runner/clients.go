@@ -227,13 +227,15 @@ func (cs *clients) check(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, answers := range cs.answered {
-		group.Go(func() error { return Check(ctx, cs.run.archive, answers, cs.run.history) })
+		group.Go(func() error {
+			return Check(ctx, cs.run.archive, answers, func(c record.Check) { cs.run.history.Add(record.Entry{Check: &c}) })
+		})
 	}
 	return group.Wait()
 }
 
 // Check records an archive's answers to some requests for one block.
-func Check(ctx context.Context, archive query.Backend, answers []Answer, out *record.Writer) error {
+func Check(ctx context.Context, archive query.Backend, answers []Answer, found func(record.Check)) error {
 	archive = &replayOnce{Backend: archive}
 	digests := map[Answer]string{}
 	for _, a := range answers {
@@ -249,7 +251,7 @@ func Check(ctx context.Context, archive query.Backend, answers []Answer, out *re
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		out.Add(record.Entry{Check: &record.Check{ID: a.ID, Digest: want}})
+		found(record.Check{ID: a.ID, Digest: want})
 	}
 	return nil
 }

@@ -2,10 +2,11 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -33,8 +34,8 @@ type Share struct {
 	Spread  *plan.Spread
 	Machine int
 	Index   *archive.Index
-	// Start is when the traffic begins. The load has until then.
-	Start time.Time
+	// Start returns when the traffic begins, or the zero time while that is not decided.
+	Start func() (time.Time, error)
 	// From is the first block of its range that no earlier life counted as
 	// stored. Those before it are not offered again, so a loss of them would show.
 	From uint64
@@ -44,7 +45,7 @@ type share struct {
 	*run
 	Share
 	txs     txHashes
-	sampled []uint64 // blocks that its probe traces at the sweep
+	sampled []int // the requests, by index, that its probe repeats at the sweep
 }
 
 // txHashes has the hashes of the transactions in some blocks.
@@ -60,7 +61,11 @@ func (t txHashes) TxHashes(block uint64) ([][32]byte, error) {
 // RunShare runs one machine's part. A machine that starts late, or again after
 // a crash, takes up the plan at the present moment.
 func RunShare(ctx context.Context, part Share, place world.World, out *record.Writer, log *slog.Logger) error {
-	r := &run{world: place, history: out, log: log, start: part.Start, truth: catalog.New()}
+	start, err := part.Start()
+	if err != nil {
+		return err
+	}
+	r := &run{world: place, history: out, log: log, start: start, truth: catalog.New()}
 	s := &share{run: r, Share: part, txs: txHashes{}}
 	r.plan, r.hashes = s.ownPlan(), s.txs
 	r.makeRoots(part.Index.Root)
@@ -72,34 +77,67 @@ func RunShare(ctx context.Context, part Share, place world.World, out *record.Wr
 	r.clients = newClients(r)
 	r.watching, r.unwatch = context.WithCancel(ctx)
 	defer r.stopWatching()
+	defer r.feed.stop()
 
-	if err := s.prepare(ctx); err != nil {
-		return err
-	}
+	// Every machine's peers start at once, however long its range takes to
+	// build. A peer that a bridge did not know of would be left to repair.
 	if err := r.fleet.Start(s.catchUp(), r.root().Marshal()); err != nil {
 		return err
 	}
+	s.reach(record.Joining)
 	r.watchers.Go(s.watchPulse)
-	if time.Now().Before(s.start) {
-		if err := r.awaitJoins(ctx); err != nil {
-			return err
-		}
-		s.reach(record.Joined)
-	}
 	group, running := errgroup.WithContext(ctx)
-	loading, endLoad := context.WithDeadline(running, s.sweepTime())
-	defer endLoad()
-	group.Go(func() error {
-		if err := s.publish(loading); !errors.Is(err, context.DeadlineExceeded) {
+	group.Go(func() error { return s.prepare(running) })
+	group.Go(func() error { return s.join(running) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if r.feed.source != nil {
+		s.reach(record.Publishing)
+		if err := r.feed.start(); err != nil {
 			return err
 		}
-		return nil
+	}
+	group, running = errgroup.WithContext(ctx)
+	sweeping := make(chan struct{})
+	group.Go(func() error { return s.awaitBridge(running, sweeping) })
+	group.Go(func() error {
+		defer close(sweeping)
+		return s.traffic(running)
 	})
-	group.Go(func() error { return s.traffic(running) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return s.sweep(ctx)
+}
+
+// elapsed returns how long ago the traffic began. Before that it is negative.
+func (s *share) elapsed() time.Duration {
+	if s.start.IsZero() {
+		return math.MinInt64
+	}
+	return time.Since(s.start)
+}
+
+// join waits until the machine's peers know all the others, or nearly all and
+// have stopped learning of more: a machine may never start.
+func (s *share) join(ctx context.Context) error {
+	const nearlyAll, all, lull, patience = 0.95, 0.9995, 15 * time.Second, 5 * time.Minute
+	var best float64
+	for began, grew := time.Now(), time.Now(); s.elapsed() < 0 && time.Since(began) < patience; {
+		known := float64(s.fleet.Measure().Known) / float64(len(s.fleet.Serving())*(s.plan.Peers-1))
+		if known > best+(1-all) {
+			best, grew = known, time.Now()
+		}
+		if !(known < all) || known >= nearlyAll && time.Since(grew) >= lull {
+			s.reach(record.Joined)
+			break
+		}
+		if err := beat.Sleep(ctx, poll); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *share) isHome(peer int) bool { return s.Spread.Homes[s.Plan.Cast[peer].Host] == s.Machine }
@@ -125,7 +163,7 @@ func (s *share) catchUp() []int {
 	for _, peer := range s.fleet.All() {
 		up[peer] = peer < s.plan.Peers
 	}
-	for ; len(s.plan.Steps) > 0 && s.plan.Steps[0].At < time.Since(s.start); s.plan.Steps = s.plan.Steps[1:] {
+	for ; len(s.plan.Steps) > 0 && s.plan.Steps[0].At < s.elapsed(); s.plan.Steps = s.plan.Steps[1:] {
 		switch step := s.plan.Steps[0]; step.Do {
 		case workload.Kill, workload.PowerLoss, plan.Leave, workload.Join, plan.Restart:
 			for _, peer := range step.Peers {
@@ -135,7 +173,7 @@ func (s *share) catchUp() []int {
 			_ = s.take(0, step) // these cannot fail
 		}
 	}
-	if time.Now().After(s.start) {
+	if s.elapsed() > 0 {
 		s.setWeather()
 	}
 	maps.DeleteFunc(up, func(_ int, running bool) bool { return !running })
@@ -147,42 +185,38 @@ func (s *share) reach(m record.Milestone) {
 	s.history.Add(record.Entry{Milestone: &m})
 }
 
-// prepare does the long computing before the peers start. Beside twenty busy
-// ones, this process would get a twentieth of the processor.
+// prepare does the long computing before the load.
 func (s *share) prepare(ctx context.Context) (err error) {
 	if err := s.learnHashes(ctx); err != nil {
 		return fmt.Errorf("finding the hashes to ask for: %w", err)
 	}
 	f := s.feed
 	f.addr, f.from = plan.RangeBridgeAddr(s.Machine), s.From
-	if _, f.to = s.Spread.Range(s.Machine); f.from <= f.to && time.Now().Before(s.sweepTime()) {
-		f.source, err = s.Index.Open(ctx, f.from, f.to)
+	if _, f.to = s.Spread.Range(s.Machine); f.from <= f.to && s.elapsed() < SweepAt(s.Plan.Workload) {
+		f.source, err = s.Index.Extract(ctx, f.from, f.to)
+		debug.FreeOSMemory() // the peers have better use for it
 	}
-	s.reach(record.Prepared)
 	return err
 }
 
-// publish runs a bridge for the machine's range, until every block is settled.
-func (s *share) publish(ctx context.Context) (err error) {
+// awaitBridge returns once the bridge has settled every block, or the sweep begins.
+func (s *share) awaitBridge(ctx context.Context, sweeping <-chan struct{}) (err error) {
 	f := s.feed
 	if f.source == nil {
 		return nil
-	}
-	s.reach(record.Publishing)
-	if err := f.start(); err != nil {
-		return err
 	}
 	select {
 	case <-f.ended:
 		if err = f.failure(); err == nil {
 			s.reach(record.Published)
 		}
+	case <-sweeping:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
 	f.stop()
 	f.source, f.disk = nil, nil
-	debug.FreeOSMemory() // the peers have better use for it
+	debug.FreeOSMemory()
 	return err
 }
 
@@ -196,18 +230,18 @@ func (s *share) sends(since time.Duration) func(workload.Request) bool {
 // learnHashes draws from the ledger's model the transactions of each block that
 // the machine will ask for. That takes no execution.
 func (s *share) learnHashes(ctx context.Context) error {
-	const sweepTraces = 2
-	from, to := s.Spread.Range(s.Machine)
-	random := s.plan.Random("sweep", s.Machine)
-	for range sweepTraces {
-		s.sampled = append(s.sampled, from+random.Uint64N(to-from+1))
-	}
-	blocks, sends := slices.Clone(s.sampled), s.sends(time.Since(s.start))
-	for _, line := range s.plan.Requests {
-		if block := s.feed.resolve(line.Block); sends(line) && block <= s.plan.Blocks {
-			blocks = append(blocks, block)
+	const sweepTraces = 4
+	var (
+		blocks []uint64
+		sends  = s.sends(0)
+	)
+	for i, line := range s.plan.Requests {
+		if block := s.feed.resolve(line.Block); sends(line) && line.By != workload.ByUnknown && block <= s.plan.Blocks {
+			blocks, s.sampled = append(blocks, block), append(s.sampled, i)
 		}
 	}
+	s.plan.Random("sweep", s.Machine).Shuffle(len(s.sampled), reflect.Swapper(s.sampled))
+	s.sampled = s.sampled[:min(len(s.sampled), sweepTraces)]
 	slices.Sort(blocks)
 	model, err := ledger.New(s.Index.Config())
 	if err != nil {
@@ -224,22 +258,35 @@ func (s *share) learnHashes(ctx context.Context) error {
 	return nil
 }
 
-func (s *share) traffic(ctx context.Context) error {
-	s.clients.sends = s.sends(time.Since(s.start))
+// traffic waits to be told when to begin, and returns when the sweep is due.
+func (s *share) traffic(ctx context.Context) (err error) {
+	for s.start.IsZero() {
+		if err := beat.Sleep(ctx, poll); err != nil {
+			return err
+		}
+		if s.start, err = s.Start(); err != nil {
+			return err
+		}
+	}
+	s.clients.sends = s.sends(s.elapsed())
 	const lead = 2 * time.Second
-	if err := beat.Sleep(ctx, time.Until(s.start)-lead); err != nil {
+	if err := beat.Sleep(ctx, -s.elapsed()-lead); err != nil {
 		return err
 	}
 	if err := s.prepareTraffic(); err != nil {
 		return err
 	}
+	s.reach(record.Running)
 	s.watchers.Go(s.watchSample)
-	return s.driveTraffic(ctx)
+	if err := s.driveTraffic(ctx); err != nil {
+		return err
+	}
+	return beat.Sleep(ctx, SweepAt(s.Plan.Workload)-s.elapsed())
 }
 
-// sweepTime is when every machine begins its sweep.
-func (s *share) sweepTime() time.Time {
-	return s.start.Add(s.Plan.End() + s.plan.Deadline.Duration() + s.plan.Settle.Duration())
+// SweepAt returns how long after the start of the traffic every machine begins its sweep.
+func SweepAt(w *workload.Workload) time.Duration {
+	return w.End() + w.Deadline.Duration() + w.Settle.Duration()
 }
 
 // A rootMaker returns the root file of a chain for a network.

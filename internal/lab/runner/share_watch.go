@@ -16,7 +16,6 @@ import (
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/recent"
 )
@@ -64,12 +63,10 @@ func (s *share) watchSample() {
 // sweep has a new client trace some blocks, stops the peers once every other
 // machine's client has had its time, and then reads their disks.
 func (s *share) sweep(ctx context.Context) error {
-	if err := beat.Sleep(ctx, time.Until(s.sweepTime())); err != nil {
-		return err
-	}
 	s.enter(record.Sweep)
-	over := s.sweepTime().Add(s.plan.Deadline.Duration())
-	if time.Since(s.sweepTime()) < poll {
+	due := s.start.Add(SweepAt(s.Plan.Workload))
+	over := due.Add(s.plan.Deadline.Duration())
+	if time.Since(due) < poll {
 		if err := s.probe(ctx); err != nil {
 			return err
 		}
@@ -95,20 +92,17 @@ func (s *share) sweep(ctx context.Context) error {
 	return nil
 }
 
+// probe repeats some requests. Each has the ID of the original, plus the number of requests.
 func (s *share) probe(ctx context.Context) error {
 	c, err := s.newClient(plan.ProbeAddr(s.Machine))
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
-	id := len(s.plan.Requests) + 2*len(s.sampled)*s.Machine
-	for _, block := range s.sampled {
-		for _, tx := range []*float64{new(0.0), nil} {
-			id++
-			req := &record.Request{ID: id, Probe: true, Due: s.history.Time(time.Now())}
-			target := s.clients.aim(workload.Request{Block: int64(block), Tx: tx, By: workload.ByHash, Tracer: workload.CallTracer}, req)
-			group.Go(func() error { return s.clients.trace(ctx, c, target, req) })
-		}
+	for _, i := range s.sampled {
+		req := &record.Request{ID: len(s.plan.Requests) + i + 1, Probe: true, Due: s.history.Time(time.Now())}
+		target := s.clients.aim(s.plan.Requests[i], req)
+		group.Go(func() error { return s.clients.trace(ctx, c, target, req) })
 	}
 	return errors.Join(group.Wait(), c.Close())
 }

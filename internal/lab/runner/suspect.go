@@ -30,5 +30,5 @@ func (c *client) suspect(ctx context.Context, got fetch.Consumption) {
 	if got.Key.Kind == item.Locator {
 		s.Hash = got.Key.Name[:]
 	}
-	s.To, s.Digest, s.Broken = got.Index+1, catalog.Fold(s.Digest, got.Proof, got.Part), s.Broken || got.Broken
+	s.To, s.Digest, s.Broken = got.Index+1, s.Digest+catalog.Sum(got.Index, got.Proof, got.Part), s.Broken || got.Broken
 }
