@@ -148,7 +148,8 @@ func (b *Bridge) Run(ctx context.Context) error {
 			tip = max(done.Final+1, final+1-min(final, tipDepth), b.cfg.From)
 		}
 		start(b.followSource)
-		b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)
+		b.survey(ctx)
+		b.survey(ctx) // the first had nothing to check its sources against
 		start(b.followPeers)
 		start(func(ctx context.Context) error { return b.followTip(ctx, tip, done.Settled) })
 		if b.cfg.To == 0 { // the many bridges of a backfill would each audit every peer
@@ -207,20 +208,5 @@ func (b *Bridge) followSource(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-	}
-}
-
-// followPeers keeps the table fresh, at a pace that keeps the traffic for it
-// under 10 KB/s.
-func (b *Bridge) followPeers(ctx context.Context) error {
-	for {
-		pause := 5*time.Second + time.Duration(b.table.Len())*2*time.Millisecond
-		if b.table.Len() < item.Copies {
-			pause = time.Second
-		}
-		if err := beat.Sleep(ctx, pause); err != nil {
-			return err
-		}
-		b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)
 	}
 }
