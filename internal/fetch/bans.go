@@ -19,7 +19,7 @@ const (
 	maxBans = 8192
 	// A liar's identity is banned for good. Its address is shunned only for a
 	// time: it may pass to an honest peer, and a lie proves a key, not an address.
-	shunAddress = 24 * time.Hour
+	leastShun, mostShun = 10 * time.Minute, 24 * time.Hour
 )
 
 // A Scope says how far the proof of a lie reaches.
@@ -39,14 +39,28 @@ type ban struct {
 	scope Scope
 }
 
+// A spree is the time from the first lie that came from an address to the last.
+type spree struct{ first, last time.Time }
+
+// shuns holds for as long again as the spree lasted. So new keys buy a liar ever
+// fewer lies, and one who forges an honest peer's address keeps others from that
+// peer's key for little longer than they stay on the path.
+func (s spree) shuns(id transport.ID) bool {
+	term := min(max(s.last.Sub(s.first), leastShun), mostShun)
+	if id == 0 {
+		term = mostShun // a call that names no key may reach the liar's own
+	}
+	return time.Since(s.last) < term
+}
+
 type bans struct {
 	mu    sync.Mutex
 	ids   *recent.Map[transport.ID, ban]
-	addrs *recent.Map[netip.AddrPort, time.Time]
+	addrs *recent.Map[netip.AddrPort, spree]
 }
 
 func newBans() *bans {
-	return &bans{ids: recent.New[transport.ID, ban](maxBans), addrs: recent.New[netip.AddrPort, time.Time](maxBans)}
+	return &bans{ids: recent.New[transport.ID, ban](maxBans), addrs: recent.New[netip.AddrPort, spree](maxBans)}
 }
 
 // add and has need b.mu.
@@ -55,13 +69,20 @@ func (b *bans) add(id transport.ID, entry ban) {
 		entry.scope = min(entry.scope, old.scope)
 	}
 	b.ids.Put(id, entry)
-	b.addrs.Put(entry.addr, entry.at)
+	lies, known := b.addrs.Get(entry.addr)
+	if !known || entry.at.Before(lies.first) {
+		lies.first = entry.at
+	}
+	if entry.at.After(lies.last) {
+		lies.last = entry.at
+	}
+	b.addrs.Put(entry.addr, lies)
 }
 
 func (b *bans) has(c transport.Contact) bool {
 	_, banned := b.ids.Get(c.ID)
-	at, shunned := b.addrs.Get(c.Addr)
-	return banned || shunned && time.Since(at) < shunAddress
+	lies, known := b.addrs.Get(c.Addr)
+	return banned || known && lies.shuns(c.ID)
 }
 
 // IsLie reports whether an error from checking an authenticated reply shows that its sender lied.
