@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/larchain/tracewell/experiments/transport/overquic"
 	"github.com/larchain/tracewell/internal/item"
@@ -54,7 +55,11 @@ func holder(host int) transport.Config {
 			if q.Probe {
 				return transport.Response{Body: zeros[:offerSize], Class: transport.Client}
 			}
-			return transport.Response{Body: zeros[:min(q.Key.Block(), transport.MaxReply)], Class: transport.Client}
+			resp := transport.Response{Body: slices.Clip(zeros[:min(q.Key.Block(), transport.MaxReply)]), Class: transport.Client}
+			if len(resp.Body) == batchSize {
+				resp.Class = transport.Background
+			}
+			return resp
 		}),
 	}
 }

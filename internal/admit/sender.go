@@ -105,7 +105,7 @@ func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Conta
 	defer s.count(o.id, preface, batch, -1)
 
 	stop := s.timeReaction(offerTo{o.id, to.Addr})
-	reply, err := c.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer})
+	reply, err := c.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer, Slow: true})
 	reaction := stop()
 	if err != nil {
 		return Result{}, err

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -34,6 +33,9 @@ type Ask struct {
 	// Limit is the longest reply that the caller will take, to the next whole
 	// piece. Zero means MaxReply.
 	Limit int
+	// Slow says that the peer has work to do first. The ask is then repeated
+	// seldom, and the wait is not taken for a round trip or a queue.
+	Slow bool
 }
 
 // A Reply is a whole answer, and who gave it.
@@ -49,23 +51,26 @@ func (e *Endpoint) Do(ctx context.Context, to Contact, ask Ask) (Reply, error) {
 	return e.Open(ctx, to, ask).Finish()
 }
 
+// trustedLength is the most memory that is set aside on a peer's word.
+const trustedLength = maxFirstWindow * dataPayload
+
 // Finish waits for the whole reply of a stream that has not been read, and closes it.
 func (s *Stream) Finish() (Reply, error) {
 	defer s.Close()
-	var parts [][]byte
-	for {
-		part, last, err := s.next()
-		if err != nil {
-			return Reply{}, err
-		}
-		if parts = append(parts, part); last {
-			from, key := s.Peer()
-			if len(parts) > 1 {
-				part = bytes.Join(parts, nil)
-			}
-			return Reply{from, key, part}, nil
-		}
+	body, last, err := s.next()
+	if err == nil && !last {
+		body = append(make([]byte, 0, min(s.Progress().Total, trustedLength)), body...)
 	}
+	for err == nil && !last {
+		var piece []byte
+		piece, last, err = s.next()
+		body = append(body, piece...)
+	}
+	if err != nil {
+		return Reply{}, err
+	}
+	from, key := s.Peer()
+	return Reply{from, key, body}, nil
 }
 
 // Open sends a request and returns at once. The caller must close the stream.
@@ -74,6 +79,7 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 		e: e, ctx: ctx, to: to, ask: ask,
 		id:     callID(random64()),
 		digest: sha256.Sum256(ask.Body),
+		latest: noPiece,
 		ready:  make(chan struct{}, 1),
 	}
 	s.ask.Limit = cmp.Or(ask.Limit, MaxReply)

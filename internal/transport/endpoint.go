@@ -15,7 +15,6 @@ package transport
 
 import (
 	"context"
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
@@ -57,8 +56,7 @@ type Stats struct {
 type Endpoint struct {
 	conn     Conn
 	public   PublicKey
-	exchange *ecdh.PrivateKey
-	caller   [32]byte      // the public half of exchange
+	exchange *exchange
 	upload   *rate.Limiter // nil without a cap
 	download *downloadCap  // likewise
 	server   *server       // nil without a handler
@@ -76,6 +74,9 @@ type Endpoint struct {
 	firstWindow int
 }
 
+// An endpoint remembers at least so many others: more if it also answers calls.
+const clientSessions, peerSessions = 256, 1024
+
 // A session is what a caller remembers of a peer that has answered.
 type session struct {
 	key    PublicKey
@@ -90,17 +91,20 @@ func New(conn Conn, cfg Config) *Endpoint {
 	if cfg.Key == nil {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails
 	}
+	sessions, secrets := clientSessions, 1 // a caller's sessions hold all that it needs
+	if cfg.Handler != nil {
+		sessions, secrets = peerSessions, peerSessions
+	}
 	e := &Endpoint{
 		conn:        conn,
 		public:      PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
-		exchange:    exchangeKey(cfg.Key),
+		exchange:    newExchange(cfg.Key, secrets),
 		upload:      newLimiter(cfg.UploadLimit),
 		download:    newDownloadCap(cfg.DownloadLimit),
 		streams:     map[callID]*Stream{},
-		sessions:    recent.New[netip.AddrPort, session](256),
+		sessions:    recent.New[netip.AddrPort, session](sessions),
 		firstWindow: maxFirstWindow,
 	}
-	e.caller = [32]byte(e.exchange.PublicKey().Bytes())
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	if cfg.Handler != nil {
 		e.server = newServer(e, cfg)

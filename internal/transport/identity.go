@@ -10,9 +10,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
+	"sync"
 
 	"filippo.io/edwards25519"
+
+	"github.com/larchain/tracewell/internal/recent"
 )
 
 // A PublicKey is the Ed25519 key by which a peer proves who it is.
@@ -51,38 +55,56 @@ func (c Contact) String() string { return c.ID.String() + "@" + c.Addr.String() 
 // A secret is known only to one caller and one peer.
 type secret [32]byte
 
-// exchangeKey returns the X25519 key that corresponds to an Ed25519 key.
-func exchangeKey(key ed25519.PrivateKey) *ecdh.PrivateKey {
+// An exchange agrees on secrets under the X25519 form of an Ed25519 key.
+type exchange struct {
+	private *ecdh.PrivateKey
+	public  [32]byte
+
+	mu sync.Mutex
+	// shared is by the other side's key, and serves calls in both directions.
+	shared *recent.Map[[32]byte, [32]byte]
+}
+
+func newExchange(key ed25519.PrivateKey, remembered int) *exchange {
 	scalar := sha512.Sum512(key.Seed())
 	k, err := ecdh.X25519().NewPrivateKey(scalar[:32])
 	if err != nil {
 		panic(err) // every 32-byte string is a key
 	}
-	return k
+	return &exchange{private: k, public: [32]byte(k.PublicKey().Bytes()), shared: recent.New[[32]byte, [32]byte](remembered)}
 }
 
 // montgomery returns the X25519 form of the key.
-func (k PublicKey) montgomery() ([]byte, error) {
+func (k PublicKey) montgomery() ([32]byte, error) {
 	p, err := new(edwards25519.Point).SetBytes(k[:])
 	if err != nil {
-		return nil, err
+		return [32]byte{}, err
 	}
-	return p.BytesMontgomery(), nil
+	return [32]byte(p.BytesMontgomery()), nil
 }
 
-// agree derives the secret between own and remote, of which one is the X25519
+// agree derives the secret between x and remote, of which one is the X25519
 // form of peer. The peer's Ed25519 key is hashed in, because two Ed25519 keys
 // have each X25519 form.
-func agree(own *ecdh.PrivateKey, remote []byte, peer PublicKey) (secret, error) {
-	pub, err := ecdh.X25519().NewPublicKey(remote)
-	if err != nil {
-		return secret{}, err
+func (x *exchange) agree(remote [32]byte, peer PublicKey) (secret, error) {
+	x.mu.Lock()
+	shared, known := x.shared.Get(remote)
+	x.mu.Unlock()
+	if !known {
+		pub, err := ecdh.X25519().NewPublicKey(remote[:])
+		if err != nil {
+			return secret{}, err
+		}
+		product, err := x.private.ECDH(pub)
+		if err != nil {
+			return secret{}, err
+		}
+		shared = [32]byte(product)
+		x.mu.Lock()
+		x.shared.Put(remote, shared)
+		x.mu.Unlock()
 	}
-	shared, err := own.ECDH(pub)
-	if err != nil {
-		return secret{}, err
-	}
-	return sha256.Sum256(append(append([]byte("tracewell transport 1"), shared...), peer[:]...)), nil
+	return sha256.Sum256(slices.Concat([]byte("tracewell transport 1"), shared[:], peer[:])), nil
 }
 
 // replyCipher returns the cipher for one reply. It depends on the request, so

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/cipher"
 	"encoding/binary"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/codec"
 )
@@ -103,8 +104,15 @@ func decodePiece(packet []byte) (piece, error) {
 // nonce is the twelve bytes of salt, sequence number and total.
 func nonce(header []byte) []byte { return header[headerSize:dataHeader] }
 
+// fullPieces holds the memory of full pieces that have been read.
+var fullPieces = sync.Pool{New: func() any { return new([dataPayload]byte) }}
+
 func (p piece) open(aead cipher.AEAD) ([]byte, error) {
-	return aead.Open(nil, nonce(p.header), p.sealed, p.header)
+	var buf []byte
+	if len(p.sealed) == dataPayload+tagSize {
+		buf = fullPieces.Get().(*[dataPayload]byte)[:0]
+	}
+	return aead.Open(buf, nonce(p.header), p.sealed, p.header)
 }
 
 // A sealer turns the pieces of one reply into packets.
@@ -148,9 +156,24 @@ func askSizeFor(reply int) int {
 	return (reply + pieces(reply, introPayload)*introOverhead + amplification - 1) / amplification
 }
 
+// Feedback is what a pull or a done tells the peer about its link.
+type feedback struct {
+	speed  int // at which pieces have arrived, in bytes a second, or 0
+	latest int // the piece that has just arrived, or noPiece
+}
+
+const noPiece = 1<<16 - 1
+
+func (f feedback) encode(t packetType, call callID) []byte {
+	b := binary.BigEndian.AppendUint32(appendHeader(make([]byte, 0, 32), t, call), uint32(f.speed))
+	return binary.BigEndian.AppendUint16(b, uint16(f.latest))
+}
+
+func decodeFeedback(r *codec.Reader) feedback { return feedback{int(r.Uint32()), int(r.Uint16())} }
+
 // encodePull writes sequence numbers as runs. It returns how many of them fit.
-func encodePull(call callID, speed int, seqs []int) ([]byte, int) {
-	b := binary.BigEndian.AppendUint32(appendHeader(make([]byte, 0, 32), typePull, call), uint32(speed))
+func encodePull(call callID, f feedback, seqs []int) ([]byte, int) {
+	b := f.encode(typePull, call)
 	i := 0
 	for i < len(seqs) && len(b)+4 <= MaxDatagram {
 		n := 1

@@ -24,7 +24,9 @@ func (s *Stream) handle(t packetType, packet []byte) {
 		s.end(ErrReset)
 	default:
 		if p, err := decodePiece(packet); err == nil {
+			s.latest = p.seq
 			s.receive(p, now)
+			s.latest = noPiece
 		}
 	}
 }
@@ -86,7 +88,7 @@ func (s *Stream) authenticate(p piece, sameReply bool) (payload []byte, aead cip
 		}
 		remote, err := p.key.montgomery()
 		if err == nil {
-			known.secret, err = agree(s.e.exchange, remote, p.key)
+			known.secret, err = s.e.exchange.agree(remote, p.key)
 		}
 		if err != nil {
 			return nil, nil, false
@@ -127,11 +129,11 @@ func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
 	}
 	s.e.remember(s.to.Addr, s.session)
 	s.backoff = s.patience()
-	s.timer.Reset(s.backoff / 2)
 	switch {
 	case p.total == 0 && s.retries < maxRetries && s.window == nil:
 		s.retries++
 		s.sendAsk(now)
+		s.timer.Reset(s.backoff)
 		return false
 	case p.total == 0:
 		return false
@@ -143,5 +145,6 @@ func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
 	s.window, s.pieces = newWindow(p.total, s.firstWindow), make([][]byte, p.total)
 	s.flow = Progress{Total: p.total * dataPayload, First: now, Last: now}
 	s.reported = s.flow
+	s.timer.Reset(s.backoff / 2)
 	return true
 }

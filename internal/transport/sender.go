@@ -16,10 +16,14 @@ const (
 	keepReply = 3 * time.Second
 	// backgroundDelay is how long background pieces let others pass.
 	backgroundDelay = time.Second
-	// burst is how far the sender may run ahead of its pace.
-	burst = 2 * time.Millisecond
-	// backgroundBurst is longer, since a small machine spends more on waking for a train than on its pieces.
+	// slack is how far the sender may run ahead of its pace.
+	slack = 2 * time.Millisecond
+	// A burst is the link's time that one train takes. Waking for a train, at
+	// both ends, costs more than its pieces do.
+	burst           = 8 * time.Millisecond
 	backgroundBurst = 20 * time.Millisecond
+	// quietWait is how long a reply may wait its turn before pulls are told "working".
+	quietWait = time.Second
 )
 
 // A transfer is a long reply on its way out.
@@ -33,10 +37,13 @@ type transfer struct {
 	queued  []bool    // by sequence number
 	due     time.Time // ranks transfers: when the queue would be sent if it had the link to itself
 	active  time.Time // when it last sent or was pulled
+	served  time.Time // when it last sent, or else began
 	sent    int       // pieces, repeats too
 	fresh   int       // the first piece after all that have been sent
 	repeats int       // pieces pulled again
 	sample  sample
+	// sentAt has the time of each piece of a background reply that has been sent just once.
+	sentAt []time.Duration // since the sender began; else zero
 	// sentBefore is what all transfers had sent before its first piece.
 	sentBefore int
 }
@@ -45,6 +52,7 @@ type transfer struct {
 type sample struct {
 	start, end time.Time
 	pieces     int
+	heldBack   bool // by courtesy, so that its speed is not the link's
 }
 
 // A sender paces all long replies together. It sends the transfer that is due
@@ -52,20 +60,29 @@ type sample struct {
 type sender struct {
 	e            *Endpoint
 	maxTransfers int
+	began        time.Time
 	wake         chan struct{}
 
 	mu        sync.Mutex
+	timer     *time.Timer // wakes the sender
 	link      uplink
+	courtesy  courtesy
 	sent      int // pieces of all transfers
 	transfers map[transferID]*transfer
+	// free is when the link will have sent all that it was given, and
+	// backgroundFree is when a background reply may next be given to it.
+	free, backgroundFree time.Time
 }
 
 func newSender(e *Endpoint, limit, maxTransfers int) *sender {
 	return &sender{
 		e:            e,
 		maxTransfers: maxTransfers,
+		began:        time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
 		wake:         make(chan struct{}, 1),
+		timer:        time.NewTimer(keepReply),
 		link:         newUplink(limit),
+		courtesy:     newCourtesy(),
 		transfers:    map[transferID]*transfer{},
 	}
 }
@@ -112,7 +129,10 @@ func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Res
 		len(s.transfers) >= s.maxTransfers || forHost > s.maxTransfers/hostShare {
 		return false
 	}
-	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, queued: make([]bool, seal.total)}
+	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, queued: make([]bool, seal.total), served: time.Now()}
+	if t.class == Background {
+		t.sentAt = make([]time.Duration, seal.total)
+	}
 	t.spares = t.class == Client && waiting == 0 // on a full link they would cost more time than they save
 	s.transfers[id] = t
 	s.enqueue(t, 0, min(max(window, 1), maxFirstWindow))
@@ -144,43 +164,54 @@ func (s *sender) askedAgain(id transferID) bool {
 	return t != nil
 }
 
-// pull queues the runs of pieces in r. It reports whether the reply is still here.
-func (s *sender) pull(id transferID, r *codec.Reader) bool {
+// pull queues the runs of pieces in r. It returns the signal that is due to the caller, if any.
+func (s *sender) pull(id transferID, r *codec.Reader) (signal packetType, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.asked(id)
 	if t == nil {
-		return false
+		return typeReset, true
 	}
-	s.report(t, int(r.Uint32()))
-	idle := len(t.queue) == 0
+	now := time.Now()
+	s.report(t, decodeFeedback(r), now)
+	waiting := len(t.queue)
 	for budget := maxWindow; r.Len() >= 4 && budget > 0; {
 		first, count := int(r.Uint16()), min(int(r.Uint16()), budget)
 		s.enqueue(t, first, count)
 		budget -= count
 	}
-	s.schedule(t, idle)
-	return true
+	if t.active = now; len(t.queue) > waiting {
+		s.schedule(t, waiting == 0)
+	}
+	return typeWorking, waiting > 0 && now.Sub(t.served) > quietWait
 }
 
-func (s *sender) done(id transferID, speed int) {
+func (s *sender) done(id transferID, f feedback) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t := s.transfers[id]; t != nil {
 		delete(s.transfers, id)
-		s.report(t, speed)
+		s.report(t, f, time.Now())
+	}
+	if len(s.transfers) == 0 {
+		s.timer.Stop()
 	}
 }
 
-// report passes on a caller's word, if it has been sent enough to know, and
-// had the link to itself: otherwise it saw only its share.
-func (s *sender) report(t *transfer, speed int) {
+// report passes on a caller's word. A speed counts if the caller has been sent
+// enough to know, and had the link to itself: otherwise it saw only its share.
+func (s *sender) report(t *transfer, f feedback, now time.Time) {
+	if f.latest < len(t.sentAt) && t.sentAt[f.latest] != 0 {
+		s.courtesy.roundTrip(t.id.from.Addr(), now.Sub(s.began)-t.sentAt[f.latest], now, &s.link)
+	}
 	m := t.sample
-	if speed <= 0 || m.pieces < speedSample || t.sent < (s.sent-t.sentBefore)*7/8 {
+	if f.speed <= 0 || m.pieces < speedSample || t.sent < (s.sent-t.sentBefore)*7/8 {
 		return
 	}
 	t.sample = sample{}
-	s.link.report(speed, timeFor(m.pieces*dataPayload, speed)*7/8 < m.end.Sub(m.start))
+	if !m.heldBack {
+		s.link.report(f.speed, timeFor(m.pieces*dataPayload, f.speed)*7/8 < m.end.Sub(m.start))
+	}
 }
 
 func (s *sender) enqueue(t *transfer, first, count int) {
@@ -212,50 +243,85 @@ func (s *sender) schedule(t *transfer, wasIdle bool) {
 	beat.Signal(s.wake)
 }
 
-// next takes up to len(seqs) pieces from the transfer that is due first, and
-// drops transfers whose callers have gone. Without a transfer to send, it says
-// whether any is left to watch.
-func (s *sender) next(now time.Time, seqs []int) (first *transfer, taken []int, pace int, watch bool) {
+// next takes a train from the transfer that is due first, and drops transfers
+// whose callers have gone. If nothing may be sent now, it sets the timer.
+func (s *sender) next(seqs []int) (*transfer, []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var first *transfer
+	now, wait := time.Now(), keepReply
 	for id, t := range s.transfers {
+		ahead := s.free.Sub(now)
+		if t.class == Background {
+			ahead = max(ahead, s.backgroundFree.Sub(now))
+		}
 		switch {
-		case len(t.queue) == 0 && now.Sub(t.active) >= keepReply:
-			delete(s.transfers, id)
-		case len(t.queue) > 0 && (first == nil || t.due.Before(first.due)):
+		case len(t.queue) == 0:
+			if now.Sub(t.active) >= keepReply {
+				delete(s.transfers, id)
+			}
+		case ahead > slack:
+			wait = min(wait, ahead-slack/2)
+		case first == nil || t.due.Before(first.due):
 			first = t
 		}
 	}
-	if first == nil {
-		return nil, nil, 0, len(s.transfers) > 0
+	if first != nil {
+		return first, s.take(first, seqs, now)
 	}
-	pace = s.link.pace()
-	span := burst
-	if first.class == Background {
-		span = backgroundBurst
+	if s.timer.Stop(); len(s.transfers) > 0 {
+		s.timer.Reset(wait)
+	}
+	return nil, nil
+}
+
+// take moves a burst of a transfer's queue into seqs, and books the link for it.
+func (s *sender) take(t *transfer, seqs []int, now time.Time) []int {
+	linkPace := s.link.pace()
+	pace, span := linkPace, burst
+	if t.class == Background {
+		pace, span = s.courtesy.limit(pace), backgroundBurst
 	}
 	perBurst := int(int64(pace) * int64(span) / int64(time.Second) / MaxDatagram)
-	taken = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], first.queue)]
-	for _, seq := range taken {
-		if seq < first.seal.total {
-			first.queued[seq] = false
-			first.fresh = max(first.fresh, seq+1)
+	seqs = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], t.queue)]
+	t.queue = t.queue[len(seqs):]
+	for _, seq := range seqs {
+		if seq < len(t.sentAt) {
+			if t.sentAt[seq] = 0; seq >= t.fresh {
+				t.sentAt[seq] = now.Sub(s.began)
+			}
+		}
+		if seq < t.seal.total {
+			t.queued[seq] = false
+			t.fresh = max(t.fresh, seq+1)
 		}
 	}
-	s.link.sending(now, len(taken))
-	first.queue = first.queue[len(taken):]
-	m := &first.sample
+	bytes := len(seqs) * MaxDatagram
+	s.free = later(s.free, now).Add(timeFor(bytes, linkPace))
+	if t.class == Background {
+		s.backgroundFree = later(s.backgroundFree, now).Add(timeFor(bytes, pace))
+		s.courtesy.sent += bytes
+	}
+	s.link.sending(now, len(seqs))
+	m := &t.sample
 	if m.pieces == 0 {
 		m.start = now
 	}
-	if first.sent == 0 {
-		first.sentBefore = s.sent
+	m.pieces, m.end, m.heldBack = m.pieces+len(seqs), s.free.Add(-slack), m.heldBack || pace < linkPace
+	if t.sent == 0 {
+		t.sentBefore = s.sent
 	}
-	first.sent += len(taken)
-	s.sent += len(taken)
-	m.pieces, m.end = m.pieces+len(taken), now
-	first.active = now
-	return first, taken, pace, true
+	t.sent += len(seqs)
+	s.sent += len(seqs)
+	t.active, t.served = now, now
+	return seqs
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 var trains = sync.Pool{New: func() any { return new([MaxTrain * MaxDatagram]byte) }}
@@ -276,34 +342,17 @@ func (s *sender) transmit(t *transfer, seqs []int) {
 }
 
 func (s *sender) run() {
-	var (
-		seqs [MaxTrain]int
-		free time.Time // when the link will have sent all that it was given
-	)
-	timer := time.NewTimer(keepReply)
-	defer timer.Stop()
+	defer s.timer.Stop()
+	var seqs [MaxTrain]int
 	for s.e.ctx.Err() == nil {
-		now := time.Now()
-		if ahead := free.Sub(now); ahead > burst {
-			time.Sleep(ahead - burst/2)
+		if t, train := s.next(seqs[:]); t != nil {
+			s.transmit(t, train)
 			continue
 		}
-		t, taken, pace, watch := s.next(now, seqs[:])
-		if t == nil {
-			if timer.Stop(); watch {
-				timer.Reset(keepReply)
-			}
-			select {
-			case <-s.wake:
-			case <-timer.C:
-			case <-s.e.ctx.Done():
-			}
-			continue
+		select {
+		case <-s.wake:
+		case <-s.timer.C:
+		case <-s.e.ctx.Done():
 		}
-		s.transmit(t, taken)
-		if free.Before(now) {
-			free = now
-		}
-		free = free.Add(timeFor(len(taken)*MaxDatagram, pace))
 	}
 }

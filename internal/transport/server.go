@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/recent"
 )
 
 // A Request is what a [Handler] is asked. Nothing in it is authenticated.
@@ -29,7 +28,7 @@ type Request struct {
 type Class uint8
 
 const (
-	// Background is upkeep that yields to the other classes.
+	// Background is upkeep that yields to the other classes, and to other programs on its link.
 	Background Class = iota
 	// Urgent is upkeep that ranks with clients.
 	Urgent
@@ -88,7 +87,6 @@ type server struct {
 	mu      sync.Mutex
 	running map[transferID]context.CancelFunc
 	perHost map[netip.Addr]int // running, by address
-	secrets *recent.Map[[32]byte, secret]
 }
 
 func newServer(e *Endpoint, cfg Config) *server {
@@ -98,7 +96,6 @@ func newServer(e *Endpoint, cfg Config) *server {
 		maxTransfers: cmp.Or(cfg.MaxTransfers, defaultMaxTransfers),
 		running:      map[transferID]context.CancelFunc{},
 		perHost:      map[netip.Addr]int{},
-		secrets:      recent.New[[32]byte, secret](256),
 	}
 	s.sender = newSender(e, cfg.UploadLimit, s.maxTransfers)
 	rand.Read(s.tokenKey[:])
@@ -112,11 +109,11 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int) 
 			s.ask(id, ask, size)
 		}
 	case typePull:
-		if !s.sender.pull(id, r) {
-			s.signal(typeReset, id)
+		if signal, due := s.sender.pull(id, r); due {
+			s.signal(signal, id)
 		}
 	case typeDone:
-		s.sender.done(id, int(r.Uint32()))
+		s.sender.done(id, decodeFeedback(r))
 		s.mu.Lock()
 		if cancel := s.running[id]; cancel != nil {
 			cancel()
@@ -170,7 +167,7 @@ func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size 
 		return
 	}
 	retry := !req.Proved && (resp.NeedProof || len(resp.Body) > req.Room)
-	shared, err := s.secret(ask.caller)
+	shared, err := s.e.exchange.agree(ask.caller, s.e.public)
 	if err != nil || !retry && (resp.Body == nil || len(resp.Body) > MaxReply) {
 		s.signal(typeReset, id)
 		return
@@ -207,20 +204,4 @@ func (s *server) token(addr netip.AddrPort, now time.Time) token {
 	binary.BigEndian.PutUint32(in[50:], uint32(now.UnixNano()/int64(tokenPeriod)))
 	sum := sha256.Sum256(in[:])
 	return token(binary.BigEndian.Uint64(sum[:]))
-}
-
-func (s *server) secret(caller [32]byte) (secret, error) {
-	s.mu.Lock()
-	shared, ok := s.secrets.Get(caller)
-	s.mu.Unlock()
-	if ok {
-		return shared, nil
-	}
-	shared, err := agree(s.e.exchange, caller[:], s.e.public)
-	if err == nil {
-		s.mu.Lock()
-		s.secrets.Put(caller, shared)
-		s.mu.Unlock()
-	}
-	return shared, err
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/cipher"
-	"encoding/binary"
 	"io"
 	"math"
 	"net"
@@ -54,6 +53,7 @@ type Stream struct {
 	asked       time.Time     // zero once an answer could be to either of two asks
 	pulled      time.Time     // the last ask or pull
 	heard       time.Time
+	latest      int // the piece that is being handled, or noPiece
 
 	// These are set by the first piece of a reply.
 	aead   cipher.AEAD
@@ -112,7 +112,7 @@ func (s *Stream) Read(p []byte) (int, error) {
 // Close ends the call, and tells the peer if it may still be sending.
 func (s *Stream) Close() { s.abort(net.ErrClosed) }
 
-// next waits for the next piece in order.
+// next waits for the next piece in order, which is good until it is called again.
 func (s *Stream) next() (piece []byte, last bool, err error) {
 	for {
 		s.mu.Lock()
@@ -121,8 +121,9 @@ func (s *Stream) next() (piece []byte, last bool, err error) {
 			err = io.EOF
 		case s.window != nil && s.window.have[s.read] && (!s.intro || s.window.missing == 0):
 			piece = s.pieces[s.read]
-			if s.read >= groupSize {
-				s.pieces[s.read-groupSize] = nil // no spare can need it now
+			if old := s.read - groupSize; old >= 0 && !s.intro { // no spare can need it now
+				fullPieces.Put((*[dataPayload]byte)(s.pieces[old]))
+				s.pieces[old] = nil
 			}
 			s.read++
 			last = s.read == len(s.pieces)
@@ -165,7 +166,7 @@ func (s *Stream) end(err error) {
 		if s.flow.Received >= speedSample*dataPayload {
 			speed = max(s.speed, s.flow.Speed())
 		}
-		s.e.send(binary.BigEndian.AppendUint32(appendHeader(nil, typeDone, s.id), uint32(speed)), s.to.Addr, Background)
+		s.e.send(feedback{speed, s.latest}.encode(typeDone, s.id), s.to.Addr, Background)
 	}
 }
 
@@ -184,8 +185,8 @@ func (s *Stream) begin() {
 		s.firstWindow = 1 // the rest must be pulled, and so waits for the cap
 	}
 	s.began, s.asked, s.heard, s.backoff = now, now, now, s.patience()
-	s.timer = time.AfterFunc(s.backoff, s.expire)
 	s.sendAsk(now)
+	s.timer = time.AfterFunc(s.backoff, s.expire)
 }
 
 func (s *Stream) sendAsk(now time.Time) {
@@ -193,8 +194,11 @@ func (s *Stream) sendAsk(now time.Time) {
 	if s.session.token == 0 {
 		size = askSizeFor(s.ask.Expect)
 	}
+	if s.ask.Slow && s.session.token != 0 {
+		s.began, s.asked, s.backoff = time.Time{}, time.Time{}, max(s.backoff, maxBackoff)
+	}
 	s.pulled = now
-	s.e.send(askPacket{s.e.caller, s.session.token, s.firstWindow, s.ask.Body}.encode(s.id, size), s.to.Addr, Background)
+	s.e.send(askPacket{s.e.exchange.public, s.session.token, s.firstWindow, s.ask.Body}.encode(s.id, size), s.to.Addr, Background)
 }
 
 // pull asks for as many pieces as the window and the download cap allow.
@@ -217,7 +221,7 @@ func (s *Stream) sendPull(seqs []int, now time.Time) {
 			speed = Progress{Received: bytes, First: s.reported.Last, Last: now}.Speed()
 			s.reported = s.flow
 		}
-		packet, used := encodePull(s.id, speed, seqs)
+		packet, used := encodePull(s.id, feedback{speed, s.latest}, seqs)
 		s.e.send(packet, s.to.Addr, Background)
 		s.pulled, seqs = now, seqs[used:]
 	}

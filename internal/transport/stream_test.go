@@ -41,7 +41,7 @@ func FuzzSealedPieces(f *testing.F) {
 		synctest.Test(t, func(t *testing.T) {
 			e := New(deafConn{closed: make(chan struct{})}, Config{})
 			defer e.Close()
-			shared, err := agree(exchangeKey(key), e.caller[:], public)
+			shared, err := newExchange(key, 1).agree(e.exchange.public, public)
 			if err != nil {
 				t.Fatal(err)
 			}

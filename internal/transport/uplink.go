@@ -11,7 +11,7 @@ import (
 const (
 	assumedSpeed = 40_000_000 / 8
 	// leastSpeed bounds what slow or lying callers can do to the estimate.
-	// Only losses by several callers take the pace lower, to leastCeiling.
+	// Only losses by several callers take it or the pace lower, to leastCeiling.
 	leastSpeed   = 8_000_000 / 8
 	leastCeiling = 1_000_000 / 8
 )
@@ -62,7 +62,11 @@ func (u *uplink) report(arrived int, keptUp bool) {
 	sorted := u.reports
 	slices.Sort(sorted[:])
 	best := sorted[len(sorted)-min(2, u.count)]
-	u.speed = min(max(best, leastSpeed), u.limit)
+	floor := leastSpeed
+	if u.losers[1].IsValid() && best < leastSpeed/2 || u.speed < leastSpeed {
+		floor = leastCeiling
+	}
+	u.speed = min(max(best, floor), u.limit)
 	u.arriving = min(best/2, arrived) * 2
 }
 
@@ -132,7 +136,7 @@ func (u *uplink) sending(now time.Time, pieces int) {
 // Losses are reported late, so one overflow can cause several cuts; what is
 // known to arrive bounds them. One caller alone may be slow, or lying.
 func (u *uplink) cut(through, sent int) {
-	floor := leastSpeed
+	floor := min(leastSpeed, u.speed)
 	if u.pace() > leastSpeed+leastSpeed/8 {
 		u.floorCuts = 0
 	} else if u.floorCuts++; u.floorCuts > 2 && u.losers[1].IsValid() {

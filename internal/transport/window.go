@@ -12,8 +12,8 @@ const (
 	maxWindow      = 1024
 	// A piece is lost once one that was asked for this many places later has come.
 	reorderLimit = 3
-	// pullEvery is the least room in the window that is worth a pull.
-	pullEvery = 16
+	// pullEvery is the room that is worth a pull, if a quarter of the window is more. Each wakes the peer.
+	pullEvery = 2 * MaxTrain
 )
 
 // A window is a caller's view of one long reply: what has come, what is on
