@@ -56,8 +56,9 @@ Every commit that took a line out of a test or a workload was listed, and those 
 
 ## Left as it is
 
-- **Someone on the path can have an honest peer's address shunned for a day**, by answering a call that names no key, or
-  the forger's own, with a lie. The honest key is not banned. Without shunning, a liar would only need a new key.
+- **Someone on the path can have an honest peer's address shunned**, by answering a call that names no key, or
+  the forger's own, with a lie. The honest key is not banned. Without shunning, a liar would only need a new key. The term was a day.
+  For calls to the honest key it is now as long again as the lies went on, 10 minutes at least; new keys buy a liar 11 lies in three days, where they bought 3.
 - **Two hosts can take all eight of a peer's slots for writes**, by offering batches and never sending them. Bridges go
   on to other peers, but the same two hosts could do it to every peer.
 - Forged addresses can still make a peer fetch four items a second for its cache.

@@ -12,6 +12,8 @@ const (
 	toleratedQueue = 25 * time.Millisecond
 	// courtesyPeriod is the least time over which a queue must stand.
 	courtesyPeriod = 200 * time.Millisecond
+	// lossMemory is how long a lost piece shows that the waits are a link's.
+	lossMemory = 10 * time.Second
 	// forgetPath is how long a least round trip is believed, as routes change.
 	forgetPath = 10 * time.Minute
 	// backgroundShare is the part of the link that background replies always keep.
@@ -22,9 +24,11 @@ const (
 // the owner's other traffic, which only slows for losses, gets the link.
 //
 // It goes by the least wait that any caller has met in a period. So a slow or
-// lying caller holds no other back, and a moment without a processor is no queue.
+// lying caller holds no other back. Waits for a crowded processor look the same,
+// but lose nothing, and are not yielded to.
 type courtesy struct {
-	pace  int // zero while nothing is held back
+	pace  int       // zero while nothing is held back
+	lost  time.Time // when a caller last found a gap
 	paths *recent.Map[netip.Addr, path]
 
 	// These are of the present period.
@@ -67,7 +71,7 @@ func (c *courtesy) roundTrip(caller netip.Addr, rtt time.Duration, now time.Time
 	} else if age < max(courtesyPeriod, rtt) {
 		return
 	}
-	if c.least > toleratedQueue {
+	if c.least > toleratedQueue && now.Sub(c.lost) < lossMemory {
 		carried := int(float64(c.sent) / age.Seconds())
 		c.pace = max(min(c.limit(link.pace()), 2*carried)/4*3, link.speed/backgroundShare, leastCeiling)
 	} else if c.pace += c.pace / 8; c.pace > 2*link.speed {

@@ -173,12 +173,15 @@ func (s *sender) pull(id transferID, r *codec.Reader) (signal packetType, due bo
 		return typeReset, true
 	}
 	now := time.Now()
-	s.report(t, decodeFeedback(r), now)
-	waiting := len(t.queue)
+	f, waiting, repeats := decodeFeedback(r), len(t.queue), t.repeats
+	s.report(t, f, now)
 	for budget := maxWindow; r.Len() >= 4 && budget > 0; {
 		first, count := int(r.Uint16()), min(int(r.Uint16()), budget)
 		s.enqueue(t, first, count)
 		budget -= count
+	}
+	if t.repeats > repeats && f.latest != noPiece { // a pull after silence may be for pieces that are only late
+		s.courtesy.lost = now
 	}
 	if t.active = now; len(t.queue) > waiting {
 		s.schedule(t, waiting == 0)

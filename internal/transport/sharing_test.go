@@ -196,3 +196,23 @@ func TestSlowAskIsNotRepeatedOrTakenForAQueue(t *testing.T) {
 		}
 	})
 }
+
+// Every packet becomes late, as on a crowded machine, but nothing is lost.
+func TestWaitsWithoutLossAreNotYieldedTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveBatches), UploadLimit: 2_500_000}, nil)
+		caller := start(t, n, clientAddr, transport.Config{}, nil)
+		ctx, stop := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		tasks.Go(func() { pullBatches(ctx, t, caller) })
+		time.Sleep(2 * time.Second)
+		n.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 20 * time.Millisecond}})
+		mbit := mbitOver(caller)
+		if t.Logf("%.1f Mbit/s under a cap of 20", mbit); mbit < 12 {
+			t.Fail()
+		}
+		stop()
+		tasks.Wait()
+	})
+}
