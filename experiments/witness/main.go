@@ -41,6 +41,7 @@ func main() {
 	reportShape(samples, code)
 	reportCode(samples, code)
 	reportLocators(samples)
+	reportSqueeze(samples)
 	reportStorage(samples, code)
 }
 

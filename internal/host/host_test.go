@@ -84,5 +84,5 @@ func TestTheCollectorFollowsTheHeap(t *testing.T) {
 	burst := make([]byte, 40<<20)
 	settlesAt(30)
 	runtime.KeepAlive(burst)
-	settlesAt(100)
+	settlesAt(200)
 }

@@ -15,30 +15,41 @@ func BeFrugal() {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 	}
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		retune(100)
+		retune(tuning{})
 	}
+}
+
+// A tuning is what the collector has been told.
+type tuning struct {
+	percent int
+	limit   int64
 }
 
 // retune sets the collector's target for the heap that is live now, and runs
-// again after the next collection.
-func retune(percent int) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	if next := gcPercent(live[0].Value.Uint64()); next != percent {
-		percent = next
-		debug.SetGCPercent(percent)
+// again after the next collection. Each setting stops the world, so one that
+// has not changed is left alone.
+func retune(old tuning) {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	live := sample[0].Value.Uint64()
+	next := tuning{gcPercent(live), memoryLimit(live)}
+	if next.percent != old.percent {
+		debug.SetGCPercent(next.percent)
 	}
-	debug.SetMemoryLimit(memoryLimit(live[0].Value.Uint64()))
-	runtime.AddCleanup(new(*byte), retune, percent)
+	if next.limit != old.limit {
+		debug.SetMemoryLimit(next.limit)
+	}
+	runtime.AddCleanup(new(*byte), retune, next)
 }
 
 // gcPercent allows about the same amount of garbage at any size of heap, where
-// the default would double a burst. Unlike a fixed limit it never makes the
-// collector run without pause, which would slow a peer when it is busiest.
+// the default would double a burst, and collect a small heap twice as often.
+// Unlike a fixed limit it never makes the collector run without pause, which
+// would slow a peer when it is busiest.
 func gcPercent(live uint64) int {
 	const garbage = 6 << 20
 	tenths := 10 * garbage / max(live, 1)
-	return 10 * int(min(max(tenths, 3), 10))
+	return 10 * int(min(max(tenths, 3), 20))
 }
 
 // memoryLimit has the runtime hand back the free pages that a burst leaves,
