@@ -1,7 +1,6 @@
 package netsim
 
 import (
-	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -12,14 +11,8 @@ import (
 // HeaderBytes is what IPv4 and UDP add to each payload. Lines carry it too.
 const HeaderBytes = 28
 
-const (
-	// inboxPackets bounds what waits for a slow reader, as a kernel's buffer does.
-	inboxPackets = 4096
-	// maxRealPayload bounds a datagram read from a real socket; longer ones are cut.
-	maxRealPayload = 2048
-	// kernelBuffer is asked of the kernel, so that drops come from the model alone.
-	kernelBuffer = 4 << 20
-)
+// inboxPackets bounds what waits for a slow reader, as a kernel's buffer does.
+const inboxPackets = 4096
 
 // Stats counts one socket's traffic, in payload bytes.
 type Stats struct {
@@ -78,49 +71,53 @@ func (c *Conn) SetPaused(paused bool) {
 
 // WriteToUDPAddrPort sends a copy of b. It never blocks.
 func (c *Conn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	to = unmap(to)
-	n, now := c.network, c.network.now()
-	model := *n.model.Load()
-	path, access := model.Between(c.addr, to), model.AccessOf(c.addr, c.role)
-	if n.blocks(c.addr, to) {
-		path.Loss = 1
-	}
-	var room [2]time.Duration
-	arrivals, err := c.depart(room[:0], len(b), now, access, path)
-	if err != nil {
+	if err := c.write(b, max(len(b), 1), to); err != nil {
 		return 0, err
-	}
-	for _, due := range arrivals {
-		if c.socket != nil && due <= now {
-			return c.socket.WriteToUDPAddrPort(b, to)
-		}
-		p := newPacket(b, c.addr, to, due)
-		if p.socket = c.socket; p.socket != nil {
-			c.wheel.add(p, now)
-		} else {
-			n.wheelOf(to).add(p, now)
-		}
 	}
 	return len(b), nil
 }
 
-// WriteTrain hands datagrams of a size to a real socket in one call, if that
-// takes them so and the network would do nothing to them.
+// WriteTrain sends datagrams of a size, which lie end to end. The last may be shorter.
 func (c *Conn) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
-	socket, ok := c.socket.(interface {
-		WriteTrain([]byte, int, netip.AddrPort) bool
-	})
-	if to = unmap(to); !ok || *c.network.model.Load() != LAN() || c.network.blocks(c.addr, to) {
-		return false
+	return c.write(train, size, to) == nil
+}
+
+func (c *Conn) write(train []byte, size int, to netip.AddrPort) error {
+	to = unmap(to)
+	n, now := c.network, c.network.now()
+	model := *n.model.Load()
+	access := model.AccessOf(c.addr, c.role)
+	path := model.Between(c.addr, to)
+	if n.blocks(c.addr, to) {
+		path.Loss = 1
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.paused || !socket.WriteTrain(train, size, to) {
-		return false
+	var out *outgoing
+	if c.socket != nil {
+		out = newOutgoing(c.socket, to)
+		defer out.close()
 	}
-	c.stats.SentBytes += uint64(len(train))
-	c.stats.SentPackets += uint64((len(train) + size - 1) / size)
-	return true
+	for more := true; more; more = len(train) > 0 {
+		datagram := train[:min(size, len(train))]
+		train = train[len(datagram):]
+		var room [2]time.Duration
+		arrivals, err := c.depart(room[:0], len(datagram), now, access, path)
+		if err != nil {
+			return err
+		}
+		for _, due := range arrivals {
+			switch {
+			case out == nil:
+				n.wheelOf(to).add(newPacket(datagram, c.addr, to, due), now)
+			case c.role == Client && due > now:
+				p := newPacket(datagram, c.addr, to, due)
+				p.stage, p.conn = beforeSending, c
+				c.wheel.add(p, now)
+			default:
+				out.add(datagram, due-now)
+			}
+		}
+	}
+	return nil
 }
 
 // depart puts a packet on the line up, and appends the times at which its
@@ -153,22 +150,6 @@ func (c *Conn) depart(arrivals []time.Duration, size int, now time.Duration, acc
 	return arrivals, nil
 }
 
-// drain reads the real socket as fast as it fills, so that a packet's time of
-// arrival does not depend on the reader.
-func (c *Conn) drain() {
-	_ = c.socket.SetReadBuffer(kernelBuffer) // a smaller buffer works too
-	buf := make([]byte, maxRealPayload)
-	for {
-		size, from, err := c.socket.ReadFromUDPAddrPort(buf)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if from = unmap(from); err == nil && !c.network.blocks(from, c.addr) {
-			c.arrive(newPacket(buf[:size], from, c.addr, c.network.now()))
-		}
-	}
-}
-
 // arrive puts a packet, which reached this socket's line at p.due, on that line.
 func (c *Conn) arrive(p *packet) {
 	now := c.network.now()
@@ -181,11 +162,11 @@ func (c *Conn) arrive(p *packet) {
 		c.stats.Overflowed++
 		p.free()
 	case c.inLine == 0 && (done <= now || c.socket != nil && done <= now+c.network.tick):
-		// A real packet was held to a whole tick by its sender already.
+		// A real packet has been held to a whole tick already.
 		c.deliver(p)
 	default:
 		c.inLine++
-		p.receiver, p.due = c, done
+		p.stage, p.conn, p.due = onLineDown, c, done
 		c.wheel.add(p, now)
 	}
 }

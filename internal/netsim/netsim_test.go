@@ -1,6 +1,7 @@
 package netsim_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 const ms = time.Millisecond
@@ -138,28 +140,38 @@ func TestWANDrawsRegionsByShare(t *testing.T) {
 	}
 }
 
-func TestRealSocketsAreDelayed(t *testing.T) {
-	const delay = 20 * ms
-	var conns [2]*netsim.Conn
-	for i := range conns {
-		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			t.Fatal(err)
+func TestRealTrainsArriveDelayedAndInOrder(t *testing.T) {
+	const delay, size, count = 20 * ms, 1000, 70
+	train := make([]byte, size*count-7)
+	for i := range train {
+		train[i] = byte(i / size)
+	}
+	for _, role := range []netsim.Role{netsim.Peer, netsim.Client} {
+		var conns [2]*netsim.Conn
+		for i := range conns {
+			socket, err := transport.Listen("127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			line := netsim.Access{Up: 50 * netsim.Mbit, Queue: time.Second}
+			conns[i] = netsim.New(netsim.Uniform{Access: line, Path: netsim.Path{Delay: delay}}, 1).Wrap(socket, role)
+			defer conns[i].Close()
 		}
-		conns[i] = netsim.New(netsim.Uniform{Path: netsim.Path{Delay: delay}}, 1).Wrap(socket, netsim.Peer)
-		defer conns[i].Close()
-	}
-	start := time.Now()
-	if _, err := conns[0].WriteToUDPAddrPort([]byte("hello"), conns[1].LocalAddr().(*net.UDPAddr).AddrPort()); err != nil {
-		t.Fatal(err)
-	}
-	buf := make([]byte, 16)
-	size, from, err := conns[1].ReadFromUDPAddrPort(buf)
-	if err != nil || string(buf[:size]) != "hello" || from.String() != conns[0].LocalAddr().String() {
-		t.Errorf("read %q from %v: %v", buf[:size], from, err)
-	}
-	if took := time.Since(start); took < delay {
-		t.Errorf("arrived after %v, before the path's %v", took, delay)
+		start := time.Now()
+		if !conns[0].WriteTrain(train, size, conns[1].LocalAddr().(*net.UDPAddr).AddrPort()) {
+			t.Fatal("the train was refused")
+		}
+		buf, sent := make([]byte, 2*size), 0
+		for want := range slices.Chunk(train, size) {
+			n, from, err := conns[1].ReadFromUDPAddrPort(buf)
+			if err != nil || !bytes.Equal(buf[:n], want) || from.String() != conns[0].LocalAddr().String() {
+				t.Fatalf("in place of datagram %d came %d bytes of %d from %v: %v", want[0], n, buf[0], from, err)
+			}
+			sent += n
+			if took, least := time.Since(start), delay+time.Duration(sent)*8*time.Second/50e6; took < least {
+				t.Errorf("datagram %d arrived after %v, before the model's %v", want[0], took, least)
+			}
+		}
 	}
 }
 

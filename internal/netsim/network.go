@@ -2,9 +2,8 @@
 //
 // One [Network] serves both kinds of socket. [Network.Listen] makes one that
 // exists only in memory and works inside a testing/synctest bubble.
-// [Network.Wrap] shapes a real UDP socket: each process delays what it sends
-// and limits what it receives, so processes that hold equal models form one
-// network, with nothing added to a packet.
+// [Network.Wrap] shapes a real UDP socket, and processes that hold equal models
+// form one network.
 //
 // Packets move on whole milliseconds, never early. That costs one timer for a
 // batch and not one for a packet, and gives a bubble work for many cores at
@@ -13,7 +12,6 @@ package netsim
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -72,23 +70,6 @@ func (n *Network) Listen(addr netip.AddrPort, role Role) (*Conn, error) {
 	return c, nil
 }
 
-// A Socket is a real UDP socket, such as a [*net.UDPConn].
-type Socket interface {
-	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
-	WriteToUDPAddrPort(b []byte, addr netip.AddrPort) (int, error)
-	SetReadBuffer(bytes int) error
-	LocalAddr() net.Addr
-	Close() error
-}
-
-// Wrap shapes a real socket, which must be bound to the address that others
-// know it by. Closing the result closes the socket.
-func (n *Network) Wrap(socket Socket, role Role) *Conn {
-	c := n.newConn(socket.LocalAddr().(*net.UDPAddr).AddrPort(), role, socket)
-	c.draining.Go(c.drain)
-	return c
-}
-
 // Lateness says how far behind the model packets have run so far. It stays
 // under a millisecond in a bubble, and grows when a machine is overloaded.
 func (n *Network) Lateness() Lateness {
@@ -112,13 +93,17 @@ func (n *Network) wheelOf(addr netip.AddrPort) *wheel {
 
 // advance moves a packet whose time has come to its next stage.
 func (n *Network) advance(p *packet) {
-	switch {
-	case p.receiver != nil:
-		p.receiver.leaveLine(p)
-	case p.socket != nil:
-		_, _ = p.socket.WriteToUDPAddrPort(p.data, p.to) // a failed send is a lost packet
+	switch p.stage {
+	case onLineDown:
+		p.conn.leaveLine(p)
+	case afterReceiving:
+		p.conn.arrive(p)
+	case beforeSending:
+		out := newOutgoing(p.conn.socket, p.to)
+		out.add(p.data, 0)
+		out.close()
 		p.free()
-	default:
+	case inMemory:
 		if c, ok := n.sockets.Load(p.to); ok {
 			c.(*Conn).arrive(p)
 		} else {

@@ -12,9 +12,19 @@ type packet struct {
 	data     []byte
 	from, to netip.AddrPort
 	due      time.Duration // since the network's epoch
-	socket   Socket        // set while it waits to be written to a real socket
-	receiver *Conn         // set while it waits on the receiver's line
+	stage    stage
+	conn     *Conn // the socket that the stage names
 }
+
+// A stage says what a packet on a wheel is waiting for.
+type stage uint8
+
+const (
+	inMemory       stage = iota // to reach whichever socket in memory then has its address
+	beforeSending               // to be written to its sender's real socket
+	afterReceiving              // to reach the line of the real socket that has read it
+	onLineDown                  // to get through its receiver's line
+)
 
 var packets = sync.Pool{New: func() any { return new(packet) }}
 
