@@ -114,9 +114,9 @@ type Want struct {
 	Parts int
 	// Upkeep marks a read that serves no client: see wire.Read.
 	Upkeep bool
-	// Optional marks a read that is not worth a wide search. It asks only the
-	// likely holders, and gives up as soon as none of them offers the item.
-	Optional bool
+	// ForCache marks a read that fills a cache: see wire.Read. It is not worth a wide
+	// search, so it asks only the likely holders, and gives up once none offers the item.
+	ForCache bool
 }
 
 // A Result is the verified first parts of an item.

@@ -155,7 +155,7 @@ func (r *run) step(now time.Time) (time.Duration, error) {
 }
 
 func (r *run) request(from, to int) wire.Read {
-	q := wire.Read{Key: r.want.Key, Known: r.anchor.Size(), From: from, To: to, Upkeep: r.want.Upkeep}
+	q := wire.Read{Key: r.want.Key, Known: r.anchor.Size(), From: from, To: to, Upkeep: r.want.Upkeep, ForCache: r.want.ForCache}
 	for _, blob := range r.have {
 		q.Have = append(q.Have, wire.Short(blob.Hash()))
 	}

@@ -81,7 +81,7 @@ func newSearch(r *run) *search {
 
 // doublings returns how often the search has widened.
 func (s *search) doublings() int {
-	if s.r.want.Optional {
+	if s.r.want.ForCache {
 		return 0
 	}
 	return min(s.widened, widenings)
@@ -154,7 +154,7 @@ func (s *search) startRound(now time.Time) {
 	for _, c := range guides {
 		s.ask(c)
 	}
-	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.widened == widenings && !s.r.want.Optional {
+	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.widened == widenings && !s.r.want.ForCache {
 		s.bootstrap()
 	}
 	if s.round > 0 {
@@ -259,7 +259,7 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 		return roundTime / 4, nil
 	case age < limit:
 		return limit - age, nil
-	case s.widened >= widenings && s.absent(), s.r.want.Optional && s.unpromised():
+	case s.widened >= widenings && s.absent(), s.r.want.ForCache && s.unpromised():
 		return 0, s.verdict()
 	}
 	if s.round++; len(s.ranked) > 0 {

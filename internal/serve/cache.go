@@ -30,6 +30,7 @@ type cache struct {
 
 type entry struct {
 	rec     *item.Record
+	covers  int // reads that end here or before can be answered: a copy may be only the first parts
 	size    int
 	keep    time.Duration
 	expires time.Time
@@ -44,19 +45,20 @@ func (e *entry) briefSize() int {
 
 func newCache() *cache { return &cache{entries: map[item.Key]*entry{}} }
 
-func (c *cache) get(key item.Key) *item.Record {
+// get returns a record with all the parts before end that exist, or nil.
+func (c *cache) get(key item.Key, end int) *item.Record {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entries[key]
-	if e == nil {
+	if e == nil || e.covers < end {
 		return nil
 	}
 	e.expires = time.Now().Add(e.keep)
 	return e.rec
 }
 
-func (c *cache) put(rec *item.Record, keep time.Duration) {
-	e := &entry{rec: rec, size: recordOverhead, keep: keep, expires: time.Now().Add(keep)}
+func (c *cache) put(rec *item.Record, covers int, keep time.Duration) {
+	e := &entry{rec: rec, covers: covers, size: recordOverhead, keep: keep, expires: time.Now().Add(keep)}
 	for _, p := range rec.Parts {
 		e.size += recordOverhead + len(p.Data)
 		for _, blob := range p.Blobs {
@@ -65,8 +67,13 @@ func (c *cache) put(rec *item.Record, keep time.Duration) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.size > cacheBytes || e.briefSize() > briefBytes || c.entries[rec.Key] != nil {
+	if e.size > cacheBytes || e.briefSize() > briefBytes {
 		return
+	}
+	if old := c.entries[rec.Key]; old != nil && old.covers >= covers {
+		return
+	} else if old != nil {
+		c.remove(old)
 	}
 	c.entries[rec.Key] = e
 	c.size, c.brief = c.size+e.size, c.brief+e.briefSize()

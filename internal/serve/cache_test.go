@@ -13,15 +13,32 @@ func TestRecordsFromDiskLeaveRoomForFetchedCopies(t *testing.T) {
 		c := newCache()
 		defer c.close()
 		put := func(block uint64, keep time.Duration) {
-			c.put(&item.Record{Key: item.BundleKey(block), Parts: []item.PackedPart{{Data: make([]byte, 300_000)}}}, keep)
+			c.put(&item.Record{Key: item.BundleKey(block), Parts: []item.PackedPart{{Data: make([]byte, 300_000)}}}, item.MaxParts, keep)
 			time.Sleep(time.Millisecond)
 		}
 		put(0, keepWhileAsked)
 		for block := uint64(1); block <= 100; block++ {
 			put(block, keepForRead)
 		}
-		if c.get(item.BundleKey(0)) == nil || c.get(item.BundleKey(100)) == nil || c.size > briefBytes+310_000 {
+		if c.get(item.BundleKey(0), 1) == nil || c.get(item.BundleKey(100), 1) == nil || c.size > briefBytes+310_000 {
 			t.Errorf("the cache has %d records, of %d bytes", len(c.entries), c.size)
+		}
+	})
+}
+
+func TestFirstPartsAnswerOnlyReadsThatEndWithinThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, key := newCache(), item.BundleKey(1)
+		defer c.close()
+		short, long := &item.Record{Key: key, Parts: make([]item.PackedPart, 3)}, &item.Record{Key: key, Parts: make([]item.PackedPart, 9)}
+		c.put(short, 3, keepWhileAsked)
+		if c.get(key, 3) != short || c.get(key, 4) != nil {
+			t.Error("three parts should answer a read of three, and no longer one")
+		}
+		c.put(long, item.MaxParts, keepWhileAsked)
+		c.put(short, 3, keepWhileAsked)
+		if c.get(key, 3) != long || c.get(key, 20) != long || c.size != 10*recordOverhead {
+			t.Errorf("the whole item should have replaced its first parts for good; the cache has %d bytes", c.size)
 		}
 	})
 }

@@ -2,14 +2,12 @@ package serve
 
 import (
 	"math"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/recent"
-	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
@@ -25,8 +23,10 @@ const (
 	maxRadius   = 256
 	growEvery   = 500 * time.Millisecond
 	shrinkEvery = 10 * time.Second
-	// named caches go in each answer.
-	named = 2
+	// Every client probes every holder, so a holder sees the whole crowd. It measures
+	// that with this half-life, and names at once a cache for each cacheSpeed bytes a second.
+	crowdHalfLife = 200 * time.Millisecond
+	cacheSpeed    = 12_000_000 / 8
 	// One copy is fetched at a time, after fillPause. One that failed waits for failPause.
 	fillPause = 250 * time.Millisecond
 	failPause = 30 * time.Second
@@ -43,7 +43,9 @@ type demand struct {
 type heat struct {
 	at              time.Time // when the counts were last decayed
 	requests, bytes float64
+	crowd           float64    // the bytes that probes have asked about
 	asker           netip.Addr // the last to miss
+	end             int        // the furthest part that a miss wanted
 	radius          int
 	resized         time.Time
 	nextFill        time.Time
@@ -58,6 +60,7 @@ func (d *demand) heat(key item.Key, now time.Time) *heat {
 		d.items.Put(key, h)
 	}
 	decay := math.Exp2(-float64(now.Sub(h.at)) / float64(halfLife))
+	h.crowd *= math.Exp2(-float64(now.Sub(h.at)) / float64(crowdHalfLife))
 	h.at, h.requests, h.bytes = now, h.requests*decay, h.bytes*decay
 	return h
 }
@@ -68,8 +71,9 @@ type load struct {
 	radius    int  // of the peers to name as caches; zero for none
 }
 
-// serving counts a request for an item that is held, and the bytes that its answer takes.
-func (d *demand) serving(key item.Key, bytes, speed int, queued bool) load {
+// serving counts a request for an item that is held: the bytes that a client's
+// probe asks about, and the bytes that the answer takes.
+func (d *demand) serving(key item.Key, wanted, bytes, speed int, queued bool) load {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -78,7 +82,11 @@ func (d *demand) serving(key item.Key, bytes, speed int, queued bool) load {
 	overShare := hot && h.bytes*math.Ln2/halfLife.Seconds() > linkShare*float64(speed)
 	h.requests++
 	h.bytes += float64(bytes)
+	h.crowd += float64(wanted)
+	needed := min(int(h.crowd*math.Ln2/crowdHalfLife.Seconds()/cacheSpeed), maxRadius)
 	switch since := now.Sub(h.resized); {
+	case hot && needed >= max(h.radius, firstRadius):
+		h.radius, h.resized = needed, now
 	case overShare || hot && queued:
 		if since > growEvery {
 			h.radius, h.resized = min(max(2*h.radius, firstRadius), maxRadius), now
@@ -99,9 +107,10 @@ func (d *demand) refund(key item.Key, bytes int) {
 	h.bytes = max(h.bytes-float64(bytes), 0)
 }
 
-// missed counts a request for an item that is not held. If it reports true,
-// the caller fetches a copy and then calls filled. One asker alone does not count.
-func (d *demand) missed(key item.Key, asker netip.Addr) bool {
+// missed counts a request for an item that is not held. If it returns a number of
+// parts, which is the most that any counted request wanted, the caller fetches
+// those and then calls filled. One asker alone does not count.
+func (d *demand) missed(key item.Key, end int, asker netip.Addr) (parts int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -109,12 +118,13 @@ func (d *demand) missed(key item.Key, asker netip.Addr) bool {
 	if asker != h.asker {
 		h.asker = asker
 		h.requests++
+		h.end = max(h.end, end)
 	}
 	if h.requests < hotCount || d.filling || now.Before(d.nextFill) || now.Before(h.nextFill) {
-		return false
+		return 0
 	}
 	d.filling = true
-	return true
+	return h.end
 }
 
 func (d *demand) filled(key item.Key, ok bool) {
@@ -127,18 +137,4 @@ func (d *demand) filled(key item.Key, ok bool) {
 		pause = keepWhileAsked / 4 // in case it did not fit the cache
 	}
 	d.heat(key, now).nextFill = now.Add(pause)
-}
-
-// refer draws some of the radius peers that lie just beyond those whom every client asks.
-func (s *Server) refer(key item.Key, radius int) []transport.Contact {
-	if radius == 0 {
-		return nil
-	}
-	ring := s.cfg.Table.Nearest(s.point(key), wayHosts+radius)
-	ring = ring[min(len(ring), wayHosts):]
-	var caches []transport.Contact
-	for range min(named, len(ring)) {
-		caches = append(caches, ring[rand.N(len(ring))])
-	}
-	return caches
 }

@@ -1,10 +1,10 @@
 // Package serve answers reads, and spreads the items that many clients want.
 //
 // Nobody is recruited by message. A holder whose link cannot keep up names
-// the next nearest peers in its answers, twice as many each time the load stays
-// too high. Any peer that is often asked for an item which it lacks fetches and
-// verifies a copy, and keeps it in memory while it is asked for. So a cache
-// trusts nobody, and shrinks by itself.
+// the next nearest peers in its answers: as many as the crowd needs, and more
+// while the load stays too high. Any peer that is often asked for an item which it
+// lacks fetches and verifies the parts asked for, and keeps them in memory while
+// they are wanted. So a cache trusts nobody, and shrinks by itself.
 package serve
 
 import (
@@ -40,6 +40,9 @@ const (
 	// Past loadedWait of queue, answers name caches. Past shedWait, new reads are turned away.
 	loadedWait = 60 * time.Millisecond
 	shedWait   = 400 * time.Millisecond
+	// While an item is being spread, its clients are turned away sooner. That leaves
+	// the link to the caches, each of which will serve many.
+	spreadWait = 120 * time.Millisecond
 	// wayHosts is the number of hosts that "not here" names.
 	wayHosts = item.Copies + 3
 )
@@ -50,6 +53,7 @@ type Server struct {
 	sharding item.Sharding
 	cache    *cache
 	demand   *demand
+	ring     ring
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -116,10 +120,18 @@ func (s *Server) answer(q wire.Read, req transport.Request) []byte {
 	}
 	var caches []transport.Contact
 	if !q.Upkeep {
-		load := s.demand.serving(q.Key, cost, speed, wait > loadedWait)
-		caches = s.refer(q.Key, load.radius)
+		wanted := 0
+		if q.Probe && !q.ForCache {
+			wanted = total + len(proof)
+		}
+		load := s.demand.serving(q.Key, wanted, cost, speed, wait > loadedWait)
+		caches = s.ring.draw(s.cfg.Table, s.point(q.Key), load.radius)
+		patience := shedWait
+		if load.radius > 0 && !q.ForCache {
+			patience = spreadWait
+		}
 		// A short reply skips the queue, so only its own item's share of the link can rule it out.
-		if inline && load.overShare || !inline && wait > shedWait {
+		if inline && load.overShare && !q.ForCache || !inline && wait > patience {
 			s.demand.refund(q.Key, cost)
 			return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()
 		}
@@ -133,7 +145,7 @@ func (s *Server) answer(q wire.Read, req transport.Request) []byte {
 // record returns the item, or nil. Only a client's read is answered from the cache, or fills it.
 func (s *Server) record(q wire.Read, asker netip.Addr) *item.Record {
 	if !q.Upkeep {
-		if rec := s.cache.get(q.Key); rec != nil {
+		if rec := s.cache.get(q.Key, q.To); rec != nil {
 			return rec
 		}
 	}
@@ -141,9 +153,11 @@ func (s *Server) record(q wire.Read, asker netip.Addr) *item.Record {
 	switch {
 	case q.Upkeep:
 	case err == nil && q.Key.Kind == item.Bundle:
-		s.cache.put(rec, keepForRead)
-	case err != nil && s.demand.missed(q.Key, asker):
-		s.tasks.Go(func() { s.fill(q.Key) })
+		s.cache.put(rec, item.MaxParts, keepForRead)
+	case err != nil:
+		if parts := s.demand.missed(q.Key, q.To, asker); parts > 0 {
+			s.tasks.Go(func() { s.fill(q.Key, parts) })
+		}
 	}
 	if err != nil {
 		return nil
@@ -155,15 +169,18 @@ func (s *Server) record(q wire.Read, asker netip.Addr) *item.Record {
 const fillTimeout = 4 * time.Second
 
 // fill asks few peers, since each would count its probe as demand, and search in turn.
-func (s *Server) fill(key item.Key) {
+func (s *Server) fill(key item.Key, parts int) {
 	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
 	defer cancel()
-	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: key, Optional: true})
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: key, Parts: parts, ForCache: true})
 	if err == nil {
 		it := item.Item{Key: key, Block: result.Header.Number(), Parts: result.Parts}
-		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), keepWhileAsked)
+		if len(it.Parts) == result.Check.Parts() {
+			parts = item.MaxParts
+		}
+		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), parts, keepWhileAsked)
 	}
-	s.demand.filled(key, err == nil)
+	s.demand.filled(key, err == nil || errors.Is(err, context.DeadlineExceeded))
 }
 
 func (s *Server) point(key item.Key) uint64 { return s.sharding.Point(s.sharding.Of(key)) }

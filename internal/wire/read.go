@@ -51,6 +51,8 @@ type Read struct {
 	// Upkeep marks a read that serves no client. It is answered from the
 	// peer's own disk alone.
 	Upkeep bool
+	// ForCache marks a read by a peer that will serve the item to others.
+	ForCache bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
 }
@@ -58,6 +60,7 @@ type Read struct {
 const (
 	flagProbe = 1 << iota
 	flagUpkeep
+	flagForCache
 )
 
 // Encode returns the request.
@@ -68,6 +71,9 @@ func (q Read) Encode() []byte {
 	}
 	if q.Upkeep {
 		b[1] |= flagUpkeep
+	}
+	if q.ForCache {
+		b[1] |= flagForCache
 	}
 	b = AppendKey(b, q.Key)
 	for _, v := range [...]uint64{q.Known, uint64(q.From), uint64(q.To), uint64(len(q.Have))} {
@@ -82,9 +88,9 @@ func (q Read) Encode() []byte {
 // DecodeRead reads a request.
 func DecodeRead(body []byte) (Read, error) {
 	r := OpenRequest(body, TypeRead)
-	flags := r.Int(flagProbe | flagUpkeep)
+	flags := r.Int(flagProbe | flagUpkeep | flagForCache)
 	q := Read{
-		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0,
+		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0, ForCache: flags&flagForCache != 0,
 		Key: ReadKey(r), Known: r.Uvarint(), From: r.Int(item.MaxParts), To: r.Int(item.MaxParts),
 	}
 	if q.From >= q.To {
