@@ -35,7 +35,7 @@ var plants = []plant{
 	{"skipped-hash-checks", "small/junk", []edit{
 		unless("smt/reader.go", "*tops[i].Hash() != *e.top"),
 		unless("larchain/bundle/replay.go", "tx.Hash() != r.head.txHashes[index]"),
-		unless("larchain/bundle/replay.go", "x.Receipt.Hash() != r.head.receiptHashes[index]"),
+		unless("larchain/bundle/replay.go", "receipt != r.head.receiptHashes[index]"),
 	}, "answers differed"},
 	{"receipt-before-fsync", "small/blackout", []edit{
 		{"store/journal.go", "err = j.fs.Sync(j.journalFile())", "if !PLANTED { err = j.fs.Sync(j.journalFile()) }"},

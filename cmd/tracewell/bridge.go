@@ -50,7 +50,7 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 	}
 	defer folder.Close()
 	cfg := bridge.Config{
-		Root: root, FS: folder, Verifier: bundle.Verifier{},
+		Root: root, FS: folder, Verifier: bundle.Verifier{NoTraces: true},
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Logger: slog.Default(),
 	}
 	if info, err := os.Stat(c.Source); err == nil && !info.IsDir() {

@@ -85,7 +85,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	defer conn.Close()
 	config := peer.Config{
 		Idle: idle.Clock(),
-		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{}, Logger: logger,
+		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{NoTraces: true}, Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers,
 	}
 	if config.Advertise, err = host.ParseAdvertised(c.Advertise, conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()); err != nil {

@@ -65,18 +65,20 @@ type Log struct {
 }
 
 // Hash returns the receipt's leaf in the header's receipt root.
-func (r *Receipt) Hash() Hash {
-	b := appendFlag(append(make([]byte, 0, 1024), tagReceipt), r.Failed)
+func (r *Receipt) Hash() (sum Hash) {
+	h, b := sha256.New(), appendFlag(append(make([]byte, 0, 256), tagReceipt), r.Failed)
 	b = binary.AppendUvarint(b, r.GasUsed)
-	b = binary.AppendUvarint(b, uint64(len(r.Logs)))
+	h.Write(binary.AppendUvarint(b, uint64(len(r.Logs))))
 	for _, l := range r.Logs {
-		b = append(append(b, l.Address[:]...), byte(len(l.Topics)))
+		b = append(append(b[:0], l.Address[:]...), byte(len(l.Topics)))
 		for _, topic := range l.Topics {
 			b = append(b, topic[:]...)
 		}
-		b = codec.AppendBytes(b, l.Data)
+		h.Write(binary.AppendUvarint(b, uint64(len(l.Data))))
+		h.Write(l.Data)
 	}
-	return sha256.Sum256(b)
+	h.Sum(sum[:0])
+	return sum
 }
 
 func appendFlag(b []byte, set bool) []byte {

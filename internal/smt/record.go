@@ -2,6 +2,7 @@ package smt
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/codec"
 )
@@ -25,38 +26,45 @@ const (
 	endings
 )
 
-// Record returns the tape that proves the touches in order, with one stretch
-// for each list of them. Paths may repeat.
-func (t Tree) Record(touches [][]Path) [][]byte {
-	n := 0
-	for _, paths := range touches {
-		n += len(paths)
-	}
-	const usualEntry = 512
-	tape := make([]byte, 0, n*usualEntry)
-	seen := make(pathSet, 0, n)
-	ends := make([]int, len(touches))
-	for i, paths := range touches {
-		for j := range paths {
-			tape = t.appendEntry(tape, &paths[j], seen.add(&paths[j]))
-		}
-		ends[i] = len(tape)
-	}
-	stretches, start := make([][]byte, len(touches)), 0
-	for i, end := range ends {
-		stretches[i], start = tape[start:end:end], end
-	}
-	return stretches
+// A Recorder answers reads from a [Tree], and writes the tape that proves them.
+type Recorder struct {
+	tree     Tree
+	seen     pathSet
+	siblings []digest
+	stretch  []byte
 }
 
-// appendEntry appends the entry for a path whose nodes above depth top are open.
-func (t Tree) appendEntry(tape []byte, path *Path, top int) []byte {
-	siblings := make([]digest, 0, 32)
-	n, depth := t.root, 0
+var recorders = sync.Pool{New: func() any { return new(Recorder) }}
+
+// NewRecorder returns a Recorder at the start of a tape.
+func (t Tree) NewRecorder() *Recorder {
+	r := recorders.Get().(*Recorder)
+	r.tree = t
+	return r
+}
+
+// Release ends the use of the Recorder, and lets another use its memory. It is optional.
+func (r *Recorder) Release() {
+	r.tree, r.seen, r.stretch = Tree{}, r.seen[:0], r.stretch[:0]
+	recorders.Put(r)
+}
+
+// Cut returns the stretch of tape since the last cut. It is valid until the next call.
+func (r *Recorder) Cut() []byte {
+	stretch := r.stretch
+	r.stretch = r.stretch[:0]
+	return stretch
+}
+
+// Get is like [Tree.Get], and adds the path's entry to the tape, if it needs one.
+func (r *Recorder) Get(path Path) []byte {
+	top := r.seen.add(&path) // the nodes above it are open
+	r.siblings = r.siblings[:0]
+	n, depth := r.tree.root, 0
 	for ; n.isBranch(); depth++ {
 		side := path.bit(depth)
 		if depth >= top {
-			siblings = append(siblings, n.sides[1-side].summary())
+			r.siblings = append(r.siblings, n.sides[1-side].summary())
 		}
 		n = n.sides[side]
 	}
@@ -64,20 +72,22 @@ func (t Tree) appendEntry(tape []byte, path *Path, top int) []byte {
 	for ; len(leaves) > 1; depth++ {
 		sides, side := split(leaves, depth), path.bit(depth)
 		if depth >= top {
-			siblings = append(siblings, digestOf(sides[1-side], depth+1))
+			r.siblings = append(r.siblings, digestOf(sides[1-side], depth+1))
 		}
 		leaves = sides[side]
 	}
 
+	value := valueAmong(leaves, &path)
 	switch {
 	case depth < top, depth == top && len(leaves) == 0:
-		return tape
 	case len(leaves) == 0:
-		return appendSiblings(tape, siblings, endsEmpty)
-	case leaves[0].Path == *path:
-		return codec.AppendBytes(appendSiblings(tape, siblings, endsOwn), leaves[0].Value)
+		r.stretch = appendSiblings(r.stretch, r.siblings, endsEmpty)
+	case value != nil:
+		r.stretch = codec.AppendBytes(appendSiblings(r.stretch, r.siblings, endsOwn), value)
+	default:
+		r.stretch = appendLeaf(appendSiblings(r.stretch, r.siblings, endsOther), leaves[0])
 	}
-	return appendLeaf(appendSiblings(tape, siblings, endsOther), leaves[0])
+	return value
 }
 
 func appendSiblings(tape []byte, siblings []digest, end ending) []byte {
@@ -99,7 +109,7 @@ func appendSiblings(tape []byte, siblings []digest, end ending) []byte {
 // A pathSet is a digital search tree: a path lies at the first free place
 // along its own bits, so the search for a path passes its closest relative.
 type pathSet []struct {
-	path *Path
+	path Path
 	next [2]int32
 }
 
@@ -108,7 +118,7 @@ type pathSet []struct {
 func (s *pathSet) add(path *Path) (top int) {
 	for i, depth := int32(0), 0; len(*s) > 0; depth++ {
 		n := &(*s)[i]
-		if top = max(top, parting(path, n.path)+1); top > maxDepth {
+		if top = max(top, parting(path, &n.path)+1); top > maxDepth {
 			return top
 		}
 		side := path.bit(depth)
@@ -117,6 +127,6 @@ func (s *pathSet) add(path *Path) (top int) {
 			break
 		}
 	}
-	*s = append(*s, pathSet{{path: path}}...)
+	*s = append(*s, pathSet{{path: *path}}...)
 	return top
 }

@@ -12,7 +12,7 @@
 // An inner node commits to its children's kinds because a delete lifts a lone
 // leaf, and so must know whether a sibling that nobody opened is one.
 //
-// A [Tree] holds every key and records tapes. A [Reader] starts from a root
+// A [Tree] holds every key, and a [Recorder] writes its tapes. A [Reader] starts from a root
 // hash alone, and learns from a tape just the keys that it is asked for.
 package smt
 
@@ -141,6 +141,11 @@ func byPath(writes []Write) []Write {
 
 // split divides sorted writes that lie below one node at depth between its sides.
 func split(writes []Write, depth int) [2][]Write {
-	i := sort.Search(len(writes), func(i int) bool { return writes[i].Path.bit(depth) == 1 })
+	var i int
+	if len(writes) == 1 { // as at most levels
+		i = 1 - writes[0].Path.bit(depth)
+	} else {
+		i = sort.Search(len(writes), func(i int) bool { return writes[i].Path.bit(depth) == 1 })
+	}
 	return [2][]Write{writes[:i], writes[i:]}
 }

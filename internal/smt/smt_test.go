@@ -111,7 +111,7 @@ func TestEveryWayToATreeAgreesWithTheDefinition(t *testing.T) {
 func TestOldVersionsStayReadableDuringUpdates(t *testing.T) {
 	old := filled(2000)
 	touches := [][]Path{{key(1), key(2), key(5000)}}
-	want := old.Record(touches)[0]
+	want := record(old, touches)[0]
 	var wg sync.WaitGroup
 	for fork := range 4 {
 		wg.Go(func() {
@@ -121,7 +121,7 @@ func TestOldVersionsStayReadableDuringUpdates(t *testing.T) {
 			if !bytes.Equal(forked.Get(key(5000)), []byte{byte(fork), 1}) || forked.Get(key(2)) != nil {
 				t.Errorf("fork %d lost its writes, or kept the caller's memory", fork)
 			}
-			if !bytes.Equal(old.Record(touches)[0], want) {
+			if !bytes.Equal(record(old, touches)[0], want) {
 				t.Errorf("fork %d changed the old version", fork)
 			}
 		})

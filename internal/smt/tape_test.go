@@ -43,7 +43,20 @@ func proved(t *testing.T, root Hash, tape []byte, paths ...Path) (values [][]byt
 	return values, r.Finish()
 }
 
-func tapeOf(t Tree, paths ...Path) []byte { return t.Record([][]Path{paths})[0] }
+// record returns a tape with one stretch for each list of touches.
+func record(t Tree, touches [][]Path) (stretches [][]byte) {
+	r := t.NewRecorder()
+	defer r.Release()
+	for _, paths := range touches {
+		for _, p := range paths {
+			r.Get(p)
+		}
+		stretches = append(stretches, bytes.Clone(r.Cut()))
+	}
+	return stretches
+}
+
+func tapeOf(t Tree, paths ...Path) []byte { return record(t, [][]Path{paths})[0] }
 
 func TestTapeProvesReadsAndTheRootAfterWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -53,11 +66,11 @@ func TestTapeProvesReadsAndTheRootAfterWrites(t *testing.T) {
 		for _, w := range writes {
 			touches[len(touches)-1] = append(touches[len(touches)-1], w.Path)
 		}
-		r := NewReader(tree.Root())
-		for i, stretch := range tree.Record(touches) {
+		r, recorder := NewReader(tree.Root()), tree.NewRecorder()
+		for i, stretch := range record(tree, touches) {
 			r.Load(stretch)
 			for _, p := range touches[i] {
-				if got, err := r.Get(p); err != nil || !bytes.Equal(got, tree.Get(p)) {
+				if got, err := r.Get(p); err != nil || !bytes.Equal(got, tree.Get(p)) || !bytes.Equal(got, recorder.Get(p)) {
 					t.Fatalf("Get(%x) = %x, %v; want %x", p, got, err, tree.Get(p))
 				}
 			}
@@ -145,8 +158,8 @@ func TestWrongEntryIsFoundInALongStretch(t *testing.T) {
 	for i := range 3 * maxUnproved {
 		touches = append(touches, []Path{key(i)})
 	}
-	for i, entry := range tree.Record(touches) {
-		entries := tree.Record(touches)
+	for i, entry := range record(tree, touches) {
+		entries := record(tree, touches)
 		entries[i][len(entry)-1]++ // in its value
 		if values, err := proved(t, tree.Root(), slices.Concat(entries...), slices.Concat(touches...)...); err == nil || len(values) != i {
 			t.Errorf("with entry %d changed: %d reads, then %v", i, len(values), err)
@@ -157,7 +170,7 @@ func TestWrongEntryIsFoundInALongStretch(t *testing.T) {
 func TestMissingEntryIsNotAbsence(t *testing.T) {
 	tree := filled(500)
 	touches := [][]Path{{key(1)}, {key(900)}, {key(2)}, {key(901)}, {key(3)}}
-	entries := tree.Record(touches)
+	entries := record(tree, touches)
 	for i := range entries {
 		tape := slices.Concat(slices.Delete(slices.Clone(entries), i, i+1)...)
 		if values, err := proved(t, tree.Root(), tape, slices.Concat(touches...)...); !errors.Is(err, ErrTape) || len(values) != i {
@@ -197,7 +210,7 @@ func TestGoldenTape(t *testing.T) {
 	tree := Tree{}.Update([]Write{{Path{0x00}, []byte{0xaa}}, {Path{0x20}, []byte{0xbb}}, {Path{0x80}, []byte{0xcc}}})
 	root := tree.Root()
 	got := []string{hex.EncodeToString(root[:])}
-	for _, entry := range tree.Record([][]Path{{{0x00}}, {{0x40}}, {{0xc0}}, {{0x80}}, {{0x20}}}) {
+	for _, entry := range record(tree, [][]Path{{{0x00}}, {{0x40}}, {{0xc0}}, {{0x80}}, {{0x20}}}) {
 		got = append(got, hex.EncodeToString(entry))
 	}
 	want := []string{

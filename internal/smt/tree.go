@@ -21,9 +21,13 @@ func (t Tree) Get(path Path) []byte {
 	for depth := 0; n.isBranch(); depth++ {
 		n = n.sides[path.bit(depth)]
 	}
-	for _, leaf := range n.leaves(make([]Write, 0, bucketSize)) {
-		if leaf.Path == path {
-			return leaf.Value
+	return valueAmong(n.leaves(make([]Write, 0, bucketSize)), &path)
+}
+
+func valueAmong(leaves []Write, path *Path) []byte {
+	for i := range leaves {
+		if leaves[i].Path == *path {
+			return leaves[i].Value
 		}
 	}
 	return nil

@@ -87,7 +87,7 @@ func Start(spec Spec, conn transport.Conn, fs disk.FS, log *slog.Logger) (*Node,
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{}, Key: spec.Key, Known: spec.Known, Idle: spec.Idle, Logger: log,
+		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Idle: spec.Idle, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

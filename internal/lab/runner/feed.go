@@ -66,7 +66,7 @@ func (f *feed) start() error {
 		return err
 	}
 	b, err := bridge.Open(bridge.Config{
-		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.Verifier{},
+		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.Verifier{NoTraces: true},
 		From: f.from, To: f.to,
 		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
 	})

@@ -1,8 +1,8 @@
 package bundle
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
@@ -20,45 +20,39 @@ func Build(parent larchain.Header, b *larchain.Block, before smt.Tree, code func
 		return item.Item{}, fmt.Errorf("building bundle %d: the state is not the parent's", number)
 	}
 	h := head{b.Header, parent, make([]larchain.Hash, count), make([]larchain.Hash, count)}
-	parts, touches := make([]item.Part, 1+count), make([][]smt.Path, count)
-	state := &recorder{tree: before, code: code}
+	parts := make([]item.Part, 1+count)
+	state := &recorder{tape: before.NewRecorder(), code: code}
+	defer state.tape.Release()
 	block := vm.NewBlock(vm.Env{Number: number, Time: b.Header.Time}, state)
 	defer block.Release()
+	var body []byte
 	for i, tx := range b.Transactions {
-		x, err := block.Apply(tx)
+		receipt, err := block.Pass(tx)
 		if err != nil {
 			return item.Item{}, fmt.Errorf("building bundle %d: transaction %d: %w", number, i, err)
 		}
-		h.txHashes[i], h.receiptHashes[i] = tx.Hash(), x.Receipt.Hash()
-		touches[i], parts[1+i].Blobs = state.touches, state.blobs
-		state.touches, state.blobs = nil, nil
+		h.txHashes[i], h.receiptHashes[i] = tx.Hash(), receipt
+		body = appendBody(body[:0], tx)
+		parts[1+i] = item.Part{Data: bytes.Join([][]byte{body, state.tape.Cut()}, nil), Blobs: state.blobs}
+		state.blobs = nil
 	}
 	if err := h.check(); err != nil {
 		return item.Item{}, fmt.Errorf("building bundle %d: %w", number, err)
 	}
-
 	parts[0].Data = h.encode()
-	var body []byte
-	for i, stretch := range before.Record(touches) {
-		body = appendBody(body[:0], b.Transactions[i])
-		parts[1+i].Data = slices.Concat(body, stretch)
-	}
 	return item.Item{Key: item.BundleKey(number), Block: number, Parts: parts}, nil
 }
 
 // A recorder is the state as the builder reads it. It notes what each read will
 // take from the bundle.
 type recorder struct {
-	tree    smt.Tree
-	code    func(larchain.Hash) (*vm.Code, error)
-	touches []smt.Path
-	blobs   []item.Blob
+	tape  *smt.Recorder
+	code  func(larchain.Hash) (*vm.Code, error)
+	blobs []item.Blob
 }
 
 func (r *recorder) Value(key larchain.Key) ([]byte, error) {
-	path := smt.Path(key.Path())
-	r.touches = append(r.touches, path)
-	return r.tree.Get(path), nil
+	return r.tape.Get(smt.Path(key.Path())), nil
 }
 
 func (r *recorder) Code(hash larchain.Hash) (*vm.Code, error) {

@@ -26,10 +26,14 @@ import (
 )
 
 // A Verifier checks Larchain's bundles and locators. It has no state.
-type Verifier struct{}
+type Verifier struct {
+	// NoTraces is for a peer or a bridge. Its checks are the same, but keep no
+	// executions, which are most of the garbage that a check leaves.
+	NoTraces bool
+}
 
 // Open implements [item.Verifier].
-func (Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
+func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
 	var check item.Check
 	var err error
 	switch {
@@ -40,7 +44,7 @@ func (Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.
 	case key.Kind == item.Locator:
 		check, err = openLocator(key.Name, header, head.Data)
 	case key == item.BundleKey(header.Number()):
-		check, err = openBundle(header, head)
+		check, err = v.openBundle(header, head)
 	default:
 		err = fmt.Errorf("the proved header is block %d's", header.Number())
 	}

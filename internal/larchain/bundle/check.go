@@ -30,10 +30,10 @@ func (b Block) Header() larchain.Header { return b.header }
 func (b Block) TxHashes() []larchain.Hash { return b.txHashes }
 
 // Executions returns the transactions that were run, from the first on. Each
-// can be run again by itself, to trace it.
+// can be run again by itself, to trace it. There are none under NoTraces.
 func (b Block) Executions() []*vm.Execution { return slices.Clip(b.executions) }
 
-// Parts returns the head, and then the part of each execution.
+// Parts returns the head, and then the part of each transaction that was run.
 func (b Block) Parts() []item.Part { return slices.Clip(b.parts) }
 
 // Replayed returns as much of a block as a bundle's check has verified so far.
@@ -52,13 +52,14 @@ func Replayed(check item.Check) (Block, bool) {
 
 type bundleCheck struct {
 	head     *head
+	noTraces bool
 	verified Block
 	// replay has run exactly the verified parts. It is nil before the first,
 	// after the last, after [Replayed], and after a wrong part has spoiled it.
 	replay atomic.Pointer[replay]
 }
 
-func openBundle(header history.Proven, part item.Part) (item.Check, error) {
+func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check, error) {
 	h, err := readHead(part.Data, header)
 	if err != nil {
 		return nil, err
@@ -69,23 +70,24 @@ func openBundle(header history.Proven, part item.Part) (item.Check, error) {
 			return nil, err
 		}
 	}
-	return &bundleCheck{head: h, verified: Block{
-		header:     h.header,
-		txHashes:   h.txHashes,
-		executions: make([]*vm.Execution, 0, count),
-		parts:      append(make([]item.Part, 0, 1+count), part),
+	return &bundleCheck{head: h, noTraces: v.NoTraces, verified: Block{
+		header:   h.header,
+		txHashes: h.txHashes,
+		parts:    append(make([]item.Part, 0, 1+count), part),
 	}}, nil
 }
 
 func (c *bundleCheck) Parts() int { return 1 + len(c.head.txHashes) }
 
 func (c *bundleCheck) Feed(part item.Part) error {
-	index := len(c.verified.executions)
+	index := len(c.verified.parts) - 1
 	x, err := c.run(index, part)
 	if err != nil {
 		return fmt.Errorf("block %d, transaction %d: %w", c.head.header.Number, index, blame(err))
 	}
-	c.verified.executions = append(c.verified.executions, x)
+	if x != nil {
+		c.verified.executions = append(c.verified.executions, x)
+	}
 	c.verified.parts = append(c.verified.parts, part)
 	return nil
 }
@@ -100,12 +102,12 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 		// start again after one than to keep a way back after every part.
 		r = newReplay(c.head)
 		for i, good := range c.verified.parts[1:] {
-			if _, err := r.run(i, good); err != nil {
+			if _, err := r.run(i, good, false); err != nil {
 				return nil, err
 			}
 		}
 	}
-	x, err := r.run(index, part)
+	x, err := r.run(index, part, !c.noTraces)
 	switch {
 	case err != nil:
 		return nil, err

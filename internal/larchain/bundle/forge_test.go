@@ -80,6 +80,24 @@ func TestEveryChangedPartIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
+func TestCheckWithNoTracesRefusesAsMuch(t *testing.T) {
+	check, err := bundle.Verifier{NoTraces: true}.Open(tour.Bundle.Key, proven(tour.Header), tour.Bundle.Parts[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, right := range tour.Bundle.Parts[1:] {
+		for how, part := range wrongParts(right) {
+			wantInvalid(t, check.Feed(part), i, how)
+		}
+		if err := check.Feed(right); err != nil {
+			t.Fatalf("the right part after wrong ones: %v", err)
+		}
+	}
+	if b := replayed(t, check); len(b.Executions()) > 0 || len(b.Parts()) != len(tour.Bundle.Parts) {
+		t.Errorf("it kept %d executions and %d parts", len(b.Executions()), len(b.Parts()))
+	}
+}
+
 func TestWrongBlobIsNamed(t *testing.T) {
 	const tx = 3
 	right := tour.Bundle.Parts[1+tx]
@@ -124,10 +142,12 @@ func TestAnotherBlocksBundleIsRefused(t *testing.T) {
 func TestTapeAgainstAnotherRootIsRefused(t *testing.T) {
 	b, before := chain.Blocks[bundletest.Transfers], chain.Blocks[bundletest.Genesis]
 	tx := b.Transactions[0]
-	touches := [][]smt.Path{{smt.Path(larchain.AccountKey(tx.From).Path()), smt.Path(larchain.AccountKey(*tx.To).Path())}}
 	body := b.Bundle.Parts[1].Data[:bundle.Measure(item.Item{Parts: b.Bundle.Parts[:2]}).Transactions]
 	partFrom := func(state smt.Tree) item.Part {
-		return item.Part{Data: slices.Concat(body, state.Record(touches)[0])}
+		tape := state.NewRecorder()
+		tape.Get(smt.Path(larchain.AccountKey(tx.From).Path()))
+		tape.Get(smt.Path(larchain.AccountKey(*tx.To).Path()))
+		return item.Part{Data: slices.Concat(body, tape.Cut())}
 	}
 	if !bytes.Equal(partFrom(before.State).Data, b.Bundle.Parts[1].Data) {
 		t.Fatal("the forgeries do not start from the honest part")

@@ -77,7 +77,10 @@ func BenchmarkLedger(b *testing.B) {
 		build(blocks[i])
 		return nil
 	})
-	each("verify", func(i int) error { return verify(bundles[i].Key, headers[i], bundles[i].Parts) })
+	each("verify", func(i int) error {
+		_, err := item.Verify(bundle.Verifier{NoTraces: true}, bundles[i].Key, headers[i], bundles[i].Parts)
+		return err
+	})
 	each("verify-half", func(i int) error {
 		parts := bundles[i].Parts
 		check, err := bundle.Verifier{}.Open(bundles[i].Key, headers[i], parts[0])

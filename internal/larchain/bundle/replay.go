@@ -35,7 +35,8 @@ func (r *replay) release() {
 }
 
 // run runs the part of transaction index, which must use all of its tape and blobs.
-func (r *replay) run(index int, part item.Part) (*vm.Execution, error) {
+// It returns the execution only if that is to be kept.
+func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error) {
 	data := codec.NewReader(part.Data)
 	tx := readBody(data)
 	if err := data.Err(); err != nil {
@@ -46,7 +47,7 @@ func (r *replay) run(index int, part item.Part) (*vm.Execution, error) {
 	}
 	r.tape.Load(data.Rest())
 	r.blobs, r.used = part.Blobs, 0
-	x, err := r.block.Apply(tx)
+	x, receipt, err := r.apply(tx, keep)
 	if err != nil {
 		return nil, err
 	}
@@ -56,10 +57,19 @@ func (r *replay) run(index int, part item.Part) (*vm.Execution, error) {
 	if r.used < len(r.blobs) {
 		return nil, fmt.Errorf("%d blobs came, and only %d are needed", len(r.blobs), r.used)
 	}
-	if x.Receipt.Hash() != r.head.receiptHashes[index] {
+	if receipt != r.head.receiptHashes[index] {
 		return nil, errors.New("replay gives another receipt")
 	}
 	return x, nil
+}
+
+func (r *replay) apply(tx *larchain.Transaction, keep bool) (x *vm.Execution, receipt larchain.Hash, err error) {
+	if !keep {
+		receipt, err = r.block.Pass(tx)
+	} else if x, err = r.block.Apply(tx); err == nil {
+		receipt = x.Receipt.Hash()
+	}
+	return x, receipt, err
 }
 
 // finish checks the block's outcome, once every part has run, and ends the replay.

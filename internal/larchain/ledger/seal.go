@@ -37,15 +37,15 @@ func Execute(number uint64, state vm.Reader, txs []*larchain.Transaction) (*Bloc
 	b, run := new(Block), vm.NewBlock(vm.Env{Number: number, Time: Time(number)}, state)
 	defer run.Release()
 	refused := map[*larchain.Transaction]error{}
-	var receipts []larchain.Hash
+	receipts := make([]larchain.Hash, 0, len(txs))
 	for _, tx := range txs {
-		x, err := run.Apply(tx)
+		receipt, err := run.Pass(tx)
 		if err != nil {
 			refused[tx] = err
 			continue
 		}
 		b.Transactions, b.TxHashes = append(b.Transactions, tx), append(b.TxHashes, tx.Hash())
-		receipts = append(receipts, x.Receipt.Hash())
+		receipts = append(receipts, receipt)
 	}
 	b.Header = larchain.Header{
 		Rules: larchain.Rules, Number: number, Time: Time(number), GasUsed: run.GasUsed(), TxCount: len(receipts),

@@ -65,8 +65,35 @@ func (b *Block) Release() {
 // An error wraps the Reader's, [ErrInvalidTransaction] or [ErrBlockFull]. The
 // block is then as it was before the call, and will ask again for what it read.
 func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
+	x := &Execution{Env: b.env, Index: b.count, Tx: tx, FirstLog: b.logs}
+	result, err := b.run(tx)
+	if err != nil {
+		return nil, err
+	}
+	x.Output, x.Err, x.CumulativeGas = result.Output, result.Err, b.gasUsed
+	x.Receipt = receipt(result, cloneLogs(b.state.logs))
+	x.Accounts, x.Slots = b.state.accesses()
+	return x, nil
+}
+
+// Pass is [Block.Apply] for a caller that will not trace the transaction. It
+// returns only the hash of the receipt, and so leaves almost no garbage.
+func (b *Block) Pass(tx *larchain.Transaction) (larchain.Hash, error) {
+	result, err := b.run(tx)
+	if err != nil {
+		return larchain.Hash{}, err
+	}
+	r := receipt(result, b.state.logs)
+	return r.Hash(), nil
+}
+
+func receipt(r Result, logs []larchain.Log) larchain.Receipt {
+	return larchain.Receipt{Failed: r.Err != nil, GasUsed: r.GasUsed, Logs: logs}
+}
+
+func (b *Block) run(tx *larchain.Transaction) (Result, error) {
 	if b.count == larchain.MaxTransactions {
-		return nil, fmt.Errorf("%w: it has %d transactions", ErrBlockFull, b.count)
+		return Result{}, fmt.Errorf("%w: it has %d transactions", ErrBlockFull, b.count)
 	}
 	m := newMachine(b.env, b.state, Hooks{})
 	defer m.release()
@@ -78,23 +105,15 @@ func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
 	}
 	if err != nil {
 		b.state.abandon(before)
-		return nil, err
+		return Result{}, err
 	}
-	b.gasUsed += result.GasUsed
-	x := &Execution{
-		Env: b.env, Index: b.count, Tx: tx, Output: result.Output, Err: result.Err,
-		Receipt:       larchain.Receipt{Failed: result.Err != nil, GasUsed: result.GasUsed, Logs: b.state.logs},
-		CumulativeGas: b.gasUsed, FirstLog: b.logs,
-	}
-	x.Accounts, x.Slots = b.state.accesses()
-	for _, a := range x.Accounts {
-		if a.CodeAfter != a.CodeBefore {
-			b.deployed = append(b.deployed, a.CodeAfter)
+	for _, a := range b.state.touchedAccounts {
+		if a.code != a.codeBefore {
+			b.deployed = append(b.deployed, a.code)
 		}
 	}
-	b.count++
-	b.logs += len(x.Receipt.Logs)
-	return x, nil
+	b.count, b.logs, b.gasUsed = b.count+1, b.logs+len(b.state.logs), b.gasUsed+result.GasUsed
+	return result, nil
 }
 
 // GasUsed returns the gas that the block's transactions have used.
@@ -120,13 +139,16 @@ func (b *Block) Reads() []larchain.Key {
 // Writes returns the keys whose values differ from those that the block
 // started from, in the order of [Block.Reads].
 func (b *Block) Writes() []larchain.Write {
-	writes := make([]larchain.Write, 0, len(b.state.reads))
+	count := 0
 	for _, r := range b.state.reads {
-		switch {
-		case r.account != nil && r.account.Account != r.account.initial:
-			writes = append(writes, larchain.Write{Key: r.key(), Value: r.account.Value()})
-		case r.slot != nil && r.slot.value != r.slot.initial:
-			writes = append(writes, larchain.Write{Key: r.key(), Value: larchain.SlotValue(r.slot.value)})
+		if r.changed() {
+			count++
+		}
+	}
+	writes := make([]larchain.Write, 0, count)
+	for _, r := range b.state.reads {
+		if r.changed() {
+			writes = append(writes, larchain.Write{Key: r.key(), Value: r.value()})
 		}
 	}
 	return writes

@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -213,19 +212,4 @@ func opAccount(f *frame, op Op, a *account) {
 		}
 		f.push().SetBytes32(sum[:])
 	}
-}
-
-func (m *machine) opLog(f *frame, topics int) error {
-	if f.static {
-		return errWriteProtection
-	}
-	log := larchain.Log{Address: f.self.address, Data: bytes.Clone(f.popMemory()), Topics: make([]larchain.Hash, topics)}
-	for i := range log.Topics {
-		log.Topics[i] = f.pop().Bytes32()
-	}
-	m.state.logs = append(m.state.logs, log)
-	if m.hooks.Log != nil {
-		m.hooks.Log(log)
-	}
-	return nil
 }

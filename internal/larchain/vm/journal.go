@@ -68,7 +68,8 @@ func (s *state) begin() boundary {
 	s.serial++
 	s.touchedAccounts, s.touchedSlots = s.touchedAccounts[:0], s.touchedSlots[:0]
 	s.journal.accounts, s.journal.slots = s.journal.accounts[:0], s.journal.slots[:0]
-	s.transient, s.logs, s.err = nil, nil, nil
+	s.logs, s.topics, s.logData = s.logs[:0], s.topics[:0], s.logData[:0]
+	s.transient, s.err = nil, nil
 	return boundary{len(s.reads), s.weight}
 }
 

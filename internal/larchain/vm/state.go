@@ -30,7 +30,9 @@ type state struct {
 	touchedAccounts []*account
 	touchedSlots    []*slot
 	transient       map[slotKey]*slot
-	logs            []larchain.Log
+	logs            []larchain.Log // whose topics and data lie in the next two
+	topics          []larchain.Hash
+	logData         []byte
 	journal         journal
 }
 
@@ -87,6 +89,21 @@ func (r read) key() larchain.Key {
 	return larchain.SlotKey(r.slot.key.address, r.slot.key.slot)
 }
 
+// changed reports whether the value differs from the one before the block.
+func (r read) changed() bool {
+	if r.account != nil {
+		return r.account.Account != r.account.initial
+	}
+	return r.slot.value != r.slot.initial
+}
+
+func (r read) value() []byte {
+	if r.account != nil {
+		return r.account.Value()
+	}
+	return larchain.SlotValue(r.slot.value)
+}
+
 var states = sync.Pool{New: func() any {
 	return &state{
 		accounts: map[larchain.Address]*account{}, slots: map[slotKey]*slot{}, codes: map[larchain.Hash]*Code{},
@@ -101,8 +118,8 @@ func newState(r Reader) *state {
 
 // release returns s to the pool, unless an unusual block has made it large.
 func (s *state) release() {
-	const most = 2048
-	if max(len(s.reads), cap(s.journal.accounts), cap(s.journal.slots)) > most {
+	const mostEntries, mostBytes = 2048, 64 << 10
+	if max(len(s.reads), cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs), cap(s.topics)) > mostEntries || cap(s.logData) > mostBytes {
 		return
 	}
 	clear(s.accounts)
@@ -110,7 +127,7 @@ func (s *state) release() {
 	clear(s.codes)
 	s.accountEntries.Reset()
 	s.slotEntries.Reset()
-	s.reader, s.reads, s.weight, s.transient, s.logs = nil, s.reads[:0], 0, nil, nil
+	s.reader, s.reads, s.weight, s.transient = nil, s.reads[:0], 0, nil
 	states.Put(s)
 }
 
