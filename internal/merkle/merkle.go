@@ -25,6 +25,10 @@ func Sum(tag byte, left, right *Hash) (out Hash) {
 	return out
 }
 
+// Prefetch hints that the start of a proof is soon to be hashed. A proof is read
+// in short runs and backwards, which the processor does not foresee.
+func Prefetch(proof []byte) { prefetch(proof[:min(len(proof), 16<<10)]) }
+
 func sumPortably(nodes ...node) {
 	for _, n := range nodes {
 		message := [1 + 2*sha256.Size]byte{n.tag}

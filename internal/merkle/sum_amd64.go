@@ -35,6 +35,9 @@ func shaOne(n *node)
 //go:noescape
 func shaTwo(a, b *node)
 
+//go:noescape
+func prefetch(b []byte)
+
 // roundConstants are those of FIPS 180-4, section 4.2.2: the first 32 bits of
 // the fractions of the cube roots of the first primes.
 var roundConstants [64]uint32

@@ -5,3 +5,5 @@ package merkle
 func sumOne(n *node) { sumPortably(*n) }
 
 func sumTwo(a, b *node) { sumPortably(*a, *b) }
+
+func prefetch([]byte) {}
