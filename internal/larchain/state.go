@@ -2,13 +2,13 @@ package larchain
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/merkle"
 )
 
 // MaxValueSize bounds the value under any state key.
@@ -31,11 +31,9 @@ func SlotKey(a Address, slot Hash) Key { return Key{a, true, slot} }
 // followed by the slot if it names one.
 func (k Key) Path() Hash {
 	if !k.IsSlot {
-		return sha256.Sum256(k.Address[:])
+		return merkle.SumShort(k.Address[:])
 	}
-	var b [len(k.Address) + len(k.Slot)]byte
-	copy(b[copy(b[:], k.Address[:]):], k.Slot[:])
-	return sha256.Sum256(b[:])
+	return merkle.SumShort(k.Address[:], k.Slot[:])
 }
 
 func (k Key) String() string {

@@ -25,6 +25,20 @@ func Sum(tag byte, left, right *Hash) (out Hash) {
 	return out
 }
 
+// MaxShort bounds the message of [SumShort]: with its padding, it fills three blocks.
+const MaxShort = 3*sha256.BlockSize - 9
+
+// SumShort returns the SHA-256 of some pieces in a row, such as a leaf's. It
+// panics if they are longer than [MaxShort].
+func SumShort(pieces ...[]byte) Hash {
+	var blocks [3 * sha256.BlockSize]byte
+	size := 0
+	for _, p := range pieces {
+		size += copy(blocks[size:size+len(p):MaxShort], p)
+	}
+	return sumBlocks(&blocks, size)
+}
+
 // Prefetch hints that the start of a proof is soon to be hashed. A proof is read
 // in short runs and backwards, which the processor does not foresee.
 func Prefetch(proof []byte) { prefetch(proof[:min(len(proof), 16<<10)]) }

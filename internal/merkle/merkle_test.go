@@ -35,6 +35,16 @@ func TestEveryTagAndLastByte(t *testing.T) {
 	}
 }
 
+func TestShortMessagesOfEverySize(t *testing.T) {
+	message := make([]byte, MaxShort)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(message) // never fails
+	for size := range MaxShort + 1 {
+		if got, want := SumShort(message[:size/3], nil, message[size/3:size]), sha256.Sum256(message[:size]); got != want {
+			t.Errorf("%d bytes: got %x, want %x", size, got, want)
+		}
+	}
+}
+
 // FuzzBatch builds graphs of every shape, in which a node may have many parents.
 func FuzzBatch(f *testing.F) {
 	for seed := range uint64(200) {

@@ -3,6 +3,8 @@
 package merkle
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"math/big"
 	"math/bits"
@@ -26,6 +28,18 @@ func sumTwo(a, b *node) {
 	}
 }
 
+// sumBlocks hashes a message that has only zeros after it.
+func sumBlocks(blocks *[3 * sha256.BlockSize]byte, size int) (out Hash) {
+	if !accelerated {
+		return sha256.Sum256(blocks[:size])
+	}
+	end := (size + 8 + sha256.BlockSize) &^ (sha256.BlockSize - 1)
+	blocks[size] = 0x80
+	binary.BigEndian.PutUint64(blocks[end-8:], uint64(8*size))
+	shaPadded(&out, blocks[:end])
+	return out
+}
+
 // hasSHA reports whether the processor has the SHA extensions. All that do have SSE 4.1.
 func hasSHA() bool
 
@@ -34,6 +48,11 @@ func shaOne(n *node)
 
 //go:noescape
 func shaTwo(a, b *node)
+
+// shaPadded hashes one or more whole blocks.
+//
+//go:noescape
+func shaPadded(out *Hash, blocks []byte)
 
 //go:noescape
 func prefetch(b []byte)

@@ -82,10 +82,9 @@ GLOBL swap<>(SB), RODATA|NOPTR, $16
 	MOVQ        (16*(i)+8)(last), X0; \
 	SHA256RNDS2 X0, cdgh, abef
 
-// FINISH ends the second block, and stores the hash of the node at n.
-#define FINISH(n, abef, cdgh, m0, m1) \
-	PADDD      m0, abef;          \
-	PADDD      m1, cdgh;          \
+// STORE writes a state as a hash, at the address in out.
+#define STORE(out, abef, cdgh, m0) \
+	MOVQ       out, AX;           \
 	PSHUFD     $0x1b, abef, abef; \
 	PSHUFD     $0x1b, cdgh, cdgh; \
 	MOVO       abef, m0;          \
@@ -93,9 +92,11 @@ GLOBL swap<>(SB), RODATA|NOPTR, $16
 	PUNPCKHQDQ cdgh, abef;        \
 	PSHUFB     X14, m0;           \
 	PSHUFB     X14, abef;         \
-	MOVQ       node_out(n), AX;   \
 	MOVOU      m0, (AX);          \
 	MOVOU      abef, 16(AX)
+
+// FINISH ends the second block, and stores the hash of the node at n.
+#define FINISH(n, abef, cdgh, m0, m1) PADDD m0, abef; PADDD m1, cdgh; STORE(node_out(n), abef, cdgh, m0)
 
 // The first lane has the node at SI, and the second the one at DI.
 #define ROUNDS_1(i) \
@@ -165,6 +166,38 @@ TEXT ·shaTwo(SB), NOSPLIT, $0-16
 	LAST_2(12)
 	FINISH(SI, X1, X2, X3, X4)
 	FINISH(DI, X7, X8, X9, X10)
+	RET
+
+// func shaPadded(out *Hash, blocks []byte)
+TEXT ·shaPadded(SB), NOSPLIT, $0-32
+	MOVQ  out+0(FP), DI
+	MOVQ  blocks_base+8(FP), SI
+	MOVQ  blocks_len+16(FP), CX
+	MOVOU swap<>(SB), X14
+	MOVOU initial<>+0(SB), X1
+	MOVOU initial<>+16(SB), X2
+
+block:
+	MOVO   X1, X7
+	MOVO   X2, X8
+	MOVOU  (SI), X3
+	MOVOU  16(SI), X4
+	MOVOU  32(SI), X5
+	MOVOU  48(SI), X6
+	PSHUFB X14, X3
+	PSHUFB X14, X4
+	PSHUFB X14, X5
+	PSHUFB X14, X6
+	STEPS_1(0)
+	STEPS_1(4)
+	STEPS_1(8)
+	ROUNDS_1(12)
+	PADDD  X7, X1
+	PADDD  X8, X2
+	ADDQ   $64, SI
+	SUBQ   $64, CX
+	JG     block
+	STORE(DI, X1, X2, X3)
 	RET
 
 // func hasSHA() bool

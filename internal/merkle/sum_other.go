@@ -2,8 +2,14 @@
 
 package merkle
 
+import "crypto/sha256"
+
 func sumOne(n *node) { sumPortably(*n) }
 
 func sumTwo(a, b *node) { sumPortably(*a, *b) }
+
+func sumBlocks(blocks *[3 * sha256.BlockSize]byte, size int) Hash {
+	return sha256.Sum256(blocks[:size])
+}
 
 func prefetch([]byte) {}

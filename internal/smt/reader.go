@@ -48,10 +48,7 @@ func (r *Reader) Release() {
 
 // Load sets the stretch of tape that the next reads use. The Reader and the
 // values that it returns share its memory, so the caller must not change it.
-func (r *Reader) Load(stretch []byte) {
-	merkle.Prefetch(stretch)
-	r.tape = *codec.NewReader(stretch)
-}
+func (r *Reader) Load(stretch []byte) { r.tape = *codec.NewReader(stretch) }
 
 // Prove returns nil only if every value that was read is the one under the root.
 func (r *Reader) Prove() error {

@@ -19,7 +19,6 @@ package smt
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -65,8 +64,7 @@ func leafDigest(path *Path, value []byte) digest {
 	if len(value) > MaxValue {
 		panic("smt: a value is longer than MaxValue")
 	}
-	b := make([]byte, 1, 1+len(Path{})+MaxValue)
-	return digest{sha256.Sum256(append(append(b, path[:]...), value...)), kindLeaf}
+	return digest{merkle.SumShort([]byte{0}, path[:], value), kindLeaf}
 }
 
 // innerTag returns the tag of the inner node that has child on one side.

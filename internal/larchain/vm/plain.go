@@ -1,10 +1,6 @@
 package vm
 
-import (
-	"encoding/binary"
-
-	"github.com/holiman/uint256"
-)
+import "github.com/holiman/uint256"
 
 // Over nine in ten instructions that run are plain: they have a fixed price,
 // and need nothing outside their frame. They have a loop of their own. It calls
@@ -87,7 +83,7 @@ func (f *frame) stepPlain(op Op) error {
 	case op == JUMP || op == JUMPI:
 		f.height -= specs[op].pops
 		return errJump
-	default: // a PUSH that the end of the code cuts short
+	default: // a PUSH at the very start of the code, or that its end cuts short
 		var operand [32]byte
 		copy(operand[:], f.code.bytes[f.pc+1:])
 		f.push().SetBytes(operand[:op.operandSize()])
@@ -170,10 +166,12 @@ loop:
 			pc, height = pc+2, height+1
 		case kindPush:
 			end := pc + 1 + uint(op-PUSH0)
-			if height == maxStack || end > uint(len(code)) {
+			if height == maxStack || end > uint(len(code)) || end < 32 {
 				break loop
 			}
-			setOperand(at(height), code[pc+1:end])
+			word := at(height)
+			word.SetBytes32(code[end-32 : end])
+			word.And(word, &operandMasks[(op-PUSH1)%32])
 			pc, height = end-1, height+1
 		case kindDup:
 			depth := uint(op-DUP1) + 1
@@ -306,14 +304,10 @@ func (f *frame) hasWord(offset *uint256.Int) bool {
 	return offset.IsUint64() && offset[0] < size && offset[0]+32 <= size
 }
 
-// setOperand is uint256's SetBytes, made small enough to inline.
-func setOperand(z *uint256.Int, b []byte) {
-	*z = uint256.Int{}
-	i := 0
-	for ; len(b) >= 8; i++ {
-		z[i&3], b = binary.BigEndian.Uint64(b[len(b)-8:]), b[:len(b)-8]
+// operandMasks keep the last 1 to 32 bytes of a word.
+var operandMasks = func() (masks [32]uint256.Int) {
+	for i := range masks {
+		masks[i].Rsh(masks[i].SetAllOne(), uint(8*(31-i)))
 	}
-	for _, digit := range b {
-		z[i&3] = z[i&3]<<8 | uint64(digit)
-	}
-}
+	return masks
+}()
