@@ -2,7 +2,7 @@
 // other ways to shape bundles, place code and prove locators.
 //
 // It samples the blocks of one peer, and prints the tables of
-// journal/{bundle-shape,code-placement,locator-form}.md.
+// journal/{bundle-shape,code-placement,locator-form,replay-speed}.md.
 package main
 
 import (
@@ -40,6 +40,7 @@ func main() {
 	samples, code := draw(*seed, *blocks, *every)
 	reportShape(samples, code)
 	reportCode(samples, code)
+	reportPacking(samples, code)
 	reportLocators(samples)
 	reportSqueeze(samples)
 	reportStorage(samples, code)

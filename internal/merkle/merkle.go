@@ -1,10 +1,10 @@
-// Package merkle hashes the inner nodes of Merkle trees, which is most of the
-// work of checking a proof. A node's hash is the SHA-256 of 65 bytes: a tag,
-// and the hashes of its two children.
+// Package merkle hashes the nodes of Merkle trees, which is most of the work of
+// checking a proof. An inner node's hash is the SHA-256 of 65 bytes: a tag, and
+// the hashes of its two children.
 //
-// On amd64 with the SHA extensions, [Sum] is twice as fast as crypto/sha256,
-// and a [Batch] nearly four times. Everywhere else, and under the build tag
-// purego, both use crypto/sha256.
+// On amd64 with the SHA extensions, [Sum] is about twice as fast as
+// crypto/sha256, and a [Batch] three times. Everywhere else, and under the
+// build tag purego, the package calls crypto/sha256.
 package merkle
 
 import "crypto/sha256"
