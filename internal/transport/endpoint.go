@@ -109,6 +109,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 	if cfg.Handler != nil {
 		e.server = newServer(e, cfg)
 		e.tasks.Go(e.server.sender.run)
+		e.tasks.Go(e.server.work)
 	}
 	e.tasks.Go(e.receive)
 	return e

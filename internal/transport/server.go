@@ -47,7 +47,7 @@ type Response struct {
 	NeedProof bool
 }
 
-// A Handler answers requests, each in a goroutine of its own. It may be slow:
+// A Handler answers requests, many at once. It may be slow:
 // the caller is told to wait, and ctx ends when the caller gives up. Datagrams
 // get lost, so one call may reach it more than once.
 type Handler interface {
@@ -83,6 +83,7 @@ type server struct {
 	sender       *sender
 	tokenKey     [32]byte
 	maxTransfers int
+	jobs         chan func() // to the standing worker, while it is idle
 
 	mu      sync.Mutex
 	running map[transferID]context.CancelFunc
@@ -94,6 +95,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		e:            e,
 		handler:      cfg.Handler,
 		maxTransfers: cmp.Or(cfg.MaxTransfers, defaultMaxTransfers),
+		jobs:         make(chan func()),
 		running:      map[transferID]context.CancelFunc{},
 		perHost:      map[netip.Addr]int{},
 	}
@@ -142,7 +144,7 @@ func (s *server) ask(id transferID, ask askPacket, size int) {
 	s.running[id] = cancel
 	s.perHost[host]++
 	ask.body = bytes.Clone(ask.body)
-	s.e.tasks.Go(func() {
+	s.spawn(func() {
 		defer cancel()
 		s.answer(ctx, id, ask, size)
 		s.mu.Lock()
@@ -152,6 +154,27 @@ func (s *server) ask(id transferID, ask askPacket, size int) {
 			delete(s.perHost, host)
 		}
 	})
+}
+
+// spawn runs a job on the standing worker, or if that is busy, on a new goroutine.
+func (s *server) spawn(job func()) {
+	select {
+	case s.jobs <- job:
+	default:
+		s.e.tasks.Go(job)
+	}
+}
+
+// work keeps a goroutine whose stack has grown. A new one is copied several times on its way to the disk.
+func (s *server) work() {
+	for {
+		select {
+		case job := <-s.jobs:
+			job()
+		case <-s.e.ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size int) {
