@@ -26,9 +26,40 @@ One test changed on the way: it read the estimate once, at the end, and now take
 A late first copy of a piece that had been pulled again was taken as proof that everything before its second copy was lost. It
 showed up only when parity pieces made such copies common; see [racing.md](racing.md).
 
+## Yielding to the owner's traffic
+
+Back-to-back batches left a Reno flow about 3 of 20 Mbit/s. The window ignores loss under 2%, because at the 0.3% of the `wan` model Reno's
+own rule holds it to about 22 packets, and each reply starts anew. So the rule went where the knowledge lasts: the peer slows all of its
+background replies while every caller's round trip shows a standing queue.
+
+`go run . neighbours tracewell`, one simulated run each, in Mbit/s as ours / the Reno flow's:
+
+| scene | `3f85b5e` | by delay alone (`bf9b55d`) | by delay and loss (`4b61416`) |
+| --- | --- | --- | --- |
+| up 20, 1 batch | 13.5 / 3.2 | 2.0 / 17.1 | 3.5 / 15.6 |
+| up 20, 4 batches | 16.4 / 2.5 | 2.1 / 17.1 | 1.9 / 17.2 |
+| up 20, 1 batch, alone | 15.5 | 16.2 | 16.2 |
+| down 50, 1 batch | 27.1 / 13.5 | 4.1 / 43.6 | 10.3 / 37.4 |
+| down 50, 4 batches | 41.1 / 3.5 | | 36.1 / 9.0 |
+| down 5, 1 batch | 3.4 / 1.2 | 0.9 / 3.8 | 0.9 / 3.8 |
+| up 2, 1 batch | 0.9 / 0.9 | 0.9 / 0.9 | 0.8 / 1.0 |
+
+Delay alone is the more polite, and lost. I had expected the least wait of a period to see through a crowded processor. In a backfill of
+400 blocks on 20 real peers, on four overloaded cores, it held batches back in 982 of 1,271 periods, and took 35 s where the old code beside it took 29.
+A router's full queue also loses packets, and a processor's does not. Asking for a recent loss as well, it held back in none of 1,175, and took 29 s against 32.
+
+Slower batches wait longer for their turn, and that showed an old fault: a reply that waited 5 s in the peer's queue timed out, as five of
+six did under an upload cap. Its pulls are now answered with "working".
+
+## A slow uplink
+
+On 2 Mbit/s, cuts went under the floor of 8 but the estimate did not, so the pace crept back between traces. Now the estimate follows
+reports of under 4 Mbit/s, once two callers have lost much. Lone traces cost 1.09 times their bytes, down from 1.31. Beside a Reno flow,
+packets dropped fell from 19.6% to 8.5% (stock QUIC had 9.2), and the flow kept 1.4 Mbit/s in place of 0.6. The traces' p99 rose from 4.6 to 7.6 s.
+
 ## Still wrong
 
-- Back-to-back long replies take more than their share from a Reno flow: 14.5 against 2.7 Mbit/s on a 20 Mbit/s link. The window
-  ignores loss under 2%, because at the 0.3% of the `wan` model Reno's own rule holds a window to about 22 packets. Traces are short and cost a
-  neighbour the same as QUIC does; repair is what is impolite. An operator can cap the upload. A delay-based rule for background replies is the next thing to try.
+- Batches from four peers into one downlink still take most of it. Each peer yields for itself, and only for 10 s after a loss of its own.
+- Batches keep 1 Mbit/s, which is half of a 2 Mbit/s line. Traces never yield.
+- Callers at two addresses can talk a peer's estimate down to 1 Mbit/s, until honest reports raise it again.
 - A peer that has never been measured takes about a second of sustained sending to find a 100 Mbit/s link.

@@ -91,6 +91,7 @@ uplink each is from a new client. A "batch" is 2 MB replies back to back. Cells 
 - **Sustained transfers are not fair to Reno.** They leave it a fifth to two fifths of what QUIC does on the faster lines.
 - The first run of these scenes dropped 23% of packets on the slow uplink, and had a p50 of 977 ms at 75% load against QUIC's 526.
   [pacing.md](pacing.md) has the changes that followed: now 16%, and 516 ms. They also made batches less fair: the long flow had kept 5.2 and 3.8 Mbit/s.
+- Batches have since learned to yield, and the slow uplink drops half as much; [pacing.md](pacing.md) has those figures. [waking.md](waking.md) has later CPU figures.
 
 ## Wrong guesses
 

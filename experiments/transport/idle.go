@@ -30,7 +30,7 @@ func ownCost() cost {
 }
 
 func (c cost) since(before cost, units int) string {
-	return fmt.Sprintf("%d | %.1f", (c.cpu - before.cpu).Microseconds()/int64(units), float64(c.switches-before.switches)/float64(units))
+	return fmt.Sprintf("%d | %.1f", (c.cpu-before.cpu).Microseconds()/int64(units), float64(c.switches-before.switches)/float64(units))
 }
 
 // serveIdle is a peer's process. It prints its address, and then its cost for each line of input.
