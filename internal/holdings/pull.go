@@ -11,7 +11,7 @@ import (
 
 const (
 	// PullSize is about how many bytes of items one pull asks for.
-	PullSize = 1 << 20
+	PullSize = 512 << 10
 	// MaxHave bounds [Pull.Have], and maxRanges [Pull.Blocks], so that a pull
 	// fits one request.
 	MaxHave   = 24

@@ -100,9 +100,14 @@ func (r *Repairer) drawAudit(p *partner) audit.Audit {
 	return a
 }
 
-// scarcest returns the fewest likely copies of any shard that a partner claims.
-func (r *Repairer) scarcest(p *partner) int {
+// urgency returns the copies by which a partner's audit is paced: the fewest of
+// any shard that it claims, and no more than inDoubt until it has passed one.
+func (r *Repairer) urgency(p *partner) int {
+	const inDoubt = item.Copies / 2
 	copies := item.Copies
+	if !p.record.Sound() && !p.record.Failing() {
+		copies = inDoubt
+	}
 	for _, c := range p.summary.Claims {
 		if s := r.shards[c.Shard]; s != nil && s.duty != placement.None {
 			copies = min(copies, s.likely)
@@ -116,7 +121,7 @@ func (r *Repairer) audit(ctx context.Context, p *partner, a audit.Audit) bool {
 	if a.Empty() {
 		return false
 	}
-	remote, copies := r.remote(p), r.scarcest(p)
+	remote, copies := r.remote(p), r.urgency(p)
 	if !r.due(r.pace.next(copies)) {
 		return true
 	}

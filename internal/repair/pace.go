@@ -8,18 +8,15 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 )
 
 const (
-	// scarce is the most copies at which a shard is repaired whatever else the machine has to do.
-	scarce = 2
 	// lookTime is how long a look at the processors takes.
 	lookTime = 200 * time.Millisecond
 	// A look that finds them idle allows a ration of bytes for each idle
 	// processor, up to maxRations.
-	ration     = holdings.PullSize
+	ration     = 1 << 20
 	maxRations = 4
 	// After one that finds them busy, the next waits about firstRest, and then
 	// twice as long each time, up to longestRest.
@@ -46,19 +43,18 @@ type pace struct {
 
 // wanted returns the share of a processor that must be idle for the sake of a
 // shard with so many copies, and the longest that it goes without a ration.
-// That is a minute for one with all its copies, and half as long for each less.
+// A last copy waits for nothing.
 func wanted(copies int) (idle float64, starved time.Duration) {
-	copies = min(copies, item.Copies)
-	return float64(copies-scarce) / 10, time.Minute >> (item.Copies - copies)
+	others := min(max(copies, 1), item.Copies) - 1
+	return float64(others) / 12, time.Duration(others) * 5 * time.Second
 }
 
 // next returns when it is worth trying to spend on a shard with so many copies.
 func (p *pace) next(copies int) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if _, starved := wanted(copies); copies <= scarce {
-		return time.Time{}
-	} else if latest := p.grantedAt.Add(starved); latest.Before(p.restUntil) {
+	_, starved := wanted(copies)
+	if latest := p.grantedAt.Add(starved); latest.Before(p.restUntil) {
 		return latest
 	}
 	return p.restUntil
@@ -74,7 +70,7 @@ func (p *pace) held() bool {
 // spend returns nil if so many bytes may be fetched and checked now, for a
 // shard with so many copies, and otherwise errNoTime.
 func (p *pace) spend(ctx context.Context, bytes int64, copies int) error {
-	if p.idle == nil || copies <= scarce {
+	if p.idle == nil || copies <= 1 {
 		return nil
 	}
 	select {

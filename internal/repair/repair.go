@@ -55,8 +55,9 @@ const (
 	// longestPause bounds how late a change goes unseen that nothing signals,
 	// such as a far newcomer in the table.
 	longestPause = 90 * time.Second
-	// resumeTime is about how long a peer takes to meet its partners after a restart.
-	resumeTime = 30 * time.Second
+	// For resumeTime after a restart a peer takes no new shard, since its
+	// partners may be starting too.
+	resumeTime = 45 * time.Second
 )
 
 // A Repairer is one peer's part in repair. Its [Desk] is how the rest of the

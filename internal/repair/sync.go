@@ -71,6 +71,9 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 		if s.likely <= 1 {
 			loaded = r.syncs.running >= r.atOnce(2*maxSyncs)
 		}
+		if s.held.Count() == 0 && !r.due(r.resumedUntil) {
+			continue
+		}
 		if len(sources) == 0 || loaded || s.busy || !r.due(later(s.rest, r.pace.next(s.likely))) ||
 			written && !r.due(s.behindSince.Add(fillingPatience)) {
 			continue
@@ -95,14 +98,14 @@ func fullest(sources []claimant) []claimant {
 // first. Seven that all pull from a last holder would each get a seventh of
 // its line, when the first of them could be passing the shard on.
 func (r *Repairer) waitsTurn(s *shard, sources []claimant) bool {
-	if sources[0].lacking() < holdings.PullSize/4 || r.due(s.behindSince.Add(longestTurn)) {
+	if sources[0].lacking() < holdings.PullSize/2 || r.due(s.behindSince.Add(longestTurn)) {
 		return false
 	}
 	chosen, ahead := len(s.holders) < item.Copies, 0
 	for _, p := range s.holders {
 		c, ok := s.claimant(p)
 		before := !chosen || placement.Before(s.id, uint64(p.contact.ID), uint64(r.self.ID))
-		if before && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
+		if before && p.live && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
 			ahead++
 		}
 	}

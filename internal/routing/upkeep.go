@@ -39,8 +39,12 @@ func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
 
 // home returns the slice round this peer that it knows at first hand.
 func (m *Member) home() wire.Slice {
+	return m.homeAmong(m.table.Nearest(uint64(m.table.self), homeSize))
+}
+
+// homeAmong returns the home slice going by some contacts, which come nearest first.
+func (m *Member) homeAmong(near []transport.Contact) wire.Slice {
 	self := uint64(m.table.self)
-	near := m.table.Nearest(self, homeSize)
 	if len(near) < homeSize {
 		return wire.Slice{}
 	}
@@ -165,7 +169,13 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 
 func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 	heard := Lookup(ctx, c, m.table, m.cfg.Bootstrap, uint64(m.table.self), homeSize)
-	m.learn(m.home(), wire.Slice{}, heard[:min(len(heard), 4*homeSize)], m.table.Merge)
+	heard = heard[:min(len(heard), 4*homeSize)]
+	// A newcomer's table says nothing of where its home ends, and it would ping all that it hears of.
+	home := m.home()
+	if home.Bits == 0 {
+		home = m.homeAmong(heard)
+	}
+	m.learn(home, wire.Slice{}, heard, m.table.Merge)
 }
 
 // learn takes in hearsay about a slice. What lies in the home slice counts only

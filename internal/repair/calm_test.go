@@ -1,0 +1,80 @@
+package repair_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+)
+
+// heavy returns options with shards of 4 MB, for which a peer has its full patience.
+func heavy(seed uint64) peertest.Options {
+	return peertest.Options{Seed: seed, Peers: 40, ShardBits: 3, Blocks: 80, BundleSize: 400_000, Locators: 1}
+}
+
+func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
+	for _, side := range []int{8, 14, 20} {
+		t.Run(fmt.Sprint(side), func(t *testing.T) {
+			simulate(t, heavy(51), func(t *testing.T, n *peertest.Network) {
+				before := n.Total(stored)
+				n.Partition(n.Some(side))
+				time.Sleep(30 * time.Second)
+				if known, want := n.Total(func(s peer.Stats) uint64 { return uint64(s.Peers) }), uint64(40*39); known < want {
+					t.Errorf("tables have %d of %d entries", known, want)
+				}
+				n.Sim.Heal()
+				time.Sleep(2 * time.Minute)
+				after := n.Total(stored)
+				if t.Logf("from %d items to %d", before, after); after > before+before/8 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
+	simulate(t, heavy(52), func(t *testing.T, n *peertest.Network) {
+		before, nodes := n.Total(stored), n.Some(40)
+		n.Kill(nodes...)
+		for _, node := range nodes {
+			n.Start(node)
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(3 * time.Minute)
+		after := n.Total(stored)
+		if t.Logf("from %d items to %d", before, after); after > before {
+			t.Fail()
+		}
+	})
+}
+
+func TestRepairYieldsToABusyMachineUnlessCopiesAreFew(t *testing.T) {
+	var busy atomic.Bool
+	o := heavy(53)
+	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
+		started := time.Now()
+		cfg.Idle = func() time.Duration {
+			if busy.Load() {
+				return 0
+			}
+			return time.Since(started)
+		}
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		key := item.BundleKey(1)
+		busy.Store(true)
+		n.Kill(n.Sweep()[key][item.Copies-1:]...)
+		time.Sleep(90 * time.Second)
+		if _, fewest := n.Fewest(); fewest >= item.Copies {
+			t.Error("busy machines replaced an eighth copy at full speed")
+		}
+		n.Kill(n.Sweep()[key][1:]...)
+		n.AwaitCopies(3, 45*time.Second)
+		n.AwaitCopies(item.Copies, 10*time.Minute)
+	})
+}
