@@ -79,7 +79,7 @@ func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 
 // SaveRoutes returns a light client's table and its nearest peers.
 func (f *Fetcher) SaveRoutes() []byte {
-	b := wire.AppendContacts(nil, f.table.In(wire.Slice{}))
+	b := f.table.Append(nil)
 	f.directory.mu.Lock()
 	for _, at := range f.directory.copied {
 		b = appendTime(b, at)
@@ -96,7 +96,7 @@ func (f *Fetcher) SaveRoutes() []byte {
 // LoadRoutes adds saved routes to a light client's.
 func (f *Fetcher) LoadRoutes(saved []byte) error {
 	r := unseal(saved)
-	f.table.Merge(wire.Slice{}, wire.ReadContacts(r, nil))
+	f.table.Load(r)
 	f.directory.mu.Lock()
 	for i := range f.directory.copied {
 		f.directory.copied[i] = readTime(r)

@@ -49,6 +49,11 @@ type trial struct {
 	suspectedAt, turnedAt time.Time
 }
 
+// doubted reports whether a partner fails audits, or has had one and passed none.
+func (t *trial) doubted() bool {
+	return t.record.Failing() || !t.record.Sound() && !t.auditedAt.IsZero()
+}
+
 // startAudits audits the partners that are new, in doubt, or next in turn.
 func (r *Repairer) startAudits(ctx context.Context) {
 	var next *partner
@@ -58,7 +63,7 @@ func (r *Repairer) startAudits(ctx context.Context) {
 		}
 		wait, doubted := p.record.Retry()
 		switch {
-		case r.audits.running >= r.atOnce(maxAudits):
+		case r.audits.running >= r.auditsAtOnce():
 			return
 		case doubted || p.excuses > 0:
 			if r.due(p.auditedAt.Add(max(wait, time.Duration(p.excuses)*excuseGap))) {
@@ -87,6 +92,9 @@ func (r *Repairer) startAudits(ctx context.Context) {
 		}
 	}
 }
+
+// auditsAtOnce is never so few that the partners who stall hold up the rest.
+func (r *Repairer) auditsAtOnce() int { return max(r.atOnce(maxAudits), maxAudits/2) }
 
 // drawAudit draws from a partner's claims to the shards that matter here.
 func (r *Repairer) drawAudit(p *partner) audit.Audit {
@@ -133,7 +141,7 @@ func (r *Repairer) audit(ctx context.Context, p *partner, a audit.Audit) bool {
 			err = a.Run(ctx, r.cfg.Fetcher, remote)
 		}
 		return func() bool {
-			before, waited := p.record, r.audits.running >= r.atOnce(maxAudits)
+			before, waited := p.record, r.audits.running >= r.auditsAtOnce()
 			r.audits.running--
 			if p.auditing = false; errors.Is(err, errNoTime) {
 				return true

@@ -81,7 +81,7 @@ func (r *Repairer) weigh(s *shard) {
 }
 
 // countLikely counts the hosts that claim three quarters of the largest claim,
-// and are not failing audits. A false claim can lower the count for good, which
+// and are in no doubt. A false claim can lower the count for good, which
 // only hurries repair; it can raise it only until the claimant is audited.
 func (r *Repairer) countLikely(s *shard) int {
 	largest := s.held.Bytes()
@@ -96,7 +96,7 @@ func (r *Repairer) countLikely(s *shard) int {
 		likely = append(likely, r.self)
 	}
 	for _, c := range s.claimants {
-		if !c.record.Failing() && hasMost(c.claim.Contents) {
+		if !c.doubted() && hasMost(c.claim.Contents) {
 			likely = append(likely, c.contact)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/routing"
@@ -48,6 +49,21 @@ func TestNearestMatchesSorting(t *testing.T) {
 			t.Fatalf("Len = %d, want %d", table.Len(), len(all))
 		}
 	}
+}
+
+func FuzzSavedTable(f *testing.F) {
+	table := routing.NewTable(0, history.ByAddress)
+	table.Add(transport.Contact{ID: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:7")})
+	table.Add(transport.Contact{ID: 2, Addr: addr(2)})
+	f.Add(table.Append(nil))
+	f.Fuzz(func(t *testing.T, saved []byte) {
+		first, second := routing.NewTable(0, history.ByAddress), routing.NewTable(0, history.ByAddress)
+		first.Load(codec.NewReader(saved))
+		second.Load(codec.NewReader(first.Append(nil)))
+		if a, b := first.In(wire.Slice{}), second.In(wire.Slice{}); !slices.Equal(a, b) || len(a) != first.Len() {
+			t.Errorf("a table of %d was saved as %v, and loaded as %v", first.Len(), a, b)
+		}
+	})
 }
 
 func TestOneHostCannotFillABucket(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -31,18 +30,18 @@ const (
 	farBucket = 192
 	ownBucket = 8192
 	perHost   = 8
-	// contactSize is the least that a contact takes, in a table or on the wire.
+	// contactSize is the least that a contact takes on the wire.
 	contactSize = 14
 )
 
-// A Table is the peers that one node has heard of, at 14 bytes each on IPv4.
+// A Table is the peers that one node has heard of, at 13 bytes each on IPv4.
 // It is safe for concurrent use.
 type Table struct {
 	self  transport.ID
 	hosts history.HostRule
 
 	mu      sync.RWMutex
-	buckets [1 << bucketBits][]byte // by first byte of ID, as wire.AppendContacts writes them
+	buckets [1 << bucketBits]bucket
 	count   int
 	version uint64
 }
@@ -77,14 +76,11 @@ func (t *Table) sized(first, last int) []transport.Contact {
 	for _, packed := range t.buckets[first : last+1] {
 		size += len(packed)
 	}
-	return make([]transport.Contact, 0, size/contactSize)
+	return make([]transport.Contact, 0, size/packedSize)
 }
 
-func (t *Table) read(dst []transport.Contact, bucket int) []transport.Contact {
-	if t.buckets[bucket] == nil {
-		return dst
-	}
-	return wire.ReadContacts(codec.NewReader(t.buckets[bucket]), dst)
+func (t *Table) read(dst []transport.Contact, b int) []transport.Contact {
+	return t.buckets[b].unpack(dst, b)
 }
 
 // SortByDistance puts the contacts nearest to point first.
@@ -164,7 +160,7 @@ func (t *Table) update(s wire.Slice, add []transport.Contact, drop func(transpor
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	contacts := t.sized(bucketOf(s.Prefix), bucketOf(s.Prefix))
-	var packed []byte
+	var packed bucket
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
 		contacts = t.read(contacts[:0], b)
 		before := len(contacts)
@@ -177,10 +173,7 @@ func (t *Table) update(s wire.Slice, add []transport.Contact, drop func(transpor
 		}
 		slices.SortStableFunc(contacts, byID)
 		contacts = slices.CompactFunc(contacts, func(a, b transport.Contact) bool { return a.ID == b.ID })
-		if packed = packed[:0]; len(contacts) > 0 {
-			packed = wire.AppendContacts(packed, contacts)
-		}
-		if !bytes.Equal(packed, t.buckets[b]) {
+		if packed = packed[:0].pack(contacts); !bytes.Equal(packed, t.buckets[b]) {
 			t.buckets[b] = append([]byte(nil), packed...)
 			t.count += len(contacts) - before
 			t.version++
@@ -190,8 +183,8 @@ func (t *Table) update(s wire.Slice, add []transport.Contact, drop func(transpor
 
 func byID(a, b transport.Contact) int { return cmp.Compare(a.ID, b.ID) }
 
-func (t *Table) room(bucket int) int {
-	if t.self != 0 && bucket == bucketOf(uint64(t.self)) {
+func (t *Table) room(b int) int {
+	if t.self != 0 && b == bucketOf(uint64(t.self)) {
 		return ownBucket
 	}
 	return farBucket
@@ -199,7 +192,7 @@ func (t *Table) room(bucket int) int {
 
 // roomFor reports whether a bucket surely has room for all of contacts, which
 // is the usual case. Hosts may share a counter, which can only make it say no.
-func (t *Table) roomFor(bucket int, contacts []transport.Contact) bool {
+func (t *Table) roomFor(b int, contacts []transport.Contact) bool {
 	var counts [256]uint8
 	for _, c := range contacts {
 		ip := t.Host(c).Addr().As16()
@@ -208,15 +201,15 @@ func (t *Table) roomFor(bucket int, contacts []transport.Contact) bool {
 			return false
 		}
 	}
-	return len(contacts) <= t.room(bucket)
+	return len(contacts) <= t.room(b)
 }
 
 // admit keeps, earliest first, the contacts for which a bucket has room.
-func (t *Table) admit(bucket int, contacts []transport.Contact) []transport.Contact {
+func (t *Table) admit(b int, contacts []transport.Contact) []transport.Contact {
 	ids, hosts := make(map[transport.ID]bool, len(contacts)), make(map[netip.Prefix]int, len(contacts))
 	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
 		host := t.Host(c)
-		if len(ids) >= t.room(bucket) || ids[c.ID] || hosts[host] >= perHost {
+		if len(ids) >= t.room(b) || ids[c.ID] || hosts[host] >= perHost {
 			return true
 		}
 		ids[c.ID] = true

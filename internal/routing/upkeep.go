@@ -141,9 +141,9 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			m.lookUpSelf(ctx, c)
 			lookedUp = time.Now()
 		}
-		grew := false
+		grew, copied := false, false
 		if unsettled {
-			m.copyAll(ctx, c)
+			copied = m.copyAll(ctx, c)
 		} else {
 			cursor, grew = m.copyNext(ctx, c, cursor)
 		}
@@ -162,7 +162,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		}
 		wait = min(2*wait, round)
 		// A large table is dear to copy, so that stops once a copy adds next to nothing.
-		filling := before < largeTable || m.table.Len() > before+before/256
+		filling := before < largeTable || !copied || m.table.Len() > before+before/256
 		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
 	}
 }
@@ -216,25 +216,34 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) bo
 	return gained > (len(contacts)-gained)/2+4
 }
 
-// copyAll refreshes every slice at once: the far ones in sixteenths, and the
-// near ones halving toward home, each from one of its own members.
-func (m *Member) copyAll(ctx context.Context, c Caller) {
+// copyAll refreshes every slice, each from one of its own members: the near ones
+// halving toward home, and the far ones in sixteenths. While this peer's own
+// sixteenth still grows, so do the others, and in a large network it is too soon
+// to copy them. It reports whether it has.
+func (m *Member) copyAll(ctx context.Context, c Caller) bool {
 	home, self := m.home(), uint64(m.table.self)
-	all := []wire.Slice{home}
 	top := min(home.Bits, SurveyBits)
-	for i := range uint64(1) << top {
-		if s := wire.SliceOf(i<<(64-top), top); !s.Contains(m.table.self) {
-			all = append(all, s)
+	own := wire.SliceOf(self, top)
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	start := func(s wire.Slice) { copies.Go(func() { m.copySlice(ctx, c, home, s) }) }
+
+	before := len(m.table.In(own))
+	start(home)
+	for depth := top + 1; depth <= home.Bits; depth++ {
+		start(wire.SliceOf(self^1<<(64-depth), depth))
+	}
+	if m.table.Len() >= largeTable {
+		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
+			return false
 		}
 	}
-	for depth := top + 1; depth <= home.Bits; depth++ {
-		all = append(all, wire.SliceOf(self^1<<(64-depth), depth))
+	for i := range uint64(1) << top {
+		if s := wire.SliceOf(i<<(64-top), top); s != own {
+			start(s)
+		}
 	}
-	var wg sync.WaitGroup
-	for _, s := range all {
-		wg.Go(func() { m.copySlice(ctx, c, home, s) })
-	}
-	wg.Wait()
+	return true
 }
 
 // copyNext refreshes the slices after cursor, each as large as a home slice.
