@@ -88,7 +88,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				theirs := filled(t, c.theyLack)
 				tally := must(ContentsOf(theirs, 0, blocks))[1]
-				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, NewServer(theirs, nil, nil))}
+				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, NewServer(theirs, nil, nil, nil))}
 				batches := Batches(must(comparison.Gaps(t.Context(), whole, tally)))
 				if comparison.Listings > c.mostListings {
 					t.Errorf("took %d listings", comparison.Listings)
@@ -122,7 +122,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 
 func TestSamplingShowsUpAnInflatedClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		remote := connect(t, NewServer(filled(t, func(n int) bool { return n%10 != 0 }), nil, nil))
+		remote := connect(t, NewServer(filled(t, func(n int) bool { return n%10 != 0 }), nil, nil, nil))
 		const kept = blocks * perBlock / 10
 		if entries := must(remote.Entries(t.Context(), whole)); len(entries) != kept {
 			t.Fatalf("%d entries, want %d", len(entries), kept)
@@ -187,7 +187,7 @@ func TestBundleListingsAreNoLongerThanTheirShard(t *testing.T) {
 func TestSlackSavesListings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		theirs, ours := filled(t, func(int) bool { return false }), filled(t, func(n int) bool { return n%7 == 0 })
-		comparison := Comparison{Store: ours, Remote: connect(t, NewServer(theirs, nil, nil)), Slack: 64 << 10}
+		comparison := Comparison{Store: ours, Remote: connect(t, NewServer(theirs, nil, nil, nil)), Slack: 64 << 10}
 		listed := 0
 		for _, gap := range must(comparison.Gaps(t.Context(), whole, must(ContentsOf(theirs, 0, blocks))[1])) {
 			listed += gap.Count

@@ -18,6 +18,8 @@ const (
 	fewCopies = 4
 	// A faster link gets no longer a backlog than one of backlogSpeed bytes a second.
 	backlogSpeed = 3 << 20
+	// rescueTime is how long the link is kept for last copies after a pull of one.
+	rescueTime = 3 * time.Second
 )
 
 // backlog returns how much of the link's time may be booked for a pull to be
@@ -29,21 +31,24 @@ func (p Pull) backlog() time.Duration {
 
 // A Server answers requests of [TypeList] and [TypePull] from a store.
 type Server struct {
-	store *store.Store
-	log   *history.Log
-	load  func() (speed int, wait time.Duration)
-	lists chan struct{}
+	store  *store.Store
+	log    *history.Log
+	load   func() (speed int, wait time.Duration)
+	isLast func(item.Shard) bool
+	lists  chan struct{}
 	// turn is held by the pull that is being read, and guards owed: the bytes
-	// of earlier replies that the link had yet to send at owedAt.
-	turn   chan struct{}
-	owed   float64
-	owedAt time.Time
+	// of earlier replies that the link had yet to send at owedAt. It also guards rescueUntil.
+	turn        chan struct{}
+	owed        float64
+	owedAt      time.Time
+	rescueUntil time.Time
 }
 
 // NewServer returns a server of a store, whose stubs the log completes. load
-// is [transport.Endpoint.Load].
-func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration)) *Server {
-	return &Server{store: s, log: log, load: load, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+// is [transport.Endpoint.Load], and isLast says whether the store seems to have
+// a shard's last copy.
+func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration), isLast func(item.Shard) bool) *Server {
+	return &Server{store: s, log: log, load: load, isLast: isLast, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
 }
 
 // Serve implements [transport.Handler].
@@ -83,6 +88,11 @@ func (s *Server) pull(p Pull) transport.Response {
 	speed, _ := s.load()
 	now := time.Now()
 	s.owed, s.owedAt = max(s.owed-now.Sub(s.owedAt).Seconds()*float64(speed), 0), now
+	if s.isLast(p.Shard) {
+		s.rescueUntil = now.Add(rescueTime)
+	} else if now.Before(s.rescueUntil) && p.Copies > 1 {
+		return transport.Response{Body: []byte{}}
+	}
 	if s.owed > p.backlog().Seconds()*float64(min(speed, backlogSpeed)) {
 		return transport.Response{Body: []byte{}}
 	}

@@ -48,7 +48,9 @@ const (
 // A notice is what a plan has decided, as far as others need to know. It is
 // never changed once posted.
 type notice struct {
-	shards   map[item.Shard]role
+	shards map[item.Shard]role
+	// last holds the shards of which no other copy is likely.
+	last     map[item.Shard]bool
 	spare    int64
 	radius   uint64
 	suspects []transport.ID
@@ -170,6 +172,13 @@ func (d *Desk) Status() []byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.status
+}
+
+// IsLast reports whether this peer seems to have a shard's last copy.
+func (d *Desk) IsLast(shard item.Shard) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.notice.last[shard]
 }
 
 // Stats returns what the last plan found.

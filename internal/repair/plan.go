@@ -110,7 +110,7 @@ func (r *Repairer) allot(shards []*shard) notice {
 	if r.retiring {
 		spare = 0
 	}
-	n := notice{version: r.contents.version, spare: spare, shards: make(map[item.Shard]role, len(needs))}
+	n := notice{version: r.contents.version, spare: spare, last: map[item.Shard]bool{}, shards: make(map[item.Shard]role, len(needs))}
 	for _, need := range needs {
 		n.shards[need.Shard] = yielded
 	}
@@ -118,6 +118,9 @@ func (r *Repairer) allot(shards []*shard) notice {
 		n.shards[need.Shard] = answered
 	}
 	for _, s := range shards {
+		if s.whole && s.likely <= 1 {
+			n.last[s.id] = true
+		}
 		short := n.shards[s.id] == yielded
 		if short != s.short {
 			r.wake = r.now // the survey's choice of holders took the opposite for granted

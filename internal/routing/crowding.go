@@ -25,8 +25,11 @@ const (
 // The methods below run with m.mu held.
 
 // timePing counts for little more than crowdedPing, so that a few slow peers cannot tip the mean.
-func (m *Member) timePing(took time.Duration) {
-	m.pingTime += (min(took, 2*crowdedPing) - m.pingTime) / 16
+// It leaves out those not heard lately, since a path's first packet can be slow on an idle network too.
+func (m *Member) timePing(to transport.Contact, took time.Duration) {
+	if m.isLive(to) && (m.crowded() || time.Since(m.live[to.ID].seen) < 3*round) {
+		m.pingTime += (min(took, 2*crowdedPing) - m.pingTime) / 16
+	}
 }
 
 func (m *Member) crowded() bool { return m.pingTime > crowdedPing }

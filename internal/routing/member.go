@@ -199,7 +199,7 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	}
 	switch {
 	case err == nil:
-		m.timePing(time.Since(start))
+		m.timePing(to, time.Since(start))
 		m.answered(Neighbour{Contact: to, Key: reply.Key, Status: pong.Status, Since: time.Now()}, pong.Known)
 	case ctx.Err() != nil, busy(err):
 	case time.Since(start) > pingTimeout+time.Second: // it was this process that stood still

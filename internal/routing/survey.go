@@ -16,7 +16,7 @@ const (
 	// Each comes from another peer, so one liar spoils a sixteenth at most.
 	SurveyBits = 4
 	// copyTimeout bounds the wait for one slice from one peer.
-	copyTimeout = 4 * time.Second
+	copyTimeout = 7 * time.Second
 	maxSources  = 3
 )
 
