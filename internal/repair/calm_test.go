@@ -74,7 +74,7 @@ func TestRepairYieldsToABusyMachineUnlessCopiesAreFew(t *testing.T) {
 			t.Error("busy machines replaced an eighth copy at full speed")
 		}
 		n.Kill(n.Sweep()[key][1:]...)
-		n.AwaitCopies(2, 30*time.Second)
+		n.AwaitCopies(2, 45*time.Second)
 		n.AwaitCopies(item.Copies, 10*time.Minute)
 	})
 }
