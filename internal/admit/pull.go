@@ -21,7 +21,7 @@ func encodeItems(keys []item.Key, get func(item.Key) (*item.Record, history.Stub
 	w := wire.NewItemWriter(nil)
 	for i, key := range keys {
 		rec, stub := get(key)
-		if rec == nil || i > 0 && len(w.Bytes())+Size(rec) > pullBytes {
+		if rec == nil || i > 0 && w.Size()+Size(rec) > pullBytes {
 			break
 		}
 		w.Add(rec, stub)

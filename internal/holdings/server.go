@@ -116,7 +116,7 @@ func (s *Server) items(p Pull) []byte {
 			break
 		}
 		for _, e := range entries {
-			if size += e.Size; len(w.Bytes()) > 0 && size > 2*PullSize {
+			if size += e.Size; w.Size() > 0 && size > 2*PullSize {
 				return w.Bytes()
 			}
 			s.add(w, e.Key)

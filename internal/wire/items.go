@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -14,52 +13,80 @@ import (
 // An ItemWriter builds a reply that hands whole items to another peer. Each
 // is a frame with its key, block, stub and number of parts, and then a frame
 // for each part. A blob is sent once in a reply.
+//
+// The reply may wait seconds for a slow link, so it is made only once its size
+// is known, and takes no more memory than that.
 type ItemWriter struct {
-	reply, frame []byte
-	blobs        map[item.BlobHash]int
-	count        int // of blobs that the reader can refer to
+	have    []item.BlobHash
+	records []*item.Record
+	stubs   []history.Stub
+	counted map[item.BlobHash]bool // blobs that size need not count again
+	size    int
 }
 
 // NewItemWriter starts a reply to a peer that has the given blobs.
 func NewItemWriter(have []item.BlobHash) *ItemWriter {
-	w := &ItemWriter{reply: []byte{}, blobs: map[item.BlobHash]int{}, count: len(have)}
-	for i, h := range have {
-		w.blobs[h] = i
+	w := &ItemWriter{have: have, counted: map[item.BlobHash]bool{}}
+	for _, h := range have {
+		w.counted[h] = true
 	}
 	return w
 }
 
 // Add appends an item, with its stub as complete as the sender can make it.
 func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
-	w.frame = binary.AppendUvarint(AppendKey(w.frame[:0], rec.Key), rec.Block)
-	w.frame = binary.AppendUvarint(codec.AppendBytes(w.frame, stub), uint64(len(rec.Parts)))
-	if _, size := (Read{}).Sizes(rec.Parts); len(w.reply)+len(w.frame)+size > cap(w.reply) {
-		w.reply = slices.Grow(w.reply, len(w.reply)+2*len(w.frame)+size) // append would copy it far more often
-	}
-	w.reply = codec.AppendBytes(w.reply, w.frame)
+	w.records, w.stubs = append(w.records, rec), append(w.stubs, stub)
+	_, size := Read{}.Sizes(rec.Parts)
 	for _, p := range rec.Parts {
-		w.frame = appendPart(w.frame[:0], p, w.place)
-		w.reply = codec.AppendBytes(w.reply, w.frame)
-		// The reader numbers every blob that comes whole, even one that the part has twice.
-		known := w.count
 		for _, blob := range p.Blobs {
-			if i := w.place(blob.Hash); i < 0 || i >= known {
-				w.blobs[blob.Hash] = w.count
-				w.count++
+			if w.counted[blob.Hash] {
+				size -= len(blob.Packed)
+			}
+		}
+		for _, blob := range p.Blobs {
+			w.counted[blob.Hash] = true
+		}
+	}
+	const restOfHead = 52 // the key, the block and three lengths
+	w.size += restOfHead + len(stub) + size
+}
+
+// Size returns about the length of the reply so far, and no less.
+func (w *ItemWriter) Size() int { return w.size }
+
+// Bytes returns the reply, which is never nil.
+func (w *ItemWriter) Bytes() []byte {
+	places, count := map[item.BlobHash]int{}, len(w.have) // of blobs that the reader can refer to
+	for i, h := range w.have {
+		places[h] = i
+	}
+	place := func(h item.BlobHash) int {
+		if i, ok := places[h]; ok {
+			return i
+		}
+		return -1
+	}
+	var frame []byte
+	reply := make([]byte, 0, w.size)
+	for n, rec := range w.records {
+		frame = binary.AppendUvarint(AppendKey(frame[:0], rec.Key), rec.Block)
+		frame = binary.AppendUvarint(codec.AppendBytes(frame, w.stubs[n]), uint64(len(rec.Parts)))
+		reply = codec.AppendBytes(reply, frame)
+		for _, p := range rec.Parts {
+			frame = appendPart(frame[:0], p, place)
+			reply = codec.AppendBytes(reply, frame)
+			// The reader numbers every blob that comes whole, even one that the part has twice.
+			known := count
+			for _, blob := range p.Blobs {
+				if i := place(blob.Hash); i < 0 || i >= known {
+					places[blob.Hash] = count
+					count++
+				}
 			}
 		}
 	}
+	return reply
 }
-
-func (w *ItemWriter) place(h item.BlobHash) int {
-	if i, ok := w.blobs[h]; ok {
-		return i
-	}
-	return -1
-}
-
-// Bytes returns the reply so far, which is never nil.
-func (w *ItemWriter) Bytes() []byte { return w.reply }
 
 // An ItemReader reads what an [ItemWriter] wrote.
 type ItemReader struct {
