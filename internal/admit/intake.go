@@ -23,11 +23,10 @@ import (
 )
 
 const (
-	// parallelPulls is how many pulls one batch has under way.
-	parallelPulls = 4
-	// flushBytes is how much a batch gathers before it stores it. More would
-	// save no fsync, since the store commits about this much at a time.
-	flushBytes = 1 << 20
+	// Each batch has one pull under way, and all together sparePulls more.
+	sparePulls = 4
+	// flushBytes is how much a batch gathers before it stores it.
+	flushBytes = pullBytes
 	// parallelChecks is how many items all batches together replay at once.
 	parallelChecks = 2
 
@@ -82,10 +81,19 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 		bySource[e.source] = append(bySource[e.source], e.key)
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
-	pulls.SetLimit(parallelPulls)
+	own := make(chan struct{}, 1)
 	for source, keys := range bySource {
 		for chunk := range slices.Chunk(keys, pullKeys) {
-			pulls.Go(func() error { return in.fetch(ctx, source, chunk) })
+			place := own
+			select {
+			case own <- struct{}{}:
+			case in.spare <- struct{}{}:
+				place = in.spare
+			}
+			pulls.Go(func() error {
+				defer func() { <-place }()
+				return in.fetch(ctx, source, chunk)
+			})
 		}
 	}
 	if err := pulls.Wait(); err != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 // pullBytes bounds the reply to a pull, unless that is a single item.
-const pullBytes = 1 << 20
+const pullBytes = 512 << 10
 
 // Size returns at least the bytes that a record takes in the reply to a pull.
 func Size(rec *item.Record) int {

@@ -71,6 +71,7 @@ type Server struct {
 	cfg      Config
 	endpoint atomic.Pointer[transport.Endpoint]
 	large    chan struct{} // a lock, held to pull a reply past pullBytes
+	spare    chan struct{} // has a value for each pull beyond its batch's first
 	checking chan struct{} // has a value for each item that is being verified
 
 	mu        sync.Mutex
@@ -84,7 +85,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
-		cfg: cfg, large: make(chan struct{}, 1), checking: make(chan struct{}, parallelChecks),
+		cfg: cfg, large: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks),
 		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }

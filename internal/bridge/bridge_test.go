@@ -21,7 +21,6 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 )
 
@@ -40,20 +39,7 @@ func TestBackfillGoesToTheNearestHostsInAboutOneCopy(t *testing.T) {
 	simulate(t, layout{peers: 32, perHost: 2, blocks: 150}, func(t *testing.T, n *network) {
 		r := n.load(5 * time.Second)
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
-		sharding := item.Sharding(n.root.ShardBits)
-		for key, hosts := range r.receipts {
-			nearest := n.contacts()
-			routing.SortByDistance(nearest, sharding.Point(sharding.Of(key)))
-			want := map[netip.Addr]bool{}
-			for i := 0; len(want) < item.Copies; i++ {
-				want[nearest[i].Addr.Addr()] = true
-			}
-			for host := range hosts {
-				if !want[host] {
-					t.Fatalf("%v went to %v, which is not among its nearest hosts", key, host)
-				}
-			}
-		}
+		n.wantNearest(r.receipts)
 		if copies := float64(r.conn.Stats().SentBytes) / float64(n.oneCopy()); copies > 1.5 {
 			t.Errorf("the bridge sent %.2f copies", copies)
 		}

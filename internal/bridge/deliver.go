@@ -29,7 +29,9 @@ type verdict uint8
 const (
 	unchecked verdict = iota
 	passed
-	failed
+	// unanswered may be an honest peer's bad moment. refuted is an answer that is not the item.
+	unanswered
+	refuted
 )
 
 // A delivery is what came of offering a batch.
@@ -86,14 +88,17 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 	}
 	reply, err := b.endpoint.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: admit.Size(rec) + 4096})
 	r := codec.NewReader(reply.Body)
-	if err != nil || wire.Status(r.Byte()) != wire.StatusParts {
-		return failed
+	switch status := wire.Status(r.Byte()); {
+	case err == nil && status == wire.StatusNotHere:
+		return refuted
+	case err != nil || status != wire.StatusParts:
+		return unanswered
 	}
 	if i == 0 {
 		r.Bytes() // the history proof
 	}
 	if !bytes.Equal(codec.NewReader(r.Bytes()).Bytes(), rec.Parts[i].Data) {
-		return failed
+		return refuted
 	}
 	return passed
 }

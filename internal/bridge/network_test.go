@@ -1,6 +1,7 @@
 package bridge_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -25,6 +26,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
 )
@@ -46,6 +48,8 @@ type layout struct {
 	// behaviours is that of the last peers; the rest are honest.
 	behaviours []workload.Behaviour
 	capacity   func(peer int) int64
+	// onOffer, if not nil, may answer an offer in a peer's place.
+	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 }
 
 // A network is an archive and real peers.
@@ -114,6 +118,20 @@ func (n *network) startPeer(i int) {
 		cfg.Capacity = n.capacity(i)
 	}
 	dishonest.Infect(&cfg, dishonest.Config{Behaviour: n.behaviour(i), Seed: uint64(i)}).SetLying(true)
+	if n.onOffer != nil {
+		conduct := cfg.Wrap
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			rest := conduct(honest)
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if req.Proved && bytes.HasPrefix(req.Body, []byte{byte(admit.TypeOffer)}) {
+					if resp, answered := n.onOffer(ctx, i); answered {
+						return resp
+					}
+				}
+				return rest.Serve(ctx, req)
+			})
+		}
+	}
 	n.peers[i] = must(peer.Start(cfg))
 }
 
@@ -303,4 +321,22 @@ func (n *network) contacts() (all []transport.Contact) {
 		all = append(all, p.Contact())
 	}
 	return all
+}
+
+// wantNearest checks that every item went only to its nearest hosts.
+func (n *network) wantNearest(receipts hostsByKey) {
+	sharding := item.Sharding(n.root.ShardBits)
+	for key, hosts := range receipts {
+		nearest := n.contacts()
+		routing.SortByDistance(nearest, sharding.Point(sharding.Of(key)))
+		want := map[netip.Addr]bool{}
+		for i := 0; len(want) < item.Copies; i++ {
+			want[nearest[i].Addr.Addr()] = true
+		}
+		for host := range hosts {
+			if !want[host] {
+				n.tb.Fatalf("%v went to %v, which is not among its nearest hosts", key, host)
+			}
+		}
+	}
 }

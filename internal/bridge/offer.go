@@ -219,9 +219,11 @@ func (pl *placer) judge(o outcome, now time.Time) {
 			pl.table.Remove(p.Contact)
 		}
 		return
-	case o.verdict == failed:
+	case o.verdict == unanswered, o.verdict == refuted:
 		p.vetted, p.doubted = false, true
-		p.strike(now)
+		if p.strike(now); o.verdict == refuted {
+			p.restUntil = now.Add(maxDoubtedRest)
+		}
 		return
 	case o.verdict == passed:
 		p.vetted, p.doubted = true, false

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/history"
+)
+
+func init() {
+	register("receipts", "List what peers have signed for, from a bridge's folder.", &receiptsCmd{})
+}
+
+type receiptsCmd struct {
+	Root string `required:"" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Data string `required:"" type:"path" placeholder:"DIR" help:"The folder of a bridge, which may be running."`
+}
+
+func (c *receiptsCmd) Run() error {
+	root, err := history.LoadRoot(c.Root)
+	if err != nil {
+		return err
+	}
+	folder, err := disk.Inspect(c.Data)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	out := bufio.NewWriter(os.Stdout)
+	err = bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
+		for _, key := range r.Keys {
+			fmt.Fprintf(out, "%v\t%x\t%v\n", key, r.Signer[:], r.Holder.Addr)
+		}
+	})
+	return errors.Join(err, out.Flush())
+}

@@ -1,0 +1,60 @@
+package bridge_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A bridge with a block for every ten peers has a few locators for each, and a bundle for most.
+func TestAThinBackfillTakesUnderTwoOffersAPeer(t *testing.T) {
+	const peers = 160
+	var offers atomic.Int64
+	simulate(t, layout{
+		peers: peers, perHost: 4, blocks: peers / 10, blockScale: 0.5, shardBits: 10,
+		onOffer: func(context.Context, int) (transport.Response, bool) {
+			offers.Add(1)
+			return transport.Response{}, false
+		},
+	}, func(t *testing.T, n *network) {
+		n.wantHosts("receipts", n.load(time.Minute).receipts, n.all(), item.Copies)
+		if got := offers.Load(); got > 2*peers {
+			t.Errorf("%d peers got %d offers", peers, got)
+		}
+	})
+}
+
+func TestABackfillWaitsForABusyHostAndAsksItSeldom(t *testing.T) {
+	var (
+		free    time.Time
+		refused atomic.Int64
+	)
+	simulate(t, layout{peers: 48, perHost: 4, blocks: 60, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		if peer/4 != 3 || time.Now().After(free) {
+			return transport.Response{}, false
+		}
+		refused.Add(1)
+		return transport.Response{Body: []byte{1}}, true
+	}}, func(t *testing.T, n *network) {
+		free = time.Now().Add(time.Minute)
+		r := n.bridge(bridge.Config{To: 60})
+		r.until(t, 60, 5*time.Second)
+		if err := r.wait(3 * time.Minute); err != nil || refused.Load() > 20 {
+			t.Fatalf("%v, after %d refusals", err, refused.Load())
+		}
+		n.wantNearest(r.receipts)
+	})
+}
+
+func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
+	simulate(t, layout{peers: 24, perHost: 2, blocks: 30, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{1}}, peer/2 == 3
+	}}, func(_ *testing.T, n *network) {
+		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
+	})
+}
