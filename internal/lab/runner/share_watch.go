@@ -159,6 +159,6 @@ func sound(r *item.Record, log *history.Log, blobs *recent.Map[string, item.Blob
 			parts[i].Blobs = append(parts[i].Blobs, blob)
 		}
 	}
-	_, err = item.Verify(bundle.Verifier{}, r.Key, header, parts)
+	_, err = item.Verify(bundle.Verifier{NoTraces: true}, r.Key, header, parts)
 	return err == nil
 }
