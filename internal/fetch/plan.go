@@ -37,7 +37,12 @@ func (h *holder) size(s span) (bytes int) {
 
 // cost returns how long a holder would take over a new request of this size.
 func (h *holder) cost(bytes int) time.Duration {
-	return h.rtt + h.Wait + timeFor(bytes, min(h.Speed, downlink))
+	return h.promise(bytes, h.rtt+h.Wait).until(1)
+}
+
+// promise is the outlook of a reply that begins after a delay, by the holder's word.
+func (h *holder) promise(bytes int, delay time.Duration) outlook {
+	return outlook{delay: delay, speed: min(h.Speed, downlink), total: bytes, flight: h.flight, pulled: delay + h.rtt}
 }
 
 // An outlook predicts when a transfer will have delivered some of its parts.
@@ -46,26 +51,34 @@ type outlook struct {
 	speed    int
 	total    int // bytes in the whole reply
 	received int
+	// Bytes past the first flight are pulled as that arrives, so none comes before pulled.
+	flight int
+	pulled time.Duration
 }
 
 // until returns the time until the first share of the reply, from 0 to 1, has come.
 func (o outlook) until(share float64) time.Duration {
-	return min(o.delay+timeFor(o.left(share), o.speed), never)
+	left := o.left(share)
+	took := o.delay + timeFor(left, o.speed)
+	if past := min(left, left+o.received-o.flight); past > 0 {
+		took = max(took, o.pulled+timeFor(past, o.speed))
+	}
+	return min(took, never)
 }
 
 func (o outlook) left(share float64) int { return max(int(share*float64(o.total))-o.received, 0) }
 
 // judge goes by the holder's word at first, and then by what it does.
 func judge(h *holder, asked span, age time.Duration, p transport.Progress, now time.Time, slack time.Duration) outlook {
-	o := outlook{speed: min(h.Speed, downlink), total: h.size(asked)}
 	if p.Total == 0 {
 		expected := h.rtt + min(h.Wait, crawl)
-		if o.delay = max(expected-age, 0); age > expected+h.rtt/8+slack {
-			o.delay = never
+		if age > expected+h.rtt/8+slack {
+			return h.promise(h.size(asked), never)
 		}
-		return o
+		return h.promise(h.size(asked), max(expected-age, 0))
 	}
-	o.total, o.received, o.delay = p.Total, p.Received, now.Sub(p.Last)
+	o := h.promise(p.Total, now.Sub(p.Last))
+	o.received, o.pulled = p.Received, p.First.Add(h.rtt).Sub(now)
 	if flowing := now.Sub(p.First); flowing > slack {
 		o.speed = int(float64(p.Received) / flowing.Seconds())
 	}

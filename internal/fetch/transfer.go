@@ -18,6 +18,7 @@ type holder struct {
 	transport.Contact
 	wire.Offer
 	rtt     time.Duration
+	flight  int // the bytes that it sends unpulled
 	working bool
 }
 
@@ -48,7 +49,7 @@ func (r *run) addHolder(c transport.Contact, offer wire.Offer) {
 		if !ok {
 			rtt = unknownRTT
 		}
-		r.holders = append(r.holders, &holder{Contact: c, Offer: offer, rtt: rtt})
+		r.holders = append(r.holders, &holder{Contact: c, Offer: offer, rtt: rtt, flight: r.f.cfg.Endpoint.FirstFlight()})
 	}
 }
 

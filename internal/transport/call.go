@@ -107,6 +107,13 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 	return s
 }
 
+// FirstFlight returns the bytes of a long reply that come without waiting for a pull.
+func (e *Endpoint) FirstFlight() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.firstWindow * dataPayload
+}
+
 // Strain says how congested the endpoint's own link has been lately: 1 if it
 // has not, and more as long replies keep losing pieces.
 func (e *Endpoint) Strain() int {
