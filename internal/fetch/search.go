@@ -278,13 +278,18 @@ func (s *search) count(standing standing) (n int) {
 	return n
 }
 
+// nearest returns the n nearest peers that the table and some lists name, but for those to skip.
+// Hearsay that never answered may be invented, so the table always has a say.
+func (s *search) nearest(n int, skip func(transport.Contact) bool, lists ...[]transport.Contact) []transport.Contact {
+	all := slices.Concat(append(lists, s.r.f.table.Nearest(s.point, n))...)
+	routing.SortByDistance(all, s.point)
+	all = slices.DeleteFunc(slices.Compact(all), skip)
+	return all[:min(len(all), n)]
+}
+
 // denied reports whether most of the nearest peers say that they lack the item.
 func (s *search) denied() bool {
-	// Hearsay that never answered may be invented, so the table has a say too.
-	nearest := append(s.r.f.table.Nearest(s.point, firstWidth), s.ranked...)
-	routing.SortByDistance(nearest, s.point)
-	nearest = slices.DeleteFunc(slices.Compact(nearest), s.r.f.Banned)
-	nearest = nearest[:min(len(nearest), firstWidth)]
+	nearest := s.nearest(firstWidth, s.r.f.Banned, s.ranked)
 	denials := 0
 	for _, peer := range nearest {
 		if c := s.asked[peer.Addr]; c != nil && c.standing == lacks {
@@ -304,10 +309,7 @@ func (s *search) absent() bool {
 
 // holdersBanned reports whether half of the peers that should hold the item have lied before.
 func (s *search) holdersBanned() bool {
-	nearest := slices.Concat(s.r.f.table.Nearest(s.point, item.Copies), s.ranked, s.passed)
-	routing.SortByDistance(nearest, s.point)
-	nearest = slices.Compact(nearest)
-	nearest = nearest[:min(len(nearest), item.Copies)]
+	nearest := s.nearest(item.Copies, func(transport.Contact) bool { return false }, s.ranked, s.passed)
 	all := len(nearest)
 	banned := all - len(slices.DeleteFunc(nearest, s.r.f.Banned))
 	return banned > 0 && 2*banned >= all

@@ -44,9 +44,10 @@ func newClients(r *run) *clients {
 
 // A user is one of the workload's clients, which exists from its first request to its last.
 type user struct {
-	client *client
-	asked  map[uint64]bool // blocks
-	left   atomic.Int64    // requests that have not ended
+	// open makes the client at its first call, which is in a request's own time and delays no other.
+	open  func() (*client, error)
+	asked map[uint64]bool // blocks
+	left  atomic.Int64    // requests that have not ended
 }
 
 // send makes each of the workload's requests at its time, whatever has become
@@ -59,12 +60,13 @@ func (cs *clients) send(ctx context.Context) error {
 			continue
 		}
 		if users[line.Client] == nil {
-			users[line.Client] = &user{asked: map[uint64]bool{}}
+			open := sync.OnceValues(func() (*client, error) { return r.newClient(plan.ClientAddr(line.Client)) })
+			users[line.Client] = &user{open: open, asked: map[uint64]bool{}}
 		}
 		users[line.Client].left.Add(1)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
+	group.Go(func() error {
 		for i, line := range r.plan.Requests {
 			if !cs.sends(line) {
 				continue
@@ -74,18 +76,16 @@ func (cs *clients) send(ctx context.Context) error {
 				return err
 			}
 			u := users[line.Client]
-			req := &record.Request{ID: i + 1, Client: line.Client, Due: r.history.Time(due), First: u.client == nil}
-			if req.First {
-				if u.client, err = r.newClient(plan.ClientAddr(line.Client)); err != nil {
-					return err
-				}
-			}
+			req := &record.Request{ID: i + 1, Client: line.Client, Due: r.history.Time(due), First: len(u.asked) == 0}
 			target := cs.aim(line, req)
 			req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
 			group.Go(func() error {
-				err := cs.trace(ctx, u.client, target, req)
-				if u.left.Add(-1) == 0 {
-					err = errors.Join(err, cs.retire(u.client))
+				c, err := u.open()
+				if err != nil {
+					return err
+				}
+				if err = cs.trace(ctx, c, target, req); u.left.Add(-1) == 0 {
+					err = errors.Join(err, cs.retire(c))
 				}
 				return err
 			})
@@ -94,8 +94,10 @@ func (cs *clients) send(ctx context.Context) error {
 	})
 	err := group.Wait()
 	for _, u := range users {
-		if u.client != nil && u.left.Load() > 0 {
-			err = errors.Join(err, cs.retire(u.client))
+		if len(u.asked) > 0 && u.left.Load() > 0 {
+			if c, failed := u.open(); failed == nil {
+				err = errors.Join(err, cs.retire(c))
+			}
 		}
 	}
 	return err
