@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -20,11 +21,16 @@ const (
 	staleAfter = 20 * time.Minute
 	// recopyPause is the least time between two copies of one slice.
 	recopyPause = 30 * time.Second
+	// alongside slices that were never copied come during a fetch.
+	alongside = 2
+	// linger is how long a client outlives a trace before it copies the rest. A
+	// command that ends with its trace would throw those copies away half done.
+	linger = 100 * time.Millisecond
 )
 
-// A directory keeps a light client's table. It works only just after a fetch,
-// so an idle client is silent: the first fills the table, and each later one
-// renews a slice at most.
+// A directory keeps a light client's table. It works only during and just after
+// a fetch, so an idle client is silent. The first trace fills the table, and each
+// later fetch renews a slice at most. A client that ends with each trace gets a few slices each time.
 type directory struct {
 	f     *Fetcher
 	ctx   context.Context
@@ -49,6 +55,20 @@ func (d *directory) close() {
 	d.tasks.Wait()
 }
 
+// beforeFetch has near peers send a little of the table, if any needs it.
+func (d *directory) beforeFetch() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	room := alongside
+	for i := 0; i < sliceCount && room > 0; i++ {
+		if time.Since(d.copied[i]) > staleAfter && d.start(i, nil, 0) {
+			if room--; !d.copied[i].IsZero() {
+				return
+			}
+		}
+	}
+}
+
 func (d *directory) afterFetch(key item.Key, s *search) {
 	table, misled := d.f.table, false
 	sources := slices.DeleteFunc(slices.Clone(s.ranked), d.f.Banned)
@@ -62,27 +82,38 @@ func (d *directory) afterFetch(key item.Key, s *search) {
 	if key.Kind != item.Bundle || len(sources) == 0 {
 		return
 	}
-	sources = append(sources, d.f.guides.all()...)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now, renewed := time.Now(), false
 	for i := range sliceCount {
-		i = (i + int(s.point>>(64-routing.SurveyBits))) % sliceCount // the one just used goes first
-		renew := !renewed && (misled || now.Sub(d.copied[i]) > staleAfter)
-		misled = false
-		if d.ctx.Err() == nil && now.Sub(d.tried[i]) > recopyPause && (renew || d.copied[i].IsZero()) {
-			d.tried[i], renewed = now, true
-			rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-			order := slices.Clone(sources)
-			d.tasks.Go(func() { d.copy(i, order) })
+		if d.copied[i].IsZero() || misled && i == int(s.point>>(64-routing.SurveyBits)) {
+			d.start(i, sources, linger)
 		}
 	}
+}
+
+// start copies a slice after a delay, from some sources or the guides, unless that
+// was tried lately or there is nobody to ask. The caller holds d.mu.
+func (d *directory) start(i int, sources []transport.Contact, delay time.Duration) bool {
+	if d.ctx.Err() != nil || time.Since(d.tried[i]) <= recopyPause {
+		return false
+	}
+	if sources = slices.Concat(sources, d.f.guides.all()); len(sources) == 0 {
+		return false
+	}
+	d.tried[i] = time.Now()
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	d.tasks.Go(func() {
+		if beat.Sleep(d.ctx, delay) == nil {
+			d.copy(i, sources)
+		}
+	})
+	return true
 }
 
 func (d *directory) copy(i int, sources []transport.Contact) {
 	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
 	contacts, ok := d.f.table.Copy(d.ctx, d.f, slice, sources)
-	if !ok {
+	if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 		return
 	}
 	d.f.table.Replace(slice, contacts)

@@ -134,6 +134,9 @@ type Result struct {
 func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	r := newRun(ctx, f, want)
 	r.search = newSearch(r)
+	if f.directory != nil {
+		f.directory.beforeFetch()
+	}
 	result, err := r.loop()
 	if f.directory != nil {
 		f.directory.afterFetch(want.Key, r.search)

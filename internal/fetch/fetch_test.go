@@ -70,6 +70,25 @@ func TestPrefixesAndWholeItems(t *testing.T) {
 	})
 }
 
+func TestClientsThatEndWithEachTraceFillTheirTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 200, listItem(0, 3000, someBlobs(50)...))
+		w.place(0, w.ranked(0)[:8])
+		var saved []byte
+		known := 0
+		for range 20 {
+			c := w.client()
+			_ = c.LoadRoutes(saved) // the first has none
+			w.mustGet(c, 0, 0)
+			c.Close()
+			saved, known = c.SaveRoutes(), c.Table().Len()
+		}
+		if known != len(w.peers) {
+			t.Errorf("after 20 runs a client knows %d of %d peers", known, len(w.peers))
+		}
+	})
+}
+
 func TestEveryLieIsCaughtAndOnlyLiarsAreBanned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 40, listItem(0, 2000, someBlobs(40)...), listItem(1, 50, someBlobs(2)...))
