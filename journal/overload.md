@@ -30,3 +30,24 @@ is the next thing to try.
 
 The whole reference workload (10,000 blocks, liars, churn, 500 requests a second for 3 minutes, seed 501) was then run once at `f39387d`,
 beside one simulation that took two cores for part of the time. It refused 94% of requests. No answer was wrong and no block was lost.
+
+## It was the waking, not the probes
+
+I was wrong about the probes. A profile of the whole machine at 150 requests a second (`perf record` on 16 cores, `9f7c46b`) had 6.8 cores busy, and
+X25519 was a twentieth of that. A third was Go's scheduler and its monitor thread, and a fifth was the emulated network's
+sending and receiving, one datagram to a system call. Each peer held its own packets back, so it woke on every millisecond in which one was due,
+which a real peer never does. The lab was mostly measuring itself.
+
+- A peer's socket now sends at once, in trains, and stamps each datagram with the time that it has still to travel. The clients' process, which is
+  awake anyway, holds packets in both directions (`90655e4`). The stamp is a length of time and not an instant, so machines need no common clock.
+  A packet that is read late could then be passed by the next, so the receiver keeps each sender's order.
+- The transport's system calls [no longer wake the monitor thread](waking.md).
+
+| 500 processes on 16 cores, liars and churn | cores busy | a peer's CPU | p50 / p99 |
+| --- | --- | --- | --- |
+| 150 requests/s, before | 6.8 | 1.31% | 210 / 627 ms |
+| 150 requests/s, with both, and the first gains in replay | 4.9 | 0.77% | 209 / 629 ms |
+| 500 requests/s, 2,000 blocks, a few commits later | 11.3 | 1.41% | 215 / 619 ms |
+
+One run each. The latency did not move, so the new shaper flatters nothing. Staggering the probes was not built: it would trade
+latency for a twentieth of the CPU.

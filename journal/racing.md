@@ -35,6 +35,20 @@ liars and churn. Two runs of nearly the same code differed by 5 ms at p99. Stora
 
 In the slowest 1% that is left, the three round trips are 519 of 677 ms. These are clients with no holder in their region.
 
+## The pause after the first flight
+
+In a later real run, many of the slowest 1% had a far holder and over 230 KB to read, and their transfer took about one more round trip.
+230 KB is the first window. The rest is pulled as that arrives, so on a long path the line stands idle between the two, and the planner
+did not know. It saw the pause only once it had begun, when a second holder would need a round trip too. So striping had looked useless because it
+was never started in time. With the pause in its forecast (`662dae1`), a long read from afar is split between holders at the start.
+
+| simulated, seed 621, 9,484 warm requests, one run each | p50 | p99 | p99.9 | transfer in the slowest 1% |
+| --- | --- | --- | --- | --- |
+| before | 202 | 578 | 697 | 142 |
+| after | 201 | 546 | 666 | 103 |
+
+Two first windows can then reach a client together, as they already could with insurance.
+
 ## What failed
 
 Parity first made things worse: p50 240, p99 875, and 30% more bytes. A rebuilt piece had already been pulled again, so it stood last in the

@@ -1,0 +1,44 @@
+# A crowd that comes all at once
+
+**Decision.** A holder measures the whole crowd from its probes and names enough caches at once. Caches fetch only
+the parts that the crowd wants, and go before clients while they do.
+
+## The problem
+
+With half of all traffic on one transaction, its p99 was 1.87 s against an aim of 1 s, all of it from the first seconds. I took that
+for a small miss. But that run had 200 requests a second on the hot transaction, and the design load has 1,000. A smaller simulation
+that could go so high showed waits of 7 s, which is past the floor of 3 s. A large transaction did the same at 250 a second.
+
+Three things were slow:
+
+- The ring of caches doubled twice a second from 8, and such a crowd needs about 90.
+- A cache's read waited among clients' reads, and was turned away like them. If it took 4 s, that peer did not try again for 30.
+- A cache fetched the whole bundle, which is twice what the crowd wanted on average.
+
+## Steps
+
+250 simulated peers on `wan`, 7 holders, no liars, and clients with full tables that read the first half of one bundle. *Late* is the
+number of fetches that took over 850 ms, in seconds' worth of the crowd. `experiments/variants/crowd.patch` has the measurement.
+
+| change, each on top of the last | 150 KB, 250/s | 150 KB, 1,000/s | 400 KB, 250/s | worst p99 of a second |
+| --- | --- | --- | --- | --- |
+| none (three seeds) | 0.55 to 0.85 | 5.5 to 5.8 | 6.0 to 7.7 | 9.4 s |
+| ring sized from the probes; clients shed at 120 ms of queue and caches at 400; no long pause after a timeout (two seeds) | 0.32, 0.36 | 0.96, 1.11 | 2.7, 2.8 | 4.4 s |
+| **caches fetch only the parts asked for** (one seed, `4bdc92b`) | **0.10** | **0.49** | **1.20** | **2.7 s** |
+
+The second row changed three things together. I expected that admitting fewer caches at a time would make each generation finish sooner,
+and the whole go faster. It did not:
+
+| queue at which caches, clients are shed | 150 KB, 250/s | 150 KB, 1,000/s | 400 KB, 250/s |
+| --- | --- | --- | --- |
+| **400, 120 ms** | 0.10 | 0.49 | 1.20 |
+| 200, 60 ms | 0.16 | 0.50 | 1.23 |
+| 200, 120 ms | 0.15 | 0.63 | 1.64 |
+| 120, 120 ms | 0.14 | 1.59 | 2.46 |
+
+What matters is that caches go first. A cache that is turned away waits for a retry, and a holder's link then goes to a client, who serves nobody.
+
+## What it costs
+
+Anyone can mark a read as a cache's. That gets it the 400 ms of queue that every read had before, and no more. Forged probes can widen
+the ring, and make a peer fetch four items a second, but only items that exist, verified, into 6 MiB.
