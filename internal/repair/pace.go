@@ -28,7 +28,8 @@ var errNoTime = errors.New("the machine is busy")
 
 // A pace holds repair to the processor time that nothing else on the machine
 // wants. Peers on one machine share it as stations share a radio channel: each
-// listens before it takes its turn, and backs off at random. It is safe for concurrent use.
+// listens before it takes its turn, and backs off at random. On a machine that is
+// never idle, repair goes just fast enough for its deadlines. It is safe for concurrent use.
 type pace struct {
 	// idle is [Config.Idle].
 	idle func() time.Duration
@@ -39,21 +40,44 @@ type pace struct {
 	mu                   sync.Mutex
 	rest                 time.Duration // zero unless the last look was in vain
 	restUntil, grantedAt time.Time
+	// owed is the bytes a second at which every shard is whole by its deadline.
+	owed float64
+}
+
+// owe sets the speed that repair keeps however busy the machine is.
+func (p *pace) owe(speed float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.owed = speed
+}
+
+// owedFor returns the speed that a shard needs, if it has lacked so many bytes for so long.
+func owedFor(lacking int64, copies int, behind time.Duration) float64 {
+	const shortDeadline, spareDeadline, leastLeft = 6 * time.Minute, time.Hour, 30 * time.Second
+	deadline := shortDeadline
+	if copies >= item.Copies {
+		deadline = spareDeadline
+	}
+	return float64(lacking) / max(deadline-behind, leastLeft).Seconds()
 }
 
 // wanted returns the share of a processor that must be idle for the sake of a
 // shard with so many copies, and the longest that it goes without a ration.
-// A last copy waits for nothing.
-func wanted(copies int) (idle float64, starved time.Duration) {
+// A last copy waits for nothing. The caller holds p.mu.
+func (p *pace) wanted(copies int) (idle float64, starved time.Duration) {
 	others := min(max(copies, 1), item.Copies) - 1
-	return float64(others) / 12, time.Duration(others) * 5 * time.Second
+	starved = time.Duration(others) * 5 * time.Second
+	if p.owed*starved.Seconds() > ration {
+		starved = time.Duration(ration / p.owed * float64(time.Second))
+	}
+	return float64(others) / 12, starved
 }
 
 // next returns when it is worth trying to spend on a shard with so many copies.
 func (p *pace) next(copies int) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	_, starved := wanted(copies)
+	_, starved := p.wanted(copies)
 	if latest := p.grantedAt.Add(starved); latest.Before(p.restUntil) {
 		return latest
 	}
@@ -88,24 +112,25 @@ func (p *pace) spend(ctx context.Context, bytes int64, copies int) error {
 			return err
 		}
 		idle := float64(p.idle()-before) / float64(time.Since(began))
-		if !p.grant(idle, copies) {
+		rations := p.grant(idle, copies)
+		if rations == 0 {
 			return errNoTime
 		}
-		p.credit = max(p.credit, -ration/2) + ration*int64(min(max(idle, 1), maxRations))
+		p.credit = max(p.credit, -ration/2) + int64(ration*min(rations, maxRations))
 	}
 	p.credit -= bytes
 	return nil
 }
 
-// grant notes how many processors a look found idle, and reports whether repair may go on.
-func (p *pace) grant(idle float64, copies int) bool {
+// grant notes how many processors a look found idle, and returns the rations that repair gets.
+func (p *pace) grant(idle float64, copies int) float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	enough, starved := wanted(copies)
+	enough, starved := p.wanted(copies)
 	if idle >= enough {
 		p.rest, p.grantedAt = 0, now
-		return true
+		return max(idle, 1)
 	}
 	p.rest = min(max(2*p.rest, firstRest), longestRest)
 	p.restUntil = now.Add(p.rest/2 + rand.N(p.rest))
@@ -113,9 +138,10 @@ func (p *pace) grant(idle float64, copies int) bool {
 	if p.rest == firstRest {
 		p.grantedAt = now
 	}
-	if now.Sub(p.grantedAt) < starved {
-		return false
+	waited := now.Sub(p.grantedAt)
+	if waited < starved {
+		return 0
 	}
 	p.grantedAt = now
-	return true
+	return max(p.owed*waited.Seconds()/ration, 1)
 }

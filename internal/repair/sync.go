@@ -50,11 +50,14 @@ type syncLoad struct {
 func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[item.Shard]time.Time) {
 	damaged := r.cfg.Store.Stats().Damaged
 	var behind []*shard
+	var owed float64
 	for _, s := range shards {
 		if since(&s.behindSince, len(s.sources(damaged)) > 0, r.now); !s.behindSince.IsZero() {
 			behind = append(behind, s)
+			owed += owedFor(s.size-s.held.Bytes(), s.likely, r.now.Sub(s.behindSince))
 		}
 	}
+	r.pace.owe(owed)
 	// Peers that lack the same shards start on different ones, and then have more to offer each other.
 	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
 	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.likely, b.likely) })
