@@ -12,7 +12,11 @@ import (
 )
 
 const (
-	lookupWidth = 4 // paths that are followed past their first step
+	// A lookup has tablePaths that start in the table, and one from a bootstrap
+	// entry. With too few contacts it has two such, which try maxEntries in all:
+	// everyone knows those few addresses, so they must be spared.
+	tablePaths  = 3
+	maxEntries  = 8
 	lookupSteps = 8
 	// stepTimeout allows for a first packet that takes seconds. But once one
 	// path has arrived, the others get only stragglerTime.
@@ -27,19 +31,37 @@ const (
 func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) []transport.Contact {
 	entries := Resolve(ctx, bootstrap)
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
-	next := t.Nearest(point, lookupWidth-1)
-	next = append(next, entries[:min(len(entries), 2*lookupWidth-2*len(next)-1)]...)
-
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &lookup{caller: c, self: t.self, point: point, n: n, asked: map[netip.AddrPort]bool{}}
 	var paths sync.WaitGroup
-	for _, to := range slices.DeleteFunc(next, func(to transport.Contact) bool { return !l.claim(to) }) {
+	// start begins a path at the first of some peers that answers.
+	start := func(peers []transport.Contact) {
 		paths.Go(func() {
-			if l.follow(ctx, to) {
-				l.arrived.Do(func() { l.deadline = time.AfterFunc(stragglerTime, cancel) })
+			for _, to := range peers {
+				if !l.claim(to) {
+					continue
+				}
+				steps, arrived := l.follow(ctx, to)
+				if arrived {
+					l.arrived.Do(func() { l.deadline = time.AfterFunc(stragglerTime, cancel) })
+				}
+				if steps > 0 || ctx.Err() != nil {
+					return
+				}
 			}
 		})
+	}
+	known := t.Nearest(point, tablePaths)
+	for i := range known {
+		start(known[i : i+1])
+	}
+	if len(known) == tablePaths {
+		start(entries[:min(len(entries), 1)])
+	} else {
+		entries = entries[:min(len(entries), maxEntries)]
+		start(entries[:len(entries)/2])
+		start(entries[len(entries)/2:])
 	}
 	if paths.Wait(); l.deadline != nil {
 		l.deadline.Stop()
@@ -59,10 +81,9 @@ type lookup struct {
 	arrived  sync.Once
 	deadline *time.Timer
 
-	mu       sync.Mutex
-	asked    map[netip.AddrPort]bool
-	heard    []transport.Contact
-	answered int // first steps
+	mu    sync.Mutex
+	asked map[netip.AddrPort]bool
+	heard []transport.Contact
 }
 
 // claim reports whether a peer is yet to be asked, which the caller then must do.
@@ -74,30 +95,26 @@ func (l *lookup) claim(to transport.Contact) bool {
 	return fresh
 }
 
-// follow walks one path, and reports whether it came to a peer that knows of nobody better to ask.
-func (l *lookup) follow(ctx context.Context, to transport.Contact) bool {
-	for step := range lookupSteps {
+// follow walks one path, and counts its answers. It has arrived if it came to
+// a peer that knows of nobody better to ask.
+func (l *lookup) follow(ctx context.Context, to transport.Contact) (steps int, arrived bool) {
+	for steps < lookupSteps {
 		call, cancel := context.WithTimeout(ctx, stepTimeout)
 		from, answer, err := AskNearest(call, l.caller, to, l.point, l.n)
 		if cancel(); err != nil {
-			return false
+			return steps, false
 		}
+		steps++
 		answer = append(answer, from)
 		SortByDistance(answer, l.point)
 		l.mu.Lock()
-		if l.heard = append(l.heard, answer...); step == 0 {
-			l.answered++
-		}
-		spare := step == 0 && l.answered > lookupWidth
+		l.heard = append(l.heard, answer...)
 		l.mu.Unlock()
-		if spare {
-			return false
-		}
 		next := slices.IndexFunc(answer[:min(len(answer), 2)], l.claim)
 		if next < 0 {
 			break
 		}
 		to = answer[next]
 	}
-	return true
+	return steps, true
 }

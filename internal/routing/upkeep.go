@@ -30,9 +30,11 @@ const (
 	// slicesPerRound bounds the far slices that a round refreshes.
 	slicesPerRound = 2
 	// lookupEvery is the time between lookups of a settled member's own identity.
-	lookupEvery  = 2 * time.Minute
-	maxVerifying = 64
-	largeTable   = 1024
+	lookupEvery = 2 * time.Minute
+	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.
+	bootstrapOdds = 4
+	maxVerifying  = 64
+	largeTable    = 1024
 )
 
 func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
@@ -168,7 +170,11 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 }
 
 func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
-	heard := Lookup(ctx, c, m.table, m.cfg.Bootstrap, uint64(m.table.self), homeSize)
+	bootstrap := m.cfg.Bootstrap
+	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
+		bootstrap = nil
+	}
+	heard := Lookup(ctx, c, m.table, bootstrap, uint64(m.table.self), homeSize)
 	heard = heard[:min(len(heard), 4*homeSize)]
 	// A newcomer's table says nothing of where its home ends, and it would ping all that it hears of.
 	home := m.home()
