@@ -201,6 +201,28 @@ func TestLocatorsComeWithTheManifest(t *testing.T) {
 	})
 }
 
+// forgetful is a store that has nothing, so that every offer is pulled.
+type forgetful struct{ Store }
+
+func (forgetful) Get(item.Key) (*item.Record, error) { return nil, store.ErrNotFound }
+
+func TestCodeThatAPeerHasJustUsedIsNotSentAgain(t *testing.T) {
+	simulate(t, func(w *world) {
+		h, tour := w.holder(func(c *Config) { c.Store = forgetful{c.Store} }, nil), w.bundles[bundletest.Tour]
+		var sizes []int
+		s := w.sender(func(_ context.Context, _ transport.Request, resp transport.Response) transport.Response {
+			sizes = append(sizes, len(resp.Body))
+			return resp
+		})
+		for range 2 {
+			must(s.offer(h, Lot{Records: []*item.Record{tour}}))
+		}
+		if len(sizes) != 2 || sizes[1] >= sizes[0] {
+			t.Errorf("the replies had %v bytes", sizes)
+		}
+	})
+}
+
 func TestWrongItemsEarnNoReceipt(t *testing.T) {
 	simulate(t, func(w *world) {
 		h, good := w.holder(nil, nil), w.bundles[bundletest.Tour]
@@ -358,7 +380,7 @@ func FuzzMessages(f *testing.F) {
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1}, {keys[1], 0}}}
 	f.Add(m.encode())
 	f.Add(offer{size: 9}.encode())
-	f.Add(encodePull(keys))
+	f.Add(pull{[]item.BlobHash{{1}}, keys}.encode())
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
 	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
@@ -379,8 +401,8 @@ func FuzzMessages(f *testing.F) {
 		if o, err := decodeOffer(codec.NewReader(message)); err == nil {
 			same(o.encode()[1:], message)
 		}
-		if keys, err := decodePull(codec.NewReader(message)); err == nil {
-			same(encodePull(keys)[1:], message)
+		if p, err := decodePull(codec.NewReader(message)); err == nil {
+			same(p.encode()[1:], message)
 		}
 		NewSender(1, nil).Serve(t.Context(), transport.Request{Proved: true, Body: message})
 	})

@@ -154,10 +154,14 @@ func (in *intake) pull(ctx context.Context, from transport.Contact, keys []item.
 }
 
 func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
-	stream := in.endpoint.Load().Open(ctx, from, transport.Ask{Body: encodePull(keys), Limit: limit})
+	p, have := pull{keys: keys}, in.blobs.Best(roomForBlobs(keys))
+	for _, blob := range have {
+		p.have = append(p.have, blob.Hash())
+	}
+	stream := in.endpoint.Load().Open(ctx, from, transport.Ask{Body: p.encode(), Limit: limit})
 	defer stream.Close()
 	defer closeIfSlow(stream, patience)()
-	reader := wire.NewItemReader(bufio.NewReader(stream), nil)
+	reader := wire.NewItemReader(bufio.NewReader(stream), have)
 	for _, key := range keys {
 		it, stub, err := reader.Next()
 		switch {
@@ -172,6 +176,11 @@ func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.
 		if err != nil {
 			return items, err
 		}
+		var blobs []item.Blob
+		for _, part := range it.Parts {
+			blobs = append(blobs, part.Blobs...)
+		}
+		in.blobs.Used(blobs)
 		items = append(items, verified)
 	}
 	return items, nil

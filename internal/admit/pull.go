@@ -17,9 +17,9 @@ func Size(rec *item.Record) int {
 
 // encodeItems returns the reply to a pull: the items in order, up to the first
 // that get does not have or that would make the reply too long.
-func encodeItems(keys []item.Key, get func(item.Key) (*item.Record, history.Stub)) []byte {
-	w := wire.NewItemWriter(nil)
-	for i, key := range keys {
+func encodeItems(p pull, get func(item.Key) (*item.Record, history.Stub)) []byte {
+	w := wire.NewItemWriter(p.have)
+	for i, key := range p.keys {
 		rec, stub := get(key)
 		if rec == nil || i > 0 && w.Size()+Size(rec) > pullBytes {
 			break

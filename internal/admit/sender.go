@@ -221,15 +221,15 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 		if !req.Proved {
 			return transport.Response{NeedProof: true}
 		}
-		if keys, err := decodePull(r); err == nil {
-			return s.servePull(keys)
+		if p, err := decodePull(r); err == nil {
+			return s.servePull(p)
 		}
 	}
 	return transport.Response{}
 }
 
-func (s *Sender) servePull(keys []item.Key) (resp transport.Response) {
-	body := encodeItems(keys, func(key item.Key) (*item.Record, history.Stub) {
+func (s *Sender) servePull(p pull) (resp transport.Response) {
+	body := encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
 		s.mu.Lock()
 		on := s.records[key]
 		s.mu.Unlock()

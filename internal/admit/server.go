@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/logsync"
@@ -29,6 +30,8 @@ const (
 	// maxFurther more from all of them together. So fewer hosts cannot keep another out.
 	maxHosts   = 8
 	maxFurther = 3
+	// blobCache bytes hold the contracts that make up most of the code in bundles.
+	blobCache = 384 << 10
 	// shunFor is how long a sender is told "busy" after it has sent junk.
 	shunFor = 30 * time.Second
 	// fullFor is how long a peer that ran out of room refuses without trying.
@@ -70,9 +73,10 @@ type Config struct {
 type Server struct {
 	cfg      Config
 	endpoint atomic.Pointer[transport.Endpoint]
-	large    chan struct{} // a lock, held to pull a reply past pullBytes
-	spare    chan struct{} // has a value for each pull beyond its batch's first
-	checking chan struct{} // has a value for each item that is being verified
+	large    chan struct{}    // a lock, held to pull a reply past pullBytes
+	spare    chan struct{}    // has a value for each pull beyond its batch's first
+	blobs    *fetch.BlobCache // that pulls name
+	checking chan struct{}    // has a value for each item that is being verified
 
 	mu        sync.Mutex
 	inHand    map[netip.Prefix]int // batches, by the sender's host
@@ -86,7 +90,7 @@ func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
 		cfg: cfg, large: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks),
-		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
+		blobs: fetch.NewBlobCache(blobCache), inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
 
@@ -105,8 +109,8 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 			return transport.Response{Body: s.answer(ctx, req.From, o), Class: transport.Urgent}
 		}
 	case TypePull:
-		if keys, err := decodePull(r); err == nil {
-			return transport.Response{Body: encodeItems(keys, s.held)}
+		if p, err := decodePull(r); err == nil {
+			return transport.Response{Body: encodeItems(p, s.held)}
 		}
 	}
 	return transport.Response{}

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
@@ -43,6 +44,8 @@ const (
 	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
 	// pullKeys is the most keys in one pull, as many as fit a datagram.
 	pullKeys = 32
+	// maxHave is the most blobs that one names.
+	maxHave = 36
 )
 
 // A peer's reasons to refuse a whole batch.
@@ -120,16 +123,38 @@ func decodeManifest(b []byte, sender transport.Contact) (manifest, error) {
 	return m, r.Finish()
 }
 
-func encodePull(keys []item.Key) []byte { return appendKeys([]byte{byte(TypePull)}, keys) }
+// A pull asks for items, and names blobs that need not come with them.
+type pull struct {
+	have []item.BlobHash
+	keys []item.Key
+}
 
-func decodePull(r *codec.Reader) ([]item.Key, error) {
-	var keys []item.Key
+// roomForBlobs returns how many blobs a pull of some keys can name, or zero if they would be of no use.
+func roomForBlobs(keys []item.Key) int {
+	if !slices.ContainsFunc(keys, func(key item.Key) bool { return key.Kind == item.Bundle }) {
+		return 0
+	}
+	return min(maxHave, (transport.MaxRequest-len(pull{keys: keys}.encode()))/len(item.BlobHash{}))
+}
+
+func (p pull) encode() []byte {
+	b := []byte{byte(TypePull), byte(len(p.have))}
+	for _, hash := range p.have {
+		b = append(b, hash[:]...)
+	}
+	return appendKeys(b, p.keys)
+}
+
+func decodePull(r *codec.Reader) (p pull, err error) {
+	for range r.Int(maxHave) {
+		p.have = append(p.have, r.Hash())
+	}
 	for r.Len() > 0 {
-		if keys = append(keys, wire.ReadKey(r)); len(keys) > pullKeys {
+		if p.keys = append(p.keys, wire.ReadKey(r)); len(p.keys) > pullKeys {
 			r.Fail("too many keys")
 		}
 	}
-	return keys, r.Finish()
+	return p, r.Finish()
 }
 
 // An answer is the reply to an offer that was not refused.

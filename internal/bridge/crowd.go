@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -22,8 +23,9 @@ const (
 // A crowd is a host that has had no time for the backfill. Its peers share a
 // line and perhaps a processor, so they wait together, while other hosts go on.
 type crowd struct {
-	pause time.Duration
-	next  time.Time // for an offer
+	pause  time.Duration
+	next   time.Time // for an offer
+	raised time.Time // when the pause last doubled
 	// stuck is when it began to turn offers away, or zero if it took the last.
 	stuck   time.Time
 	waiting []*peer
@@ -62,7 +64,7 @@ func (pl *placer) wakeCrowds() {
 
 // postpone puts a backfill's lots back in the queue of a peer that was too busy
 // for them, or was silent once, and reports whether it did.
-func (pl *placer) postpone(o outcome, now time.Time) bool {
+func (pl *placer) postpone(ctx context.Context, o outcome, now time.Time) bool {
 	p, c := o.peer, pl.hosts[o.peer.host]
 	silent := errors.Is(o.err, transport.ErrTimeout) || errors.Is(o.err, admit.ErrUnreachable)
 	excuse := silent && !p.excused
@@ -85,8 +87,17 @@ func (pl *placer) postpone(o outcome, now time.Time) bool {
 	} else if now.Sub(c.stuck) > crowdPatience {
 		return false
 	}
-	c.setPause(min(max(2*c.pause, shortestPause), longestPause), now)
+	if !o.began.Before(c.raised) { // offers that were open together count as one
+		c.raised = now
+		c.setPause(min(max(2*c.pause, shortestPause), longestPause), now)
+	}
 	p.queues[backfill] = slices.Insert(p.queues[backfill], 0, o.lots...)
 	pl.list(p, backfill)
+	if excuse { // it may be dead, so others are lined up too
+		for _, t := range slices.Clone(p.queues[backfill]) {
+			t.move(p, unlikely)
+			pl.plan(ctx, t)
+		}
+	}
 	return true
 }

@@ -180,7 +180,7 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 		if o.Reaction > 0 {
 			pl.throttle.observe(o.Reaction)
 		}
-		if pl.postpone(o, now) {
+		if pl.postpone(ctx, o, now) {
 			return
 		}
 	}

@@ -12,8 +12,13 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// sliceTries is how often a slice of an unlikely size is copied again.
-const sliceTries = 4
+const (
+	// A first survey has only one lookup's peers to check its sources against.
+	// That will do for a smallNetwork, and a larger one is surveyed twice.
+	smallNetwork = 64
+	// sliceTries is how often a slice of an unlikely size is copied again.
+	sliceTries = 4
+)
 
 // survey refreshes the table. A wave is planned all at once, so a slice that
 // failed to come would get none of it, and each name that a liar invented would

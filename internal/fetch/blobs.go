@@ -16,8 +16,8 @@ const (
 	ageEvery = 256
 )
 
-// A blobCache keeps the blobs that would save the most bytes.
-type blobCache struct {
+// A BlobCache keeps the blobs that would save the most bytes.
+type BlobCache struct {
 	limit int
 
 	mu      sync.Mutex
@@ -30,10 +30,11 @@ type cachedBlob struct {
 	uses int
 }
 
-func newBlobCache(limit int) *blobCache { return &blobCache{limit: limit} }
+// NewBlobCache returns a cache of up to limit bytes.
+func NewBlobCache(limit int) *BlobCache { return &BlobCache{limit: limit} }
 
-// best returns up to n blobs, best first.
-func (c *blobCache) best(n int) []item.Blob {
+// Best returns up to n blobs, best first.
+func (c *BlobCache) Best(n int) []item.Blob {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	blobs := make([]item.Blob, min(n, len(c.entries)))
@@ -43,8 +44,8 @@ func (c *blobCache) best(n int) []item.Blob {
 	return blobs
 }
 
-// used records the blobs of one fetch.
-func (c *blobCache) used(blobs []item.Blob) {
+// Used records the blobs of one fetch.
+func (c *BlobCache) Used(blobs []item.Blob) {
 	if len(blobs) == 0 || c.limit == 0 {
 		return
 	}

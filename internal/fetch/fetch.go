@@ -52,7 +52,7 @@ type Fetcher struct {
 	cfg       Config
 	table     *routing.Table
 	directory *directory // nil if the table is not the Fetcher's own
-	blobs     *blobCache
+	blobs     *BlobCache
 	guides    guides
 	bans      *bans
 	transfers atomic.Int32  // fetches that are reading a long reply
@@ -67,12 +67,12 @@ func New(cfg Config) *Fetcher {
 	if cfg.Observer == nil {
 		cfg.Observer = Unobserved{}
 	}
-	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: newBlobCache(0)}
+	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
 	f.checking = make(chan struct{}, parallelChecks)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
 		f.directory = newDirectory(f)
-		f.blobs = newBlobCache(clientBlobCache)
+		f.blobs = NewBlobCache(clientBlobCache)
 	}
 	return f
 }

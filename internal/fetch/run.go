@@ -68,7 +68,7 @@ func newRun(ctx context.Context, f *Fetcher, want Want) *run {
 		r.end = min(want.Parts, r.end)
 	}
 	if want.Key.Kind == item.Bundle {
-		r.have = f.blobs.best(haveLength)
+		r.have = f.blobs.Best(haveLength)
 	}
 	return r
 }
@@ -105,7 +105,7 @@ func (r *run) loop() (Result, error) {
 	for _, p := range r.result.Parts {
 		blobs = append(blobs, p.Blobs...)
 	}
-	r.f.blobs.used(blobs)
+	r.f.blobs.Used(blobs)
 	return r.result, nil
 }
 
