@@ -143,7 +143,7 @@ func (s *Sender) enclosure(batch Batch) []byte {
 	w := wire.NewItemWriter(nil)
 	for _, lot := range batch.Lots {
 		for _, rec := range lot.Records {
-			if lot.Source == (transport.Contact{}) && rec.Key.Kind == item.Locator && len(w.Bytes())+Size(rec) <= maxEnclosed {
+			if lot.Source == (transport.Contact{}) && rec.Key.Kind == item.Locator && w.Size()+Size(rec) <= maxEnclosed {
 				w.Add(rec, s.stub(rec))
 			}
 		}

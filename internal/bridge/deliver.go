@@ -37,6 +37,7 @@ const (
 // A delivery is what came of offering a batch.
 type delivery struct {
 	admit.Result
+	took    time.Duration // until the answer
 	verdict verdict
 	err     error
 }
@@ -64,12 +65,14 @@ func (d delivery) sample(batch admit.Batch) *item.Record {
 func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.Batch) (d delivery) {
 	offering, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
+	began := time.Now()
 	for try := 1; ; try++ {
 		d.Result, d.err = b.sender.Offer(offering, b.endpoint, to, batch)
 		if !d.busy() || !batch.Urgent || try == busyTries || beat.Sleep(offering, time.Duration(try)*busyPause+rand.N(busyPause)) != nil {
 			break
 		}
 	}
+	d.took = time.Since(began)
 	if receipt := d.Receipt; len(receipt.Keys) > 0 {
 		b.journal.record(ctx, entry{receipt: &receipt})
 	}

@@ -33,6 +33,7 @@ type offer struct {
 	peer     *peer
 	priority priority
 	lots     []*lot
+	size     int // of the lots
 	began    time.Time
 	// patient says that the peer is worth a long wait.
 	patient, late bool
@@ -94,7 +95,7 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 	p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(t *lot) bool { return t.settled })
 	for _, t := range p.queues[pr] {
 		keys += len(t.records)
-		if len(o.lots) > 0 && (keys > admit.MaxKeys || o.load.size+t.size > admit.BatchBytes || len(sources) == admit.MaxSources) {
+		if len(o.lots) > 0 && (keys > admit.MaxKeys || o.size+t.size > admit.BatchBytes || len(sources) == admit.MaxSources) {
 			break
 		}
 		next := admit.Lot{Records: t.records}
@@ -105,13 +106,14 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 		} else {
 			o.load.direct += t.size
 		}
-		o.load.size += t.size
+		o.size += t.size
 		o.lots, batch.Lots = append(o.lots, t), append(batch.Lots, next)
 	}
 	if len(o.lots) == 0 {
 		return
 	}
 	p.queues[pr] = slices.Delete(p.queues[pr], 0, len(o.lots))
+	o.load.size = o.size
 	p.open[pr]++
 	pl.loads[pr].add(o.load, +1)
 	pl.offers[o] = struct{}{}
@@ -177,8 +179,10 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 		p.late--
 	}
 	if o.priority == backfill {
-		if o.Reaction > 0 {
-			pl.throttle.observe(o.Reaction)
+		if o.busy() {
+			pl.throttle.observe(slowestReaction)
+		} else if o.Reaction > 0 {
+			pl.throttle.observe(delay(o.Reaction, o.took, o.size))
 		}
 		if pl.postpone(ctx, o, now) {
 			return

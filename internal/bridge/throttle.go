@@ -48,6 +48,13 @@ func (w *window) observe(direct int, took time.Duration) {
 	*w = min(max(*w+window(direct/2), minWindow), maxWindow)
 }
 
+// delay returns what an offer shows of the queues that it met. A reaction shows
+// those on the way. But a system lets a process that wakes go first, so a full
+// processor shows only in the time of the work, of which a share is taken.
+func delay(reaction, took time.Duration, size int) time.Duration {
+	return max(reaction, took/time.Duration(4*(size+offerCost)/offerCost))
+}
+
 // A throttle sets how many full offers the backfill has open, by the queues that they
 // meet. Peers do seven eighths of the work among themselves, so the bridge's own
 // link says nothing of whether they keep up, least of all with other bridges.
