@@ -200,6 +200,18 @@ func TestRerunRepeatsTheRun(t *testing.T) {
 	}
 }
 
+// The inner loop looks at its gas late, and must still fail as a run step by step does.
+func TestGasRunsOutAtTheSameInstruction(t *testing.T) {
+	const push, jumps = byte(vm.PUSH1), 12
+	start := []byte{push, 4, byte(vm.JUMP), 0, byte(vm.JUMPDEST), push, 1, push, jumps, byte(vm.JUMPI), 0, 0, byte(vm.JUMPDEST)}
+	start = append(start, asm(7, 6, vm.MUL, 0, vm.MSTORE, 1, vm.POP)...)
+	for _, end := range [][]byte{nil, asm(vm.POP), asm(0, vm.JUMP), asm(4, vm.JUMP), asm(vm.INVALID), asm(32, 0, vm.REVERT), asm(32, 0, vm.RETURN)} {
+		for gas := range uint64(150) {
+			checkRerun(t, apply(t, vm.NewBlock(vm.Env{}, world(slices.Concat(start, end))), call(21_000+gas))[0])
+		}
+	}
+}
+
 func FuzzAnyCodeRunsAndReruns(f *testing.F) {
 	f.Add(asm(vm.JUMPDEST, 1, 0, vm.SSTORE, vmtest.Call(contract, 0), 0, vm.JUMP), []byte{1}, uint16(900))
 	f.Add(asm(vm.CALLDATASIZE, 0, 0, vm.CALLDATACOPY, vm.MSIZE, 0, 0, vm.CREATE), vmtest.Deployer([]byte{1}), uint16(9000))

@@ -56,7 +56,7 @@ func (m *machine) step(f *frame) (output []byte, err error) {
 	}
 	f.gas -= q.gas
 	f.grow(q.memory)
-	if plain[op].kind != kindNone {
+	if plainKind[op] != kindNone {
 		err = f.stepPlain(op)
 	} else {
 		f.pc++

@@ -40,13 +40,9 @@ const (
 	kindNone
 )
 
-// A plainSpec is a spec cut down to what the loop needs.
-type plainSpec struct {
-	kind kind
-	gas  uint8
-}
-
-var plain = func() (p [256]plainSpec) {
+// plainKind and plainGas are what the loop needs of each opcode's spec. As two
+// tables, each takes it one load.
+var plainKind, plainGas = func() (kindOf [256]kind, gasOf [256]int64) {
 	kinds := map[Op]kind{
 		PUSH0: kindPush0, PUSH1: kindPush1, PUSH2: kindPush2, POP: kindPop, JUMPDEST: kindJumpDest, JUMP: kindJump,
 		JUMPI: kindJumpIf, MLOAD: kindLoad, MSTORE: kindStore, ADD: kindAdd, SUB: kindSub, LT: kindLess,
@@ -62,16 +58,17 @@ var plain = func() (p [256]plainSpec) {
 		kinds[DUP1+n], kinds[SWAP1+n] = kindDup, kindSwap
 	}
 	for op, s := range specs {
-		p[op].kind = kindNone
+		kindOf[op], gasOf[op] = kindNone, int64(s.gas)
 		if k, ok := kinds[Op(op)]; ok {
-			p[op] = plainSpec{k, uint8(s.gas)}
+			kindOf[op] = k
 		}
 	}
-	return p
+	return kindOf, gasOf
 }()
 
 // stepPlain runs one plain instruction that is paid for, by giving the loop
-// just enough code and gas for it. It finishes the two cases that the loop gives up on.
+// just enough code and gas for it. It finishes the two cases that the loop
+// gives up on.
 func (f *frame) stepPlain(op Op) error {
 	left, end := f.gas, f.pc+1+op.operandSize()
 	f.gas = specs[op].gas
@@ -100,10 +97,10 @@ func (f *frame) runPlain(code []byte) bool {
 			return true
 		}
 		op := Op(code[f.pc])
-		if s := &specs[op]; plain[op].kind == kindNone || s.gas > f.gas || !s.suits(f.height) {
+		if s := &specs[op]; plainKind[op] == kindNone || s.gas > f.gas || !s.suits(f.height) {
 			return true
 		}
-		switch plain[op].kind {
+		switch plainKind[op] {
 		case kindCompute:
 			f.pc, f.gas = f.pc+1, f.gas-specs[op].gas
 			f.compute(op)
@@ -145,7 +142,7 @@ func (f *frame) runInline(code []byte) bool {
 loop:
 	for pc < uint(len(code)) {
 		op := Op(code[pc])
-		switch plain[op].kind {
+		switch plainKind[op] {
 		case kindPush0:
 			if height == maxStack {
 				break loop
@@ -210,7 +207,7 @@ loop:
 			if height < 1 || !f.code.targets.has(to) {
 				break loop
 			}
-			pc, height, gas = uint(to[0]), height-1-uint(op-JUMP), gas-int64(plain[op].gas)
+			pc, height, gas = uint(to[0]), height-1-uint(op-JUMP), gas-plainGas[op]
 			if gas <= 0 {
 				break loop
 			}
@@ -289,7 +286,7 @@ loop:
 		default:
 			break loop
 		}
-		pc, gas = pc+1, gas-int64(plain[op].gas)
+		pc, gas = pc+1, gas-plainGas[op]
 	}
 	f.pc, f.gas, f.height = int(pc), uint64(max(gas, 0)), int(height)
 	return gas >= 0

@@ -1,0 +1,40 @@
+package vm
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/larchain"
+)
+
+// The loop has its own checks of the stack in each case.
+func TestInnerLoopRunsWhatTheSpecAllows(t *testing.T) {
+	const pc, target, gas = 40, 1, 100
+	for i, spec := range specs {
+		op := Op(i)
+		if plainKind[op] == kindNone {
+			continue
+		}
+		code := append(bytes.Repeat([]byte{byte(JUMPDEST)}, pc), byte(op))
+		code = append(code, make([]byte, op.operandSize())...)
+		code[target+1] = byte(STOP)
+		for _, height := range []int{0, 1, spec.pops - 1, spec.pops, maxStack - 1, maxStack} {
+			f := &frame{context: context{self: new(account), code: NewCode(larchain.Hash{}, code)}, pc: pc, gas: gas, height: max(height, 0), memory: make([]byte, 64)}
+			for i := range f.stack {
+				f.stack[i] = uint256.Int{target}
+			}
+			wantHeight, wantGas := f.height, uint64(gas)
+			if spec.suits(f.height) {
+				wantHeight, wantGas = f.height-spec.pops+spec.pushes, gas-spec.gas
+				if op == JUMP || op == JUMPI {
+					wantGas -= specs[JUMPDEST].gas
+				}
+			}
+			if !f.runPlain(code) || f.height != wantHeight || f.gas != wantGas {
+				t.Errorf("%v at height %d left height %d and gas %d, want %d and %d", op, height, f.height, f.gas, wantHeight, wantGas)
+			}
+		}
+	}
+}
