@@ -96,7 +96,7 @@ The first row was expected to give 9%, since it removed most copying and half of
 a path wait for one another, and the time moved into those waits. Dropping the path's hashes was expected to slow
 peers, which need some of them again. It made them faster: 3.7 to 3.3 ms a block.
 
-## Where it stands
+## After the second pass
 
 Three runs of `go run ./race -rounds 15`, under a load of 50 to 67, each beside a run of the code before this pass:
 
@@ -107,10 +107,102 @@ Three runs of `go run ./race -rounds 15`, under a load of 50 to 67, each beside 
 | verified | 1,509; 2,009; 1,458 | 1.11; 1.28; 1.12 | 0.98; 1.10; 0.98 |
 | verified, with all code decompressed first | 1,748; 2,475; 1,723 | 0.95; 1.04; 0.95 | 0.86; 0.93; 0.84 |
 
-A busy machine slows geth more than it slows hashing, so the first and third runs are the ones to go by. A verified
-trace is now faster than geth's unverified one. With all code to decompress it is still 5% slower, and twice as fast
-is not met in either case.
+A busy machine slows geth more than it slows hashing, so the first and third runs are the ones to go by.
 
-SHA-256 compression is about a quarter of a verified trace. The rest of the way needs several hash lanes in
-assembly, and so running on tape entries before they are checked. That was not built: it weakens the rule that the
-VM sees only proved values, to save a fraction of a millisecond in a request that waits hundreds for the network.
+## A third pass
+
+With code to decompress, a trace was still 5% slower than geth's, and verifying was 43% of the peers' CPU in a backfill.
+Under the profiler, reading the tape took 31% of a verified trace, and allocating 10%.
+
+### Hashing
+
+A tree node is 65 bytes, so two blocks of SHA-256, and each round waits for the one before. No module that was looked at
+fits: `gohashtree` takes only 64-byte messages, and the 16 lanes of `sha256-simd` sit behind a goroutine and channels.
+So `internal/merkle` has about 250 lines of Go assembly for the SHA instructions of amd64, and calls `crypto/sha256`
+everywhere else. A node's second block is one byte and padding, so its 256 possible schedules are a table.
+
+| `go test -bench . ./internal/merkle`, paths of 14 levels | ns a node |
+| --- | --- |
+| `sha256.Sum256` | 154 |
+| one lane | 73 |
+| two lanes, two paths, with the cost of planning | 48 |
+| **two lanes, five paths, the same** | **42** |
+
+The second lane needs a second path, so the VM now runs on values whose entries have not been hashed yet. The second
+pass had turned that down. It is safe within these limits:
+
+- Entries are hashed before code is loaded, so only proved code runs, and a wrong blob is still named by a proved hash.
+- They are hashed before the part is accepted, so a wrong part still has one sender, and nothing unproved is shown.
+- At most 16 wait. A liar can waste at most the gas of one transaction, whose body is proved first, and is then banned.
+
+Sixteen lanes of AVX-512 were not built. A part has five or six entries, so they would need entries from several parts,
+and so from several senders.
+
+The same batches compute a block's new state root and the roots of its lists.
+
+### The rest
+
+Each row is the trace with code to decompress, as the mean over 100 blocks of the best of 15, beside its rival. Only
+figures in one row compare. The placement of code alone seems to move them by 2 or 3%, so the last three rows are means over four
+layouts (`-ldflags=-randlayout`).
+
+| change | µs before | after | kept |
+| --- | --- | --- | --- |
+| prefetch a part's bytes | 1,036; 1,031 | 978; 1,010 | yes |
+| load a `PUSH` operand as a whole word, and mask it | 972; 978 | 989; 1,004 | yes: it is less code |
+| that, and hash keys and leaves without the library's buffering | 972; 978 | 942; 968 | yes |
+| separate tables for an opcode's kind and gas (measured together with not clearing a batch, which was dropped) | 924 | 904 | yes |
+| fuse `PUSH2` with its jump, a third time | 924 | 915 | no |
+| a small cache in front of the map of slots | 924 | 910 | no |
+
+The code of the losing rows was not kept. Prefetching had been turned down because a client's tape has just arrived, and
+is in its cache. That still holds, so a real client will gain less from it than the race does. It was taken because a
+peer verifies batches that are larger than its cache, though that gain was not measured apart.
+
+The inner loop now checks the stack in each case, and looks at its gas only when it jumps or stops. That took the race's
+trace from trusted state from 2.15 to 2.36 times geth's speed.
+
+Running the traced transaction once, and not twice, was not built: the second run and its JSON are 1.8% of the profile.
+
+### Garbage
+
+The VM's state and the tape reader's entries are pooled, logs share one buffer, and peers and bridges keep no executions.
+The builder writes the tape on the same walk that reads a value. `BenchmarkLedger` in `bundle`, on one core, in three
+alternating runs of commits 9f7c46b and 41a0607 with the separate tables:
+
+| for a block | ms before | ms after | KB allocated before | after |
+| --- | --- | --- | --- | --- |
+| build | 3.43; 4.21; 2.63 | 1.89; 1.99; 1.73 | 859 | 200 |
+| verify, as a peer | 2.73; 2.88; 2.61 | 1.71; 1.70; 1.68 | 592 | 115 |
+| verify half, as a client | 1.09; 1.18; 1.12 | 0.80; 0.78; 0.77 | 278 | 98 |
+
+### Packing code another way
+
+    cd experiments && go run ./witness -blocks 1100 -every 1
+
+| code for a mid-block trace, if the client has none | KB | µs to unpack |
+| --- | --- | --- |
+| **Zstandard** | **35.6** | **104** |
+| without Huffman coding | 39.8 | 34 |
+| the same, at the strongest level | 37.3 | 48 |
+| S2 at its strongest | 41.2 | 21 |
+
+Each rival would improve the race, which does not count bytes. But 4.2 KB take longer than the 70 µs that they save on any
+line under 480 Mbit/s, so a real trace would be slower. For the third row the figure is 240 Mbit/s.
+
+## Where it stands
+
+`go run ./race -rounds 15 -seed N`, twice on each of three seeds that no tuning had used, each beside a run of commit 9f7c46b.
+The load was 20 to 170. Figures are speeds, with geth's as 1.
+
+| seed | geth, µs | from trusted state | verified | with all code decompressed first | that, before |
+| --- | --- | --- | --- | --- | --- |
+| 4101 | 1,305; 1,077 | 2.58; 2.47 | 1.71; 1.52 | 1.38; 1.23 | 0.95; 0.95 |
+| 4102 | 1,064; 1,119 | 2.46; 2.50 | 1.52; 1.51 | 1.22; 1.25 | 0.94; 0.92 |
+| 4103 | 1,422; 1,137 | 2.72; 2.44 | 1.64; 1.51 | 1.42; 1.23 | 0.95; 0.93 |
+
+In the two runs near 1.4, other work slowed geth, so the figures to go by are 1.5 and 1.2. The floor is met, and twice as
+fast is not. A processor without the SHA instructions, or any but amd64, gets none of the gain in hashing, and was not measured.
+
+The race's geth verifies nothing and decompresses nothing. Twice its speed is about 540 µs, of which replay alone takes 440.
+Checking the tape and unpacking and hashing the code take about 200 µs each.

@@ -25,6 +25,7 @@ func reportPacking(samples []sample, code codeSet) {
 		{"Zstandard", withZstd(zstd.SpeedDefault, true), unzstd},
 		{"Zstandard without Huffman coding", withZstd(zstd.SpeedDefault, false), unzstd},
 		{"the same at its strongest level", withZstd(zstd.SpeedBestCompression, false), unzstd},
+		//nolint:staticcheck // S2 stands for any codec without entropy coding, and needs no other module.
 		{"S2 at its strongest", func(raw []byte) []byte { return s2.EncodeBest(nil, raw) }, func(b []byte) { must(s2.Decode(buffer, b)) }},
 	} {
 		repacked := codeSet{}
