@@ -118,7 +118,7 @@ Under the profiler, reading the tape took 31% of a verified trace, and allocatin
 
 A tree node is 65 bytes, so two blocks of SHA-256, and each round waits for the one before. No module that was looked at
 fits: `gohashtree` takes only 64-byte messages, and the 16 lanes of `sha256-simd` sit behind a goroutine and channels.
-So `internal/merkle` has about 250 lines of Go assembly for the SHA instructions of amd64, and calls `crypto/sha256`
+So `internal/merkle` has about 230 lines of Go assembly for the SHA instructions of amd64, and calls `crypto/sha256`
 everywhere else. A node's second block is one byte and padding, so its 256 possible schedules are a table.
 
 | `go test -bench . ./internal/merkle`, paths of 14 levels | ns a node |
@@ -202,7 +202,11 @@ The load was 20 to 170. Figures are speeds, with geth's as 1.
 | 4103 | 1,422; 1,137 | 2.72; 2.44 | 1.64; 1.51 | 1.42; 1.23 | 0.95; 0.93 |
 
 In the two runs near 1.4, other work slowed geth, so the figures to go by are 1.5 and 1.2. The floor is met, and twice as
-fast is not. A processor without the SHA instructions, or any but amd64, gets none of the gain in hashing, and was not measured.
+fast is not.
+
+Other processors hash through `crypto/sha256`. None was at hand, so that path was forced on this one. Calling
+`sha256.Sum256` for each node gave 0.90 and 0.86 with code to decompress, which is slower than before this pass. So that path
+keeps the blocks padded by hand, and gives 1.03 and 1.00.
 
 The race's geth verifies nothing and decompresses nothing. Twice its speed is about 540 µs, of which replay alone takes 440.
 Checking the tape and unpacking and hashing the code take about 200 µs each.

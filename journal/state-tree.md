@@ -58,5 +58,5 @@ two blocks of the compression function.
 The last leans on a layout that the library does not document, and was turned down at first. It was
 taken once the race against geth showed verifying and tracing only level with it, and tape entries at 37%
 of our time. The guess then was that little was left for assembly of our own, since the compression alone took 109 ns.
-That was wrong: two lanes take 42 ns a node. They have replaced the marshalled state, and the reader is now built around
-one record for each entry: see [replay-speed.md](replay-speed.md).
+That was wrong: two lanes take 42 ns a node. On amd64 they have replaced the marshalled state, and the reader is now
+built around one record for each entry: see [replay-speed.md](replay-speed.md).

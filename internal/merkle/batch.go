@@ -77,26 +77,5 @@ func (b *Batch) slot(wave int) *node {
 	return &(*w)[len(*w)-1]
 }
 
-// Run computes the hashes, two at a time.
-func (b *Batch) Run() {
-	var odd *node // left over from the wave before
-	for _, wave := range b.waves {
-		switch {
-		case odd == nil:
-		case wave[0].children[0] == odd.out || wave[0].children[1] == odd.out:
-			sumOne(odd)
-		default:
-			sumTwo(odd, &wave[0])
-			wave = wave[1:]
-		}
-		for odd = nil; len(wave) >= 2; wave = wave[2:] {
-			sumTwo(&wave[0], &wave[1])
-		}
-		if len(wave) == 1 {
-			odd = &wave[0]
-		}
-	}
-	if odd != nil {
-		sumOne(odd)
-	}
-}
+// Run computes the hashes.
+func (b *Batch) Run() { sumWaves(b.waves) }

@@ -42,12 +42,3 @@ func SumShort(pieces ...[]byte) Hash {
 // Prefetch hints that the start of a proof is soon to be hashed. A proof is read
 // in short runs and backwards, which the processor does not foresee.
 func Prefetch(proof []byte) { prefetch(proof[:min(len(proof), 16<<10)]) }
-
-func sumPortably(nodes ...node) {
-	for _, n := range nodes {
-		message := [1 + 2*sha256.Size]byte{n.tag}
-		copy(message[1:], n.children[0][:])
-		copy(message[1+sha256.Size:], n.children[1][:])
-		*n.out = sha256.Sum256(message[:])
-	}
-}

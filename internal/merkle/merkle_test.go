@@ -20,16 +20,18 @@ func randomHashes(seed uint64, n int) []Hash {
 	return hashes
 }
 
+// This also fails if a release of Go changes the marshalled state of SHA-256.
 func TestEveryTagAndLastByte(t *testing.T) {
 	h := randomHashes(1, 2)
 	for i := range 1 << 16 {
 		tag := byte(i >> 8)
 		h[1][31] = byte(i)
 		want := define(tag, h[0], h[1])
-		var portable Hash
-		sumPortably(node{&portable, [2]*Hash{&h[0], &h[1]}, tag})
-		if got := Sum(tag, &h[0], &h[1]); got != want || portable != want {
-			t.Fatalf("%x %x: got %x and portably %x, want %x", tag, h, got, portable, want)
+		var portable, inWave Hash
+		sumPortably(&node{&portable, [2]*Hash{&h[0], &h[1]}, tag})
+		sumWavesPortably([][]node{{{&inWave, [2]*Hash{&h[0], &h[1]}, tag}}})
+		if got := Sum(tag, &h[0], &h[1]); got != want || portable != want || inWave != want {
+			t.Fatalf("%x %x: got %x and portably %x and %x, want %x", tag, h, got, portable, inWave, want)
 		}
 		h[0], h[1] = h[1], want
 	}
@@ -90,7 +92,7 @@ func BenchmarkPaths(b *testing.B) {
 		})
 	}
 	at := randomHashes(2, 5)
-	for name, sum := range map[string]func(*node){"portable": func(n *node) { sumPortably(*n) }, "alone": sumOne} {
+	for name, sum := range map[string]func(*node){"portable": sumPortably, "alone": sumOne} {
 		n := &node{out: &at[0], children: [2]*Hash{1: &at[0]}}
 		run(name, 1, func() {
 			for i := range siblings {

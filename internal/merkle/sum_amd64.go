@@ -4,7 +4,6 @@ package merkle
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"math/big"
 	"math/bits"
@@ -16,15 +15,35 @@ func sumOne(n *node) {
 	if accelerated {
 		shaOne(n)
 	} else {
-		sumPortably(*n)
+		sumPortably(n)
 	}
 }
 
-func sumTwo(a, b *node) {
-	if accelerated {
-		shaTwo(a, b)
-	} else {
-		sumPortably(*a, *b)
+// sumWaves takes two nodes at a time.
+func sumWaves(waves [][]node) {
+	if !accelerated {
+		sumWavesPortably(waves)
+		return
+	}
+	var odd *node // left over from the wave before
+	for _, wave := range waves {
+		switch {
+		case odd == nil:
+		case wave[0].children[0] == odd.out || wave[0].children[1] == odd.out:
+			shaOne(odd)
+		default:
+			shaTwo(odd, &wave[0])
+			wave = wave[1:]
+		}
+		for odd = nil; len(wave) >= 2; wave = wave[2:] {
+			shaTwo(&wave[0], &wave[1])
+		}
+		if len(wave) == 1 {
+			odd = &wave[0]
+		}
+	}
+	if odd != nil {
+		shaOne(odd)
 	}
 }
 
@@ -33,10 +52,7 @@ func sumBlocks(blocks *[3 * sha256.BlockSize]byte, size int) (out Hash) {
 	if !accelerated {
 		return sha256.Sum256(blocks[:size])
 	}
-	end := (size + 8 + sha256.BlockSize) &^ (sha256.BlockSize - 1)
-	blocks[size] = 0x80
-	binary.BigEndian.PutUint64(blocks[end-8:], uint64(8*size))
-	shaPadded(&out, blocks[:end])
+	shaPadded(&out, pad(blocks[:size]))
 	return out
 }
 

@@ -4,9 +4,9 @@ package merkle
 
 import "crypto/sha256"
 
-func sumOne(n *node) { sumPortably(*n) }
+func sumOne(n *node) { sumPortably(n) }
 
-func sumTwo(a, b *node) { sumPortably(*a, *b) }
+func sumWaves(waves [][]node) { sumWavesPortably(waves) }
 
 func sumBlocks(blocks *[3 * sha256.BlockSize]byte, size int) Hash {
 	return sha256.Sum256(blocks[:size])
