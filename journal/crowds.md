@@ -38,6 +38,17 @@ and the whole go faster. It did not:
 
 What matters is that caches go first. A cache that is turned away waits for a retry, and a holder's link then goes to a client, who serves nobody.
 
+## What that measurement hid
+
+The lab's own hot workload (300 simulated peers, 250 requests a second on the transaction for 25 s, liars, seed 611) did not gain at all: its p99
+went from 1,065 to 1,087 ms. The slow requests were of two kinds that my small simulation, with its full tables and no liars, could not have.
+
+- **A new client that met a cache first.** Bootstrap peers are asked by every new client, so they become caches. Their offer names no holders, so
+  the client had one source, the busiest in the network, and stayed with it for up to 3 s. It now asks that peer for the others.
+- **A round held open by a silent peer.** All holders said "busy", and the client waited out 800 ms for a dead one before it asked again.
+
+With both mended the p99 was 847 ms, and that of all first requests fell from 1,477 to 969.
+
 ## What it costs
 
 Anyone can mark a read as a cache's. That gets it the 400 ms of queue that every read had before, and no more. Forged probes can widen

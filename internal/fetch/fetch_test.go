@@ -186,6 +186,25 @@ func TestStallersCostRoundTripsAndAreNotBanned(t *testing.T) {
 	})
 }
 
+func TestANewClientLooksPastAGuideThatHasTheItem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 40, listItem(0, 2000, someBlobs(40)...))
+		ranked := w.ranked(0)
+		guide := w.place(0, append(ranked[:8:8], ranked[30]))[8]
+		w.root.Bootstrap = []string{guide.Addr.String()}
+		guide.behave(func(ctx context.Context, q wire.Read, reply []byte) []byte {
+			if !q.Probe {
+				<-ctx.Done()
+			}
+			return reply
+		})
+		c := w.client()
+		if w.mustGet(c, 0, 0); c.last.Done > 15*20*time.Millisecond {
+			t.Errorf("it took %v of simulated time, which is over 15 round trips", c.last.Done)
+		}
+	})
+}
+
 func TestSearchWidensPastDenialsAndTheDead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 150, listItem(0, 2000, someBlobs(10)...))

@@ -69,7 +69,8 @@ type search struct {
 	// fastest and slowest are of the answers so far.
 	fastest, slowest time.Duration
 	budget           int
-	lookups          int // outstanding calls for more contacts
+	guided           bool // a holder has been asked for the others
+	lookups          int  // outstanding calls for more contacts
 }
 
 func newSearch(r *run) *search {
@@ -247,12 +248,20 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 	settled := s.r.probing == 0 && s.lookups == 0 && len(s.r.transfers) == 0
 	if s.sluggish() {
 		limit = max(roundTime<<min(s.round, 2), 2*s.slowest)
+	} else if s.count(later) > 0 {
+		// Holders that are busy will soon have caches, so the silent are not waited for.
+		limit = min(limit, s.slowest+retryPause<<min(s.round, 2))
 	}
 	if settled {
 		limit = 0
 		if s.round >= widenings && !s.absent() || s.count(later) > 0 {
 			limit = min(retryPause<<min(s.round, 2), roundTime)
 		}
+	}
+	// A guide that has the item names no holders, and it may be all that a new client has found.
+	if !s.guided && len(s.r.holders) > 0 && len(s.asked) < item.Copies {
+		s.guided = true
+		s.lookUp(s.r.holders[0].Contact)
 	}
 	switch {
 	case moving:
