@@ -16,8 +16,12 @@ import (
 )
 
 const (
-	// A scrub reads scrubStep bytes a second.
-	scrubStep = 2 << 20
+	// A scrub reads scrubStep bytes a second for quickSteps from its start, and
+	// from any damage that it finds. Otherwise it takes slowStep over each, so
+	// that peers which share a disk leave it to clients.
+	scrubStep  = 2 << 20
+	quickSteps = 8
+	slowStep   = 8 * time.Second
 	// Between scrubs a peer rests half as long as its disk has been sound,
 	// within these bounds: a new or ailing disk is checked often.
 	shortestRest = time.Minute
@@ -33,7 +37,7 @@ const (
 // tend scrubs the store and saves the address book, until ctx ends.
 func (p *Peer) tend(ctx context.Context) {
 	defer p.saveAddresses()
-	soundSince, damaged := time.Now(), uint64(0)
+	soundSince, damaged, steps := time.Now(), uint64(0), 0
 	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
 	defer timer.Stop()
 	for {
@@ -48,14 +52,22 @@ func (p *Peer) tend(ctx context.Context) {
 		}
 		if found := p.store.Stats().Damaged; found > damaged {
 			p.logger.Warn("found damage on the disk; fetching sound copies", "items", found-damaged)
-			soundSince, damaged = time.Now(), found
+			soundSince, damaged, steps = time.Now(), found, 0
 			p.desk.Changed()
 		}
+		if steps++; steps == quickSteps {
+			p.saveAddresses() // a whole pass may take hours
+		}
 		if !passed {
-			timer.Reset(beat.Align(time.Second))
+			pause := time.Second
+			if steps >= quickSteps {
+				pause = slowStep
+			}
+			timer.Reset(beat.Align(pause))
 			continue
 		}
 		p.saveAddresses()
+		steps = 0
 		timer.Reset(min(max(time.Since(soundSince)/2, shortestRest), longestRest))
 	}
 }

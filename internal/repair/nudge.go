@@ -20,6 +20,10 @@ const (
 	// twice as long, and so on up to about 40 minutes.
 	nudgeGap      = 10 * time.Second
 	nudgeBackoffs = 8
+	// Each nudge costs its receiver a poll and a plan, so those for one partner
+	// are gathered for nudgePause, and one that has grown within busyFor is not hurried.
+	nudgePause = 3 * time.Second
+	busyFor    = 20 * time.Second
 )
 
 // A nudge is one that has come in, from a proved address.
@@ -75,7 +79,7 @@ func (r *Repairer) startNudges(ctx context.Context, shards []*shard, filling map
 				continue
 			}
 			switch t := p.tie(s.id); {
-			case !s.needsNudge(p, t):
+			case !r.needsNudge(s, p, t):
 				t.nudges = 0
 			case len(pending[p]) < holdings.MaxNudged && (t.nudges == 0 || r.due(t.nudgedAt.Add(nudgeGap<<min(t.nudges-1, nudgeBackoffs)))):
 				pending[p] = append(pending[p], s)
@@ -83,14 +87,16 @@ func (r *Repairer) startNudges(ctx context.Context, shards []*shard, filling map
 		}
 	}
 	for p, shards := range pending {
-		r.nudge(ctx, p, shards)
+		if r.due(p.lastNudge.Add(nudgePause)) {
+			r.nudge(ctx, p, shards)
+		}
 	}
 }
 
 // needsNudge reports whether a partner should take a shard, or may be unaware
 // of items that this peer has. Holders watch each other, but not a peer that
 // a partition or a flood of joins has left with a copy, so that one speaks up.
-func (s *shard) needsNudge(p *partner, t *tie) bool {
+func (r *Repairer) needsNudge(s *shard, p *partner, t *tie) bool {
 	c, ok := s.claimant(p)
 	switch {
 	case ok && c.claim.Filling:
@@ -100,7 +106,7 @@ func (s *shard) needsNudge(p *partner, t *tie) bool {
 	case c.claim.Contents.Same(c.ours):
 		return false
 	}
-	return c.claim.Contents.Fewer(c.ours) || !s.taken && !t.told.Same(s.held)
+	return !s.taken && !t.told.Same(s.held) || c.claim.Contents.Fewer(c.ours) && r.due(p.grewAt.Add(busyFor))
 }
 
 func (r *Repairer) nudge(ctx context.Context, p *partner, shards []*shard) {
@@ -112,7 +118,7 @@ func (r *Repairer) nudge(ctx context.Context, p *partner, shards []*shard) {
 		ids[i], held[i] = s.id, s.held
 	}
 	remote := r.remote(p)
-	p.nudging = true
+	p.nudging, p.lastNudge = true, r.now
 	r.start(ctx, func() func() {
 		err := remote.Nudge(ctx, ids)
 		return func() {

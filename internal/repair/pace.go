@@ -88,7 +88,7 @@ func (p *pace) next(copies int) time.Time {
 func (p *pace) held() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Since(p.restUntil) < longestRest
+	return p.rest > 0 && time.Since(p.restUntil) < longestRest
 }
 
 // spend returns nil if so many bytes may be fetched and checked now, for a

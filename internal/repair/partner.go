@@ -44,7 +44,8 @@ type partner struct {
 	items  int
 
 	trial
-	nudging bool
+	nudging   bool
+	lastNudge time.Time
 	// restUntil keeps syncs away from it after one has failed.
 	restUntil time.Time
 	// soleSyncs counts those that are running with it as their only source.
