@@ -55,7 +55,7 @@ const (
 	// longestPause bounds how late a change goes unseen that nothing signals,
 	// such as a far newcomer in the table.
 	longestPause = 90 * time.Second
-	// For resumeTime after a restart a peer takes no new shard, since its
+	// For resumeTime after a restart a peer copies no shard that it lacks, since its
 	// partners may be starting too.
 	resumeTime = 45 * time.Second
 )

@@ -74,7 +74,7 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 		if s.likely <= 1 {
 			loaded = r.syncs.running >= r.atOnce(2*maxSyncs)
 		}
-		if s.held.Count() == 0 && !r.due(r.resumedUntil) {
+		if !s.whole && !r.due(r.resumedUntil) {
 			continue
 		}
 		if len(sources) == 0 || loaded || s.busy || !r.due(later(s.rest, r.pace.next(s.likely))) ||
