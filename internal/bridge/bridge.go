@@ -148,9 +148,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			tip = max(done.Final+1, final+1-min(final, tipDepth), b.cfg.From)
 		}
 		start(b.followSource)
-		if b.survey(ctx); b.table.Len() > smallNetwork {
-			b.survey(ctx)
-		}
+		b.survey(ctx)
 		start(b.followPeers)
 		start(func(ctx context.Context) error { return b.followTip(ctx, tip, done.Settled) })
 		if b.cfg.To == 0 { // the many bridges of a backfill would each audit every peer

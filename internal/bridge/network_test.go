@@ -117,7 +117,13 @@ func (n *network) startPeer(i int) {
 	if n.capacity != nil {
 		cfg.Capacity = n.capacity(i)
 	}
-	dishonest.Infect(&cfg, dishonest.Config{Behaviour: n.behaviour(i), Seed: uint64(i)}).SetLying(true)
+	dishonest.Infect(&cfg, dishonest.Config{
+		Behaviour: n.behaviour(i), Seed: uint64(i),
+		Accomplices: func() []transport.Contact { return nil },
+		Dead: func(d uint16) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 192, byte(d >> 8), byte(d)}), 1)
+		},
+	}).SetLying(true)
 	if n.onOffer != nil {
 		conduct := cfg.Wrap
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {

@@ -2,12 +2,14 @@ package bridge_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -56,5 +58,11 @@ func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 		return transport.Response{Body: []byte{1}}, peer/2 == 3
 	}}, func(_ *testing.T, n *network) {
 		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
+	})
+}
+
+func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
+	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)}, func(_ *testing.T, n *network) {
+		n.wantNearest(n.load(10 * time.Second).receipts)
 	})
 }

@@ -2,50 +2,119 @@ package bridge
 
 import (
 	"context"
-	"math"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/placement"
 	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
 const (
-	// A first survey has only one lookup's peers to check its sources against.
-	// That will do for a smallNetwork, and a larger one is surveyed twice.
-	smallNetwork = 64
-	// sliceTries is how often a slice of an unlikely size is copied again.
-	sliceTries = 4
+	// A slice is asked of two peers, and of one more each askNextAfter, up to maxWitnesses.
+	askNextAfter = time.Second
+	maxWitnesses = 12
+	sliceTimeout = 20 * time.Second
 )
 
-// survey refreshes the table. A wave is planned all at once, so a slice that
-// failed to come would get none of it, and each name that a liar invented would
-// cost a timeout. Identities spread evenly, so both show in the slice's size.
+// survey refreshes the table. It is more careful than a client's: a wave is
+// planned all at once, so a peer that is missed gets none of it, and each name
+// that a liar invents costs two timeouts.
 func (b *Bridge) survey(ctx context.Context) {
-	b.table.Survey(ctx, b.endpoint, b.cfg.Root.Bootstrap)
-	var (
-		slices [1 << routing.SurveyBits]wire.Slice
-		sizes  [len(slices)]int
-	)
-	for i := range slices {
-		slices[i] = wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
-		sizes[i] = len(b.table.In(slices[i]))
+	b.table.Merge(wire.Slice{}, routing.Lookup(ctx, b.endpoint, b.table, b.cfg.Root.Bootstrap, rand.Uint64(), 32))
+	var copies sync.WaitGroup
+	for i := range uint64(1 << routing.SurveyBits) {
+		copies.Go(func() {
+			s := wire.SliceOf(i<<(64-routing.SurveyBits), routing.SurveyBits)
+			if t := b.askAround(ctx, s); t.answers > 0 {
+				b.table.Replace(s, t.believed())
+			}
+		})
 	}
-	usual := float64(placement.Median(sizes[:]))
-	for _, s := range slices {
-		for try := 0; try < sliceTries && math.Abs(float64(len(b.table.In(s)))-usual) > 4*math.Sqrt(usual+1); try++ {
-			b.table.Refresh(ctx, b.endpoint, s)
+	copies.Wait()
+}
+
+// askAround asks peers what a slice holds, until one bears out the others.
+func (b *Bridge) askAround(ctx context.Context, s wire.Slice) (t tally) {
+	type answer struct {
+		contacts []transport.Contact
+		err      error
+	}
+	var (
+		calls   sync.WaitGroup
+		answers = make(chan answer, maxWitnesses)
+		asked   []transport.Contact
+		open    int
+	)
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, sliceTimeout)
+	defer cancel()
+	askNext := func() {
+		for try := 0; try < maxWitnesses && len(asked) < maxWitnesses; try++ {
+			for _, c := range b.table.Sources(s) {
+				if !slices.Contains(asked, c) {
+					asked, open = append(asked, c), open+1
+					calls.Go(func() {
+						contacts, err := routing.AskSlice(ctx, b.endpoint, c, s)
+						answers <- answer{contacts, err}
+					})
+					return
+				}
+			}
 		}
 	}
+	askNext()
+	for askNext(); open > 0; {
+		select {
+		case a := <-answers:
+			if open--; a.err == nil && t.add(a.contacts) {
+				return t
+			}
+			if a.err != nil || open == 0 {
+				askNext()
+			}
+		case <-time.After(askNextAfter):
+			askNext()
+		}
+	}
+	return t
+}
+
+// A tally counts the answers that name each contact.
+type tally struct {
+	answers, longest int
+	named            map[transport.Contact]int
+}
+
+// add counts an answer, and reports whether nine tenths as many contacts are believed as the longest names.
+func (t *tally) add(contacts []transport.Contact) bool {
+	distinct := map[transport.Contact]int{}
+	for _, c := range contacts {
+		distinct[c] = 1
+	}
+	t.answers, t.longest = t.answers+1, max(t.longest, len(distinct))
+	for c, n := range t.named {
+		distinct[c] += n
+	}
+	t.named = distinct
+	return t.answers > 1 && 10*len(t.believed()) >= 9*t.longest
+}
+
+// believed returns the contacts that two peers have named, or all if only one has answered.
+func (t *tally) believed() []transport.Contact {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(t.named)), func(c transport.Contact) bool { return t.named[c] < min(2, t.answers) })
 }
 
 // followPeers keeps the table fresh, at a pace that keeps the traffic for it
 // under 10 KB/s.
 func (b *Bridge) followPeers(ctx context.Context) error {
 	for {
-		pause := 5*time.Second + time.Duration(b.table.Len())*2*time.Millisecond
+		pause := 5*time.Second + time.Duration(b.table.Len())*4*time.Millisecond
 		if b.table.Len() < item.Copies {
 			pause = time.Second
 		}

@@ -168,6 +168,9 @@ func (p *Peer) run(cfg Config) {
 // Contact returns the peer's identity, and the address that it advertises or listens on.
 func (p *Peer) Contact() transport.Contact { return p.contact }
 
+// Has reports whether the peer lists an item on its disk, without reading it.
+func (p *Peer) Has(key item.Key) bool { return p.store.Has(key) }
+
 // Retire makes the peer refuse new data, and returns once other peers have
 // proved that they hold all that it has. It serves on until it is closed, and
 // a later Start on the same folder takes up its shards again.
