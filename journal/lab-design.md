@@ -59,3 +59,18 @@ All twelve small workloads kept every promise in simulation on five seeds each, 
 at the sweep. On real processes, `long/kill-holders` killed 7 of a block's 8 holders among 48 peers with 3,000
 full-size blocks, on `wan`. The block had 5 copies again after 27 s and 8 after 87 s, and none of 154 requests was
 refused. The largest peer reached 74 MB of resident memory in that run, load included.
+
+## A run on a thousand machines, against the clock
+
+Machines are held for a fixed time, so the lab had to stop wasting it.
+
+- **The traffic's start is given later.** A time fixed beforehand had to allow for the slowest load. Each history now has its own
+  clock, and collecting shifts it.
+- **The reference is computed beforehand.** The merge used to run the whole chain again. `lab reference` does that while the machines
+  run, and keeps each answer's digest and each requested part's. Parts' digests add up, so any run of them can be checked. It took 277 s of CPU for
+  40,000 blocks and 14,400 requests. Writing and judging invented records of the full size then took 22 s. The sweep's probes repeat requests of the workload,
+  so that the reference has their answers too. Having each machine answer for its own range was weighed, but popular blocks crowd a few ranges,
+  and what clients took from liars is known only afterwards.
+- **Peers start before the range is built**, and under `nice`. The time to build depends on the range's place and the
+  processor, and a bridge that began without the late machines' peers would leave them to repair.
+- **The range's state is dropped once its items are built.** The last of 1,000 machines took 40 s, peaked at 1.8 GB, and kept 464 MB.

@@ -52,3 +52,55 @@ In real time, 1,000 full-sized blocks on 100 peers in one process, 20 of them li
   though each block has the five receipts that the promise asks for.
 - **A restart offers unsettled blocks again**, and does not count their saved receipts. A peer that has the item answers
   without fetching it, and one that has died meanwhile is not counted.
+
+## A thin backfill
+
+**Decision.** A backfill places a whole wave at once, so that one offer brings a peer its locators and its bundles. A busy host keeps
+its share, and is asked again later. The bridge believes only the peers that two others name.
+
+With 1,000 bridges and 20,000 peers, a bridge's 2,000 blocks are 44 locators and 0.8 bundles for each peer. Every call is
+then to a stranger, and what counts is calls, not bytes. The design above was made for hundreds of peers. It sent locators in
+waves of their own, after the bundles, and a thin batch took a manifest and two pulls. It also kept as few as 4 offers open, each
+of which a staller's spot check held for 5 s: 667 stallers alone would have cost a bridge over ten minutes.
+
+The same proportions were simulated with one bridge: 1,200 real peers, 120 full-sized blocks, 20 ms each way, and 200 liars. One run each.
+
+| | offers a peer | datagrams to the bridge | seconds | receipts an item |
+| --- | --- | --- | --- | --- |
+| before (`9f7c46b`) | 2.65 | 23,236 | 18.4 | 8.6 |
+| whole waves, locators with the manifest (`489a036`) | 2.17 | 15,203 | 12.8 | 9.1 |
+| and no trial offers to a peer that a spot check refuted | 2.11 | 15,037 | 12.5 | 9.1 |
+
+An offer is one signature and one fsync, so a block costs 21 of each. The guess had been 1.5 offers a peer. Two thirds of all lots need
+a stand-in for a liar, and most peers get a second, small offer for those. Receipts rose because a liar now gets its bundles
+before it is found out.
+
+Processor time was measured on 12 lab machines on one busy computer: 240 peers, 20% dishonest, 2,400 blocks. Temporary edits cut
+batches to about 40 items, checked every second receipt, and shrank the caches of keys. The edits differ a little between the two
+designs, and the computer's load average was 90 to 200, so the figures are rough.
+
+| | ms a block, peers | bridge | on disk, GB |
+| --- | --- | --- | --- |
+| before | 233 | 29 | 5.7 |
+| whole waves | 145 | 34 | 4.3 |
+| later, with a faster replay, store and transport too; four runs | 62 to 72 | 14 to 19 | 4.3 to 4.4 |
+
+**Popular code is left out of pulls.** A bundle is 157 KB of data and 58 KB of packed code, over 600 blocks of seed 1. The best 24
+contracts are 34 KB of that, the best 64 are 40, and the best 128 are 45. A pull names 36, which fill its datagram.
+
+**Busy hosts.** Passing a busy peer leaves [holes](small-machines.md#holes-in-shards). Waiting inside the offer, as before, lets a thousand
+bridges poll the slowest machine together. So the pause is the host's, and other hosts go on. In its first version each refusal doubled
+the pause, even those of offers that were open together. That was blamed for a tail of 30 s and changed, but the tail stayed. It was
+on the four machines that had half a core each.
+
+**The throttle did not see full processors.** It rose to 256 open offers, while they took up to 8 s: peers still asked for manifests
+promptly. It now counts a share of an offer's whole time too, and each refusal.
+
+**Invented peers.** A client's survey takes the union of answers that disagree, since a missed peer costs it more than a dead one. A bridge that
+plans all at once pays two timeouts for each. Copying again the slices of an unlikely size was tried (`002584a`), and a bridge in the next
+runs still offered to some 30 invented addresses. Now two answers must name a peer.
+
+**Write slots.** Two hosts could hold all 8 of a peer's. Now 8 hosts have one each, and share 3 more.
+
+Not built: putting runs of consecutive blocks in one shard, which would cut a bridge's bundle offers but gather the newest, hottest blocks on
+a few peers; and passing locators through relays, which would hold data that is not theirs and must carry receipts back.
