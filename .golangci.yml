@@ -36,7 +36,6 @@ linters:
         chain:
           files:
             - "!$test"
-            - "**/internal/merkle/*.go"
             - "**/internal/smt/*.go"
             - "**/internal/larchain/*.go"
             - "**/internal/larchain/vm/*.go"

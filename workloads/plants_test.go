@@ -33,7 +33,7 @@ func unless(file, condition string) edit {
 
 var plants = []plant{
 	{"skipped-hash-checks", "small/junk", []edit{
-		unless("smt/reader.go", "*tops[i].Hash() != *e.top"),
+		unless("smt/reader.go", "*tops[i].hash != *e.top"),
 		unless("larchain/bundle/replay.go", "tx.Hash() != r.head.txHashes[index]"),
 		unless("larchain/bundle/replay.go", "receipt != r.head.receiptHashes[index]"),
 	}, "answers differed"},

@@ -38,15 +38,18 @@ type digest struct {
 	kind kind
 }
 
+func sum(k kind, message []byte) digest {
+	h := sha256.Sum256(message)
+	h[31] = h[31]&^3 | byte(k)
+	return digest{h, k}
+}
+
 func leafDigest(path *Path, value []byte) digest {
-	return digest{sha256.Sum256(append(append(make([]byte, 1, 33+MaxValue), path[:]...), value...)), kindLeaf}
+	return sum(kindLeaf, append(append(make([]byte, 0, 32+MaxValue), path[:]...), value...))
 }
 
 func innerDigest(left, right *digest) digest {
-	b := [65]byte{0x10 | byte(left.kind)<<2 | byte(right.kind)}
-	copy(b[1:], left.hash[:])
-	copy(b[33:], right.hash[:])
-	return digest{sha256.Sum256(b[:]), kindInner}
+	return sum(kindInner, append(append(make([]byte, 0, 64), left.hash[:]...), right.hash[:]...))
 }
 
 func lifts(left, right kind) bool { return left+right <= kindLeaf }

@@ -40,11 +40,12 @@ func (n *node) open(path smt.Path, tape *codec.Reader) {
 	}
 	if !n.opened && n.kind != empty {
 		tag := int(tape.Uvarint())
-		kinds := tape.Take((tag/3 + 3) / 4)
+		bitmap := tape.Take((tag/3 + 7) / 8)
 		for level := range tag / 3 {
-			sibling := &node{kind: kinds[level/4] >> (level % 4 * 2) & 3}
-			if sibling.kind != empty {
+			sibling := new(node)
+			if bitmap[level/8]>>(level%8)&1 != 0 {
 				sibling.hash = tape.Hash()
+				sibling.kind = sibling.hash[31] & 3
 			}
 			s := side(path, depth+level)
 			n.kind, n.opened, n.sides[s], n.sides[1-s] = inner, true, new(node), sibling
@@ -95,27 +96,28 @@ func (m *multiproof) write(n *node) {
 // from, so it takes less time than any use of one could.
 func (m *multiproof) verify(root [32]byte) error {
 	shape, data := m.shape, codec.NewReader(m.data)
-	var read func() (byte, [32]byte)
-	read = func() (byte, [32]byte) {
+	sum := func(kind byte, message []byte) [32]byte {
+		h := sha256.Sum256(message)
+		h[31] = h[31]&^3 | kind
+		return h
+	}
+	var read func() [32]byte
+	read = func() [32]byte {
 		bits := shape[0]
 		shape = shape[1:]
 		switch bits {
 		case empty:
-			return empty, [32]byte{}
+			return [32]byte{}
 		case 4 | leaf:
 			path := data.Take(32)
-			return leaf, sha256.Sum256(slices.Concat([]byte{0}, path, data.Bytes()))
+			return sum(leaf, slices.Concat(path, data.Bytes()))
 		case 4 | inner:
-			leftKind, left := read()
-			rightKind, right := read()
-			b := [65]byte{0x10 | leftKind<<2 | rightKind}
-			copy(b[1:], left[:])
-			copy(b[33:], right[:])
-			return inner, sha256.Sum256(b[:])
+			left, right := read(), read()
+			return sum(inner, append(append(make([]byte, 0, 64), left[:]...), right[:]...))
 		}
-		return bits, data.Hash()
+		return data.Hash()
 	}
-	if _, got := read(); got != root {
+	if read() != root {
 		return errors.New("the multiproof misses its root")
 	}
 	return data.Finish()

@@ -1,9 +1,8 @@
 package larchain
 
 import (
+	"crypto/sha256"
 	"math/bits"
-
-	"github.com/larchain/tracewell/internal/merkle"
 )
 
 // ListRoot returns the Merkle root of a list of hashes. The tree has the shape
@@ -11,22 +10,14 @@ import (
 // The root of no hashes is zero. A root does not fix the list's length; the
 // header does.
 func ListRoot(leaves []Hash) Hash {
-	if len(leaves) == 0 {
+	switch len(leaves) {
+	case 0:
 		return Hash{}
-	}
-	b := merkle.NewBatch()
-	defer b.Release()
-	root := addList(b, leaves)
-	b.Run()
-	return *root.Hash()
-}
-
-func addList(b *merkle.Batch, leaves []Hash) merkle.Ref {
-	if len(leaves) == 1 {
-		return merkle.Known((*merkle.Hash)(&leaves[0]))
+	case 1:
+		return leaves[0]
 	}
 	half := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
-	return b.Add(tagListNode, addList(b, leaves[:half]), addList(b, leaves[half:]))
+	return listNode(ListRoot(leaves[:half]), ListRoot(leaves[half:]))
 }
 
 // ListPaths returns, for each leaf, its siblings from the bottom up.
@@ -84,5 +75,7 @@ func ListRootFromPath(leaf Hash, index, count int, path []Hash) (Hash, bool) {
 }
 
 func listNode(left, right Hash) Hash {
-	return merkle.Sum(tagListNode, (*merkle.Hash)(&left), (*merkle.Hash)(&right))
+	node := [1 + 2*len(left)]byte{tagListNode}
+	*(*Hash)(node[1:]), *(*Hash)(node[1+len(left):]) = left, right
+	return sha256.Sum256(node[:])
 }

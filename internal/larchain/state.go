@@ -2,13 +2,13 @@ package larchain
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/merkle"
 )
 
 // MaxValueSize bounds the value under any state key.
@@ -31,9 +31,10 @@ func SlotKey(a Address, slot Hash) Key { return Key{a, true, slot} }
 // followed by the slot if it names one.
 func (k Key) Path() Hash {
 	if !k.IsSlot {
-		return merkle.SumShort(k.Address[:])
+		return sha256.Sum256(k.Address[:])
 	}
-	return merkle.SumShort(k.Address[:], k.Slot[:])
+	var key [len(k.Address) + len(k.Slot)]byte
+	return sha256.Sum256(append(append(key[:0], k.Address[:]...), k.Slot[:]...))
 }
 
 func (k Key) String() string {

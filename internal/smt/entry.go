@@ -3,8 +3,6 @@ package smt
 import (
 	"encoding/binary"
 	"math/bits"
-
-	"github.com/larchain/tracewell/internal/merkle"
 )
 
 // An entry is a part of a path: from a node that an earlier entry showed only
@@ -14,25 +12,15 @@ import (
 type entry struct {
 	path          Path // the one that was read
 	depth, bottom int  // the depths of its top and of its end
-	// kinds and siblings are as on the tape: two bits for each level, and a
-	// hash for each level whose sibling is not empty.
-	kinds, siblings []byte
-	end             kind
-	leaf            Write // if that is how it ends
-	top             *Hash // what it must hash to
+	// bitmap and siblings are as on the tape: a bit for each level, and a hash
+	// for each level whose bit is set.
+	bitmap, siblings []byte
+	end              kind
+	leaf             Write // if that is how it ends
+	top              *Hash // what it must hash to
 	// branches lists, by next, the entries that open its siblings.
 	branches, next *entry
 }
-
-// A subtree is a digest whose hash a batch may have yet to compute.
-type subtree struct {
-	merkle.Ref
-	kind kind
-}
-
-var emptyTree = subtree{Ref: merkle.Known(new(Hash))}
-
-func keep(b *merkle.Batch, d digest) subtree { return subtree{b.Keep(d.hash), d.kind} }
 
 // valueAt returns the value at a path that reaches the entry's end.
 func (e *entry) valueAt(path *Path) []byte {
@@ -42,25 +30,23 @@ func (e *entry) valueAt(path *Path) []byte {
 	return e.leaf.Value
 }
 
-func (e *entry) siblingKind(level int) kind { return kind(e.kinds[level>>2] >> (level & 3 * 2) & 3) }
+func (e *entry) hasSibling(level int) bool { return e.bitmap[level>>3]>>(level&7)&1 != 0 }
 
 // siblingsAbove returns how many of the first levels have a hash in siblings.
 func (e *entry) siblingsAbove(levels int) (n int) {
-	for i := 0; i < levels; i += 4 {
-		kinds := e.kinds[i>>2] & (0xff >> (2 * max(i+4-levels, 0)))
-		n += bits.OnesCount8((kinds | kinds>>1) & 0b01010101)
+	for i := 0; i < levels; i += 8 {
+		n += bits.OnesCount8(e.bitmap[i>>3] & (0xff >> max(i+8-levels, 0)))
 	}
 	return n
 }
 
 // sibling returns the child off the path, of the node at depth.
-func (e *entry) sibling(depth int) subtree {
+func (e *entry) sibling(depth int) *Hash {
 	level := depth - e.depth
-	k := e.siblingKind(level)
-	if k == kindEmpty {
-		return emptyTree
+	if !e.hasSibling(level) {
+		return emptyTree.hash
 	}
-	return subtree{merkle.Known((*Hash)(e.siblings[e.siblingsAbove(level)*len(Hash{}):])), k}
+	return (*Hash)(e.siblings[e.siblingsAbove(level)*len(Hash{}):])
 }
 
 // branch returns the link to the entry that opens the sibling at depth, or
@@ -74,20 +60,18 @@ func (e *entry) branch(depth int) **entry {
 }
 
 // climb hashes its way from the entry's end up to the node on the path at depth.
-func (e *entry) climb(b *merkle.Batch, depth int) subtree {
-	var end digest
+func (e *entry) climb(b *batch, depth int) subtree {
+	at, siblings := emptyTree, e.siblings
 	if e.end == kindLeaf {
-		end = leafDigest(&e.leaf.Path, e.leaf.Value)
+		at = b.keep(leafHash(&e.leaf.Path, e.leaf.Value))
 	}
-	at, siblings := keep(b, end), e.siblings
 	for d := e.bottom - 1; d >= depth; d-- {
-		sibling := subtree{emptyTree.Ref, e.siblingKind(d - e.depth)}
-		if sibling.kind != kindEmpty {
+		sibling := emptyTree
+		if e.hasSibling(d - e.depth) {
 			last := len(siblings) - len(Hash{})
-			sibling.Ref, siblings = merkle.Known((*Hash)(siblings[last:])), siblings[:last]
+			sibling.hash, siblings = (*Hash)(siblings[last:]), siblings[:last]
 		}
-		side := e.path.bit(d)
-		at = subtree{b.Above(at.Ref, side, innerTag(side, at.kind, sibling.kind), sibling.Ref), kindInner}
+		at = b.join(e.path.bit(d), at, sibling)
 	}
 	return at
 }

@@ -10,18 +10,18 @@ const bucketSize = 4
 // A node is a subtree of a [Tree], and never changes. It is nil if empty, and
 // otherwise either a branch or a bucket.
 type node struct {
-	sides [2]*node // of a branch, which is always an inner node
-	digest
+	sides  [2]*node // of a branch, which is always an inner node
+	hash   Hash
 	bucket []byte // leaves in order of path, as written by appendLeaf
 }
 
 func (n *node) isBranch() bool { return n != nil && n.bucket == nil }
 
-func (n *node) summary() digest {
+func (n *node) summary() Hash {
 	if n == nil {
-		return digest{}
+		return Hash{}
 	}
-	return n.digest
+	return n.hash
 }
 
 func appendLeaf(b []byte, leaf Write) []byte {
@@ -60,7 +60,7 @@ func grow(leaves []Write, depth int) *node {
 	for i := range leaves {
 		size += leafHeader + len(leaves[i].Value)
 	}
-	n := &node{digest: digestOf(leaves, depth), bucket: make([]byte, 0, size)}
+	n := &node{hash: hashOf(leaves, depth), bucket: make([]byte, 0, size)}
 	for _, leaf := range leaves {
 		n.bucket = appendLeaf(n.bucket, leaf)
 	}
@@ -70,8 +70,8 @@ func grow(leaves []Write, depth int) *node {
 // join returns the subtree with the given sides.
 func join(left, right *node) *node {
 	switch l, r := left.summary(), right.summary(); {
-	case !lifts(l.kind, r.kind):
-		return &node{sides: [2]*node{left, right}, digest: innerDigest(&l, &r)}
+	case !lifts(kindOf(&l), kindOf(&r)):
+		return &node{sides: [2]*node{left, right}, hash: innerHash(&l, &r)}
 	case left != nil:
 		return left
 	}

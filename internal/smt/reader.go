@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/merkle"
 	"github.com/larchain/tracewell/internal/slab"
 )
 
@@ -52,15 +51,15 @@ func (r *Reader) Load(stretch []byte) { r.tape = *codec.NewReader(stretch) }
 
 // Prove returns nil only if every value that was read is the one under the root.
 func (r *Reader) Prove() error {
-	b := merkle.NewBatch()
-	defer b.Release()
+	b := newBatch()
+	defer b.release()
 	var tops [maxUnproved]subtree
 	for i, e := range r.unproved {
 		tops[i] = e.climb(b, e.depth)
 	}
-	b.Run()
+	b.run()
 	for i, e := range r.unproved {
-		if *tops[i].Hash() != *e.top {
+		if *tops[i].hash != *e.top {
 			r.tape.Fail("an entry does not hash to its trusted node")
 		}
 	}
@@ -77,14 +76,6 @@ func (r *Reader) Finish() error {
 	return r.Prove()
 }
 
-// top returns the whole tree.
-func (r *Reader) top() subtree {
-	if r.root == (Hash{}) {
-		return emptyTree
-	}
-	return subtree{merkle.Known(&r.root), kindInner} // or a leaf: only the hash is used
-}
-
 // Get returns the value that the tape claims for a path, or nil for an absent
 // key. Unless earlier reads have shown that already, it takes the next entry.
 func (r *Reader) Get(path Path) ([]byte, error) {
@@ -97,16 +88,14 @@ func (r *Reader) Get(path Path) ([]byte, error) {
 		}
 		link = above.branch(depth)
 	}
-	var top subtree
-	if above == nil {
-		top = r.top()
-	} else {
+	top := &r.root
+	if above != nil {
 		top, depth = above.sibling(depth), depth+1
 	}
-	if top.kind == kindEmpty {
+	if *top == (Hash{}) {
 		return nil, nil
 	}
-	e := r.readEntry(&path, depth, top.Hash())
+	e := r.readEntry(&path, depth, top)
 	if r.tape.Err() != nil {
 		return nil, r.Prove()
 	}
@@ -126,13 +115,18 @@ func (r *Reader) readEntry(path *Path, depth int, top *Hash) *entry {
 	levels, end := tag/int(endings), ending(tag%int(endings))
 	e := r.entries.New()
 	e.path, e.depth, e.bottom, e.top = *path, depth, depth+levels, top
-	if e.kinds = r.tape.Take((levels + 3) / 4); r.tape.Err() != nil {
+	if e.bitmap = r.tape.Take(bitmapSize(levels)); r.tape.Err() != nil {
 		return nil
 	}
-	if levels%4 != 0 && e.kinds[len(e.kinds)-1]>>(levels%4*2) != 0 {
+	if levels%8 != 0 && e.bitmap[len(e.bitmap)-1]>>(levels%8) != 0 {
 		r.tape.Fail("spare bits are set")
 	}
 	e.siblings = r.tape.Take(e.siblingsAbove(levels) * len(Hash{}))
+	for rest := e.siblings; len(rest) >= len(Hash{}); rest = rest[len(Hash{}):] {
+		if kindOf((*Hash)(rest)) == kindEmpty {
+			r.tape.Fail("an empty sibling is written out")
+		}
+	}
 	if end != endsEmpty {
 		e.end, e.leaf = kindLeaf, r.readLeaf(end, path)
 	}
@@ -156,30 +150,30 @@ func (r *Reader) Root(writes []Write) (Hash, error) {
 	if err := r.Prove(); err != nil || len(writes) == 0 {
 		return r.root, err
 	}
-	b := merkle.NewBatch()
-	defer b.Release()
-	root, ok := writeBranch(b, r.top().kind, r.first, 0, byPath(writes))
+	b := newBatch()
+	defer b.release()
+	root, ok := writeBranch(b, &r.root, r.first, 0, byPath(writes))
 	if !ok {
 		return Hash{}, fmt.Errorf("%w: a key is written that was never read", ErrTape)
 	}
-	b.Run()
-	return *root.Hash(), nil
+	b.run()
+	return *root.hash, nil
 }
 
 // writeBranch returns the node at depth that e opens, after some sorted writes.
 // It reports false if the node held keys and e is nil.
-func writeBranch(b *merkle.Batch, was kind, e *entry, depth int, writes []Write) (subtree, bool) {
+func writeBranch(b *batch, was *Hash, e *entry, depth int, writes []Write) (subtree, bool) {
 	switch {
-	case was == kindEmpty:
-		return keep(b, digestAfter(nil, writes, depth)), true
+	case *was == Hash{}:
+		return b.keep(hashAfter(nil, writes, depth)), true
 	case e == nil:
 		return subtree{}, false
 	}
 	return e.write(b, depth, writes)
 }
 
-// write returns the node of e at depth, after sorted writes, if any. Its hash is the batch's own.
-func (e *entry) write(b *merkle.Batch, depth int, writes []Write) (subtree, bool) {
+// write returns the node of e at depth, after sorted writes, if any.
+func (e *entry) write(b *batch, depth int, writes []Write) (subtree, bool) {
 	if len(writes) == 0 {
 		return e.climb(b, depth), true
 	}
@@ -188,26 +182,26 @@ func (e *entry) write(b *merkle.Batch, depth int, writes []Write) (subtree, bool
 		if e.end == kindLeaf {
 			leaves = []Write{e.leaf}
 		}
-		return keep(b, digestAfter(leaves, writes, depth)), true
+		return b.keep(hashAfter(leaves, writes, depth)), true
 	}
 	sides, side := split(writes, depth), e.path.bit(depth)
 	child, ok := e.write(b, depth+1, sides[side])
-	sibling := e.sibling(depth)
+	sibling := subtree{hash: e.sibling(depth)}
 	if ok && len(sides[1-side]) > 0 {
-		sibling, ok = writeBranch(b, sibling.kind, *e.branch(depth), depth+1, sides[1-side])
+		sibling, ok = writeBranch(b, sibling.hash, *e.branch(depth), depth+1, sides[1-side])
 	}
 	switch {
 	case !ok:
 		return subtree{}, false
-	case !lifts(child.kind, sibling.kind):
-		return subtree{b.Above(child.Ref, side, innerTag(side, child.kind, sibling.kind), sibling.Ref), kindInner}, true
-	case child.kind == kindEmpty:
-		return keep(b, digest{*sibling.Hash(), sibling.kind}), true // no inner node, so its hash is known
+	case !lifts(child.kind(), sibling.kind()):
+		return b.join(side, child, sibling), true
+	case child.kind() == kindEmpty:
+		return sibling, true
 	}
 	return child, true
 }
 
-// digestAfter hashes the subtree at depth that holds the leaves, after sorted writes.
-func digestAfter(leaves, writes []Write, depth int) digest {
-	return digestOf(merge(make([]Write, 0, 2), leaves, writes), depth)
+// hashAfter hashes the subtree at depth that holds the leaves, after sorted writes.
+func hashAfter(leaves, writes []Write, depth int) Hash {
+	return hashOf(merge(make([]Write, 0, 2), leaves, writes), depth)
 }

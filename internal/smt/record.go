@@ -11,8 +11,8 @@ import (
 // it that no earlier entry has opened, down to an empty subtree or a leaf:
 //
 //	varint   3 × levels + ending, where levels counts the inner nodes passed
-//	kinds    of the sibling at each level, top-down, two bits each from the
-//	         low end of a byte; spare bits are zero
+//	bitmap   a bit for each level, top-down from the low end of a byte, set if
+//	         the sibling is not empty; spare bits are zero
 //	hashes   of the siblings that are not empty, top-down
 //	ending   0: nothing; 1: length byte, value; 2: path, length byte, value
 //
@@ -30,7 +30,7 @@ const (
 type Recorder struct {
 	tree     Tree
 	seen     pathSet
-	siblings []digest
+	siblings []Hash
 	stretch  []byte
 }
 
@@ -72,7 +72,7 @@ func (r *Recorder) Get(path Path) []byte {
 	for ; len(leaves) > 1; depth++ {
 		sides, side := split(leaves, depth), path.bit(depth)
 		if depth >= top {
-			r.siblings = append(r.siblings, digestOf(sides[1-side], depth+1))
+			r.siblings = append(r.siblings, hashOf(sides[1-side], depth+1))
 		}
 		leaves = sides[side]
 	}
@@ -90,17 +90,16 @@ func (r *Recorder) Get(path Path) []byte {
 	return value
 }
 
-func appendSiblings(tape []byte, siblings []digest, end ending) []byte {
+func bitmapSize(levels int) int { return (levels + 7) / 8 }
+
+func appendSiblings(tape []byte, siblings []Hash, end ending) []byte {
 	tape = binary.AppendUvarint(tape, uint64(len(siblings))*uint64(endings)+uint64(end))
+	bitmap := len(tape)
+	tape = append(tape, make([]byte, bitmapSize(len(siblings)))...)
 	for i := range siblings {
-		if i%4 == 0 {
-			tape = append(tape, 0)
-		}
-		tape[len(tape)-1] |= byte(siblings[i].kind) << (i % 4 * 2)
-	}
-	for i := range siblings {
-		if siblings[i].kind != kindEmpty {
-			tape = append(tape, siblings[i].hash[:]...)
+		if kindOf(&siblings[i]) != kindEmpty {
+			tape[bitmap+i/8] |= 1 << (i % 8)
+			tape = append(tape, siblings[i][:]...)
 		}
 	}
 	return tape

@@ -6,11 +6,12 @@
 // whatever depth, and any other is an inner node:
 //
 //	kind 0, empty   32 zero bytes
-//	kind 1, leaf    SHA-256(0x00, path, value)
-//	kind 2, inner   SHA-256(0x10 | left kind<<2 | right kind, left, right)
+//	kind 1, leaf    SHA-256(path, value)
+//	kind 2, inner   SHA-256(left, right)
 //
-// An inner node commits to its children's kinds because a delete lifts a lone
-// leaf, and so must know whether a sibling that nobody opened is one.
+// The kind takes the place of a hash's last two bits. So no node can pass for
+// one of another kind, and a delete, which lifts a lone leaf, knows whether a
+// sibling that nobody opened is one.
 //
 // A [Tree] holds every key, and a [Recorder] writes its tapes. A [Reader] starts from a root
 // hash alone, and learns from a tape just the keys that it is asked for.
@@ -19,11 +20,11 @@ package smt
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sort"
-
-	"github.com/larchain/tracewell/internal/merkle"
+	"sync"
 )
 
 // A Hash commits to a subtree. The zero Hash is the empty tree's.
@@ -54,44 +55,52 @@ const (
 	kindInner
 )
 
-// A digest is all that a parent commits to of a child.
-type digest struct {
-	hash Hash
-	kind kind
-}
+// kindBits is where the last byte of a Hash has its kind.
+const kindBits = 0b11
 
-func leafDigest(path *Path, value []byte) digest {
+func kindOf(h *Hash) kind { return kind(h[len(h)-1] & kindBits) }
+
+// mark turns a SHA-256 into the Hash of a subtree of this kind.
+func (k kind) mark(h *Hash) { h[len(h)-1] = h[len(h)-1]&^kindBits | byte(k) }
+
+func leafHash(path *Path, value []byte) Hash {
 	if len(value) > MaxValue {
 		panic("smt: a value is longer than MaxValue")
 	}
-	return digest{merkle.SumShort([]byte{0}, path[:], value), kindLeaf}
+	var leaf [len(path) + MaxValue]byte
+	*(*Path)(leaf[:]) = *path
+	h := sha256.Sum256(append(leaf[:len(path)], value...))
+	kindLeaf.mark(&h)
+	return h
 }
 
-// innerTag returns the tag of the inner node that has child on one side.
-func innerTag(side int, child, sibling kind) byte {
-	shift := side & 1 * 2
-	return 0x10 | byte(child)<<(2-shift) | byte(sibling)<<shift
-}
+// scratches spares innerHash an allocation: the arguments of sumPairs escape.
+var scratches = sync.Pool{New: func() any { return new([3]Hash) }}
 
-func innerDigest(left, right *digest) digest {
-	return digest{merkle.Sum(innerTag(0, left.kind, right.kind), &left.hash, &right.hash), kindInner}
+func innerHash(left, right *Hash) Hash {
+	s := scratches.Get().(*[3]Hash)
+	defer scratches.Put(s)
+	s[1], s[2] = *left, *right
+	sumPairs(s[:1], s[1:])
+	kindInner.mark(&s[0])
+	return s[0]
 }
 
 // lifts reports whether two siblings hold at most one key between them. Their
 // parent is then no inner node, but that leaf, or empty.
 func lifts(left, right kind) bool { return left+right <= kindLeaf }
 
-// digestOf hashes the subtree at depth that holds just the sorted leaves.
-func digestOf(leaves []Write, depth int) digest {
+// hashOf hashes the subtree at depth that holds just the sorted leaves.
+func hashOf(leaves []Write, depth int) Hash {
 	switch len(leaves) {
 	case 0:
-		return digest{}
+		return Hash{}
 	case 1:
-		return leafDigest(&leaves[0].Path, leaves[0].Value)
+		return leafHash(&leaves[0].Path, leaves[0].Value)
 	}
 	sides := split(leaves, depth)
-	left, right := digestOf(sides[0], depth+1), digestOf(sides[1], depth+1)
-	return innerDigest(&left, &right)
+	left, right := hashOf(sides[0], depth+1), hashOf(sides[1], depth+1)
+	return innerHash(&left, &right)
 }
 
 // merge appends to dst the leaves that are left when sorted writes are made to sorted leaves.

@@ -40,7 +40,7 @@ func (m model) hash(paths []Path, depth int) Hash {
 	case 0:
 		return Hash{}
 	case 1:
-		return sha256.Sum256(slices.Concat([]byte{0}, paths[0][:], m[paths[0]]))
+		return define(1, paths[0][:], m[paths[0]])
 	}
 	var sides [2][]Path
 	for _, p := range paths {
@@ -48,8 +48,13 @@ func (m model) hash(paths []Path, depth int) Hash {
 		sides[side] = append(sides[side], p)
 	}
 	left, right := m.hash(sides[0], depth+1), m.hash(sides[1], depth+1)
-	tag := 0x10 | min(len(sides[0]), 2)<<2 | min(len(sides[1]), 2)
-	return sha256.Sum256(slices.Concat([]byte{byte(tag)}, left[:], right[:]))
+	return define(2, left[:], right[:])
+}
+
+func define(kind byte, first, second []byte) Hash {
+	h := sha256.Sum256(slices.Concat(first, second))
+	h[31] = h[31]>>2<<2 + kind
+	return h
 }
 
 // key returns the path of the nth of some well spread keys.

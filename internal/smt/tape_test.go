@@ -182,26 +182,55 @@ func TestMissingEntryIsNotAbsence(t *testing.T) {
 func TestForgedEntriesAreRefused(t *testing.T) {
 	left, right := Write{Path{0x00}, []byte{1}}, Write{Path{0x80}, []byte{2}}
 	tree := Tree{}.Update([]Write{left, right})
-	l, r := leafDigest(&left.Path, left.Value), leafDigest(&right.Path, right.Value)
-	honest := append(appendSiblings(nil, []digest{r}, endsOwn), 1, 1)
+	l, r := leafHash(&left.Path, left.Value), leafHash(&right.Path, right.Value)
+	honest := append(appendSiblings(nil, []Hash{r}, endsOwn), 1, 1)
 	if !bytes.Equal(honest, tapeOf(tree, left.Path)) {
 		t.Fatal("the forgeries do not start from the honest entry")
 	}
+	as := func(k kind, h Hash) Hash {
+		k.mark(&h)
+		return h
+	}
 	for name, tape := range map[string][]byte{
-		"own leaf as another key's": appendLeaf(appendSiblings(nil, []digest{r}, endsOther), left),
-		"present key as empty":      appendSiblings(nil, []digest{r}, endsEmpty),
+		"own leaf as another key's": appendLeaf(appendSiblings(nil, []Hash{r}, endsOther), left),
+		"present key as empty":      appendSiblings(nil, []Hash{r}, endsEmpty),
 		"whole tree as empty":       appendSiblings(nil, nil, endsEmpty),
-		"inner node as a leaf":      appendLeaf(appendSiblings(nil, nil, endsOther), Write{l.hash, r.hash[:]}),
-		"leaf sibling as inner":     append(appendSiblings(nil, []digest{{r.hash, kindInner}}, endsOwn), 1, 1),
-		"the other side's leaf":     appendLeaf(appendSiblings(nil, []digest{l}, endsOther), right),
-		"leaf pushed down a level":  append(appendSiblings(nil, []digest{r, {}}, endsOwn), 1, 1),
-		"deeper than any path":      appendSiblings(nil, make([]digest, maxDepth+1), endsEmpty),
+		"inner node as a leaf":      appendLeaf(appendSiblings(nil, nil, endsOther), Write{l, r[:]}),
+		"leaf sibling as inner":     append(appendSiblings(nil, []Hash{as(kindInner, r)}, endsOwn), 1, 1),
+		"sibling of no kind":        append(appendSiblings(nil, []Hash{as(kindBits, r)}, endsOwn), 1, 1),
+		"the other side's leaf":     appendLeaf(appendSiblings(nil, []Hash{l}, endsOther), right),
+		"leaf pushed down a level":  append(appendSiblings(nil, []Hash{r, {}}, endsOwn), 1, 1),
+		"deeper than any path":      appendSiblings(nil, make([]Hash, maxDepth+1), endsEmpty),
 		"varint with a spare byte":  slices.Concat([]byte{honest[0] | 0x80, 0}, honest[1:]),
-		"spare kind bits":           slices.Concat(honest[:1], []byte{honest[1] | 0x40}, honest[2:]),
+		"spare bitmap bits":         slices.Concat(honest[:1], []byte{honest[1] | 0x40}, honest[2:]),
 	} {
 		if values, err := proved(t, tree.Root(), tape, left.Path); !errors.Is(err, ErrTape) || len(values) > 0 {
 			t.Errorf("%s: read %x, error %v", name, values, err)
 		}
+	}
+}
+
+// A leaf with a value of 32 bytes has the form of an inner node. Only its kind tells them apart.
+func TestLeafDoesNotPassForAnInnerNode(t *testing.T) {
+	asked := Path{0x00}
+	left, right := leafHash(&asked, []byte{1}), leafHash(&Path{0x80}, []byte{2})
+	tree := Tree{}.Update([]Write{{left, right[:]}})
+	tape := append(appendSiblings(nil, []Hash{right}, endsOwn), 1, 1)
+	if values, err := proved(t, tree.Root(), tape, asked); !errors.Is(err, ErrTape) || len(values) > 0 {
+		t.Errorf("read %x, error %v", values, err)
+	}
+}
+
+// It would hash to the same root, and so give an item a second encoding.
+func TestEmptySiblingWrittenOutIsRefused(t *testing.T) {
+	tree := Tree{}.Update([]Write{{Path{0x00}, []byte{1}}, {Path{0x40}, []byte{2}}})
+	honest := tapeOf(tree, Path{})
+	if honest[1] != 0b10 {
+		t.Fatalf("the honest entry %x does not start with an empty sibling", honest)
+	}
+	tape := slices.Concat(honest[:1], []byte{0b11}, make([]byte, len(Hash{})), honest[2:])
+	if values, err := proved(t, tree.Root(), tape, Path{}); !errors.Is(err, ErrTape) || len(values) > 0 {
+		t.Errorf("read %x, error %v", values, err)
 	}
 }
 
@@ -214,9 +243,9 @@ func TestGoldenTape(t *testing.T) {
 		got = append(got, hex.EncodeToString(entry))
 	}
 	want := []string{
-		"ac70a19cfc240a3364f823cfabeb60b5714a39e5281baa09ba75cfcc60246b09",
-		"0a11e85db705031625ea01c9db4cc2f8b447f8e8ef5e6c98569d185cbc60df97a400" +
-			"14a552727f1f23e27d76dac22eed6fe8ea4b4c74eb253509a42807eb8529899001aa",
+		"cdd4caf6adb6772a5cc939a01c3fdf49b98b096366536cc6b039ad54ec49eafe",
+		"0a05be08cec07990d37ae577f90a64e7d2a0b1dc8793ccd60bf4dbabca3e13f93835" +
+			"b90b3d6cc21c68b7bf2632f842f07060db661382f267a78a92c3a9aff76ed6ed01aa",
 		"",
 		"02800000000000000000000000000000000000000000000000000000000000000001cc",
 		"",

@@ -13,7 +13,7 @@ import (
 type Tree struct{ root *node }
 
 // Root returns the hash that commits to the whole tree.
-func (t Tree) Root() Hash { return t.root.summary().hash }
+func (t Tree) Root() Hash { return t.root.summary() }
 
 // Get returns the value at a path, or nil if there is none. The caller must not change it.
 func (t Tree) Get(path Path) []byte {

@@ -8,7 +8,6 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
-	"github.com/larchain/tracewell/internal/merkle"
 	"github.com/larchain/tracewell/internal/smt"
 )
 
@@ -38,7 +37,6 @@ func (r *replay) release() {
 // run runs the part of transaction index, which must use all of its tape and blobs.
 // It returns the execution only if that is to be kept.
 func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error) {
-	merkle.Prefetch(part.Data)
 	data := codec.NewReader(part.Data)
 	tx := readBody(data)
 	if err := data.Err(); err != nil {

@@ -127,7 +127,7 @@ func TestSeedOneDoesNotChange(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const want = "0xbcc1e23d7d8628ed900c4c81c0a7d12452800461c38d8fc2e5c2e1f6def850ef"
+	const want = "0x96281210b4594dde9f44641aaa0f05800b0b9c9387b126197c32d652f4c2dce3"
 	if got := headers[199].Hash().String(); got != want {
 		t.Errorf("block 200 has hash %s, want %s", got, want)
 	}
