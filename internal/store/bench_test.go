@@ -98,3 +98,29 @@ func BenchmarkGet(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLargeShard shows the memory that upkeep takes in one shard of a 20 GB peer.
+func BenchmarkLargeShard(b *testing.B) {
+	f := newBackfill(b)
+	for range 230 {
+		items := make([]item.Verified, 1000)
+		for i := range items {
+			name := [32]byte(f.data(32))
+			name[0] = 0
+			items[i] = verified(item.LocatorKey(name), f.Uint64N(testBlocks), item.Part{})
+		}
+		must(b, f.store.Put(items))
+	}
+	for name, run := range map[string]func() error{
+		"index": func() error { return indexAll(f.store) },
+		"list":  func() error { _, err := f.store.List(0, item.Locator, All, 1000); return err },
+		"scrub": func() error { _, err := f.store.Scrub(2 << 20); return err },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				must(b, run())
+			}
+		})
+	}
+}
