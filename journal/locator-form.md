@@ -57,6 +57,24 @@ the memory that it aims to use, or else a further file to check and repair. That
 Two small savings were kept. A block hash's locator has no data, since history proves all of it. The
 block's number and the transaction root are not in a locator, since they follow from the rest.
 
+## Making room elsewhere
+
+The aim is 69 MB away: 172 bytes of each locator, or 6.3% of the bundles' data. These are means over 184 bundles, from
+`go run ./witness -blocks 1800`:
+
+| a bundle's data | KB | ratio, computed |
+| --- | --- | --- |
+| **as it is** | **154.5** | **1.317** |
+| Zstandard, at 0.5 ms for each write and 28 µs for each read | 151.9 | 1.299 |
+| Zstandard at its best, knowing the peer's 8 blocks before, 2,500 apart | 145.1 | 1.252 |
+
+The last comes close, probably because the cold neighbours of popular keys stay the same for a long time. But each read would need
+eight other bundles, of other shards, and dropping or damaging one would cost the rest.
+
+On paper a sum of small savings also comes close: stubs of 5 levels (33 MB), no header hash in a stub (13), no
+transaction hashes in a stored head (13), and thinner frames (about 10). It needs a second history to fetch and repair,
+and a store that knows the chain's hashes and works them out on every read. None of it was built, for 5% of a disk.
+
 ## Hints on the network
 
 [bundle-shape.md](bundle-shape.md#on-the-network) gives the workload and the method. Cells have seeds 2 and 3.

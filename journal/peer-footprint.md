@@ -1,7 +1,7 @@
 # A peer's memory and CPU
 
 **Decision.** A peer runs on two processors, and lowers `GOGC` as its live heap grows, so that it has about 6 MB
-of garbage at any size (`internal/host/runtime.go`).
+of garbage at any size (`internal/host/runtime.go`). Bulk replies are short, and take no more memory than their length.
 
 ## The problem
 
@@ -62,3 +62,45 @@ to 2,000 blocks, and with heap profiling on, it gave 71 MB. In the five worst pe
 live heap of 24 to 31 MB. The sender's bound of 16 MB counted each reply's length, but such a reply is built by
 doubling. The bound now counts capacity, and is 12 MB. The same 2,000 blocks, without profiling, then peaked at 59 MB, with
 the median peer at 45. That is one run, and little margin. These processes also carry the lab's link shaping.
+
+## At real weight
+
+Peers with 1.6 to 3 GB had peaked at 62 MB in the median and 99 at worst, so the guess was that memory grows with the
+items held. At that weight it was mostly wrong. A peer with 3 GB starts at 19 MB, of which 12 are the program's own pages, and
+the old code served and repaired 3 GB within 45. The store did load whole indexes, but that would have told only
+[near 20 GB](store.md#small-batches-and-large-shards). The peak follows the bytes in flight. The 99 MB was not reproduced.
+
+Heap profiles of six peers at the peak of a load had 13 MB live on average: 5.0 in replies to pulls, 3.9 in items being read,
+1.3 in the compressor and 1.2 in the store's batch. A repairing peer had 7.6 of 18 MB in two replays. So a reply is now made
+once its size is known, pulls ask for 512 KB in place of 1 MB, and a peer's replay keeps nothing for tracing.
+In single runs of a repair with no reads, the first of these took the source from 37 to 31 MB, and pulls of 384 KB took it on to 26.
+
+Each cell is `VmHWM` in MB from one run of real processes, on loopback, on a machine with a load of 30 to 200.
+
+| | `9f7c46b` | `b0c9e33` |
+| --- | --- | --- |
+| `devnet --peers 6 --blocks 5300`, which writes 1 GB to each: median, worst | not run | 41, 44 |
+| an empty peer repairs 3 GB from a full one, while a client reads 15,000 blocks: source, repairer | 42, 44 | 39, 40 |
+| five repair from it for 50 s, all at 50 Mbit/s, while a client reads: source, worst repairer | 45, 33 | 39, 33 |
+
+`long/kill-holders`, at its full 3,000 blocks and with seed 311, had a median of 37 MB and a worst peer of 47 at `c468f1c`.
+`devnet --peers 1000 --blocks 50` was ready in 29 s on 16 busy threads, with peaks of 23 MB in the median and 41 at worst, at `3568db7`.
+
+A busy peer is thus within 60 MB, and **not within 35**. About 19 MB is fixed and 6 is garbage, which leaves 10 for
+all that is in flight. A client's reply is a copy of a record that is cached too. The sender would have to read
+pieces from the disk as it needs them for that to go.
+
+## A small heap
+
+With `GOGC` at most 100, a peer with 3 MB live collected after every 3 MB. It may now reach 200. These are
+`devnet --peers 100 --blocks 500` with `GOMAXPROCS=1`, in turn:
+
+| most `GOGC` | collections | CPU of all peers, s | peak, median and worst, MB |
+| --- | --- | --- | --- |
+| 100 | 3,864; 3,722 | 54, 54 | 28, 32; 28, 33 |
+| **200** | 2,054; 1,689 | 48, 37 | 30, 34; 29, 34 |
+
+The second run at 200 had a quieter machine, so the first is the fairer.
+
+The default `devnet --once` took 43 s on two busy threads at `b0c9e33`, and 79 s of CPU. Each block is run by the archive,
+the bridge and eight peers, which is most of that, so the default of 1,000 blocks was left as it is.

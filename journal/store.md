@@ -56,6 +56,54 @@ data, which a hard cap would have to leave free.
 - In a profile of 24 peers taking 300 blocks, growing buffers by `append` made 4.2 of 13.4 GB of all allocation,
   shared between the store and the item stream. The store now sizes a frame first.
 
+## Bad sectors
+
+At first an error in reading forgot nothing, since it may pass. So an item in a bad sector stayed listed, counted as a
+copy, was never repaired, and failed every batch that named it. A test that spoils each sector of each file in turn
+found more of the kind: a scan or the journal's replay that met the sector kept the peer from starting. A disk also
+cannot add to a sector that it cannot read, so one at the end of a file would have refused that shard for good.
+
+Forgetting for good on any error was ruled out, since a loose cable could then cost a last copy. Forgetting is
+reversible instead. The bytes stay, the index notes that some were unreadable, and each scrub reads that file afresh.
+That costs one more pass over such a file, during which writes wait.
+
+## Small batches, and large shards
+
+Among 20,000 peers a backfill's batch is one bundle, or 40 locators for 21 shards. A 20 GB peer has 230,000 locators in a shard.
+
+    go test ./internal/store -run XX -bench Put -benchtime 1000x -cpu 1    # then Get, LargeShard
+
+Each side ran twice, in turn, on ext4 on a busy AMD EPYC virtual machine. Time is the process's CPU for a `Put`, and else the clock's.
+
+| | `9f7c46b`, µs | garbage | `3568db7`, µs | garbage |
+| --- | --- | --- | --- | --- |
+| put 40 locators | 961, 976 | 477 KB | 630, 514 | 41 KB |
+| put a bundle | 948, 877 | 385 KB | 719, 657 | 7 KB |
+| get a locator | 6.0, 6.9 | 5 KB | 3.8, 5.4 | 0.8 KB |
+| miss one | 3.6, 3.7 | 4 KB | 1.9, 2.0 | 8 B |
+| get a bundle and 19 blobs | 134, 111 | 221 KB | 94, 111 | 219 KB |
+| large shard: write the index | 29,000 | 52 MB | 16,000 | 0.6 MB |
+| large shard: list 1,000 | 68,000 | 47 MB | 8,400 | 0.5 MB |
+| large shard: scrub 2 MB | 20,000 | 34 MB | 7,000 | 0.1 MB |
+
+A `Put` used to copy and sort the recent entries of every table that it touched. They are now appended, and searched in
+a line. Frames are encoded once, straight into the journal's frame. The last three rows loaded a whole index, which was
+the one way in which a peer's memory grew with its weight. On Linux a read first asks for cached bytes alone
+(`RWF_NOWAIT`), in a call that Go's scheduler need not hear of; [waking.md](waking.md) has the same for sockets.
+
+Most of what is left is the kernel's. A script that made only the system calls took this much CPU for a batch, in three runs:
+
+| µs | with 21 appends to data files | without |
+| --- | --- | --- |
+| **append to the journal, `fsync`** | **269, 277, 284** | 202, 234, 202 |
+| overwrite a reused journal, `fdatasync` | 164, 165, 192 | 89, 72, 93 |
+
+Putting the appends off, and reusing the journal, would together save 0.2 ms. That is 6 s of the 900 in which a small
+machine is to take its 30,000 batches. Reads would have to look in two places, and old frames be told from new, so neither was
+built. Nor was a read of a bundle's prefix: it could save half of 0.1 ms, and needs a checksum for each part.
+
+Rebuilding a lost index still holds one shard's entries, at 32 bytes each.
+
 ## A wrong guess
 
 The first version left 320 bytes in every item so that a short stub could be completed in place, through the

@@ -1,9 +1,6 @@
 package main
 
-import (
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
-)
+import "github.com/klauspost/compress/zstd"
 
 // reportSqueeze compresses bundles as a store could, to make room for locators.
 func reportSqueeze(samples []sample) {
@@ -28,8 +25,6 @@ func reportSqueeze(samples []sample) {
 			zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderConcurrency(1)))
 		packed := plain.EncodeAll(raw, nil)
 		sizes.addKB("as stored", len(raw))
-		//nolint:staticcheck // The journal's figures are for S2, and its successor needs another module.
-		sizes.addKB("S2", len(s2.EncodeBetter(nil, raw)))
 		sizes.addKB("Zstandard", len(packed))
 		sizes.addKB("Zstandard at its best, knowing the peer's 8 blocks before", len(primed.EncodeAll(raw, nil)))
 		decoder := must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
