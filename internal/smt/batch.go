@@ -91,9 +91,13 @@ func (b *batch) run() {
 		n := max((len(b.ready)-done)&^1, 1)
 		b.sums = slices.Grow(b.sums[:0], n)[:n]
 		sumPairs(b.sums, b.pairs[2*done:])
-		for i, j := range b.ready[done : done+n] {
+		round := b.ready[done : done+n]
+		for i, j := range round {
 			j.hash = b.sums[i]
 			kindInner.mark(&j.hash)
+		}
+		// To copy a hash straight after writing its last byte would stall.
+		for _, j := range round {
 			if p := j.parent; p != nil {
 				if p.waiting--; p.waiting == 0 {
 					b.enqueue(p)
