@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -14,6 +15,8 @@ import (
 	"slices"
 	"text/tabwriter"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core"
 
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/history/historytest"
@@ -137,8 +140,13 @@ func prepare(ctx context.Context, seed, blocks uint64) ([]*target, error) {
 		if err != nil {
 			return nil, err
 		}
-		geth := oracle.NewGeth(s.Env, s.Before, s.Transactions)
-		targets = append(targets, &target{s, len(s.Transactions) / 2, geth, headers.Anchor(), proof, s.Bundle.Pack(stub, item.Blob.Pack)})
+		geth, index := oracle.NewGeth(s.Env, s.Before, s.Transactions), len(s.Transactions)/2
+		// Larchain has no least price for input (EIP-7623), so geth refuses a rare transaction.
+		if _, _, err := geth.State(index + 1); errors.Is(err, core.ErrFloorDataGas) {
+			log.Printf("leaving out block %d, which geth cannot run: %v", s.Env.Number, err)
+			continue
+		}
+		targets = append(targets, &target{s, index, geth, headers.Anchor(), proof, s.Bundle.Pack(stub, item.Blob.Pack)})
 	}
 	return targets, nil
 }
