@@ -116,10 +116,11 @@ Under the profiler, reading the tape took 31% of a verified trace, and allocatin
 
 ### Hashing
 
-A tree node is 65 bytes, so two blocks of SHA-256, and each round waits for the one before. No module that was looked at
-fits: `gohashtree` takes only 64-byte messages, and the 16 lanes of `sha256-simd` sit behind a goroutine and channels.
-So `internal/merkle` has about 230 lines of Go assembly for the SHA instructions of amd64, and calls `crypto/sha256`
-everywhere else. A node's second block is one byte and padding, so its 256 possible schedules are a table.
+A tree node was then 65 bytes, so two blocks of SHA-256, and each round waits for the one before. No module that was looked at
+fitted: `gohashtree` takes only 64-byte messages, and the 16 lanes of `sha256-simd` sit behind a goroutine and channels.
+So this pass wrote about 230 lines of Go assembly for the SHA instructions of amd64, in `internal/merkle`. That design was
+later [declined](#without-assembly-of-our-own), and is at commit de67d8d. A node's second block was one byte and padding,
+so its 256 possible schedules were a table.
 
 | `go test -bench . ./internal/merkle`, paths of 14 levels | ns a node |
 | --- | --- |
@@ -138,7 +139,7 @@ pass had turned that down. It is safe within these limits:
 Sixteen lanes of AVX-512 were not built. A part has five or six entries, so they would need entries from several parts,
 and so from several senders.
 
-The same batches compute a block's new state root and the roots of its lists.
+The same batches computed a block's new state root and the roots of its lists.
 
 ### The rest
 
@@ -148,9 +149,9 @@ layouts (`-ldflags=-randlayout`).
 
 | change | µs before | after | kept |
 | --- | --- | --- | --- |
-| prefetch a part's bytes | 1,036; 1,031 | 978; 1,010 | yes |
+| prefetch a part's bytes | 1,036; 1,031 | 978; 1,010 | until the assembly went |
 | load a `PUSH` operand as a whole word, and mask it | 972; 978 | 989; 1,004 | yes: it is less code |
-| that, and hash keys and leaves without the library's buffering | 972; 978 | 942; 968 | yes |
+| that, and hash keys and leaves without the library's buffering | 972; 978 | 942; 968 | until the assembly went |
 | separate tables for an opcode's kind and gas (measured together with not clearing a batch, which was dropped) | 924 | 904 | yes |
 | fuse `PUSH2` with its jump, a third time | 924 | 915 | no |
 | a small cache in front of the map of slots | 924 | 910 | no |
@@ -190,7 +191,7 @@ alternating runs of commits 9f7c46b and 41a0607 with the separate tables:
 Each rival would improve the race, which does not count bytes. But 4.2 KB take longer than the 70 µs that they save on any
 line under 480 Mbit/s, so a real trace would be slower. For the third row the figure is 240 Mbit/s.
 
-## Where it stands
+## After the third pass
 
 `go run ./race -rounds 15 -seed N`, twice on each of three seeds that no tuning had used, each beside a run of commit 9f7c46b.
 The load was 20 to 170. Figures are speeds, with geth's as 1.
@@ -204,9 +205,58 @@ The load was 20 to 170. Figures are speeds, with geth's as 1.
 In the two runs near 1.4, other work slowed geth, so the figures to go by are 1.5 and 1.2. The floor is met, and twice as
 fast is not.
 
-Other processors hash through `crypto/sha256`. None was at hand, so that path was forced on this one. Calling
+Other processors hashed through `crypto/sha256`. None was at hand, so that path was forced on this one. Calling
 `sha256.Sum256` for each node gave 0.90 and 0.86 with code to decompress, which is slower than before this pass. So that path
-keeps the blocks padded by hand, and gives 1.03 and 1.00.
+kept the blocks padded by hand, and gave 1.03 and 1.00.
 
-The race's geth verifies nothing and decompresses nothing. Twice its speed is about 540 µs, of which replay alone takes 440.
-Checking the tape and unpacking and hashing the code take about 200 µs each.
+## Without assembly of our own
+
+**Decision.** A tree node is 64 bytes, and `gohashtree` hashes it (commit 9340604). The assembly of commit de67d8d is declined,
+though it is about 4% faster.
+
+Every proof rested on a SHA-256 that only this project had written or read. `gohashtree` is the SHA-256 of Prysm, an Ethereum
+consensus client. The third pass had turned it down for taking only 64-byte messages, but no format was released, so the node
+could change instead. Its 65th byte held the children's kinds, and each hash now has its own kind in its last two bits.
+[witness.md](../docs/protocol/witness.md#why-a-hash-fixes-its-subtree) argues that this is sound. It changed every state root
+and block hash, and no transaction.
+
+| hashing | speed, with code to decompress | |
+| --- | --- | --- |
+| our assembly, 65 bytes (de67d8d) | 1.22 to 1.30 | declined |
+| `crypto/sha256` padded by hand, 65 bytes (its fallback) | 1.00; 1.03 | no margin, and leans on an undocumented layout |
+| `sha256.Sum256`, 64 bytes | 0.96; 0.96; 0.98 | kept for processors other than amd64 and arm64 |
+| **`gohashtree`, 64 bytes** | **1.14 to 1.26** | **chosen** |
+
+The first and last rows are from the table below. The third was forced on this processor, on seed 1.
+
+- A batch is now a queue of nodes whose children are known, and an odd one waits for the next round. In the race, 2,800 of a
+  trace's 2,959 nodes are hashed in pairs, so entries still wait to be hashed together.
+- Writing a hash's kind and copying it at once was slow, presumably from a stalled store. Two loops took `BenchmarkBlock/read`
+  from 573, 548 and 536 µs to 527, 527 and 514. The assembly took 505, 503 and 500.
+- Keys, leaves and the nodes of lists went back to `sha256.Sum256`, and the prefetch went.
+- The tape needs one bit for each level, and not two. Witnesses of 3,000 blocks went from 433 to 431 MB.
+
+The library's version is v0.0.4-beta, of January 2024. The tests of `smt` pass under QEMU as arm64, and as amd64 with and without
+AVX2 (the last two without the slowest test). Its AVX-512 path was not run, and speed was measured only on this processor. Its
+assembly moves the stack pointer, so a profile shows its time without callers.
+
+## Where it stands
+
+`go run ./race -rounds 15 -seed N`, three times on each of three seeds that no tuning had used, each beside a run of commit de67d8d.
+The load was about 70. Figures are speeds, with geth's as 1.
+
+| seed | geth, µs | from trusted state | verified | with all code decompressed first | that, with the assembly |
+| --- | --- | --- | --- | --- | --- |
+| 5201 | 1,221; 1,134; 1,186 | 2.44; 2.37; 2.39 | 1.53; 1.44; 1.43 | 1.26; 1.18; 1.18 | 1.25; 1.23; 1.26 |
+| 5202 | 1,141; 1,101; 1,145 | 2.41; 2.34; 2.42 | 1.47; 1.44; 1.45 | 1.20; 1.18; 1.14 | 1.23; 1.24; 1.23 |
+| 5203 | 1,196; 1,122; 1,158 | 2.48; 2.39; 2.46 | 1.52; 1.47; 1.49 | 1.23; 1.19; 1.21 | 1.30; 1.22; 1.26 |
+
+Over four layouts of the code on seed 1, on a busier machine, the means were 1.28 and, with the assembly, 1.32. A peer verifies a
+block in 1.75, 1.75 and 2.00 ms, against 1.65, 1.67 and 1.66 (`BenchmarkLedger`). Building one takes 1.77, 1.83 and 2.49 ms,
+against 1.65, 1.74 and 1.70.
+
+Seeds 5201 and 5203 at first stopped the race, with either design. Each has a transaction with less gas than EIP-7623's least price
+for input, which Larchain does not have. The race now leaves such a block out for every runner, and says so.
+
+The floor is met, and twice as fast is not. The race's geth verifies nothing and decompresses nothing. Twice its speed is about
+580 µs, of which replay alone takes 480. Verifying adds 310 µs, and unpacking code 180.

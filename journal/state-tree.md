@@ -46,17 +46,17 @@ peak of 1.45 GB resident.
 ## The tape reader
 
 Verifying a block of the ledger took 6.9 ms under the profiler: 2.1 ms to read the tape, 0.9 ms for the
-new root, and nearly all the rest in the VM. The tree's share is mostly SHA-256 over 65 bytes, which is
+new root, and nearly all the rest in the VM. The tree's share was mostly SHA-256 over a node's 65 bytes, which is
 two blocks of the compression function.
 
 | change | effect | kept |
 | --- | --- | --- |
 | lay each opened node out as the 65 bytes that are hashed, and not copy its children first | 2.41 to 2.11 ms a tape, mean of four alternating runs | yes |
 | reuse one `hash.Hash` | 207 to 186 ns a hash | only as part of the next |
-| pad by hand, and read the digest out of the hash's marshalled state | 207 to 144 ns a hash; 1.77 to 1.48 ms a tape, mean of six alternating runs | yes, in the reader |
+| pad by hand, and read the digest out of the hash's marshalled state | 207 to 144 ns a hash; 1.77 to 1.48 ms a tape, mean of six alternating runs | for a time, in the reader |
 
 The last leans on a layout that the library does not document, and was turned down at first. It was
 taken once the race against geth showed verifying and tracing only level with it, and tape entries at 37%
 of our time. The guess then was that little was left for assembly of our own, since the compression alone took 109 ns.
-That was wrong: two lanes take 42 ns a node. On amd64 they have replaced the marshalled state, and the reader is now
-built around one record for each entry: see [replay-speed.md](replay-speed.md).
+That was wrong: two lanes took 42 ns a node. A node is now 64 bytes, so that a library can supply the lanes, and the
+marshalled state is no longer used: see [replay-speed.md](replay-speed.md#without-assembly-of-our-own).
