@@ -17,7 +17,7 @@ const (
 	// bridges send it about as many as one small machine can take.
 	shortestPause, longestPause = 200 * time.Millisecond, 25 * time.Second
 	// crowdPatience is how long a host may take nothing before its lots go to others.
-	crowdPatience = 90 * time.Second
+	crowdPatience = 3 * time.Minute
 )
 
 // A crowd is a host that has had no time for the backfill. Its peers share a

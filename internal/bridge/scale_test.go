@@ -57,7 +57,7 @@ func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 	simulate(t, layout{peers: 24, perHost: 2, blocks: 30, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/2 == 3
 	}}, func(_ *testing.T, n *network) {
-		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
+		n.wantHosts("receipts", n.load(5*time.Minute).receipts, n.all(), item.Copies)
 	})
 }
 
