@@ -100,6 +100,20 @@ promptly. It now counts a share of an offer's whole time too, and each refusal.
 plans all at once pays two timeouts for each. Copying again the slices of an unlikely size was tried (`002584a`), and a bridge in the next
 runs still offered to some 30 invented addresses. Now two answers must name a peer.
 
+**A spot check skipped the history proof**, which is half of a locator's reply. So a peer that sends junk passed whenever it spoiled only that. It showed
+as one failure of a test, with 5 honest copies of a locator. The whole reply is now compared.
+
+**Many bridges, uneven machines.** Real placers were run on a simulated clock against a model of the peers, in a temporary test: 400 bridges, and 400 hosts of 20
+peers, each host one queue of work. An offer cost 7 ms and a bundle 14 more, both guesses. A fifth of the hosts took twice as long, and one three times. One run each.
+
+| a busy host is passed after | the slowest host's work | the last bridge ends | hosts that were passed at all | peers passed on the slowest, by all bridges, of 8,000 |
+| --- | --- | --- | --- | --- |
+| 90 s | 517 s | 540 s | 80 | 130 |
+| **3 minutes** | 553 s | 585 s | 28 | 21 |
+
+So a load ends about when the slowest machine has done its share. Slow hosts refused about as many offers as they took, and their queues reached 7 to 11 s.
+**None of this section has run on separate machines.**
+
 **Write slots.** Two hosts could hold all 8 of a peer's. Now 8 hosts have one each, and share 3 more.
 
 Not built: putting runs of consecutive blocks in one shard, which would cut a bridge's bundle offers but gather the newest, hottest blocks on

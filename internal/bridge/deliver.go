@@ -80,27 +80,27 @@ func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.
 }
 
 // check finds out whether a peer answers an ordinary read of a random part of a
-// record with the bytes that the bridge has.
+// record exactly as the bridge would.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	i := rand.IntN(len(rec.Parts))
+	if len(rec.Parts[i].Blobs) > wire.MaxHave {
+		i = 0 // blobs that cannot be named would come, and a peer may pack them in its own way
+	}
 	q := wire.Read{Key: rec.Key, Known: rec.Block + 1, From: i, To: i + 1, Upkeep: true}
 	for _, blob := range rec.Parts[i].Blobs[:min(len(rec.Parts[i].Blobs), wire.MaxHave)] {
 		q.Have = append(q.Have, wire.Short(blob.Hash))
 	}
+	proof, err := b.log.Prove(rec.Block, rec.Stub, q.Known)
+	if err != nil {
+		return unchecked
+	}
 	reply, err := b.endpoint.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: admit.Size(rec) + 4096})
-	r := codec.NewReader(reply.Body)
-	switch status := wire.Status(r.Byte()); {
-	case err == nil && status == wire.StatusNotHere:
-		return refuted
-	case err != nil || status != wire.StatusParts:
+	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
+	case err != nil, status != wire.StatusParts && status != wire.StatusNotHere:
 		return unanswered
-	}
-	if i == 0 {
-		r.Bytes() // the history proof
-	}
-	if !bytes.Equal(codec.NewReader(r.Bytes()).Bytes(), rec.Parts[i].Data) {
+	case !bytes.Equal(reply.Body, q.EncodeParts(proof, rec.Parts[i:i+1])):
 		return refuted
 	}
 	return passed

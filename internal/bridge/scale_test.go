@@ -66,3 +66,11 @@ func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
 		n.wantNearest(n.load(10 * time.Second).receipts)
 	})
 }
+
+// Junk may spoil only the history proof, which is half of a locator's reply.
+func TestNoSenderOfJunkPassesItsSpotCheck(t *testing.T) {
+	simulate(t, layout{peers: 40, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Junk}, 20)}, func(_ *testing.T, n *network) {
+		n.load(20 * time.Second)
+		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies)
+	})
+}
