@@ -47,7 +47,9 @@ type layout struct {
 	model         netsim.Model
 	// behaviours is that of the last peers; the rest are honest.
 	behaviours []workload.Behaviour
-	capacity   func(peer int) int64
+	// honestAtFirst has them lie only once the network has formed.
+	honestAtFirst bool
+	capacity      func(peer int) int64
 	// onOffer, if not nil, may answer an offer in a peer's place.
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 }
@@ -61,6 +63,7 @@ type network struct {
 	root    *history.Root
 	peers   []*peer.Peer
 	disks   []*disktest.Mem
+	actors  []*dishonest.Actor
 	bridges int
 }
 
@@ -105,6 +108,9 @@ func start(tb testing.TB, l layout) *network {
 		n.startPeer(i)
 	}
 	time.Sleep(10 * time.Second)
+	for _, actor := range n.actors {
+		actor.SetLying(true)
+	}
 	return n
 }
 
@@ -117,13 +123,15 @@ func (n *network) startPeer(i int) {
 	if n.capacity != nil {
 		cfg.Capacity = n.capacity(i)
 	}
-	dishonest.Infect(&cfg, dishonest.Config{
+	actor := dishonest.Infect(&cfg, dishonest.Config{
 		Behaviour: n.behaviour(i), Seed: uint64(i),
 		Accomplices: func() []transport.Contact { return nil },
 		Dead: func(d uint16) netip.AddrPort {
 			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 192, byte(d >> 8), byte(d)}), 1)
 		},
-	}).SetLying(true)
+	})
+	actor.SetLying(!n.honestAtFirst)
+	n.actors = append(n.actors, actor)
 	if n.onOffer != nil {
 		conduct := cfg.Wrap
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {

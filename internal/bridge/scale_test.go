@@ -62,7 +62,8 @@ func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 }
 
 func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
-	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)}, func(_ *testing.T, n *network) {
+	liars := slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)
+	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars, honestAtFirst: true}, func(_ *testing.T, n *network) {
 		n.wantNearest(n.load(10 * time.Second).receipts)
 	})
 }

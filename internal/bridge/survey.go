@@ -17,22 +17,26 @@ import (
 
 const (
 	// A slice is asked of two peers, and of one more each askNextAfter, up to maxWitnesses.
-	askNextAfter = time.Second
-	maxWitnesses = 12
-	sliceTimeout = 20 * time.Second
+	askNextAfter  = time.Second
+	maxWitnesses  = 12
+	enoughAnswers = 5
+	sliceTimeout  = 20 * time.Second
 )
 
 // survey refreshes the table. It is more careful than a client's: a wave is
 // planned all at once, so a peer that is missed gets none of it, and each name
 // that a liar invents costs two timeouts.
 func (b *Bridge) survey(ctx context.Context) {
-	b.table.Merge(wire.Slice{}, routing.Lookup(ctx, b.endpoint, b.table, b.cfg.Root.Bootstrap, rand.Uint64(), 32))
+	guides := routing.NewTable(0, b.cfg.Root.Hosts) // unlike the bridge's table, it has hearsay
+	guides.Merge(wire.Slice{}, b.table.In(wire.Slice{}))
+	guides.Merge(wire.Slice{}, routing.Lookup(ctx, b.endpoint, b.table, b.cfg.Root.Bootstrap, rand.Uint64(), 32))
 	var copies sync.WaitGroup
 	for i := range uint64(1 << routing.SurveyBits) {
 		copies.Go(func() {
 			s := wire.SliceOf(i<<(64-routing.SurveyBits), routing.SurveyBits)
-			if t := b.askAround(ctx, s); t.answers > 0 {
+			if t := b.askAround(ctx, guides, s); t.answers > 0 {
 				b.table.Replace(s, t.believed())
+				guides.Replace(s, t.believed())
 			}
 		})
 	}
@@ -40,7 +44,7 @@ func (b *Bridge) survey(ctx context.Context) {
 }
 
 // askAround asks peers what a slice holds, until one bears out the others.
-func (b *Bridge) askAround(ctx context.Context, s wire.Slice) (t tally) {
+func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Slice) (t tally) {
 	type answer struct {
 		contacts []transport.Contact
 		err      error
@@ -56,7 +60,7 @@ func (b *Bridge) askAround(ctx context.Context, s wire.Slice) (t tally) {
 	defer cancel()
 	askNext := func() {
 		for try := 0; try < maxWitnesses && len(asked) < maxWitnesses; try++ {
-			for _, c := range b.table.Sources(s) {
+			for _, c := range guides.Sources(s) {
 				if !slices.Contains(asked, c) {
 					asked, open = append(asked, c), open+1
 					calls.Go(func() {
@@ -91,7 +95,8 @@ type tally struct {
 	named            map[transport.Contact]int
 }
 
-// add counts an answer, and reports whether nine tenths as many contacts are believed as the longest names.
+// add counts an answer, and reports whether there are enough: all but a hundredth
+// of the longest is borne out, or more would only let shared errors through.
 func (t *tally) add(contacts []transport.Contact) bool {
 	distinct := map[transport.Contact]int{}
 	for _, c := range contacts {
@@ -102,7 +107,7 @@ func (t *tally) add(contacts []transport.Contact) bool {
 		distinct[c] += n
 	}
 	t.named = distinct
-	return t.answers > 1 && 10*len(t.believed()) >= 9*t.longest
+	return t.answers == enoughAnswers || t.answers > 1 && 100*len(t.believed()) >= 99*t.longest
 }
 
 // believed returns the contacts that two peers have named, or all if only one has answered.

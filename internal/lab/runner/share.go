@@ -122,14 +122,16 @@ func (s *share) elapsed() time.Duration {
 // join waits until the machine's peers know all the others, or nearly all and
 // have stopped learning of more: a machine may never start.
 func (s *share) join(ctx context.Context) error {
-	const nearlyAll, all, lull, patience = 0.95, 0.9995, 15 * time.Second, 5 * time.Minute
-	var best float64
-	for began, grew := time.Now(), time.Now(); s.elapsed() < 0 && time.Since(began) < patience; {
+	const near, exact, lull, patience = 0.05, 0.0005, 15 * time.Second, 5 * time.Minute
+	best := 1.0
+	for began, improved := time.Now(), time.Now(); s.elapsed() < 0 && time.Since(began) < patience; {
+		// Tables may be too long as well, with peers that a liar invented.
 		known := float64(s.fleet.Measure().Known) / float64(len(s.fleet.Serving())*(s.plan.Peers-1))
-		if known > best+(1-all) {
-			best, grew = known, time.Now()
+		off := math.Abs(1 - known)
+		if off < best-exact {
+			best, improved = off, time.Now()
 		}
-		if !(known < all) || known >= nearlyAll && time.Since(grew) >= lull {
+		if math.IsNaN(off) || off <= exact || known > 1-near && time.Since(improved) >= lull {
 			s.reach(record.Joined)
 			break
 		}
