@@ -20,9 +20,9 @@ type partner struct {
 	// guestUntil, for having nudged this peer.
 	needed, guestUntil time.Time
 	// live says that it answers pings, and status is what it says in them. If
-	// it fails them, it has since silentSince. If neither, this peer has waited
-	// for its first answer since greetedAt.
-	live                   bool
+	// it fails them it is silent, and has not been live since silentSince. If
+	// neither, this peer has waited for its first answer since greetedAt.
+	live, silent           bool
 	status                 []byte
 	silentSince, greetedAt time.Time
 	// met says that a walk has come to it in the table, and heard that it has been known to live.
@@ -101,7 +101,7 @@ func (r *Repairer) partner(c transport.Contact) *partner {
 	}
 	if !p.live && (p.contact != c || r.now.Sub(p.needed) > longestPause) {
 		p.contact, p.greetedAt, p.heard = c, r.now, r.now.Before(r.resumedUntil)
-		p.silentSince, _ = r.cfg.Member.Silent(c)
+		p.silentSince, p.silent = r.cfg.Member.Silent(c)
 	}
 	p.needed = r.now
 	return p
@@ -121,7 +121,12 @@ func (r *Repairer) checkPartners() {
 		if p.live && !live {
 			p.greetedAt = r.now
 		}
-		if p.silentSince, _ = r.cfg.Member.Silent(p.contact); !p.silentSince.IsZero() {
+		// Membership's memory of silences is bounded, so strangers could make it start again.
+		since, silent := r.cfg.Member.Silent(p.contact)
+		if p.silent = silent; live || p.silentSince.IsZero() {
+			p.silentSince = since
+		}
+		if silent {
 			p.misses = 0
 		}
 		p.live, p.status, p.heard = live, status, p.heard || live
@@ -150,7 +155,7 @@ func (r *Repairer) checkCutOff() {
 	const leastGone = item.Copies // fewer can be the holders of one shard
 	var silent, answering []transport.Contact
 	for _, p := range r.partners {
-		if p.met && p.heard && !p.silentSince.IsZero() {
+		if p.met && p.heard && p.silent {
 			silent = append(silent, p.contact)
 		} else if p.live && p.met {
 			answering = append(answering, p.contact)

@@ -119,6 +119,7 @@ func (r *Repairer) Desk() *Desk { return r.desk }
 // Run repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.jobs.Wait()
+	r.growth = growth{at: time.Now(), began: time.Now()}
 	if len(r.cfg.Store.Shards()) > 0 {
 		r.resumedUntil = time.Now().Add(resumeTime)
 	}

@@ -18,7 +18,9 @@ const (
 	workSpell    = 3 * time.Minute
 	// It also does until the table has grown no more for steadyAfter: a walk
 	// through part of a table chooses the wrong holders.
+	// That holds only for joinTime, since strangers can make a table grow.
 	steadyAfter = 6 * time.Second
+	joinTime    = 3 * time.Minute
 	// crowdedLateness is the lateness of replies at which repair does one thing at a
 	// time. With more, timeouts would make it doubt its partners, and seek others.
 	crowdedLateness = 100 * time.Millisecond
@@ -28,11 +30,12 @@ const (
 type growth struct {
 	least int       // since at
 	at    time.Time // when it last grew by over an eighth
+	began time.Time
 }
 
 // unsteady returns how much longer the table must hold still, given its size now.
 func (g *growth) unsteady(peers int) time.Duration {
-	if g.least = min(g.least, peers); g.at.IsZero() || peers > g.least+g.least/8+4 {
+	if g.least = min(g.least, peers); peers > g.least+g.least/8+4 && time.Since(g.began) < joinTime {
 		g.least, g.at = peers, time.Now()
 	}
 	return time.Until(g.at.Add(steadyAfter))

@@ -92,7 +92,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	}
 	s.spared = sound >= enough
 	for _, p := range s.holders {
-		if p.summary == nil && p.silentSince.IsZero() {
+		if p.summary == nil && !p.silent {
 			s.likely++
 		}
 	}
@@ -130,7 +130,7 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 		}
 		p := r.partner(c)
 		s.met, p.met = append(s.met, p), true
-		if p.silentSince.IsZero() {
+		if !p.silent {
 			return r.keepsPlace(s, p)
 		}
 		awaited := r.awaits(s, p, left)
