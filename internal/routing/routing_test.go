@@ -159,6 +159,25 @@ func TestCrowdConverges(t *testing.T) {
 	})
 }
 
+// A liar's copy can fill a newcomer's table with as many false contacts as there are true ones.
+func TestFalseContactsGiveWayQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, 200)
+		time.Sleep(time.Minute)
+		victim, rng := nodes[199], rand.New(rand.NewPCG(3, 3))
+		far := wire.SliceOf(^uint64(victim.ID), 1)
+		ghosts := victim.table.In(far)
+		for i := range ghosts {
+			ghosts[i] = transport.Contact{ID: transport.ID(far.Prefix | rng.Uint64()>>1), Addr: addr(1000 + i)}
+		}
+		victim.table.Replace(far, ghosts)
+		time.Sleep(90 * time.Second)
+		if share := known(nodes[199:], nodes); share < 0.99 {
+			t.Errorf("the table has %.1f%% of the peers", 100*share)
+		}
+	})
+}
+
 func TestDeathIsNoticedAndForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 120)

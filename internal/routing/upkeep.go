@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -143,9 +144,9 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			m.lookUpSelf(ctx, c)
 			lookedUp = time.Now()
 		}
-		grew, copied := false, false
+		grew, fresh, ripe := false, 0, true
 		if unsettled {
-			copied = m.copyAll(ctx, c)
+			fresh, ripe = m.copyAll(ctx, c)
 		} else {
 			cursor, grew = m.copyNext(ctx, c, cursor)
 		}
@@ -162,9 +163,11 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		if busy && !unsettled {
 			wait = 4 * firstRound
 		}
-		wait = min(2*wait, round)
-		// A large table is dear to copy, so that stops once a copy adds next to nothing.
-		filling := before < largeTable || !copied || m.table.Len() > before+before/256
+		if wait = min(2*wait, round); !ripe {
+			wait = min(wait, round/4)
+		}
+		// A large table is dear to copy, so that stops once a copy brings next to nothing new.
+		filling := before < largeTable || !ripe || fresh > before/256
 		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
 	}
 }
@@ -206,33 +209,55 @@ func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply f
 	apply(s, far)
 }
 
-// copySlice refreshes one slice, and reports whether it held many unknown peers.
-func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) bool {
-	contacts, ok := m.table.Copy(ctx, c, s, m.table.Sources(s))
+// copySlice refreshes one slice. Unless that is near home, it returns how many
+// of its peers were unknown and known. The table's length would not tell,
+// since true contacts may take the place of a liar's false ones.
+func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (fresh, known int) {
+	// The last source has answered a ping, in case all that the table has there is false.
+	sources := m.table.Sources(s)
+	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
+		sources = append(sources[:min(len(sources), maxSources-1)], witness)
+	}
+	contacts, ok := m.table.Copy(ctx, c, s, sources)
 	if !ok {
-		return false
+		return 0, 0
 	}
 	if s.Contains(m.table.self) || home.Contains(transport.ID(s.Prefix)) {
 		m.learn(home, s, contacts, m.table.Merge)
-		return false
+		return 0, 0
 	}
-	before := m.table.Len()
+	believed := m.table.In(s)
 	m.learn(home, s, contacts, m.table.Replace)
-	gained := m.table.Len() - before
-	return gained > (len(contacts)-gained)/2+4
+	now := m.table.In(s)
+	known = shared(now, believed)
+	return len(now) - known, known
+}
+
+func (m *Member) anyLive() (transport.Contact, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.live {
+		return l.Contact, true
+	}
+	return transport.Contact{}, false
 }
 
 // copyAll refreshes every slice, each from one of its own members: the near ones
 // halving toward home, and the far ones in sixteenths. While this peer's own
 // sixteenth still grows, so do the others, and in a large network it is too soon
-// to copy them. It reports whether it has.
-func (m *Member) copyAll(ctx context.Context, c Caller) bool {
+// to copy them. It returns how many unknown peers it heard of, and whether it copied all.
+func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
 	home, self := m.home(), uint64(m.table.self)
 	top := min(home.Bits, SurveyBits)
 	own := wire.SliceOf(self, top)
 	var copies sync.WaitGroup
-	defer copies.Wait()
-	start := func(s wire.Slice) { copies.Go(func() { m.copySlice(ctx, c, home, s) }) }
+	var sum atomic.Int64
+	start := func(s wire.Slice) {
+		copies.Go(func() {
+			fresh, _ := m.copySlice(ctx, c, home, s)
+			sum.Add(int64(fresh))
+		})
+	}
 
 	before := len(m.table.In(own))
 	start(home)
@@ -241,7 +266,7 @@ func (m *Member) copyAll(ctx context.Context, c Caller) bool {
 	}
 	if m.table.Len() >= largeTable {
 		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
-			return false
+			return int(sum.Load()), false
 		}
 	}
 	for i := range uint64(1) << top {
@@ -249,7 +274,8 @@ func (m *Member) copyAll(ctx context.Context, c Caller) bool {
 			start(s)
 		}
 	}
-	return true
+	copies.Wait()
+	return int(sum.Load()), true
 }
 
 // copyNext refreshes the slices after cursor, each as large as a home slice.
@@ -258,7 +284,8 @@ func (m *Member) copyNext(ctx context.Context, c Caller, cursor uint64) (next ui
 	depth := bits.Len(uint(m.table.Len() / (2 * homeSize)))
 	for range min(slicesPerRound, 1+1<<depth/8) {
 		s := wire.SliceOf(cursor, depth)
-		grew = m.copySlice(ctx, c, home, s) || grew
+		fresh, known := m.copySlice(ctx, c, home, s)
+		grew = grew || fresh > known/2+4
 		cursor = s.Last() + 1
 	}
 	return cursor, grew
