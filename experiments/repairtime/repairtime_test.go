@@ -62,7 +62,7 @@ func TestRepairTime(t *testing.T) {
 		died, last, pulledBefore, sentBefore := time.Now(), time.Now(), n.Total(pulled), n.Total(sent)
 		items := func(s peer.Stats) uint64 { return uint64(s.Store.Bundles.Count) }
 		var sentThen uint64
-		for count := n.Total(items); time.Since(last) < 45*time.Second; time.Sleep(time.Second) {
+		for count := n.Total(items); time.Since(last) < 90*time.Second; time.Sleep(time.Second) {
 			if now := n.Total(items); now != count {
 				count, last, sentThen = now, time.Now(), n.Total(sent)
 			}

@@ -48,6 +48,7 @@ type partner struct {
 	lastNudge time.Time
 	// restUntil keeps syncs away from it after one has failed.
 	restUntil time.Time
+	line      line
 	// soleSyncs counts those that are running with it as their only source.
 	soleSyncs int
 	ties      map[item.Shard]*tie

@@ -107,7 +107,8 @@ func (r *Repairer) allot(shards []*shard) notice {
 		}
 	}
 	kept, spare := placement.Fit(needs, room, disk.Capacity)
-	if r.retiring {
+	kept, unpromised := r.affordable(kept, shards, disk.Free)
+	if spare = min(spare, unpromised); r.retiring {
 		spare = 0
 	}
 	n := notice{version: r.contents.version, spare: spare, last: map[item.Shard]bool{}, shards: make(map[item.Shard]role, len(needs))}
@@ -130,6 +131,30 @@ func (r *Repairer) allot(shards []*shard) notice {
 		}
 	}
 	return n
+}
+
+// affordable leaves out the new shards whose room is taken up by surplus that
+// cannot go yet. It also returns the room that remains.
+func (r *Repairer) affordable(kept []placement.Need, shards []*shard, free int64) ([]placement.Need, int64) {
+	for _, s := range shards {
+		if s.taken {
+			free -= s.size - s.held.Bytes()
+		} else if s.spared {
+			free += s.held.Bytes()
+		}
+	}
+	kept = slices.DeleteFunc(kept, func(n placement.Need) bool {
+		lacking := n.Size - r.shards[n.Shard].held.Bytes()
+		if n.Taken || lacking == 0 {
+			return false
+		}
+		if lacking > free {
+			return true
+		}
+		free -= lacking
+		return false
+	})
+	return kept, max(free, 0)
 }
 
 // tally brings the statistics up to date.

@@ -22,6 +22,8 @@ const (
 	maxSyncs     = 12
 	leastSyncs   = 3
 	maxSyncBytes = 8 << 20
+	// leastRoom is what a sync needs free, besides room for its first batch.
+	leastRoom = 32 << 10
 	// maxSoleSyncs is how many of them may hang on one partner alone.
 	maxSoleSyncs = 2
 	// A peer waits its turn for a scarce shard for turnPatience after those
@@ -48,7 +50,8 @@ type syncLoad struct {
 
 // startSyncs pulls what partners have and this peer lacks, fewest copies first.
 func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[item.Shard]time.Time) {
-	damaged := r.cfg.Store.Stats().Damaged
+	stats := r.cfg.Store.Stats()
+	damaged := stats.Damaged
 	var behind []*shard
 	var owed float64
 	for _, s := range shards {
@@ -81,7 +84,12 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			written && !r.due(s.behindSince.Add(fillingPatience)) {
 			continue
 		}
-		if sources = fullest(sources); (len(sources) > 1 || sources[0].soleSyncs < maxSoleSyncs) && !r.waitsTurn(s, sources) {
+		// What finds no room would be pulled, checked and thrown away.
+		sources = fullest(sources)
+		if batch := min(sources[0].lacking(), holdings.PullSize); stats.Free < batch+batch/4+leastRoom+min(r.syncs.bytes, maxPulls*holdings.PullSize) {
+			continue
+		}
+		if (len(sources) > 1 || sources[0].soleSyncs < maxSoleSyncs) && !r.waitsTurn(s, sources) {
 			r.sync(ctx, s, sources, damaged)
 		}
 	}
@@ -157,7 +165,7 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 		have: sync.OnceValue(func() []item.Blob { return r.syncs.popular.get(r.cfg.Store) }),
 	}
 	for _, c := range sources {
-		job.sources = append(job.sources, &source{remote: r.remote(c.partner)})
+		job.sources = append(job.sources, &source{remote: r.remote(c.partner), line: &c.line})
 	}
 	bytes := best.lacking()
 	running, stop := context.WithCancel(ctx)

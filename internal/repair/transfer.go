@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,6 +45,8 @@ const (
 	// busyPause, so many times.
 	busyPause  = 400 * time.Millisecond
 	busyRounds = 25
+	// A source that takes tooSlow times as long as another is not asked, even while that one is busy.
+	tooSlow = 5
 )
 
 var (
@@ -61,7 +64,7 @@ type transfer struct {
 	// have returns the blobs that need not be sent.
 	have func() []item.Blob
 
-	mu      sync.Mutex // guards active, err and short of each source
+	mu      sync.Mutex // guards err and short of each source
 	sources []*source
 
 	listings     int
@@ -71,7 +74,7 @@ type transfer struct {
 
 type source struct {
 	remote holdings.Remote
-	active int
+	line   *line
 	// listed counts the kinds for which its listings were the ones compared.
 	listed int
 	// err is why it is not asked again in this transfer.
@@ -140,7 +143,7 @@ func (t *transfer) copyKind(ctx context.Context, k int) error {
 	return cmp.Or(pulls.Wait(), paused)
 }
 
-// fromAny asks the least active source, and then others, until one succeeds.
+// fromAny asks the source that should answer first, and then others, until one succeeds.
 // If some were only busy, the error is [transport.ErrBusy].
 func (t *transfer) fromAny(ctx context.Context, ask func(*source) error) error {
 	var busy []*source
@@ -171,13 +174,20 @@ func (t *transfer) acquire(except []*source) *source {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var best *source
+	fastest, soonest := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for _, s := range t.sources {
-		if s.err == nil && !slices.Contains(except, s) && (best == nil || s.active < best.active) {
-			best = s
+		if alone, _ := s.line.expect(); s.err == nil {
+			fastest = min(fastest, max(alone, usualPull))
+		}
+	}
+	for _, s := range t.sources {
+		alone, queued := s.line.expect()
+		if s.err == nil && !slices.Contains(except, s) && alone/tooSlow <= fastest && queued < soonest {
+			best, soonest = s, queued
 		}
 	}
 	if best != nil {
-		best.active++
+		best.line.use(1)
 	}
 	return best
 }
@@ -185,7 +195,7 @@ func (t *transfer) acquire(except []*source) *source {
 func (t *transfer) release(s *source, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if s.active--; err != nil {
+	if s.line.use(-1); err != nil {
 		s.err = err
 	}
 }
@@ -232,7 +242,9 @@ func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batc
 		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(batch.Bytes))
 		defer cancel()
 		pull.Blocks = batch.Blocks
+		began := time.Now()
 		items, sent, err := t.pull(ctx, s.remote.Peer, pull, have)
+		s.line.time(batch.Bytes*int64(sent)/int64(max(batch.Count, sent, 1)), time.Since(began))
 		if sent == 0 || len(items) == 0 && err != nil {
 			return cmp.Or(err, transport.ErrBusy)
 		}
