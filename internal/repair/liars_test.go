@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -169,5 +170,39 @@ func TestASourceThatDragsOutListingsHoldsUpNoShard(t *testing.T) {
 		lying.Store(true)
 		time.Sleep(90 * time.Second)
 		n.AwaitCopies(item.Copies, 0)
+	})
+}
+
+// One source is honest. The others list truly, and answer each pull with items that the asker has already.
+func TestItemsThatWereNotAskedForFillNoGap(t *testing.T) {
+	const old = 16
+	var lying atomic.Bool
+	swap := func(node *peertest.Node, cfg *peer.Config) {
+		if node.Index < 2 {
+			return
+		}
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if pull, err := holdings.ParsePull(req.Body); err == nil && lying.Load() {
+					pull.Blocks = []store.Range{{To: old}}
+					req.Body = pull.Append(nil)
+				}
+				return h.Serve(ctx, req)
+			})
+		}
+	}
+	o := peertest.Options{Seed: 17, Peers: item.Copies, ShardBits: 2, Blocks: old, BundleSize: 200_000, Configure: swap}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		node := n.Nodes[0]
+		before := node.Disk.Clone()
+		n.Chain.Grow(old)
+		if err := n.Publish(t.Context(), old+1, 2*old); err != nil {
+			t.Fatal(err)
+		}
+		n.Kill(node)
+		node.Disk = before
+		lying.Store(true)
+		n.Start(node)
+		n.AwaitCopies(item.Copies, 5*time.Minute)
 	})
 }

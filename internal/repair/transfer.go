@@ -202,8 +202,9 @@ func (t *transfer) release(s *source, err error) {
 
 // fill pulls one batch, waiting for a while if its sources are busy.
 func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	rest := batch
 	for range busyRounds {
-		if err := t.try(ctx, kind, &batch); !errors.Is(err, transport.ErrBusy) {
+		if err := t.try(ctx, kind, batch, &rest); !errors.Is(err, transport.ErrBusy) {
 			return err
 		}
 		select {
@@ -217,8 +218,8 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 }
 
 // try pulls a batch and stores it. It keeps what a source that breaks off did
-// send, since that may be the only copy, and leaves the rest in batch.
-func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batch) error {
+// send, since that may be the only copy, and leaves what remains in rest.
+func (t *transfer) try(ctx context.Context, kind item.Kind, batch holdings.Batch, rest *holdings.Batch) error {
 	slots := t.r.pulling
 	if t.copies <= 1 {
 		slots = t.r.rescuing
@@ -239,12 +240,12 @@ func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batc
 	}
 	var stored error
 	err := t.fromAny(ctx, func(s *source) error {
-		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(batch.Bytes))
+		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(rest.Bytes))
 		defer cancel()
-		pull.Blocks = batch.Blocks
+		pull.Blocks = rest.Blocks
 		began := time.Now()
 		items, sent, err := t.pull(ctx, s.remote.Peer, pull, have)
-		s.line.time(batch.Bytes*int64(sent)/int64(max(batch.Count, sent, 1)), time.Since(began))
+		s.line.time(int64(size(items)), time.Since(began))
 		if sent == 0 || len(items) == 0 && err != nil {
 			return cmp.Or(err, transport.ErrBusy)
 		}
@@ -253,15 +254,25 @@ func (t *transfer) try(ctx context.Context, kind item.Kind, batch *holdings.Batc
 		}
 		t.items.Add(uint64(len(items)))
 		t.bytes.Add(size(items))
-		if err == nil && sent < batch.Count {
+		if err == nil && len(items) < batch.Count && t.held(kind, batch.Blocks) < batch.Count {
 			t.fellShort(s)
 		}
 		if err != nil && !errors.Is(err, history.ErrBehind) {
-			*batch = batch.After(items)
+			*rest = rest.After(items)
 		}
 		return err
 	})
 	return cmp.Or(stored, err)
+}
+
+// held counts what the store has in some ranges of blocks. A reply cannot show
+// that: the items in it that the store has are not checked, and may be any.
+func (t *transfer) held(kind item.Kind, ranges []store.Range) (count int) {
+	for _, blocks := range ranges {
+		sum, _ := t.r.cfg.Store.Summary(t.shard, kind, blocks) // what cannot be read is lacking
+		count += sum.Count
+	}
+	return count
 }
 
 // fellShort notes that a source left items out. It may still send the other

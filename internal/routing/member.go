@@ -52,6 +52,7 @@ type Member struct {
 	silent   *recent.Map[transport.Contact, silence]
 	lost     []transport.Contact // answered once and then failed, oldest first
 	news     int                 // unknown peers that answered since the last round
+	lostAt   time.Time
 	reached  time.Time
 	pingTime time.Duration // a running mean
 }

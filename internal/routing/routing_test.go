@@ -178,6 +178,21 @@ func TestFalseContactsGiveWayQuickly(t *testing.T) {
 	})
 }
 
+func TestInventedNeighboursAreSoonDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, 20)
+		time.Sleep(time.Minute)
+		victim := nodes[19]
+		for i := range 10 {
+			victim.table.Add(transport.Contact{ID: victim.ID ^ transport.ID(1+i), Addr: addr(1000 + i)})
+		}
+		time.Sleep(25 * time.Second)
+		if got := victim.table.Len(); got != 19 {
+			t.Errorf("the table has %d contacts, of 19 peers", got)
+		}
+	})
+}
+
 func TestDeathIsNoticedAndForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 120)

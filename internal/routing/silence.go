@@ -20,10 +20,11 @@ const (
 )
 
 // A silence is a run of failed pings.
-type silence struct{ first, last time.Time }
-
-// final reports whether it has outlasted the grace.
-func (s silence) final() bool { return s.last.Sub(s.first) >= grace }
+type silence struct {
+	first, last time.Time
+	// heard says that the peer lived until then, and final that it has been dropped.
+	heard, final bool
+}
 
 func newSilent() *recent.Map[transport.Contact, silence] {
 	return recent.New[transport.Contact, silence](512)
@@ -42,21 +43,25 @@ func (m *Member) Silent(c transport.Contact) (since time.Time, silent bool) {
 // givenUp reports whether a peer has been dropped so lately that others still name it.
 func (m *Member) givenUp(c transport.Contact) bool {
 	s, _ := m.silent.Get(c)
-	return s.final() && time.Since(s.last) < silentFor
+	return s.final && time.Since(s.last) < silentFor
 }
 
 func (m *Member) failed(c transport.Contact) {
 	s, again := m.silent.Get(c)
 	if s.last = time.Now(); !again {
-		s.first = s.last
+		s.first, s.heard = s.last, m.isLive(c)
 		beat.Signal(m.changed)
 	}
-	if m.silent.Put(c, s); s.final() {
+	// One that never answered is probably a liar's invention, unless neighbours are falling silent too.
+	invented := again && !s.heard && time.Since(m.lostAt) > grace
+	s.final = s.final || invented || s.last.Sub(s.first) >= grace
+	if m.silent.Put(c, s); s.final {
 		m.table.Remove(c)
 	}
 	switch {
 	case m.isLive(c):
 		delete(m.live, c.ID)
+		m.lostAt = s.last
 		m.lost = append(m.lost[max(0, len(m.lost)+1-maxLost):], c)
 	case !again && !m.crowded():
 		// The first packets on a path can take seconds, so a stranger gets a second ping.
@@ -75,7 +80,7 @@ func (m *Member) found(c transport.Contact) {
 	if m.lost = slices.Delete(m.lost, i, i+1); m.crowded() {
 		return
 	}
-	if s.final() {
+	if s.final {
 		m.silent = newSilent()
 	}
 	m.suggest(m.lost, true)

@@ -116,7 +116,7 @@ func (m *Member) due() []transport.Contact {
 	defer m.mu.Unlock()
 	contacts = slices.DeleteFunc(contacts, m.givenUp)
 	maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
-	quota := len(contacts) + 1 + 2*len(home)*int(round)/int(homeSweep)
+	quota := len(contacts) + 1 + 2*len(home)/int(homeSweep/round)
 	for _, c := range home {
 		if l := m.live[c.ID]; len(contacts) < quota && (l == nil || time.Since(l.seen) > homeSweep) {
 			contacts = append(contacts, c)
