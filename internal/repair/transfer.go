@@ -281,6 +281,7 @@ func (t *transfer) fellShort(s *source) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.short = true
+	s.line.time(0, pullSlack) // or a quick liar would be asked first every time
 	t.incomplete.Store(true)
 }
 
