@@ -55,6 +55,7 @@ type Fetcher struct {
 	blobs     *BlobCache
 	guides    guides
 	bans      *bans
+	intros    *introductions
 	transfers atomic.Int32  // fetches that are reading a long reply
 	checking  chan struct{} // has a value for each item of a batch that is being verified
 
@@ -68,6 +69,7 @@ func New(cfg Config) *Fetcher {
 		cfg.Observer = Unobserved{}
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
+	f.intros = newIntroductions()
 	f.checking = make(chan struct{}, parallelChecks)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
@@ -133,6 +135,9 @@ type Result struct {
 // ends, unless the item seems not to exist.
 func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	r := newRun(ctx, f, want)
+	if f.directory != nil {
+		r.ticket = f.intros.ticket(want.Key, r.start)
+	}
 	r.search = newSearch(r)
 	if f.directory != nil {
 		f.directory.beforeFetch()
@@ -140,6 +145,9 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	result, err := r.loop()
 	if f.directory != nil {
 		f.directory.afterFetch(want.Key, r.search)
+	}
+	if err == nil && want.Key.Kind == item.Locator && r.ticket.id != 0 {
+		f.intros.located(result.Header.Number(), r.ticket)
 	}
 	return result, err
 }

@@ -41,6 +41,7 @@ type run struct {
 	have   []item.Blob
 	start  time.Time
 	timing Timing
+	ticket ticket
 
 	events chan func() error
 	tasks  sync.WaitGroup
@@ -166,14 +167,22 @@ func (r *run) request(from, to int) wire.Read {
 func (r *run) probe(to transport.Contact) bool {
 	q, have := r.request(0, r.end), r.have
 	q.Probe = true
-	ask := transport.Ask{Body: q.Encode(), Expect: expectOffer, Limit: maxProbeReply}
+	ask := transport.Ask{Expect: expectOffer, Limit: maxProbeReply}
+	introduce := r.ticket.id != 0 && r.timing.Probes < introducedProbes
 	if q.Key.Kind == item.Locator {
 		ask.Expect = expectLocator
+		if introduce {
+			q.Ticket, ask.Introduce = r.ticket.id, true
+		}
 	}
+	ask.Body = q.Encode()
 	stream, err := r.f.open(r.ctx, to, ask)
 	if err != nil {
 		r.failure = err
 		return false
+	}
+	if introduce && q.Key.Kind == item.Bundle && to.ID != 0 {
+		r.awaitOffer(to)
 	}
 	r.probing++
 	r.timing.Probes++
@@ -223,7 +232,7 @@ func (r *run) answered(from transport.Contact, reply []byte) {
 	switch answer.Status {
 	case wire.StatusOffer:
 		r.found(from)
-		r.addHolder(from, answer.Offer)
+		r.addHolder(from, answer.Offer, r.roundTrip(from))
 	case wire.StatusBusy:
 		r.failure = transport.ErrBusy
 	case wire.StatusBehind:

@@ -211,6 +211,9 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 	}
 	if rtt, ok := s.r.f.cfg.Endpoint.RTT(from.Addr); ok && !s.r.liars[from.Addr] {
 		s.r.f.guides.add(from, rtt)
+		if (answer.Status == wire.StatusParts || answer.Status == wire.StatusOffer) && s.count(holds) == 0 {
+			s.r.f.intros.reached(rtt)
+		}
 	}
 	contacts := routing.Credible(from.Addr, answer.Contacts)
 	switch answer.Status {
@@ -226,6 +229,12 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 	for _, cache := range contacts[:min(len(contacts), referrals)] {
 		s.ask(cache)
 	}
+}
+
+// awaits reports whether a peer has yet to answer its probe.
+func (s *search) awaits(peer transport.Contact) bool {
+	c := s.asked[peer.Addr]
+	return c != nil && c.standing == waiting
 }
 
 func (s *search) failed(peer transport.Contact, err error) {

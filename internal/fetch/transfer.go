@@ -43,18 +43,24 @@ type transfer struct {
 // A span is the parts from index from up to, but not including, to.
 type span struct{ from, to int }
 
-func (r *run) addHolder(c transport.Contact, offer wire.Offer) {
-	if !slices.ContainsFunc(r.holders, func(h *holder) bool { return h.Addr == c.Addr }) {
-		rtt, ok := r.f.cfg.Endpoint.RTT(c.Addr)
-		if !ok {
-			rtt = unknownRTT
-		}
-		r.holders = append(r.holders, &holder{Contact: c, Offer: offer, rtt: rtt, flight: r.f.cfg.Endpoint.FirstFlight()})
+// addHolder takes an offer. The answer to a probe corrects one that an introduction has brought.
+func (r *run) addHolder(c transport.Contact, offer wire.Offer, rtt time.Duration) {
+	if i := slices.IndexFunc(r.holders, func(h *holder) bool { return h.Addr == c.Addr }); i >= 0 {
+		r.holders[i].Offer, r.holders[i].rtt = offer, rtt
+		return
 	}
+	r.holders = append(r.holders, &holder{Contact: c, Offer: offer, rtt: rtt, flight: r.f.cfg.Endpoint.FirstFlight()})
 }
 
 // unknownRTT stands in where the probe had to be sent twice.
 const unknownRTT = 200 * time.Millisecond
+
+func (r *run) roundTrip(c transport.Contact) time.Duration {
+	if rtt, ok := r.f.cfg.Endpoint.RTT(c.Addr); ok {
+		return rtt
+	}
+	return unknownRTT
+}
 
 func (r *run) dropHolder(addr netip.AddrPort) {
 	r.holders = slices.DeleteFunc(r.holders, func(h *holder) bool { return h.Addr == addr })

@@ -87,7 +87,8 @@ type world struct {
 
 type testPeer struct {
 	transport.Contact
-	ep *transport.Endpoint
+	ep    *transport.Endpoint
+	table *routing.Table
 
 	mu    sync.Mutex
 	held  map[item.Key]*item.Record
@@ -143,8 +144,8 @@ func (w *world) listen(addr netip.AddrPort, role netsim.Role) transport.Conn {
 }
 
 func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []transport.Contact) *testPeer {
-	p := &testPeer{Contact: c, held: map[item.Key]*item.Record{}}
 	table := routing.NewTable(c.ID, w.root.Hosts)
+	p := &testPeer{Contact: c, table: table, held: map[item.Key]*item.Record{}}
 	table.Merge(wire.Slice{}, all)
 	mux := &wire.Mux{}
 	p.ep = transport.New(w.listen(c.Addr, netsim.Peer), transport.Config{Key: key, Handler: mux})

@@ -11,22 +11,24 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// Credible drops the contacts that source has no business naming. A peer on
-// the internet must not be able to aim a node at its own machine or network.
+// Credible drops the contacts that source has no business naming.
 func Credible(source netip.AddrPort, contacts []transport.Contact) []transport.Contact {
-	from := source.Addr()
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
-		switch ip := c.Addr.Addr(); {
-		case c.ID == 0 || c.Addr.Port() == 0:
-			return true
-		case ip.IsLoopback():
-			return !from.IsLoopback()
-		case ip.IsPrivate():
-			return !from.IsLoopback() && !from.IsPrivate()
-		default:
-			return !ip.IsGlobalUnicast()
-		}
-	})
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return c.ID == 0 || !MayName(source, c.Addr) })
+}
+
+// MayName reports whether to take an address from source. A peer on the
+// internet must not be able to aim a node at its own machine or network.
+func MayName(source, addr netip.AddrPort) bool {
+	switch from, ip := source.Addr(), addr.Addr(); {
+	case addr.Port() == 0:
+		return false
+	case ip.IsLoopback():
+		return from.IsLoopback()
+	case ip.IsPrivate():
+		return from.IsLoopback() || from.IsPrivate()
+	default:
+		return ip.IsGlobalUnicast()
+	}
 }
 
 // maxContactsReply bounds a list of contacts: a sixteenth of the widest table, on IPv6.

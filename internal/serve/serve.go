@@ -86,28 +86,33 @@ func (s *Server) Serve(_ context.Context, req transport.Request) transport.Respo
 	if err != nil {
 		return transport.Response{}
 	}
+	if req.Via != nil {
+		return transport.Response{Body: s.introduced(q, req.From, *req.Via), Class: transport.Client}
+	}
 	if !q.Probe && !req.Proved {
 		return transport.Response{NeedProof: true}
 	}
-	resp := transport.Response{Body: s.answer(q, req), Class: transport.Client}
+	resp := transport.Response{Class: transport.Client}
+	resp.Body, resp.Introduce = s.answer(q, req)
 	if q.Upkeep {
 		resp.Class = transport.Urgent // an audit that waits fails an honest peer
 	}
 	return resp
 }
 
-func (s *Server) answer(q wire.Read, req transport.Request) []byte {
-	rec := s.record(q, req.From.Addr())
+func (s *Server) answer(q wire.Read, req transport.Request) (reply []byte, next transport.Introduction) {
+	rec := s.record(q)
 	if rec == nil {
-		return s.notHere(q.Key)
+		s.missed(q, req.From.Addr())
+		return s.notHere(q.Key), next
 	}
 	var proof []byte
 	if q.From == 0 {
 		var err error
 		if proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known); errors.Is(err, history.ErrBehind) {
-			return wire.Answer{Status: wire.StatusBehind}.Encode()
+			return wire.Answer{Status: wire.StatusBehind}.Encode(), next
 		} else if err != nil {
-			return s.notHere(q.Key)
+			return s.notHere(q.Key), next
 		}
 	}
 	parts := q.Wanted(rec)
@@ -133,36 +138,43 @@ func (s *Server) answer(q wire.Read, req transport.Request) []byte {
 		// A short reply skips the queue, so only its own item's share of the link can rule it out.
 		if inline && load.overShare && !q.ForCache || !inline && wait > patience {
 			s.demand.refund(q.Key, cost)
-			return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()
+			return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode(), next
 		}
 	}
 	if q.Probe && !inline {
-		return wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode()
+		return wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode(), next
 	}
-	return q.EncodeParts(proof, parts)
+	if q.Ticket != 0 && q.Key.Kind == item.Locator && len(caches) == 0 && wait <= loadedWait {
+		next = s.introduction(q.Ticket, rec.Block)
+	}
+	return q.EncodeParts(proof, parts), next
 }
 
 // record returns the item, or nil. Only a client's read is answered from the cache, or fills it.
-func (s *Server) record(q wire.Read, asker netip.Addr) *item.Record {
+func (s *Server) record(q wire.Read) *item.Record {
 	if !q.Upkeep {
 		if rec := s.cache.get(q.Key, q.To); rec != nil {
 			return rec
 		}
 	}
 	rec, err := s.cfg.Get(q.Key)
-	switch {
-	case q.Upkeep:
-	case err == nil && q.Key.Kind == item.Bundle:
-		s.cache.put(rec, item.MaxParts, keepForRead)
-	case err != nil:
-		if parts := s.demand.missed(q.Key, q.To, asker); parts > 0 {
-			s.tasks.Go(func() { s.fill(q.Key, parts) })
-		}
-	}
 	if err != nil {
 		return nil
 	}
+	if !q.Upkeep && q.Key.Kind == item.Bundle {
+		s.cache.put(rec, item.MaxParts, keepForRead)
+	}
 	return rec
+}
+
+// missed counts a client's read of an item that the peer lacks, and fetches one that many want.
+func (s *Server) missed(q wire.Read, asker netip.Addr) {
+	if q.Upkeep {
+		return
+	}
+	if parts := s.demand.missed(q.Key, q.To, asker); parts > 0 {
+		s.tasks.Go(func() { s.fill(q.Key, parts) })
+	}
 }
 
 // fillTimeout bounds the fetch of a copy for the cache.

@@ -36,6 +36,8 @@ type Ask struct {
 	// Slow says that the peer has work to do first. The ask is then repeated
 	// seldom, and the wait is not taken for a round trip or a queue.
 	Slow bool
+	// Introduce pads the request to a full datagram, which pays for an [Introduction].
+	Introduce bool
 }
 
 // A Reply is a whole answer, and who gave it.
@@ -75,28 +77,36 @@ func (s *Stream) Finish() (Reply, error) {
 
 // Open sends a request and returns at once. The caller must close the stream.
 func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
-	s := &Stream{
-		e: e, ctx: ctx, to: to, ask: ask,
-		id:     callID(random64()),
+	return e.start(e.newStream(ctx, to, callID(random64()), ask))
+}
+
+func (e *Endpoint) newStream(ctx context.Context, to Contact, id callID, ask Ask) *Stream {
+	ask.Limit = cmp.Or(ask.Limit, MaxReply)
+	return &Stream{
+		e: e, ctx: ctx, to: to, ask: ask, id: id,
 		digest: sha256.Sum256(ask.Body),
 		latest: noPiece,
 		ready:  make(chan struct{}, 1),
 	}
-	s.ask.Limit = cmp.Or(ask.Limit, MaxReply)
+}
+
+func (e *Endpoint) start(s *Stream) *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e.mu.Lock()
 	switch {
-	case len(ask.Body) > MaxRequest:
-		s.err = fmt.Errorf("a request of %d bytes does not fit a datagram", len(ask.Body))
+	case len(s.ask.Body) > MaxRequest:
+		s.err = fmt.Errorf("a request of %d bytes does not fit a datagram", len(s.ask.Body))
 	case e.streams == nil:
 		s.err = net.ErrClosed
-	case ctx.Err() != nil:
-		s.err = ctx.Err()
+	case s.ctx.Err() != nil:
+		s.err = s.ctx.Err()
+	case e.streams[s.id] != nil:
+		s.err = ErrBusy
 	default:
 		e.streams[s.id] = s
 		s.firstWindow = e.firstWindow
-		if known, _ := e.sessions.Get(to.Addr); to.ID == 0 || to.ID == known.id {
+		if known, _ := e.sessions.Get(s.to.Addr); s.to.ID == 0 || s.to.ID == known.id {
 			s.session = known
 		}
 	}

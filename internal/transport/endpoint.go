@@ -7,7 +7,8 @@
 // what in answer to which question, and nobody can put words in a peer's mouth.
 //
 // A peer sends at most three times what it received until the caller shows a
-// token that was sent to its address. Then the caller steers a long reply: it
+// token that was sent to its address. That includes what it has other peers
+// send: see [Introduction]. Then the caller steers a long reply: it
 // keeps the congestion window, pulls more as pieces arrive, and pulls lost
 // pieces again. The peer paces all of its replies together at the speed of its
 // own link. docs/protocol/transport.md has the formats.
@@ -168,6 +169,9 @@ func (e *Endpoint) session(addr netip.AddrPort) session {
 func (e *Endpoint) remember(addr netip.AddrPort, s session) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if old, _ := e.sessions.Get(addr); s.rtt == 0 && old.id == s.id {
+		s.rtt = old.rtt // another call has measured it meanwhile
+	}
 	e.sessions.Put(addr, s)
 }
 
@@ -207,7 +211,7 @@ func (e *Endpoint) dispatch(packet []byte, from netip.AddrPort) {
 	r := codec.NewReader(packet)
 	t, call := packetType(r.Byte()), callID(r.Uint64())
 	switch t {
-	case typeAsk, typePull, typeDone:
+	case typeAsk, typePull, typeDone, typeNote:
 		if e.server != nil {
 			e.server.handle(t, transferID{from, call}, r, len(packet))
 		}

@@ -42,6 +42,7 @@ const (
 	typeWorking packetType = 0x16 // the request has arrived, and its reply is not ready
 	typeBusy    packetType = 0x17 // the peer has no room for the request
 	typeReset   packetType = 0x18 // the peer will not, or can no longer, reply
+	typeNote    packetType = 0x19 // a request that a peer passes on for a caller
 )
 
 // A callID is drawn at random by the caller. Only those on the path know it.
@@ -152,9 +153,10 @@ func roomFor(askSize int) int {
 }
 
 // askSizeFor is the inverse of roomFor.
-func askSizeFor(reply int) int {
-	return (reply + pieces(reply, introPayload)*introOverhead + amplification - 1) / amplification
-}
+func askSizeFor(reply int) int { return (introsSize(reply) + amplification - 1) / amplification }
+
+// introsSize returns the bytes that a reply takes as intros.
+func introsSize(reply int) int { return reply + pieces(reply, introPayload)*introOverhead }
 
 // Feedback is what a pull or a done tells the peer about its link.
 type feedback struct {

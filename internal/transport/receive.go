@@ -15,7 +15,7 @@ func (s *Stream) handle(t packetType, packet []byte) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	switch {
-	case s.ended:
+	case s.ended, s.awaited && t != typeIntro:
 	case t == typeWorking:
 		s.heard = now
 	case t == typeBusy:

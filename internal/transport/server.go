@@ -12,11 +12,15 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/recent"
 )
 
 // A Request is what a [Handler] is asked. Nothing in it is authenticated.
 type Request struct {
 	From netip.AddrPort
+	// Via is the sender of the [Introduction] in which the request came, or nil. From is
+	// then only its word, and is sent nothing unless the response has a Body that fits Room.
+	Via *Contact
 	// Proved is true if the caller is known to receive what is sent to From.
 	Proved bool
 	// Room is the longest reply that can be sent without proving From first.
@@ -45,6 +49,8 @@ type Response struct {
 	Class Class
 	// NeedProof has an unproved caller prove its address and ask again.
 	NeedProof bool
+	// Introduce is passed on to other peers, if it names any.
+	Introduce Introduction
 }
 
 // A Handler answers requests, many at once. It may be slow:
@@ -88,6 +94,7 @@ type server struct {
 	mu      sync.Mutex
 	running map[transferID]context.CancelFunc
 	perHost map[netip.Addr]int // running, by address
+	noted   *recent.Map[noted, struct{}]
 }
 
 func newServer(e *Endpoint, cfg Config) *server {
@@ -98,6 +105,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		jobs:         make(chan func()),
 		running:      map[transferID]context.CancelFunc{},
 		perHost:      map[netip.Addr]int{},
+		noted:        recent.New[noted, struct{}](notesRemembered),
 	}
 	s.sender = newSender(e, cfg.UploadLimit, s.maxTransfers)
 	rand.Read(s.tokenKey[:])
@@ -109,6 +117,10 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int) 
 	case typeAsk:
 		if ask, err := decodeAsk(r); err == nil {
 			s.ask(id, ask, size)
+		}
+	case typeNote:
+		if n, err := decodeNote(r); err == nil {
+			s.note(id, n, size)
 		}
 	case typePull:
 		if signal, due := s.sender.pull(id, r); due {
@@ -131,22 +143,31 @@ func (s *server) signal(t packetType, id transferID) {
 func (s *server) ask(id transferID, ask askPacket, size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	host := id.from.Addr()
 	switch {
 	case s.running[id] != nil, s.sender.askedAgain(id):
 		s.signal(typeWorking, id)
-		return
-	case len(s.running) >= s.maxTransfers, s.perHost[host] > s.maxTransfers/hostShare:
+	case s.full(id.from.Addr()):
 		s.signal(typeBusy, id)
-		return
+	default:
+		ask.body = bytes.Clone(ask.body)
+		s.run(id, func(ctx context.Context) { s.answer(ctx, id, ask, size) })
 	}
+}
+
+// full reports whether there is no room for a request from host. The caller holds s.mu.
+func (s *server) full(host netip.Addr) bool {
+	return len(s.running) >= s.maxTransfers || s.perHost[host] > s.maxTransfers/hostShare
+}
+
+// run starts the handling of a request. The caller holds s.mu.
+func (s *server) run(id transferID, handle func(context.Context)) {
+	host := id.from.Addr()
 	ctx, cancel := context.WithTimeout(s.e.ctx, maxHandling)
 	s.running[id] = cancel
 	s.perHost[host]++
-	ask.body = bytes.Clone(ask.body)
 	s.spawn(func() {
 		defer cancel()
-		s.answer(ctx, id, ask, size)
+		handle(ctx)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.running, id)
@@ -190,13 +211,11 @@ func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size 
 		return
 	}
 	retry := !req.Proved && (resp.NeedProof || len(resp.Body) > req.Room)
-	shared, err := s.e.exchange.agree(ask.caller, s.e.public)
+	seal, err := s.sealer(id.call, ask.caller, digest)
 	if err != nil || !retry && (resp.Body == nil || len(resp.Body) > MaxReply) {
 		s.signal(typeReset, id)
 		return
 	}
-	seal := sealer{call: id.call, salt: random64()}
-	seal.aead = shared.replyCipher(id.call, seal.salt, digest)
 	switch {
 	case retry:
 		s.e.send(seal.intro(0, s.e.public, fresh, nil), id.from, resp.Class)
@@ -214,6 +233,18 @@ func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size 
 			s.signal(typeBusy, id)
 		}
 	}
+	// Each note draws at most its own length, so an address gets no more through others than it could from here.
+	s.introduce(resp.Introduce, ask.caller, id.from, amplification*size-introsSize(len(resp.Body)))
+}
+
+// sealer returns the sealer of a new reply to the request with this digest.
+func (s *server) sealer(call callID, caller [32]byte, digest [sha256.Size]byte) (sealer, error) {
+	shared, err := s.e.exchange.agree(caller, s.e.public)
+	if err != nil {
+		return sealer{}, err
+	}
+	salt := random64()
+	return sealer{aead: shared.replyCipher(call, salt, digest), call: call, salt: salt}, nil
 }
 
 // token returns the token for an address. Every input has the same length, so

@@ -40,6 +40,8 @@ type Stream struct {
 	digest [32]byte
 	ready  chan struct{} // signals the reader
 	unread []byte        // the reader's own
+	// awaited is set if another peer sends the request: see [Endpoint.Await].
+	awaited bool
 
 	mu          sync.Mutex
 	err         error // why the call ended early
@@ -161,7 +163,7 @@ func (s *Stream) end(err error) {
 	s.e.forget(s)
 	beat.Signal(s.ready)
 	// A peer keeps state only for a slow or long reply, and only to a caller with a token.
-	if s.session.token != 0 && (s.window == nil || !s.intro && len(s.pieces) > 1) {
+	if s.session.token != 0 && !s.awaited && (s.window == nil || !s.intro && len(s.pieces) > 1) {
 		speed := 0
 		if s.flow.Received >= speedSample*dataPayload {
 			speed = max(s.speed, s.flow.Speed())
@@ -191,7 +193,13 @@ func (s *Stream) begin() {
 
 func (s *Stream) sendAsk(now time.Time) {
 	size := 0
-	if s.session.token == 0 {
+	switch {
+	case s.awaited:
+		s.began, s.asked, s.pulled, s.backoff = time.Time{}, time.Time{}, now, maxSilence
+		return
+	case s.ask.Introduce:
+		size = MaxDatagram
+	case s.session.token == 0:
 		size = askSizeFor(s.ask.Expect)
 	}
 	if s.ask.Slow && s.session.token != 0 {

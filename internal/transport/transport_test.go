@@ -305,7 +305,7 @@ func TestCancelledCallsLeaveNothing(t *testing.T) {
 
 // FuzzDatagram sends a datagram to a peer, and to a caller as part of its own call.
 func FuzzDatagram(f *testing.F) {
-	for kind := byte(0x11); kind <= 0x18; kind++ {
+	for kind := byte(0x11); kind <= 0x19; kind++ {
 		f.Add(append([]byte{kind}, make([]byte, 100)...))
 		f.Add(append([]byte{kind}, content(1231)...))
 	}

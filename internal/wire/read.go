@@ -55,12 +55,20 @@ type Read struct {
 	ForCache bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
+	// Ticket, if not zero, asks the holder of a locator to send [Introduced] to the holders of its block.
+	Ticket transport.Ticket
+}
+
+// Introduced returns the probe that a locator's holder makes on its reader's behalf.
+func Introduced(block uint64) Read {
+	return Read{Key: item.BundleKey(block), To: item.MaxParts, Probe: true}
 }
 
 const (
 	flagProbe = 1 << iota
 	flagUpkeep
 	flagForCache
+	flagTicket
 )
 
 // Encode returns the request.
@@ -75,6 +83,10 @@ func (q Read) Encode() []byte {
 	if q.ForCache {
 		b[1] |= flagForCache
 	}
+	if q.Ticket != 0 {
+		b[1] |= flagTicket
+		b = binary.BigEndian.AppendUint64(b, uint64(q.Ticket))
+	}
 	b = AppendKey(b, q.Key)
 	for _, v := range [...]uint64{q.Known, uint64(q.From), uint64(q.To), uint64(len(q.Have))} {
 		b = binary.AppendUvarint(b, v)
@@ -88,10 +100,16 @@ func (q Read) Encode() []byte {
 // DecodeRead reads a request.
 func DecodeRead(body []byte) (Read, error) {
 	r := OpenRequest(body, TypeRead)
-	flags := r.Int(flagProbe | flagUpkeep | flagForCache)
+	flags := r.Int(flagProbe | flagUpkeep | flagForCache | flagTicket)
+	var ticket transport.Ticket
+	if flags&flagTicket != 0 {
+		if ticket = transport.Ticket(r.Uint64()); ticket == 0 {
+			r.Fail("empty ticket")
+		}
+	}
 	q := Read{
 		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0, ForCache: flags&flagForCache != 0,
-		Key: ReadKey(r), Known: r.Uvarint(), From: r.Int(item.MaxParts), To: r.Int(item.MaxParts),
+		Ticket: ticket, Key: ReadKey(r), Known: r.Uvarint(), From: r.Int(item.MaxParts), To: r.Int(item.MaxParts),
 	}
 	if q.From >= q.To {
 		r.Fail("no parts wanted")
