@@ -54,7 +54,7 @@ Two first windows can then reach a client together, as they already could with i
 Parity first made things worse: p50 240, p99 875, and 30% more bytes. A rebuilt piece had already been pulled again, so it stood last in the
 flight, and its arrival marked everything before it as lost. The same fault was there for any reordered packet.
 
-## Not built
+## A wrong guess
 
-Having the locator's holder introduce the client to the bundle's holders would save half a round trip. But it makes peers send to an address
-on a third party's word, which breaks the limit on amplification.
+I ruled out having the locator's holder introduce the client to the bundle's holders, as breaking the limit on amplification.
+It need not, and it was [built later](round-trips.md).
