@@ -42,6 +42,7 @@ type trainWriter interface {
 // So a peer sends at once and says how long each packet has still to travel,
 // and a client, whose process is busy anyway, holds packets in both directions.
 // A peer that serves clients then wakes as often as it would on a real network.
+// One sender's packets keep their order, so [Path.Jitter] only delays them here.
 func (n *Network) Wrap(socket Socket, role Role) *Conn {
 	c := n.newConn(socket.LocalAddr().(*net.UDPAddr).AddrPort(), role, socket)
 	c.draining.Go(c.drain)
