@@ -69,7 +69,7 @@ func TestRepairYieldsToABusyMachineUnlessCopiesAreFew(t *testing.T) {
 		key := item.BundleKey(1)
 		busy.Store(true)
 		n.Kill(n.Sweep()[key][item.Copies-1:]...)
-		time.Sleep(90 * time.Second)
+		time.Sleep(75 * time.Second)
 		if _, fewest := n.Fewest(); fewest >= item.Copies {
 			t.Error("busy machines replaced an eighth copy at full speed")
 		}

@@ -66,7 +66,9 @@ func owedFor(lacking int64, copies int, behind time.Duration) float64 {
 // A last copy waits for nothing. The caller holds p.mu.
 func (p *pace) wanted(copies int) (idle float64, starved time.Duration) {
 	others := min(max(copies, 1), item.Copies) - 1
-	starved = time.Duration(others) * 5 * time.Second
+	if starved = time.Duration(others) * 5 * time.Second; copies < item.Copies {
+		starved = min(starved, 10*time.Second)
+	}
 	if p.owed*starved.Seconds() > ration {
 		starved = time.Duration(ration / p.owed * float64(time.Second))
 	}

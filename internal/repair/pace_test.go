@@ -19,7 +19,7 @@ func TestPaceUsesIdleTimeAndKeepsDeadlines(t *testing.T) {
 		"half idle, few left":  {0.3, 3, 300 << 20, 0, 90 * time.Second},
 		"half idle, many left": {0.3, 7, 300 << 20, 5 * time.Minute, 9 * time.Minute},
 		"busy":                 {0, 7, 300 << 20, 5 * time.Minute, 9 * time.Minute},
-		"busy, little to do":   {0, 7, 10 << 20, 3 * time.Minute, 7 * time.Minute},
+		"busy, little to do":   {0, 7, 10 << 20, 90 * time.Second, 2 * time.Minute},
 		"busy, none lost":      {0, 8, 300 << 20, 45 * time.Minute, 65 * time.Minute},
 		"busy, the last copy":  {0, 1, 300 << 20, 0, 0},
 	} {
