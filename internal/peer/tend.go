@@ -20,7 +20,7 @@ const (
 	// from any damage that it finds. Otherwise it takes slowStep over each, so
 	// that peers which share a disk leave it to clients.
 	scrubStep  = 2 << 20
-	quickSteps = 8
+	quickSteps = 64
 	slowStep   = 8 * time.Second
 	// Between scrubs a peer rests half as long as its disk has been sound,
 	// within these bounds: a new or ailing disk is checked often.

@@ -92,7 +92,7 @@ func (r *Repairer) countLikely(s *shard) int {
 	}
 	hasMost := func(has holdings.Contents) bool { return has.Count() > 0 && has.Bytes() >= largest-largest/4 }
 	likely := make([]transport.Contact, 0, 32)
-	if hasMost(s.held) {
+	if s.mostHere = hasMost(s.held); s.mostHere {
 		likely = append(likely, r.self)
 	}
 	for _, c := range s.claimants {

@@ -29,8 +29,18 @@ type survey struct {
 	// says how urgent the shard is. whole says that this peer has all of it.
 	likely int
 	whole  bool
+	// mostHere says that this peer is among the likely.
+	mostHere bool
 	// spared says that enough holders have such a copy without this peer.
 	spared bool
+}
+
+// elsewhere returns the likely copies of what this peer lacks.
+func (s *survey) elsewhere() int {
+	if s.mostHere {
+		return s.likely - 1
+	}
+	return s.likely
 }
 
 const (

@@ -57,13 +57,13 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	for _, s := range shards {
 		if since(&s.behindSince, len(s.sources(damaged)) > 0, r.now); !s.behindSince.IsZero() {
 			behind = append(behind, s)
-			owed += owedFor(s.size-s.held.Bytes(), s.likely, r.now.Sub(s.behindSince))
+			owed += owedFor(s.size-s.held.Bytes(), s.elsewhere(), r.now.Sub(s.behindSince))
 		}
 	}
 	r.pace.owe(owed)
 	// Peers that lack the same shards start on different ones, and then have more to offer each other.
 	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
-	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.likely, b.likely) })
+	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.elsewhere(), b.elsewhere()) })
 	for _, s := range behind {
 		sources := s.sources(damaged)
 		_, written := filling[s.id]
@@ -74,13 +74,13 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 		}
 		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
 		loaded := r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
-		if s.likely <= 1 {
+		if s.elsewhere() <= 1 {
 			loaded = r.syncs.running >= r.atOnce(2*maxSyncs)
 		}
 		if !s.whole && !r.due(r.resumedUntil) {
 			continue
 		}
-		if len(sources) == 0 || loaded || s.busy || !r.due(later(s.rest, r.pace.next(s.likely))) ||
+		if len(sources) == 0 || loaded || s.busy || !r.due(later(s.rest, r.pace.next(s.elsewhere()))) ||
 			written && !r.due(s.behindSince.Add(fillingPatience)) {
 			continue
 		}
@@ -161,7 +161,7 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 		sole = 1
 	}
 	job := &transfer{
-		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.likely, item.Copies)),
+		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.elsewhere(), item.Copies)),
 		have: sync.OnceValue(func() []item.Blob { return r.syncs.popular.get(r.cfg.Store) }),
 	}
 	for _, c := range sources {
