@@ -44,8 +44,13 @@ type pace struct {
 	owed float64
 }
 
-// owe sets the speed that repair keeps however busy the machine is.
-func (p *pace) owe(speed float64) {
+// owe sets the speed that repair keeps however busy the machine is. A small
+// backlog is soon cleared, since that cannot hold the machine up for long.
+func (p *pace) owe(speed float64, backlog int64) {
+	const smallBacklog, smallSpeed = 3 * ration, ration / 3
+	if backlog <= smallBacklog && backlog > 0 {
+		speed = max(speed, smallSpeed)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.owed = speed
@@ -66,8 +71,8 @@ func owedFor(lacking int64, copies int, behind time.Duration) float64 {
 // A last copy waits for nothing. The caller holds p.mu.
 func (p *pace) wanted(copies int) (idle float64, starved time.Duration) {
 	others := min(max(copies, 1), item.Copies) - 1
-	if starved = time.Duration(others) * 5 * time.Second; copies < item.Copies {
-		starved = min(starved, 10*time.Second)
+	if starved = min(time.Duration(others)*5*time.Second, 10*time.Second); copies >= item.Copies {
+		starved *= 2
 	}
 	if p.owed*starved.Seconds() > ration {
 		starved = time.Duration(ration / p.owed * float64(time.Second))

@@ -54,13 +54,15 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	damaged := stats.Damaged
 	var behind []*shard
 	var owed float64
+	var backlog int64
 	for _, s := range shards {
 		if since(&s.behindSince, len(s.sources(damaged)) > 0, r.now); !s.behindSince.IsZero() {
 			behind = append(behind, s)
+			backlog += s.size - s.held.Bytes()
 			owed += owedFor(s.size-s.held.Bytes(), s.elsewhere(), r.now.Sub(s.behindSince))
 		}
 	}
-	r.pace.owe(owed)
+	r.pace.owe(owed, backlog)
 	// Peers that lack the same shards start on different ones, and then have more to offer each other.
 	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
 	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.elsewhere(), b.elsewhere()) })
