@@ -32,8 +32,13 @@ are until the last shard that was left with one copy had 5, and until every shar
 | everyone pulls at once, and the holder answers in order | 152 s, 170 s | 245 s, 254 s | 352 s, 373 s |
 | new holders take turns; a busy holder serves the scarcest | 60 s, 68 s | 78 s, 87 s | 196 s, 200 s |
 | **and pulls kept for lone shards; backlog counted in bytes** | **47 s, 62 s** | **71 s, 80 s** | **177 s, 179 s** |
+| later, with [patience](calm-repair.md) | 78 s, 129 s | | 209 s, 214 s |
+| and the link kept for last copies, and the quickest sources first (`2197d20`) | 52 s, 104 s | 64 s, 98 s | 177 s, 189 s |
 
-The median lone shard has 5 copies after 47, 48 and 93 s. **The minute is still missed when a slow survivor is the
+A trace of the slower row showed the survivor's line going to shards that had another source. On real processes and busy cores,
+`long/kill-holders` now has 5 copies after 52 s and 8 after 108 s; it was 48 and 50.
+
+In the third row, the median lone shard has 5 copies after 47, 48 and 93 s. **The minute is still missed when a slow survivor is the
 last holder of over some 30 MB.** In seed 2 its line needs 104 s to send each byte once.
 
 ## One death at 1 GB

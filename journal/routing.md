@@ -1,6 +1,6 @@
 # Finding the holders
 
-**Decision.** Peers and warm clients have a table of all peers, as hints of 14 bytes each. A table is filled by
+**Decision.** Peers and warm clients have a table of all peers, as hints of 13 bytes each. A table is filled by
 copying slices of the space from other peers, and not by gossip.
 
 ## The problem
@@ -72,3 +72,32 @@ has the rules.
 Tables stuck at 98.8% full. A peer's table never holds the peer itself, so the source of a slice left itself out of its
 reply. Since a copy replaces the slice, every refresh dropped the very peer that it had just asked. The asker now adds
 whoever answered. `TestCrowdConverges` requires tables to be over 99.5% full.
+
+## A crowd with liars
+
+    cd experiments && go test ./crowd -v -timeout 0 -args -peers 20000 -first-packet 3s -for 100s
+
+20,000 whole peers start at one instant from 16 bootstrap peers, on `wan`. A fifth are dishonest, and a first packet takes up to 3 s each way. They have no
+blocks, computing takes no time, and packets move every 20 ms. A run takes about 100 CPU-minutes and 25 GB. Tables are those of 200 honest peers.
+
+| simulated time, s | seed 1, `755b188`: mean and least, % full | seed 2, `438c17c` | a peer has sent, KB | the busiest bootstrap peer, datagrams |
+| --- | --- | --- | --- | --- |
+| 10 | 0.8, 0 | 0.8, 0 | 26 | 34,600 |
+| 40 | 23, 10 | 24, 9 | 301 | 73,100 |
+| 60 | 69, 12 | 88, 12 | 647 | 79,400 |
+| 80 | 97.2, 17 | 99.3, 90 | 1,029 | 81,500 |
+| 100 | 99.4, 90 | 99.9, 90 | 1,307 | 82,400 |
+
+The last two columns are of seed 2. By 40 s, peers know 99.9% of their nearest 24. At the end 0.3% of entries are false. A bootstrap peer
+sends 3,500 datagrams a second at first, which would fill a one-core machine. Without slow first packets, only 2,000 peers were run: 99.6% after 20 s.
+
+Smaller crowds showed what to change:
+
+- **Slow first packets looked like overload**, so a member verified two strangers at a time. It now times only pings to peers that it has just heard. Lookups
+  also gave up after 2 s; each path now goes at its own speed. At 2,000 peers, the first of these took 99% full from 60 s to 40.
+- **Every newcomer asked seven bootstrap entries**, and one more in each round. With two, and one round in four, the busiest sent 8,400 datagrams in place
+  of 13,100 at 2,000 peers. That costs 10 s.
+- **The first large run had a table stuck at a fifth.** A copy was judged by how much the table grew. This one was probably full of a misrouter's inventions,
+  so true contacts only replaced false ones. A copy is now judged by what is new in it.
+
+A contact now takes 13 bytes in a table, since its bucket implies the first byte of its ID. That would make the 306 KB of a client at 20,000 peers 285; it was not measured again.

@@ -87,7 +87,7 @@ full cores, and stayed full for five minutes. That is weak evidence: clients had
   items to 23,700 in six minutes, and 13% of requests were refused meanwhile. Slow first answers probably let further peers take shards
   over; that was not traced. Tables fell to 77% at the restart and came back, with clients running from the fifth minute.
 
-So the test on 1,000 machines was not attempted.
+So the test on 1,000 machines was not attempted. [Repair has since been changed](calm-repair.md) for the restart and the partition.
 
 ## First packets that take seconds
 

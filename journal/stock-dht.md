@@ -68,7 +68,7 @@ At 2,000 peers, the lab's wait for the last copies after the load took six simul
 | 20 | 98.8% | 967 | 101 | 24 |
 | 25 | 99.6% | 1,146 | 102 | 25 |
 
-That bootstrap peer sent 84 Mbit/s at first, and 5 KB for each newcomer in all. The same crowd with liars among it is not confirmed.
+That bootstrap peer sent 84 Mbit/s at first, and 5 KB for each newcomer in all. The same crowd [with liars among it](routing.md#a-crowd-with-liars) was run later.
 
 Three changes came first, from reading the code for what grows with the table. I did not time them apart.
 
