@@ -42,7 +42,7 @@ func main() {
 	var o options
 	flags := flag.NewFlagSet("blackbox", flag.ExitOnError)
 	flags.StringVar(&o.program, "tracewell", "tracewell", "the `program` to check")
-	flags.StringVar(&o.mode, "mode", "full", "short, full, or half for a network where half of the peers are dishonest")
+	flags.StringVar(&o.mode, "mode", "full", "short, full, half (of the peers are dishonest), or backfill (faults strike during one)")
 	flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the chain, the liars and the faults")
 	flags.StringVar(&o.out, "out", "", "the `folder` for records and logs (default: a new temporary one)")
 	flags.StringVar(&o.work, "work", os.TempDir(), "the `folder` in which to keep disks for the length of the run")
@@ -119,8 +119,8 @@ func (o *options) host(ctx context.Context) error {
 	if len(addrs) <= mode.Peers || o.index < 0 || o.index >= len(addrs) {
 		return fmt.Errorf("mode %s needs at least %d addresses, and an index among them", o.mode, mode.Peers+1)
 	}
-	// The program lets a dishonest peer listen only on loopback, so a network of machines has none.
-	mode.Peers, mode.Dishonest = len(addrs)-1, 0
+	// The program lets a dishonest peer listen only on loopback, so a network of machines has none of those.
+	mode.Peers, mode.Forgers = len(addrs)-1, true
 	return o.play(ctx, plan.New(o.seed, mode), addrs, o.index)
 }
 

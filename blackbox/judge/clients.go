@@ -110,7 +110,7 @@ func (h history) liars() Verdict {
 			caught++
 		}
 	})
-	v.require(caught > 0 || h.plan.Mode.Dishonest == 0, "no liar was caught")
+	v.require(caught > 0, "no liar was caught")
 	v.Figures = fmt.Sprintf("%d of %d clients alone with a liar banned it for good", caught, tried)
 	return v
 }

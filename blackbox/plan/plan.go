@@ -18,7 +18,9 @@ const RepairLimit = 5 * time.Minute
 type Mode struct {
 	Peers     int     // on one machine; otherwise the addresses decide
 	Dishonest float64 // share of the peers
-	Blocks    uint64  // stored before the faults begin
+	Forgers   bool    // they all forge, and none is one of the program's own liars
+	Blocks    uint64  // final at the start
+	Backfill  bool    // the faults begin when the first of those is stored, not the last
 	Rounds    int
 	Strikes   int           // peers struck in a round
 	Round     time.Duration // each fault begins and ends within one round
@@ -30,14 +32,19 @@ var Modes = map[string]Mode{
 	"short": {Peers: 14, Dishonest: 0.2, Blocks: 60, Rounds: 4, Strikes: 2, Round: 14 * time.Second, Gap: 700 * time.Millisecond},
 	"full":  {Peers: 20, Dishonest: 0.3, Blocks: 400, Rounds: 8, Strikes: 3, Round: 25 * time.Second, Gap: 200 * time.Millisecond},
 	"half":  {Peers: 22, Dishonest: 0.5, Blocks: 200, Rounds: 6, Strikes: 2, Round: 25 * time.Second, Gap: 200 * time.Millisecond},
+	"backfill": {
+		Peers: 20, Dishonest: 0.2, Blocks: 2000, Backfill: true,
+		Rounds: 4, Strikes: 3, Round: 25 * time.Second, Gap: 400 * time.Millisecond,
+	},
 }
 
-// A Behaviour is Honest, or a name that "devnet --dishonest" takes.
+// A Behaviour is Honest, Forge, or a name that "devnet --dishonest" takes.
 type Behaviour string
 
 // The behaviours that the checks tell apart.
 const (
 	Honest   Behaviour = "honest"
+	Forge    Behaviour = "forge" // an ordinary peer, whose items the checker changes on its disk
 	Junk     Behaviour = "junk"
 	Misroute Behaviour = "misroute"
 )
@@ -139,6 +146,8 @@ func cast(r *rand.Rand, mode Mode) map[int]Peer {
 	for rank, i := range r.Perm(mode.Peers) {
 		peer := Peer{Behaviour: Honest, Capacity: Roomy}
 		switch {
+		case rank < liars && mode.Forgers:
+			peer.Behaviour = Forge
 		case rank < liars && rank%6 == 0:
 			peer.Behaviour = Junk
 		case rank < liars:

@@ -60,10 +60,13 @@ func (v *volunteer) examinePeer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if v.role.Survives() {
+	switch {
+	case v.role.Survives():
 		err = v.countCopies(ctx)
-	} else if v.role.Behaviour == plan.Junk {
-		err = v.catchLiar(ctx)
+	case v.role.Behaviour == plan.Junk:
+		err = v.catchLiar(ctx, v.candidates())
+	case v.role.Behaviour == plan.Forge:
+		err = v.catchLiar(ctx, v.forge("bundles"))
 	}
 	return errors.Join(err, heal())
 }
@@ -83,14 +86,12 @@ func (v *volunteer) countCopies(ctx context.Context) error {
 		return err
 	}
 	defer v.stopGateway()
-	held := map[uint64]bool{}
+	var held sync.Map
 	for !v.board.read().Repaired && drive.Sleep(ctx, time.Second) {
-		var found []uint64
-		var mu sync.Mutex
 		var g errgroup.Group
-		g.SetLimit(8)
+		g.SetLimit(max(8, len(v.board.read().Stored)/64)) // A block that the peer lacks takes the whole timeout.
 		for _, block := range v.candidates() {
-			if held[block] || v.board.read().Repaired {
+			if _, found := held.Load(block); found || v.board.read().Repaired {
 				continue
 			}
 			g.Go(func() error {
@@ -98,28 +99,20 @@ func (v *volunteer) countCopies(ctx context.Context) error {
 				defer cancel()
 				// Receipts take a replay of the whole bundle.
 				if v.gatewayNode().Ask(ctx, drive.NewCall("eth_getBlockReceipts", drive.Hex(block))).Digest != "" {
-					mu.Lock()
-					defer mu.Unlock()
-					found = append(found, block)
+					held.Store(block, true)
+					v.log.Add(record.Event{Held: &record.Held{Blocks: []uint64{block}}})
+					v.board.tell(func(r *report) { r.Held = append(r.Held, block) })
 				}
 				return nil
 			})
 		}
 		_ = g.Wait()
-		for _, block := range found {
-			held[block] = true
-		}
-		if len(found) > 0 {
-			v.log.Add(record.Event{Held: &record.Held{Blocks: found}})
-			v.board.tell(func(r *report) { r.Held = append(r.Held, found...) })
-		}
 	}
 	return ctx.Err()
 }
 
 // catchLiar has new clients read from the lying peer, and then run again on the same state.
-func (v *volunteer) catchLiar(ctx context.Context) error {
-	blocks := v.candidates()
+func (v *volunteer) catchLiar(ctx context.Context, blocks []uint64) error {
 	for i, block := range blocks[:min(len(blocks), 4)] {
 		state := fmt.Sprint("liar-", i)
 		liar := record.Liar{Outcome: v.trace(ctx, wholeBlock(block), state, 2*time.Second)}

@@ -7,11 +7,13 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/larchain/tracewell/blackbox/record"
@@ -37,14 +39,15 @@ func (s *source) recordReceipts(ctx context.Context, stored []uint64) error {
 		}
 		signed.addFile(file, root.ChainID)
 	}
+	s.log.Probe(`"tracewell receipts" lists what the files hold`, s.checkListing(ctx, signed))
 	for _, number := range stored {
 		block, err := s.archive.Block(ctx, number)
 		if err != nil {
 			return err
 		}
-		keys := [][]byte{binary.AppendUvarint([]byte{1}, number)}
+		keys := []string{bundleKey(number)}
 		for _, hash := range append(block.Transactions, block.Hash) {
-			key, err := hex.DecodeString("02" + strings.TrimPrefix(hash, "0x"))
+			key, err := locatorKey(hash)
 			if err != nil {
 				return err
 			}
@@ -53,16 +56,64 @@ func (s *source) recordReceipts(ctx context.Context, stored []uint64) error {
 		least := record.Stored{Block: number, Signers: len(s.Addrs), Survivors: len(s.Addrs)}
 		for _, key := range keys {
 			survivors := 0
-			for _, addr := range signed[string(key)] {
+			for _, addr := range signed[key] {
 				if s.Plan.Peers[slices.Index(s.Addrs, addr)].Survives() {
 					survivors++
 				}
 			}
-			least.Signers, least.Survivors = min(least.Signers, len(signed[string(key)])), min(least.Survivors, survivors)
+			least.Signers, least.Survivors = min(least.Signers, len(signed[key])), min(least.Survivors, survivors)
 		}
 		s.log.Add(record.Event{Stored: &least})
 	}
 	return nil
+}
+
+// checkListing compares the output of "tracewell receipts" with our own reading of the files.
+func (s *source) checkListing(ctx context.Context, signed signers) error {
+	r := s.Program.Run(ctx, "receipts", "--root", s.root(), "--data", s.data())
+	if r.Code != 0 {
+		return errors.New(r.String())
+	}
+	listed := signers{}
+	for line := range strings.Lines(r.Stdout) {
+		var kind, name, publicKey, addr string
+		if _, err := fmt.Sscan(line, &kind, &name, &publicKey, &addr); err != nil {
+			return fmt.Errorf("%q: %w", line, err)
+		}
+		key, err := locatorKey(name)
+		if kind == "bundle" {
+			var number uint64
+			number, err = strconv.ParseUint(name, 10, 64)
+			key = bundleKey(number)
+		}
+		signer, addrErr := netip.ParseAddrPort(addr)
+		if err := errors.Join(err, addrErr); err != nil {
+			return fmt.Errorf("%q: %w", line, err)
+		}
+		if !slices.Contains(signed[key], signer.Addr()) {
+			return fmt.Errorf("no receipt supports %q", line)
+		}
+		listed.note(key, signer.Addr())
+	}
+	for key, addrs := range signed {
+		if len(listed[key]) != len(addrs) {
+			return fmt.Errorf("it lists %v for the key %x, not %v", listed[key], key, addrs)
+		}
+	}
+	return nil
+}
+
+func bundleKey(number uint64) string { return string(binary.AppendUvarint([]byte{1}, number)) }
+
+func locatorKey(hash string) (string, error) {
+	key, err := hex.DecodeString("02" + strings.TrimPrefix(hash, "0x"))
+	return string(key), err
+}
+
+func (s signers) note(key string, addr netip.Addr) {
+	if !slices.Contains(s[key], addr) {
+		s[key] = append(s[key], addr)
+	}
 }
 
 // addFile takes the receipts of a file whose end may be torn.
@@ -97,9 +148,7 @@ func (s signers) add(receipt []byte, chain uint64) {
 			size = 1 + max(n, 0)
 		}
 		key := string(keys[:min(size, len(keys))])
-		if !slices.Contains(s[key], addr) {
-			s[key] = append(s[key], addr)
-		}
+		s.note(key, addr)
 		keys = keys[len(key):]
 	}
 }

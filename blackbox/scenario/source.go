@@ -127,8 +127,16 @@ func (s *source) load(ctx context.Context) error {
 			}
 		}
 	})
+	if s.Plan.Mode.Backfill {
+		return s.awaitStored(ctx, 1)
+	}
+	return s.awaitStored(ctx, s.Plan.Mode.Blocks)
+}
+
+// awaitStored waits until the bridge has counted every block up to the given one.
+func (s *source) awaitStored(ctx context.Context, want uint64) error {
 	return drive.Await(ctx, patience, func() error {
-		if stored, want := s.board.read().Stored, s.Plan.Mode.Blocks; uint64(len(stored)) < want || stored[want-1] != want {
+		if stored := s.board.read().Stored; uint64(len(stored)) < want || stored[want-1] != want {
 			return fmt.Errorf("the bridge has stored only %d blocks", len(stored))
 		}
 		return nil
@@ -146,7 +154,11 @@ func (s *source) weather(ctx context.Context) error {
 			s.timeNextBlock(ctx)
 		}
 	})
-	return s.storm(ctx, start, s.strike)
+	if err := s.storm(ctx, start, s.strike); err != nil {
+		return err
+	}
+	s.log.Probe("the bridge finishes its backfill", s.awaitStored(ctx, s.Plan.Mode.Blocks))
+	return nil
 }
 
 func (s *source) strike(ctx context.Context, kind plan.Kind, hold func()) error {

@@ -26,9 +26,10 @@ type volunteer struct {
 	board   follower
 	gateway *machine.Process
 
-	mu    sync.Mutex // held while the peer is measured, or its disk is without power
-	peer  *machine.Process
-	usage record.Usage
+	mu     sync.Mutex // held while the peer is measured or its items are forged, or its disk is without power
+	peer   *machine.Process
+	usage  record.Usage
+	forger forger
 }
 
 func (v *volunteer) run(ctx context.Context) error {
@@ -43,6 +44,10 @@ func (v *volunteer) run(ctx context.Context) error {
 			v.measure()
 		}
 	})()
+	if v.role.Behaviour == plan.Forge {
+		v.forger = forger{dir: v.data(), random: v.rand(), forged: map[[headSize]byte]bool{}}
+		defer background(ctx, v.keepForging)()
+	}
 	for _, phase := range []func(context.Context) error{v.weather, v.blackout, v.sweep, v.examinePeer, v.recordReferences} {
 		if err := phase(ctx); err != nil {
 			return err
@@ -70,7 +75,7 @@ func (v *volunteer) join(ctx context.Context) error {
 
 func (v *volunteer) startPeer() (err error) {
 	args := []string{"peer"}
-	if v.role.Behaviour != plan.Honest {
+	if v.role.Behaviour != plan.Honest && v.role.Behaviour != plan.Forge {
 		args = []string{"lab", "dishonest-peer", "--as", string(v.role.Behaviour), "--accomplices", v.path("devnet.json")}
 	}
 	v.mu.Lock()
@@ -116,6 +121,26 @@ func (v *volunteer) measure() {
 	if resident := machine.PeakResident(v.peer.PID()); resident > v.usage.Resident {
 		v.usage.Resident, v.usage.ResidentAt = resident, time.Now()
 	}
+}
+
+// keepForging starts with the storm, so the peer has signed receipts and passed audits by then.
+func (v *volunteer) keepForging(ctx context.Context) {
+	for drive.Sleep(ctx, 2*time.Second) {
+		if !v.board.read().Start.IsZero() {
+			v.forge("locators")
+			v.forge("bundles")
+		}
+	}
+}
+
+func (v *volunteer) forge(kind string) []uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	blocks, err := v.forger.forge(kind)
+	if err != nil {
+		v.log.Probe("a peer's files are as documented", err)
+	}
+	return blocks
 }
 
 func (v *volunteer) weather(ctx context.Context) error {

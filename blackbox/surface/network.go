@@ -23,9 +23,34 @@ func (t *trial) bridges(ctx context.Context) {
 	const bridge = "bridge --root ROOT --listen 127.0.0.1:0 "
 	r := t.run(ctx, bridge+"--data second --from 3 --to 6 --source "+string(t.Archive))
 	t.expect("a second bridge settles its range, and exits", r.Code == 0 && strings.Contains(t.read("second/progress.json"), `"settled":[[3,6]]`), r)
+	t.receipts(ctx, "second")
 	t.fails(ctx, bridge+"--data third --from 6 --to 3 --source "+string(t.Archive), 2, "")
 	t.fails(ctx, bridge+"--data net/bridge --source "+string(t.Archive), 1, "net/bridge")
 	t.fails(ctx, bridge+"--data fourth --source http://127.0.0.1:7004", 1, "127.0.0.1:7004")
+}
+
+// receipts lists a bridge's receipts, and then those of copies of its folder in which one is forged, or cut.
+func (t *trial) receipts(ctx context.Context, dir string) {
+	const line = "receipts --root ROOT --data "
+	whole := t.run(ctx, line+dir)
+	t.expect("receipts lists the signers of a stored block", whole.Code == 0 && strings.Count("\n"+whole.Stdout, "\nbundle 3\t") >= 5, whole)
+	r := t.run(ctx, line+"net/bridge")
+	t.expect("receipts reads the folder of a running bridge", r.Code == 0 && strings.Count("\n"+r.Stdout, "\nbundle 9\t") >= 5, r)
+	t.fails(ctx, line+"missing", 1, "missing")
+
+	file := t.read(dir + "/receipts.1")
+	if file == "" {
+		return
+	}
+	forged := []byte(file)
+	forged[len(forged)-1] ^= 1
+	for name, content := range map[string]string{"forged": string(forged), "cut": file[:len(file)-1]} {
+		t.ready(os.Mkdir(name, 0o755))
+		t.file(name+"/receipts.1", content)
+		r := t.run(ctx, line+name)
+		t.expect("receipts leaves out a last receipt that is "+name,
+			r.Code == 0 && r.Stdout != "" && r.Stdout != whole.Stdout && strings.HasPrefix(whole.Stdout, r.Stdout), r)
+	}
 }
 
 // ask is the first datagram of a call, from an address that is not proved.

@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// Where the fields of a frame's head lie, as docs/storage.md gives them.
+const sizeAt, blockAt, bodySumAt, headSize = 4, 8, 46, 50
+
+// A forger turns an ordinary peer into a liar. It changes a bit of each item in the peer's folder and corrects
+// the checksum, so the peer serves the result in good faith.
+type forger struct {
+	dir    string
+	random *rand.Rand
+	forged map[[headSize]byte]bool
+}
+
+// forge changes the items of a kind that are still true, and lists the blocks of all of that kind.
+func (f *forger) forge(kind string) ([]uint64, error) {
+	var blocks []uint64
+	paths, _ := filepath.Glob(filepath.Join(f.dir, kind+"-*.data"))
+	for _, path := range paths {
+		more, err := f.forgeFile(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("forge %s: %w", path, err)
+		}
+		blocks = append(blocks, more...)
+	}
+	return blocks, nil
+}
+
+func (f *forger) forgeFile(path string) (blocks []uint64, err error) {
+	salt, err := strconv.ParseUint(strings.TrimSuffix(path[strings.LastIndex(path, "-")+1:], ".data"), 16, 32)
+	if err != nil {
+		return nil, err
+	}
+	sum := func(b []byte) uint32 { return crc32.Update(uint32(salt), crc32.MakeTable(crc32.Castagnoli), b) }
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	be := binary.BigEndian
+	for at := int64(0); ; {
+		var head [headSize]byte
+		if n, _ := file.ReadAt(head[:], at); n < headSize || be.Uint32(head[:]) != sum(head[sizeAt:bodySumAt]) {
+			return blocks, nil // The file ends here, or is damaged.
+		}
+		start, size := at, max(be.Uint32(head[sizeAt:]), headSize)
+		at += int64(size)
+		if !f.forged[head] {
+			frame := make([]byte, size)
+			if n, _ := file.ReadAt(frame, start); n < len(frame) || be.Uint32(head[bodySumAt:]) != sum(frame[headSize:]) {
+				continue
+			}
+			parts, err := partsOf(frame[headSize:])
+			if err != nil {
+				return nil, err
+			}
+			if len(parts) == 0 { // the locator of a block's own hash
+				continue
+			}
+			part := pick(f.random, parts...)
+			part[f.random.IntN(len(part))] ^= 1 << f.random.IntN(8)
+			be.PutUint32(frame[bodySumAt:], sum(frame[headSize:]))
+			if _, err := file.WriteAt(frame, start); err != nil {
+				return nil, err
+			}
+			f.forged[[headSize]byte(frame)] = true
+		}
+		blocks = append(blocks, be.Uint64(head[blockAt:])>>16)
+	}
+}
+
+// partsOf finds the data of each part that has any in an item's body.
+func partsOf(body []byte) ([][]byte, error) {
+	whole := true
+	take := func(size uint64) []byte {
+		whole = whole && size <= uint64(len(body))
+		taken := body[:min(size, uint64(len(body)))]
+		body = body[len(taken):]
+		return taken
+	}
+	count := func() uint64 {
+		value, n := binary.Uvarint(body)
+		take(uint64(max(n, 1)))
+		return value
+	}
+	take(32 * count()) // the blobs' hashes
+	take(count())      // the stub
+	var parts [][]byte
+	for left := count(); left > 0 && whole; left-- {
+		count() // its blobs
+		if data := take(count()); len(data) > 0 {
+			parts = append(parts, data)
+		}
+	}
+	if !whole || len(body) > 0 {
+		return nil, errors.New("an item's body is not as documented")
+	}
+	return parts, nil
+}
