@@ -26,6 +26,8 @@ const (
 	// linger is how long a client outlives a trace before it copies the rest. A
 	// command that ends with its trace would throw those copies away half done.
 	linger = 100 * time.Millisecond
+	// lastCopies is how long a client that knows few peers waits for its copies before it ends.
+	lastCopies = time.Second
 )
 
 // A directory keeps a light client's table. It works only during and just after
@@ -37,9 +39,10 @@ type directory struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu     sync.Mutex
-	copied [sliceCount]time.Time // zero if never
-	tried  [sliceCount]time.Time
+	mu      sync.Mutex
+	closing bool
+	copied  [sliceCount]time.Time // zero if never
+	tried   [sliceCount]time.Time
 }
 
 func newDirectory(f *Fetcher) *directory {
@@ -48,10 +51,19 @@ func newDirectory(f *Fetcher) *directory {
 	return d
 }
 
+// sparse reports whether the client could be cut off by the loss of a few peers.
+func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
+
 func (d *directory) close() {
 	d.mu.Lock()
-	d.stop()
+	d.closing = true
 	d.mu.Unlock()
+	defer d.stop()
+	if d.sparse() {
+		defer time.AfterFunc(lastCopies, d.stop).Stop()
+	} else {
+		d.stop()
+	}
 	d.tasks.Wait()
 }
 
@@ -84,9 +96,13 @@ func (d *directory) afterFetch(key item.Key, s *search) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	delay := linger
+	if d.sparse() {
+		delay = 0
+	}
 	for i := range sliceCount {
 		if d.copied[i].IsZero() || misled && i == int(s.point>>(64-routing.SurveyBits)) {
-			d.start(i, sources, linger)
+			d.start(i, sources, delay)
 		}
 	}
 }
@@ -94,7 +110,7 @@ func (d *directory) afterFetch(key item.Key, s *search) {
 // start copies a slice after a delay, from some sources or the guides, unless that
 // was tried lately or there is nobody to ask. The caller holds d.mu.
 func (d *directory) start(i int, sources []transport.Contact, delay time.Duration) bool {
-	if d.ctx.Err() != nil || time.Since(d.tried[i]) <= recopyPause {
+	if d.closing || time.Since(d.tried[i]) <= recopyPause {
 		return false
 	}
 	if sources = slices.Concat(sources, d.f.guides.all()); len(sources) == 0 {

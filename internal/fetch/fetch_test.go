@@ -89,6 +89,18 @@ func TestClientsThatEndWithEachTraceFillTheirTable(t *testing.T) {
 	})
 }
 
+func TestOneTraceLeavesAClientMoreThanItsBootstrapPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 20, listItem(0, 10))
+		w.root.Bootstrap = []string{w.place(0, w.ranked(0)[:8])[0].Addr.String()}
+		c := w.client()
+		w.mustGet(c, 0, 0)
+		if c.Close(); c.Table().Len() < item.Copies {
+			t.Errorf("the client knows %d peers", c.Table().Len())
+		}
+	})
+}
+
 func TestEveryLieIsCaughtAndOnlyLiarsAreBanned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 40, listItem(0, 2000, someBlobs(40)...), listItem(1, 50, someBlobs(2)...))
