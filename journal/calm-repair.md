@@ -48,8 +48,8 @@ A timer's lateness was rejected unmeasured, since schedulers favour a process th
 That covers a backfill, clients and other programs alike, but not a container's quota, and it works only on Linux.
 
 The floor took three tries. At first a shard with 7 copies got a MB in 30 s on a busy machine: 21 of 129 watched blocks were still short
-after five minutes, and one item had 4 copies. A deadline of six minutes fixed large backlogs. But the outside check, on two full cores, then took 296 s
-to see 8 copies, where it had taken 43. Hence a MB in 10 s, and more for a backlog's end. Two other mistakes may have had a part: a holder
+after five minutes, and one item had 4 copies. A deadline, at first of six minutes and now of about four, fixed large backlogs. But the outside check, on two full cores, then took 296 s
+to see 8 copies, where it had taken 43; it dated copies late, so its figures are upper bounds. Hence a MB in 10 s, and more for a backlog's end. Two other mistakes may have had a part: a holder
 with a hole counted itself as a copy, and the scrub slowed down after 16 MB, where it now does after 128. With all of that it took 129 s (`7e4668d`, another seed).
 
 The floor is also the limit of the design. Twenty peers that all have a backlog take 2 MB/s of a busy machine.
@@ -84,3 +84,7 @@ Without that, 100 simulated peers of about 19 MB sent 770 kbit/s in place of 961
 
 One simulation of 2,000 peers had ended with an item on 4 honest hosts. That run was not kept, but in a new one the only items under 6 had
 5 honest holders and 3 misrouters. Those serve what they hold, so audits rightly count them, and the sweep does not. By chance, about one shard in 7,000 has four.
+
+## Still slow
+
+A last copy of 8 MB had no second after 45 s in 4 of 9 simulations, on busy and idle machines. That was not traced; new holders waiting their turn is the likely cause.

@@ -10,7 +10,7 @@ newcomer too was expected to double that, and the aim for all upkeep is 0.6.
 
 ## Options
 
-The rival is `experiments/newcomers/lazy.patch`. It lets those that hold a shard keep their place, so only a
+The rival is `experiments/newcomers/lazy.patch`, against a7a7c95. It lets those that hold a shard keep their place, so only a
 lost copy is replaced, on the nearest peer without one. It also turns the radius off, which would bring every
 near newcomer back in. Setting its `tenure` to 12 or 0 gives the two rows between.
 

@@ -53,9 +53,10 @@ func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
 	})
 }
 
-func TestRepairYieldsToABusyMachineUnlessCopiesAreFew(t *testing.T) {
+// onBusyMachines runs a test once no processor is idle any more, and a block has lost its eighth copy.
+func onBusyMachines(t *testing.T, o peertest.Options, test func(*testing.T, *peertest.Network, item.Key)) {
+	t.Helper()
 	var busy atomic.Bool
-	o := heavy(53)
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
 		started := time.Now()
 		cfg.Idle = func() time.Duration {
@@ -69,10 +70,25 @@ func TestRepairYieldsToABusyMachineUnlessCopiesAreFew(t *testing.T) {
 		key := item.BundleKey(1)
 		busy.Store(true)
 		n.Kill(n.Sweep()[key][item.Copies-1:]...)
-		time.Sleep(75 * time.Second)
+		test(t, n, key)
+	})
+}
+
+func TestRepairYieldsToABusyMachine(t *testing.T) {
+	o := heavy(53)
+	o.ShardBits = 2 // so that a copy takes a busy machine a minute, and an idle one seconds
+	onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, _ item.Key) {
+		time.Sleep(85 * time.Second)
 		if _, fewest := n.Fewest(); fewest >= item.Copies {
 			t.Error("busy machines replaced an eighth copy at full speed")
 		}
+		n.AwaitCopies(item.Copies, 3*time.Minute)
+	})
+}
+
+func TestALastCopyDoesNotYield(t *testing.T) {
+	onBusyMachines(t, heavy(53), func(_ *testing.T, n *peertest.Network, key item.Key) {
+		time.Sleep(75 * time.Second)
 		n.Kill(n.Sweep()[key][1:]...)
 		n.AwaitCopies(2, 45*time.Second)
 		n.AwaitCopies(item.Copies, 10*time.Minute)

@@ -58,7 +58,7 @@ func (p *pace) owe(speed float64, backlog int64) {
 
 // owedFor returns the speed that a shard needs, if it has lacked so many bytes for so long.
 func owedFor(lacking int64, copies int, behind time.Duration) float64 {
-	const shortDeadline, spareDeadline, leastLeft = 6 * time.Minute, time.Hour, 30 * time.Second
+	const shortDeadline, spareDeadline, leastLeft = 3 * time.Minute, time.Hour, 30 * time.Second
 	deadline := shortDeadline
 	if copies >= item.Copies {
 		deadline = spareDeadline

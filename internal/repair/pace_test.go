@@ -17,8 +17,8 @@ func TestPaceUsesIdleTimeAndKeepsDeadlines(t *testing.T) {
 	}{
 		"idle":                  {1, 7, 300 << 20, 0, 90 * time.Second},
 		"half idle, few left":   {0.3, 3, 300 << 20, 0, 90 * time.Second},
-		"half idle, many left":  {0.3, 7, 300 << 20, 5 * time.Minute, 9 * time.Minute},
-		"busy":                  {0, 7, 300 << 20, 5 * time.Minute, 9 * time.Minute},
+		"half idle, many left":  {0.3, 7, 300 << 20, 3 * time.Minute, 5 * time.Minute},
+		"busy":                  {0, 7, 300 << 20, 3 * time.Minute, 5 * time.Minute},
 		"busy, little to do":    {0, 7, 10 << 20, time.Minute, 2 * time.Minute},
 		"busy, next to nothing": {0, 8, 3 << 20, 0, 20 * time.Second},
 		"busy, none lost":       {0, 8, 300 << 20, 45 * time.Minute, 65 * time.Minute},
