@@ -140,6 +140,16 @@ func (t *trial) withoutSource(ctx context.Context) {
 	t.traces(ctx, "the peers alone give a trace", "trace --root ROOT --json --state alone TX")
 }
 
+// withoutBootstrap traces once through a single bootstrap peer, and again while that peer is paused.
+func (t *trial) withoutBootstrap(ctx context.Context) {
+	p := t.honest[3]
+	line := "trace --json TX --state remembered --root " + t.file("one-peer.json", string(drive.BootstrapFrom([]byte(t.read(t.Root)), p.Addr)))
+	t.traces(ctx, "one bootstrap peer is enough", line)
+	t.ready(syscall.Kill(p.PID, syscall.SIGSTOP))
+	t.traces(ctx, "one trace leaves enough peers behind to do without the bootstrap list", line)
+	t.ready(syscall.Kill(p.PID, syscall.SIGCONT))
+}
+
 // shrink starts a peer again from its command, with less room than it has used.
 func (t *trial) shrink(ctx context.Context) {
 	p := t.honest[1]

@@ -67,6 +67,7 @@ func Run(ctx context.Context, c Config) error {
 		{t.commands, t.rootFiles, t.stateFolder, t.evidence, t.batches, t.methods, t.rpcErrors, t.rpcLimits, t.bridges, t.datagrams},
 		{t.forkedRoot, t.ownContract},
 		{t.withoutSource},
+		{t.withoutBootstrap},
 		{t.shrink, t.retire},
 		{t.withoutPeers},
 		{t.restart},
