@@ -15,13 +15,16 @@ import (
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-var crowd = flag.Int("peers", 300, "peers that join at once in TestCrowdConverges")
+var crowd = flag.Int("peers", 300, "peers that join at once in the tests of crowds")
 
 func addr(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + byte(i>>16), byte(i >> 8), byte(i)}), 7000)
@@ -95,7 +98,9 @@ type node struct {
 	stop   func()
 }
 
-func join(t *testing.T, n *netsim.Network, i int) *node {
+func join(t *testing.T, n *netsim.Network, i int) *node { return joinAs(t, n, i, workload.Honest) }
+
+func joinAs(t *testing.T, n *netsim.Network, i int, behaviour workload.Behaviour) *node {
 	conn, err := n.Listen(addr(i), netsim.Peer)
 	if err != nil {
 		t.Fatal(err)
@@ -104,7 +109,13 @@ func join(t *testing.T, n *netsim.Network, i int) *node {
 	p := &node{Contact: transport.Contact{ID: transport.PublicKey(key[32:]).ID(), Addr: addr(i)}}
 	p.table = routing.NewTable(p.ID, history.ByAddress)
 	p.member = routing.NewMember(routing.MemberConfig{Table: p.table, Bootstrap: []string{addr(0).String(), addr(1).String(), addr(2).String(), addr(3).String()}})
-	p.ep = transport.New(conn, transport.Config{Key: key, Handler: p.member})
+	conduct := peer.Config{Root: &history.Root{}}
+	dishonest.Infect(&conduct, dishonest.Config{
+		Behaviour: behaviour, Seed: uint64(i),
+		Accomplices: func() []transport.Contact { return nil },
+		Dead:        func(d uint16) netip.AddrPort { return addr(1<<16 + int(d)) },
+	}).SetLying(true)
+	p.ep = transport.New(conn, transport.Config{Key: key, Handler: conduct.Wrap(p.member)})
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() { p.member.Run(ctx, p.ep) })
@@ -189,6 +200,35 @@ func TestInventedNeighboursAreSoonDropped(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		if got := victim.table.Len(); got != 19 {
 			t.Errorf("the table has %d contacts, of 19 peers", got)
+		}
+	})
+}
+
+func TestInventedPeersDoNotSpread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(netsim.WAN{Seed: 1}, 1)
+		var honest, all []*node
+		for i := range *crowd {
+			if i%6 == 5 {
+				all = append(all, joinAs(t, n, i, workload.Misroute))
+			} else {
+				honest = append(honest, join(t, n, i))
+			}
+		}
+		all = append(all, honest...)
+		time.Sleep(30 * time.Second)
+		invented := 0
+		for _, p := range honest {
+			for _, c := range p.table.In(wire.Slice{}) {
+				if c.Addr.Compare(addr(*crowd)) >= 0 {
+					invented++
+				}
+			}
+		}
+		share, full := float64(invented)/float64(len(honest)*len(all)), known(honest, all)
+		t.Logf("tables have %.1f invented peers for 100 real ones, and are %.1f%% full", 100*share, 100*full)
+		if share > 0.005 || full < 0.99 {
+			t.Error("want at most 0.5, and 99%")
 		}
 	})
 }

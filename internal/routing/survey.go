@@ -26,13 +26,18 @@ const (
 // one that is not there. It reports false if nobody answered, and does not
 // change the table.
 func (t *Table) Copy(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]transport.Contact, bool) {
+	return t.copyVetted(ctx, c, s, sources, func([]transport.Contact) bool { return true })
+}
+
+// copyVetted is Copy, where an answer that vet refuses counts as none.
+func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact, vet func([]transport.Contact) bool) ([]transport.Contact, bool) {
 	var all []transport.Contact
 	answered := false
 	for _, source := range sources[:min(len(sources), maxSources)] {
 		call, cancel := context.WithTimeout(ctx, copyTimeout)
 		contacts, err := AskSlice(call, c, source, s)
 		cancel()
-		if err != nil {
+		if err != nil || !vet(contacts) {
 			continue
 		}
 		if believed := t.In(s); len(contacts) > 0 && 4*shared(contacts, believed) >= 3*len(believed) {

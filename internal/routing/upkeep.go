@@ -218,7 +218,7 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (f
 	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
 		sources = append(sources[:min(len(sources), maxSources-1)], witness)
 	}
-	contacts, ok := m.table.Copy(ctx, c, s, sources)
+	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []transport.Contact) bool { return m.vet(ctx, c, home, s, answer) })
 	if !ok {
 		return 0, 0
 	}

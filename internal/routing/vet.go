@@ -1,0 +1,53 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// Of sampled contacts from a list that is mostly news, sampleNeeds must answer.
+const sampled, sampleNeeds = 3, 2
+
+// vet reports whether a copy of a slice may enter the table. What enters is
+// passed on to others as this peer's word, so a copy that brings many unknown
+// peers from outside the home slice is tried by calling a few of them.
+func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts []transport.Contact) bool {
+	var unknown []transport.Contact
+	believed := m.table.In(s)
+	slices.SortFunc(believed, byID)
+	for _, contact := range contacts {
+		if i, ok := slices.BinarySearchFunc(believed, contact, byID); !home.Contains(contact.ID) && (!ok || believed[i] != contact) {
+			unknown = append(unknown, contact)
+		}
+	}
+	m.mu.Lock()
+	crowded := m.crowded() // silence then says little, and more calls would make it worse
+	m.mu.Unlock()
+	if crowded || len(unknown) < sampled || 4*len(unknown) < len(contacts) {
+		return true
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	answers := make(chan bool, sampled)
+	for _, i := range rand.Perm(len(unknown))[:sampled] {
+		calls.Go(func() {
+			// A ping that names no sender is not returned.
+			_, err := c.Do(ctx, unknown[i], transport.Ask{Body: wire.Ping{}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
+			answers <- err == nil || busy(err)
+		})
+	}
+	alive := 0
+	for i := 0; i < sampled && alive < sampleNeeds; i++ {
+		if <-answers {
+			alive++
+		}
+	}
+	return alive == sampleNeeds
+}
