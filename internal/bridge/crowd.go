@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,8 +28,26 @@ type crowd struct {
 	next   time.Time // for an offer
 	raised time.Time // when the pause last doubled
 	// stuck is when it began to turn offers away, or zero if it took the last.
-	stuck   time.Time
+	stuck time.Time
+	// passed says that it has been stuck for too long, and gets only trials.
+	passed  bool
 	waiting []*peer
+}
+
+// passes reports whether a lot goes past a peer because of its host.
+func (pl *placer) passes(t *lot, p *peer) bool {
+	c := pl.hosts[p.host]
+	return t.priority == backfill && c != nil && c.passed
+}
+
+// pass gives up on all of a host's peers at once, or each would cost a pause of its own.
+func (pl *placer) pass(ctx context.Context, host netip.Prefix) {
+	pl.hosts[host].passed = true
+	for _, p := range pl.peers {
+		if p.host == host {
+			pl.withdraw(ctx, p)
+		}
+	}
 }
 
 // lets reports whether it is a peer's turn. If not, the peer waits for [placer.wakeCrowds].
@@ -72,7 +91,7 @@ func (pl *placer) postpone(ctx context.Context, o outcome, now time.Time) bool {
 		p.excused = silent
 	}
 	if o.err == nil && c != nil {
-		c.stuck = time.Time{}
+		c.stuck, c.passed = time.Time{}, false
 		c.setPause(c.pause/2, now)
 	}
 	if !o.patient || o.late || !p.reliable() || !o.busy() && !excuse {
@@ -85,6 +104,9 @@ func (pl *placer) postpone(ctx context.Context, o outcome, now time.Time) bool {
 	if c.stuck.IsZero() {
 		c.stuck = now
 	} else if now.Sub(c.stuck) > crowdPatience {
+		if !c.passed {
+			pl.pass(ctx, p.host)
+		}
 		return false
 	}
 	if !o.began.Before(c.raised) { // offers that were open together count as one

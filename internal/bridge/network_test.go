@@ -47,9 +47,7 @@ type layout struct {
 	model         netsim.Model
 	// behaviours is that of the last peers; the rest are honest.
 	behaviours []workload.Behaviour
-	// honestAtFirst has them lie only once the network has formed.
-	honestAtFirst bool
-	capacity      func(peer int) int64
+	capacity   func(peer int) int64
 	// onOffer, if not nil, may answer an offer in a peer's place.
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 }
@@ -63,7 +61,6 @@ type network struct {
 	root    *history.Root
 	peers   []*peer.Peer
 	disks   []*disktest.Mem
-	actors  []*dishonest.Actor
 	bridges int
 }
 
@@ -108,9 +105,6 @@ func start(tb testing.TB, l layout) *network {
 		n.startPeer(i)
 	}
 	time.Sleep(10 * time.Second)
-	for _, actor := range n.actors {
-		actor.SetLying(true)
-	}
 	return n
 }
 
@@ -130,8 +124,7 @@ func (n *network) startPeer(i int) {
 			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 192, byte(d >> 8), byte(d)}), 1)
 		},
 	})
-	actor.SetLying(!n.honestAtFirst)
-	n.actors = append(n.actors, actor)
+	actor.SetLying(true)
 	if n.onOffer != nil {
 		conduct := cfg.Wrap
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {

@@ -37,6 +37,8 @@ type offer struct {
 	began    time.Time
 	// patient says that the peer is worth a long wait.
 	patient, late bool
+	// first says that it is a backfill's, to a peer that has yet to pass or fail.
+	first bool
 	// load is zero once the offer no longer keeps others from being opened.
 	load load
 }
@@ -56,11 +58,12 @@ func (pl *placer) list(p *peer, pr priority) {
 // dispatch opens offers to the peers that have waited longest. Lots pile up at
 // a peer meanwhile, so the busier the bridge is, the larger its batches are.
 func (pl *placer) dispatch(ctx context.Context) {
+	pl.ready[backfill] = append(pl.ready[backfill], pl.lull.release()...)
 	for pr := range priorities {
 		for len(pl.ready[pr]) > 0 && pl.hasRoom(pr) {
 			p := pl.ready[pr][0]
 			pl.ready[pr] = pl.ready[pr][1:]
-			if c := pl.hosts[p.host]; pr == backfill && c != nil && !c.lets(p) {
+			if c := pl.hosts[p.host]; pr == backfill && (pl.lull.holds(p) || c != nil && !c.lets(p)) {
 				continue
 			}
 			p.listed[pr] = false
@@ -115,6 +118,9 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 	p.queues[pr] = slices.Delete(p.queues[pr], 0, len(o.lots))
 	o.load.size = o.size
 	p.open[pr]++
+	if o.first = o.patient && !p.vetted; o.first {
+		pl.lull.firsts++
+	}
 	pl.loads[pr].add(o.load, +1)
 	pl.offers[o] = struct{}{}
 	check := p.vetted && rand.IntN(checkOneIn) == 0 || !p.vetted && !o.began.Before(p.restUntil)
@@ -175,6 +181,9 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 	delete(pl.offers, o.offer)
 	p.open[o.priority]--
 	pl.unload(o.offer)
+	if o.first {
+		pl.lull.firsts--
+	}
 	if o.late {
 		p.late--
 	}

@@ -35,6 +35,8 @@ type peer struct {
 
 	// excused says that its last offer got no answer, and was not held against it.
 	excused bool
+	// lulled says that it has waited in a lull, which a peer does only once.
+	lulled bool
 
 	strikes   int // failures in a row
 	restUntil time.Time

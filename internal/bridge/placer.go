@@ -47,6 +47,7 @@ type placer struct {
 	usual    time.Duration
 	throttle throttle
 	window   window
+	lull     lull
 
 	parked  []*lot
 	retried time.Time
@@ -162,7 +163,7 @@ func (pl *placer) search(t *lot, taken []netip.Prefix) (s search) {
 				continue
 			}
 			switch p := pl.peer(c, now); {
-			case p.reliable():
+			case p.reliable() && !pl.passes(t, p):
 				if s.reliable, taken = append(s.reliable, p), append(taken, p.host); len(taken) == item.Copies {
 					return s
 				}

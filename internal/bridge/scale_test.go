@@ -15,10 +15,11 @@ import (
 
 // A bridge with a block for every ten peers has a few locators for each, and a bundle for most.
 func TestAThinBackfillTakesUnderTwoOffersAPeer(t *testing.T) {
-	const peers = 160
+	const peers = 240
 	var offers atomic.Int64
 	simulate(t, layout{
-		peers: peers, perHost: 4, blocks: peers / 10, blockScale: 0.5, shardBits: 10,
+		peers: peers, perHost: 4, blocks: peers / 10, blockScale: 1, shardBits: 10,
+		behaviours: slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, peers/30),
 		onOffer: func(context.Context, int) (transport.Response, bool) {
 			offers.Add(1)
 			return transport.Response{}, false
@@ -57,13 +58,21 @@ func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 	simulate(t, layout{peers: 24, perHost: 2, blocks: 30, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/2 == 3
 	}}, func(_ *testing.T, n *network) {
-		n.wantHosts("receipts", n.load(5*time.Minute).receipts, n.all(), item.Copies)
+		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
+	})
+}
+
+func TestABackfillGoesPastAllOfABusyHostsPeersAtOnce(t *testing.T) {
+	simulate(t, layout{peers: 72, perHost: 8, blocks: 10, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{1}}, peer/8 == 3
+	}}, func(_ *testing.T, n *network) {
+		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
 	})
 }
 
 func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)
-	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars, honestAtFirst: true}, func(_ *testing.T, n *network) {
+	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars}, func(_ *testing.T, n *network) {
 		n.wantNearest(n.load(10 * time.Second).receipts)
 	})
 }

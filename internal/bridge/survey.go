@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A slice is asked of two peers, and of one more each askNextAfter, up to maxWitnesses.
+	// A slice is asked of two peers, and of three more each askNextAfter, up to maxWitnesses.
 	askNextAfter  = time.Second
 	maxWitnesses  = 12
-	enoughAnswers = 5
+	enoughAnswers = 4
 	sliceTimeout  = 20 * time.Second
 )
 
@@ -34,7 +34,7 @@ func (b *Bridge) survey(ctx context.Context) {
 	for i := range uint64(1 << routing.SurveyBits) {
 		copies.Go(func() {
 			s := wire.SliceOf(i<<(64-routing.SurveyBits), routing.SurveyBits)
-			if t := b.askAround(ctx, guides, s); t.answers > 0 {
+			if t := b.askAround(ctx, guides, s); len(t.answers) > 0 {
 				b.table.Replace(s, t.believed())
 				guides.Replace(s, t.believed())
 			}
@@ -58,9 +58,9 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, sliceTimeout)
 	defer cancel()
-	askNext := func() {
+	askOneOf := func(table *routing.Table) {
 		for try := 0; try < maxWitnesses && len(asked) < maxWitnesses; try++ {
-			for _, c := range guides.Sources(s) {
+			for _, c := range table.Sources(s) {
 				if !slices.Contains(asked, c) {
 					asked, open = append(asked, c), open+1
 					calls.Go(func() {
@@ -72,18 +72,21 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 			}
 		}
 	}
-	askNext()
-	for askNext(); open > 0; {
+	askOneOf(guides)
+	for askOneOf(guides); open > 0; {
 		select {
 		case a := <-answers:
 			if open--; a.err == nil && t.add(a.contacts) {
 				return t
 			}
 			if a.err != nil || open == 0 {
-				askNext()
+				askOneOf(guides)
 			}
 		case <-time.After(askNextAfter):
-			askNext()
+			// The slice's guides may all be invented. By now the table has peers from other slices.
+			askOneOf(guides)
+			askOneOf(b.table)
+			askOneOf(b.table)
 		}
 	}
 	return t
@@ -91,28 +94,46 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 
 // A tally counts the answers that name each contact.
 type tally struct {
-	answers, longest int
-	named            map[transport.Contact]int
+	answers [][]transport.Contact
+	longest int
+	named   map[transport.Contact]int
 }
 
 // add counts an answer, and reports whether there are enough: all but a hundredth
 // of the longest is borne out, or more would only let shared errors through.
+// Answers that are mostly not borne out do not count toward that.
 func (t *tally) add(contacts []transport.Contact) bool {
 	distinct := map[transport.Contact]int{}
 	for _, c := range contacts {
 		distinct[c] = 1
 	}
-	t.answers, t.longest = t.answers+1, max(t.longest, len(distinct))
+	t.answers, t.longest = append(t.answers, slices.Collect(maps.Keys(distinct))), max(t.longest, len(distinct))
 	for c, n := range t.named {
 		distinct[c] += n
 	}
 	t.named = distinct
-	return t.answers == enoughAnswers || t.answers > 1 && 100*len(t.believed()) >= 99*t.longest
+	return t.credible() >= enoughAnswers || len(t.answers) > 1 && 100*len(t.believed()) >= 99*t.longest
+}
+
+// credible counts the answers of which others bear out over half.
+func (t *tally) credible() (n int) {
+	for _, answer := range t.answers {
+		borneOut := 0
+		for _, c := range answer {
+			if t.named[c] > 1 {
+				borneOut++
+			}
+		}
+		if 2*borneOut > len(answer) {
+			n++
+		}
+	}
+	return n
 }
 
 // believed returns the contacts that two peers have named, or all if only one has answered.
 func (t *tally) believed() []transport.Contact {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(t.named)), func(c transport.Contact) bool { return t.named[c] < min(2, t.answers) })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(t.named)), func(c transport.Contact) bool { return t.named[c] < min(2, len(t.answers)) })
 }
 
 // followPeers keeps the table fresh, at a pace that keeps the traffic for it
