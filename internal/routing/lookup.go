@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"math/bits"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -29,6 +30,13 @@ const (
 // table and from some bootstrap entries, which lets the halves of a split
 // network find each other. The contacts are hearsay, and the table is not changed.
 func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) []transport.Contact {
+	heard, _ := lookUp(ctx, c, t, bootstrap, point, n)
+	return heard
+}
+
+// lookUp is Lookup. It also returns how far it is proved to have come: the most
+// leading bits that point has in common with a peer that answered.
+func lookUp(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) (heard []transport.Contact, depth int) {
 	entries := Resolve(ctx, bootstrap)
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	ctx, cancel := context.WithCancel(ctx)
@@ -67,7 +75,7 @@ func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point u
 		l.deadline.Stop()
 	}
 	SortByDistance(l.heard, point)
-	return slices.DeleteFunc(slices.Compact(l.heard), func(c transport.Contact) bool { return c.ID == t.self })
+	return slices.DeleteFunc(slices.Compact(l.heard), func(c transport.Contact) bool { return c.ID == t.self }), l.depth
 }
 
 // A lookup follows several paths, each at its own speed. An answer decides only
@@ -84,6 +92,7 @@ type lookup struct {
 	mu    sync.Mutex
 	asked map[netip.AddrPort]bool
 	heard []transport.Contact
+	depth int
 }
 
 // claim reports whether a peer is yet to be asked, which the caller then must do.
@@ -109,6 +118,9 @@ func (l *lookup) follow(ctx context.Context, to transport.Contact) (steps int, a
 		SortByDistance(answer, l.point)
 		l.mu.Lock()
 		l.heard = append(l.heard, answer...)
+		if from.ID != l.self {
+			l.depth = max(l.depth, bits.LeadingZeros64(uint64(from.ID)^l.point))
+		}
 		l.mu.Unlock()
 		next := slices.IndexFunc(answer[:min(len(answer), 2)], l.claim)
 		if next < 0 {

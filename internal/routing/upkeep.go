@@ -177,13 +177,15 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
 		bootstrap = nil
 	}
-	heard := Lookup(ctx, c, m.table, bootstrap, uint64(m.table.self), homeSize)
+	heard, depth := lookUp(ctx, c, m.table, bootstrap, uint64(m.table.self), homeSize)
 	heard = heard[:min(len(heard), 4*homeSize)]
 	// A newcomer's table says nothing of where its home ends, and it would ping all that it hears of.
 	home := m.home()
 	if home.Bits == 0 {
 		home = m.homeAmong(heard)
 	}
+	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
+	home = wire.SliceOf(uint64(m.table.self), min(home.Bits, depth))
 	m.learn(home, wire.Slice{}, heard, m.table.Merge)
 }
 
