@@ -20,6 +20,7 @@ const (
 	askNextAfter  = time.Second
 	maxWitnesses  = 12
 	enoughAnswers = 4
+	enoughMembers = 2
 	sliceTimeout  = 20 * time.Second
 )
 
@@ -45,30 +46,33 @@ func (b *Bridge) survey(ctx context.Context) {
 
 // askAround asks peers what a slice holds, until one bears out the others.
 func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Slice) (t tally) {
-	type answer struct {
-		contacts []transport.Contact
-		err      error
-	}
 	var (
 		calls   sync.WaitGroup
 		answers = make(chan answer, maxWitnesses)
 		asked   []transport.Contact
 		open    int
+		enough  bool
 	)
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, sliceTimeout)
 	defer cancel()
+	// ask calls the first of some peers that has not been asked, and reports whether there was one.
+	ask := func(peers []transport.Contact) bool {
+		i := slices.IndexFunc(peers, func(c transport.Contact) bool { return !slices.Contains(asked, c) })
+		if i < 0 || len(asked) == maxWitnesses {
+			return false
+		}
+		asked, open = append(asked, peers[i]), open+1
+		calls.Go(func() {
+			contacts, err := routing.AskSlice(ctx, b.endpoint, peers[i], s)
+			answers <- answer{contacts, s.Contains(peers[i].ID), err}
+		})
+		return true
+	}
 	askOneOf := func(table *routing.Table) {
-		for try := 0; try < maxWitnesses && len(asked) < maxWitnesses; try++ {
-			for _, c := range table.Sources(s) {
-				if !slices.Contains(asked, c) {
-					asked, open = append(asked, c), open+1
-					calls.Go(func() {
-						contacts, err := routing.AskSlice(ctx, b.endpoint, c, s)
-						answers <- answer{contacts, err}
-					})
-					return
-				}
+		for range maxWitnesses {
+			if ask(table.Sources(s)) {
+				return
 			}
 		}
 	}
@@ -76,13 +80,20 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 	for askOneOf(guides); open > 0; {
 		select {
 		case a := <-answers:
-			if open--; a.err == nil && t.add(a.contacts) {
-				return t
-			}
-			if a.err != nil || open == 0 {
+			switch open--; {
+			case a.err == nil && t.add(a):
+				enough = true
+				// Outsiders have the slice at second hand, and may all lack the same peer.
+				if _, members := t.credible(); members >= enoughMembers || !ask(t.believed()) && open == 0 {
+					return t
+				}
+			case a.err != nil || open == 0:
 				askOneOf(guides)
 			}
 		case <-time.After(askNextAfter):
+			if enough {
+				return t
+			}
 			// The slice's guides may all be invented. By now the table has peers from other slices.
 			askOneOf(guides)
 			askOneOf(b.table)
@@ -92,9 +103,16 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 	return t
 }
 
+// An answer is one peer's list of a slice.
+type answer struct {
+	contacts []transport.Contact
+	member   bool // of that slice
+	err      error
+}
+
 // A tally counts the answers that name each contact.
 type tally struct {
-	answers [][]transport.Contact
+	answers []answer
 	longest int
 	named   map[transport.Contact]int
 }
@@ -102,33 +120,37 @@ type tally struct {
 // add counts an answer, and reports whether there are enough: all but a hundredth
 // of the longest is borne out, or more would only let shared errors through.
 // Answers that are mostly not borne out do not count toward that.
-func (t *tally) add(contacts []transport.Contact) bool {
+func (t *tally) add(a answer) bool {
 	distinct := map[transport.Contact]int{}
-	for _, c := range contacts {
+	for _, c := range a.contacts {
 		distinct[c] = 1
 	}
-	t.answers, t.longest = append(t.answers, slices.Collect(maps.Keys(distinct))), max(t.longest, len(distinct))
+	a.contacts = slices.Collect(maps.Keys(distinct))
+	t.answers, t.longest = append(t.answers, a), max(t.longest, len(distinct))
 	for c, n := range t.named {
 		distinct[c] += n
 	}
 	t.named = distinct
-	return t.credible() >= enoughAnswers || len(t.answers) > 1 && 100*len(t.believed()) >= 99*t.longest
+	credible, _ := t.credible()
+	return credible >= enoughAnswers || len(t.answers) > 1 && 100*len(t.believed()) >= 99*t.longest
 }
 
-// credible counts the answers of which others bear out over half.
-func (t *tally) credible() (n int) {
-	for _, answer := range t.answers {
+// credible counts the answers of which others bear out over half, and those of them that came from members.
+func (t *tally) credible() (all, members int) {
+	for _, a := range t.answers {
 		borneOut := 0
-		for _, c := range answer {
+		for _, c := range a.contacts {
 			if t.named[c] > 1 {
 				borneOut++
 			}
 		}
-		if 2*borneOut > len(answer) {
-			n++
+		if 2*borneOut > len(a.contacts) {
+			if all++; a.member {
+				members++
+			}
 		}
 	}
-	return n
+	return all, members
 }
 
 // believed returns the contacts that two peers have named, or all if only one has answered.
