@@ -101,3 +101,18 @@ Smaller crowds showed what to change:
   so true contacts only replaced false ones. A copy is now judged by what is new in it.
 
 A contact now takes 13 bytes in a table, since its bucket implies the first byte of its ID. That would make the 306 KB of a client at 20,000 peers 285; it was not measured again.
+
+## Invented peers
+
+A first copy of a slice was believed whole, and copies that disagreed were joined. So a misrouter's inventions entered honest tables, and were passed on from there.
+`TestInventedPeersDoNotSpread` starts 300 peers, of which a sixth misroute. After 30 s, tables had 2.7 to 5.5 invented peers for 100 real ones, in four runs. After two minutes they had about 0.5.
+
+- **Chosen: ping three of a copy's unknown peers, and need two answers** (`6bbdaab`). Four runs then had under 0.05. A list that is a fifth true still passes one time in ten,
+  and one that adds under a quarter is not tried. Clients do not try their copies.
+- **Chosen: a lookup narrows a home slice only as far as a peer has answered** (`23109f7`). Dozens of invented neighbours made a newcomer's home so small that the rest of them
+  entered its table as far peers. Peers with such tables declined a bridge's items, probably since 48 hosts seemed nearer.
+- **Letting two copies outvote a third** left 0.0 to 0.8 after two minutes. Asking again whenever a copy adds much left 0.5 to 1.2. Neither was kept, or committed.
+- **Taking nothing from a lookup without a ping** kept tables clean too. But among 2,000 honest peers, tables were 62% full after 5 s in place of 91%, and the busiest bootstrap
+  peer sent 14.0 MB in place of 7.9. It was not committed.
+
+With both choices, that crowd is 90% full after 5 s. A peer has sent 178 KB in place of 169, and the bootstrap peer 8.6 MB. One run each. The crowd of 20,000 was not run again.

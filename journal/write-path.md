@@ -100,10 +100,11 @@ promptly. It now counts a share of an offer's whole time too, and each refusal.
 plans all at once pays two timeouts for each. Copying again the slices of an unlikely size was tried (`002584a`), and a bridge in the next
 runs still offered to some 30 invented addresses. Now two answers must name a peer. That is not enough where honest peers have copied the same
 names: with 16 misrouters among 96 peers from the start, from none to half of all tables still had invented peers after two minutes, and 7 loads of 24 were
-slow or went past a nearest host. The test of the survey therefore has its liars begin once the network has formed.
+slow or went past a nearest host. That is [mended below](#three-tests-that-had-been-eased).
 
 **A spot check skipped the history proof**, which is half of a locator's reply. So a peer that sends junk passed whenever it spoiled only that. It showed
-as one failure of a test, with 5 honest copies of a locator. The whole reply is now compared.
+as one failure of a test, with 5 honest copies of a locator. The whole reply is now compared. That was the cause: with only this change
+undone, the test failed in 2 runs of 196, and with it in none of 509. Runs differ in the order of goroutines and in the product's own random draws. The test has no misrouters.
 
 **Many bridges, uneven machines.** Real placers were run on a simulated clock against a model of the peers, in a temporary test: 400 bridges, and 400 hosts of 20
 peers, each host one queue of work. An offer cost 7 ms and a bundle 14 more, both guesses. A fifth of the hosts took twice as long, and one three times. One run each.
@@ -120,3 +121,27 @@ So a load ends about when the slowest machine has done its share. Slow hosts ref
 
 Not built: putting runs of consecutive blocks in one shard, which would cut a bridge's bundle offers but gather the newest, hottest blocks on
 a few peers; and passing locators through relays, which would hold data that is not theirs and must carry receipts back.
+
+## Three tests that had been eased
+
+Three tests of the thin backfill were made easier when they failed, or when a constant changed. They are back as first written, and the product changed instead.
+
+**Two offers a peer, with a sixth lying** (240 peers). Liars are found out at different times, and each finding sent its neighbours another offer. A small second
+offer now waits while first ones are open (`76c74a9`). Offers fell from 521 and 526 to between 386 and 405, in four runs; the limit is 480. The wait is up to 7 s, once for
+each peer. What it does to a large load's time was not measured.
+
+**A host that is always busy is passed in 4 minutes.** The old code met that in 48 runs of 48, but the host has only two peers. Each peer was given up after a pause of its own, so
+a host of eight failed 2 runs of 2. A host is now passed whole, and both cases are tests.
+
+**No load goes astray with 16 misrouters among 96 peers from the start.** There were four causes, and each hid the next.
+
+| change, each on top of those above | failed runs | what was left |
+| --- | --- | --- |
+| none | 5 of 24 | |
+| [members try a copy before believing it](routing.md#invented-peers) (`6bbdaab`); after a silent second, the bridge also asks peers that it believes | 8 of 300 | peers declined their own shards |
+| invented neighbours cannot shrink a home slice (`23109f7`) | 4 of 210 | the survey missed a real peer |
+| two members of a slice must be heard | 12 of 227 | it waited for invented guides, though it had enough |
+| and they get a second to answer (`c6bd4d9`) | **0 of 330** | |
+
+The second row had first passed 120 of 120, so such a count proves little. The longest survey of the last row took over 6 s, of the test's 10. In 2 of 316 runs that were
+looked at, the bridge still believed one invented peer, and finished in time. A tally also no longer stops at five answers of any kind, but at four that are mostly borne out; that was not measured alone.
