@@ -59,12 +59,10 @@ Every commit that took a line out of a test or a workload was listed, and those 
 - **Someone on the path can have an honest peer's address shunned**, by answering a call that names no key, or
   the forger's own, with a lie. The honest key is not banned. Without shunning, a liar would only need a new key. The term was a day.
   For calls to the honest key it is now as long again as the lies went on, 10 minutes at least; new keys buy a liar 11 lies in three days, where they bought 3.
-- **Two hosts can take all eight of a peer's slots for writes**, by offering batches and never sending them. Bridges go
-  on to other peers, but the same two hosts could do it to every peer.
 - Forged addresses can still make a peer fetch four items a second for its cache.
-- A sector that fails to read, as opposed to reading wrong, is taken for a passing fault. Its item is not served, but stays
-  listed, and a batch that includes it is refused.
-- `bridge.ReadReceipts` is the only reader of the receipt files, and no command calls it.
+
+Three more were left then, and have been fixed since: two hosts could take all of a peer's slots for writes, an unreadable sector
+stayed listed, and no command read a bridge's receipts.
 
 ## Fuzzing
 
@@ -78,3 +76,49 @@ runs. Those that simulate a network, or run geth, made far fewer: `peer.FuzzRequ
 10 minutes with "context deadline exceeded" and no failing input, which seems to be the fuzzer's own stop.
 
 With two processors each, the packages' tests took 850 s of CPU in all, 340 s of it in `workloads` and 200 s in `lab/devnet`.
+
+## A second reading
+
+All changes after `9f7c46b` were read in the same way: late hashing of the tape, pooled memory, the tree's new hash, raw system calls,
+bad sectors, caches of first parts, repair's pace and introductions. Again no way was found to get a wrong trace, to lose a confirmed
+write, or to have an honest peer banned.
+
+| fault | measured before the fix | fix, and its test |
+| --- | --- | --- |
+| A pull counted any key that the store had as sent, unchecked. A liar could answer with old items, and the honest source whose list was used then counted as copied | with one honest source of 7, gaps were still open after 5 minutes in 4 runs of 4. With four honest ones the first test passed | the store is counted afterwards: `TestItemsThatWereNotAskedForFillNoGap` |
+| A bridge's spot check skipped the history proof | a test that failed now and then; with half of the peers sending junk, 6 or 7 honest copies in 6 runs of 6 | `TestNoSenderOfJunkPassesItsSpotCheck` |
+| Honest peers copied names that misrouters had invented, and then declined shards that were theirs | the test had been weakened; as first written it failed 4 runs of 25 | a copy of the table is tried first: `TestInventedPeersDoNotSpread` |
+| A table that kept swinging could put off every plan of repair | found by reading | that wait applies only to a peer's first 3 minutes |
+| The systemd unit hid `/proc/stat`, so a packaged peer would never have yielded | found by reading | `ProcSubset` is gone; the unit still scores 1.2 |
+| `routing` did not compile for 32 bits | | a constant is divided first |
+
+- **Other processors.** The tree's tests passed under QEMU as Nehalem, Haswell and arm64, which covers `gohashtree`'s plain, AVX2 and ARM code. Its AVX-512 code,
+  for processors with no SHA instructions, was not run. `disk`, `transport`, `smt`, `vm` and `bundle` pass as 386. macOS and FreeBSD compile, and Windows does not.
+- **Races.** `-race` found none in 13 packages, or in the chosen tests of `bridge` and `repair`. Those two need `-cpu 1`: otherwise the detector itself stops at once, on a failed check of its own.
+- `deadcode -test` finds nothing. Without `-test` it finds only the Go client, the simulator and test support.
+
+### Tests that were changed
+
+No file of a workload changed. Tests that only follow a signature are left out.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestABackfillIsNotSentToInventedPeers` | its liars began only once the network had formed | Weaker. It is back, and passed 48 runs of 48 once the system was fixed |
+| `TestABackfillGoesPastAHostThatIsAlwaysBusy` | 4 minutes became 5 | Weaker: 4 failed 1 run of 60. It is back, and passed 48 of 48 once a host was passed whole |
+| `TestSeedOneDoesNotChange`, the golden tape, items and evidence | new hashes | The chain did change, with the tree's hash. Transaction roots, receipt roots and gas of its 200 blocks are as at `9f7c46b` |
+| `TestRepairYieldsToABusyMachine`, `TestPaceUsesIdleTimeAndKeepsDeadlines` | split in two, with larger shards; new bounds | They follow a faster pace: less yielding is required, and repair must end sooner |
+| `TestBusyPeerRefusesAtOnceAndStallersLoseTheirPlaces` | 8 hosts for 2, 200 ms apart for 1 s | Stricter: another host must get in at each step. Its limits are the same |
+| `TestTheCollectorFollowsTheHeap` | 100% became 200% | Follows the new setting |
+| the tape's tests | refusals are checked with early and with late hashing | Stricter. `TestClimberIsSHA256` went with its code, for `TestBatchesOfEverySizeAgreeWithTheDefinition` |
+| the planted `skipped-hash-checks` | the same three checks, in their new words | As strict |
+| `TestRealSocketsAreDelayed` | became `TestRealTrainsArriveDelayedAndInOrder` | Stricter |
+| `TestAThinBackfillTakesUnderTwoOffersAPeer` | more peers, full blocks and liars, under the same limit | Stricter |
+| the outside check of repair | a copy is dated when it is proved, not at the end of that pass, and long chains are asked about with more at once | The same limit and proof. It no longer charges its own delay to the network, so it can pass a run that it used to fail |
+| the lab on many machines | the sweep repeats 4 of a machine's requests, where it traced 2 random blocks twice; repair is timed by what peers list, not by what they serve | Weaker, and left. Lost blocks are still found from the disks, and the lab on one machine is unchanged |
+
+### Left as it is
+
+- The rules version is still 1, though the tree's hash changed. A client would take the peers of a network from before `9340604` for liars, and its evidence for forged.
+- An introducer knows the ticket, so it can pass a client a holder's token for another address. That costs the client a round trip.
+- One false claim of size can make a holder think that it has a last copy, and refuse other pulls for 3 s after each pull of that shard.
+- On real sockets the lab now keeps each sender's packets in order, whatever the jitter. No workload has any.
