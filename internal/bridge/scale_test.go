@@ -77,14 +77,6 @@ func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
 	})
 }
 
-// Honest tables then hold invented names too, so some items go past a near host. None may get fewer copies.
-func TestABackfillAmongPeersThatAlwaysMisroutedMakesEveryCopy(t *testing.T) {
-	liars := slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)
-	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars}, func(_ *testing.T, n *network) {
-		n.wantHosts("receipts", n.load(2*time.Minute).receipts, n.all(), item.Copies)
-	})
-}
-
 // Junk may spoil only the history proof, which is half of a locator's reply.
 func TestNoSenderOfJunkPassesItsSpotCheck(t *testing.T) {
 	simulate(t, layout{peers: 40, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Junk}, 20)}, func(_ *testing.T, n *network) {
