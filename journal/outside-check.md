@@ -8,7 +8,8 @@ model of what fsync does. `blackbox/` was written from the docs and `--help` alo
 | question | chosen | what lost, and why |
 | --- | --- | --- |
 | power loss | each peer has an ext4 image, which is shut down without flushing its journal, and mounted again | SIGKILL alone keeps the page cache, so it tests no fsync |
-| hosts | one private network namespace, a loopback address and a user ID for each host, and routing rules that match the user | a namespace for each host, on a switch, was built first. Dishonest peers listen only on loopback, so they would not start. Runs on separate machines have no liars for that reason |
+| hosts | one private network namespace, a loopback address and a user ID for each host, and routing rules that match the user | a namespace for each host, on a switch, was built first. Dishonest peers listen only on loopback, so they would not start. Runs on separate machines have forgers for that reason |
+| liars on separate machines | ordinary peers whose stored items the checker changes, with correct checksums | the program's own liars refuse any address but loopback. Forgers owe nothing to the lab, but only send wrong bytes |
 | partitions | a route to a device where packets vanish | a blackhole route gives the sender an error, which a real partition does not |
 | counting copies | a client that can reach one peer must verify the block | `tracewell status` is the product's own opinion |
 | hiding a loss | the bridge never returns from the blackout | a running bridge publishes lost blocks again |
@@ -71,8 +72,9 @@ when the checker could not unmount a disk, and was run again on the same seed.
 - Replies are encrypted, so it cannot tell that *every* lie is detected. It sees that no wrong answer comes, and that a client
   alone with a liar refuses, bans it, and sends it nothing after a restart.
 - It reads bans by looking for addresses in the state folder, and does not see the bans of peers and bridges.
+- It makes no unreadable sector and no hot item, and no run outlasts a shunned address. Only the product's own tests hold those promises.
 - It counts copies of bundles. Locators are tried only through the whole network, one for each block.
-- Every peer here is a near neighbour of every other, on links with no delay. Routing at scale is the lab's to test.
+- Every peer here is a near neighbour of every other, on links with no delay, so no client is introduced. Routing at scale is the lab's to test.
 - Its peers hold a few hundred blocks. Memory at real weight is in [scale.md](../docs/scale.md#churn-at-real-weight).
 - Its judge is shown to fail on doctored records, but no fault was planted in the product for it.
 
@@ -92,3 +94,41 @@ The next runs of the same probe, six side by side, found two faults in the produ
 
 After both fixes, at `f82e6f6`, `surface` passed on six seeds. `full` (seed 40769926) and `half` (684939745) passed every verdict: 30,300 answers equal
 to the archive's, none of 20,666 stored requests refused outside partitions, and peaks of 47 and 44 MB.
+
+## After repair learned to wait
+
+Repair now waits out short silences and yields the processor, and the backfill, the state tree's hashes and a client's first table
+all changed. The check gained a mode in which faults strike during a backfill of 2,000 blocks, forgers, and probes of `tracewell receipts`
+and of a client whose bootstrap peer is gone. These are all the runs of `faults` and `rehearse` on the way, at a load of 30 to 110.
+
+| commit | mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9340604 | full, 719073153 | 15,558 of 15,558 | 0 of 9,965 | 584 of 584 | 225 s | 45 MB |
+| 9340604 | half, 751250408 | 14,429 of 14,429 | 0 of 8,291 | 375 of 375 | 67 s | 43 MB |
+| 9340604 | short on 2 cores, 231096987 | 1,194 of 1,194 | 0 of 869 | 150 of 150 | 296 s | 42 MB |
+| 9340604 | short in 15 namespaces, 834612058: **failed** | 1,103 of 1,103 | 0 of 808 | 138 of 138 | not shown | 38 MB |
+| 9340604 | short in 15 namespaces, 174809416: **failed** | 1,158 of 1,158 | 0 of 913 | 115 of 115 | 46 s | 40 MB |
+| 8f4bd3e | full in 21 namespaces, 781292010 | 16,454 of 16,454 | 0 of 12,409 | 622 of 622 | 212 s | 48 MB |
+| 9a45afd | backfill, 200797394: **failed** | 8,182 of 8,182 | 0 of 6,855 | 2,150 of 2,150 | **over 300 s** | 49 MB |
+| 2197d20 | short on 2 cores, 729837370 | 1,160 of 1,160 | 0 of 847 | 149 of 149 | 207 s | 45 MB |
+| 2197d20 | full, 455126053 | 17,065 of 17,065 | 0 of 11,923 | 592 of 592 | 127 s | 45 MB |
+| 7e4668d | short on 2 cores, 613926706 | 1,227 of 1,227 | 0 of 936 | 155 of 155 | 129 s | 44 MB |
+| 91aaba7 | backfill, 673035488 | 8,428 of 8,428 | 0 of 7,245 | 2,143 of 2,143 | 256 s | 48 MB |
+
+`surface` passed at 9340604 (seeds 33773149 and 300811346) and 94522fe (871895670). It failed one probe each at 9340604 (869767881),
+9a45afd (991547315) and 2197d20 (915098088), as told below.
+
+| fault in the product | state |
+| --- | --- |
+| On a busy machine copies came back after up to 296 s, where it had taken 8 to 43. In the backfill run 481 blocks had not shown 8 after 5 minutes. Repair's own deadline was 6 | sped up in 2197d20, 7e4668d and 050a169 |
+| A trace through one bootstrap peer often ended before the client had heard of any other, so the next was refused if that peer was down: seed 915098088, and 11 of 40 further tries | fixed in 94522fe: 0 of 40 |
+
+The checker had faults of its own.
+
+- It dated a copy at the end of a pass over all blocks, and with 2,000 blocks a pass took up to 3 minutes. So the times above are upper
+  bounds, but for the last row, and the failed backfill run may have met the limit. It now dates each copy when it is proved, and asks
+  about more blocks at once past 575. The limit and the proof are the same.
+- The first forger took a frame's first checksum to cover the whole head, as the docs said. It changed nothing, so no liar was caught, and
+  its true copies were not counted. The second did not expect the empty locator of a block's own hash. Those are the failed runs in namespaces.
+- The first probe without a bootstrap peer edited the root file, but remembered peers belong to one root file, as the docs say. It failed on
+  seeds 869767881 and 991547315. The present one pauses the peer.
