@@ -87,10 +87,21 @@ func TestRepairYieldsToABusyMachine(t *testing.T) {
 }
 
 func TestALastCopyDoesNotYield(t *testing.T) {
-	onBusyMachines(t, heavy(53), func(_ *testing.T, n *peertest.Network, key item.Key) {
+	onBusyMachines(t, heavy(53), func(t *testing.T, n *peertest.Network, key item.Key) {
+		time.Sleep(90 * time.Second)
+		n.Kill(n.Sweep()[key][1:]...)
+		t.Log(n.AwaitCopies(3, 45*time.Second))
+		n.AwaitCopies(item.Copies, 10*time.Minute)
+	})
+}
+
+// A new holder is in the middle of a pull when all its sources but the slowest die.
+func TestARescueDoesNotWaitOnDeadSources(t *testing.T) {
+	o := heavy(58)
+	o.ShardBits = 2
+	onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, key item.Key) {
 		time.Sleep(75 * time.Second)
 		n.Kill(n.Sweep()[key][1:]...)
-		n.AwaitCopies(2, 45*time.Second)
-		n.AwaitCopies(item.Copies, 10*time.Minute)
+		t.Log(n.AwaitCopies(2, 45*time.Second))
 	})
 }

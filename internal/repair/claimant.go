@@ -45,6 +45,9 @@ func (r *Repairer) findClaimants() {
 		for i := range p.summary.Claims {
 			claim := &p.summary.Claims[i]
 			if s := r.shards[claim.Shard]; s != nil {
+				if t := p.tie(s.id); claim.Contents.Count() > t.items {
+					t.grewAt, t.items = p.polledAt, claim.Contents.Count()
+				}
 				s.claimants = append(s.claimants, claimant{partner: p, claim: claim, ours: r.contents.of(s.id, p.below)})
 			}
 		}
@@ -96,7 +99,7 @@ func (r *Repairer) countLikely(s *shard) int {
 		likely = append(likely, r.self)
 	}
 	for _, c := range s.claimants {
-		if !c.doubted() && hasMost(c.claim.Contents) {
+		if !c.doubted() && c.misses == 0 && hasMost(c.claim.Contents) {
 			likely = append(likely, c.contact)
 		}
 	}

@@ -22,6 +22,9 @@ const (
 	// twice as long each time, up to longestRest.
 	firstRest   = 500 * time.Millisecond
 	longestRest = 4 * time.Second
+	// A shard with scarceCopies or fewer waits for neither the pace nor a silent holder:
+	// one host's death would leave a last copy, or none.
+	scarceCopies = 2
 )
 
 var errNoTime = errors.New("the machine is busy")
@@ -58,7 +61,7 @@ func (p *pace) owe(speed float64, backlog int64) {
 
 // owedFor returns the speed that a shard needs, if it has lacked so many bytes for so long.
 func owedFor(lacking int64, copies int, behind time.Duration) float64 {
-	const shortDeadline, spareDeadline, leastLeft = 3 * time.Minute, time.Hour, 30 * time.Second
+	const shortDeadline, spareDeadline, leastLeft = 3 * time.Minute, time.Hour, 10 * time.Second
 	deadline := shortDeadline
 	if copies >= item.Copies {
 		deadline = spareDeadline
@@ -68,10 +71,13 @@ func owedFor(lacking int64, copies int, behind time.Duration) float64 {
 
 // wanted returns the share of a processor that must be idle for the sake of a
 // shard with so many copies, and the longest that it goes without a ration.
-// A last copy waits for nothing. The caller holds p.mu.
+// The caller holds p.mu.
 func (p *pace) wanted(copies int) (idle float64, starved time.Duration) {
-	others := min(max(copies, 1), item.Copies) - 1
-	if starved = min(time.Duration(others)*5*time.Second, 10*time.Second); copies >= item.Copies {
+	if copies <= scarceCopies {
+		return 0, 0
+	}
+	others := min(copies, item.Copies) - 1
+	if starved = 10 * time.Second; copies >= item.Copies {
 		starved *= 2
 	}
 	if p.owed*starved.Seconds() > ration {
@@ -101,7 +107,7 @@ func (p *pace) held() bool {
 // spend returns nil if so many bytes may be fetched and checked now, for a
 // shard with so many copies, and otherwise errNoTime.
 func (p *pace) spend(ctx context.Context, bytes int64, copies int) error {
-	if p.idle == nil || copies <= 1 {
+	if p.idle == nil || copies <= scarceCopies {
 		return nil
 	}
 	select {
@@ -123,7 +129,7 @@ func (p *pace) spend(ctx context.Context, bytes int64, copies int) error {
 		if rations == 0 {
 			return errNoTime
 		}
-		p.credit = max(p.credit, -ration/2) + int64(ration*min(rations, maxRations))
+		p.credit = max(p.credit, -ration/2) + int64(ration*rations)
 	}
 	p.credit -= bytes
 	return nil
@@ -135,9 +141,9 @@ func (p *pace) grant(idle float64, copies int) float64 {
 	defer p.mu.Unlock()
 	now := time.Now()
 	enough, starved := p.wanted(copies)
-	if idle >= enough {
+	if last := p.grantedAt; idle >= enough {
 		p.rest, p.grantedAt = 0, now
-		return max(idle, 1)
+		return max(min(idle, maxRations), 1, p.owedRations(now.Sub(last)))
 	}
 	p.rest = min(max(2*p.rest, firstRest), longestRest)
 	p.restUntil = now.Add(p.rest/2 + rand.N(p.rest))
@@ -150,5 +156,12 @@ func (p *pace) grant(idle float64, copies int) float64 {
 		return 0
 	}
 	p.grantedAt = now
-	return max(p.owed*waited.Seconds()/ration, 1)
+	return max(p.owedRations(waited), 1)
+}
+
+// owedRations returns what the deadlines call for after a wait. A long wait
+// earns no large burst. The caller holds p.mu.
+func (p *pace) owedRations(waited time.Duration) float64 {
+	const longestBurst = 2 * time.Second
+	return min(p.owed*waited.Seconds()/ration, max(p.owed*longestBurst.Seconds()/ration, maxRations))
 }

@@ -21,8 +21,8 @@ type shard struct {
 	// busy says that a sync or a proof is running; neither starts before rest.
 	busy bool
 	rest time.Time
-	// stopSync, if not nil, ends the running sync.
-	stopSync context.CancelFunc
+	// sync is the one that is running, or nil.
+	sync *runningSync
 	// behindSince is when a partner was first seen to have more, or zero.
 	behindSince time.Time
 	// handedOver is what a retiring peer has proved that others hold.
@@ -126,8 +126,8 @@ func (r *Repairer) allot(shards []*shard) notice {
 		if short != s.short {
 			r.wake = r.now // the survey's choice of holders took the opposite for granted
 		}
-		if s.taken, s.short = n.shards[s.id] == answered, short; !s.taken && s.stopSync != nil {
-			s.stopSync()
+		if s.taken, s.short = n.shards[s.id] == answered, short; s.sync != nil && (!s.taken || s.sync.outdated(s)) {
+			s.sync.stop()
 		}
 	}
 	return n

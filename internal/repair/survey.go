@@ -43,6 +43,12 @@ func (s *survey) elsewhere() int {
 	return s.likely
 }
 
+// bereft reports whether the walk has met a silent holder. Those that have not
+// been heard yet are then probably dead too, or have come to replace the dead.
+func (s *survey) bereft() bool {
+	return slices.ContainsFunc(s.met, func(p *partner) bool { return p.silent })
+}
+
 const (
 	// A walk looks at firstReach peers, and at most at lastReach.
 	firstReach = 24
@@ -102,7 +108,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	}
 	s.spared = sound >= enough
 	for _, p := range s.holders {
-		if p.summary == nil && !p.silent {
+		if p.summary == nil && !p.silent && p.misses == 0 && !s.bereft() {
 			s.likely++
 		}
 	}
@@ -114,14 +120,30 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	case point^uint64(r.self.ID) <= radius && (s.taken || r.cutOffAt.IsZero()):
 		s.duty = placement.InRadius
 	}
-	for _, c := range nearest {
-		if point^uint64(c.ID) > radius || !r.cutOffAt.IsZero() {
-			break
-		}
+	for _, c := range r.bystanders(s, nearest, radius) {
 		if p := r.partner(c); !slices.Contains(s.met, p) {
 			s.met = append(s.met, p)
 		}
 	}
+}
+
+// bystanders returns the peers that are told of a shard, chosen or not: those
+// within the radius. A peer that seems cut off tells only of a last copy, and
+// only the next few that answer. If they are cut off too, their walks end as
+// early as its own; if just its neighbours have died, they copy the shard.
+func (r *Repairer) bystanders(s *shard, nearest []transport.Contact, radius uint64) []transport.Contact {
+	if r.cutOffAt.IsZero() {
+		point := r.cfg.Sharding.Point(s.id)
+		within := slices.IndexFunc(nearest, func(c transport.Contact) bool { return point^uint64(c.ID) > radius })
+		if within < 0 {
+			return nearest
+		}
+		return nearest[:within]
+	}
+	if !s.whole || s.likely > 1 {
+		return nil
+	}
+	return placement.Choose(nearest, scarceCopies+1, r.cfg.Table.Host, func(c transport.Contact) bool { return !r.partner(c).silent })
 }
 
 // walk chooses a shard's holders among the nearest peers and this one.
@@ -157,7 +179,7 @@ func (r *Repairer) awaits(s *shard, p *partner, left int) bool {
 	if !p.heard {
 		patience /= 4 // whoever nudged this peer has done the waiting
 	}
-	return !p.record.Failing() && !r.due(p.silentSince.Add(patience))
+	return left > scarceCopies && !p.record.Failing() && !r.due(p.silentSince.Add(patience))
 }
 
 // keepsPlace reports whether a partner holds a shard, or can be expected to

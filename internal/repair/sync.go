@@ -27,9 +27,11 @@ const (
 	// maxSoleSyncs is how many of them may hang on one partner alone.
 	maxSoleSyncs = 2
 	// A peer waits its turn for a scarce shard for turnPatience after those
-	// ahead of it last grew, and for longestTurn in all.
-	turnPatience = 20 * time.Second
-	longestTurn  = 3 * time.Minute
+	// ahead of it last got more of that shard, and for longestTurn in all. One
+	// that has not taken the shard is given claimPatience to do so.
+	claimPatience = 4 * time.Second
+	turnPatience  = 20 * time.Second
+	longestTurn   = 3 * time.Minute
 	// fillingPatience is the longest that a sync waits for a bridge to finish.
 	fillingPatience = 45 * time.Second
 	// After a sync has failed, its source or else its shard rests this long.
@@ -46,6 +48,21 @@ type syncLoad struct {
 	running int
 	bytes   int64
 	popular popularBlobs
+}
+
+// A runningSync is what a plan knows of a transfer, which keeps the sources and
+// the urgency that it began with.
+type runningSync struct {
+	stop    context.CancelFunc
+	sources []claimant
+	copies  int
+}
+
+// outdated reports whether the sync should begin again: because a source has
+// died, on which its pulls would wait for half a minute, or because the shard has become scarce.
+func (y *runningSync) outdated(s *shard) bool {
+	return y.copies > scarceCopies && s.elsewhere() <= scarceCopies ||
+		slices.ContainsFunc(y.sources, func(c claimant) bool { return c.silent })
 }
 
 // startSyncs pulls what partners have and this peer lacks, fewest copies first.
@@ -118,7 +135,12 @@ func (r *Repairer) waitsTurn(s *shard, sources []claimant) bool {
 	for _, p := range s.holders {
 		c, ok := s.claimant(p)
 		before := !chosen || placement.Before(s.id, uint64(p.contact.ID), uint64(r.self.ID))
-		if before && p.live && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
+		until := s.behindSince.Add(claimPatience)
+		if ok {
+			until = later(s.behindSince, p.tie(s.id).grewAt).Add(turnPatience)
+		}
+		has := ok && placement.Whole(c.claim.Contents.Count(), sources[0].claim.Contents.Count())
+		if before && p.live && p.summary != nil && !has && !r.due(until) {
 			ahead++
 		}
 	}
@@ -171,14 +193,14 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 	}
 	bytes := best.lacking()
 	running, stop := context.WithCancel(ctx)
-	s.busy, s.stopSync, best.soleSyncs = true, stop, best.soleSyncs+sole
+	s.busy, s.sync, best.soleSyncs = true, &runningSync{stop, sources, s.elsewhere()}, best.soleSyncs+sole
 	r.syncs.running, r.syncs.bytes = r.syncs.running+1, r.syncs.bytes+bytes
 	r.start(ctx, func() func() {
 		defer stop()
 		err := job.run(running)
 		paused := errors.Is(err, errNoTime) || running.Err() != nil
 		return func() {
-			if s.busy, s.stopSync, best.soleSyncs = false, nil, best.soleSyncs-sole; !paused {
+			if s.busy, s.sync, best.soleSyncs = false, nil, best.soleSyncs-sole; err == nil || !paused && job.items.Load() == 0 {
 				s.behindSince = time.Time{}
 			}
 			r.syncs.running, r.syncs.bytes = r.syncs.running-1, r.syncs.bytes-bytes
