@@ -68,9 +68,27 @@ Machines are held for a fixed time, so the lab had to stop wasting it.
   clock, and collecting shifts it.
 - **The reference is computed beforehand.** The merge used to run the whole chain again. `lab reference` does that while the machines
   run, and keeps each answer's digest and each requested part's. Parts' digests add up, so any run of them can be checked. It took 277 s of CPU for
-  40,000 blocks and 14,400 requests. Writing and judging invented records of the full size then took 22 s. The sweep's probes repeat requests of the workload,
-  so that the reference has their answers too. Having each machine answer for its own range was weighed, but popular blocks crowd a few ranges,
+  40,000 blocks and 14,400 requests. Writing and judging invented records of the full size then took 22 s.
+  Having each machine answer for its own range was weighed, but popular blocks crowd a few ranges,
   and what clients took from liars is known only afterwards.
 - **Peers start before the range is built**, and under `nice`. The time to build depends on the range's place and the
   processor, and a bridge that began without the late machines' peers would leave them to repair.
 - **The range's state is dropped once its items are built.** The last of 1,000 machines took 40 s, peaked at 1.8 GB, and kept 464 MB.
+
+### Two savings that weakened a check
+
+A [review](review.md) found both, and both were undone.
+
+- **The sweep repeated four of a machine's requests** from `45aa80f`, since the reference had their answers. But requests favour popular
+  blocks, which caches may hold. The plan now draws two blocks of each machine's range from the seed, to be traced whole and by the hash of
+  their first transactions. The runner, the reference and the merge take them from there. So `lab reference` needs `--machine-count`, and
+  the merge refuses a reference for another number.
+- **Repair was timed by what peers list** from `f55418f`, and a damaged copy stays listed until it is read. Every 5 s each peer is asked about 256 blocks.
+  Reading them all is costly because of those that it lacks: each "not here" searches its table. Now every listed copy is read each time, and no other.
+  Reading a copy only when it first appears would miss later damage.
+
+| one peer with 2 small blocks of the 256, on a disk in memory, and 1,419 peers in its table; three runs | time for one round | counts a damaged copy |
+| --- | --- | --- |
+| read all | 3.2 to 3.6 ms | no |
+| list | 0.05 to 0.07 ms | yes |
+| list, and read what is listed | 0.07 to 0.11 ms | no |

@@ -115,7 +115,7 @@ No file of a workload changed. Tests that only follow a signature are left out.
 | `TestRealSocketsAreDelayed` | became `TestRealTrainsArriveDelayedAndInOrder` | Stricter |
 | `TestAThinBackfillTakesUnderTwoOffersAPeer` | more peers, full blocks and liars, under the same limit | Stricter |
 | the outside check of repair | a copy is dated when it is proved, not at the end of that pass, and long chains are asked about with more at once | The same limit and proof. It no longer charges its own delay to the network, so it can pass a run that it used to fail |
-| the lab on many machines | the sweep repeats 4 of a machine's requests, where it traced 2 random blocks twice; repair is timed by what peers list, not by what they serve | Weaker, and left. Lost blocks are still found from the disks, and the lab on one machine is unchanged |
+| the lab on many machines | the sweep repeated 4 of a machine's requests, where it had traced 2 random blocks twice; repair was timed by what peers list, not by what they serve | Weaker. [Both are back](lab-design.md#two-savings-that-weakened-a-check): `TestMachines`, `TestAListedCopyCountsOnlyWhileItIsServed` |
 
 ### Left as it is
 

@@ -88,8 +88,9 @@ type labStartCmd struct {
 func (c *labStartCmd) Run() error { return merge.SetStart(c.Data, c.At) }
 
 type labReferenceCmd struct {
-	Shared sharedRunFlags `embed:""`
-	Out    string         `required:"" type:"path" placeholder:"FILE" help:"The file to write."`
+	Shared       sharedRunFlags `embed:""`
+	MachineCount int            `required:"" placeholder:"N" help:"How many machines share the run, which decides the blocks that its sweep traces."`
+	Out          string         `required:"" type:"path" placeholder:"FILE" help:"The file to write."`
 }
 
 func (c *labReferenceCmd) Run(ctx context.Context) error {
@@ -102,7 +103,7 @@ func (c *labReferenceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	bar := progress.Start(os.Stderr, "Running blocks", int64(w.Blocks))
-	r, err := reference.Compute(ctx, w, index, func(done uint64) { bar.Set(int64(done)) })
+	r, err := reference.Compute(ctx, w, index, c.MachineCount, func(done uint64) { bar.Set(int64(done)) })
 	if bar.Stop(); err == nil {
 		err = r.Encode(file)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"os"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/query"
 )
 
 const asPeer = "run-as-peer"
@@ -52,7 +54,7 @@ func runMachines(t *testing.T) merge.Input {
 	in := merge.Input{Workload: must(generate.Workload(s, generate.Traffic{Clients: 100, Rate: 60, Duration: 4 * time.Second}))}
 	index := must(archive.BuildIndex(t.Context(), ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, s.Blocks, func(uint64) {}))
 	var file bytes.Buffer
-	if err := must(reference.Compute(t.Context(), in.Workload, index, func(uint64) {})).Encode(&file); err != nil {
+	if err := must(reference.Compute(t.Context(), in.Workload, index, 4, func(uint64) {})).Encode(&file); err != nil {
 		t.Fatal(err)
 	}
 	in.Reference = must(reference.Decode(&file, in.Workload))
@@ -124,6 +126,20 @@ func TestMachines(t *testing.T) {
 	if len(r.Broken) > 0 || r.StoredBlocks != 40 || r.Checked == 0 || r.InvalidDetected == 0 || figures.Swept != 3 || figures.Restarts != 1 {
 		t.Fatalf("the merge gave %+v, %+v, %v and %+v", r.Answers, r.Safety, r.Broken, figures)
 	}
+	for _, machine := range in.Records[:figures.Swept] {
+		checkProbes(t, machine)
+	}
+	const probes = 3 * 4
+	if r.SweepTraces != probes {
+		t.Errorf("the sweep made %d traces, want %d", r.SweepTraces, probes)
+	}
+	if r, _ := merged(eachEntry(func(e record.Entry) {
+		if e.Request != nil && e.Request.Probe {
+			e.Request.Digest = "00"
+		}
+	})); r.Wrong != probes {
+		t.Errorf("%d of %d changed answers at the sweep were called wrong", r.Wrong, probes)
+	}
 	if r, _ := merged(func(r *merge.Record) { clear(r.Digests) }); r.Wrong != r.Checked {
 		t.Errorf("%d of %d changed answers were called wrong", r.Wrong, r.Checked)
 	}
@@ -141,5 +157,30 @@ func TestMachines(t *testing.T) {
 		}
 	})); r.LostBlocks != 40 || r.LostLocators != 40 {
 		t.Errorf("with empty disks, %d blocks and the locators of %d are lost", r.LostBlocks, r.LostLocators)
+	}
+	in.Reference.Machines++
+	if _, _, err := lab.Merge(in, t.TempDir()); err == nil {
+		t.Error("the merge took a reference for another number of machines")
+	}
+}
+
+// checkProbes requires that a machine's sweep traced two of its ten blocks, each
+// whole and by the hash of its first transaction.
+func checkProbes(t *testing.T, r *merge.Record) {
+	t.Helper()
+	whole, byHash := map[uint64]bool{}, map[uint64]bool{}
+	for _, e := range r.Entries {
+		switch q := e.Request; {
+		case q == nil || !q.Probe:
+		case int(q.Block-1)/10 != r.Machine.Index:
+			t.Errorf("machine %d traced block %d, which is not its own", r.Machine.Index, q.Block)
+		case q.Index == query.WholeBlock:
+			whole[q.Block] = q.Digest != ""
+		case q.Index == 0 && q.By == workload.ByHash:
+			byHash[q.Block] = q.Digest != ""
+		}
+	}
+	if !maps.Equal(whole, byHash) || !slices.Equal(slices.Collect(maps.Values(whole)), []bool{true, true}) {
+		t.Errorf("machine %d traced %v whole and %v by hash, want two blocks both ways", r.Machine.Index, whole, byHash)
 	}
 }

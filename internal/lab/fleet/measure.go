@@ -80,7 +80,7 @@ func (f *Fleet) Holders(key item.Key, cached bool) []int {
 	})
 }
 
-// Served returns, for each host, which of some blocks its peers in [Fleet.Serving] have on disk, in order.
+// Served returns, for each host, which of some blocks its peers in [Fleet.Serving] would serve from disk, in order.
 func (f *Fleet) Served(blocks []uint64) map[int][]uint64 {
 	var mu sync.Mutex
 	served := map[int][]uint64{}

@@ -29,15 +29,16 @@ var never = record.MS(math.Inf(1))
 
 type merger struct {
 	Input
-	out *record.Writer
+	out   *record.Writer
+	lines []workload.Request // see [reference.Lines]
 
 	storedAt []record.MS // by block
 	copies   *copies
 }
 
-func newMerger(in Input, out io.Writer) *merger {
+func newMerger(in Input, lines []workload.Request, out io.Writer) *merger {
 	return &merger{
-		Input: in, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
+		Input: in, lines: lines, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
 		storedAt: slices.Repeat([]record.MS{never}, int(in.Workload.Blocks)+1), copies: newCopies(in.Workload),
 	}
 }
@@ -48,7 +49,15 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 	if in.Records, err = latest(in.Records); err != nil {
 		return nil, err
 	}
-	m, figures := newMerger(in, out), measure(in)
+	machines := in.Records[0].Machine.Of
+	if machines != in.Reference.Machines {
+		return nil, fmt.Errorf("the reference is for %d machines, and the run had %d", in.Reference.Machines, machines)
+	}
+	lines, err := reference.Lines(in.Workload, machines)
+	if err != nil {
+		return nil, err
+	}
+	m, figures := newMerger(in, lines, out), measure(in)
 	m.writePhases(figures)
 	m.writeFaults()
 	for _, take := range []func(*Record) error{m.takeStored, m.take} {
@@ -177,21 +186,12 @@ func (m *merger) take(r *Record) error {
 	return nil
 }
 
-// lineOf returns the index of the workload's line that a request was, or that a probe repeated.
-func (m *merger) lineOf(q *record.Request) int {
-	if q.Probe {
-		return q.ID - 1 - len(m.Workload.Requests)
-	}
-	return q.ID - 1
-}
-
 // complete fills in what a request asked for, and returns its line.
 func (m *merger) complete(q *record.Request) (workload.Request, error) {
-	i := m.lineOf(q)
-	if i < 0 || i >= len(m.Workload.Requests) {
+	if q.ID < 1 || q.ID > len(m.lines) || q.Probe != (q.ID > len(m.Workload.Requests)) {
 		return workload.Request{}, fmt.Errorf("it has request %d", q.ID)
 	}
-	line, want := m.Workload.Requests[i], m.Reference.Answers[i]
+	line, want := m.lines[q.ID-1], m.Reference.Answers[q.ID-1]
 	if q.By, q.Index, q.Tracer = want.By, want.Index, line.Tracer; line.By != workload.ByUnknown {
 		q.Block = line.Resolve(m.Workload.Blocks)
 	}
@@ -203,6 +203,6 @@ func (m *merger) writeRequest(e record.Entry) {
 	q := e.Request
 	q.Stored = q.Block <= m.Workload.Blocks && m.storedAt[q.Block] <= q.Due
 	if m.out.Copy(e); q.Digest != "" {
-		m.out.Copy(record.Entry{At: e.At, Check: &record.Check{ID: q.ID, Digest: m.Reference.Answers[m.lineOf(q)].Digest}})
+		m.out.Copy(record.Entry{At: e.At, Check: &record.Check{ID: q.ID, Digest: m.Reference.Answers[q.ID-1].Digest}})
 	}
 }

@@ -97,7 +97,7 @@ func FuzzDecode(f *testing.F) {
 			Workload:  &workload.Workload{Scenario: workload.Scenario{Blocks: 9, Peers: 1}, Requests: make([]workload.Request, 2)},
 			Reference: &reference.Reference{Answers: make([]reference.Answer, 2)}, Records: []*Record{r},
 		}
-		m := newMerger(in, &file)
+		m := newMerger(in, in.Workload.Requests, &file)
 		repairs(in, measure(in))
 		_ = errors.Join(m.takeStored(r), m.take(r)) // they may refuse, and must not panic
 	})

@@ -49,7 +49,7 @@ type Command struct {
 	// Cached from a cache too. Asking that way often would fill the cache.
 	Holds  *item.Key `json:",omitempty"`
 	Cached bool      `json:",omitempty"`
-	// Blocks asks which of them the peer has on its disk.
+	// Blocks asks which of them the peer would serve from its disk.
 	Blocks []uint64 `json:",omitempty"`
 	// Measure asks for usage, and the size of the store.
 	Measure bool `json:",omitempty"`
@@ -127,7 +127,8 @@ func (n *Node) Do(c Command) (s Status, err error) {
 		s.Holds = n.holds(*c.Holds, c.Cached)
 	}
 	for _, block := range c.Blocks {
-		if n.peer.Has(item.BundleKey(block)) {
+		// The listing goes first, because an answer of "not here" takes a search of the table of peers.
+		if key := item.BundleKey(block); n.peer.Has(key) && n.holds(key, false) {
 			s.Blocks = append(s.Blocks, block)
 		}
 	}

@@ -21,6 +21,9 @@ type Spread struct {
 	// ClientsEach and PeersPerHost are the most that a machine and a host have.
 	ClientsEach, PeersPerHost int
 	Blocks                    uint64
+	// Probes has what the machines ask for at the sweep, with the machine as
+	// the Client. Their IDs follow those of the workload's requests.
+	Probes []workload.Request
 }
 
 const (
@@ -53,7 +56,26 @@ func (p *Plan) Spread(machines int) (*Spread, error) {
 	for host, machine := range s.Homes {
 		s.Hosts[machine] = append(s.Hosts[machine], host)
 	}
+	s.Probes = p.probes(s)
 	return s, nil
+}
+
+// probes draws two blocks of each machine's range, and asks for each by the
+// hash of its first transaction, and whole.
+func (p *Plan) probes(s *Spread) (probes []workload.Request) {
+	const blocksEach = 2
+	for machine := range s.Hosts {
+		from, to := s.Range(machine)
+		order := p.Random("sweep", machine).Perm(int(to - from + 1))
+		for _, i := range order[:min(blocksEach, len(order))] {
+			for _, tx := range []*float64{new(0.0), nil} {
+				probes = append(probes, workload.Request{
+					Client: machine, Block: int64(from) + int64(i), Tx: tx, By: workload.ByHash, Tracer: workload.CallTracer,
+				})
+			}
+		}
+	}
+	return probes
 }
 
 // divisible refuses what takes a view of the whole network, or one archive.

@@ -28,7 +28,8 @@ type computation struct {
 	*Reference
 	workload *workload.Workload
 	index    *archive.Index
-	requests map[uint64][]int // their indexes, by block
+	lines    []workload.Request
+	requests map[uint64][]int // indexes of lines, by block
 
 	mu   sync.Mutex // guards Parts and done
 	done uint64
@@ -36,17 +37,21 @@ type computation struct {
 
 // Compute runs the whole chain, a stretch at a time and on every core. It tells
 // progress how many blocks are done.
-func Compute(ctx context.Context, w *workload.Workload, x *archive.Index, progress func(done uint64)) (_ *Reference, err error) {
+func Compute(ctx context.Context, w *workload.Workload, x *archive.Index, machines int, progress func(done uint64)) (*Reference, error) {
 	if err := Fits(w, x); err != nil {
 		return nil, err
 	}
-	c := &computation{workload: w, index: x, requests: map[uint64][]int{}, Reference: &Reference{
-		Answers: make([]Answer, len(w.Requests)), Parts: map[item.Key][]uint64{}, Shards: make([][]item.Shard, w.Blocks+1),
+	lines, err := Lines(w, machines)
+	if err != nil {
+		return nil, err
+	}
+	c := &computation{workload: w, index: x, lines: lines, requests: map[uint64][]int{}, Reference: &Reference{
+		Machines: machines, Answers: make([]Answer, len(lines)), Parts: map[item.Key][]uint64{}, Shards: make([][]item.Shard, w.Blocks+1),
 	}}
 	if c.Workload, err = digest(w); err != nil {
 		return nil, err
 	}
-	for i, line := range w.Requests {
+	for i, line := range lines {
 		if c.Answers[i].By = line.By; line.By != workload.ByUnknown {
 			block := line.Resolve(w.Blocks)
 			c.requests[block] = append(c.requests[block], i)
@@ -106,7 +111,7 @@ func (c *computation) block(ctx context.Context, chain *archive.Range, headers *
 	var questions []runner.Answer
 	fetched := map[item.Key]bool{item.BundleKey(block): true}
 	for _, i := range c.requests[block] {
-		line := c.workload.Requests[i]
+		line := c.lines[i]
 		q := record.Request{Block: block, By: line.By}
 		questions = append(questions, runner.Answer{ID: i, Target: runner.Aim(line, txs, &q), Tracer: line.Tracer})
 		if c.Answers[i] = (Answer{By: q.By, Index: q.Index}); q.By == workload.ByHash {

@@ -11,21 +11,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 )
 
-// A Reference is the truth about one workload.
+// A Reference is the truth about one workload on a number of machines.
 type Reference struct {
 	// Workload is a digest of the scenario and its requests.
 	Workload [sha256.Size]byte
-	// Answers has one for each request, in order.
+	Machines int
+	// Answers has one for each of the [Lines], in order.
 	Answers []Answer
-	// Parts has the [catalog.Sum] of each part of the items that the requests lead to.
+	// Parts has the [catalog.Sum] of each part of the items that the lines lead to.
 	Parts map[item.Key][]uint64
 	// Shards has, by block, the shard of each of its locators.
 	Shards [][]item.Shard
@@ -45,6 +48,16 @@ func Fits(w *workload.Workload, x *archive.Index) error {
 		return fmt.Errorf("the workload has %d blocks of the ledger %+v, and the index %d of %+v", w.Blocks, c, x.Blocks(), x.Config())
 	}
 	return nil
+}
+
+// Lines returns all that is asked in a run on some machines, in order of ID:
+// the workload's requests, and then the probes of the sweep.
+func Lines(w *workload.Workload, machines int) ([]workload.Request, error) {
+	spread, err := plan.Make(w).Spread(machines)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(w.Requests, spread.Probes), nil
 }
 
 func digest(w *workload.Workload) ([sha256.Size]byte, error) {
@@ -80,7 +93,8 @@ func Decode(in io.Reader, w *workload.Workload) (*Reference, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Workload != want || len(r.Answers) != len(w.Requests) || uint64(len(r.Shards)) != w.Blocks+1 {
+	lines, err := Lines(w, r.Machines)
+	if err != nil || r.Workload != want || len(r.Answers) != len(lines) || uint64(len(r.Shards)) != w.Blocks+1 {
 		return nil, errors.New("the reference is of another workload")
 	}
 	count := item.Sharding(w.Sharding()).Count()

@@ -28,7 +28,7 @@ func small(tb testing.TB) (*workload.Workload, *archive.Index, []byte) {
 	w := must(generate.Workload(s, generate.Traffic{Clients: 4, Rate: 20, Duration: time.Second}))
 	x := must(archive.BuildIndex(tb.Context(), ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, s.Blocks, func(uint64) {}))
 	var file bytes.Buffer
-	if err := must(Compute(tb.Context(), w, x, func(uint64) {})).Encode(&file); err != nil {
+	if err := must(Compute(tb.Context(), w, x, 2, func(uint64) {})).Encode(&file); err != nil {
 		tb.Fatal(err)
 	}
 	return w, x, file.Bytes()
@@ -60,8 +60,8 @@ func FuzzDecode(f *testing.F) {
 	w, _, file := small(f)
 	f.Add(file)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if r, err := Decode(bytes.NewReader(file), w); err == nil && len(r.Answers) != len(w.Requests) {
-			t.Errorf("it has %d answers for %d requests", len(r.Answers), len(w.Requests))
+		if r, err := Decode(bytes.NewReader(file), w); err == nil && len(r.Answers) != len(must(Lines(w, r.Machines))) {
+			t.Errorf("it has %d answers for %d requests on %d machines", len(r.Answers), len(w.Requests), r.Machines)
 		}
 	})
 }

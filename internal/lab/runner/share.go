@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"reflect"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -44,8 +43,7 @@ type Share struct {
 type share struct {
 	*run
 	Share
-	txs     txHashes
-	sampled []int // the requests, by index, that its probe repeats at the sweep
+	txs txHashes
 }
 
 // txHashes has the hashes of the transactions in some blocks.
@@ -232,18 +230,20 @@ func (s *share) sends(since time.Duration) func(workload.Request) bool {
 // learnHashes draws from the ledger's model the transactions of each block that
 // the machine will ask for. That takes no execution.
 func (s *share) learnHashes(ctx context.Context) error {
-	const sweepTraces = 4
 	var (
 		blocks []uint64
 		sends  = s.sends(0)
 	)
-	for i, line := range s.plan.Requests {
+	for _, line := range s.plan.Requests {
 		if block := s.feed.resolve(line.Block); sends(line) && line.By != workload.ByUnknown && block <= s.plan.Blocks {
-			blocks, s.sampled = append(blocks, block), append(s.sampled, i)
+			blocks = append(blocks, block)
 		}
 	}
-	s.plan.Random("sweep", s.Machine).Shuffle(len(s.sampled), reflect.Swapper(s.sampled))
-	s.sampled = s.sampled[:min(len(s.sampled), sweepTraces)]
+	for _, line := range s.Spread.Probes {
+		if line.Client == s.Machine {
+			blocks = append(blocks, s.feed.resolve(line.Block))
+		}
+	}
 	slices.Sort(blocks)
 	model, err := ledger.New(s.Index.Config())
 	if err != nil {

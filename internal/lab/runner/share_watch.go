@@ -92,16 +92,19 @@ func (s *share) sweep(ctx context.Context) error {
 	return nil
 }
 
-// probe repeats some requests. Each has the ID of the original, plus the number of requests.
+// probe sends the machine's own of the [plan.Spread.Probes].
 func (s *share) probe(ctx context.Context) error {
 	c, err := s.newClient(plan.ProbeAddr(s.Machine))
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
-	for _, i := range s.sampled {
+	for i, line := range s.Spread.Probes {
+		if line.Client != s.Machine {
+			continue
+		}
 		req := &record.Request{ID: len(s.plan.Requests) + i + 1, Probe: true, Due: s.history.Time(time.Now())}
-		target := s.clients.aim(s.plan.Requests[i], req)
+		target := s.clients.aim(line, req)
 		group.Go(func() error { return s.clients.trace(ctx, c, target, req) })
 	}
 	return errors.Join(group.Wait(), c.Close())
