@@ -78,7 +78,7 @@ func TestRepairYieldsToABusyMachine(t *testing.T) {
 	o := heavy(53)
 	o.ShardBits = 2 // so that a copy takes a busy machine a minute, and an idle one seconds
 	onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, _ item.Key) {
-		time.Sleep(85 * time.Second)
+		time.Sleep(90 * time.Second)
 		if _, fewest := n.Fewest(); fewest >= item.Copies {
 			t.Error("busy machines replaced an eighth copy at full speed")
 		}

@@ -45,9 +45,6 @@ func (r *Repairer) findClaimants() {
 		for i := range p.summary.Claims {
 			claim := &p.summary.Claims[i]
 			if s := r.shards[claim.Shard]; s != nil {
-				if t := p.tie(s.id); claim.Contents.Count() > t.items {
-					t.grewAt, t.items = p.polledAt, claim.Contents.Count()
-				}
 				s.claimants = append(s.claimants, claimant{partner: p, claim: claim, ours: r.contents.of(s.id, p.below)})
 			}
 		}

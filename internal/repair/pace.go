@@ -22,8 +22,7 @@ const (
 	// twice as long each time, up to longestRest.
 	firstRest   = 500 * time.Millisecond
 	longestRest = 4 * time.Second
-	// A shard with scarceCopies or fewer waits for neither the pace nor a silent holder:
-	// one host's death would leave a last copy, or none.
+	// A shard with scarceCopies or fewer is not paced: one host's death would leave a last copy, or none.
 	scarceCopies = 2
 )
 

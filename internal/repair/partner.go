@@ -59,9 +59,6 @@ type tie struct {
 	// expectedSince is since when it has had room and not taken the shard, and
 	// laggingSince since when it has had only a part. Each may be zero.
 	expectedSince, laggingSince time.Time
-	// grewAt is when its claim last grew, and items how many that came to.
-	grewAt time.Time
-	items  int
 	// nudges counts those since it last needed none, the latest at nudgedAt.
 	nudges   int
 	nudgedAt time.Time

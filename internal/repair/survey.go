@@ -179,7 +179,7 @@ func (r *Repairer) awaits(s *shard, p *partner, left int) bool {
 	if !p.heard {
 		patience /= 4 // whoever nudged this peer has done the waiting
 	}
-	return left > scarceCopies && !p.record.Failing() && !r.due(p.silentSince.Add(patience))
+	return !p.record.Failing() && !r.due(p.silentSince.Add(patience))
 }
 
 // keepsPlace reports whether a partner holds a shard, or can be expected to

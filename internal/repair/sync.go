@@ -27,11 +27,9 @@ const (
 	// maxSoleSyncs is how many of them may hang on one partner alone.
 	maxSoleSyncs = 2
 	// A peer waits its turn for a scarce shard for turnPatience after those
-	// ahead of it last got more of that shard, and for longestTurn in all. One
-	// that has not taken the shard is given claimPatience to do so.
-	claimPatience = 4 * time.Second
-	turnPatience  = 20 * time.Second
-	longestTurn   = 3 * time.Minute
+	// ahead of it last grew, and for longestTurn in all.
+	turnPatience = 20 * time.Second
+	longestTurn  = 3 * time.Minute
 	// fillingPatience is the longest that a sync waits for a bridge to finish.
 	fillingPatience = 45 * time.Second
 	// After a sync has failed, its source or else its shard rests this long.
@@ -135,12 +133,7 @@ func (r *Repairer) waitsTurn(s *shard, sources []claimant) bool {
 	for _, p := range s.holders {
 		c, ok := s.claimant(p)
 		before := !chosen || placement.Before(s.id, uint64(p.contact.ID), uint64(r.self.ID))
-		until := s.behindSince.Add(claimPatience)
-		if ok {
-			until = later(s.behindSince, p.tie(s.id).grewAt).Add(turnPatience)
-		}
-		has := ok && placement.Whole(c.claim.Contents.Count(), sources[0].claim.Contents.Count())
-		if before && p.live && p.summary != nil && !has && !r.due(until) {
+		if before && p.live && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
 			ahead++
 		}
 	}
