@@ -85,6 +85,46 @@ Without that, 100 simulated peers of about 19 MB sent 770 kbit/s in place of 961
 One simulation of 2,000 peers had ended with an item on 4 honest hosts. That run was not kept, but in a new one the only items under 6 had
 5 honest holders and 3 misrouters. Those serve what they hold, so audits rightly count them, and the sweep does not. By chance, about one shard in 7,000 has four.
 
+## A last copy that waited
+
+A last copy of 8 MB had no second after 45 s in 4 of 9 simulations. The guess was that new holders were waiting their turn.
+The rescue test had failed too, and was loosened from 3 copies in 45 s to 2 (`901b3a4`, `451dc3e`), which was the wrong answer.
+A trace of each peer's plans for the shard showed four causes:
+
+- **A transfer kept its dead sources.** It hung on their pulls for up to 20 s after they had fallen silent. Now it begins again.
+- **Peers not yet heard counted as copies,** even if they were dead or empty, so a last copy was paced as one of 7.
+  Now they count only until the walk meets a silent holder, or a poll fails.
+- **Two copies were paced,** at a MB in 5 s on a busy machine. Now they are not.
+- **The survivor took the deaths for a partition,** and nudged one peer. The third holder was told only by the second, and then needed 10 s
+  to find the dead for itself. Now the survivor nudges three.
+
+40 simulated peers with no idle time and shards of 8 MB. One holder is killed, and 75 s later all others but one, whose line has 10 to 100 Mbit/s.
+Seeds 62 to 69, one run each, in steps of 3 s; the tracing was done on other seeds:
+
+| seconds until every item had | before | `a17984a` |
+| --- | --- | --- |
+| 2 copies | 12, 15, 57, 15, 18, 24, 24, 54 | 12, 21, 18, 15, 15, 21, 24, 15 |
+| 3 copies | 48, 69, 81, 57, 78, 57, 81, 54 | 18, 30, 30, 27, 39, 30, 39, 24 |
+
+The test asks for 3 copies in 45 s again, and took 31 to 41 s in 12 runs. That is not the line's speed. In the traces, the survivor took up to 12 s to notice
+the deaths, and each new holder about as long again. A partition of 30 s added 4 to 11% to the items held, and 3 to 11% before, in nine runs each.
+
+Two more changes were in `9834979`, and were taken out. They helped here, but hurt a slow survivor in `experiments/repairtime` (one to three runs each):
+
+| | with it | without |
+| --- | --- | --- |
+| a turn ends unless that same shard grows: 5 copies on seed 2 | 224 s | 146 to 171 s |
+| no patience with 2 copies left: a second copy on seed 1 | 46 to 60 s | 24 s |
+
+The first probably made several peers pull one shard over the same line. Why the second hurt was not traced; holding the third copy back until the second was whole did not cure it.
+
+## The deadline
+
+Past its deadline a backlog shrank by a thirtieth each second, and a look allowed 4 MB at most, so large backlogs ran late. It is now a tenth, and the allowance follows the deadline.
+A transfer that broke off after some progress also began its deadline anew, and no longer does. With no idle time, the pace alone clears 25 MB in 165 s,
+300 MB in 195 s, 1 GB in 204 s and 4 GB in 218 s. Noticing a death and the patience come first, and add about a minute.
+
 ## Still slow
 
-A last copy of 8 MB had no second after 45 s in 4 of 9 simulations, on busy and idle machines. That was not traced; new holders waiting their turn is the likely cause.
+A survivor at 10 Mbit/s that is the last holder of 130 MB has 5 copies of all after 166 s, where it took 159 just before; its line needs 104 s to send each byte once.
+Beyond three copies a busy machine is paced, so 5 copies of 8 MB took 72 to 126 s at an earlier step of this work. `long/kill-holders` was not run again.
