@@ -51,3 +51,8 @@ which a real peer never does. The lab was mostly measuring itself.
 
 One run each. The latency did not move, so the new shaper flatters nothing. Staggering the probes was not built: it would trade
 latency for a twentieth of the CPU.
+
+**The collapse is further off, and still there.** While other work filled the rest of the machine, two more runs at 500 requests a second on 16 threads,
+both with a growing chain, refused 33 and 68%. The second fell behind in its first seconds, when every client is new and copies a table. Searches no longer widened:
+a request asked 40 to 50 peers, against 30. But each unanswered probe is sent about five times in 5 s. Repeating a raced probe only once was considered, and not
+built: it would cost a client on a lossy line most of its tries. With the whole machine, the reference workload ran on three seeds with nothing refused.
