@@ -111,19 +111,26 @@ func timeFor(bytes, speed int) time.Duration {
 func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Response, window int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held, heldForHost, forHost, waiting int
+	var held, heldForClients, heldForHost, forHost, waiting int
 	for _, t := range s.transfers {
 		held += cap(t.body) // a reply that was built piece by piece may take twice its length
 		if t.class != Background {
 			waiting += len(t.queue)
+		}
+		if t.class == Client {
+			heldForClients += cap(t.body)
 		}
 		if t.id.from.Addr() == id.from.Addr() {
 			heldForHost += cap(t.body)
 			forHost++
 		}
 	}
-	if resp.Class == Background {
+	switch resp.Class {
+	case Background:
 		held *= 2 // half of the memory is kept for the other classes
+	case Client:
+		held = max(held, 2*heldForClients) // that half is 0.5 s of a fast link, and a crowd has caches in memory too
+	case Urgent:
 	}
 	if ctx.Err() != nil || held >= replyMemory || heldForHost >= replyMemory/hostShare ||
 		len(s.transfers) >= s.maxTransfers || forHost > s.maxTransfers/hostShare {
