@@ -37,3 +37,48 @@ The medians of p99 are 755 and 583 ms, but the old code's machine was short of C
 
 Where both kept up, the p99 fell by 6 and 10%. First requests gained nothing. Two earlier comparisons at 500 requests a second, most of
 whose runs overloaded the machine, are in [overload.md](overload.md).
+
+## Both again, after the work on speed
+
+The workloads are the same, and the seeds are new. The lab's link shaper also changed between the commits (`90655e4`): the clients'
+process now holds delayed packets, so a peer wakes less often. Part of the saving in a peer's CPU is therefore the lab's, and these
+runs do not say how much. [overload.md](overload.md) measures the shaper's change.
+
+### With liars and churn
+
+No answer was wrong, no block was lost, and every invalid response was detected. One run of the new code collapsed.
+
+| seed | commit | p50 | p99 | p99.9 | first p99 | a peer's CPU | worst peer, MB | stolen, s | lab kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1001 | `2c92b88` | 222 | 727 | 1,000 | 948 | 3.79% | 63 | 54 | yes |
+| 1001 | `73b863d` | 202 | 550 | 854 | 908 | 1.15% | 51 | 5 | yes |
+| 1002 | `2c92b88` | 241 | 832 | 1,397 | 936 | 3.68% | 68 | 290 | no |
+| 1002 | `73b863d` | 8,273 | refused | refused | refused | 1.65% | 45 | 939 | no |
+| 1003 | `2c92b88` | 229 | 616 | 862 | 761 | 3.85% | 56 | 2,049 | yes |
+| 1003 | `73b863d` | 207 | 477 | 627 | 678 | 1.03% | 44 | 10 | yes |
+
+Where both kept up, the p99 fell by 24 and 23%. With the collapse counted as the worst run, the medians of p99 are 727 and 550 ms.
+
+On seed 1002 the new code refused 11,228 of 30,198 requests (37%) although their transactions were stored. The other five runs refused none.
+At p99 the lab sent requests 3.3 s late and packets up to 2 s late. Other tenants took 939 s of CPU, which may be the cause, but the run
+was not repeated, so a fault in the new code or the new shaper is not ruled out. The old code lost more on seed 1003 and kept up; its load took 213 s
+against 111 and 117, so that loss probably came before the traffic.
+
+### The first version, with no liars or churn
+
+No answer was wrong or refused, and no block was lost.
+
+| seed | commit | p50 | p99 | p99.9 | first p99 | a peer's CPU | worst peer, MB | stolen, s | lab kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1011 | `091bbb6` | 204 | 654 | 797 | 833 | 2.89% | 39 | 24 | yes |
+| 1011 | `e77c528` | 193 | 504 | 764 | 784 | 0.73% | 38 | 3 | yes |
+| 1012 | `091bbb6` | 227 | 652 | 872 | 833 | 2.96% | 127 | 260 | no |
+| 1012 | `e77c528` | 197 | 487 | 619 | 770 | 1.62% | 60 | 12 | no |
+| 1013 | `091bbb6` | 198 | 644 | 884 | 822 | 2.89% | 44 | 20 | yes |
+| 1013 | `e77c528` | 185 | 485 | 618 | 792 | 1.43% | 37 | 9 | no |
+
+The medians of p99 are 652 and 487 ms, but both kept up only on seed 1011, where the p99 fell by 23%.
+
+The lab fell behind the new code twice, with little stolen: at p99, requests were 478 and 117 ms late. In those two runs the load
+ended after 10 s, against 24 s on seed 1011, and a peer's upkeep was 998 and 914 kbit/s, against 180 (the old code: 225 to 279).
+The traffic may have begun while peers were still busy with their start or with the load; this was not checked.
