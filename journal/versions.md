@@ -42,7 +42,7 @@ whose runs overloaded the machine, are in [overload.md](overload.md).
 
 The workloads are the same, and the seeds are new. The lab's link shaper also changed between the commits (`90655e4`): the clients'
 process now holds delayed packets, so a peer wakes less often. Part of the saving in a peer's CPU is therefore the lab's, and these
-runs do not say how much. [overload.md](overload.md) measures the shaper's change.
+runs do not say how much. [overload.md](overload.md) describes the change, and found that it did not move the latency.
 
 ### With liars and churn
 
