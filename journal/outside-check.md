@@ -33,7 +33,7 @@ All were on one machine of 32 cores that other work kept at a load average of 19
 | b6e8631 | half, 725326361 | 13,528 of 13,528 | 0 of 7,213 | 359 of 359 | 8 s | 46 MB |
 
 Refusals are counted outside partitions. `surface` passed its 264 probes at 146ed9d. On 2 cores both parts took 248 s together.
-No run was on separate machines.
+Runs on separate machines [came later](#the-last-runs).
 
 The last two rows are `blackbox/run -mode full` and `-mode half` on a clean copy of b6e8631. They ran side by side, once each,
 on seeds that the checker drew, at a load of 19 to 139. All twelve verdicts of `faults` passed in both, and so did `surface`.
@@ -132,3 +132,26 @@ The checker had faults of its own.
   its true copies were not counted. The second did not expect the empty locator of a block's own hash. Those are the failed runs in namespaces.
 - The first probe without a bootstrap peer edited the root file, but remembered peers belong to one root file, as the docs say. It failed on
   seeds 869767881 and 991547315. The present one pauses the peer.
+
+## The last runs
+
+These are on clean copies, once each, with new seeds. The 21 machines were virtual, with one core each (AMD EPYC), and 6 of their 20 peers
+forged. The other runs shared 16 threads of one machine. **At 017e511 the check is not clean.**
+
+| commit | mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| e77c528 | full on 21 machines, 379207871 | 15,902 of 15,902 | 0 of 10,407 | 614 of 614 | 65 s | 50 MB |
+| 017e511 | full on 21 machines, 142391981 | 14,909 of 14,909 | 0 of 10,289 | 605 of 605 | 105 s | 51 MB |
+| 017e511 | full, 198652576: **failed** | 16,916 of 16,916 | 0 of 12,167 | 630 of 630 | **37 blocks at 7 after 300 s** | 45 MB |
+| 017e511 | half, 235369927: **failed** | 12,337 of 12,337 | 0 of 9,367 | 377 of 377 | **72 blocks at 7 after 300 s** | 47 MB |
+| 017e511 | backfill, 555809072 | 7,938 of 7,938 | 0 of 6,920 | 2,101 of 2,101 | 84 s | 47 MB |
+
+Every other verdict passed. `surface` passed its 271 probes on seed 269590002, and **failed** one on 822253066. Both faults are open.
+
+- **Repair can stop at 7 copies.** In both failed runs a `misroute` peer had been replaced, with an empty disk and a new key, under a minute before the
+  blackout. It then showed many shards whole. Of the 16 shards that stayed short it showed the first block or nothing, and for over 3 minutes
+  no other peer showed an eighth copy, though the machine was mostly idle. The cause is not known. A guess is that the peer keeps a place that it
+  does not fill. The first guess, that the checker's client got lost among invented contacts, did not hold up: alone with such a peer, a client read 32 of 32 blocks in 0.1 s.
+- **A root file of a forked history can be refused as `unavailable`.** That points at the network, where the root file is wrong. No trace is printed.
+  On another devnet of that seed, 28 of 35 tries gave only that reason. At 9340604, on a third, all 10 tries gave `conflicting_checkpoints`. Peers' keys
+  differ between devnets, so that suggests a regression and does not prove one.
