@@ -49,6 +49,10 @@ went from 1,065 to 1,087 ms. The slow requests were of two kinds that my small s
 
 With both mended the p99 was 847 ms, and that of all first requests fell from 1,477 to 969.
 
+On 500 real processes with tight disks, three new seeds gave 1.60, 0.59 and 0.59 s. The first of them had given 1.99 s just before `017e511`, with an honest
+holder at 61 MB resident. That commit keeps at most 6 MiB of replies to clients, and the worst honest peers then took 53, 47 and 48 MB. But on the third seed a misrouter, which
+serves as any peer does, took 80 MB while it held the hot item. So the cap is not the whole story. My guess, not tested, is the replies that are built before the sender turns them away.
+
 ## What it costs
 
 Anyone can mark a read as a cache's. That gets it the 400 ms of queue that every read had before, and no more. Forged probes can widen
