@@ -178,6 +178,25 @@ func TestOnlyLiarsMeansRefusalAndBansSurviveARestart(t *testing.T) {
 	})
 }
 
+func TestAStallerAmongLiarsDoesNotHideThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 30, listItem(0, 2000, someBlobs(10)...))
+		for i, p := range w.place(0, w.ranked(0)[:8]) {
+			p.behave(func(ctx context.Context, q wire.Read, reply []byte) []byte {
+				if i == 0 && !q.Probe {
+					<-ctx.Done()
+				} else if isParts(reply) {
+					reply[len(reply)-100]++
+				}
+				return reply
+			})
+		}
+		if err := w.get(w.client(), 0, 0); !errors.Is(err, item.ErrInvalid) {
+			t.Errorf("error = %v", err)
+		}
+	})
+}
+
 func TestStallersCostRoundTripsAndAreNotBanned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 40, listItem(0, 2000, someBlobs(40)...))

@@ -342,11 +342,11 @@ func (s *search) verdict() error {
 		}
 	}
 	switch {
+	case s.r.exists() && s.holdersBanned(): // whatever a staller may have offered
+		return fmt.Errorf("%w: many of its nearest peers have sent an %w", ErrUnavailable, item.ErrInvalid)
 	case liars < len(s.r.offered):
 	case s.r.pastPin != nil:
 		return s.r.pastPin
-	case s.r.exists() && s.holdersBanned():
-		return fmt.Errorf("%w: many of its nearest peers have sent an %w", ErrUnavailable, item.ErrInvalid)
 	case s.denied() && (liars == 0 || !s.r.exists()):
 		return ErrNotFound // a liar's offer is no sign that there is anything to offer
 	case liars > 0:
