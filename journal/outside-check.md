@@ -146,7 +146,7 @@ forged. The other runs shared 16 threads of one machine. **At 017e511 the check 
 | 017e511 | half, 235369927: **failed** | 12,337 of 12,337 | 0 of 9,367 | 377 of 377 | **72 blocks at 7 after 300 s** | 47 MB |
 | 017e511 | backfill, 555809072 | 7,938 of 7,938 | 0 of 6,920 | 2,101 of 2,101 | 84 s | 47 MB |
 
-Every other verdict passed. `surface` passed its 271 probes on seed 269590002, and **failed** one on 822253066. Both faults are open.
+Every other verdict passed. `surface` passed its 271 probes on seed 269590002, and **failed** one on 822253066. The first fault is open.
 
 - **Repair can stop at 7 copies.** In both failed runs a `misroute` peer had been replaced, with an empty disk and a new key, under a minute before the
   blackout. It then showed many shards whole. Of the 16 shards that stayed short it showed the first block or nothing, and for over 3 minutes
@@ -155,3 +155,6 @@ Every other verdict passed. `surface` passed its 271 probes on seed 269590002, a
 - **A root file of a forked history can be refused as `unavailable`.** That points at the network, where the root file is wrong. No trace is printed.
   On another devnet of that seed, 28 of 35 tries gave only that reason. At 9340604, on a third, all 10 tries gave `conflicting_checkpoints`. Peers' keys
   differ between devnets, so that suggests a regression and does not prove one.
+
+The second was traced afterwards. A staller had offered the block, and its offer hid that all the other holders were banned. Since `4a0e5cb` the
+bans are looked at first, and the same script gave `invalid_proof` or `conflicting_checkpoints` in 10 of 10 tries.

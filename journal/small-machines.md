@@ -103,3 +103,26 @@ models that. Simulated, with 300 peers, 600 small blocks, `wan`, 20% dishonest, 
 There was no storm, but there was a bug. A search's rounds passed by the clock, so after 3 s only distant
 peers had answered, all with "not here", and the client said `not_found`. It now searches for at least five times
 its slowest answer. These runs came before the changes above.
+
+## The first four runs
+
+These are the runs that the sections above refer to, all with `wan`, 20% liars and 15% churn. None gave a wrong answer.
+
+| run, commit | peers, machines | blocks | faults | warm p50 / p99, ms | upkeep, kbit/s | most MB | backfill, blocks/s | fewest copies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A, `e9aef48` | 100, 19 of 2 cores | 64,000 | none | 245 / 677 | 2,618 | 99 | 144 | 4 |
+| B, `9abd053` | 320, 16 | 8,000 | all lost power | 485 / 13% refused | 793 | 51 | 36 | 6 |
+| C, `ab028b3` | 320, 16 | 32,000 | pauses, power, a partition | 79% refused | 320 | 56 | 17, unfinished | not shown for locators |
+| D, `b753499` | 1,420, 71 | 64,000 | 7 destroyed, power, pauses, a partition | 476 / 1,330 before the faults; 4.3% refused after | 523 | 73 | 103, unfinished | 3 |
+
+## The same machines, later
+
+After [calm repair](calm-repair.md), the [thin backfill](write-path.md#a-thin-backfill) and [fewer wakings](waking.md), 2,000 blocks a machine were stored in 525 s on
+20 machines and 794 s on 100, where run C never finished. The p99 was 746 and 666 ms through a destruction and a partition. [scale.md](../docs/scale.md) has the figures.
+The three changes were not timed apart, and these runs had no power loss, which is what B and C suffered from most.
+
+Two things remain. At 1.26 GB a peer, repair still added 15% to the items after the load, so upkeep was 2.5 Mbit/s, as in run A. I had put A's figure down to
+holes that the bridges left; those are mended, and the figure stayed. Shards within a peer's radius and stand-ins for liars are the next suspects. And the backfill slows as
+the network grows, by half from 400 peers to 2,000.
+
+The test on 1,000 machines was not attempted. No machines could be had until there was too little time left for it.
