@@ -236,6 +236,18 @@ func TestANewClientLooksPastAGuideThatHasTheItem(t *testing.T) {
 	})
 }
 
+func TestAFalseIdentityDoesNotHideTheHolderAtItsAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 30, listItem(0, 2000, someBlobs(10)...))
+		ranked := w.ranked(0)
+		holder := w.place(0, ranked[5:6])[0]
+		c, former := w.client(), holder.Contact
+		former.ID = ranked[0].ID ^ 1
+		c.Table().Add(former)
+		w.mustGet(c, 0, 0)
+	})
+}
+
 func TestSearchWidensPastDenialsAndTheDead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 150, listItem(0, 2000, someBlobs(10)...))

@@ -238,9 +238,14 @@ func (s *search) awaits(peer transport.Contact) bool {
 }
 
 func (s *search) failed(peer transport.Contact, err error) {
-	if errors.Is(err, transport.ErrBusy) {
+	switch {
+	case errors.Is(err, transport.ErrBusy):
 		s.mark(peer, later)
-	} else {
+	case errors.Is(err, transport.ErrWrongPeer):
+		// An address is asked once, so a stale or invented identity would hide whoever lives there.
+		delete(s.asked, peer.Addr)
+		s.ask(transport.Contact{Addr: peer.Addr})
+	default:
 		s.mark(peer, silent)
 	}
 }
