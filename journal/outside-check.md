@@ -146,7 +146,7 @@ forged. The other runs shared 16 threads of one machine. **At 017e511 the check 
 | 017e511 | half, 235369927: **failed** | 12,337 of 12,337 | 0 of 9,367 | 377 of 377 | **72 blocks at 7 after 300 s** | 47 MB |
 | 017e511 | backfill, 555809072 | 7,938 of 7,938 | 0 of 6,920 | 2,101 of 2,101 | 84 s | 47 MB |
 
-Every other verdict passed. `surface` passed its 271 probes on seed 269590002, and **failed** one on 822253066. The first fault is open.
+Every other verdict passed. `surface` passed its 271 probes on seed 269590002, and **failed** one on 822253066.
 
 - **Repair can stop at 7 copies.** In both failed runs a `misroute` peer had been replaced, with an empty disk and a new key, under a minute before the
   blackout. It then showed many shards whole. Of the 16 shards that stayed short it showed the first block or nothing, and for over 3 minutes
@@ -158,3 +158,17 @@ Every other verdict passed. `surface` passed its 271 probes on seed 269590002, a
 
 The second was traced afterwards. A staller had offered the block, and its offer hid that all the other holders were banned. Since `4a0e5cb` the
 bans are looked at first, and the same script gave `invalid_proof` or `conflicting_checkpoints` in 10 of 10 tries.
+
+The first was very likely in the client after all, and not in repair. Sixteen shards are one slice of a table, and no other peer took the eighth place because the
+replaced peer held it and passed its audits. A misrouter names its accomplices, among them its own former key at its own address. A search asked each address
+once, under the first identity that it met, and went on repeating that identity when another key answered. So **any false name for a holder's address hid that holder**,
+and a last copy could have been refused. A unit test shows that on the old code; the records of the failed runs were not traced to it. Since `e452eb3` the search asks again and names no key.
+
+At `e452eb3`, side by side on one machine, every verdict passed, and so did `surface` on all four seeds. The run on 21 machines was not repeated after these two fixes.
+
+| mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
+| --- | --- | --- | --- | --- | --- |
+| full, 198652576, which had failed | 16,850 | 0 of 12,135 | 630 | 75 s | 46 MB |
+| half, 235369927, which had failed | 12,360 | 0 of 9,396 | 379 | 154 s | 43 MB |
+| full, 326696955 | 16,886 | 0 of 12,143 | 591 | 80 s | 49 MB |
+| half, 461332126 | 12,328 | 0 of 8,440 | 336 | 103 s | 44 MB |
