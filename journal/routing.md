@@ -116,3 +116,10 @@ A first copy of a slice was believed whole, and copies that disagreed were joine
   peer sent 14.0 MB in place of 7.9. It was not committed.
 
 With both choices, that crowd is 90% full after 5 s. A peer has sent 178 KB in place of 169, and the bootstrap peer 8.6 MB. One run each. The crowd of 20,000 was not run again.
+
+## The table of a client that ends with each trace
+
+A client copied all 16 slices just after its first trace. A command ends at that moment, so each run asked peers for a table and threw it away. Now two slices come during
+each fetch, and the rest only if the client is still running 100 ms later (`f0b949e`). In a test, 20 such runs know all of 200 peers. Waiting for the copies before ending
+was not built, since it would delay every command. That left a gap, which the outside check found in 11 of 40 tries: a quick trace through one bootstrap peer ended
+knowing no other. So a client that knows under 8 peers does wait, for a second at most (`94522fe`).
