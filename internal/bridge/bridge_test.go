@@ -40,6 +40,7 @@ func TestBackfillGoesToTheNearestHostsInAboutOneCopy(t *testing.T) {
 		r := n.load(5 * time.Second)
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
 		n.wantNearest(r.receipts)
+		n.wantRadius(n.copies())
 		if copies := float64(r.conn.Stats().SentBytes) / float64(n.oneCopy()); copies > 1.5 {
 			t.Errorf("the bridge sent %.2f copies", copies)
 		}
@@ -83,6 +84,19 @@ func TestLiarsAreNotCountedAndDoNotHoldUpTheLoad(t *testing.T) {
 		n.load(20 * time.Second)
 		// The two drippers do keep what they sign for, and may be counted.
 		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies-2)
+	})
+}
+
+func TestBundlesDoNotRestOnPeersThatDrip(t *testing.T) {
+	drippers := slices.Repeat([]workload.Behaviour{workload.Drip}, 5)
+	simulate(t, layout{peers: 30, blocks: 20, blockScale: 1, behaviours: drippers}, func(t *testing.T, n *network) {
+		n.load(time.Minute)
+		copies := n.copies()
+		for block := range uint64(n.blocks) {
+			if got := len(copies[item.BundleKey(block+1)]); got < item.Copies {
+				t.Errorf("block %d has %d honest copies", block+1, got)
+			}
+		}
 	})
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	offerTimeout = time.Minute
 	checkTimeout = 5 * time.Second
+	// checkBytes is how much of a bundle a spot check reads: too much for a peer that drips.
+	checkBytes = 16 << 10
 	// A peer that is too busy for new blocks is asked again a few times, since the next nearest is a worse home.
 	busyPause = 150 * time.Millisecond
 	busyTries = 3
@@ -39,20 +41,28 @@ type delivery struct {
 	admit.Result
 	took    time.Duration // until the answer
 	verdict verdict
-	err     error
+	// ofBundle says that the verdict is on a bundle. A locator shows nothing of a peer's speed.
+	ofBundle bool
+	err      error
 }
 
 func (d delivery) busy() bool {
 	return errors.Is(d.err, admit.ErrBusy) || errors.Is(d.err, transport.ErrBusy)
 }
 
-// sample returns one of the records that the peer has signed for, or nil.
-func (d delivery) sample(batch admit.Batch) *item.Record {
-	var held []admit.Lot
+// sample returns one of the records that the peer has signed for, or nil. If
+// asked to, it takes a bundle where there is one.
+func (d delivery) sample(batch admit.Batch, bundle bool) *item.Record {
+	var held, bundles []admit.Lot
 	for i, yes := range d.Held {
-		if yes {
-			held = append(held, batch.Lots[i])
+		if lot := batch.Lots[i]; yes {
+			if held = append(held, lot); lot.Records[0].Key.Kind == item.Bundle {
+				bundles = append(bundles, lot)
+			}
 		}
+	}
+	if bundle && len(bundles) > 0 {
+		held = bundles
 	}
 	if len(held) == 0 {
 		return nil
@@ -79,19 +89,12 @@ func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.
 	return d
 }
 
-// check finds out whether a peer answers an ordinary read of a random part of a
+// check finds out whether a peer answers an ordinary read of random parts of a
 // record exactly as the bridge would.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	i := rand.IntN(len(rec.Parts))
-	if len(rec.Parts[i].Blobs) > wire.MaxHave {
-		i = 0 // blobs that cannot be named would come, and a peer may pack them in its own way
-	}
-	q := wire.Read{Key: rec.Key, Known: rec.Block + 1, From: i, To: i + 1, Upkeep: true}
-	for _, blob := range rec.Parts[i].Blobs[:min(len(rec.Parts[i].Blobs), wire.MaxHave)] {
-		q.Have = append(q.Have, wire.Short(blob.Hash))
-	}
+	q := drawRead(rec)
 	proof, err := b.log.Prove(rec.Block, rec.Stub, q.Known)
 	if err != nil {
 		return unchecked
@@ -100,8 +103,35 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
 	case err != nil, status != wire.StatusParts && status != wire.StatusNotHere:
 		return unanswered
-	case !bytes.Equal(reply.Body, q.EncodeParts(proof, rec.Parts[i:i+1])):
+	case !bytes.Equal(reply.Body, q.EncodeParts(proof, rec.Parts[q.From:q.To])):
 		return refuted
 	}
 	return passed
+}
+
+// drawRead returns a read of about checkBytes from a random place in a record.
+// It names all their blobs, since a peer may pack those in its own way.
+func drawRead(rec *item.Record) wire.Read {
+	at := rand.IntN(len(rec.Parts))
+	if len(rec.Parts[at].Blobs) > wire.MaxHave {
+		at = 0
+	}
+	q, size := wire.Read{Key: rec.Key, Known: rec.Block + 1, Upkeep: true}, 0
+	take := func(i int) bool {
+		if i < 0 || i == len(rec.Parts) || size >= checkBytes || i != at && len(q.Have)+len(rec.Parts[i].Blobs) > wire.MaxHave {
+			return false
+		}
+		for _, blob := range rec.Parts[i].Blobs[:min(len(rec.Parts[i].Blobs), wire.MaxHave)] {
+			q.Have = append(q.Have, wire.Short(blob.Hash))
+		}
+		size += len(rec.Parts[i].Data)
+		return true
+	}
+	for q.To = at; take(q.To); {
+		q.To++
+	}
+	for q.From = at; take(q.From - 1); {
+		q.From--
+	}
+	return q
 }

@@ -34,6 +34,8 @@ type lot struct {
 
 	placings        []placing
 	stored, settled bool
+	// spread says that it has been queued for the peers within its radius.
+	spread bool
 	// short is when it ran out of peers to try.
 	short time.Time
 	// parked is set while it is on the placer's list of lots to try again.

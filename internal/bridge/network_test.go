@@ -26,6 +26,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/placement"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
@@ -330,19 +331,32 @@ func (n *network) contacts() (all []transport.Contact) {
 	return all
 }
 
-// wantNearest checks that every item went only to its nearest hosts.
+// wantNearest checks that every item went only to its nearest hosts, and to those within its radius.
 func (n *network) wantNearest(receipts hostsByKey) {
 	sharding := item.Sharding(n.root.ShardBits)
 	for key, hosts := range receipts {
 		nearest := n.contacts()
-		routing.SortByDistance(nearest, sharding.Point(sharding.Of(key)))
+		point := sharding.Point(sharding.Of(key))
+		routing.SortByDistance(nearest, point)
 		want := map[netip.Addr]bool{}
-		for i := 0; len(want) < item.Copies; i++ {
+		for i := 0; len(want) < item.Copies || point^uint64(nearest[i].ID) <= placement.Radius(len(nearest), item.Copies); i++ {
 			want[nearest[i].Addr.Addr()] = true
 		}
 		for host := range hosts {
 			if !want[host] {
 				n.tb.Fatalf("%v went to %v, which is not among its nearest hosts", key, host)
+			}
+		}
+	}
+}
+
+// wantRadius checks that every item is on all the hosts within its radius.
+func (n *network) wantRadius(copies hostsByKey) {
+	sharding, radius := item.Sharding(n.root.ShardBits), placement.Radius(len(n.peers), item.Copies)
+	for key, hosts := range copies {
+		for _, c := range n.contacts() {
+			if sharding.Point(sharding.Of(key))^uint64(c.ID) <= radius && !hosts[c.Addr.Addr()] {
+				n.tb.Fatalf("%v is not on %v, which is within its radius", key, c.Addr)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -124,9 +125,13 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 	pl.loads[pr].add(o.load, +1)
 	pl.offers[o] = struct{}{}
 	check := p.vetted && rand.IntN(checkOneIn) == 0 || !p.vetted && !o.began.Before(p.restUntil)
+	untimed := p.onBundle != passed
+	awaitsBundle := untimed && p.vetted
 	pl.couriers.Go(func() {
 		result := pl.deliver(ctx, p.Contact, batch)
-		if rec := result.sample(batch); check && rec != nil {
+		rec := result.sample(batch, untimed)
+		result.ofBundle = rec != nil && rec.Key.Kind == item.Bundle
+		if check && rec != nil || awaitsBundle && result.ofBundle {
 			select {
 			case pl.answered <- o:
 				result.verdict = pl.check(ctx, p.Contact, rec)
@@ -224,6 +229,9 @@ func (pl *placer) judge(o outcome, now time.Time) {
 	for _, c := range o.Poor {
 		pl.peer(c, now).letDown(now)
 	}
+	if o.ofBundle && o.verdict != unchecked {
+		p.onBundle = o.verdict
+	}
 	switch {
 	case o.err != nil:
 		p.doubted = false
@@ -238,7 +246,7 @@ func (pl *placer) judge(o outcome, now time.Time) {
 			p.restUntil = now.Add(maxDoubtedRest)
 		}
 		return
-	case o.verdict == passed:
+	case o.verdict == passed && !p.owesBundle(o.priority):
 		p.vetted, p.doubted = true, false
 	case !p.vetted:
 		return

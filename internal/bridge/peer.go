@@ -44,6 +44,8 @@ type peer struct {
 	// vetted says that its last spot check passed; doubted that it failed, and
 	// that the peer has gone on signing since.
 	vetted, doubted bool
+	// onBundle is the verdict of its last spot check of a bundle.
+	onBundle verdict
 }
 
 func (p *peer) strike(now time.Time) {
@@ -64,6 +66,9 @@ func (p *peer) idle() bool {
 
 // dueTrial reports whether a peer that has failed should get one lot to try.
 func (p *peer) dueTrial(now time.Time) bool { return p.idle() && !now.Before(p.restUntil) }
+
+// owesBundle reports whether a backfill believes the peer again only once it has sent a bundle in time.
+func (p *peer) owesBundle(pr priority) bool { return pr == backfill && p.onBundle == unanswered }
 
 // mayRecover reports whether an unreliable peer is worth a wait, if there is no other.
 func (p *peer) mayRecover() bool { return p.strikes <= 2 }

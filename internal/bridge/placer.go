@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/placement"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -118,14 +119,19 @@ func (pl *placer) plan(ctx context.Context, t *lot) {
 		pl.countStored(ctx, t)
 	}
 	if holders >= item.Copies {
-		pl.settle(ctx, t)
+		if len(t.hosts(expected)) == 0 {
+			pl.settle(ctx, t)
+		}
 		return
 	}
-	taken, want := t.hosts(sound|expected), item.Copies
+	want := item.Copies
 	seeding := t.fanOut && holders < maxSeeds && t.source(nil, time.Now()) == nil
 	if seeding {
 		want = holders + 1
+	} else if !t.spread {
+		pl.spread(t)
 	}
+	taken := t.hosts(sound | expected)
 	if len(taken) >= want {
 		return
 	}
@@ -142,6 +148,21 @@ func (pl *placer) plan(ctx context.Context, t *lot) {
 	}
 	if len(t.hosts(expected)) == 0 {
 		pl.makeDo(ctx, t, s)
+	}
+}
+
+// spread queues a lot for the reliable peers within its radius, however many
+// are nearer. Left to repair, they would depend on those for their copies.
+func (pl *placer) spread(t *lot) {
+	t.spread = true
+	now, radius := time.Now(), placement.Radius(pl.table.Len(), item.Copies)
+	for _, c := range pl.table.Nearest(t.point, reaches[0]) {
+		if t.point^uint64(c.ID) > radius {
+			return
+		}
+		if p := pl.peer(c, now); !t.tried(c.ID) && p.reliable() && !pl.passes(t, p) {
+			pl.enqueue(t, p, expected)
+		}
 	}
 }
 
@@ -167,7 +188,7 @@ func (pl *placer) search(t *lot, taken []netip.Prefix) (s search) {
 				if s.reliable, taken = append(s.reliable, p), append(taken, p.host); len(taken) == item.Copies {
 					return s
 				}
-			case p.dueTrial(now):
+			case p.dueTrial(now) && (!p.owesBundle(t.priority) || t.records[0].Key.Kind == item.Bundle):
 				s.trials = append(s.trials, p)
 			case p.doubted && p.late == 0:
 				s.doubted = append(s.doubted, p)

@@ -58,9 +58,8 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 		n.AwaitCopies(item.Copies, 0)
 		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(pulled)-pulledBefore, n.Total(stored)-storedBefore
 		t.Logf("%d listings; %d of %d new copies came by repair", listed, copied, kept)
-		// What the bridge leaves undone is the copies within a shard's radius, past its eight.
-		if extra := kept - blocks*9*item.Copies; copied > extra+kept/50 {
-			t.Errorf("repair pulled %d items, where the bridge left %d", copied, extra)
+		if copied > kept/50 {
+			t.Errorf("repair pulled %d items of %d", copied, kept)
 		}
 		if listed > copied/2 {
 			t.Errorf("%d listings found %d items", listed, copied)
