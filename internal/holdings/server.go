@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/larchain/tracewell/internal/history"
@@ -29,12 +30,20 @@ func (p Pull) backlog() time.Duration {
 	return 200*time.Millisecond + 1600*time.Millisecond/time.Duration(max(p.Copies, 1))
 }
 
+// A Keeper looks after the shards in a [Server]'s store.
+type Keeper interface {
+	// IsLast reports whether the store seems to have a shard's last copy.
+	IsLast(item.Shard) bool
+	// Pulled is told the address of each pull.
+	Pulled(netip.AddrPort)
+}
+
 // A Server answers requests of [TypeList] and [TypePull] from a store.
 type Server struct {
 	store  *store.Store
 	log    *history.Log
 	load   func() (speed int, wait time.Duration)
-	isLast func(item.Shard) bool
+	keeper Keeper
 	lists  chan struct{}
 	// turn is held by the pull that is being read, and guards owed: the bytes
 	// of earlier replies that the link had yet to send at owedAt. It also guards rescueUntil.
@@ -45,10 +54,9 @@ type Server struct {
 }
 
 // NewServer returns a server of a store, whose stubs the log completes. load
-// is [transport.Endpoint.Load], and isLast says whether the store seems to have
-// a shard's last copy.
-func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration), isLast func(item.Shard) bool) *Server {
-	return &Server{store: s, log: log, load: load, isLast: isLast, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+// is [transport.Endpoint.Load].
+func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration), keeper Keeper) *Server {
+	return &Server{store: s, log: log, load: load, keeper: keeper, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
 }
 
 // Serve implements [transport.Handler].
@@ -60,6 +68,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return inTurn(ctx, s.lists, func() transport.Response { return s.list(slice) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
+		s.keeper.Pulled(req.From)
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull) })
 	}
 	return transport.Response{}
@@ -88,7 +97,7 @@ func (s *Server) pull(p Pull) transport.Response {
 	speed, _ := s.load()
 	now := time.Now()
 	s.owed, s.owedAt = max(s.owed-now.Sub(s.owedAt).Seconds()*float64(speed), 0), now
-	if s.isLast(p.Shard) {
+	if s.keeper.IsLast(p.Shard) {
 		s.rescueUntil = now.Add(rescueTime)
 	} else if now.Before(s.rescueUntil) && p.Copies > 1 {
 		return transport.Response{Body: []byte{}}

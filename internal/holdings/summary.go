@@ -78,6 +78,8 @@ type Summary struct {
 	LogSize uint64
 	// Newer says that it has items in these shards which the tallies leave out.
 	Newer bool
+	// Doubts says that it does not count the asker's copies, so the asker should not pull from it.
+	Doubts bool
 	// Spare is the size of the largest further shard that it would take.
 	Spare int64
 	// Suspects have lately failed its audits. That is a reason to audit them,
@@ -98,7 +100,7 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 
 // Append appends the summary, as a reply.
 func (s *Summary) Append(b []byte) []byte {
-	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer))
+	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.Doubts))
 	b = binary.AppendUvarint(b, uint64(len(s.Suspects)))
 	for _, id := range s.Suspects {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
@@ -118,7 +120,7 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 	const leastClaim = 4
 	r := codec.NewReader(body)
 	s := &Summary{LogSize: r.Uvarint(), Spare: readBytes(r)}
-	readFlags(r, &s.Newer)
+	readFlags(r, &s.Newer, &s.Doubts)
 	for range r.Int(MaxSuspects) {
 		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -54,14 +55,17 @@ type notice struct {
 	spare    int64
 	radius   uint64
 	suspects []transport.ID
-	stats    Stats
+	// doubts holds the addresses of the partners whose copies do not count.
+	doubts []netip.AddrPort
+	stats  Stats
 	// version is that of the store when the plan began.
 	version uint64
 }
 
 // mail is what has happened at the desk since the last plan.
 type mail struct {
-	nudges []nudge
+	nudges  []nudge
+	pullers []netip.AddrPort
 	// filling holds the time until which each shard is.
 	filling map[item.Shard]time.Time
 	// full says that a write found no room.
@@ -113,7 +117,7 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 		return transport.Response{NeedProof: true}
 	}
 	if q, err := holdings.ParseSummaryRequest(req.Body); err == nil {
-		return transport.Response{Body: d.summary(q).Append(nil), Class: transport.Urgent}
+		return transport.Response{Body: d.summary(q, req.From).Append(nil), Class: transport.Urgent}
 	}
 	n, err := holdings.ParseNudge(req.Body)
 	if err != nil {
@@ -131,7 +135,7 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 
 // summary returns this peer's claims. The tallies are the store's own at this
 // moment, so a peer never vouches for what it has lost or not yet fetched.
-func (d *Desk) summary(q holdings.SummaryRequest) *holdings.Summary {
+func (d *Desk) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
 	d.mu.Lock()
 	n, filling, backfill := d.notice, maps.Clone(d.mail.filling), time.Since(d.backfillLast) < backfillLull
 	d.mu.Unlock()
@@ -142,7 +146,7 @@ func (d *Desk) summary(q holdings.SummaryRequest) *holdings.Summary {
 		}
 	}
 	slices.Sort(shards)
-	s := &holdings.Summary{LogSize: d.log.Size(), Spare: roughly(n.spare), Suspects: n.suspects}
+	s := &holdings.Summary{LogSize: d.log.Size(), Spare: roughly(n.spare), Suspects: n.suspects, Doubts: slices.Contains(n.doubts, asker)}
 	now := time.Now()
 	for _, shard := range q.Select(slices.Compact(shards)) {
 		contents, err := holdings.ContentsOf(d.store, shard, q.Below)
@@ -194,10 +198,10 @@ func (d *Desk) post(n notice, below uint64) {
 	d.notice, d.below = n, below
 	idle := len(d.writers) == 0
 	d.mu.Unlock()
-	summary := d.summary(holdings.SummaryRequest{Below: below, Limit: math.MaxInt})
+	summary := d.summary(holdings.SummaryRequest{Below: below, Limit: math.MaxInt}, netip.AddrPort{})
 	summary.LogSize = 0
 	hash := fnv.New64a()
-	hash.Write(summary.Append(nil))
+	hash.Write(fmt.Append(summary.Append(nil), n.doubts))
 	d.mu.Lock()
 	d.status = hash.Sum(nil)
 	d.mu.Unlock()

@@ -39,6 +39,9 @@ type partner struct {
 	misses       int // polls that failed in a row
 	// emptySince is since when it has claimed nothing, or zero.
 	emptySince time.Time
+	// pulledAt is when it first pulled meanwhile, or zero. denies says that a later summary was empty too.
+	pulledAt time.Time
+	denies   bool
 	// grewAt is when its claims last grew, and items how many they came to.
 	grewAt time.Time
 	items  int
@@ -195,7 +198,7 @@ func (r *Repairer) startPolls(ctx context.Context) {
 			continue
 		}
 		outdated := p.summary == nil || p.stale || p.misses > 0 || !bytes.Equal(p.status, p.polledStatus) ||
-			p.summary.Newer && p.below < r.horizon.below
+			p.summary.Newer && p.below < r.horizon.below || p.denies && r.due(p.polledAt.Add(denierGap))
 		if outdated && r.due(p.polledAt.Add(pollGap<<min(p.misses, 7))) {
 			r.poll(ctx, p)
 		}
@@ -231,6 +234,10 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 				items += c.Contents.Count()
 			}
 			since(&p.emptySince, len(summary.Claims) == 0, time.Now())
+			if p.emptySince.IsZero() {
+				p.pulledAt = time.Time{}
+			}
+			p.denies = !p.pulledAt.IsZero() && !p.polledAt.Before(p.pulledAt)
 			if items > p.items {
 				p.grewAt = time.Now()
 			}

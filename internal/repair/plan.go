@@ -41,6 +41,7 @@ func (r *Repairer) plan(ctx context.Context) {
 	r.retiring = mail.retiring
 	r.readNudges(mail.nudges)
 	r.checkPartners()
+	r.notePullers(mail.pullers)
 	r.checkCutOff()
 
 	shards := r.interests()
@@ -58,7 +59,7 @@ func (r *Repairer) plan(ctx context.Context) {
 	r.startSyncs(ctx, shards, mail.filling)
 	r.inspect(ctx, shards)
 	// What a proof reads from others must be newer than what they can read here.
-	notice.radius, notice.suspects, notice.stats = radius, r.suspects(), r.tally(shards)
+	notice.radius, notice.suspects, notice.doubts, notice.stats = radius, r.suspects(), r.doubts(), r.tally(shards)
 	r.desk.post(notice, r.horizon.below)
 	r.startProofs(ctx, shards, mail.full)
 	for _, until := range mail.filling {

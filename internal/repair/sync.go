@@ -57,10 +57,10 @@ type runningSync struct {
 }
 
 // outdated reports whether the sync should begin again: because a source has
-// died, on which its pulls would wait for half a minute, or because the shard has become scarce.
+// died, on which its pulls would wait for half a minute, or doubts this peer; or because the shard has become scarce.
 func (y *runningSync) outdated(s *shard) bool {
 	return y.copies > scarceCopies && s.elsewhere() <= scarceCopies ||
-		slices.ContainsFunc(y.sources, func(c claimant) bool { return c.silent })
+		slices.ContainsFunc(y.sources, func(c claimant) bool { return c.silent || s.heeds(c) })
 }
 
 // startSyncs pulls what partners have and this peer lacks, fewest copies first.
@@ -161,7 +161,7 @@ func (s *shard) sources(damaged uint64) []claimant {
 		for k, theirs := range c.claim.Contents {
 			ahead = ahead || theirs.Count > 0 && !theirs.Same(c.ours[k]) && (theirs.Count >= c.ours[k].Count || c.claim.Surplus)
 		}
-		if !ahead || !c.record.Sound() && (anySound || !c.record.Failing()) {
+		if !ahead || s.heeds(c) || !c.record.Sound() && (anySound || !c.record.Failing()) {
 			continue
 		}
 		if t := c.tie(s.id); t.damaged != damaged || !t.absorbed.Same(c.claim.Contents) {
