@@ -204,7 +204,7 @@ func (d *Dir) Truncate(name string, size int64) error {
 }
 
 // Sync implements [FS].
-func (d *Dir) Sync(name string) error { return d.use(name, 0, (*handle).Sync) }
+func (d *Dir) Sync(name string) error { return d.use(name, 0, (*handle).syncData) }
 
 // Rename implements [FS].
 func (d *Dir) Rename(from, to string) error {

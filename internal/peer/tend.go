@@ -17,8 +17,8 @@ import (
 
 const (
 	// A scrub reads scrubStep bytes a second for quickSteps from its start, and
-	// from any damage that it finds. Otherwise it takes slowStep over each, so
-	// that peers which share a disk leave it to clients.
+	// from any damage that it finds. Otherwise, and in a backfill, it takes slowStep
+	// over each, so that peers which share a disk leave it to clients and bridges.
 	scrubStep  = 2 << 20
 	quickSteps = 64
 	slowStep   = 8 * time.Second
@@ -26,6 +26,8 @@ const (
 	// within these bounds: a new or ailing disk is checked often.
 	shortestRest = time.Minute
 	longestRest  = 24 * time.Hour
+	// A store that has taken nothing for tidyEvery is tidied.
+	tidyEvery = 10 * time.Second
 
 	// addressFile holds a version byte, up to maxAddresses contacts and a checksum.
 	// A peer rejoins through them when the root file's bootstrap peers are long gone.
@@ -34,16 +36,24 @@ const (
 	maxAddresses   = 48
 )
 
-// tend scrubs the store and saves the address book, until ctx ends.
+// tend scrubs and tidies the store and saves the address book, until ctx ends.
 func (p *Peer) tend(ctx context.Context) {
 	defer p.saveAddresses()
 	soundSince, damaged, steps := time.Now(), uint64(0), 0
 	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
 	defer timer.Stop()
+	tidy := time.NewTimer(tidyEvery)
+	defer tidy.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-tidy.C:
+			if err := p.store.Tidy(); err != nil {
+				p.logger.Warn("cannot empty the store's journal", "err", err)
+			}
+			tidy.Reset(beat.Align(tidyEvery))
+			continue
 		case <-timer.C:
 		}
 		passed, err := p.store.Scrub(scrubStep)
@@ -60,7 +70,7 @@ func (p *Peer) tend(ctx context.Context) {
 		}
 		if !passed {
 			pause := time.Second
-			if steps >= quickSteps {
+			if steps >= quickSteps || p.desk.Backfilling() {
 				pause = slowStep
 			}
 			timer.Reset(beat.Align(pause))

@@ -178,6 +178,12 @@ func (d *Desk) Status() []byte {
 	return d.status
 }
 
+// Backfilling reports whether a bridge has lately written old items here.
+func (d *Desk) Backfilling() bool {
+	_, last, _ := d.backfill()
+	return time.Since(last) < backfillLull
+}
+
 // IsLast reports whether this peer seems to have a shard's last copy.
 func (d *Desk) IsLast(shard item.Shard) bool {
 	d.mu.Lock()

@@ -287,3 +287,50 @@ func FuzzFiles(f *testing.F) {
 		}
 	})
 }
+
+// Each lap is shorter than the last, so the rest of that is still in the file.
+func TestCrashOrFailureAtEveryWriteOfTheJournalsLaps(t *testing.T) {
+	l := newLife()
+	for n, reached := 0, new(true); *reached; n++ {
+		for _, count := range []int{1, forever} {
+			mem := disktest.NewMem()
+			s := open(t, mem, roomy)
+			reached, l.confirmed = failAt(mem, n, count, syscall.EIO), nil
+			for _, batch := range l.batches {
+				for half := range slices.Chunk(batch, len(batch)/2+1) {
+					if s.Put(half) == nil {
+						l.confirmed = append(l.confirmed, half...)
+					}
+				}
+				if !s.journal.doubtful {
+					_ = s.journal.rewind()
+				}
+			}
+			l.recovers(t, mem.Clone())
+			l.recovers(t, mem.Clone().PowerLoss(nil))
+			l.recovers(t, mem.Clone().PowerLoss(rand.New(rand.NewPCG(uint64(n), 3))))
+		}
+	}
+}
+
+func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
+	mem := disktest.NewMem()
+	s, items := open(t, mem, roomy), newMaker(17).blocks(0, 3*minJournal/200_000, 200_000, 3)
+	for batch := range slices.Chunk(items, 4) {
+		must(t, s.Put(batch))
+	}
+	if size, _ := mem.Size(s.journalFile()); s.journal.lap < 3 || size > minJournal || size <= s.journal.size {
+		t.Errorf("the journal has %d bytes, and is at %d in lap %d", size, s.journal.size, s.journal.lap)
+	}
+	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
+	quiet := open(t, disktest.NewMem(), roomy)
+	must(t, quiet.Put(items[:40]))
+	for _, emptied := range []bool{false, true} {
+		must(t, quiet.Tidy())
+		if size, _ := quiet.sizeOf(quiet.journalFile()); size == 0 != emptied {
+			t.Errorf("after Tidy the journal has %d bytes", size)
+		}
+	}
+	must(t, errors.Join(s.journal.rewind(), s.Drop(0, 2, 4)))
+	holdsExactly(t, open(t, mem.PowerLoss(nil), roomy), outside(items, 0, 2, 4))
+}

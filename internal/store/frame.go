@@ -59,6 +59,12 @@ func (s salt) appendFrame(b []byte, name [32]byte, block uint64, appendBody func
 	return b
 }
 
+// renumber changes the block in a frame's head.
+func (s salt) renumber(frame []byte, block uint64) {
+	putUint48(frame[8:], block)
+	s.seal(frame[:headSize])
+}
+
 // parseHead reads the head in the first headSize bytes of b.
 func (s salt) parseHead(b []byte) (head, bool) {
 	if _, ok := s.unseal(b[:headSize]); !ok {

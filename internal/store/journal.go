@@ -40,11 +40,17 @@ func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []b
 // Its invariant is that every byte of a data file is either synced or in the
 // journal. So a frame that a scan finds after any crash is durable, and a
 // second receipt for it needs no fsync.
+//
+// While writes keep coming it goes round its file in laps. Overwriting changes
+// nothing that the file system must log, so it costs a part of what appending does.
 type journal struct {
 	*folder
-	// size is the length of the frames that count. Only the store's writer
-	// changes it, or touches the other fields.
-	size     atomic.Int64
+	// length is that of the file. Only the store's writer changes it, or
+	// touches the other fields.
+	length atomic.Int64
+	// size is the length of the frames that count. Those after it are of earlier laps.
+	size     int64
+	lap      uint64
 	unsynced map[tableID]bool
 	// doubtful says that the disk failed. Files may then hold writes that
 	// were refused, or have lost those that an fsync could not save.
@@ -61,7 +67,8 @@ func openJournal(f *folder) (*journal, error) {
 	if size == 0 {
 		return j, nil
 	}
-	j.size.Store(size)
+	j.size = size
+	j.length.Store(size)
 	if err := j.replay(false); err != nil {
 		return nil, fmt.Errorf("replaying the journal: %w", err)
 	}
@@ -82,12 +89,12 @@ func openJournal(f *folder) (*journal, error) {
 // commit applies the writes in a frame durably. If it fails, the journal is
 // doubtful, and takes no more until a checkpoint has succeeded.
 func (j *journal) commit(frame []byte) error {
-	size := j.size.Load()
-	err := j.fs.WriteAt(j.journalFile(), frame, size)
+	j.salt.renumber(frame, j.lap)
+	err := j.fs.WriteAt(j.journalFile(), frame, j.size)
 	if err == nil {
 		err = j.fs.Sync(j.journalFile())
 	}
-	if err == nil && size == 0 {
+	if err == nil && j.length.Load() == 0 {
 		err = j.fs.SyncDir() // The file may be new.
 	}
 	for _, w := range parseWrites(frame[bodyStart:]) {
@@ -99,7 +106,8 @@ func (j *journal) commit(frame []byte) error {
 		j.doubtful = true
 		return err
 	}
-	j.size.Add(int64(len(frame)))
+	j.size += int64(len(frame))
+	j.length.Store(max(j.length.Load(), j.size))
 	return nil
 }
 
@@ -111,7 +119,7 @@ func (j *journal) apply(w write) error {
 // replay applies every sound frame again. Unless forced it skips the writes
 // that are in place, so that a store opens on a disk that is full.
 func (j *journal) replay(force bool) error {
-	return j.eachWrite(j.size.Load(), func(w write) error {
+	return j.eachWrite(j.size, func(w write) error {
 		if !force {
 			if have, err := j.read(j.file(w.table, "data"), w.off, len(w.data)); err == nil && bytes.Equal(have, w.data) {
 				return nil
@@ -138,8 +146,15 @@ func (j *journal) applyAroundBadSectors(w write) error {
 }
 
 // eachWrite calls visit for the writes in the first size bytes of the journal.
+// Its frames have no name, and their lap in place of a block. After the last lap
+// come what is left of earlier ones, and of the frames inside those.
 func (f *folder) eachWrite(size int64, visit func(write) error) error {
+	var lap uint64
 	_, err := f.scan(f.journalFile(), 0, size, func(off int64, h head) error {
+		if h.name != [32]byte{} || h.block < lap {
+			return nil
+		}
+		lap = h.block
 		_, body, err := f.readFrame(f.journalFile(), make([]byte, h.size), off)
 		for _, w := range parseWrites(body) {
 			if err := visit(w); err != nil {
@@ -165,7 +180,7 @@ func parseWrites(body []byte) []write {
 
 // checkpoint syncs the data files, and empties the journal.
 func (j *journal) checkpoint() error {
-	if j.size.Load() == 0 && !j.doubtful {
+	if j.length.Load() == 0 && !j.doubtful {
 		return nil
 	}
 	err := j.syncAndEmpty()
@@ -173,10 +188,19 @@ func (j *journal) checkpoint() error {
 	return err
 }
 
+// rewind syncs the data files, and begins a lap. Until that has a frame, a crash
+// replays the last, so no data file may be rewritten without a checkpoint.
+func (j *journal) rewind() error {
+	err := j.syncData()
+	j.doubtful = err != nil
+	return err
+}
+
 // parallelSyncs lets a file system serve several fsyncs with one flush.
 const parallelSyncs = 8
 
-func (j *journal) syncAndEmpty() error {
+// syncData makes the frames so far needless.
+func (j *journal) syncData() error {
 	if j.doubtful {
 		// After a failed fsync the next may succeed with nothing written.
 		if err := j.replay(true); err != nil {
@@ -195,7 +219,15 @@ func (j *journal) syncAndEmpty() error {
 		return err
 	}
 	clear(j.unsynced)
-	j.size.Store(0)
+	j.size, j.lap = 0, j.lap+1
+	return nil
+}
+
+func (j *journal) syncAndEmpty() error {
+	if err := j.syncData(); err != nil {
+		return err
+	}
+	j.length.Store(0)
 	return errors.Join(
 		disk.IgnoreMissing(j.fs.Truncate(j.journalFile(), 0)),
 		disk.IgnoreMissing(j.fs.Sync(j.journalFile())))

@@ -58,6 +58,8 @@ type Store struct {
 	stranded map[item.BlobHash][]location
 	// unswept counts the bytes of bundles dropped since blobs were last swept.
 	unswept int64
+	// tidiedAt is the version at the last call of Tidy.
+	tidiedAt uint64
 
 	scrubbing sync.Mutex
 	scrubbed  scrubCursor
@@ -139,7 +141,7 @@ func (s *Store) room() int64 {
 		}
 	}
 	s.mu.RUnlock()
-	return s.quota.Capacity() - s.quota.Used() + s.journal.size.Load() - s.config.Reserve - aside - disk.Cost(largest)
+	return s.quota.Capacity() - s.quota.Used() + s.journal.length.Load() - s.config.Reserve - aside - disk.Cost(largest)
 }
 
 // Stats describes a store at one moment.

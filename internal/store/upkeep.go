@@ -8,9 +8,9 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 )
 
-// The journal is emptied at a sixteenth of the folder's size, within these bounds.
+// The journal begins a lap at a sixteenth of the folder's size, within these bounds.
 const (
-	minJournal = 8 << 20
+	minJournal = 16 << 20
 	maxJournal = 32 << 20
 )
 
@@ -22,16 +22,35 @@ func (s *Store) write(frame []byte, growth int64) error {
 		return fmt.Errorf("%w: the store has %v free", disk.ErrFull, disk.Bytes(s.Free()))
 	}
 	limit := min(max(s.quota.Used()/16, minJournal), maxJournal, room-growth)
-	if s.journal.size.Load()+cost > limit {
-		if err := s.settle(); err != nil {
-			return s.note(err)
-		}
+	var err error
+	switch {
+	case s.journal.length.Load() > limit:
+		err = s.settle()
+	case s.journal.size+cost > limit:
+		err = s.journal.rewind()
 	}
-	err := s.journal.commit(frame)
 	if err != nil {
+		return s.note(err)
+	}
+	if err = s.journal.commit(frame); err != nil {
 		_ = s.settle() // gives back the room; if it fails, the next Put tries again
 	}
 	return s.note(err)
+}
+
+// Tidy gives back the room of a journal that a load has made long, if the store
+// has not changed since the last call.
+func (s *Store) Tidy() error {
+	if s.journal.length.Load() <= batchSize {
+		return nil
+	}
+	return s.change(func() error {
+		quiet := s.tidiedAt == s.Version()
+		if s.tidiedAt = s.Version(); !quiet {
+			return nil
+		}
+		return s.settle()
+	})
 }
 
 // note records how the last write ended, for Stats.

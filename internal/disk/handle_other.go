@@ -4,3 +4,5 @@ package disk
 
 // readCached reads nothing, since only Linux has a read that cannot wait.
 func (*handle) readCached([]byte, int64) int { return 0 }
+
+func (h *handle) syncData() error { return h.Sync() }

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"errors"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,4 +27,16 @@ func (h *handle) readCached(p []byte, off int64) int {
 		h.uncached.Store(true)
 	}
 	return 0
+}
+
+// syncData makes the file's bytes and length durable. It leaves out the time of
+// the last change, which would cost a commit of the file system's own journal.
+func (h *handle) syncData() error {
+	for {
+		if err := unix.Fdatasync(int(h.Fd())); err == nil {
+			return nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: "sync", Path: h.Name(), Err: err}
+		}
+	}
 }
