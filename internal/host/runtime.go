@@ -17,6 +17,7 @@ func BeFrugal() {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(tuning{})
 	}
+	slackenTimers()
 }
 
 // A tuning is what the collector has been told.
