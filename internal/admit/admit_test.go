@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -198,6 +199,31 @@ func TestLocatorsComeWithTheManifest(t *testing.T) {
 		if must(s.offer(h, Lot{Records: locators})); h.store.Stats().Locators.Count != len(locators) || len(s.pulls) > 0 {
 			t.Errorf("the peer holds %d of %d locators, after %d pulls", h.store.Stats().Locators.Count, len(locators), len(s.pulls))
 		}
+	})
+}
+
+func TestAnOfferToAStrangerTakesThreeRoundTrips(t *testing.T) {
+	simulate(t, func(w *world) {
+		h, began := w.holder(func(c *Config) { c.Log = w.log }, nil), time.Now()
+		if must(w.sender(nil).offer(h, Lot{Records: w.all[:1]})); time.Since(began) > 70*time.Millisecond {
+			t.Errorf("the offer took %v, at 20 ms for a round trip", time.Since(began))
+		}
+	})
+}
+
+func TestAFalseInvitationEarnsNoReceipt(t *testing.T) {
+	simulate(t, func(w *world) {
+		h, s, other := w.holder(nil, nil), w.sender(nil), w.sender(nil)
+		m, size := Batch{Lots: []Lot{{Records: w.all}}}.manifest()
+		id, invitation := sha256.Sum256(m.encode()), s.endpoint.Invite(h.Addr)
+		s.count(id, codec.AppendBytes(nil, m.encode()), Batch{Lots: []Lot{{Records: w.all}}}, +1)
+		key := other.endpoint.Key()
+		copy(invitation[:], key[:])
+		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: offer{id, size, invitation}.encode(), Slow: true}))
+		if _, err := decodeAnswer(reply.Body, m); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("in another's name: %v", err)
+		}
+		must(s.offer(h, Lot{Records: w.all}))
 	})
 }
 

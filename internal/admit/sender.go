@@ -12,7 +12,6 @@ import (
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -96,16 +95,16 @@ func NewSender(chainID uint64, log *history.Log) *Sender {
 
 // Offer has a peer store a batch, and waits for its receipt for as long as ctx
 // lasts. A refusal is [ErrBusy], [ErrFull], [ErrUnreachable], [ErrRejected] or [ErrFailing].
-func (s *Sender) Offer(ctx context.Context, c routing.Caller, to transport.Contact, batch Batch) (Result, error) {
+func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
 	m, size := batch.manifest()
 	encoded := m.encode()
-	o := offer{sha256.Sum256(encoded), size}
+	o := offer{sha256.Sum256(encoded), size, e.Invite(to.Addr)}
 	preface := append(codec.AppendBytes(nil, encoded), s.enclosure(batch)...)
 	s.count(o.id, preface, batch, +1)
 	defer s.count(o.id, preface, batch, -1)
 
 	stop := s.timeReaction(offerTo{o.id, to.Addr})
-	reply, err := c.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer, Slow: true})
+	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer, Slow: true})
 	reaction := stop()
 	if err != nil {
 		return Result{}, err

@@ -235,6 +235,7 @@ func (s *Server) preface(ctx context.Context, sender transport.Contact, o offer)
 	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
 	defer cancel()
 	e := s.endpoint.Load()
+	e.Accept(sender.Addr, o.invitation)
 	if s.cfg.Log.Size() < o.size {
 		if err := logsync.Pull(ctx, e, sender, s.cfg.Log); err != nil {
 			return m, nil, err

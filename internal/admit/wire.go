@@ -73,14 +73,17 @@ type offer struct {
 	id batchID
 	// size is the least size of history that covers the batch.
 	size uint64
+	// invitation is for the peer's calls to the sender.
+	invitation transport.Invitation
 }
 
 func (o offer) encode() []byte {
-	return binary.AppendUvarint(append([]byte{byte(TypeOffer)}, o.id[:]...), o.size)
+	return append(binary.AppendUvarint(append([]byte{byte(TypeOffer)}, o.id[:]...), o.size), o.invitation[:]...)
 }
 
 func decodeOffer(r *codec.Reader) (offer, error) {
-	o := offer{r.Hash(), r.Uvarint()}
+	o := offer{id: r.Hash(), size: r.Uvarint()}
+	r.Fill(o.invitation[:])
 	return o, r.Finish()
 }
 

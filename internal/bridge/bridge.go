@@ -29,6 +29,8 @@ const Quorum = 5
 const (
 	// maxTransfers leaves room for the pulls of every open offer.
 	maxTransfers = 4096
+	// peersRemembered lets a second offer find the key and token of the first, in a large network too.
+	peersRemembered = 32 << 10
 	// pollEvery is how often the source is asked for its checkpoint.
 	pollEvery = 500 * time.Millisecond
 	// firstContact is how long a source that has never answered is waited for.
@@ -115,7 +117,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 	var mux wire.Mux
 	mux.Handle(b.syncer, logsync.Types...)
 	mux.Handle(b.sender, admit.SenderTypes...)
-	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers})
+	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, Sessions: peersRemembered})
 	defer b.endpoint.Close()
 
 	running, stop := context.WithCancel(ctx)

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -87,22 +86,4 @@ func (t *lot) move(to *peer, s stage) {
 	if s != 0 {
 		t.placings = append(t.placings, placing{to, s})
 	}
-}
-
-// source picks a holder from which another peer can get the lot, or nil. It
-// prefers one that the batch names already, since that saves a call.
-func (t *lot) source(named []*peer, now time.Time) *peer {
-	var fit []*peer
-	for _, p := range t.placings {
-		if t.fanOut && p.stage == sound && p.peer.goodSource(now) {
-			if slices.Contains(named, p.peer) && t.records[0].Key.Kind == item.Locator {
-				return p.peer
-			}
-			fit = append(fit, p.peer)
-		}
-	}
-	if len(fit) == 0 {
-		return nil
-	}
-	return fit[rand.IntN(len(fit))]
 }

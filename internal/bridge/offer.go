@@ -103,7 +103,7 @@ func (pl *placer) open(ctx context.Context, p *peer, pr priority) {
 			break
 		}
 		next := admit.Lot{Records: t.records}
-		if source := t.source(sources, o.began); source != nil {
+		if source := pl.lags.source(t, sources, o.began); source != nil {
 			if next.Source = source.Contact; !slices.Contains(sources, source) {
 				sources = append(sources, source)
 			}
@@ -194,9 +194,9 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 	}
 	if o.priority == backfill {
 		if o.busy() {
-			pl.throttle.observe(slowestReaction)
+			pl.observe(p, slowestReaction)
 		} else if o.Reaction > 0 {
-			pl.throttle.observe(delay(o.Reaction, o.took, o.size))
+			pl.observe(p, delay(o.Reaction, o.took, o.size))
 		}
 		if pl.postpone(ctx, o, now) {
 			return
@@ -221,6 +221,12 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 		pl.plan(ctx, t)
 	}
 	pl.list(p, o.priority)
+}
+
+// observe notes the queues that a backfill's offer met at a peer.
+func (pl *placer) observe(p *peer, queue time.Duration) {
+	pl.throttle.observe(queue)
+	pl.lags.observe(p.host, queue)
 }
 
 // judge updates what the placer thinks of a peer, and of the sources that it used.

@@ -49,6 +49,7 @@ type placer struct {
 	throttle throttle
 	window   window
 	lull     lull
+	lags     lags
 
 	parked  []*lot
 	retried time.Time
@@ -64,7 +65,7 @@ func newPlacer(b *Bridge) *placer {
 	return &placer{
 		Bridge: b, arrivals: make(chan arrival), answered: make(chan *offer), outcomes: make(chan outcome, 64),
 		peers: map[transport.Contact]*peer{}, hosts: map[netip.Prefix]*crowd{}, offers: map[*offer]struct{}{},
-		throttle: throttle{offers: firstOffers}, window: minWindow,
+		throttle: throttle{offers: firstOffers}, window: minWindow, lags: newLags(),
 	}
 }
 
@@ -125,7 +126,7 @@ func (pl *placer) plan(ctx context.Context, t *lot) {
 		return
 	}
 	want := item.Copies
-	seeding := t.fanOut && holders < maxSeeds && t.source(nil, time.Now()) == nil
+	seeding := t.fanOut && holders < maxSeeds && pl.lags.source(t, nil, time.Now()) == nil
 	if seeding {
 		want = holders + 1
 	} else if !t.spread {

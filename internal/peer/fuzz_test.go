@@ -33,7 +33,7 @@ func FuzzRequests(f *testing.F) {
 		holdings.Pull{Kind: item.Bundle, Blocks: []store.Range{{To: 9}}}.Append(nil),
 		{byte(holdings.TypeList), 0, byte(item.Locator), 0, 9},
 		{byte(admit.TypePull), byte(item.Bundle), 1},
-		append([]byte{byte(admit.TypeOffer)}, make([]byte, 33)...),
+		append([]byte{byte(admit.TypeOffer)}, make([]byte, 33+len(transport.Invitation{}))...),
 	} {
 		script = codec.AppendBytes(script, request)
 	}

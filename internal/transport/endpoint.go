@@ -44,6 +44,8 @@ type Config struct {
 	DownloadLimit int
 	// MaxTransfers caps the requests that are being answered at once. Zero means 256.
 	MaxTransfers int
+	// Sessions is how many others' keys and tokens an endpoint with a handler keeps, at least. Zero means 1,024.
+	Sessions int
 }
 
 // Stats counts an endpoint's UDP payload bytes.
@@ -94,7 +96,8 @@ func New(conn Conn, cfg Config) *Endpoint {
 	}
 	sessions, secrets := clientSessions, 1 // a caller's sessions hold all that it needs
 	if cfg.Handler != nil {
-		sessions, secrets = peerSessions, peerSessions
+		sessions = max(cfg.Sessions, peerSessions)
+		secrets = sessions
 	}
 	e := &Endpoint{
 		conn:        conn,
