@@ -36,12 +36,15 @@ func CopiesWhileCutOff(silent time.Duration, copies int) int {
 	return min(copies, max(2, 1+int(silent/time.Minute)))
 }
 
+// LongestPatience bounds [Patience].
+const LongestPatience = 45 * time.Second
+
 // Patience returns how long to wait for a holder that may come back, before a
 // shard of some size is copied in its place. It grows with the copies that are
 // left, and with the work that a false alarm would waste. A last copy waits for nothing.
 func Patience(left int, size int64) time.Duration {
 	const (
-		least, most  = 15 * time.Second, 45 * time.Second
+		least, most  = 15 * time.Second, LongestPatience
 		bytesASecond = 128 << 10
 	)
 	full := least + min(time.Duration(size/bytesASecond), (most-least)/time.Second)*time.Second

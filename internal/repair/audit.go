@@ -109,12 +109,11 @@ func (r *Repairer) drawAudit(p *partner) audit.Audit {
 }
 
 // urgency returns the copies by which a partner's audit is paced: the fewest of
-// any shard that it claims, and no more than inDoubt until it has passed one.
+// any shard that it claims, and no more than safeCopies until it has passed one.
 func (r *Repairer) urgency(p *partner) int {
-	const inDoubt = item.Copies / 2
 	copies := item.Copies
 	if !p.record.Sound() && !p.record.Failing() {
-		copies = inDoubt
+		copies = safeCopies
 	}
 	for _, c := range p.summary.Claims {
 		if s := r.shards[c.Shard]; s != nil && s.duty != placement.None {

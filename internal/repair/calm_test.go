@@ -75,9 +75,7 @@ func onBusyMachines(t *testing.T, o peertest.Options, test func(*testing.T, *pee
 }
 
 func TestRepairYieldsToABusyMachine(t *testing.T) {
-	o := heavy(53)
-	o.ShardBits = 2 // so that a copy takes a busy machine a minute, and an idle one seconds
-	onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, _ item.Key) {
+	onBusyMachines(t, heavy(53), func(t *testing.T, n *peertest.Network, _ item.Key) {
 		time.Sleep(90 * time.Second)
 		if _, fewest := n.Fewest(); fewest >= item.Copies {
 			t.Error("busy machines replaced an eighth copy at full speed")
@@ -90,7 +88,9 @@ func TestALastCopyDoesNotYield(t *testing.T) {
 	onBusyMachines(t, heavy(53), func(t *testing.T, n *peertest.Network, key item.Key) {
 		time.Sleep(90 * time.Second)
 		n.Kill(n.Sweep()[key][1:]...)
-		t.Log(n.AwaitCopies(3, 45*time.Second))
+		two := n.AwaitCopies(2, 30*time.Second)
+		three := two + n.AwaitCopies(3, 45*time.Second-two)
+		t.Logf("2 copies after %v, 3 after %v", two, three)
 		n.AwaitCopies(item.Copies, 10*time.Minute)
 	})
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/holdings"
@@ -79,9 +80,12 @@ func (r *Repairer) startNudges(ctx context.Context, shards []*shard, filling map
 				continue
 			}
 			switch t := p.tie(s.id); {
+			case len(pending[p]) == holdings.MaxNudged, s.isPremature(p):
+			case s.isNewSource(p, t):
+				pending[p] = append(pending[p], s)
 			case !r.needsNudge(s, p, t):
 				t.nudges = 0
-			case len(pending[p]) < holdings.MaxNudged && (t.nudges == 0 || r.due(t.nudgedAt.Add(nudgeGap<<min(t.nudges-1, nudgeBackoffs)))):
+			case t.nudges == 0 || r.due(t.nudgedAt.Add(nudgeGap<<min(t.nudges-1, nudgeBackoffs))):
 				pending[p] = append(pending[p], s)
 			}
 		}
@@ -91,6 +95,25 @@ func (r *Repairer) startNudges(ctx context.Context, shards []*shard, filling map
 			r.nudge(ctx, p, shards)
 		}
 	}
+}
+
+// isPremature reports whether it is too soon to ask a partner to take a shard.
+func (s *shard) isPremature(p *partner) bool {
+	if !slices.Contains(s.premature, p.contact) {
+		return false
+	}
+	_, claims := s.claimant(p)
+	return !claims
+}
+
+// isNewSource reports whether a partner that lacks an endangered shard has yet
+// to be told that this peer has all of it. It may be waiting its turn for that.
+func (s *shard) isNewSource(p *partner, t *tie) bool {
+	if !s.whole || t.toldWhole || s.likely >= safeCopies {
+		return false
+	}
+	c, ok := s.claimant(p)
+	return ok && !c.whole && !c.claim.Filling || !ok && p.hasRoom(s)
 }
 
 // needsNudge reports whether a partner should take a shard, or may be unaware
@@ -114,7 +137,7 @@ func (r *Repairer) nudge(ctx context.Context, p *partner, shards []*shard) {
 	held := make([]holdings.Contents, len(shards))
 	for i, s := range shards {
 		t := p.tie(s.id)
-		t.nudges, t.nudgedAt = t.nudges+1, r.now
+		t.nudges, t.nudgedAt, t.toldWhole = t.nudges+1, r.now, s.whole
 		ids[i], held[i] = s.id, s.held
 	}
 	remote := r.remote(p)

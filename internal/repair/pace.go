@@ -24,7 +24,14 @@ const (
 	longestRest = 4 * time.Second
 	// A shard with scarceCopies or fewer is not paced: one host's death would leave a last copy, or none.
 	scarceCopies = 2
+	// One with under safeCopies is hurried, however busy the machine is.
+	safeCopies = 5
 )
+
+// rationGaps holds, by a shard's copies, the longest that it goes without a ration.
+var rationGaps = [item.Copies + 1]time.Duration{
+	3: time.Second, 4: 2 * time.Second, 5: 6 * time.Second, 6: 9 * time.Second, 7: 11 * time.Second, 8: 20 * time.Second,
+}
 
 var errNoTime = errors.New("the machine is busy")
 
@@ -46,8 +53,9 @@ type pace struct {
 	owed float64
 }
 
-// owe sets the speed that repair keeps however busy the machine is. A small
-// backlog is soon cleared, since that cannot hold the machine up for long.
+// owe sets the speed that repair keeps however busy the machine is. The backlog
+// is what the unfinished shards lacked when they fell behind. A small one is
+// soon cleared, since that cannot hold the machine up for long.
 func (p *pace) owe(speed float64, backlog int64) {
 	const smallBacklog, smallSpeed = 3 * ration, ration / 3
 	if backlog <= smallBacklog && backlog > 0 {
@@ -60,10 +68,12 @@ func (p *pace) owe(speed float64, backlog int64) {
 
 // owedFor returns the speed that a shard needs, if it has lacked so many bytes for so long.
 func owedFor(lacking int64, copies int, behind time.Duration) float64 {
-	const shortDeadline, spareDeadline, leastLeft = 3 * time.Minute, time.Hour, 10 * time.Second
-	deadline := shortDeadline
-	if copies >= item.Copies {
-		deadline = spareDeadline
+	const leastLeft = 10 * time.Second
+	deadline := time.Hour
+	if copies < safeCopies {
+		deadline = time.Minute
+	} else if copies < item.Copies {
+		deadline = 3 * time.Minute
 	}
 	return float64(lacking) / max(deadline-behind, leastLeft).Seconds()
 }
@@ -75,14 +85,11 @@ func (p *pace) wanted(copies int) (idle float64, starved time.Duration) {
 	if copies <= scarceCopies {
 		return 0, 0
 	}
-	others := min(copies, item.Copies) - 1
-	if starved = 10 * time.Second; copies >= item.Copies {
-		starved *= 2
-	}
-	if p.owed*starved.Seconds() > ration {
+	copies = min(copies, item.Copies)
+	if starved = rationGaps[copies]; p.owed*starved.Seconds() > ration {
 		starved = time.Duration(ration / p.owed * float64(time.Second))
 	}
-	return float64(others) / 12, starved
+	return float64(copies-1) / 12, starved
 }
 
 // next returns when it is worth trying to spend on a shard with so many copies.

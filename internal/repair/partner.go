@@ -36,7 +36,9 @@ type partner struct {
 	polledStatus []byte
 	stale        bool
 	polling      bool
-	misses       int // polls that failed in a row
+	// stopPoll ends the latest poll.
+	stopPoll context.CancelFunc
+	misses   int // polls that failed in a row
 	// emptySince is since when it has claimed nothing, or zero.
 	emptySince time.Time
 	// pulledAt is when it first pulled meanwhile, or zero. denies says that a later summary was empty too.
@@ -67,6 +69,8 @@ type tie struct {
 	nudgedAt time.Time
 	// told is what this peer held when it last nudged.
 	told holdings.Contents
+	// toldWhole says that this was all of the shard.
+	toldWhole bool
 	// letdowns counts the syncs in a row that brought nothing, and the next waits for restUntil.
 	letdowns  int
 	restUntil time.Time
@@ -130,6 +134,9 @@ func (r *Repairer) checkPartners() {
 		if p.silent = silent; live || p.silentSince.IsZero() {
 			p.silentSince = since
 		}
+		if silent && p.polling {
+			p.stopPoll() // or the dead would take every slot from the living
+		}
 		if silent {
 			p.misses = 0
 		}
@@ -159,7 +166,7 @@ func (r *Repairer) checkCutOff() {
 	const leastGone = item.Copies // fewer can be the holders of one shard
 	var silent, answering []transport.Contact
 	for _, p := range r.partners {
-		if p.met && p.heard && p.silent {
+		if p.met && p.silent && (p.heard || r.cfg.Member.Lost(p.contact)) {
 			silent = append(silent, p.contact)
 		} else if p.live && p.met {
 			answering = append(answering, p.contact)
@@ -221,8 +228,11 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 	remote, q := r.remote(p), r.summaryRequest()
 	p.polling, p.stale, p.polledAt, p.polledStatus = true, false, r.now, p.status
 	r.polls++
+	running, stop := context.WithCancel(ctx)
+	p.stopPoll = stop
 	r.start(ctx, func() func() {
-		summary, err := remote.Summary(ctx, q)
+		defer stop()
+		summary, err := remote.Summary(running, q)
 		return func() {
 			r.polls--
 			if p.polling = false; err != nil {

@@ -25,6 +25,8 @@ type shard struct {
 	sync *runningSync
 	// behindSince is when a partner was first seen to have more, or zero.
 	behindSince time.Time
+	// mostLacked is the most bytes that it has lacked since.
+	mostLacked int64
 	// handedOver is what a retiring peer has proved that others hold.
 	handedOver holdings.Contents
 

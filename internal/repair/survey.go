@@ -23,6 +23,10 @@ type survey struct {
 	// holders are the others on whom it belongs, and met all that the walk asked.
 	holders, met []*partner
 	duty         placement.Duty
+	// premature are the holders whose places would still be kept for silent peers,
+	// had this one heard those. It does not recruit them, or each new holder would
+	// cut the patience short for the next.
+	premature []transport.Contact
 	// copies counts the hosts with a whole, audited copy, this one included.
 	copies int
 	// likely counts those that seem to have most of it, before any audit. It
@@ -92,6 +96,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 			break
 		}
 	}
+	r.lookAhead(s, nearest)
 	s.holders = s.holders[:0]
 	sound := 0
 	for _, c := range chosen {
@@ -127,6 +132,16 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	}
 }
 
+// lookAhead has the peers pinged to which the walk of an endangered shard may
+// come next. It would otherwise wait out the dead among them one after another.
+func (r *Repairer) lookAhead(s *shard, nearest []transport.Contact) {
+	if s.likely >= safeCopies || len(s.met) == 0 || !s.bereft() && (s.held.Count() > 0 || s.likely == 0) {
+		return
+	}
+	next := slices.Index(nearest, s.met[len(s.met)-1].contact) + 1
+	r.cfg.Member.Check(nearest[next:min(next+item.Copies, len(nearest))])
+}
+
 // bystanders returns the peers that are told of a shard, chosen or not: those
 // within the radius. A peer that seems cut off tells only of a last copy, and
 // only the next few that answer. If they are cut off too, their walks end as
@@ -153,9 +168,10 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 		place = len(nearest)
 	}
 	s.duty, s.met = placement.None, s.met[:0]
-	left := target - 1 // copies, if the next silent holder is dead
+	// The copies left if the next silent holder is dead: for this peer's own duty, and for recruiting others.
+	left, leftToRecruit := target-1, target-1
 	candidates := slices.Insert(slices.Clip(nearest), place, r.self)
-	return placement.Choose(candidates, target, r.cfg.Table.Host, func(c transport.Contact) bool {
+	chosen := placement.Choose(candidates, target, r.cfg.Table.Host, func(c transport.Contact) bool {
 		if c == r.self {
 			s.duty = placement.Chosen
 			return !s.short && !r.retiring
@@ -165,20 +181,37 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 		if !p.silent {
 			return r.keepsPlace(s, p)
 		}
-		awaited := r.awaits(s, p, left)
+		if r.awaits(p, s.absence(leftToRecruit)) {
+			leftToRecruit--
+		}
+		patience := s.absence(left)
+		if !p.heard {
+			patience = placement.Patience(left, s.size) / 4 // whoever nudged this peer has done the waiting
+		}
+		awaited := r.awaits(p, patience)
 		if awaited {
 			left--
 		}
 		return awaited
 	})
+	s.premature = chosen[min(max(target-(left-leftToRecruit), 0), len(chosen)):]
+	return chosen
 }
 
-// awaits reports whether a silent partner keeps its place, with so many copies left.
-func (r *Repairer) awaits(s *shard, p *partner, left int) bool {
+// absence returns how long a holder may be silent, with so many copies left.
+// Unless those are scarce it is more than a patience, since many that fall
+// silent together are noticed within seconds, and are often just cut off.
+func (s *shard) absence(left int) time.Duration {
+	const margin = 8 * time.Second
 	patience := placement.Patience(left, s.size)
-	if !p.heard {
-		patience /= 4 // whoever nudged this peer has done the waiting
+	if left <= scarceCopies {
+		return patience
 	}
+	return min(patience+margin, placement.LongestPatience)
+}
+
+// awaits reports whether a silent partner keeps its place.
+func (r *Repairer) awaits(p *partner, patience time.Duration) bool {
 	return !p.record.Failing() && !r.due(p.silentSince.Add(patience))
 }
 

@@ -73,8 +73,11 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	for _, s := range shards {
 		if since(&s.behindSince, len(s.sources(damaged)) > 0, r.now); !s.behindSince.IsZero() {
 			behind = append(behind, s)
-			backlog += s.size - s.held.Bytes()
+			s.mostLacked = max(s.mostLacked, s.size-s.held.Bytes())
+			backlog += s.mostLacked
 			owed += owedFor(s.size-s.held.Bytes(), s.elsewhere(), r.now.Sub(s.behindSince))
+		} else {
+			s.mostLacked = 0
 		}
 	}
 	r.pace.owe(owed, backlog)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +53,7 @@ type Member struct {
 	news     int                 // unknown peers that answered since the last round
 	lostAt   time.Time
 	reached  time.Time
+	alarms   [2]time.Time  // the last two, oldest first
 	pingTime time.Duration // a running mean
 }
 
@@ -61,6 +61,8 @@ type live struct {
 	Neighbour
 	seen, pinged time.Time
 	misses       int // excused, in a row
+	// doubted says that its last answer is too old to go by, and it is being pinged.
+	doubted bool
 }
 
 // Types lists the requests that a [Member] serves.
@@ -87,7 +89,7 @@ func (m *Member) Neighbours() []Neighbour {
 	defer m.mu.Unlock()
 	neighbours := make([]Neighbour, 0, len(contacts))
 	for _, c := range contacts {
-		if l := m.live[c.ID]; l != nil && l.Contact == c {
+		if l := m.live[c.ID]; l != nil && l.Contact == c && !l.doubted {
 			neighbours = append(neighbours, l.Neighbour)
 		}
 	}
@@ -96,17 +98,6 @@ func (m *Member) Neighbours() []Neighbour {
 
 // Changed signals one receiver after a peer near this one has come, gone or changed its status.
 func (m *Member) Changed() <-chan struct{} { return m.changed }
-
-// maxWatched bounds the list that Watch takes.
-const maxWatched = 256
-
-// Watch sets the peers that are neighbours however far away they are.
-func (m *Member) Watch(contacts []transport.Contact) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.watched = slices.Clone(contacts[:min(len(contacts), maxWatched)])
-	m.suggest(m.watched, false)
-}
 
 // Suggest has peers pinged soon, unless they are known to be alive. Those that answer join the table.
 func (m *Member) Suggest(contacts ...transport.Contact) {
@@ -128,13 +119,20 @@ const maxToVerify = 512
 func (m *Member) suggest(contacts []transport.Contact, firstHand bool) {
 	for _, c := range contacts {
 		s, _ := m.silent.Get(c)
-		if c.ID != m.table.self && !m.isLive(c) && !m.pinging[c] && len(m.toVerify) < maxToVerify &&
-			(firstHand || time.Since(s.last) > silentFor) {
-			m.pinging[c] = true
-			m.toVerify = append(m.toVerify, c)
-			beat.Signal(m.wake)
+		if c.ID != m.table.self && !m.isLive(c) && (firstHand || time.Since(s.last) > silentFor) {
+			m.queue(c)
 		}
 	}
+}
+
+// queue reports whether a ping of a peer is on its way, as it is unless too many are.
+func (m *Member) queue(c transport.Contact) bool {
+	if !m.pinging[c] && len(m.toVerify) < maxToVerify {
+		m.pinging[c] = true
+		m.toVerify = append(m.toVerify, c)
+		beat.Signal(m.wake)
+	}
+	return m.pinging[c]
 }
 
 func (m *Member) isLive(c transport.Contact) bool {
@@ -187,6 +185,9 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	defer cancel()
 	from := transport.Contact{ID: m.table.self, Addr: m.cfg.Advertise}
 	start := time.Now()
+	if m.expects(to) {
+		defer time.AfterFunc(overdue, m.alarm).Stop()
+	}
 	reply, err := c.Do(call, to, transport.Ask{Body: wire.Ping{From: from}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
 	var pong wire.Pong
 	if err == nil {
@@ -196,7 +197,11 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	defer m.mu.Unlock()
 	delete(m.pinging, to)
 	if m.isLive(to) {
-		m.live[to.ID].pinged = start
+		l := m.live[to.ID]
+		if l.pinged = start; l.doubted {
+			l.doubted = false
+			beat.Signal(m.changed)
+		}
 	}
 	switch {
 	case err == nil:

@@ -38,6 +38,14 @@ func (m *Member) Silent(c transport.Contact) (since time.Time, silent bool) {
 	return s.first, silent
 }
 
+// Lost reports whether a peer is silent, and had answered until then.
+func (m *Member) Lost(c transport.Contact) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, _ := m.silent.Get(c)
+	return s.heard
+}
+
 // The methods below run with m.mu held.
 
 // givenUp reports whether a peer has been dropped so lately that others still name it.

@@ -71,15 +71,16 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 	defer tasks.Wait()
 	tasks.Go(func() { m.explore(ctx, c) })
 	slots := make(chan struct{}, maxVerifying)
-	timer := time.NewTimer(beat.Align(rand.N(round)))
+	timer := time.NewTimer(beat.Align(rand.N(round / roundParts)))
 	defer timer.Stop()
-	for {
+	for part := rand.N(roundParts); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			timer.Reset(round)
-			for _, to := range m.due() {
+			timer.Reset(round / roundParts)
+			part = (part + 1) % roundParts
+			for _, to := range m.due(part) {
 				tasks.Go(func() { m.ping(ctx, c, to) })
 			}
 		case <-m.wake:
@@ -108,15 +109,31 @@ func (m *Member) takeSuggested(verifying int) []transport.Contact {
 	return taken
 }
 
-// due returns the peers to ping in this round: every neighbour, those in the
-// home slice whose turn has come, and two that were lost.
-func (m *Member) due() []transport.Contact {
-	contacts, home := m.closeWatch(), m.table.In(m.home())
+// due returns the peers to ping in one part of a round: its share of the
+// neighbours, and in the first part some others too.
+func (m *Member) due(part int) []transport.Contact {
+	contacts := m.closeWatch()
+	var home []transport.Contact
+	if part == 0 {
+		home = m.table.In(m.home())
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	contacts = slices.DeleteFunc(contacts, m.givenUp)
-	maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
-	quota := len(contacts) + 1 + 2*len(home)/int(homeSweep/round)
+	if contacts = m.inPart(slices.DeleteFunc(contacts, m.givenUp), part); part == 0 {
+		maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
+		contacts = append(contacts, m.others(home)...)
+	}
+	return slices.DeleteFunc(m.thin(contacts), func(c transport.Contact) bool {
+		again := m.pinging[c]
+		m.pinging[c] = true
+		return again
+	})
+}
+
+// others returns the peers in the home slice whose turn has come, and two that
+// were lost. The caller holds m.mu.
+func (m *Member) others(home []transport.Contact) (contacts []transport.Contact) {
+	quota := 1 + 2*len(home)/int(homeSweep/round)
 	for _, c := range home {
 		if l := m.live[c.ID]; len(contacts) < quota && (l == nil || time.Since(l.seen) > homeSweep) {
 			contacts = append(contacts, c)
@@ -125,11 +142,7 @@ func (m *Member) due() []transport.Contact {
 	if n := len(m.lost); n > 0 {
 		contacts = append(contacts, m.lost[rand.N(n)], m.lost[n-1-rand.N(min(n, 4))])
 	}
-	return slices.DeleteFunc(m.thin(contacts), func(c transport.Contact) bool {
-		again := m.pinging[c]
-		m.pinging[c] = true
-		return again
-	})
+	return contacts
 }
 
 // explore finds the peers that this one does not know of. While the table

@@ -1,0 +1,66 @@
+package routing_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, 40)
+		living, dead := nodes[:10], nodes[10:]
+		var watched []transport.Contact
+		for _, p := range dead {
+			watched = append(watched, p.Contact)
+		}
+		for _, p := range living {
+			p.member.Watch(watched)
+		}
+		time.Sleep(2 * time.Minute)
+		for _, p := range dead {
+			p.stop()
+		}
+		time.Sleep(9 * time.Second)
+		for _, p := range living {
+			for _, c := range watched {
+				if !p.member.Lost(c) {
+					t.Fatalf("%v has not missed %v", p.ID, c.ID)
+				}
+			}
+		}
+	})
+}
+
+func TestAnOldAnswerMakesNoNeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, 40)
+		time.Sleep(time.Minute)
+		watcher := nodes[0]
+		isNeighbour := func(p *node) bool {
+			return slices.ContainsFunc(watcher.member.Neighbours(), func(n routing.Neighbour) bool { return n.Contact == p.Contact })
+		}
+		far := slices.DeleteFunc(slices.Clone(nodes[4:]), isNeighbour)
+		living, dead := far[0], far[1]
+		watched := []transport.Contact{living.Contact, dead.Contact}
+		watcher.member.Watch(watched)
+		time.Sleep(20 * time.Second)
+		watcher.member.Watch(nil)
+		dead.stop()
+		time.Sleep(30 * time.Second)
+
+		watcher.member.Watch(watched)
+		time.Sleep(2 * time.Second)
+		if !isNeighbour(living) || isNeighbour(dead) {
+			t.Errorf("neighbours: the living %v, the dead %v", isNeighbour(living), isNeighbour(dead))
+		}
+		time.Sleep(3 * time.Second)
+		if _, silent := watcher.member.Silent(dead.Contact); !silent {
+			t.Error("the dead peer is not silent after one timeout")
+		}
+	})
+}
