@@ -54,9 +54,9 @@ type partner struct {
 	// restUntil keeps syncs away from it after one has failed.
 	restUntil time.Time
 	line      line
-	// soleSyncs counts those that are running with it as their only source.
-	soleSyncs int
-	ties      map[item.Shard]*tie
+	// narrowSyncs[n] counts those that are running with it as one of only n sources.
+	narrowSyncs [scarceCopies + 1]int
+	ties        map[item.Shard]*tie
 }
 
 // A tie is what this peer remembers of one partner's dealings with one shard.

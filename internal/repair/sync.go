@@ -24,8 +24,8 @@ const (
 	maxSyncBytes = 8 << 20
 	// leastRoom is what a sync needs free, besides room for its first batch.
 	leastRoom = 32 << 10
-	// maxSoleSyncs is how many of them may hang on one partner alone.
-	maxSoleSyncs = 2
+	// maxNarrowSyncs is how many of them may hang on one partner alone, or on two.
+	maxNarrowSyncs = 2
 	// A peer waits its turn for a scarce shard for turnPatience after those
 	// ahead of it last grew, and for longestTurn in all.
 	turnPatience = 20 * time.Second
@@ -42,10 +42,38 @@ const (
 )
 
 // A syncLoad is the syncs that are running, and about how much they will pull.
+// Those of scarce shards count apart. They wait on a few busy lines, and would
+// keep this peer from passing on what has already come over those.
 type syncLoad struct {
-	running int
-	bytes   int64
-	popular popularBlobs
+	running, scarce    int
+	bytes, scarceBytes int64
+	popular            popularBlobs
+}
+
+// add counts a sync in or out.
+func (l *syncLoad) add(y *runningSync, by int) {
+	if y.copies <= scarceCopies {
+		l.scarce, l.scarceBytes = l.scarce+by, l.scarceBytes+int64(by)*y.bytes
+	} else {
+		l.running, l.bytes = l.running+by, l.bytes+int64(by)*y.bytes
+	}
+	if n := len(y.sources); n <= scarceCopies {
+		for _, c := range y.sources {
+			c.narrowSyncs[n] += by
+		}
+	}
+}
+
+// loaded reports whether a shard with so many copies must wait for other syncs to end.
+func (r *Repairer) loaded(copies int, sources []claimant) bool {
+	n := len(sources)
+	if n <= scarceCopies && !slices.ContainsFunc(sources, func(c claimant) bool { return c.narrowSyncs[n] < maxNarrowSyncs }) {
+		return true
+	}
+	if copies <= scarceCopies {
+		return r.syncs.scarce >= max(r.atOnce(2*maxSyncs), 2*leastSyncs)
+	}
+	return r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
 }
 
 // A runningSync is what a plan knows of a transfer, which keeps the sources and
@@ -54,6 +82,7 @@ type runningSync struct {
 	stop    context.CancelFunc
 	sources []claimant
 	copies  int
+	bytes   int64
 }
 
 // outdated reports whether the sync should begin again: because a source has
@@ -93,23 +122,19 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			written = written || c.claim.Filling
 		}
 		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
-		loaded := r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
-		if s.elsewhere() <= 1 {
-			loaded = r.syncs.running >= r.atOnce(2*maxSyncs)
-		}
 		if !s.whole && !r.due(r.resumedUntil) {
 			continue
 		}
-		if len(sources) == 0 || loaded || s.busy || !r.due(later(s.rest, r.pace.next(s.elsewhere()))) ||
+		if len(sources) == 0 || s.busy || !r.due(later(s.rest, r.pace.next(s.elsewhere()))) ||
 			written && !r.due(s.behindSince.Add(fillingPatience)) {
 			continue
 		}
 		// What finds no room would be pulled, checked and thrown away.
 		sources = fullest(sources)
-		if batch := min(sources[0].lacking(), holdings.PullSize); stats.Free < batch+batch/4+leastRoom+min(r.syncs.bytes, maxPulls*holdings.PullSize) {
+		if batch := min(sources[0].lacking(), holdings.PullSize); stats.Free < batch+batch/4+leastRoom+min(r.syncs.bytes+r.syncs.scarceBytes, maxPulls*holdings.PullSize) {
 			continue
 		}
-		if (len(sources) > 1 || sources[0].soleSyncs < maxSoleSyncs) && !r.waitsTurn(s, sources) {
+		if !r.loaded(s.elsewhere(), sources) && !r.waitsTurn(s, sources) {
 			r.sync(ctx, s, sources, damaged)
 		}
 	}
@@ -176,10 +201,7 @@ func (s *shard) sources(damaged uint64) []claimant {
 
 // sync pulls from sources that all have the same.
 func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damaged uint64) {
-	best, sole := sources[0], 0
-	if len(sources) == 1 {
-		sole = 1
-	}
+	best := sources[0]
 	job := &transfer{
 		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.elsewhere(), item.Copies)),
 		have: sync.OnceValue(func() []item.Blob { return r.syncs.popular.get(r.cfg.Store) }),
@@ -187,19 +209,18 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 	for _, c := range sources {
 		job.sources = append(job.sources, &source{remote: r.remote(c.partner), line: &c.line})
 	}
-	bytes := best.lacking()
 	running, stop := context.WithCancel(ctx)
-	s.busy, s.sync, best.soleSyncs = true, &runningSync{stop, sources, s.elsewhere()}, best.soleSyncs+sole
-	r.syncs.running, r.syncs.bytes = r.syncs.running+1, r.syncs.bytes+bytes
+	s.busy, s.sync = true, &runningSync{stop, sources, s.elsewhere(), best.lacking()}
+	r.syncs.add(s.sync, 1)
 	r.start(ctx, func() func() {
 		defer stop()
 		err := job.run(running)
 		paused := errors.Is(err, errNoTime) || running.Err() != nil
 		return func() {
-			if s.busy, s.sync, best.soleSyncs = false, nil, best.soleSyncs-sole; err == nil || !paused && job.items.Load() == 0 {
+			r.syncs.add(s.sync, -1)
+			if s.busy, s.sync = false, nil; err == nil || !paused && job.items.Load() == 0 {
 				s.behindSince = time.Time{}
 			}
-			r.syncs.running, r.syncs.bytes = r.syncs.running-1, r.syncs.bytes-bytes
 			r.stats.Listings += uint64(job.listings)
 			r.stats.ItemsPulled += job.items.Load()
 			r.stats.BytesPulled += job.bytes.Load()
