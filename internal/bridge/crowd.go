@@ -14,9 +14,11 @@ import (
 
 const (
 	// The pause between offers to a crowded host doubles with each that it turns
-	// away, and halves with each that it takes. At the longest, a thousand
-	// bridges send it about as many as one small machine can take.
-	shortestPause, longestPause = 200 * time.Millisecond, 25 * time.Second
+	// away, and falls with each that it takes. At the longest, refusing a thousand
+	// bridges takes a few hundredths of one small machine.
+	shortestPause, longestPause = 200 * time.Millisecond, 10 * time.Second
+	// overdue is how long a peer may wait its turn before its lots are stored without it.
+	overdue = 10 * time.Second
 	// crowdPatience is how long a host may take nothing before its lots go to others.
 	crowdPatience = 3 * time.Minute
 )
@@ -55,6 +57,9 @@ func (c *crowd) lets(p *peer) bool {
 	now := time.Now()
 	if now.Before(c.next) {
 		c.waiting = append(c.waiting, p)
+		if p.waitsSince.IsZero() {
+			p.waitsSince = now
+		}
 		return false
 	}
 	c.setPause(c.pause, now)
@@ -81,6 +86,45 @@ func (pl *placer) wakeCrowds() {
 	pl.ready[backfill] = slices.Insert(pl.ready[backfill], 0, woken...)
 }
 
+// hurry gets the lots that wait for crowded hosts stored, once the backfill has
+// nothing else to do. They stay queued there too, so they leave no hole.
+func (pl *placer) hurry() {
+	if slices.ContainsFunc(pl.ready[backfill], func(p *peer) bool { return p.waitsSince.IsZero() }) {
+		return
+	}
+	now := time.Now()
+	for _, c := range pl.hosts {
+		for _, p := range c.waiting {
+			for _, t := range p.queues[backfill] {
+				if !t.stored && p.overdue(now) && now.Sub(t.hurried) >= overdue {
+					t.hurried = now
+					pl.fillQuorum(t, now)
+				}
+			}
+		}
+	}
+}
+
+// fillQuorum queues a lot for as many more peers as make a quorum without those that are overdue.
+func (pl *placer) fillQuorum(t *lot, now time.Time) {
+	prompt := t.hosts(sound)
+	for _, p := range t.placings {
+		if p.stage == expected && !p.peer.overdue(now) && !slices.Contains(prompt, p.peer.host) {
+			prompt = append(prompt, p.peer.host)
+		}
+	}
+	lacking := Quorum - len(prompt)
+	if lacking <= 0 {
+		return
+	}
+	for _, p := range pl.search(t, prompt).reliable {
+		if lacking > 0 && pl.hosts[p.host] == nil {
+			pl.enqueue(t, p, expected)
+			lacking--
+		}
+	}
+}
+
 // postpone puts a backfill's lots back in the queue of a peer that was too busy
 // for them, or was silent once, and reports whether it did.
 func (pl *placer) postpone(ctx context.Context, o outcome, now time.Time) bool {
@@ -88,11 +132,12 @@ func (pl *placer) postpone(ctx context.Context, o outcome, now time.Time) bool {
 	silent := errors.Is(o.err, transport.ErrTimeout) || errors.Is(o.err, admit.ErrUnreachable)
 	excuse := silent && !p.excused
 	if !o.busy() {
-		p.excused = silent
+		p.excused, p.waitsSince = silent, time.Time{}
 	}
 	if o.err == nil && c != nil {
 		c.stuck, c.passed = time.Time{}, false
-		c.setPause(c.pause/2, now)
+		// A quick answer shows that the host's queue has gone.
+		c.setPause(min(max(4*o.took, c.pause/8), c.pause/2), now)
 	}
 	if !o.patient || o.late || !p.reliable() || !o.busy() && !excuse {
 		return false

@@ -35,6 +35,8 @@ type lot struct {
 	stored, settled bool
 	// spread says that it has been queued for the peers within its radius.
 	spread bool
+	// hurried is when stand-ins were last sought for peers that are overdue.
+	hurried time.Time
 	// short is when it ran out of peers to try.
 	short time.Time
 	// parked is set while it is on the placer's list of lots to try again.

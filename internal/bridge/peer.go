@@ -35,6 +35,8 @@ type peer struct {
 
 	// excused says that its last offer got no answer, and was not held against it.
 	excused bool
+	// waitsSince is when its crowded host first held an offer back, or zero if one has been taken since.
+	waitsSince time.Time
 	// lulled says that it has waited in a lull, which a peer does only once.
 	lulled bool
 
@@ -59,6 +61,10 @@ func (p *peer) strike(now time.Time) {
 
 // reliable reports whether the peer is likely to take a lot soon, and keep it.
 func (p *peer) reliable() bool { return p.strikes == 0 && p.late == 0 }
+
+func (p *peer) overdue(now time.Time) bool {
+	return !p.waitsSince.IsZero() && now.Sub(p.waitsSince) >= overdue
+}
 
 func (p *peer) idle() bool {
 	return p.open == [priorities]int{} && len(p.queues[urgent])+len(p.queues[backfill]) == 0

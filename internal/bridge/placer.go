@@ -86,6 +86,7 @@ func (pl *placer) run(ctx context.Context) error {
 		case <-tick:
 			tick = nil
 			pl.markLate(ctx)
+			pl.hurry()
 			pl.wakeCrowds()
 			pl.retry(ctx)
 		case <-ctx.Done():

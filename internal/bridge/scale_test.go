@@ -54,6 +54,26 @@ func TestABackfillWaitsForABusyHostAndAsksItSeldom(t *testing.T) {
 	})
 }
 
+// A busy host has the only copy so far of some bundles, and several together have half the copies of some shards.
+func TestBusyHostsDelayNoBlockAndGetTheirShareSoonAfter(t *testing.T) {
+	var free time.Time
+	busy := func(peer int) bool { return peer/8%4 == 3 }
+	simulate(t, layout{peers: 160, perHost: 8, blocks: 60, shardBits: 9, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{1}}, busy(peer) && time.Now().Before(free)
+	}}, func(t *testing.T, n *network) {
+		free = time.Now().Add(100 * time.Second)
+		r := n.bridge(bridge.Config{To: 60})
+		if time.Sleep(30 * time.Second); len(r.stored()) != 60 {
+			t.Errorf("after 30 s, %d of 60 blocks are stored", len(r.stored()))
+		}
+		if err := r.wait(time.Until(free) + 20*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		n.wantRadius(n.copies())
+		n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
+	})
+}
+
 func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 	simulate(t, layout{peers: 24, perHost: 2, blocks: 30, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/2 == 3
