@@ -1,31 +1,31 @@
 package vm
 
-import "github.com/holiman/uint256"
+import (
+	"encoding/binary"
+
+	"github.com/holiman/uint256"
+)
 
 // Over nine in ten instructions that run are plain: they have a fixed price,
-// and need nothing outside their frame. They have a loop of their own. It calls
-// no function that is not inlined, so its state stays in registers, and it
-// leaves all tracing to machine.step, and every failure but one: nothing outside
-// the frame sees a plain instruction, so the loop may run on into debt, and look
-// at its gas only when it jumps or stops.
+// and need nothing outside their frame. They have a loop of their own, which
+// keeps its state in registers. It leaves all tracing to machine.step, and every
+// failure but one: nothing outside the frame sees a plain instruction, so the
+// loop runs it first, and then finds whether the frame could pay.
+//
+// Over half of them are DUP, SWAP, PUSH2, POP and PUSH1. The loop tests for those
+// in turn, since processors predict that better than the jump of a table.
 
-// A kind is a case of that loop. Unlike opcodes, kinds are dense, so the
-// compiler makes a jump table of them.
+// A kind is a case of that loop, for the other instructions. Unlike opcodes,
+// kinds are dense, so the compiler makes a jump table of them.
 type kind uint8
 
 const (
 	kindPush0 kind = iota
-	kindPush1
-	kindPush2
 	kindPush
-	kindDup
-	kindSwap
-	kindPop
 	kindJumpDest
 	kindJump
 	kindJumpIf
-	kindLoad
-	kindStore
+	kindMemory
 	kindAdd
 	kindSub
 	kindLess
@@ -37,6 +37,7 @@ const (
 	kindXor
 	kindNot
 	kindCompute // by frame.compute
+	kindCommon  // tested for in turn
 	kindNone
 )
 
@@ -44,8 +45,8 @@ const (
 // tables, each takes it one load.
 var plainKind, plainGas = func() (kindOf [256]kind, gasOf [256]int64) {
 	kinds := map[Op]kind{
-		PUSH0: kindPush0, PUSH1: kindPush1, PUSH2: kindPush2, POP: kindPop, JUMPDEST: kindJumpDest, JUMP: kindJump,
-		JUMPI: kindJumpIf, MLOAD: kindLoad, MSTORE: kindStore, ADD: kindAdd, SUB: kindSub, LT: kindLess,
+		PUSH0: kindPush0, PUSH1: kindCommon, PUSH2: kindCommon, POP: kindCommon, JUMPDEST: kindJumpDest, JUMP: kindJump,
+		JUMPI: kindJumpIf, MLOAD: kindMemory, MSTORE: kindMemory, ADD: kindAdd, SUB: kindSub, LT: kindLess,
 		GT: kindGreater, EQ: kindEqual, ISZERO: kindIsZero, AND: kindAnd, OR: kindOr, XOR: kindXor, NOT: kindNot,
 	}
 	for op := PUSH2 + 1; op <= PUSH32; op++ {
@@ -55,7 +56,7 @@ var plainKind, plainGas = func() (kindOf [256]kind, gasOf [256]int64) {
 		kinds[op] = kindCompute
 	}
 	for n := range Op(16) {
-		kinds[DUP1+n], kinds[SWAP1+n] = kindDup, kindSwap
+		kinds[DUP1+n], kinds[SWAP1+n] = kindCommon, kindCommon
 	}
 	for op, s := range specs {
 		kindOf[op], gasOf[op] = kindNone, int64(s.gas)
@@ -92,199 +93,124 @@ func (f *frame) stepPlain(op Op) error {
 // runPlain runs instructions until one is not plain or would fail. That one is
 // left untouched. It reports false if the frame ran out of gas before it.
 func (f *frame) runPlain(code []byte) bool {
-	for f.runInline(code) {
-		if f.pc >= len(code) {
-			return true
-		}
-		op := Op(code[f.pc])
-		if s := &specs[op]; plainKind[op] == kindNone || s.gas > f.gas || !s.suits(f.height) {
-			return true
-		}
-		switch plainKind[op] {
-		case kindCompute:
-			f.pc, f.gas = f.pc+1, f.gas-specs[op].gas
-			f.compute(op)
-		case kindJump, kindJumpIf:
-			if !f.code.isTarget(f.peek(0)) {
-				return true
-			}
-		case kindLoad, kindStore:
-			if !f.buyWord() {
-				return true
-			}
-		default:
-			return true
-		}
-	}
-	return false
-}
-
-// buyWord grows memory for the next instruction, an MLOAD or MSTORE, if the
-// frame can pay for both.
-func (f *frame) buyWord() bool {
-	size, fits := f.memoryNeeded(MSTORE)
-	gas, err := f.growthGas(size)
-	if !fits || err != nil || gas+specs[MSTORE].gas > f.gas {
-		return false
-	}
-	f.gas -= gas
-	f.grow(size)
-	return true
-}
-
-// runInline is the loop. It also stops before an instruction that needs a call:
-// to compute, to check a new jump target, or to grow memory. It reports false if
-// the frame ran out of gas.
-func (f *frame) runInline(code []byte) bool {
 	pc, gas, height := uint(f.pc), int64(f.gas), uint(f.height)
-	// Each case checks the height, so the mask only spares a second check.
-	at := func(i uint) *uint256.Int { return &f.stack[i&(maxStack-1)] }
+	// An index below the stack wraps round, so one test covers both of its ends.
+	stack := &f.stack
+	// This is for an index that is checked already, or not used.
+	at := func(i uint) *uint256.Int { return &stack[i%maxStack] }
 loop:
-	for pc < uint(len(code)) {
+	for pc < uint(len(code)) && gas >= 0 {
 		op := Op(code[pc])
-		switch plainKind[op] {
-		case kindPush0:
-			if height == maxStack {
+		switch {
+		case DUP1 <= op && op <= DUP16:
+			from := height - 1 - (uint(op) - uint(DUP1))
+			if height >= maxStack || from >= maxStack {
 				break loop
 			}
-			*at(height) = uint256.Int{}
+			move(&stack[height], &stack[from])
 			height++
-		case kindPush1:
-			if height == maxStack || pc+1 >= uint(len(code)) {
+		case SWAP1 <= op && op <= SWAP16:
+			top, other := height-1, height-2-(uint(op)-uint(SWAP1))
+			if top >= maxStack || other >= maxStack {
 				break loop
 			}
-			*at(height) = uint256.Int{uint64(code[pc+1])}
-			pc, height = pc+1, height+1
-		case kindPush2:
-			if height == maxStack || pc+2 >= uint(len(code)) {
-				break loop
-			}
-			*at(height) = uint256.Int{uint64(code[pc+1])<<8 | uint64(code[pc+2])}
-			pc, height = pc+2, height+1
-		case kindPush:
-			end := pc + 1 + uint(op-PUSH0)
-			if height == maxStack || end > uint(len(code)) || end < 32 {
-				break loop
-			}
-			word := at(height)
-			word.SetBytes32(code[end-32 : end])
-			word.And(word, &operandMasks[(op-PUSH1)%32])
-			pc, height = end-1, height+1
-		case kindDup:
-			depth := uint(op-DUP1) + 1
-			if height == maxStack || height < depth {
-				break loop
-			}
-			move(at(height), at(height-depth))
-			height++
-		case kindSwap:
-			depth := uint(op-SWAP1) + 2
-			if height < depth {
-				break loop
-			}
-			x, y := at(height-1), at(height-depth)
+			x, y := &stack[top], &stack[other]
 			x[0], y[0] = y[0], x[0]
 			x[1], y[1] = y[1], x[1]
 			x[2], y[2] = y[2], x[2]
 			x[3], y[3] = y[3], x[3]
-		case kindPop:
-			if height < 1 {
+		case op == PUSH2:
+			if height >= maxStack || pc+2 >= uint(len(code)) {
+				break loop
+			}
+			stack[height].SetUint64(uint64(code[pc+1])<<8 | uint64(code[pc+2]))
+			pc, height = pc+2, height+1
+		case op == POP:
+			if height == 0 {
 				break loop
 			}
 			height--
-		case kindJumpDest:
-		case kindJumpIf:
-			if height < 2 {
+		case op == PUSH1:
+			if height >= maxStack || pc+1 >= uint(len(code)) {
 				break loop
 			}
-			if at(height - 2).IsZero() {
-				height -= 2
-				break
-			}
-			fallthrough
-		case kindJump:
-			to := at(height - 1)
-			if height < 1 || !f.code.targets.has(to) {
-				break loop
-			}
-			pc, height, gas = uint(to[0]), height-1-uint(op-JUMP), gas-plainGas[op]
-			if gas <= 0 {
-				break loop
-			}
-			op = JUMPDEST // which is there, and runs now
-		case kindLoad:
-			x := at(height - 1)
-			if height < 1 || !f.hasWord(x) {
-				break loop
-			}
-			x.SetBytes32(f.memory[x[0]:])
-		case kindStore:
-			x := at(height - 1)
-			if height < 2 || !f.hasWord(x) {
-				break loop
-			}
-			at(height - 2).PutUint256(f.memory[x[0]:])
-			height -= 2
-		case kindAdd:
-			if height < 2 {
-				break loop
-			}
-			height--
-			at(height-1).Add(at(height), at(height-1))
-		case kindSub:
-			if height < 2 {
-				break loop
-			}
-			height--
-			at(height-1).Sub(at(height), at(height-1))
-		case kindLess:
-			if height < 2 {
-				break loop
-			}
-			height--
-			setFlag(at(height-1), at(height).Lt(at(height-1)))
-		case kindGreater:
-			if height < 2 {
-				break loop
-			}
-			height--
-			setFlag(at(height-1), at(height-1).Lt(at(height)))
-		case kindEqual:
-			if height < 2 {
-				break loop
-			}
-			height--
-			setFlag(at(height-1), at(height).Eq(at(height-1)))
-		case kindAnd:
-			if height < 2 {
-				break loop
-			}
-			height--
-			at(height-1).And(at(height), at(height-1))
-		case kindOr:
-			if height < 2 {
-				break loop
-			}
-			height--
-			at(height-1).Or(at(height), at(height-1))
-		case kindXor:
-			if height < 2 {
-				break loop
-			}
-			height--
-			at(height-1).Xor(at(height), at(height-1))
-		case kindIsZero:
-			if height < 1 {
-				break loop
-			}
-			setFlag(at(height-1), at(height-1).IsZero())
-		case kindNot:
-			if height < 1 {
-				break loop
-			}
-			at(height - 1).Not(at(height - 1))
+			stack[height].SetUint64(uint64(code[pc+1]))
+			pc, height = pc+1, height+1
 		default:
-			break loop
+			s := &specs[op]
+			after := height + uint(s.pushes-s.pops)
+			if height < uint(s.pops) || after > maxStack {
+				break loop
+			}
+			x, y := at(height-1), at(height-2)
+			switch plainKind[op] {
+			case kindPush0:
+				at(height).Clear()
+			case kindPush:
+				end := pc + 1 + uint(op-PUSH0)
+				if end > uint(len(code)) || end < 32 {
+					break loop
+				}
+				word, from, mask := at(height), (*[32]byte)(code[end-32:end]), &operandMasks[(op-PUSH1)%32]
+				word[3] = binary.BigEndian.Uint64(from[0:]) & mask[3]
+				word[2] = binary.BigEndian.Uint64(from[8:]) & mask[2]
+				word[1] = binary.BigEndian.Uint64(from[16:]) & mask[1]
+				word[0] = binary.BigEndian.Uint64(from[24:]) & mask[0]
+				pc = end - 1
+			case kindJumpDest:
+			case kindJumpIf:
+				if y.IsZero() {
+					break
+				}
+				fallthrough
+			case kindJump:
+				if !f.code.targets.has(x) && !f.code.isTarget(x) {
+					break loop
+				}
+				if pc, height, gas = uint(x[0]), after, gas-plainGas[op]; gas <= 0 {
+					break loop
+				}
+				op = JUMPDEST // which is there, and runs now
+			case kindMemory:
+				if !f.hasWord(x) {
+					price, ok := f.growForWord(x, gas-plainGas[op])
+					if !ok {
+						break loop
+					}
+					gas -= price
+				}
+				if word := f.memory[x[0] : x[0]+32]; op == MLOAD {
+					x.SetBytes32(word)
+				} else {
+					y.PutUint256(word)
+				}
+			case kindAdd:
+				y.Add(x, y)
+			case kindSub:
+				y.Sub(x, y)
+			case kindLess:
+				setFlag(y, x.Lt(y))
+			case kindGreater:
+				setFlag(y, y.Lt(x))
+			case kindEqual:
+				setFlag(y, x.Eq(y))
+			case kindAnd:
+				y.And(x, y)
+			case kindOr:
+				y.Or(x, y)
+			case kindXor:
+				y.Xor(x, y)
+			case kindIsZero:
+				setFlag(x, x.IsZero())
+			case kindNot:
+				x.Not(x)
+			case kindCompute:
+				f.height = int(height)
+				f.compute(op)
+			default:
+				break loop
+			}
+			height = after
 		}
 		pc, gas = pc+1, gas-plainGas[op]
 	}
@@ -299,6 +225,18 @@ func move(z, x *uint256.Int) { z[0], z[1], z[2], z[3] = x[0], x[1], x[2], x[3] }
 func (f *frame) hasWord(offset *uint256.Int) bool {
 	size := uint64(len(f.memory))
 	return offset.IsUint64() && offset[0] < size && offset[0]+32 <= size
+}
+
+// growForWord makes memory cover the word at offset, and returns the price,
+// unless that is over the gas to spare.
+func (f *frame) growForWord(offset *uint256.Int, spare int64) (int64, bool) {
+	size, fits := reach(offset, &uint256.Int{32})
+	price, err := f.growthGas(size)
+	if !fits || err != nil || int64(price) > spare {
+		return 0, false
+	}
+	f.grow(size)
+	return int64(price), true
 }
 
 // operandMasks keep the last 1 to 32 bytes of a word.
