@@ -12,18 +12,21 @@ import (
 type batch struct {
 	jobs   slab.Slab[job]
 	hashes slab.Slab[Hash]
-	// ready lists the jobs whose children are known, and pairs those children.
-	ready []*job
-	pairs []Hash
-	sums  []Hash
+	// ready lists the jobs whose children are known, and next those of the next round.
+	ready, next []*job
+	pairs, sums []Hash
 }
 
-// A job is an inner node to be hashed.
+// A job is an inner node to be hashed, and then those on an ascent from it.
+// It works out each of those just before its turn, which costs almost nothing:
+// the processor is still waiting for the hash below.
 type job struct {
-	hash     Hash
-	children [2]*Hash
-	parent   *job
-	waiting  int // for this many children
+	hash           Hash
+	side           int   // of child
+	child, sibling *Hash // of the next node
+	rest           ascent
+	parent         *job
+	waiting        int // for this many children
 }
 
 // A subtree is a hash that is known, or that a job is yet to compute.
@@ -49,7 +52,7 @@ func newBatch() *batch { return batches.Get().(*batch) }
 func (b *batch) release() {
 	b.jobs.Reset()
 	b.hashes.Reset()
-	b.ready, b.pairs = b.ready[:0], b.pairs[:0]
+	b.ready = b.ready[:0]
 	batches.Put(b)
 }
 
@@ -63,14 +66,24 @@ func (b *batch) keep(h Hash) subtree {
 // join returns the inner node that has child on one side. A subtree may be joined only once.
 func (b *batch) join(side int, child, sibling subtree) subtree {
 	j := b.jobs.New()
-	// Indexing spares a branch that no processor could predict.
-	j.children[side&1], j.children[^side&1] = child.hash, sibling.hash
+	j.side, j.child, j.sibling = side, child.hash, sibling.hash
 	j.await(child.job)
 	j.await(sibling.job)
 	if j.waiting == 0 {
-		b.enqueue(j)
+		b.ready = append(b.ready, j)
 	}
 	return subtree{&j.hash, j}
+}
+
+// climb returns the node that an ascent from a subtree ends at.
+func (b *batch) climb(from subtree, a ascent) subtree {
+	if a.done() {
+		return from
+	}
+	side, sibling := a.step()
+	to := b.join(side, from, subtree{hash: sibling})
+	to.job.rest = a
+	return to
 }
 
 func (j *job) await(child *job) {
@@ -80,30 +93,34 @@ func (j *job) await(child *job) {
 	}
 }
 
-func (b *batch) enqueue(j *job) {
-	b.ready, b.pairs = append(b.ready, j), append(b.pairs, *j.children[0], *j.children[1])
-}
-
 // run computes the hashes.
 func (b *batch) run() {
-	for done := 0; done < len(b.ready); {
+	// No round has more jobs than the first.
+	b.pairs, b.sums = slices.Grow(b.pairs, 2*len(b.ready)), slices.Grow(b.sums, len(b.ready))
+	for len(b.ready) > 0 {
 		// Two take hardly longer than one, so an odd job waits for the next round.
-		n := max((len(b.ready)-done)&^1, 1)
-		b.sums = slices.Grow(b.sums[:0], n)[:n]
-		sumPairs(b.sums, b.pairs[2*done:])
-		round := b.ready[done : done+n]
+		n := max(len(b.ready)&^1, 1)
+		round, pairs, sums := b.ready[:n], b.pairs[:2*n], b.sums[:n]
 		for i, j := range round {
-			j.hash = b.sums[i]
-			kindInner.mark(&j.hash)
+			// Indexing spares a branch that no processor could predict.
+			pairs[2*i+j.side] = *j.child
+			pairs[2*i+1-j.side] = *j.sibling
 		}
-		// To copy a hash straight after writing its last byte would stall.
-		for _, j := range round {
-			if p := j.parent; p != nil {
+		sumPairs(sums, pairs)
+		b.next = append(b.next[:0], b.ready[n:]...)
+		for i, j := range round {
+			j.hash = sums[i]
+			kindInner.mark(&j.hash)
+			if !j.rest.done() {
+				j.side, j.sibling = j.rest.step()
+				j.child = &j.hash
+				b.next = append(b.next, j)
+			} else if p := j.parent; p != nil {
 				if p.waiting--; p.waiting == 0 {
-					b.enqueue(p)
+					b.next = append(b.next, p)
 				}
 			}
 		}
-		done += n
+		b.ready, b.next = b.next, b.ready
 	}
 }

@@ -61,19 +61,36 @@ func (e *entry) branch(depth int) **entry {
 
 // climb hashes its way from the entry's end up to the node on the path at depth.
 func (e *entry) climb(b *batch, depth int) subtree {
-	at, siblings := emptyTree, e.siblings
+	end := emptyTree
 	if e.end == kindLeaf {
-		at = b.keep(leafHash(&e.leaf.Path, e.leaf.Value))
+		end = b.keep(leafHash(&e.leaf.Path, e.leaf.Value))
 	}
-	for d := e.bottom - 1; d >= depth; d-- {
-		sibling := emptyTree
-		if e.hasSibling(d - e.depth) {
-			last := len(siblings) - len(Hash{})
-			sibling.hash, siblings = (*Hash)(siblings[last:]), siblings[:last]
-		}
-		at = b.join(e.path.bit(d), at, sibling)
+	return b.climb(end, e.ascent(e.bottom, depth))
+}
+
+// An ascent is a way up an entry's path, past the siblings on the tape.
+type ascent struct {
+	entry     *entry
+	depth, to int
+	unused    int // bytes of the entry's siblings, which are those above depth
+}
+
+func (e *entry) ascent(from, to int) ascent {
+	return ascent{e, from, to, e.siblingsAbove(from-e.depth) * len(Hash{})}
+}
+
+func (a *ascent) done() bool { return a.depth == a.to }
+
+// step goes up one level, and returns the side that it came from and what is on the other.
+func (a *ascent) step() (side int, sibling *Hash) {
+	e := a.entry
+	a.depth--
+	sibling = emptyTree.hash
+	if e.hasSibling(a.depth - e.depth) {
+		a.unused -= len(Hash{})
+		sibling = (*Hash)(e.siblings[a.unused:])
 	}
-	return at
+	return e.path.bit(a.depth), sibling
 }
 
 // parting returns the depth of the node at which two paths take different

@@ -177,6 +177,24 @@ func (e *entry) write(b *batch, depth int, writes []Write) (subtree, bool) {
 	if len(writes) == 0 {
 		return e.climb(b, depth), true
 	}
+	// Of sorted writes, the first or the last is the soonest to leave the path.
+	fork := min(parting(&e.path, &writes[0].Path), parting(&e.path, &writes[len(writes)-1].Path), e.bottom)
+	at, ok := e.writeFork(b, fork, writes)
+	if !ok {
+		return subtree{}, false
+	}
+	for ; fork > depth; fork-- {
+		lone, ok := lift(at, subtree{hash: e.sibling(fork - 1)})
+		if !ok {
+			break
+		}
+		at = lone
+	}
+	return b.climb(at, e.ascent(fork, depth)), true
+}
+
+// writeFork is write for the end of e, or a node at which some writes leave its path.
+func (e *entry) writeFork(b *batch, depth int, writes []Write) (subtree, bool) {
 	if depth == e.bottom {
 		var leaves []Write
 		if e.end == kindLeaf {
@@ -185,20 +203,23 @@ func (e *entry) write(b *batch, depth int, writes []Write) (subtree, bool) {
 		return b.keep(hashAfter(leaves, writes, depth)), true
 	}
 	sides, side := split(writes, depth), e.path.bit(depth)
-	child, ok := e.write(b, depth+1, sides[side])
-	sibling := subtree{hash: e.sibling(depth)}
-	if ok && len(sides[1-side]) > 0 {
-		sibling, ok = writeBranch(b, sibling.hash, *e.branch(depth), depth+1, sides[1-side])
-	}
-	switch {
-	case !ok:
+	child, childOK := e.write(b, depth+1, sides[side])
+	sibling, siblingOK := writeBranch(b, e.sibling(depth), *e.branch(depth), depth+1, sides[1-side])
+	if !childOK || !siblingOK {
 		return subtree{}, false
-	case !lifts(child.kind(), sibling.kind()):
-		return b.join(side, child, sibling), true
-	case child.kind() == kindEmpty:
-		return sibling, true
 	}
-	return child, true
+	if lone, ok := lift(child, sibling); ok {
+		return lone, true
+	}
+	return b.join(side, child, sibling), true
+}
+
+// lift returns the parent of two siblings, unless that is an inner node.
+func lift(a, b subtree) (subtree, bool) {
+	if a.kind() == kindEmpty {
+		a, b = b, a
+	}
+	return a, lifts(a.kind(), b.kind())
 }
 
 // hashAfter hashes the subtree at depth that holds the leaves, after sorted writes.
