@@ -38,3 +38,13 @@ func TestInnerLoopRunsWhatTheSpecAllows(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a call with no gas would buy a run through a whole contract.
+func TestInnerLoopStopsWhenItsGasIsSpent(t *testing.T) {
+	const gas = 10
+	code := bytes.Repeat([]byte{byte(JUMPDEST)}, larchain.MaxCodeSize)
+	f := &frame{context: context{code: NewCode(larchain.Hash{}, code)}, gas: gas}
+	if f.runPlain(code) || f.pc > gas+1 {
+		t.Errorf("with %d gas, the loop ran %d instructions and left %d", gas, f.pc, f.gas)
+	}
+}
