@@ -53,6 +53,15 @@ func (r *run) deliver(d delivery) error {
 		return nil
 	}
 	r.waiting[d.index] = append(r.waiting[d.index], d)
+	// A replay takes several times its item's size. So a peer, whose audits run side
+	// by side, lets all the parts come first, and then takes its turn to check them.
+	if r.search == nil && r.want.Upkeep && d.index > 0 {
+		if d.index < r.end-1 && d.broken == nil {
+			return nil
+		}
+		r.f.checking <- struct{}{}
+		defer func() { <-r.f.checking }()
+	}
 	start := time.Now()
 	defer func() { r.timing.Verifying += time.Since(start) }()
 	for !r.complete() && len(r.waiting[r.next()]) > 0 {

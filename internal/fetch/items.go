@@ -13,7 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// parallelChecks is how many items all batches together replay at once. A replay
+// parallelChecks is how many items all batches and audits together replay at once. A replay
 // takes several times its item's size, and a peer has no more processors.
 const parallelChecks = 2
 

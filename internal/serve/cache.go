@@ -9,7 +9,7 @@ import (
 
 const (
 	cacheBytes = 6 << 20
-	// briefBytes is the part of it for records that the disk has too.
+	// briefBytes is the part of it for records that the disk has too, unless one alone is larger.
 	briefBytes = 2 << 20
 	// recordOverhead is about what an entry and each of its parts cost beside their bytes.
 	recordOverhead = 256
@@ -67,7 +67,7 @@ func (c *cache) put(rec *item.Record, covers int, keep time.Duration) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.size > cacheBytes || e.briefSize() > briefBytes {
+	if e.size > cacheBytes {
 		return
 	}
 	if old := c.entries[rec.Key]; old != nil && old.covers >= covers {
@@ -77,7 +77,7 @@ func (c *cache) put(rec *item.Record, covers int, keep time.Duration) {
 	}
 	c.entries[rec.Key] = e
 	c.size, c.brief = c.size+e.size, c.brief+e.briefSize()
-	for c.size > cacheBytes || c.brief > briefBytes {
+	for c.size > cacheBytes || c.brief > max(briefBytes, e.briefSize()) {
 		first := e
 		for _, other := range c.entries {
 			if other.expires.Before(first.expires) && (c.size > cacheBytes || other.briefSize() > 0) {

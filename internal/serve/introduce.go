@@ -23,13 +23,14 @@ func (s *Server) introduction(ticket transport.Ticket, block uint64) transport.I
 	return transport.Introduction{Ticket: ticket, Body: q.Encode(), To: holders[:min(len(holders), notes)]}
 }
 
+// mayIntroduce reports whether to heed a peer that passes a client on.
+func (s *Server) mayIntroduce(via transport.Contact, client netip.AddrPort) bool {
+	return s.cfg.Table.Has(via) && routing.MayName(via.Addr, client) && !s.Loaded()
+}
+
 // introduced returns an offer for a client that another peer has passed on, or
 // nil. It counts no demand and names no caches: the client's own probe follows.
-func (s *Server) introduced(q wire.Read, client netip.AddrPort, via transport.Contact) []byte {
-	if !s.cfg.Table.Has(via) || !routing.MayName(via.Addr, client) || s.Loaded() {
-		return nil
-	}
-	rec := s.record(q)
+func (s *Server) introduced(q wire.Read, rec *item.Record) []byte {
 	if rec == nil {
 		return nil
 	}

@@ -43,6 +43,8 @@ const (
 	// While an item is being spread, its clients are turned away sooner. That leaves
 	// the link to the caches, each of which will serve many.
 	spreadWait = 120 * time.Millisecond
+	// parallelReads is how many bundles from the disk are in hand at once.
+	parallelReads = 3
 	// wayHosts is the number of hosts that "not here" names.
 	wayHosts = item.Copies + 3
 )
@@ -54,6 +56,7 @@ type Server struct {
 	cache    *cache
 	demand   *demand
 	ring     ring
+	reading  chan struct{} // has a value for each bundle in hand
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -63,6 +66,7 @@ type Server struct {
 // New returns a server. Close it after the endpoint.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), cache: newCache(), demand: newDemand()}
+	s.reading = make(chan struct{}, parallelReads)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -81,27 +85,36 @@ func (s *Server) Loaded() bool {
 }
 
 // Serve implements [transport.Handler].
-func (s *Server) Serve(_ context.Context, req transport.Request) transport.Response {
+func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Response {
 	q, err := wire.DecodeRead(req.Body)
 	if err != nil {
 		return transport.Response{}
 	}
-	if req.Via != nil {
-		return transport.Response{Body: s.introduced(q, req.From, *req.Via), Class: transport.Client}
-	}
-	if !q.Probe && !req.Proved {
+	switch {
+	case req.Via != nil && !s.mayIntroduce(*req.Via, req.From):
+		return transport.Response{}
+	case req.Via == nil && !q.Probe && !req.Proved:
 		return transport.Response{NeedProof: true}
 	}
-	resp := transport.Response{Class: transport.Client}
-	resp.Body, resp.Introduce = s.answer(q, req)
-	if q.Upkeep {
-		resp.Class = transport.Urgent // an audit that waits fails an honest peer
-	}
+	resp := transport.Response{Class: classOf(q)}
+	s.withRecord(ctx, q, func(rec *item.Record) {
+		if req.Via != nil {
+			resp.Body = s.introduced(q, rec)
+		} else {
+			resp.Body, resp.Introduce = s.answer(q, req, rec)
+		}
+	})
 	return resp
 }
 
-func (s *Server) answer(q wire.Read, req transport.Request) (reply []byte, next transport.Introduction) {
-	rec := s.record(q)
+func classOf(q wire.Read) transport.Class {
+	if q.Upkeep {
+		return transport.Urgent // an audit that waits fails an honest peer
+	}
+	return transport.Client
+}
+
+func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) (reply []byte, next transport.Introduction) {
 	if rec == nil {
 		s.missed(q, req.From.Addr())
 		return s.notHere(q.Key), next
@@ -144,19 +157,45 @@ func (s *Server) answer(q wire.Read, req transport.Request) (reply []byte, next 
 	if q.Probe && !inline {
 		return wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode(), next
 	}
+	if !inline && !req.Claim(cost, classOf(q)) {
+		if !q.Upkeep {
+			s.demand.refund(q.Key, cost)
+		}
+		return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode(), next
+	}
 	if q.Ticket != 0 && q.Key.Kind == item.Locator && len(caches) == 0 && wait <= loadedWait {
 		next = s.introduction(q.Ticket, rec.Block)
 	}
 	return q.EncodeParts(proof, parts), next
 }
 
-// record returns the item, or nil. Only a client's read is answered from the cache, or fills it.
-func (s *Server) record(q wire.Read) *item.Record {
-	if !q.Upkeep {
-		if rec := s.cache.get(q.Key, q.To); rec != nil {
-			return rec
+// withRecord calls use with the item, or with nil, unless ctx ends first. Only a
+// client's read is answered from the cache, or fills it.
+func (s *Server) withRecord(ctx context.Context, q wire.Read, use func(*item.Record)) {
+	rec := s.cached(q)
+	if rec == nil && q.Key.Kind == item.Bundle {
+		select {
+		case s.reading <- struct{}{}:
+			defer func() { <-s.reading }()
+		case <-ctx.Done():
+			return
 		}
+		rec = s.cached(q) // another of a crowd may have read it meanwhile
 	}
+	if rec == nil {
+		rec = s.read(q)
+	}
+	use(rec)
+}
+
+func (s *Server) cached(q wire.Read) *item.Record {
+	if q.Upkeep {
+		return nil
+	}
+	return s.cache.get(q.Key, q.To)
+}
+
+func (s *Server) read(q wire.Read) *item.Record {
 	rec, err := s.cfg.Get(q.Key)
 	if err != nil {
 		return nil

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// replyMemory bounds the replies that are kept for sending. The last one taken in may pass it.
-	replyMemory = 12 << 20
 	// keepReply is how long a reply is kept after its last piece was sent.
 	keepReply = 3 * time.Second
 	// backgroundDelay is how long background pieces let others pass.
@@ -69,6 +67,7 @@ type sender struct {
 	courtesy  courtesy
 	sent      int // pieces of all transfers
 	transfers map[transferID]*transfer
+	claims    map[transferID]claim
 	// free is when the link will have sent all that it was given, and
 	// backgroundFree is when a background reply may next be given to it.
 	free, backgroundFree time.Time
@@ -84,6 +83,7 @@ func newSender(e *Endpoint, limit, maxTransfers int) *sender {
 		link:         newUplink(limit),
 		courtesy:     newCourtesy(),
 		transfers:    map[transferID]*transfer{},
+		claims:       map[transferID]claim{},
 	}
 }
 
@@ -93,14 +93,18 @@ func (e *Endpoint) Load() (speed int, wait time.Duration) {
 	s := e.server.sender
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	waiting := 0
+	speed = min(s.link.speed, max(s.link.pace(), s.link.arriving)) // a passing cut is not the link's speed
+	return speed, timeFor(s.waiting()*MaxDatagram, speed)
+}
+
+// waiting returns the pieces that a new reply to a client would queue with.
+func (s *sender) waiting() (pieces int) {
 	for _, t := range s.transfers {
 		if t.class != Background {
-			waiting += len(t.queue)
+			pieces += len(t.queue)
 		}
 	}
-	speed = min(s.link.speed, max(s.link.pace(), s.link.arriving)) // a passing cut is not the link's speed
-	return speed, timeFor(waiting*MaxDatagram, speed)
+	return pieces
 }
 
 func timeFor(bytes, speed int) time.Duration {
@@ -111,36 +115,15 @@ func timeFor(bytes, speed int) time.Duration {
 func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Response, window int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held, heldForClients, heldForHost, forHost, waiting int
-	for _, t := range s.transfers {
-		held += cap(t.body) // a reply that was built piece by piece may take twice its length
-		if t.class != Background {
-			waiting += len(t.queue)
-		}
-		if t.class == Client {
-			heldForClients += cap(t.body)
-		}
-		if t.id.from.Addr() == id.from.Addr() {
-			heldForHost += cap(t.body)
-			forHost++
-		}
-	}
-	switch resp.Class {
-	case Background:
-		held *= 2 // half of the memory is kept for the other classes
-	case Client:
-		held = max(held, 2*heldForClients) // that half is 0.5 s of a fast link, and a crowd has caches in memory too
-	case Urgent:
-	}
-	if ctx.Err() != nil || held >= replyMemory || heldForHost >= replyMemory/hostShare ||
-		len(s.transfers) >= s.maxTransfers || forHost > s.maxTransfers/hostShare {
+	_, claimed := s.claims[id]
+	if delete(s.claims, id); ctx.Err() != nil || !claimed && !s.hasRoom(id, resp.Class) {
 		return false
 	}
 	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, queued: make([]bool, seal.total), served: time.Now()}
 	if t.class == Background {
 		t.sentAt = make([]time.Duration, seal.total)
 	}
-	t.spares = t.class == Client && waiting == 0 // on a full link they would cost more time than they save
+	t.spares = t.class == Client && s.waiting() == 0 // on a full link they would cost more time than they save
 	s.transfers[id] = t
 	s.enqueue(t, 0, min(max(window, 1), maxFirstWindow))
 	s.schedule(t, true)

@@ -22,3 +22,24 @@ func TestACrowdTakesHalfOfTheMemoryForReplies(t *testing.T) {
 		t.Error("the crowd has left no room for an audit")
 	}
 }
+
+func TestRepliesThatAreBeingBuiltTakeRoom(t *testing.T) {
+	s, body := newSender(nil, 0, defaultMaxTransfers), make([]byte, replyMemory/6)
+	request := func(caller byte) Request {
+		return Request{sender: s, id: transferID{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, caller}), 1), 1}}
+	}
+	for caller := range byte(4) {
+		if got := request(caller).Claim(len(body), Client); got != (caller < 3) {
+			t.Fatalf("claim %d of a third of the clients' memory: %v", caller+1, got)
+		}
+	}
+	if !s.start(t.Context(), request(0).id, sealer{total: len(body)/dataPayload + 1}, Response{Body: body, Class: Client}, 1) {
+		t.Error("a reply was turned away after its claim")
+	}
+	if s.unclaim(request(0).id); request(3).Claim(len(body), Client) {
+		t.Error("a reply that waits to be sent takes no room")
+	}
+	if s.unclaim(request(1).id); !request(3).Claim(len(body), Client) {
+		t.Error("a claim outlasted its handler")
+	}
+}

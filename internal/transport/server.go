@@ -26,6 +26,9 @@ type Request struct {
 	// Room is the longest reply that can be sent without proving From first.
 	Room int
 	Body []byte
+
+	sender *sender // nil if no long reply can follow
+	id     transferID
 }
 
 // A Class says how a reply ranks against others that wait to be sent.
@@ -201,7 +204,8 @@ func (s *server) work() {
 func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size int) {
 	now := time.Now()
 	fresh := s.token(id.from, now)
-	req := Request{From: id.from, Room: MaxReply, Body: ask.body}
+	req := Request{From: id.from, Room: MaxReply, Body: ask.body, sender: s.sender, id: id}
+	defer s.sender.unclaim(id)
 	if req.Proved = ask.token == fresh || ask.token == s.token(id.from, now.Add(-tokenPeriod)); !req.Proved {
 		req.Room = roomFor(size)
 	}
