@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	bootstrapHosts = 16
-	never          = time.Duration(math.MaxInt64)
+	// The root file names a sixteenth of the hosts, within these bounds.
+	leastBootstrap, mostBootstrap = 16, 32
+	never                         = time.Duration(math.MaxInt64)
 )
 
 type host struct {
@@ -105,7 +106,7 @@ func (p *planner) up(at time.Duration) []int {
 func (p *planner) renewBootstrap(at time.Duration) {
 	var list []netip.AddrPort
 	up := p.up(at)
-	for _, h := range up[:min(len(up), bootstrapHosts)] {
+	for _, h := range up[:min(len(up), max(len(up)/16, leastBootstrap), mostBootstrap)] {
 		list = append(list, peerAddr(h, 0))
 	}
 	if len(list) == 0 {
