@@ -28,6 +28,8 @@ const (
 	linger = 100 * time.Millisecond
 	// lastCopies is how long a client that knows few peers waits for its copies before it ends.
 	lastCopies = time.Second
+	// maxPostponed is the longest that late replies keep a new client from filling its table.
+	maxPostponed = 2 * time.Minute
 )
 
 // A directory keeps a light client's table. It works only during and just after
@@ -38,6 +40,7 @@ type directory struct {
 	ctx   context.Context
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
+	born  time.Time
 
 	mu      sync.Mutex
 	closing bool
@@ -46,13 +49,19 @@ type directory struct {
 }
 
 func newDirectory(f *Fetcher) *directory {
-	d := &directory{f: f}
+	d := &directory{f: f, born: time.Now()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	return d
 }
 
 // sparse reports whether the client could be cut off by the loss of a few peers.
 func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
+
+// postponed reports whether copies should wait for a fetch whose replies are not
+// late. On a line that is always slow none will come, so a client waits only while it is young.
+func (d *directory) postponed(r *run) bool {
+	return r.backlog() > crowded && !d.sparse() && time.Since(d.born) < maxPostponed
+}
 
 func (d *directory) close() {
 	d.mu.Lock()
@@ -68,7 +77,10 @@ func (d *directory) close() {
 }
 
 // beforeFetch has near peers send a little of the table, if any needs it.
-func (d *directory) beforeFetch() {
+func (d *directory) beforeFetch(r *run) {
+	if d.postponed(r) {
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	room := alongside
@@ -91,8 +103,13 @@ func (d *directory) afterFetch(key item.Key, s *search) {
 		}
 	}
 	// A locator is followed at once by its bundle, which needs the link more.
-	if key.Kind != item.Bundle || len(sources) == 0 {
+	if key.Kind != item.Bundle || len(sources) == 0 || d.postponed(s.r) {
 		return
+	}
+	// Every new client meets the bootstrap peers, whose links could not carry all their tables.
+	entry := func(c transport.Contact) bool { return s.asked[c.Addr] != nil && s.asked[c.Addr].entry }
+	if others := slices.DeleteFunc(slices.Clone(sources), entry); len(others) > 0 {
+		sources = others
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -57,7 +57,7 @@ type Fetcher struct {
 	bans      *bans
 	intros    *introductions
 	transfers atomic.Int32  // fetches that are reading a long reply
-	checking  chan struct{} // has a value for each item of a batch that is being verified
+	checking  chan struct{} // has a value for each item of a batch or an audit that is being verified
 
 	mu     sync.Mutex
 	anchor history.Anchor
@@ -136,11 +136,14 @@ type Result struct {
 func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	r := newRun(ctx, f, want)
 	if f.directory != nil {
-		r.ticket = f.intros.ticket(want.Key, r.start)
+		if r.starvation = starvation(); r.starvation == 0 {
+			r.ticket = f.intros.ticket(want.Key, r.start)
+		}
 	}
 	r.search = newSearch(r)
+	r.search.startRound(r.start)
 	if f.directory != nil {
-		f.directory.beforeFetch()
+		f.directory.beforeFetch(r)
 	}
 	result, err := r.loop()
 	if f.directory != nil {

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxGuides = 12
-	// maxEntries bootstrap entries are asked at once.
+	// maxEntries bootstrap entries are asked a question that any peer can answer.
 	maxEntries = 6
 )
 
@@ -60,11 +60,11 @@ func (g *guides) pick(n int) []transport.Contact {
 	return picked
 }
 
-// entries returns some of the root file's bootstrap peers.
+// entries returns the root file's bootstrap peers, in random order.
 func (f *Fetcher) entries(ctx context.Context) []transport.Contact {
 	entries := routing.Resolve(ctx, f.cfg.Root.Bootstrap)
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
-	return entries[:min(len(entries), maxEntries)]
+	return entries
 }
 
 // Peers returns peers for a question that any can answer: up to n that are
@@ -78,7 +78,8 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 		}
 	}
 	if len(peers) < n || again {
-		peers = append(peers, f.entries(ctx)...)
+		entries := f.entries(ctx)
+		peers = append(peers, entries[:min(len(entries), maxEntries)]...)
 	}
 	return slices.DeleteFunc(peers, f.Banned)
 }

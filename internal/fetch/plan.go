@@ -15,6 +15,9 @@ const (
 	// margin is the least gain for which work is moved, and the least time
 	// by which a first byte may be late.
 	margin = 15 * time.Millisecond
+	// Each silent transfer past the second holds the next hedge back by hedgeStep.
+	hedgeStep   = 80 * time.Millisecond
+	maxPatience = 1500 * time.Millisecond
 	// farRTT is the round trip from which a transfer is insured.
 	farRTT = 80 * time.Millisecond
 	// never stands for the finishing time of a transfer that is overdue.
@@ -122,7 +125,8 @@ func (r *run) plan(now time.Time) bool {
 	}
 	// No other holder would mend a slow link of our own, or one that other fetches share.
 	sharing := max(1, int(r.f.transfers.Load())) * r.f.cfg.Endpoint.Strain()
-	slack := margin * time.Duration(sharing)
+	backlog := r.backlog()
+	slack := margin*time.Duration(sharing) + r.patience(backlog)
 	for {
 		last, o, finish, left := r.slowest(now, slack)
 		if last == nil {
@@ -138,8 +142,10 @@ func (r *run) plan(now time.Time) bool {
 			}
 		}
 		if thief == nil {
-			r.insure(now, sharing)
-			return finish < crawl
+			if backlog < margin {
+				r.insure(now, sharing)
+			}
+			return finish < crawl+slack
 		}
 		if r.begin(thief, span{at, last.wanted.to}, now) {
 			if last.spare = at == last.wanted.from; !last.spare {
@@ -147,6 +153,19 @@ func (r *run) plan(now time.Time) bool {
 			}
 		}
 	}
+}
+
+// patience returns how much later than usual a transfer may be before it is
+// hedged. Several holders seldom stall together, so each that has sent nothing
+// yet makes it likelier that the wait is a queue, which a hedge would lengthen.
+func (r *run) patience(backlog time.Duration) time.Duration {
+	var silent time.Duration
+	for _, t := range r.transfers {
+		if t.stream.Progress().Total == 0 {
+			silent++
+		}
+	}
+	return min(max(2*backlog, r.f.cfg.Endpoint.Lateness())+max(silent-2, 0)*hedgeStep, maxPatience)
 }
 
 // insure has a second holder send the same parts as a far one, before that one

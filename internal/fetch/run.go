@@ -33,15 +33,16 @@ const (
 // on the network hand it functions to call.
 type run struct {
 	assembly
-	f      *Fetcher
-	ctx    context.Context
-	cancel context.CancelFunc
-	want   Want
-	anchor history.Anchor // every proof is asked for, and checked, against this one
-	have   []item.Blob
-	start  time.Time
-	timing Timing
-	ticket ticket
+	f          *Fetcher
+	ctx        context.Context
+	cancel     context.CancelFunc
+	want       Want
+	anchor     history.Anchor // every proof is asked for, and checked, against this one
+	have       []item.Blob
+	start      time.Time
+	timing     Timing
+	ticket     ticket
+	starvation time.Duration // when the fetch began
 
 	events chan func() error
 	tasks  sync.WaitGroup
@@ -175,7 +176,11 @@ func (r *run) probe(to transport.Contact) bool {
 			q.Ticket, ask.Introduce = r.ticket.id, true
 		}
 	}
-	ask.Body = q.Encode()
+	if ask.Body = q.Encode(); r.search != nil {
+		r.search.repeats.probes.Add(1)
+		due := time.Now().Add(r.backlog())
+		ask.Repeat = func() bool { return time.Now().After(due) && r.search.repeats.allow() }
+	}
 	stream, err := r.f.open(r.ctx, to, ask)
 	if err != nil {
 		r.failure = err

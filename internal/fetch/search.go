@@ -32,6 +32,14 @@ const (
 	roundTime = 800 * time.Millisecond
 	// retryPause comes before peers that have answered are asked again.
 	retryPause = 150 * time.Millisecond
+	// A new client asks entriesAsked bootstrap peers, and as many again if none has
+	// answered after entryWait. All new clients ask the same few.
+	entriesAsked = 3
+	entryWait    = 300 * time.Millisecond
+	// In a crowd, a first round asks narrowWidth hosts, and holds the
+	// others back until those have failed, or for holdTime more than 1.5 times the backlog.
+	narrowWidth = 3
+	holdTime    = 300 * time.Millisecond
 	// A search lasts this many times its slowest answer before it calls an item
 	// absent. On a slow network, rounds pass before it has come near the holders.
 	patientHops = 5
@@ -52,6 +60,7 @@ type candidate struct {
 	transport.Contact
 	standing standing
 	since    time.Time
+	entry    bool // asked because the root file names it
 }
 
 // A search chooses whom to ask. It is an iterative Kademlia lookup whose
@@ -62,6 +71,11 @@ type search struct {
 	asked  map[netip.AddrPort]*candidate
 	ranked []transport.Contact // those that have answered, nearest first
 	passed []transport.Contact // banned ones, likewise
+
+	repeats  repeats
+	held     []transport.Contact // not asked yet, because replies are late
+	released bool                // nothing more is held back
+	entering bool                // it has no guides, and may need more bootstrap peers
 
 	round      int
 	roundStart time.Time
@@ -75,9 +89,7 @@ type search struct {
 
 func newSearch(r *run) *search {
 	sharding := item.Sharding(r.f.cfg.Root.ShardBits)
-	s := &search{r: r, point: sharding.Point(sharding.Of(r.want.Key)), asked: map[netip.AddrPort]*candidate{}}
-	s.startRound(r.start)
-	return s
+	return &search{r: r, point: sharding.Point(sharding.Of(r.want.Key)), asked: map[netip.AddrPort]*candidate{}}
 }
 
 // doublings returns how often the search has widened.
@@ -96,7 +108,7 @@ func (s *search) width() int { return firstWidth << s.doublings() }
 
 func (s *search) ask(c transport.Contact) {
 	if s.asked[c.Addr] == nil && s.budget > 0 && c.ID != s.r.f.cfg.Endpoint.ID() && s.r.probe(c) {
-		s.asked[c.Addr] = &candidate{c, waiting, time.Now()}
+		s.asked[c.Addr] = &candidate{Contact: c, since: time.Now()}
 		s.budget--
 	}
 }
@@ -105,6 +117,7 @@ func (s *search) ask(c transport.Contact) {
 func (s *search) askNearest(contacts []transport.Contact) {
 	routing.SortByDistance(contacts, s.point)
 	hosts := map[netip.Prefix]int{}
+	narrow := s.narrow()
 	var chosen []transport.Contact
 	for _, c := range contacts {
 		host := s.r.f.table.Host(c)
@@ -114,13 +127,29 @@ func (s *search) askNearest(contacts []transport.Contact) {
 		if s.r.f.Banned(c) {
 			s.passOver(c)
 		} else if hosts[host] < perHost<<s.doublings() {
-			hosts[host]++
-			chosen = append(chosen, c)
+			if hosts[host]++; narrow && (len(hosts) > narrowWidth || hosts[host] > 1) {
+				s.held = append(s.held, c)
+			} else {
+				chosen = append(chosen, c)
+			}
 		}
 	}
 	for _, c := range chosen {
 		s.ask(c)
 	}
+}
+
+// narrow reports whether to spare a crowded machine or line most of the first round.
+func (s *search) narrow() bool { return !s.released && s.r.backlog() > crowded }
+
+// release asks those who were held back.
+func (s *search) release() {
+	for _, c := range s.held {
+		if !s.outranked(c) {
+			s.ask(c)
+		}
+	}
+	s.held, s.released = nil, true
 }
 
 // passOver remembers the nearest peers that were not asked because they are banned.
@@ -153,9 +182,19 @@ func (s *search) startRound(now time.Time) {
 	s.askNearest(f.table.Nearest(s.point, 2*s.width()))
 	guides := f.guides.pick(guidesAsked << min(s.doublings(), 2))
 	for _, c := range guides {
-		s.ask(c)
+		if s.narrow() && len(s.asked) >= narrowWidth {
+			s.held = append(s.held, c)
+		} else {
+			s.ask(c)
+		}
 	}
-	if len(s.ranked) == 0 && (s.round > 0 || len(guides) == 0) || s.widened == widenings && !s.r.want.ForCache {
+	switch {
+	case s.round == 0:
+		if s.entering = len(guides) == 0; s.entering && len(s.asked) < entriesAsked {
+			s.bootstrap()
+		}
+	case len(s.ranked) == 0, s.entering, s.widened == widenings && !s.r.want.ForCache:
+		s.entering = false
 		s.bootstrap()
 	}
 	if s.round > 0 {
@@ -178,10 +217,14 @@ func (s *search) background(find func() []transport.Contact, use func([]transpor
 	})
 }
 
+// bootstrap asks some more of the root file's peers.
 func (s *search) bootstrap() {
 	s.background(func() []transport.Contact { return s.r.f.entries(s.r.ctx) }, func(entries []transport.Contact) {
-		for _, c := range entries {
-			s.ask(c)
+		entries = slices.DeleteFunc(entries, func(c transport.Contact) bool { return s.asked[c.Addr] != nil || s.r.f.Banned(c) })
+		for _, c := range entries[:min(len(entries), entriesAsked)] {
+			if s.ask(c); s.asked[c.Addr] != nil {
+				s.asked[c.Addr].entry = true
+			}
 		}
 	})
 }
@@ -200,7 +243,11 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 	if c == nil {
 		return
 	}
+	s.repeats.answers.Add(1)
 	took := time.Since(c.since)
+	if len(s.ranked) == 0 && s.narrow() {
+		s.roundStart = time.Now() // only now can it be told how long a round should take
+	}
 	if len(s.ranked) == 0 || took < s.fastest {
 		s.fastest = took
 	}
@@ -210,7 +257,9 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 		routing.SortByDistance(s.ranked, s.point)
 	}
 	if rtt, ok := s.r.f.cfg.Endpoint.RTT(from.Addr); ok && !s.r.liars[from.Addr] {
-		s.r.f.guides.add(from, rtt)
+		if !c.entry {
+			s.r.f.guides.add(from, rtt)
+		}
 		if (answer.Status == wire.StatusParts || answer.Status == wire.StatusOffer) && s.count(holds) == 0 {
 			s.r.f.intros.reached(rtt)
 		}
@@ -258,10 +307,11 @@ func (s *search) mark(peer transport.Contact, as standing) {
 
 // step starts another round if this one has failed, and says when to look again.
 func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
-	age, limit := now.Sub(s.roundStart), roundTime
+	backlog := s.r.backlog()
+	age, limit := now.Sub(s.roundStart), roundTime+backlog
 	settled := s.r.probing == 0 && s.lookups == 0 && len(s.r.transfers) == 0
 	if s.sluggish() {
-		limit = max(roundTime<<min(s.round, 2), 2*s.slowest)
+		limit = max(roundTime<<min(s.round, 2)+backlog, 2*s.slowest)
 	} else if s.count(later) > 0 {
 		// Holders that are busy will soon have caches, so the silent are not waited for.
 		limit = min(limit, s.slowest+retryPause<<min(s.round, 2))
@@ -273,13 +323,26 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 		}
 	}
 	// A guide that has the item names no holders, and it may be all that a new client has found.
-	if !s.guided && len(s.r.holders) > 0 && len(s.asked) < item.Copies {
+	if !s.guided && len(s.r.holders) > 0 && len(s.asked)+len(s.held) < item.Copies {
 		s.guided = true
 		s.lookUp(s.r.holders[0].Contact)
 	}
+	hold := holdTime + backlog*3/2
 	switch {
 	case moving:
 		return roundTime / 4, nil
+	case len(s.held) > 0 && !settled && age < hold && s.narrow():
+		return hold - age, nil
+	case len(s.held) > 0:
+		s.release()
+		s.roundStart = now
+		return 0, nil
+	case s.entering && len(s.ranked) == 0 && !settled && age < entryWait+backlog:
+		return entryWait + backlog - age, nil
+	case s.entering && len(s.ranked) == 0:
+		s.entering = false
+		s.bootstrap()
+		return 0, nil
 	case age < limit:
 		return limit - age, nil
 	case s.widened >= widenings && s.absent(), s.r.want.ForCache && s.unpromised():
@@ -287,6 +350,7 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 	}
 	if s.round++; len(s.ranked) > 0 {
 		s.widened++
+		s.release()
 	}
 	s.startRound(now)
 	return time.Millisecond, nil

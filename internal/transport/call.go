@@ -38,6 +38,10 @@ type Ask struct {
 	Slow bool
 	// Introduce pads the request to a full datagram, which pays for an [Introduction].
 	Introduce bool
+	// Repeat, if not nil, is asked before an unanswered request is sent again, so
+	// that calls can share a budget. It is called from any goroutine, and must not block.
+	// Such a call costs little to keep open, so it waits twice as long for a late reply.
+	Repeat func() bool
 }
 
 // A Reply is a whole answer, and who gave it.

@@ -65,7 +65,7 @@ type Endpoint struct {
 	server   *server       // nil without a handler
 
 	sent, received, sentToClients atomic.Uint64
-	lateness                      atomic.Int64 // a [time.Duration]
+	late                          lateness
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
@@ -87,6 +87,7 @@ type session struct {
 	secret secret
 	token  token
 	rtt    time.Duration // zero if not measured
+	heard  time.Time     // when a reply last began
 }
 
 // New starts an endpoint, which owns conn from then on.
@@ -142,10 +143,6 @@ func (e *Endpoint) RTT(addr netip.AddrPort) (time.Duration, bool) {
 	s := e.session(addr)
 	return s.rtt, s.rtt > 0
 }
-
-// Lateness returns a running mean of how much longer than a round trip replies
-// take to begin. That is the queue on a crowded line or machine, here or there.
-func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.lateness.Load()) }
 
 // Close ends every call, closes the socket, and waits for the handlers.
 func (e *Endpoint) Close() error {

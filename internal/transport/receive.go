@@ -115,18 +115,20 @@ func (s *Stream) authenticate(p piece, sameReply bool) (payload []byte, aead cip
 func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
 	if !s.began.IsZero() {
 		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
-		late := min(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0), maxBackoff)
-		s.e.lateness.Add(int64(late-s.e.Lateness()) / 32)
+		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0), s.warm)
 		s.began = time.Time{}
 	}
-	if !s.asked.IsZero() {
+	// A wait that only a passing queue explains is no round trip.
+	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patienceWith(s.e.Lateness()) {
 		// A slow handler only ever adds to a sample, so a low one counts at once.
 		sample := max(now.Sub(s.asked), time.Microsecond)
 		if s.session.rtt > 0 && sample > s.session.rtt {
 			sample = s.session.rtt + (sample-s.session.rtt)/8
 		}
-		s.session.rtt, s.asked = sample, time.Time{}
+		s.session.rtt = sample
 	}
+	s.asked = time.Time{}
+	s.session.heard = now
 	s.e.remember(s.to.Addr, s.session)
 	s.backoff = s.patience()
 	switch {

@@ -48,6 +48,7 @@ type Stream struct {
 	ended       bool
 	session     session
 	firstWindow int
+	warm        bool // the peer had lately answered another call
 	retries     int
 	timer       *time.Timer
 	backoff     time.Duration // the present wait for an answer
@@ -174,7 +175,15 @@ func (s *Stream) end(err error) {
 
 // patience is how long an answer to an ask or pull may take.
 func (s *Stream) patience() time.Duration {
-	slack := timerSlack + 2*s.e.Lateness()
+	queue := s.e.Lateness()
+	if s.e.server == nil { // a client makes too few calls for their mean to keep up
+		queue = max(queue, min(s.e.Backlog(), maxBackoff))
+	}
+	return s.patienceWith(queue)
+}
+
+func (s *Stream) patienceWith(queue time.Duration) time.Duration {
+	slack := timerSlack + 2*queue
 	if s.session.rtt == 0 {
 		return assumedRTT*3/2 + slack
 	}
@@ -186,6 +195,7 @@ func (s *Stream) begin() {
 	if s.e.download != nil {
 		s.firstWindow = 1 // the rest must be pulled, and so waits for the cap
 	}
+	s.warm = now.Sub(s.session.heard) < warmPath
 	s.began, s.asked, s.heard, s.backoff = now, now, now, s.patience()
 	s.sendAsk(now)
 	s.timer = time.AfterFunc(s.backoff, s.expire)
@@ -248,21 +258,34 @@ func (s *Stream) deadline() time.Time {
 	return answer
 }
 
+// silence is how long the peer may say nothing.
+func (s *Stream) silence() time.Duration {
+	if s.ask.Repeat != nil && s.window == nil {
+		return 2 * maxSilence
+	}
+	return maxSilence
+}
+
 func (s *Stream) expire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
+	if s.window == nil {
+		s.backoff = max(s.backoff, s.patience()) // other calls may have met a queue since the ask
+	}
 	switch {
 	case s.ended:
 		return
-	case now.Sub(s.heard) >= maxSilence:
+	case now.Sub(s.heard) >= s.silence():
 		s.end(ErrTimeout)
 		return
 	case now.Before(s.deadline()):
 	case s.window == nil || s.intro:
 		// An unproved reply is not kept, so a lost piece of it means asking again.
 		s.asked, s.backoff = time.Time{}, min(2*s.backoff, max(maxBackoff, s.patience()))
-		s.sendAsk(now)
+		if s.pulled = now; s.window != nil || s.ask.Repeat == nil || s.ask.Repeat() {
+			s.sendAsk(now)
+		}
 	default:
 		s.backoff = min(2*s.backoff, max(maxBackoff, s.patience()))
 		s.sendPull(s.window.silence(), now)
