@@ -8,29 +8,30 @@ import (
 const (
 	// crowded is the backlog past which a fetch asks few peers, and copies no table.
 	crowded = 100 * time.Millisecond
-	// A process is starved if it waits starvedWait for a processor, so many times running.
+	// A process is starved if it waits this long for a processor, so many times running.
 	starvedWait  = 2 * time.Millisecond
 	starvedTimes = 3
-	// A reply then waits about so many times as long, on its way through the process, up to a bound.
-	waitsPerReply = 50
-	maxStarvation = 500 * time.Millisecond
+	// starvedBacklog is taken for the backlog of a starved process, unless replies show more.
+	starvedBacklog = 500 * time.Millisecond
 )
 
-// starvation returns the backlog to expect if the process has more work than
-// processors, and otherwise zero. It serves a fetch that has had no reply to learn from.
-func starvation() time.Duration {
-	backlog := maxStarvation
+// starved reports whether the process has more work than processors. It needs
+// no reply to find out, so it serves a fetch that has yet to send anything.
+func starved() bool {
 	for range starvedTimes {
 		start := time.Now()
-		runtime.Gosched()
-		wait := time.Since(start)
-		if wait < starvedWait {
-			return 0
+		if runtime.Gosched(); time.Since(start) < starvedWait {
+			return false
 		}
-		backlog = min(backlog, waitsPerReply*wait)
 	}
-	return backlog
+	return true
 }
 
 // backlog returns how much later than a round trip all replies are expected.
-func (r *run) backlog() time.Duration { return max(r.f.cfg.Endpoint.Backlog(), r.starvation) }
+func (r *run) backlog() time.Duration {
+	backlog := r.f.cfg.Endpoint.Backlog()
+	if r.starved {
+		return max(backlog, starvedBacklog)
+	}
+	return backlog
+}

@@ -136,7 +136,7 @@ type Result struct {
 func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	r := newRun(ctx, f, want)
 	if f.directory != nil {
-		if r.starvation = starvation(); r.starvation == 0 {
+		if r.starved = starved(); !r.starved {
 			r.ticket = f.intros.ticket(want.Key, r.start)
 		}
 	}

@@ -33,16 +33,16 @@ const (
 // on the network hand it functions to call.
 type run struct {
 	assembly
-	f          *Fetcher
-	ctx        context.Context
-	cancel     context.CancelFunc
-	want       Want
-	anchor     history.Anchor // every proof is asked for, and checked, against this one
-	have       []item.Blob
-	start      time.Time
-	timing     Timing
-	ticket     ticket
-	starvation time.Duration // when the fetch began
+	f       *Fetcher
+	ctx     context.Context
+	cancel  context.CancelFunc
+	want    Want
+	anchor  history.Anchor // every proof is asked for, and checked, against this one
+	have    []item.Blob
+	start   time.Time
+	timing  Timing
+	ticket  ticket
+	starved bool // the process was, when the fetch began
 
 	events chan func() error
 	tasks  sync.WaitGroup
