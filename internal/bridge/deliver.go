@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
@@ -17,7 +18,6 @@ import (
 
 const (
 	offerTimeout = time.Minute
-	checkTimeout = 5 * time.Second
 	// checkBytes is how much of a bundle a spot check reads: too much for a peer that drips.
 	checkBytes = 16 << 10
 	// A peer that is too busy for new blocks is asked again a few times, since the next nearest is a worse home.
@@ -92,18 +92,19 @@ func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.
 // check finds out whether a peer answers an ordinary read of random parts of a
 // record exactly as the bridge would.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
 	q := drawRead(rec)
 	proof, err := b.log.Prove(rec.Block, rec.Stub, q.Known)
 	if err != nil {
 		return unchecked
 	}
+	want := q.EncodeParts(proof, rec.Parts[q.From:q.To])
+	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(int64(len(want))))
+	defer cancel()
 	reply, err := b.endpoint.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: admit.Size(rec) + 4096})
 	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
 	case err != nil, status != wire.StatusParts && status != wire.StatusNotHere:
 		return unanswered
-	case !bytes.Equal(reply.Body, q.EncodeParts(proof, rec.Parts[q.From:q.To])):
+	case !bytes.Equal(reply.Body, want):
 		return refuted
 	}
 	return passed

@@ -4,10 +4,11 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/audit"
 )
 
 // longestLull lets a spot check that gets no answer run out.
-const longestLull = checkTimeout + 2*time.Second
+var longestLull = audit.Allowance(0) + 2*time.Second
 
 // A lull holds back a backfill's small second offers while first ones are open.
 // Each of those may show up a liar, whose lots then go to its neighbours. By
