@@ -11,6 +11,8 @@ import (
 const (
 	// maxPullers bounds the addresses that wait for the next plan.
 	maxPullers = 64
+	// claimPatience is how long a nudged partner may go on claiming nothing at all.
+	claimPatience = 45 * time.Second
 	// denierGap is how often a partner that denies is polled, since no audit can clear it.
 	denierGap = 2 * time.Minute
 )
@@ -24,19 +26,25 @@ func (d *Desk) Pulled(from netip.AddrPort) {
 	}
 }
 
-// notePullers marks the partners that have pulled while they claim nothing. A
-// peer claims a shard before it pulls it, so their next summary should show one.
-func (r *Repairer) notePullers(pullers []netip.AddrPort) {
+// expectClaims notes by when the partners that claim nothing should have a claim:
+// soon after a nudge, and at once after a pull, since a peer claims a shard before it pulls it.
+func (r *Repairer) expectClaims(pullers []netip.AddrPort) {
 	for _, p := range r.partners {
-		if !p.emptySince.IsZero() && p.pulledAt.IsZero() && slices.Contains(pullers, p.contact.Addr) {
-			p.pulledAt, p.stale = r.now, true
+		switch {
+		case p.emptySince.IsZero():
+			continue
+		case (p.claimDue.IsZero() || p.claimDue.After(r.now)) && slices.Contains(pullers, p.contact.Addr):
+			p.claimDue = r.now
+		case p.claimDue.IsZero() && p.lastNudge.After(p.emptySince):
+			p.claimDue = p.lastNudge.Add(claimPatience)
 		}
+		p.stale = p.stale || p.denies && r.due(p.polledAt.Add(denierGap)) || p.polledAt.Before(p.claimDue) && r.due(p.claimDue)
 	}
 }
 
 // doubts returns the addresses of the partners on which a copy would be wasted,
-// in order: those that claim items and do not pass audits, and those that pull
-// and then claim nothing. Each can end that by itself, with what it has.
+// in order: those that claim items and do not pass audits, and those that claim
+// nothing when they should. Each can end that by itself, with what it has.
 func (r *Repairer) doubts() []netip.AddrPort {
 	var addrs []netip.AddrPort
 	for _, p := range r.partners {

@@ -41,8 +41,8 @@ type partner struct {
 	misses   int // polls that failed in a row
 	// emptySince is since when it has claimed nothing, or zero.
 	emptySince time.Time
-	// pulledAt is when it first pulled meanwhile, or zero. denies says that a later summary was empty too.
-	pulledAt time.Time
+	// claimDue is when that should end, or zero. denies says that a later summary was empty too.
+	claimDue time.Time
 	denies   bool
 	// grewAt is when its claims last grew, and items how many they came to.
 	grewAt time.Time
@@ -205,7 +205,7 @@ func (r *Repairer) startPolls(ctx context.Context) {
 			continue
 		}
 		outdated := p.summary == nil || p.stale || p.misses > 0 || !bytes.Equal(p.status, p.polledStatus) ||
-			p.summary.Newer && p.below < r.horizon.below || p.denies && r.due(p.polledAt.Add(denierGap))
+			p.summary.Newer && p.below < r.horizon.below
 		if outdated && r.due(p.polledAt.Add(pollGap<<min(p.misses, 7))) {
 			r.poll(ctx, p)
 		}
@@ -245,9 +245,9 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 			}
 			since(&p.emptySince, len(summary.Claims) == 0, time.Now())
 			if p.emptySince.IsZero() {
-				p.pulledAt = time.Time{}
+				p.claimDue = time.Time{}
 			}
-			p.denies = !p.pulledAt.IsZero() && !p.polledAt.Before(p.pulledAt)
+			p.denies = !p.claimDue.IsZero() && !p.polledAt.Before(p.claimDue)
 			if items > p.items {
 				p.grewAt = time.Now()
 			}

@@ -43,7 +43,7 @@ func (r *Repairer) plan(ctx context.Context) {
 	r.retiring = mail.retiring
 	r.readNudges(mail.nudges)
 	r.checkPartners()
-	r.notePullers(mail.pullers)
+	r.expectClaims(mail.pullers)
 	r.checkCutOff()
 
 	shards := r.interests()
