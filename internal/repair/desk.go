@@ -253,8 +253,11 @@ func (d *Desk) isNear(shard item.Shard) bool {
 	d.mu.Unlock()
 	point := d.sharding.Point(shard)
 	distance := point ^ uint64(d.self)
+	if distance <= radius {
+		return true
+	}
 	nearer := func(c transport.Contact) bool { return point^uint64(c.ID) < distance }
-	if first := d.table.Nearest(point, nearHosts); distance <= radius || len(first) < nearHosts || !nearer(first[nearHosts-1]) {
+	if first := d.table.Nearest(point, nearHosts); len(first) < nearHosts || !nearer(first[nearHosts-1]) {
 		return true
 	}
 	contacts := d.table.Nearest(point, lastReach)

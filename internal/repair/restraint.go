@@ -14,7 +14,7 @@ const (
 	// every tally that it could compare is stale at once. But after
 	// longestAside it works for workSpell, so that a long backfill is safe too.
 	backfillLull = 30 * time.Second
-	longestAside = 15 * time.Minute
+	longestAside = 30 * time.Minute
 	workSpell    = 3 * time.Minute
 	// It also does until the table has grown no more for steadyAfter: a walk
 	// through part of a table chooses the wrong holders.

@@ -122,7 +122,8 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			written = written || c.claim.Filling
 		}
 		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
-		if !s.whole && !r.due(r.resumedUntil) {
+		// Among few claims a part may pass for the whole.
+		if (!s.whole || s.copies < item.Copies) && !r.due(r.resumedUntil) {
 			continue
 		}
 		if len(sources) == 0 || s.busy || !r.due(later(s.rest, r.pace.next(s.elsewhere()))) ||
