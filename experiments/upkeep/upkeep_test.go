@@ -23,16 +23,15 @@ import (
 )
 
 var (
-	seed   = flag.Uint64("seed", 1, "draws the identities and the links")
-	blocks = flag.Int("blocks", 2048, "blocks of 170 KB")
-	busy   = flag.Bool("busy", false, "no processor is idle, so copying takes minutes, as it does at 1 GB a peer")
-	deaths = flag.Int("deaths", 3, "peers that leave, and that join")
+	seed       = flag.Uint64("seed", 1, "draws the identities and the links")
+	blocks     = flag.Int("blocks", 2048, "blocks in the load")
+	bundleSize = flag.Int("bundle", 170_000, "bytes in a block")
+	busy       = flag.Bool("busy", false, "no processor is idle, so copying takes minutes, as it does at 1 GB a peer")
+	gap        = flag.Duration("gap", 4*time.Minute, "between deaths")
+	deaths     = flag.Int("deaths", 3, "peers that leave, and that join")
 )
 
-const (
-	peers      = 100
-	bundleSize = 170_000
-)
+const peers = 100
 
 var liars = []workload.Behaviour{workload.Deny, workload.Drip, workload.Forget, workload.Junk, workload.Stall}
 
@@ -60,7 +59,7 @@ type meter struct {
 }
 
 func (m *meter) report(t *testing.T, phase string) {
-	share := float64(*blocks) * bundleSize * item.Copies / peers
+	share := float64(*blocks**bundleSize) * item.Copies / peers
 	by, all, sent := map[string]float64{}, 0.0, 0.0
 	for _, node := range m.Live() {
 		stats, kind := node.Peer.Stats(), string(behaviour(node))
@@ -90,7 +89,7 @@ func (m *meter) report(t *testing.T, phase string) {
 func TestUpkeep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{
-			Seed: *seed, Peers: peers, ShardBits: 9, Blocks: 1, BundleSize: bundleSize, Locators: 8, Configure: configure,
+			Seed: *seed, Peers: peers, ShardBits: 9, Blocks: 1, BundleSize: *bundleSize, Locators: 8, Configure: configure,
 		})
 		time.Sleep(30 * time.Second)
 		m := meter{n, map[*peertest.Node]uint64{}, map[*peertest.Node]uint64{}, time.Now()}
@@ -109,7 +108,7 @@ func TestUpkeep(t *testing.T) {
 			live := n.Live()
 			n.Kill(live[8+n.Rand.IntN(len(live)-8)])
 			n.Join()
-			time.Sleep(4 * time.Minute)
+			time.Sleep(*gap)
 		}
 		m.report(t, "churn")
 	})

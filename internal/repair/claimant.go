@@ -67,17 +67,21 @@ func (r *Repairer) weigh(s *shard) {
 		return placement.Whole(has[0].Count, max(ours[0].Count, median[0])) &&
 			placement.Whole(has[1].Count, max(ours[1].Count, median[1]))
 	}
-	counted := make([]transport.Contact, 0, usual)
+	counted, keeping := make([]transport.Contact, 0, usual), make([]transport.Contact, 0, usual)
 	if s.whole = s.held.Count() > 0 && isWhole(s.held, s.held); s.whole {
-		counted = append(counted, r.self)
+		if counted = append(counted, r.self); s.taken {
+			keeping = append(keeping, r.self)
+		}
 	}
 	for i := range s.claimants {
 		c := &s.claimants[i]
 		if c.whole = isWhole(c.claim.Contents, c.ours); c.counts() {
-			counted = append(counted, c.contact)
+			if counted = append(counted, c.contact); !c.claim.Surplus {
+				keeping = append(keeping, c.contact)
+			}
 		}
 	}
-	s.copies, s.likely = r.countHosts(counted), r.countLikely(s)
+	s.copies, s.kept, s.likely = r.countHosts(counted), r.countHosts(keeping), r.countLikely(s)
 }
 
 // countLikely counts the hosts that claim three quarters of the largest claim,

@@ -29,6 +29,8 @@ type survey struct {
 	premature []transport.Contact
 	// copies counts the hosts with a whole, audited copy, this one included.
 	copies int
+	// kept counts those of them that answer for the shard.
+	kept int
 	// likely counts those that seem to have most of it, before any audit. It
 	// says how urgent the shard is. whole says that this peer has all of it.
 	likely int
@@ -65,6 +67,9 @@ const (
 	// holdings last grew, and for longestLag in all.
 	lagPatience = time.Minute
 	longestLag  = 15 * time.Minute
+	// maxReserves is how many newcomers beyond the radius are left without a
+	// shard until it loses a holder. With more, clients would not find the holders at once.
+	maxReserves = 2
 	// leastHandOver is the fewest copies that a retiring peer leaves behind,
 	// where the network has hosts enough but too few of them are sound.
 	leastHandOver = 5
@@ -92,7 +97,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 	var chosen []transport.Contact
 	for reach := firstReach; ; reach *= 4 {
 		nearest = s.near.get(r.cfg.Table, point, reach)
-		if chosen = r.walk(s, point, nearest, target); len(chosen) == target || len(nearest) < reach || reach == lastReach {
+		if chosen = r.walk(s, point, radius, nearest, target); len(chosen) == target || len(nearest) < reach || reach == lastReach {
 			break
 		}
 	}
@@ -162,7 +167,7 @@ func (r *Repairer) bystanders(s *shard, nearest []transport.Contact, radius uint
 }
 
 // walk chooses a shard's holders among the nearest peers and this one.
-func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, target int) []transport.Contact {
+func (r *Repairer) walk(s *shard, point, radius uint64, nearest []transport.Contact, target int) []transport.Contact {
 	place := slices.IndexFunc(nearest, func(c transport.Contact) bool { return point^uint64(c.ID) > point^uint64(r.self.ID) })
 	if place < 0 {
 		place = len(nearest)
@@ -170,6 +175,7 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 	s.duty, s.met = placement.None, s.met[:0]
 	// The copies left if the next silent holder is dead: for this peer's own duty, and for recruiting others.
 	left, leftToRecruit := target-1, target-1
+	reserves := 0
 	candidates := slices.Insert(slices.Clip(nearest), place, r.self)
 	chosen := placement.Choose(candidates, target, r.cfg.Table.Host, func(c transport.Contact) bool {
 		if c == r.self {
@@ -177,7 +183,12 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 			return !s.short && !r.retiring
 		}
 		p := r.partner(c)
-		s.met, p.met = append(s.met, p), true
+		if p.met = true; reserves < maxReserves && point^uint64(c.ID) > radius && s.canSpare(p) {
+			reserves++
+			p.tie(s.id).expectedSince = time.Time{}
+			return false
+		}
+		s.met = append(s.met, p)
 		if !p.silent {
 			return r.keepsPlace(s, p)
 		}
@@ -196,6 +207,12 @@ func (r *Repairer) walk(s *shard, point uint64, nearest []transport.Contact, tar
 	})
 	s.premature = chosen[min(max(target-(left-leftToRecruit), 0), len(chosen)):]
 	return chosen
+}
+
+// canSpare reports whether a partner would have to copy a shard that has all its holders without it.
+func (s *survey) canSpare(p *partner) bool {
+	_, claims := s.claimant(p)
+	return s.kept >= item.Copies && !claims && !p.silent && !p.record.Failing() && (p.summary == nil || p.summary.Spare > s.size)
 }
 
 // absence returns how long a holder may be silent, with so many copies left.
