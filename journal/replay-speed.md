@@ -240,7 +240,7 @@ The library's version is v0.0.4-beta, of January 2024. The tests of `smt` pass u
 AVX2 (the last two without the slowest test). Its AVX-512 path was not run, and speed was measured only on this processor. Its
 assembly moves the stack pointer, so a profile shows its time without callers.
 
-## Where it stands
+## After the change of hash
 
 `go run ./race -rounds 15 -seed N`, three times on each of three seeds that no tuning had used, each beside a run of commit de67d8d.
 The load was about 70. Figures are speeds, with geth's as 1.
@@ -260,3 +260,72 @@ for input, which Larchain does not have. The race now leaves such a block out fo
 
 The floor is met, and twice as fast is not. The race's geth verifies nothing and decompresses nothing. Twice its speed is about
 580 µs, of which replay alone takes 480. Verifying adds 310 µs, and unpacking code 180.
+
+## A fourth pass
+
+The machine has no instruction counters, and its load was 70 to 180. So rival builds ran on the same core at the same time, each
+looping over 100 blocks, and the measure was CPU time for each trace. Two copies of one build then agree within 1%. The placement of code
+still moves a build by about 2%. The processor was a Zen 5.
+
+### The inner loop
+
+The loop's samples lay just after its jump table. Each figure is the time to trace from trusted state, with commit b083fb2 as 1, on three cores.
+
+| dispatch | time | kept |
+| --- | --- | --- |
+| the jump table, with one test for both ends of the stack | 0.99; 0.99; 0.99 | as part of the chosen row |
+| that, and `PUSH2` fused with its jump | 0.97; 0.97; 0.97 | no |
+| that, with no table: a chain of tests in order of frequency | 0.91; 0.93; 0.96 | no |
+| that, with tests for five families of opcodes, and the table for the rest | 0.87; 0.86; 0.95 | no: fusing needs the rules of jumps twice |
+| **those tests and the table, no fusing, one check of the stack for the table's cases, and calls made from inside the loop** | **0.90; 0.91; 0.96** | **yes** |
+| the same, with all arithmetic in the loop's own switch | 0.91; 0.93; 0.94 | no |
+
+The first pass took a jump table for the best dispatch, and the second found calls inside the loop too dear. Here neither held. The likely
+reason for the first is that a trace runs 4,400 distinct instructions, which is more than the processor can remember targets of one jump for. That
+was not confirmed, and no other processor was tried. Fusing was tried again on the chosen loop, and gave 0.4% of a verified trace.
+
+### A fault in the third pass
+
+Since that pass the loop had looked at its gas only when it jumped or stopped. So a call with 20 gas could run 24,000 `JUMPDEST`s before it
+failed. The answer was right, but one transaction that repeats such a call took **5.6 s**, for every peer and client that replayed it. The loop
+now looks before each instruction, and that transaction takes 75 ms. `TestInnerLoopStopsWhenItsGasIsSpent` fails on the old loop.
+
+### The tape, and the rest
+
+Figures are the change in time, for a trace with code to decompress and for a peer's check of a whole block. Those marked * are means over six
+layouts of the code, and the others are the median of three cores.
+
+| change | trace | peer | kept |
+| --- | --- | --- | --- |
+| plan the nodes in rounds, with no queue (`rounds`) | 0% | -1% | no |
+| plan each run of levels as one job with a list of steps (`steps`) | 0% | -2% | no |
+| a loop of its own for proving, beside the batch (`lanes`)* | -4% | -2% | no: it is a second scheduler |
+| **a job works out its next node as it goes; a new root skips to the next fork*** | **-2%** | **-4%** | **yes** |
+| the same, writing each hash straight into the next round's input* | 0% | -2% | no |
+| index an entry's branches by level, and not in a list | +1% | +3% | no |
+| hold slots as words, under a pointer to their account (`slots`) | +1% | -1% | no |
+| keep the paths of reads, so as not to hash written keys again (`paths`)* | +1% | -1% | no |
+
+Cheaper plans gained little. Planning between hashes gained more, presumably because the processor is then waiting anyway.
+The rows with a name, and `fuse`, are patches in `experiments/replay` at commit eb901ea. `paths` and `fuse` apply to 4ae6420, and the others to ead5b62.
+The code of the other losing rows was not kept.
+
+Together, over six layouts, a trace takes 6% less time (4 to 8%) and a peer's check 11% less (9 to 14%).
+
+## Where it stands
+
+`go run ./race -rounds 15 -seed N`, three times on each of three new seeds, in turn with commit b083fb2. Figures are speeds, with geth's as 1.
+
+| seed | geth, µs | from trusted state | verified | with all code decompressed first | that, before |
+| --- | --- | --- | --- | --- | --- |
+| 6301 | 1,190; 1,590; 1,152 | 2.68; 3.09; 2.68 | 1.60; 1.73; 1.55 | 1.27; 1.40; 1.25 | 1.22; 1.18; 1.21 |
+| 6302 | 1,106; 1,083; 1,099 | 2.57; 2.63; 2.62 | 1.54; 1.53; 1.52 | 1.23; 1.23; 1.22 | 1.29; 1.13; 1.16 |
+| 6303 | 1,300; 1,437; 1,217 | 2.83; 3.04; 2.77 | 1.61; 1.75; 1.58 | 1.28; 1.35; 1.28 | 1.18; 1.12; 1.24 |
+
+A busy machine slows geth most, so the figure to go by is 1.22 to 1.28.
+
+With the portable hash forced, six layouts gave 0.98, 1.00, 1.01, 1.04, 1.10 and 1.19, so that path is level with geth and has no margin. The default
+layout gave 1.10 to 1.30 in 18 runs, but its geth never ran in under 1,267 µs, so those flatter it.
+
+Twice as fast is out of reach with these formats and libraries. It is about 550 µs, and a trace takes 900. Zstandard, SHA-256 and Keccak take about 40% of
+that inside their libraries, so all the rest would have to run nearly three times as fast.

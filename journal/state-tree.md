@@ -43,6 +43,14 @@ A bucket's inner hashes are recomputed when needed, so its size trades memory fo
 Four is the fastest that leaves room at 8 million keys. That tree builds in 19 s on one core, with a
 peak of 1.45 GB resident.
 
+Recording a tape is nearly half of building a bundle, and mostly waits for memory. So two siblings were put side by side in one allocation of 128 bytes
+(`experiments/replay/node.patch` at commit eb901ea, for ead5b62). That lost: it saved memory, but an update copies twice as many nodes. Two alternating runs:
+
+| nodes | bytes a key | update a block | record its tape |
+| --- | --- | --- | --- |
+| **apart** | **111** | **1.26; 1.51 ms** | **0.94; 1.09 ms** |
+| side by side | 100 | 1.62; 1.95 ms | 1.02; 1.08 ms |
+
 ## The tape reader
 
 Verifying a block of the ledger took 6.9 ms under the profiler: 2.1 ms to read the tape, 0.9 ms for the
