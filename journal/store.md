@@ -99,10 +99,22 @@ Most of what is left is the kernel's. A script that made only the system calls t
 | overwrite a reused journal, `fdatasync` | 164, 165, 192 | 89, 72, 93 |
 
 Putting the appends off, and reusing the journal, would together save 0.2 ms. That is 6 s of the 900 in which a small
-machine is to take its 30,000 batches. Reads would have to look in two places, and old frames be told from new, so neither was
-built. Nor was a read of a bundle's prefix: it could save half of 0.1 ms, and needs a checksum for each part.
+machine is to take its 30,000 batches. Reads would have to look in two places, so the first was not
+built; the second [came later](#laps). Nor was a read of a bundle's prefix: it could save half of 0.1 ms, and needs a checksum for each part.
 
 Rebuilding a lost index still holds one shard's entries, at 32 bytes each.
+
+## Laps
+
+In a profile of a thin backfill, writes were 8.4% of all processor time, mostly for fresh pages, and fsyncs 5.3%. On the test machines an
+fsync after an append is also 8 to 10 operations of the disk. So the journal is now overwritten in laps of 16 MB or more, and synced with `fdatasync`.
+In a later profile, with half as many peers, the two were 4.2% and 2.9%. [write-path.md](write-path.md#the-slowest-machine-sets-the-time) has the runs.
+
+Replaying an old lap writes the same bytes to the same places, so long as data files have only grown. Whatever removes or rewrites one
+empties the journal first. The first version left 16 MB on every peer after a load, so a quiet store now empties it too.
+
+The format's number stayed at 2, and the transport's at 1 though an offer grew by 40 bytes, since nothing has been released. An older build must not
+open the folder of a newer one that crashed: it could take the frames inside an old lap for writes.
 
 ## A wrong guess
 

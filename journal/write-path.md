@@ -145,3 +145,38 @@ a host of eight failed 2 runs of 2. A host is now passed whole, and both cases a
 
 The second row had first passed 120 of 120, so such a count proves little. The longest survey of the last row took over 6 s, of the test's 10. In 2 of 316 runs that were
 looked at, the bridge still believed one invented peer, and finished in time. A tally also no longer stops at five answers of any kind, but at four that are mostly borne out; that was not measured alone.
+
+## The slowest machine sets the time
+
+**Decision.** A backfill's last blocks are stored without the hosts that are behind, which get their share later. Slow hosts are seldom
+named as sources. The store [reuses its journal](store.md#laps), and an offer carries the token for the call back.
+
+A trial on 270 machines in the full test's proportions (`b083fb2`) stored 99.3% of its blocks in 230 s, and the last in 381. The slowest machines
+had no idle time for 300 s, while others had up to half. Late blocks were one to four of a bridge's 540, and most had 7 or 8 hosts at once. So they
+were probably bundles whose first copy was queued at a slow host: no other copy is sent until that one is taken. A test with five busy hosts of
+twenty had 42 of 60 blocks stored after 30 s, and now has all. The longest pause for a busy host also fell from 25 s to 10, and a quick receipt cuts it by up to eight.
+
+A first offer to a stranger was 10 small datagrams, the locators' train, two key agreements, a signature and an fsync; a second offer was 8, since the bridge had forgotten
+the peer among 20,000. They are now 8 and 4. That is counted from the protocol. A block takes 14 offers in the trial's receipts, and 18 among 120 peers.
+
+Real processes were run on six cores of a busy computer, with 120 peers and 20% liars. For the first row, each machine's range went through bridges of 12 blocks, so
+that batches were thin. For the others, 24 machines had batches of 200 KB, and 7 or 8 of them shared one core. One run each, old → new.
+
+| change | run | peers' ms a block, user + system | their wakings a block | |
+| --- | --- | --- | --- | --- |
+| laps, timer slack, sources and tokens (`bc40603`) | side by side | 78 + 33 → 75 + 25 | 1,307 → 984 | |
+| the same | in turn | 61 + 24 → 52 + 15 | 810 → 477 | a slow machine sent 150 → 132 MB |
+| the end of a load | in turn | 68 + 19 → 86 + 24 | 763 → 981 | all stored in 151 → 142 s |
+| the same | side by side, at a load average of 500; stopped unfinished | 3% more for each item | | after about 220 s, 1,401 → all 1,920 blocks stored, with as many receipts |
+
+Runs in turn say little of processor time, since other work changed it by a quarter. **None of these changes has been timed on separate machines.**
+
+Go's monitor thread was 5.5% of a load's profile, since every write to the disk wakes it. A timer slack of 1 ms alone cut wakings by a third; a peer has 0.5 ms.
+
+Wrong guesses, and what was not built:
+
+- **The bridge's uplink** would need 14 minutes for its locators at 10 Mbit/s. But a load runs at `lan` speed, so it never shows in a test. A real bridge for
+  20,000 peers sends eight or nine copies of each locator itself.
+- **Choosing sources by lag** was expected to take a sixth off a slow machine. Slow hosts already sent under half as much as others, since they get bundles late.
+- **Shorter locators.** Shared history proofs and keys would save about 3% of the datagrams, on paper. Leaving out all code that a peer has on its disk would save 8%, for a filter and a second kind of pull.
+- **Bundles only for peers that have passed a spot check** would save a tenth of the copies, but the liars' own repair would fetch them afterwards.
