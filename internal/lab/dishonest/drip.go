@@ -49,8 +49,8 @@ type dripConn struct {
 
 // A drip is the reply to one call.
 type drip struct {
-	next    time.Time // when the next piece may go
-	waiting []uint16  // numbers of pieces
+	next    time.Time         // when the next piece may go
+	waiting map[uint16][]byte // packets, by the numbers of their pieces
 }
 
 func newDripConn(conn transport.Conn, lying *atomic.Bool) *dripConn {
@@ -103,26 +103,26 @@ func (c *dripConn) hold(b []byte, to netip.AddrPort) bool {
 	if !known || total < 2 {
 		return false
 	}
-	if len(d.waiting) >= dripBacklog || slices.Contains(d.waiting, piece) {
+	if len(d.waiting) >= dripBacklog || d.waiting[piece] != nil {
 		return true
 	}
-	wait, packet := max(0, time.Until(d.next)), slices.Clone(b)
-	d.next, d.waiting = time.Now().Add(wait+dripTime(len(b))), append(d.waiting, piece)
+	if d.waiting == nil {
+		d.waiting = map[uint16][]byte{}
+	}
+	wait := max(0, time.Until(d.next))
+	d.next, d.waiting[piece] = time.Now().Add(wait+dripTime(len(b))), slices.Clone(b)
 	time.AfterFunc(wait, func() {
-		if c.release(d, piece) {
+		if packet := c.release(d, piece); packet != nil {
 			_, _ = c.Conn.WriteToUDPAddrPort(packet, to) // a failed send is a lost packet
 		}
 	})
 	return true
 }
 
-// release reports whether a piece is still wanted.
-func (c *dripConn) release(d *drip, piece uint16) bool {
+// release returns a piece's packet, or nil if it is no longer wanted.
+func (c *dripConn) release(d *drip, piece uint16) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i := slices.Index(d.waiting, piece)
-	if i >= 0 {
-		d.waiting = slices.Delete(d.waiting, i, i+1)
-	}
-	return i >= 0
+	defer delete(d.waiting, piece)
+	return d.waiting[piece]
 }
