@@ -18,6 +18,8 @@ const (
 	// Each silent transfer past the second holds the next hedge back by hedgeStep.
 	hedgeStep   = 80 * time.Millisecond
 	maxPatience = 1500 * time.Millisecond
+	// usualLateness is what losses and slow peers alone make of the mean.
+	usualLateness = 50 * time.Millisecond
 	// farRTT is the round trip from which a transfer is insured.
 	farRTT = 80 * time.Millisecond
 	// never stands for the finishing time of a transfer that is overdue.
@@ -142,7 +144,7 @@ func (r *run) plan(now time.Time) bool {
 			}
 		}
 		if thief == nil {
-			if backlog < margin {
+			if backlog <= crowded {
 				r.insure(now, sharing)
 			}
 			return finish < crawl+slack
@@ -165,7 +167,8 @@ func (r *run) patience(backlog time.Duration) time.Duration {
 			silent++
 		}
 	}
-	return min(max(2*backlog, r.f.cfg.Endpoint.Lateness())+max(silent-2, 0)*hedgeStep, maxPatience)
+	queue := max(2*backlog, r.f.cfg.Endpoint.Lateness()-usualLateness)
+	return min(queue+max(silent-2, 0)*hedgeStep, maxPatience)
 }
 
 // insure has a second holder send the same parts as a far one, before that one
