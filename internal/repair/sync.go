@@ -112,7 +112,9 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	r.pace.owe(owed, backlog)
 	// Peers that lack the same shards start on different ones, and then have more to offer each other.
 	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
-	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.elsewhere(), b.elsewhere()) })
+	slices.SortStableFunc(behind, func(a, b *shard) int {
+		return cmp.Or(cmp.Compare(a.elsewhere(), b.elsewhere()), cmp.Compare(min(b.held.Count(), 1), min(a.held.Count(), 1)))
+	})
 	for _, s := range behind {
 		sources := s.sources(damaged)
 		_, written := filling[s.id]
@@ -162,6 +164,9 @@ func (r *Repairer) waitsTurn(s *shard, sources []claimant) bool {
 	for _, p := range s.holders {
 		c, ok := s.claimant(p)
 		before := !chosen || placement.Before(s.id, uint64(p.contact.ID), uint64(r.self.ID))
+		if begun := ok && c.claim.Contents.Count() > 0; begun != (s.held.Count() > 0) {
+			before = begun // whoever has begun goes on, though others have been recruited since
+		}
 		if before && p.live && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
 			ahead++
 		}

@@ -53,11 +53,11 @@ func (m *Member) Check(contacts []transport.Contact) {
 	m.suggest(contacts, false)
 }
 
-// recheck pings a live peer whose last answer is old, and reports whether it is
+// recheck pings a live peer that has not been pinged for a round, and reports whether it is
 // now in doubt. The caller holds m.mu.
 func (m *Member) recheck(c transport.Contact) bool {
 	l := m.live[c.ID]
-	if time.Since(l.seen) > round+overdue && !m.crowded() && m.queue(c) {
+	if min(time.Since(l.seen), time.Since(l.pinged)) > round+overdue && !m.crowded() && m.queue(c) {
 		l.doubted = true
 	}
 	return l.doubted
