@@ -75,13 +75,19 @@ func onBusyMachines(t *testing.T, o peertest.Options, test func(*testing.T, *pee
 }
 
 func TestRepairYieldsToABusyMachine(t *testing.T) {
-	onBusyMachines(t, heavy(53), func(t *testing.T, n *peertest.Network, _ item.Key) {
-		time.Sleep(90 * time.Second)
-		if _, fewest := n.Fewest(); fewest >= item.Copies {
-			t.Error("busy machines replaced an eighth copy at full speed")
-		}
-		n.AwaitCopies(item.Copies, 3*time.Minute)
-	})
+	for name, shardBits := range map[string]uint8{"4 MB": 3, "8 MB": 2} {
+		t.Run(name, func(t *testing.T) {
+			o := heavy(53)
+			o.ShardBits = shardBits
+			onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, _ item.Key) {
+				time.Sleep(90 * time.Second)
+				if _, fewest := n.Fewest(); fewest >= item.Copies {
+					t.Error("busy machines replaced an eighth copy at full speed")
+				}
+				t.Log(90*time.Second + n.AwaitCopies(item.Copies, 3*time.Minute))
+			})
+		})
+	}
 }
 
 func TestALastCopyDoesNotYield(t *testing.T) {
