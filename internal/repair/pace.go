@@ -71,7 +71,7 @@ func owedFor(lacking int64, copies int, behind time.Duration) float64 {
 	const leastLeft = 10 * time.Second
 	deadline := time.Hour
 	if copies < safeCopies {
-		deadline = time.Minute
+		deadline = 20 * time.Second
 	} else if copies < item.Copies {
 		deadline = 3 * time.Minute
 	}
