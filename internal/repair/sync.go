@@ -112,9 +112,7 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	r.pace.owe(owed, backlog)
 	// Peers that lack the same shards start on different ones, and then have more to offer each other.
 	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
-	slices.SortStableFunc(behind, func(a, b *shard) int {
-		return cmp.Or(cmp.Compare(a.elsewhere(), b.elsewhere()), cmp.Compare(min(b.held.Count(), 1), min(a.held.Count(), 1)))
-	})
+	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.rank(), b.rank()) })
 	for _, s := range behind {
 		sources := s.sources(damaged)
 		_, written := filling[s.id]
@@ -141,6 +139,15 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			r.sync(ctx, s, sources, damaged)
 		}
 	}
+}
+
+// rank orders shards by their copies. Of the scarce, those that are begun go
+// first, since other new holders wait their turn for them.
+func (s *shard) rank() int {
+	if s.elsewhere() <= scarceCopies && s.held.Count() > 0 {
+		return 2*s.elsewhere() - 1
+	}
+	return 2 * s.elsewhere()
 }
 
 // fullest returns the source that has most, and all that have the same, in random order.
