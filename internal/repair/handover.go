@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/store"
 )
 
@@ -69,14 +70,21 @@ func (r *Repairer) handOver(ctx context.Context, s *shard) {
 	r.proofs++
 	r.start(ctx, func() func() {
 		errs := make([]error, len(remotes))
-		var proofs errgroup.Group
-		for i, remote := range remotes {
-			proofs.Go(func() error {
-				errs[i] = r.prove(ctx, remote, holdings.Claim{Shard: id, Contents: held})
-				return errs[i]
-			})
+		ofAll := func(step func(context.Context, holdings.Remote, holdings.Claim) error) error {
+			var steps errgroup.Group
+			for i, remote := range remotes {
+				steps.Go(func() error {
+					errs[i] = step(ctx, remote, holdings.Claim{Shard: id, Contents: held})
+					return errs[i]
+				})
+			}
+			return steps.Wait()
 		}
-		err := proofs.Wait()
+		// The reads may weigh more than the shard, so they wait until nothing else can fail.
+		err := ofAll(r.covers)
+		if err == nil {
+			err = ofAll(r.serves)
+		}
 		return func() {
 			s.busy, s.rest = false, time.Now().Add(proofRest)
 			r.proofs--
@@ -107,9 +115,8 @@ func (r *Repairer) release(s *shard, proved holdings.Contents) {
 	}
 }
 
-// prove checks that a peer answers for a shard, lists all of ours, and serves
-// an item of each kind that this peer draws.
-func (r *Repairer) prove(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
+// covers checks that a peer answers for a shard, and lists all of ours.
+func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
 	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
 	if err != nil {
 		return err
@@ -118,15 +125,24 @@ func (r *Repairer) prove(ctx context.Context, remote holdings.Remote, ours holdi
 	if !ok || theirs.Surplus {
 		return errNotCovered
 	}
-	var a audit.Audit
 	for k, kind := range holdings.Kinds {
-		slice := holdings.Slice{Shard: ours.Shard, Kind: kind, Blocks: store.Range{To: r.cfg.Log.Size()}}
 		c := holdings.Comparison{Store: r.cfg.Store, Remote: remote}
-		covered, err := c.Covered(ctx, slice, theirs.Contents[k])
-		if !covered {
+		if covered, err := c.Covered(ctx, r.whole(ours.Shard, kind), theirs.Contents[k]); !covered {
 			return cmp.Or(err, errNotCovered)
 		}
-		a.Probes[k] = audit.Probe{Slice: slice, Claim: ours.Contents[k], Own: r.cfg.Store}
+	}
+	return nil
+}
+
+// serves checks that a peer serves an item of each kind that this peer draws from ours.
+func (r *Repairer) serves(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
+	var a audit.Audit
+	for k, kind := range holdings.Kinds {
+		a.Probes[k] = audit.Probe{Slice: r.whole(ours.Shard, kind), Claim: ours.Contents[k], Own: r.cfg.Store}
 	}
 	return a.Run(ctx, r.cfg.Fetcher, remote)
+}
+
+func (r *Repairer) whole(shard item.Shard, kind item.Kind) holdings.Slice {
+	return holdings.Slice{Shard: shard, Kind: kind, Blocks: store.Range{To: r.cfg.Log.Size()}}
 }
