@@ -42,6 +42,9 @@ func (r Record) Sound() bool { return r.passed && !r.failing }
 // Failing reports whether the peer's place must go to another.
 func (r Record) Failing() bool { return r.failing }
 
+// Faulted reports whether the peer's copies do not count, and it has a strike.
+func (r Record) Faulted() bool { return !r.Sound() && r.strikes > 0 }
+
 // Retry returns how soon after its last audit the peer needs another. It
 // returns false for a peer that has passed, and has no strike.
 func (r Record) Retry() (time.Duration, bool) {

@@ -31,8 +31,10 @@ type verdict uint8
 const (
 	unchecked verdict = iota
 	passed
-	// unanswered may be an honest peer's bad moment. refuted is an answer that is not the item.
+	// unanswered may be an honest peer's bad moment, and so may tooSlow, which is
+	// an answer that takes too long. refuted is an answer that is not the item.
 	unanswered
+	tooSlow
 	refuted
 )
 
@@ -102,6 +104,8 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 	defer cancel()
 	reply, err := b.endpoint.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: admit.Size(rec) + 4096})
 	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
+	case err != nil && ctx.Err() != nil:
+		return tooSlow
 	case err != nil, status != wire.StatusParts && status != wire.StatusNotHere:
 		return unanswered
 	case !bytes.Equal(reply.Body, want):

@@ -246,7 +246,7 @@ func (pl *placer) judge(o outcome, now time.Time) {
 			pl.table.Remove(p.Contact)
 		}
 		return
-	case o.verdict == unanswered, o.verdict == refuted:
+	case o.verdict == unanswered, o.verdict == tooSlow, o.verdict == refuted:
 		p.vetted, p.doubted = false, true
 		if p.strike(now); o.verdict == refuted {
 			p.restUntil = now.Add(maxDoubtedRest)

@@ -74,7 +74,7 @@ func (p *peer) idle() bool {
 func (p *peer) dueTrial(now time.Time) bool { return p.idle() && !now.Before(p.restUntil) }
 
 // owesBundle reports whether a backfill believes the peer again only once it has sent a bundle in time.
-func (p *peer) owesBundle(pr priority) bool { return pr == backfill && p.onBundle == unanswered }
+func (p *peer) owesBundle(pr priority) bool { return pr == backfill && p.onBundle == tooSlow }
 
 // mayRecover reports whether an unreliable peer is worth a wait, if there is no other.
 func (p *peer) mayRecover() bool { return p.strikes <= 2 }

@@ -192,7 +192,7 @@ func (pl *placer) search(t *lot, taken []netip.Prefix) (s search) {
 				}
 			case p.dueTrial(now) && (!p.owesBundle(t.priority) || t.records[0].Key.Kind == item.Bundle):
 				s.trials = append(s.trials, p)
-			case p.doubted && p.late == 0:
+			case (p.doubted || p.dueTrial(now)) && p.late == 0:
 				s.doubted = append(s.doubted, p)
 			default:
 				s.mayRecover = s.mayRecover || p.mayRecover()

@@ -17,7 +17,9 @@ import (
 
 const (
 	maxProofs = 4
-	proofRest = 5 * time.Second
+	// A proof that fails is made again after proofRest, and then twice as late each time.
+	proofRest     = 5 * time.Second
+	proofBackoffs = 3
 	// Surplus is dropped until this share of the capacity is free, beyond what
 	// the shards that this peer answers for still need.
 	freePercent = 15
@@ -86,7 +88,10 @@ func (r *Repairer) handOver(ctx context.Context, s *shard) {
 			err = ofAll(r.serves)
 		}
 		return func() {
-			s.busy, s.rest = false, time.Now().Add(proofRest)
+			s.busy, s.rest = false, time.Now().Add(proofRest<<min(s.unproved, proofBackoffs))
+			if s.unproved++; err == nil || r.retiring {
+				s.unproved = 0
+			}
 			r.proofs--
 			for i, p := range holders {
 				if errors.Is(errs[i], errNotCovered) {

@@ -27,6 +27,8 @@ type shard struct {
 	behindSince time.Time
 	// mostLacked is the most bytes that it has lacked since.
 	mostLacked int64
+	// unproved counts the proofs in a row that have failed.
+	unproved int
 	// handedOver is what a retiring peer has proved that others hold.
 	handedOver holdings.Contents
 
