@@ -57,3 +57,26 @@ serves as any peer does, took 80 MB while it held the hot item. So the cap is no
 
 Anyone can mark a read as a cache's. That gets it the 400 ms of queue that every read had before, and no more. Forged probes can widen
 the ring, and make a peer fetch four items a second, but only items that exist, verified, into 6 MiB.
+
+## The guess, tested
+
+    go test ./internal/serve -run '^$' -bench Crowd -benchtime 1x
+
+That is one holder in its own process, with a disk that takes 2 ms, and 400 clients on slow lines that each ask twice a second. Peak resident MB, two runs each:
+
+| record | before, one block | before, 400 blocks | `3602346`, one block | `3602346`, 400 blocks |
+| --- | --- | --- | --- | --- |
+| 400 KB | 66, 43 | 124, 127 | 23, 23 | 28, 28 |
+| 1.5 MB | 246, 226 | 403, 379 | 26, 27 | 34, 36 |
+| 4 MB | 837, 1,019 | 1,048, 960 | 38, 31 | 48, 48 (55 in an earlier run) |
+
+Nothing bounded the memory. Up to 256 handlers each read the record before the first had cached it, and each built a reply for the sender to turn away. Now three bundles are read
+at once, the cache is looked at again after the wait, and a reply claims its memory before it is built. A record over 2 MiB is cached too, if it is the only one from the disk.
+
+Heap profiles of seed 923's tight disks showed a second cause. A peer that hands a shard over audits eight holders at once, and each kept a replay open while its parts arrived:
+30% of the live heap in the 20 largest profiles. An audit now gathers its parts, and is checked in one of two turns. So it notices a wrong part only once the last has come.
+
+The 80 MB itself was **not reproduced**: on ten threads that run was overloaded, and peaked at 52. A hot run of 120 peers peaked at 49 MB before and 50 after, with a median of 38 and 37.
+In its profiles the lab's dripping peers held a sixth of the heap, in packets that their timers kept after the call had ended. That is mended too, and was not measured.
+
+A reply is still a copy of its record. With items near the limit of 15 MiB, three records and a reply would pass 60 MB. Sending pieces straight from a shared record would mend that, and was not built.

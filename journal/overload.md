@@ -56,3 +56,60 @@ latency for a twentieth of the CPU.
 both with a growing chain, refused 33 and 68%. The second fell behind in its first seconds, when every client is new and copies a table. Searches no longer widened:
 a request asked 40 to 50 peers, against 30. But each unanswered probe is sent about five times in 5 s. Repeating a raced probe only once was considered, and not
 built: it would cost a client on a lossy line most of its tries. With the whole machine, the reference workload ran on three seeds with nothing refused.
+
+## A fetch that gets cheaper
+
+**Decision.** A fetch that meets a queue, or whose own process waits for a processor, asks three hosts in place of thirteen, repeats few probes and
+hedges late. [reading.md](../docs/protocol/reading.md#a-crowded-machine-or-line) has the rules.
+
+The collapse reproduces in a minute and a half. Run this under `taskset` on three threads, with `settle_s` 1 and `load_settle_s` 15:
+
+    tracewell lab generate --out w --seed 31 --peers 100 --blocks 100 --clients 2000 --rate 200 --duration 36s
+
+Clients are ten times the rate. The rest of the machine was busy, and by varying amounts, so only runs side by side compare well. A profile of a collapsed run had
+no one hot spot: the three threads went on probes and their answers, at a few hundred microseconds each. So "a twentieth" above was right about X25519 and
+wrong about probes, whose cost is the waking.
+
+| share refused, and warm p99; each row on top of the last | 130 a second | 200 | 300 |
+| --- | --- | --- | --- |
+| `b083fb2`, two runs at 130 | 85%, 82% | 96% | |
+| hedges and timers wait out the lateness of the last three replies; three hosts through a known queue | 0; 1.6 s and 5.3 s | 73%, 65% | |
+| only replies on warm paths count | 0.2%; 8.6 s | 85% | |
+| the first round's probes share the budget of repeats, as a bug had kept them from doing | 0; 3.0 s | 83% | |
+| **a process that waits 2 ms for a processor, three times running, assumes 500 ms of queue** (`54a2b0b`) | | **0; 2.5 s** | 0, 0, 72%; 2.9 and 3.4 s |
+| in place of that, a queue of 50 times the wait (`ce41817`) | | | 38% |
+
+Learning from replies was not enough. A client asks once in 20 s, so it has sent its thirteen probes before it can know anything, and those alone fill the machine.
+The wait for a processor is known before the first packet. I chose the fixed 500 ms over the graded one on one run against two. The third run at 300 later showed
+that this rate is on the edge, so that choice is weakly founded.
+
+| side by side, on new seeds | `4ae6420` | `ba0025a` |
+| --- | --- | --- |
+| 130 a second: refused; warm p50 / p99 | 0; 218 / 1,087 ms | 0; 208 / 654 ms |
+| 200 a second | 94% | 0; 632 / 2,253 ms |
+| 300 a second, four runs, not side by side | | 0, 0, 81%, 83%; p99 3.0 and 3.3 s |
+| 450 a second | | 96% |
+
+**The collapse is about twice as far off, and still there.** Once the queue passes the second for which the other probes are held back, they go out too. Taking 2 s for the queue
+until something has answered (`experiments/variants/starved-patience.patch`) refused 0, 0, 0 and 0.1% at 300, and 85% at 450. But its p99 was 3.5 to 7.1 s, and a process that is busy
+for a moment would wait 3.3 s for three dead hosts. It was not kept. A limit on fetches shared by all clients of a process would end the collapse in the lab. It was not built:
+real clients share no process, so it would only flatter the lab.
+
+### Late first packets are no queue
+
+The second row counted every reply. With `first_packet_s` 3, in a simulation of 1,000 peers, that narrowed searches which needed to be wide: the p99 of first requests went from 6.6 to 8.2 s.
+Counting only peers that had answered in the last 20 s mended it. Simulated with 500 peers, `head_start`, and 3,567 requests a run:
+
+| p99 in ms, warm and first | `4ae6420` | after |
+| --- | --- | --- |
+| `wan`, seed 42 | 477, 792 | 507, 883 |
+| `wan`, seed 43 | 545, 844 | 570, 921 |
+| first packets of up to 3 s (`54a2b0b`); nothing refused | 3,820, 6,204 | 4,065, 6,363 |
+
+So a healthy network pays up to 30 ms at p99, which is about what two runs of one seed differ by. Two real runs at 40 a second, with the clients on one processor, gave 634 against 693 and
+504 against 483. A first request pays 25 ms in the median, and that is the next change.
+
+### Sixteen bootstrap peers
+
+At the design load, 2,000 new clients start in each of the first seconds. Each asked six of the 16 entries, kept them as near peers, and copied part of its table from them. On paper that is
+750 asks and up to 10 MB a second for each entry. A client now asks three, and takes nothing else from them. The lab also lists up to 32 in a large network. None of this was measured at that size.

@@ -89,6 +89,7 @@ Each cell is `VmHWM` in MB from one run of real processes, on loopback, on a mac
 A busy peer is thus within 60 MB, and **not within 35**. About 19 MB is fixed and 6 is garbage, which leaves 10 for
 all that is in flight. A client's reply is a copy of a record that is cached too. The sender would have to read
 pieces from the disk as it needs them for that to go.
+[crowds.md](crowds.md#the-guess-tested) has the bounds on reads and audits that came later.
 
 ## A small heap
 
