@@ -140,3 +140,87 @@ A reader who had not changed them compared these tests with their earliest forms
 
 The first is an open fault: the rescue of a last copy starts too late. The second follows from the floor that was raised for small backlogs, which the outside check
 required. So did the lower limits of two pace cases, from 5 and 3 minutes to 3 and 1. Their upper limits were tightened.
+
+Both tests have their earliest forms again, beside the later ones, and the product passes. The rest of this page says how.
+
+## Why a rescue started late
+
+A trace of each peer's walk showed that most of the wait was not patience:
+
+| cause | cost | now |
+| --- | --- | --- |
+| All neighbours were pinged at one instant in 10 s | up to 14.5 s to notice | a quarter every 2.5 s, and an overdue answer has all pinged: about 9 s |
+| Nothing woke the survivor when a peer that it began to watch was already known to live | 5 s | it is woken |
+| A new holder believed answers minutes old from the dead, until its next round | up to 14.5 s | it pings them at once: 4.5 s |
+| On a busy machine, polls of the dead took all four slots | 10 s for each four | a poll ends when its peer falls silent |
+| A walk met the dead in waves | 4.5 s each | it pings 8 peers ahead |
+| Those who waited their turn learned of a new source by ping | up to 10 s | the source nudges them |
+
+A nudge that names the dead was not built. Its receiver must still wait 4.5 s for its own pings, which it now sends on the nudge anyway.
+
+`TestALastCopyDoesNotYield` then passed 24 runs of 24, twice: 2 copies after 15 to 21 s, and 3 after 18 to 28 s.
+
+### What that did to partitions
+
+Quicker notice made a partition look longer. The table has the growth in items held after one of 30 s, over the three sides of the test, whose limit is 12.5%.
+
+| | runs | growth |
+| --- | --- | --- |
+| before | 18 | 4 to 11% |
+| quicker notice | 18 | 3 to 18% |
+| and a new holder recruits nobody on its quartered patience | 18 | 5 to 18% |
+| and 8 s more patience from 3 copies up | 36 | 1 to 15% |
+| **and a new holder counts as lost the peers that only its table had heard** | 36 | **1 to 5%** |
+
+The guess that recruiting was the cause was wrong, or not enough; that rule was not tried alone again. The last row mended a fault of the first step:
+a nudged peer on the small side no longer saw that it was cut off.
+
+120 simulated peers with shards of 100 KB and no idle time lost a tenth of their hosts, and then 30% were cut off for 30 s. Three seeds, for each peer:
+
+| | before | after |
+| --- | --- | --- |
+| pings in 3 idle minutes | 301 to 344 | 301 to 343 |
+| pings in the 2 minutes after the deaths | 195 to 225 | 205 to 239 |
+| KB sent in the 2 minutes from the partition | 912 to 1,122 | 746 to 928 |
+| growth from it | 20 to 26% | 15 to 17% |
+
+An idle peer wakes three more times in 10 s. Its CPU was not measured again.
+
+### A steeper floor
+
+The floor was a MB in 10 s from 3 copies to 7. It is now 1 s at 3, 2 s at 4, and 11 s at 7, and under 5 copies the deadline is 20 s.
+The rule for small backlogs had also hurried the last 3 MB of any large one, which is why a shard of 4 MB did not yield. It now goes by what was lacking at first.
+An eighth copy of 4 MB takes a busy machine 100 to 110 s. The outside check's short mode, on two cores, showed 8 copies after 115, 94 and 69 s, of 300 allowed.
+The third run failed another promise, for lack of a case: its one junk peer had been replaced 12 s before the blackout, and no client tried it.
+
+Two pace cases stay under their earliest lower limits, which cannot hold together with the later upper ones:
+
+| 7 copies, busy | earliest | now | why |
+| --- | --- | --- | --- |
+| 300 MB | 5 to 9 minutes | 3 to 4 | the aim is 3 minutes at 1 GB, and the earliest pace left blocks short after five |
+| 10 MB | 3 to 7 minutes | 90 s to 2 minutes; the lower limit had fallen to one | at the earliest pace the outside check took 296 s of its 300 |
+
+### `long/kill-holders`
+
+Real processes on four to six cores, which other work kept busy. Seconds to 5 copies, one run each:
+
+| seed | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 65 | | | | | | | |
+| quicker notice and the floor | 33 | about 190 | | | | | | |
+| and scarce transfers counted apart | | **72** | 36 | 46 | 31 | | | |
+| and the deadline of 20 s (`9c5abba`) | | | | | | 48 | 50 | 35 |
+
+Seed 101 ran before the patience grew by 8 s. From seed 103 on, the settle was cut to 60 s.
+
+**Seed 102 misses the minute.** Its survivor is the last holder of dozens of shards, on a slow line. Transfers that waited on that line filled each new holder's slots,
+so shards with a second, idle source were not passed on. In `experiments/repairtime`, with 130 MB at 10 Mbit/s, one run each:
+
+| seconds to 5 copies | median shard | last shard |
+| --- | --- | --- |
+| before | 120 | 175 |
+| scarce transfers counted apart | 96 | 173 |
+| **and whoever has begun a shard goes first** | **93** | **167** |
+| and one large transfer at a time from a last holder; not kept | 83 | 179 |
+
+The line needs 104 s to send each byte once. Where the other 50 go was not traced.
