@@ -1,7 +1,7 @@
 # Copying to every nearer newcomer, or replacing only lost copies
 
 **Decision.** A shard is copied to every newcomer among its 8 nearest hosts, or within its radius. The
-displaced holder keeps its copy until it needs the room.
+displaced holder keeps its copy until it needs the room. Two newcomers beyond the radius now [wait in reserve](upkeep.md#newcomers-in-reserve).
 
 ## The problem
 

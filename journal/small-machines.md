@@ -122,7 +122,7 @@ After [calm repair](calm-repair.md), the [thin backfill](write-path.md#a-thin-ba
 The three changes were not timed apart, and these runs had no power loss, which is what B and C suffered from most.
 
 Two things remain. At 1.26 GB a peer, repair still added 15% to the items after the load, so upkeep was 2.5 Mbit/s, as in run A. I had put A's figure down to
-holes that the bridges left; those are mended, and the figure stayed. Shards within a peer's radius and stand-ins for liars are the next suspects. And the backfill slows as
+holes that the bridges left; those are mended, and the figure stayed. Shards within a peer's radius and stand-ins for liars were the next suspects; [upkeep.md](upkeep.md) has the count. And the backfill slows as
 the network grows, by half from 400 peers to 2,000.
 
 The test on 1,000 machines was not attempted. No machines could be had until there was too little time left for it.

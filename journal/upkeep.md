@@ -1,0 +1,100 @@
+# What repair copied after a load
+
+**Decision.** A bridge places what repair would, a peer that fails audits is told so and stops copying, and newcomers beyond the radius
+wait in reserve. The radius rule stays as it was.
+
+## The problem
+
+Run J had 100 peers of 1.26 GB, and sent 2.5 Mbit/s a peer against a target of 1. Honest peers' items grew by 15% after the load.
+
+    cd experiments && go test ./upkeep -v -args -seed 1 -blocks 1536
+
+That simulates 100 peers, of which a sixth lie, and counts what each kind pulls. A *share* is what one peer holds at exactly 8 copies.
+In run J's 12 minutes, 1 Mbit/s is about 9 shares. At `960e979`:
+
+| shares pulled | seed 1 | seed 2 |
+| --- | --- | --- |
+| after the load, by liars | 16.6 | 14.9 |
+| after the load, by honest peers | 15.6 | 10.3 |
+| for three deaths and three joins | 6.4 | 6.9 |
+
+The guess had been that the radius was nearly all of it. The largest part was one that the lab's count of items does not show: **the liars**. A bridge finds them out and goes
+past them. They run the same repair as everyone, take themselves for holders, and pull a whole share each.
+
+The honest peers' part follows from the copies at the load's end, 7.7. Drippers passed the spot check, which read one part of about 3 KB, and so 3 to 4 shares were
+stand-ins for them. The rest was the radius.
+
+## The radius cannot be made cheaper for nothing
+
+The plan was to apply it only where a neighbourhood is improbably crowded. That was worked out on paper, and not built.
+
+With `h` honest peers in the radius, the rule keeps `h` honest copies whatever an attacker grinds. Eight ground identities hide well in a count whose mean is 8.
+So any rule that lets `s` peers in the radius go without a copy lets a patient attacker keep just under its threshold, and leaves `h - s`.
+
+| peers that may go without | extra copies, with a sixth lying | chance that 8 attackers can hold all |
+| --- | --- | --- |
+| **0** | 6.5% | **0.03%** |
+| 1 | 3.6% | 0.3% |
+| 2 | 2% | 1.4% |
+
+Letting those copies trickle in over hours would have moved them out of the measured time, and saved nothing.
+
+So the bridge now makes them. **These copies are moved into the load, not saved.** It is the safer place: a surrounded shard's honest holders no longer get new
+items only through the attackers. The steady cost of filling a newcomer's radius remains, and is the floor of one share a join.
+
+## What changed
+
+| | before | `7ad5511` |
+| --- | --- | --- |
+| pulled by honest peers after the load, seeds 1 and 2 | 15.6, 10.3 | 1.1, 0.6 |
+| honest copies after that, mean; fewest | 8.96, 8.53; 8 | 8.96, 8.58; 8 |
+| pulled by liars, seed 2, with `-busy` after the change | 14.9 | 2.5 |
+| pulled by liars, seed 1, on idle machines | 16.6 | 15.9 |
+| 100 real peers, 3,000 blocks, one run each: load | 55 s | 48 s |
+| and on disk | 5,787 MB | 5,020 MB |
+| and honest copies, mean; fewest | 8.2; 7 | 8.2; 7 |
+
+Finding a liar out and telling it takes up to half a minute. On idle machines a share of 21 MB is copied sooner, so nothing is saved. A share of 1 GB is not.
+
+A liar is only advised to stop, and a real attacker need not. Refusing its pulls was rejected unmeasured: it can read as a client, and a broken but well-meaning peer would ask again without end.
+A vote among the holders was rejected too, since ground identities could then keep an honest peer from copying.
+
+## Newcomers in reserve
+
+A newcomer among the nearest 8 but beyond the radius copied shards that had 8 holders without it. Now two such peers wait until a holder is lost (`06e77f9`).
+The radius does not rest on them, and 8 of the nearest 10 still hold the shard.
+
+| shares | without | with |
+| --- | --- | --- |
+| three deaths and joins in a fresh network, seeds 3 to 6 | 5.4, 6.0, 7.5, 4.9 | 4.9, 4.9, 5.6, 4.6 |
+| 40 of each, seed 7 | 61.8 | 56.6 |
+| honest copies after those, mean; fewest | 9.81; 8 | 9.54; 8 |
+| a death in [steady churn](newcomers.md) with no liars, two seeds | 1.36, 1.31 | 1.32, 1.32 |
+
+So it saves a sixth at first, and little once surplus has built up. On a growing chain a bridge will in time write to a reserve, which then takes the shard.
+
+## What went wrong
+
+- A peer that denies cannot be audited, so once doubted it stayed so. It is now polled. And each holder learned of it only by being pulled from, which failed its test in 4 runs of 24.
+- An audit that was merely excused counted as a doubt, and a busy answer to a spot check as dripping. A reader found both.
+- `TestARestartOfEveryPeerCopiesNothing` failed 1 run of 18 before this work, and 3 of 18 during it. More copies made its bridge's offers late, which left parts of shards on stand-ins.
+  After a restart those probably passed for whole among each other. With pulls held until 8 copies are audited, it failed none of 35; [quicker rescues](calm-repair.md) came in between too.
+
+## Tight disks are still open
+
+`lab generate --variant hot --tight --peers 100 --blocks 600 --clients 50 --rate 2 --duration 90s`, simulated with `load_settle_s` 30 and `settle_s` 10, on seeds 922 to 924:
+
+| | upkeep, kbit/s | traffic begins after the load | fewest honest copies |
+| --- | --- | --- | --- |
+| `b083fb2` | 1,299, 390, 568 | 30 s | 6, 6, 7 |
+| `70a2b3f` | 2,022, 793, 1,003 | 2 s | 6, 6, 7 |
+| the same, if the bridge leaves the radius to repair | 804, 405, 451 | 30 s | 6, 6, 7 |
+
+The second row is worse. The lab now finds the load settled at once, so the first audits and proofs fall in the measured time; they are about the size of the difference. How much
+is due to radius copies on full disks was not separated.
+
+Most of the traffic is reads for proofs: 8 bundles to drop a part of a shard that is often under 100 KB. Four in five proofs failed, after the reads. Those now wait until all 8 holders
+have listed the items, and a failed proof backs off.
+
+They fail because of a gridlock. Where the disks of a region fill during a load, the bridge scatters parts of shards over further peers. Holders then have no room to complete their copies,
+and nobody may drop a part until 8 holders have it. It clears slowly. That is the likely cause of the 3 and 4 honest copies seen at 500 peers, which did not recur at 100 or 200.
