@@ -1,5 +1,5 @@
 // Package upkeep counts who copies what after a load, and then under churn, in
-// a simulated network of 100 peers of which 18 lie.
+// a simulated network of 100 peers of which 16 lie.
 //
 //	go test ./upkeep -v -args -seed 1
 package upkeep
