@@ -62,7 +62,7 @@ func (r Result) Outcome() record.Outcome {
 
 var bootstrap = regexp.MustCompile(`"bootstrap": \[[^\]]*\]`)
 
-// BootstrapFrom edits a root file to name just one peer.
-func BootstrapFrom(root []byte, addr string) []byte {
-	return bootstrap.ReplaceAll(root, fmt.Appendf(nil, `"bootstrap": [%q]`, addr))
+// BootstrapFrom edits a root file to name just the given peers.
+func BootstrapFrom(root []byte, addrs ...string) []byte {
+	return bootstrap.ReplaceAll(root, fmt.Appendf(nil, `"bootstrap": ["%s"]`, strings.Join(addrs, `", "`)))
 }

@@ -140,6 +140,43 @@ func (t *trial) withoutSource(ctx context.Context) {
 	t.traces(ctx, "the peers alone give a trace", "trace --root ROOT --json --state alone TX")
 }
 
+// silentBootstrap gives new clients a list of 16 in which one peer answers: the first, one in the middle, or the last.
+func (t *trial) silentBootstrap(ctx context.Context) {
+	var silent []string
+	for range 15 {
+		conn, err := net.ListenPacket("udp", "127.0.0.1:0")
+		if !t.ready(err) {
+			return
+		}
+		defer conn.Close()
+		silent = append(silent, conn.LocalAddr().String())
+	}
+	for _, place := range []int{0, 7, 15} {
+		name := fmt.Sprint("silent-", place)
+		root := drive.BootstrapFrom([]byte(t.read(t.Root)), slices.Insert(slices.Clone(silent), place, t.honest[4].Addr)...)
+		t.traces(ctx, "one live bootstrap peer among 16 is enough", "trace --json TX", "--state", name, "--root", t.file(name+".json", string(root)))
+	}
+}
+
+// quietJournals waits for each honest peer to give its journal's room back, now that no more blocks come.
+func (t *trial) quietJournals(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for _, p := range t.honest {
+		t.Log.Probe("a quiet peer empties its journal", drive.Await(ctx, 2*time.Minute, func() error {
+			paths, _ := filepath.Glob(filepath.Join(p.Dir, "journal.*.data"))
+			if len(paths) != 1 {
+				return fmt.Errorf("%s has %d journals", p.Dir, len(paths))
+			}
+			info, err := os.Stat(paths[0])
+			if err == nil && info.Size() > 0 {
+				err = fmt.Errorf("%s has %d bytes", paths[0], info.Size())
+			}
+			return err
+		}))
+	}
+}
+
 // withoutBootstrap traces once through a single bootstrap peer, and again while that peer is paused.
 func (t *trial) withoutBootstrap(ctx context.Context) {
 	p := t.honest[3]

@@ -66,7 +66,7 @@ func Run(ctx context.Context, c Config) error {
 	for _, step := range [][]func(context.Context){
 		{t.commands, t.rootFiles, t.stateFolder, t.evidence, t.batches, t.methods, t.rpcErrors, t.rpcLimits, t.bridges, t.datagrams},
 		{t.forkedRoot, t.ownContract},
-		{t.withoutSource},
+		{t.withoutSource, t.silentBootstrap, t.quietJournals},
 		{t.withoutBootstrap},
 		{t.shrink, t.retire},
 		{t.withoutPeers},
