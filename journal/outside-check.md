@@ -172,3 +172,20 @@ At `e452eb3`, side by side on one machine, every verdict passed, and so did `sur
 | half, 235369927, which had failed | 12,360 | 0 of 9,396 | 379 | 154 s | 43 MB |
 | full, 326696955 | 16,886 | 0 of 12,143 | 591 | 80 s | 49 MB |
 | half, 461332126 | 12,328 | 0 of 8,440 | 336 | 103 s | 44 MB |
+
+## After the journal's laps
+
+The store's journal, the bridge, the pace of repair and a crowded client's fetch all changed. These are all the runs at `d0b3b39`, once each, on new seeds.
+They ran side by side on 9 threads of a machine at a load of about 55. Every verdict passed, and so did `surface` on the first two seeds.
+
+| mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
+| --- | --- | --- | --- | --- | --- |
+| full, 985751057 | 14,879 | 0 of 10,026 | 589 | 83 s | 46 MB |
+| half, 63182379 | 12,015 | 0 of 8,836 | 359 | 78 s | 43 MB |
+| short in 15 namespaces, 522048244 | 1,052 | 0 of 746 | 139 | 60 s | 43 MB |
+
+`surface` then gained two probes, and passed its 284 on seed 869407336. A new client must find the one live entry in a bootstrap list of 16, since it now asks
+only three at a time. And each honest peer must empty its journal once blocks stop coming. That probe allows two minutes, since repair may still write.
+
+In one look during the faults, 3 of 42 journals had reached 16 MB. So few power losses here can fall in a reused lap, and that promise rests on the store's own tests.
+The check also sees nothing of doubts, reserves, a slow host at the end of a load, or a client past its machine's capacity.
