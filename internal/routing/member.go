@@ -48,6 +48,7 @@ type Member struct {
 	watched  []transport.Contact
 	toVerify []transport.Contact        // heard of, and worth a ping
 	pinging  map[transport.Contact]bool // queued or in flight
+	called   map[transport.Contact]bool // those of them that have pinged this peer meanwhile
 	silent   *recent.Map[transport.Contact, silence]
 	lost     []transport.Contact // answered once and then failed, oldest first
 	news     int                 // unknown peers that answered since the last round
@@ -77,6 +78,7 @@ func NewMember(cfg MemberConfig) *Member {
 		wake:    make(chan struct{}, 1),
 		live:    map[transport.ID]*live{},
 		pinging: map[transport.Contact]bool{},
+		called:  map[transport.Contact]bool{},
 		silent:  newSilent(),
 	}
 }
@@ -166,6 +168,9 @@ func (m *Member) pong(req transport.Request, from transport.Contact) transport.R
 	m.mu.Lock()
 	known := m.isLive(from)
 	if !known && req.Proved {
+		if m.pinging[from] {
+			m.called[from] = true
+		}
 		m.suggest(Credible(req.From, []transport.Contact{from}), true)
 	}
 	m.mu.Unlock()
@@ -195,7 +200,9 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	called := m.called[to]
 	delete(m.pinging, to)
+	delete(m.called, to)
 	if m.isLive(to) {
 		l := m.live[to.ID]
 		if l.pinged = start; l.doubted {
@@ -210,7 +217,10 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	case ctx.Err() != nil, busy(err):
 	case time.Since(start) > pingTimeout+time.Second: // it was this process that stood still
 	case !m.excuse(to):
-		m.failed(to)
+		// This ping may have left before the peer was up, and the peer will not call again for minutes.
+		if m.failed(to); called {
+			m.queue(to)
+		}
 	}
 }
 

@@ -98,6 +98,14 @@ type node struct {
 	stop   func()
 }
 
+func keyOf(i int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, 29), byte(i>>16), byte(i>>8), byte(i)))
+}
+
+func contactOf(i int) transport.Contact {
+	return transport.Contact{ID: transport.PublicKey(keyOf(i)[32:]).ID(), Addr: addr(i)}
+}
+
 func join(t *testing.T, n *netsim.Network, i int) *node { return joinAs(t, n, i, workload.Honest) }
 
 func joinAs(t *testing.T, n *netsim.Network, i int, behaviour workload.Behaviour) *node {
@@ -105,8 +113,7 @@ func joinAs(t *testing.T, n *netsim.Network, i int, behaviour workload.Behaviour
 	if err != nil {
 		t.Fatal(err)
 	}
-	key := ed25519.NewKeyFromSeed(append(make([]byte, 29), byte(i>>16), byte(i>>8), byte(i)))
-	p := &node{Contact: transport.Contact{ID: transport.PublicKey(key[32:]).ID(), Addr: addr(i)}}
+	p := &node{Contact: contactOf(i)}
 	p.table = routing.NewTable(p.ID, history.ByAddress)
 	p.member = routing.NewMember(routing.MemberConfig{Table: p.table, Bootstrap: []string{addr(0).String(), addr(1).String(), addr(2).String(), addr(3).String()}})
 	conduct := peer.Config{Root: &history.Root{}}
@@ -115,7 +122,7 @@ func joinAs(t *testing.T, n *netsim.Network, i int, behaviour workload.Behaviour
 		Accomplices: func() []transport.Contact { return nil },
 		Dead:        func(d uint16) netip.AddrPort { return addr(1<<16 + int(d)) },
 	}).SetLying(true)
-	p.ep = transport.New(conn, transport.Config{Key: key, Handler: conduct.Wrap(p.member)})
+	p.ep = transport.New(conn, transport.Config{Key: keyOf(i), Handler: conduct.Wrap(p.member)})
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() { p.member.Run(ctx, p.ep) })

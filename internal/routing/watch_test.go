@@ -1,13 +1,16 @@
 package routing_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
@@ -61,6 +64,37 @@ func TestAnOldAnswerMakesNoNeighbour(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if _, silent := watcher.member.Silent(dead.Contact); !silent {
 			t.Error("the dead peer is not silent after one timeout")
+		}
+	})
+}
+
+// The stranger misses both its pings, and calls just before the second runs out.
+func TestAPeerThatCallsWhileItsPingFailsIsNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, nodes := network(t, 2)
+		time.Sleep(time.Minute)
+		member, stranger, upAt := nodes[0], contactOf(4), time.Now().Add(8*time.Second)
+		conn, err := n.Listen(stranger.Addr, netsim.Peer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		pong := func(ctx context.Context, _ transport.Request) transport.Response {
+			if time.Now().Before(upAt) {
+				<-ctx.Done()
+			}
+			return transport.Response{Body: wire.Pong{}.Encode()}
+		}
+		ep := transport.New(conn, transport.Config{Key: keyOf(4), Handler: transport.HandlerFunc(pong)})
+		defer ep.Close()
+
+		member.member.Suggest(stranger)
+		time.Sleep(time.Until(upAt))
+		ping := wire.Ping{From: transport.Contact{ID: stranger.ID}}
+		if _, err := ep.Do(t.Context(), member.Contact, transport.Ask{Body: ping.Encode(), Limit: 1}); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(3 * time.Second); !member.table.Has(stranger) {
+			t.Error("it is not in the table")
 		}
 	})
 }
