@@ -94,6 +94,9 @@ type Desk struct {
 	mail     mail
 	writers  map[item.Shard]int
 	dropping map[item.Shard]bool
+	// fills counts the items that made a shard filling. It is part of the status, which after a
+	// write of nothing new would otherwise be as before: whoever saw that filling would not ask again.
+	fills uint64
 
 	backfillSince, backfillLast time.Time
 }
@@ -202,12 +205,12 @@ func (d *Desk) Stats() Stats {
 func (d *Desk) post(n notice, below uint64) {
 	d.mu.Lock()
 	d.notice, d.below = n, below
-	idle := len(d.writers) == 0
+	idle, fills := len(d.writers) == 0, d.fills
 	d.mu.Unlock()
 	summary := d.summary(holdings.SummaryRequest{Below: below, Limit: math.MaxInt}, netip.AddrPort{})
 	summary.LogSize = 0
 	hash := fnv.New64a()
-	hash.Write(fmt.Append(summary.Append(nil), n.doubts))
+	hash.Write(fmt.Append(summary.Append(nil), n.doubts, fills))
 	d.mu.Lock()
 	d.status = hash.Sum(nil)
 	d.mu.Unlock()
@@ -281,6 +284,7 @@ func (d *Desk) Put(items []item.Verified) error {
 		for _, v := range items {
 			if it := v.Item(); it.Block < d.below || d.below == 0 {
 				d.mail.filling[d.sharding.Of(it.Key)] = until
+				d.fills++
 			}
 		}
 	}()
