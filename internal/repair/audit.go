@@ -41,7 +41,7 @@ type trial struct {
 	record    audit.Record
 	auditedAt time.Time
 	auditing  bool
-	// shown says, for each kind, whether it has passed with such an item.
+	// shown says, for each kind, whether it has passed with such an item of a shard that matters here.
 	shown   [len(holdings.Kinds)]bool
 	excuses int
 	// suspectedAt is when a partner's word last brought it an audit, and
@@ -67,7 +67,7 @@ func (r *Repairer) startAudits(ctx context.Context) {
 			return
 		case doubted || p.excuses > 0:
 			if r.due(p.auditedAt.Add(max(wait, time.Duration(p.excuses)*excuseGap))) {
-				r.audit(ctx, p, r.drawAudit(p))
+				r.audit(ctx, p, r.drawFrom(p, r.evidence(p)))
 			}
 		case p.suspectedAt.After(p.auditedAt):
 			r.audit(ctx, p, r.drawAudit(p))
@@ -97,8 +97,24 @@ func (r *Repairer) startAudits(ctx context.Context) {
 func (r *Repairer) auditsAtOnce() int { return max(r.atOnce(maxAudits), maxAudits/2) }
 
 // drawAudit draws from a partner's claims to the shards that matter here.
-func (r *Repairer) drawAudit(p *partner) audit.Audit {
-	claims := slices.DeleteFunc(slices.Clone(p.summary.Claims), func(c holdings.Claim) bool { return r.shards[c.Shard] == nil })
+func (r *Repairer) drawAudit(p *partner) audit.Audit { return r.drawFrom(p, r.sharedClaims(p)) }
+
+func (r *Repairer) sharedClaims(p *partner) []holdings.Claim {
+	return slices.DeleteFunc(slices.Clone(p.summary.Claims), func(c holdings.Claim) bool { return r.shards[c.Shard] == nil })
+}
+
+// evidence returns the claims on which a partner that is new or in doubt is judged. If it has taken
+// shards that matter here and has nothing of them yet, its others show whether a copy would count.
+func (r *Repairer) evidence(p *partner) []holdings.Claim {
+	if shared := r.sharedClaims(p); len(shared) == 0 || slices.ContainsFunc(shared, hasItems) {
+		return shared
+	}
+	return p.summary.Claims
+}
+
+func hasItems(c holdings.Claim) bool { return c.Contents.Count() > 0 }
+
+func (r *Repairer) drawFrom(p *partner, claims []holdings.Claim) audit.Audit {
 	a := audit.Draw(claims, p.below)
 	for k, probe := range a.Probes {
 		if probe.Claim.Count > 0 && probe.Claim.Same(r.contents.of(probe.Slice.Shard, p.below)[k]) {
@@ -147,7 +163,7 @@ func (r *Repairer) audit(ctx context.Context, p *partner, a audit.Audit) bool {
 			}
 			p.auditedAt = time.Now()
 			for k, covered := range a.Covers() {
-				p.shown[k] = p.shown[k] || err == nil && covered
+				p.shown[k] = p.shown[k] || err == nil && covered && r.shards[a.Probes[k].Slice.Shard] != nil
 			}
 			r.judge(p, err)
 			return err != nil || p.record != before || waited

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 )
 
@@ -47,10 +46,9 @@ func (r *Repairer) expectClaims(pullers []netip.AddrPort) {
 // in order: those that claim items and do not pass audits, and those that claim
 // nothing when they should. Each can end that by itself, with what it has.
 func (r *Repairer) doubts() []netip.AddrPort {
-	auditable := func(c holdings.Claim) bool { return c.Contents.Count() > 0 && r.shards[c.Shard] != nil }
 	var addrs []netip.AddrPort
 	for _, p := range r.partners {
-		if p.live && p.summary != nil && p.needed.Equal(r.now) && (p.denies || p.record.Faulted() && slices.ContainsFunc(p.summary.Claims, auditable)) {
+		if p.live && p.summary != nil && p.needed.Equal(r.now) && (p.denies || p.record.Faulted() && slices.ContainsFunc(r.evidence(p), hasItems)) {
 			addrs = append(addrs, p.contact.Addr)
 		}
 	}
