@@ -61,10 +61,17 @@ func TestRepairTime(t *testing.T) {
 		}
 		died, last, pulledBefore, sentBefore := time.Now(), time.Now(), n.Total(pulled), n.Total(sent)
 		items := func(s peer.Stats) uint64 { return uint64(s.Store.Bundles.Count) }
+		// Copying goes on after all items have eight copies, since the radius widens. A sweep is dear, so it waits for a pause.
+		const pause = 5 * time.Second
+		var whole time.Duration
 		var sentThen uint64
 		for count := n.Total(items); time.Since(last) < 90*time.Second; time.Sleep(time.Second) {
 			if now := n.Total(items); now != count {
 				count, last, sentThen = now, time.Now(), n.Total(sent)
+			} else if whole == 0 && time.Since(last) == pause {
+				if _, fewest := n.Fewest(); fewest >= item.Copies {
+					whole = last.Sub(died)
+				}
 			}
 		}
 		takers, most := 0, uint64(0)
@@ -73,8 +80,8 @@ func TestRepairTime(t *testing.T) {
 				takers, most = takers+1, max(most, got)
 			}
 		}
-		t.Logf("seed %d: the victim held %d MB in %d shards; whole again after %v; %d peers pulled %d MB (most %d); %d MB sent",
-			*seed, held/1e6, len(heavy), last.Sub(died), takers, (n.Total(pulled)-pulledBefore)/1e6, most/1e6, (sentThen-sentBefore)/1e6)
+		t.Logf("seed %d: the victim held %d MB in %d shards; 8 copies of all after %v, last copy after %v; %d peers pulled %d MB (most %d); %d MB sent",
+			*seed, held/1e6, len(heavy), whole, last.Sub(died), takers, (n.Total(pulled)-pulledBefore)/1e6, most/1e6, (sentThen-sentBefore)/1e6)
 		n.AwaitCopies(item.Copies, 0)
 	})
 }
