@@ -26,12 +26,16 @@ var (
 	seed       = flag.Uint64("seed", 1, "draws the identities and the links")
 	blocks     = flag.Int("blocks", 2048, "blocks in the load")
 	bundleSize = flag.Int("bundle", 170_000, "bytes in a block")
+	small      = flag.Uint64("small", 0, "one block in so many is nearly empty, as one in 60 of the ledger's is")
 	busy       = flag.Bool("busy", false, "no processor is idle, so copying takes minutes, as it does at 1 GB a peer")
 	gap        = flag.Duration("gap", 4*time.Minute, "between deaths")
 	deaths     = flag.Int("deaths", 3, "peers that leave, and that join")
 )
 
-const peers = 100
+const (
+	peers     = 100
+	smallSize = 400
+)
 
 var liars = []workload.Behaviour{workload.Deny, workload.Drip, workload.Forget, workload.Junk, workload.Stall}
 
@@ -88,11 +92,21 @@ func (m *meter) report(t *testing.T, phase string) {
 
 func TestUpkeep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		first := *bundleSize // which also sizes the blobs of all
+		if *small > 0 {
+			first = smallSize
+		}
 		n := peertest.New(t, peertest.Options{
-			Seed: *seed, Peers: peers, ShardBits: 9, Blocks: 1, BundleSize: *bundleSize, Locators: 8, Configure: configure,
+			Seed: *seed, Peers: peers, ShardBits: 9, Blocks: 1, BundleSize: first, Locators: 8, Configure: configure,
 		})
 		time.Sleep(30 * time.Second)
 		m := meter{n, map[*peertest.Node]uint64{}, map[*peertest.Node]uint64{}, time.Now()}
+		n.Chain.BundleSize = func(block uint64) int {
+			if *small > 0 && block%*small == 1 {
+				return smallSize
+			}
+			return *bundleSize
+		}
 		n.Chain.Grow(*blocks - 1)
 		n.Sim.SetModel(netsim.LAN())
 		if err := n.Publish(t.Context(), 2, uint64(*blocks)); err != nil {

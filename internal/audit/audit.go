@@ -23,6 +23,9 @@ const (
 	leastSpeed = 32 << 10
 )
 
+// maxDraws bounds the items that one probe reads while they are too small to show speed.
+const maxDraws = 6
+
 // Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
 	return readTime + time.Duration(min(bytes, item.MaxSize))*time.Second/leastSpeed
@@ -86,18 +89,29 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 		if p.Claim.Count == 0 {
 			continue
 		}
-		entry, err := p.draw(ctx, remote)
-		if err != nil {
-			return err
-		}
-		read, cancel := context.WithTimeout(ctx, Allowance(int64(entry.Size)))
-		_, err = f.From(read, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true})
-		cancel()
-		if err != nil {
-			return err
+		for range maxDraws {
+			entry, err := p.draw(ctx, remote)
+			if err != nil {
+				return err
+			}
+			read, cancel := context.WithTimeout(ctx, Allowance(int64(entry.Size)))
+			_, err = f.From(read, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true})
+			cancel()
+			if err != nil {
+				return err
+			}
+			if p.showsSpeed(entry) {
+				break
+			}
 		}
 	}
 	return nil
+}
+
+// showsSpeed reports whether reading an item tests a peer's speed about as well
+// as another of the claim would. Any peer sends a very small one within readTime.
+func (p Probe) showsSpeed(e store.Entry) bool {
+	return p.Slice.Kind != item.Bundle || int64(e.Size) >= min(leastSpeed, p.Claim.Bytes/int64(p.Claim.Count)/2)
 }
 
 func (p Probe) draw(ctx context.Context, remote holdings.Remote) (store.Entry, error) {
