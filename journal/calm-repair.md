@@ -75,6 +75,15 @@ That run's log showed pulls of 512 KB taking over 3 s. A transfer asked its leas
 Now it asks those that have been quickest (`c2dfde7`). In `experiments/repairtime`, a death at 600 MB went from 251 s to 86 s. At 1 GB it takes 96 and 76 s on
 two seeds, of which 45 are patience. The real run was not repeated.
 
+After `ead0002` that experiment printed 234 s for seed 1, where it had printed 94. It timed the last copy of any shard, and stopped after 90 quiet seconds.
+A little over 3 minutes after the death, the estimate of the peers falls from 40 to 39, and the radius widens. A trace showed twelve light shards copied for that, each of which had 8 to 11 copies already.
+The quicker run had stopped just before then. The experiment now prints both times:
+
+| seed | every item has 8 copies | the last copy |
+| --- | --- | --- |
+| 1 | 108 s | 235 s |
+| 2 | 80 s | 80 s; it stops before the radius widens |
+
 ## Tight disks
 
 Peers pulled, checked and threw away batches for which they had no room, every 5 s, because they counted as free the surplus that they could not drop yet.

@@ -80,6 +80,24 @@ So it saves a sixth at first, and little once surplus has built up. On a growing
 - `TestARestartOfEveryPeerCopiesNothing` failed 1 run of 18 before this work, and 3 of 18 during it. More copies made its bridge's offers late, which left parts of shards on stand-ins.
   After a restart those probably passed for whole among each other. With pulls held until 8 copies are audited, it failed none of 35; [quicker rescues](calm-repair.md) came in between too.
 
+## Fault tests that failed now and then
+
+Each cause is from a trace of failing runs. No test was changed. Failures this rare prove little by their count, so each row has a commoner sign too.
+
+| test | cause | sign, before and after | failed before | after |
+| --- | --- | --- | --- | --- |
+| `…StopsCopyingUntilTheyDo/stall` | a holder could audit the newcomer only once it had pulled from one of that holder's shards | the latest pull began 129 s after the join; now 51 s, of 120 allowed | 1 of 108 | 0 of 150 |
+| `TestARestartOfEveryPeerCopiesNothing` | a peer that called while a ping of it was failing got no new ping, and stayed out of the table for two minutes; its shard seemed short | about five such peers a run; a test of its own, which always failed | 2 of 84 | 1 of 100 |
+| the same, that last failure | a hole from the load was mended only after the restart | loads whose last hole closed over 15 s after their end: 4 of 57; now 0 of 100 | 1 of 100 | 0 of 100 |
+
+The last cause is inferred from the slowest loads, since that one run's trace did not say why it waited. A bridge's write of nothing new made a shard filling for 4 s, and then the status was as before.
+A partner that had polled in between never asked again, and waited out its 45 s. The guess had been a stand-in that no walk meets, which the trace refuted.
+Polling filling sources every 10 s worked too, but a stale flag would still have held back nudges. Counting such writes in the status is shorter, and asks nothing while nothing happens.
+
+Two reported failures did not recur, and nothing was changed for them. The `deny` case passed 108 runs before and 150 after, with 50 s to spare in those 150.
+`TestABackfillIsNotSentToInventedPeers`, which had failed once in about 280, passed 1,300. In 2 of the 900 that were traced, the bridge's table had 97 peers for 96.
+One with 95 would widen the radius, and might fail the test, but none was seen.
+
 ## Tight disks are still open
 
 `lab generate --variant hot --tight --peers 100 --blocks 600 --clients 50 --rate 2 --duration 90s`, simulated with `load_settle_s` 30 and `settle_s` 10, on seeds 922 to 924:
