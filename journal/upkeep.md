@@ -98,6 +98,39 @@ Two reported failures did not recur, and nothing was changed for them. The `deny
 `TestABackfillIsNotSentToInventedPeers`, which had failed once in about 280, passed 1,300. In 2 of the 900 that were traced, the bridge's table had 97 peers for 96.
 One with 95 would widen the radius, and might fail the test, but none was seen.
 
+## Drippers that passed on an empty block
+
+A later run of 100 peers of 1.15 GB, at `41f76eb`, sent 1.115 Mbit/s a peer. Three deaths and joins explain about 0.65. The guesses were deniers that pull
+again and again, long listings, and large audits. The packets that each peer received bore none of them out:
+
+| peers | packets received in the 12 minutes, thousands each |
+| --- | --- |
+| the two honest newcomers | 1,430 and 1,580 |
+| **the three drippers** | **670, 680 and 1,350** |
+| the other 12 liars that lose copies, there from the start | 6 to 37 |
+
+So drippers took about a quarter of all packets, and were the only liars that the doubts did not stop. One still seemed to be copying at the end, when no honest peer was.
+
+One bundle in 60 is of an empty block, and under 1 KB. A dripper sends that within the 5 s that any read may take. One such pass makes it sound to that holder,
+until a routine audit that may be half an hour away. Neighbours share most of their shards, so one holder can give it a whole share. That holder also counts its copies.
+
+Now a bundle that is too small to show speed is followed by another (`8a08064`). On 48 real peers with 2,000 blocks, 10 of them dripping, seed 42, one run each:
+
+| | `ee3b484` | `8a08064` |
+| --- | --- | --- |
+| audits of drippers that passed with a bundle | 9 of 615 | 0 of 671 |
+| drippers that some holder took for sound at the end | 2 of 10 | 0 |
+| audits of honest peers that failed | 0 of 648 | 0 of 683 |
+| MB that drippers pulled | 471 | 425 |
+| `TestSmallBundlesDoNotHideADripper` fails | 16 of 16 | 0 of 96 |
+
+**The saving at 1 GB a peer is not measured.** Without the drippers' packets the run would have sent about 0.85 Mbit/s. It kept no log of audits, so this cause is inferred for it.
+Small runs cannot show the saving, since a dripper has most of its share before the first audit ends. The two above reported 728 and 63 kbit/s, but only because
+the second's traffic began 41 s later, after that copying. The simulation, with `-blocks 1536 -busy -small 60 -deaths 0` on seeds 11 to 13, showed no more than noise:
+drippers pulled 1.05, 1.00 and 2.48 shares before, and 0.64, 1.07 and 2.00 after.
+
+Not tried: a pull carries about 15% more than its items' data, mostly contracts that the 24 hashes of a request cannot name. Shorter hashes would change the protocol.
+
 ## Tight disks are still open
 
 `lab generate --variant hot --tight --peers 100 --blocks 600 --clients 50 --rate 2 --duration 90s`, simulated with `load_settle_s` 30 and `settle_s` 10, on seeds 922 to 924:
