@@ -20,6 +20,8 @@ const (
 	maxPatience = 1500 * time.Millisecond
 	// usualLateness is what losses and slow peers alone make of the mean.
 	usualLateness = 50 * time.Millisecond
+	// contestedPeers busy peers show a crowd. One or two may be slow, or lying.
+	contestedPeers = 3
 	// farRTT is the round trip from which a transfer is insured.
 	farRTT = 80 * time.Millisecond
 	// never stands for the finishing time of a transfer that is overdue.
@@ -85,7 +87,8 @@ func judge(h *holder, asked span, age time.Duration, p transport.Progress, now t
 	o := h.promise(p.Total, now.Sub(p.Last))
 	o.received, o.pulled = p.Received, p.First.Add(h.rtt).Sub(now)
 	if flowing := now.Sub(p.First); flowing > slack {
-		o.speed = int(float64(p.Received) / flowing.Seconds())
+		// The first piece took none of that time, and would make a drip look like a slow line.
+		o.speed = int(float64(max(p.Received-transport.MaxDatagram, 0)) / flowing.Seconds())
 	}
 	return o
 }
@@ -96,13 +99,14 @@ func share(by *holder, asked span, end int) float64 {
 }
 
 // split finds where a holder should take over the rest of a transfer, so that
-// the later of the two finishes soonest.
+// the later of the two finishes soonest. Waiting for both is a risk, which must gain the margin.
 func split(t *transfer, o outlook, h *holder) (at int, finish time.Duration) {
 	whole, before, rest := h.size(t.asked)+1, h.size(span{t.asked.from, t.wanted.from}), h.size(t.wanted)
-	at, finish = t.wanted.from, h.cost(rest)
+	alone := h.cost(rest)
+	at, finish = t.wanted.from, alone
 	for i := t.wanted.from + 1; i < min(t.wanted.to, len(h.Sizes)); i++ {
 		before, rest = before+h.Sizes[i-1], rest-h.Sizes[i-1]
-		if both := max(o.until(float64(before+1)/float64(whole)), h.cost(rest)); both < finish {
+		if both := max(o.until(float64(before+1)/float64(whole)), h.cost(rest)); both < min(finish, alone-margin) {
 			at, finish = i, both
 		}
 	}
@@ -128,6 +132,9 @@ func (r *run) plan(now time.Time) bool {
 	// No other holder would mend a slow link of our own, or one that other fetches share.
 	sharing := max(1, int(r.f.transfers.Load())) * r.f.cfg.Endpoint.Strain()
 	backlog := r.backlog()
+	if r.contested() {
+		backlog = max(backlog, crowded)
+	}
 	slack := margin*time.Duration(sharing) + r.patience(backlog)
 	for {
 		last, o, finish, left := r.slowest(now, slack)
@@ -135,7 +142,7 @@ func (r *run) plan(now time.Time) bool {
 			return true
 		}
 		var thief *holder
-		at, best := 0, finish-slack-finish/8
+		at, best := 0, finish-slack-finish/16
 		for _, h := range r.holders {
 			if h.idle() {
 				if i, f := split(last, o, h); max(f, timeFor(left, downlink/sharing)) < best {
@@ -144,7 +151,7 @@ func (r *run) plan(now time.Time) bool {
 			}
 		}
 		if thief == nil {
-			if backlog <= crowded {
+			if backlog < crowded {
 				r.insure(now, sharing)
 			}
 			return finish < crawl+slack
@@ -155,6 +162,11 @@ func (r *run) plan(now time.Time) bool {
 			}
 		}
 	}
+}
+
+// contested reports whether a crowd wants the item. Parts that are sent twice then keep others waiting.
+func (r *run) contested() bool {
+	return r.want.ForCache || r.search != nil && r.search.count(later) >= contestedPeers
 }
 
 // patience returns how much later than usual a transfer may be before it is

@@ -35,7 +35,7 @@ const (
 	// A new client asks entriesAsked bootstrap peers, and as many again if none has
 	// answered after entryWait. All new clients ask the same few.
 	entriesAsked = 3
-	entryWait    = 300 * time.Millisecond
+	entryWait    = 50 * time.Millisecond
 	// In a crowd, a first round asks narrowWidth hosts, and holds the
 	// others back until those have failed, or for holdTime more than 1.5 times the backlog.
 	narrowWidth = 3
@@ -327,7 +327,7 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 		s.guided = true
 		s.lookUp(s.r.holders[0].Contact)
 	}
-	hold := holdTime + backlog*3/2
+	hold, enter := holdTime+backlog*3/2, entryWait+backlog*3/2
 	switch {
 	case moving:
 		return roundTime / 4, nil
@@ -337,8 +337,8 @@ func (s *search) step(now time.Time, moving bool) (time.Duration, error) {
 		s.release()
 		s.roundStart = now
 		return 0, nil
-	case s.entering && len(s.ranked) == 0 && !settled && age < entryWait+backlog:
-		return entryWait + backlog - age, nil
+	case s.entering && len(s.ranked) == 0 && !settled && age < enter:
+		return enter - age, nil
 	case s.entering && len(s.ranked) == 0:
 		s.entering = false
 		s.bootstrap()

@@ -96,14 +96,15 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	case req.Via == nil && !q.Probe && !req.Proved:
 		return transport.Response{NeedProof: true}
 	}
-	resp := transport.Response{Class: classOf(q)}
+	var resp transport.Response
 	s.withRecord(ctx, q, func(rec *item.Record) {
 		if req.Via != nil {
 			resp.Body = s.introduced(q, rec)
 		} else {
-			resp.Body, resp.Introduce = s.answer(q, req, rec)
+			resp = s.answer(q, req, rec)
 		}
 	})
+	resp.Class = classOf(q)
 	return resp
 }
 
@@ -114,18 +115,18 @@ func classOf(q wire.Read) transport.Class {
 	return transport.Client
 }
 
-func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) (reply []byte, next transport.Introduction) {
+func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) (resp transport.Response) {
 	if rec == nil {
 		s.missed(q, req.From.Addr())
-		return s.notHere(q.Key), next
+		return transport.Response{Body: s.notHere(q.Key)}
 	}
 	var proof []byte
 	if q.From == 0 {
 		var err error
 		if proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known); errors.Is(err, history.ErrBehind) {
-			return wire.Answer{Status: wire.StatusBehind}.Encode(), next
+			return transport.Response{Body: wire.Answer{Status: wire.StatusBehind}.Encode()}
 		} else if err != nil {
-			return s.notHere(q.Key), next
+			return transport.Response{Body: s.notHere(q.Key)}
 		}
 	}
 	parts := q.Wanted(rec)
@@ -151,22 +152,23 @@ func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) (r
 		// A short reply skips the queue, so only its own item's share of the link can rule it out.
 		if inline && load.overShare && !q.ForCache || !inline && wait > patience {
 			s.demand.refund(q.Key, cost)
-			return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode(), next
+			return transport.Response{Body: wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()}
 		}
 	}
 	if q.Probe && !inline {
-		return wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode(), next
+		return transport.Response{Body: wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode()}
 	}
 	if !inline && !req.Claim(cost, classOf(q)) {
 		if !q.Upkeep {
 			s.demand.refund(q.Key, cost)
 		}
-		return wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode(), next
+		return transport.Response{Body: wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()}
 	}
 	if q.Ticket != 0 && q.Key.Kind == item.Locator && len(caches) == 0 && wait <= loadedWait {
-		next = s.introduction(q.Ticket, rec.Block)
+		resp.Introduce = s.introduction(q.Ticket, rec.Block)
 	}
-	return q.EncodeParts(proof, parts), next
+	resp.Body, resp.Ahead = q.EncodeParts(proof, parts), q.ForCache && len(caches) > 0
+	return resp
 }
 
 // withRecord calls use with the item, or with nil, unless ctx ends first. Only a

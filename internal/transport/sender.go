@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ const (
 	keepReply = 3 * time.Second
 	// backgroundDelay is how long background pieces let others pass.
 	backgroundDelay = time.Second
+	// headStart is how much sooner a reply that goes ahead is due.
+	headStart = 300 * time.Millisecond
 	// slack is how far the sender may run ahead of its pace.
 	slack = 2 * time.Millisecond
 	// A burst is the link's time that one train takes. Waking for a train, at
@@ -30,6 +33,7 @@ type transfer struct {
 	seal    sealer
 	body    []byte
 	class   Class
+	ahead   bool
 	spares  bool      // whether spare pieces go with it
 	queue   []int     // pieces to send, in order
 	queued  []bool    // by sequence number
@@ -119,7 +123,7 @@ func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Res
 	if delete(s.claims, id); ctx.Err() != nil || !claimed && !s.hasRoom(id, resp.Class) {
 		return false
 	}
-	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, queued: make([]bool, seal.total), served: time.Now()}
+	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, ahead: resp.Ahead, queued: make([]bool, seal.total), served: time.Now()}
 	if t.class == Background {
 		t.sentAt = make([]time.Duration, seal.total)
 	}
@@ -230,7 +234,11 @@ func (s *sender) schedule(t *transfer, wasIdle bool) {
 	if t.class == Background {
 		due = due.Add(backgroundDelay)
 	}
-	if wasIdle || due.After(t.due) {
+	switch {
+	case t.ahead:
+		// It keeps its first rank, so that such replies end one by one and not all together.
+		t.due = cmp.Or(t.due, due.Add(-headStart))
+	case wasIdle || due.After(t.due):
 		t.due = due
 	}
 	beat.Signal(s.wake)

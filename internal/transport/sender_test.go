@@ -2,7 +2,12 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/codec"
 )
 
 func TestACrowdTakesHalfOfTheMemoryForReplies(t *testing.T) {
@@ -42,4 +47,29 @@ func TestRepliesThatAreBeingBuiltTakeRoom(t *testing.T) {
 	if s.unclaim(request(1).id); !request(3).Claim(len(body), Client) {
 		t.Error("a claim outlasted its handler")
 	}
+}
+
+func TestRepliesThatGoAheadEndOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, body := newSender(nil, 0, defaultMaxTransfers), make([]byte, 400_000)
+		var ids []transferID
+		for caller := range byte(3) {
+			ids = append(ids, transferID{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, caller}), 1), 1})
+			s.start(t.Context(), ids[caller], sealer{total: pieces(len(body), dataPayload)}, Response{Body: body, Class: Client, Ahead: caller > 0}, maxFirstWindow)
+			time.Sleep(10 * time.Millisecond)
+		}
+		pull, _ := encodePull(1, feedback{latest: noPiece}, []int{maxFirstWindow})
+		s.pull(ids[1], codec.NewReader(pull[1+8:]))
+		var order []transferID
+		sent := 0
+		for range 1000 {
+			if next, train := s.next(make([]int, MaxTrain)); next != nil {
+				order, sent = append(order, next.id), sent+len(train)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if order = slices.Compact(order); !slices.Equal(order, []transferID{ids[1], ids[2], ids[0]}) || sent <= 3*maxFirstWindow {
+			t.Errorf("%d pieces were sent, to %v", sent, order)
+		}
+	})
 }

@@ -50,6 +50,8 @@ type Response struct {
 	// than the request's Room, the caller proves its address and asks again.
 	Body  []byte
 	Class Class
+	// Ahead has a long reply pass those that have waited only briefly.
+	Ahead bool
 	// NeedProof has an unproved caller prove its address and ask again.
 	NeedProof bool
 	// Introduce is passed on to other peers, if it names any.
