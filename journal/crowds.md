@@ -80,3 +80,37 @@ The 80 MB itself was **not reproduced**: on ten threads that run was overloaded,
 In its profiles the lab's dripping peers held a sixth of the heap, in packets that their timers kept after the call had ended. That is mended too, and was not measured.
 
 A reply is still a copy of its record. With items near the limit of 15 MiB, three records and a reply would pass 60 MB. Sending pieces straight from a shared record would mend that, and was not built.
+
+## Caches that finish one by one
+
+A log of every fill (`experiments/variants/tail.patch`, 400 KB at 250 a second) showed most of them taking 1 to 2.5 s. They shared each holder's link with
+clients and with each other, went to the back of the queue at each pull, and were hedged and insured, as clients' reads were, just when no byte was to spare.
+
+Since `b2a6747`, a fetch that fills a cache or meets three busy peers hedges 200 ms later and is not insured. A reply to a cache goes ahead, and keeps its place when it is pulled.
+The figure below is the 187th slowest request, which would be the p99 of the lab's hot run of 90 s if all later ones were quick.
+
+| mean of seeds 1 to 8, used for tuning | ms |
+| --- | --- |
+| before | 1,918 |
+| late hedges, and caches 300 ms ahead but ranked again at each pull | 1,391 |
+| **the same, but they keep their place** | **1,244** |
+| the second row, with clients shed at 40 ms | 1,314 |
+| with caches' probes not counted as demand | 1,412 |
+| with a cache for each 8 or 20 Mbit/s; with three named in an answer | 1,322, 1,362; 1,327 |
+
+Only the third row was kept. Shedding at 40 ms gained a little, and was [suspected in an overload](overload.md#what-a-healthy-network-pays). On two to four seeds, nothing came of a filling cache
+that answers "busy", quicker rounds, rounds that do not widen, or filling after three requests.
+
+| new seeds, simulated | `530e2b6` | `b2a6747` |
+| --- | --- | --- |
+| the same test, seeds 31 to 36 | 1,553, 1,924, 2,224, 2,639, 2,575, 2,229 | 989, 1,039, 2,271, 1,289, 1,660, 1,598 |
+| the lab, a reply of 130 KB (seed 212) | 300 | 294 |
+| 220 to 250 KB (211, 214, 216) | 924, 1,270, 800 | 789, 718, 864 |
+| 360 KB (213) | 1,638 | 1,049 |
+| 660 KB (215) | 3,703 | 2,222 |
+
+The lab's runs are `--variant hot --peers 250 --blocks 50 --block-scale 1.5 --clients 1200 --rate 500 --duration 36s` with `head_start`. They were cut after 3 s of the crowd, with
+the hot transaction moved to the end of its block and a third of the other requests kept. Three more, of 150 to 300 KB with 3,000 mostly new clients and shedding at 40 ms, gained nothing: 495, 769 and 679 against 411, 767 and 688.
+
+**The aim of 1 s is still missed from about 350 KB.** Seed 921 was not run again on real processes. `BenchmarkCrowd` peaks at 26 to 48 MB, as before. Anyone can mark a read as a cache's, and so go ahead
+while the item is being spread. A cache that served parts as they came might save a generation's wait, and was not built.

@@ -113,3 +113,23 @@ So a healthy network pays up to 30 ms at p99, which is about what two runs of on
 
 At the design load, 2,000 new clients start in each of the first seconds. Each asked six of the 16 entries, kept them as near peers, and copied part of its table from them. On paper that is
 750 asks and up to 10 MB a second for each entry. A client now asks three, and takes nothing else from them. The lab also lists up to 32 in a large network. None of this was measured at that size.
+
+### What a healthy network pays
+
+The 30 ms above was noise. Two simulations of the same code and seed differed by 10 and 13 ms at p99. In a test of remote clients alone ([racing.md](racing.md#a-drip-that-kept-its-share)),
+turning off the backlog, the late hedges, the budget of repeats and the sparing of bootstrap peers moved p96 from 565 to 563 ms, over six seeds. The lab gave 497 and 553 ms before `ce41817`, and 510 to 545 after.
+
+The cost to first requests is real, and is in the median: 314 against 337 ms. It comes of asking three bootstrap peers, of which none may be near. The second three are now
+asked after 50 ms, not 300, so an entry gets at most twice the asks. A starved client waits 800 ms, as before. On five new seeds, first requests went from 341 to 329 ms
+in the median, and from 858 to 822 at p99, together with the planner's changes. Asking six at once gained 40 ms for remote clients against 26, but always doubles the load.
+
+The overload's gains were checked only roughly, since other work came and went on the same threads. A first version also shed a spread item's clients at 40 ms, and gave a starved client 550 ms. It refused 62, 67 and 97% beside
+the old code's 31, 40 and 0%, though some of those threads were probably shared. In a second batch all six variants refused 79 to 90%, the old code too. Both changes were taken back, unproved. Then, at 120 a second on three threads:
+
+| warm p99, ms; nothing refused | before | `b2a6747` |
+| --- | --- | --- |
+| seed 304 | 2,130, 2,266 | 2,445 |
+| seed 305 | 2,124 | 2,433 |
+| seed 306, threads swapped | 2,053 | 1,800 |
+
+Three more runs of seed 304, on threads where other work was seen, refused 94%: two new and one old. The final code was not run at 200 a second.

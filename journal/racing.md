@@ -49,6 +49,32 @@ was never started in time. With the pause in its forecast (`662dae1`), a long re
 
 Two first windows can then reach a client together, as they already could with insurance.
 
+## A drip that kept its share
+
+`experiments/variants/tail.patch` simulates only clients in `asia` and `south`, with liars and a toy chain, and logs each decision of a slow fetch. They are a
+quarter of all clients, so their p96 is about the p99 of all. Most of the slowest had no near holder, but one kind was the planner's fault. A drip sends its first piece
+at once, and 15 ms later that looked like 80 KB/s. So the drip kept the first few parts, and lost them a few at a time, for a round trip each.
+
+| remote clients, mean of seeds 1 to 5, which were used for tuning | p96 | p99 | KB |
+| --- | --- | --- | --- |
+| before | 559 | 704 | 287 |
+| the first piece does not count toward a speed | 549 | 657 | 288 |
+| and a split must gain 15 ms over a whole takeover | 545 | 654 | 287 |
+| and work moves for a sixteenth, not an eighth (with `irtt`, below) | 538 | 651 | 288 |
+
+These three are the product (`b2a6747`). Beside them, nothing beyond noise came of insuring from 55 ms (7% more bytes), a margin of 10 ms, waiting 8 ms for a better
+insurer, dropping the sixteenth, or taking a known round trip for an introduced holder (`irtt`).
+
+| new seeds, simulated | `530e2b6` | after |
+| --- | --- | --- |
+| remote clients, mean of seeds 21 to 30: p96, p99 | 554, 673 | 526, 636; p96 is lower on all ten |
+| the lab, seeds 101 to 105: warm p99 | 450, 564, 472, 447, 491 | 448, 534, 455, 455, 497 |
+| the same: mean of the slowest 2%; KB a request | 504; 111 | 494; 116 |
+
+The first row was run before two small changes were taken back ([overload.md](overload.md#what-a-healthy-network-pays)). The lab's workload is
+`--peers 200 --blocks 200 --clients 800 --rate 200 --duration 36s` with `head_start`. There the gain is about 2%, which is less than two runs of one seed can differ by, for 4% more bytes.
+It was not measured on real processes.
+
 ## What failed
 
 Parity first made things worse: p50 240, p99 875, and 30% more bytes. A rebuilt piece had already been pulled again, so it stood last in the
