@@ -125,4 +125,40 @@ Two things remain. At 1.26 GB a peer, repair still added 15% to the items after 
 holes that the bridges left; those are mended, and the figure stayed. Shards within a peer's radius and stand-ins for liars were the next suspects; [upkeep.md](upkeep.md) has the count. And the backfill slows as
 the network grows, by half from 400 peers to 2,000.
 
-The test on 1,000 machines was not attempted. No machines could be had until there was too little time left for it.
+## Thin trials
+
+A run with every machine at full weight costs about 25 core-minutes a machine, so two larger ones kept the 20 peers a machine and cut the blocks. They show what
+follows the number of peers and bridges: joins, thin batches and tails. They cannot show what follows weight.
+
+| run, commit | machines, blocks for each | slowest join | backfill | slowest bridge, over the median | upkeep just before the traffic |
+| --- | --- | --- | --- | --- | --- |
+| L, `b083fb2` | 270, 540 | 88 s | 381 s | 1.46 | 629 kbit/s |
+| M, `41f76eb` | 150, 300 | 60 s | 149 s | 1.11 | 41 kbit/s |
+
+L showed two bottlenecks that no smaller run had. The last 0.7% of its blocks took two fifths of the time, [queued at the slowest hosts](write-path.md#the-slowest-machine-sets-the-time).
+And peers went on copying after the load, [liars most of all](upkeep.md). M has both cures, but it is also smaller and its traffic began later, so the rows are no clean pair.
+
+## The attempt on 1,000 machines
+
+The full test was started once, at `530e2b6`: 20,000 peers, 2 million blocks and 2,000 requests a second. **It has no report.** The computer that directed it went down a few
+minutes into the traffic, after the faults had been scheduled, and the machines were released with their records. The attempt had used nearly all of the machine time that there was.
+What follows is from the progress lines of `lab collect`. No answer was compared with the archive's, and no copy was counted.
+
+| step | seen | expected |
+| --- | --- | --- |
+| tables full | 130 to 150 s, with about 78 machines short of some tunnels | 80 s in simulation |
+| ranges built, and bridges started | from 2 to 9 minutes after the programs | about 2 |
+| items stored, on a machine | about 850 a second | about 1,600 in the trials |
+| backfill | about 27 minutes from the first bridge. Of 100 machines that were looked at, 99 had then stored their 2,000 blocks, and one 1,983 | 13 to 20 |
+| the first 130 s of traffic, on those 100 | about 26,000 requests, and none refused | |
+
+**Building a range starved.** A machine builds its blocks in the lab's process, which competes for the one core with the tunnels and with 20 peers at `nice` 10. While 20,000 peers joined, slow
+machines gave it little. Seven minutes in, its priority was raised by hand with `renice`, and the last bridge started two minutes later. The lab does not do that itself: from the start, it
+would starve the joins instead, and no smaller run can say which is worse.
+
+**The rate halved, and the cause is not known.** Cores were full, and a quarter of their time was stolen. Two things differ from the trials. Past 256 machines a tunnel
+is set up again after half a minute of silence, on the same core, and a bridge calls on each machine about that often. And batches are at their thinnest. `SCHED_BATCH` for the
+peers, tried on some machines, gained nothing. No profile was taken.
+
+**The plan was too tight.** It trusted the trials' rate, so the traffic began as the last bridges ended, with no time to spare. And only the machines that were to be
+destroyed were collected from early. The 100 records that this saved were lost with the directing computer's disk. Collect from all machines at every step, and keep the records elsewhere.
