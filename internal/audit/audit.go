@@ -23,6 +23,9 @@ const (
 	leastSpeed = 32 << 10
 )
 
+// credit is how much of the size that a peer lists is believed before those bytes have come.
+const credit = 256 << 10
+
 // maxDraws bounds the items that one probe reads while they are too small to show speed.
 const maxDraws = 6
 
@@ -94,10 +97,8 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			if err != nil {
 				return err
 			}
-			read, cancel := context.WithTimeout(ctx, Allowance(int64(entry.Size)))
-			_, err = f.From(read, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true})
-			cancel()
-			if err != nil {
+			allowance := func(received int64) time.Duration { return Allowance(min(int64(entry.Size), received+credit)) }
+			if _, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true, Allowance: allowance}); err != nil {
 				return err
 			}
 			if p.showsSpeed(entry) {

@@ -119,6 +119,9 @@ type Want struct {
 	// ForCache marks a read that fills a cache: see wire.Read. It is not worth a wide
 	// search, so it asks only the likely holders, and gives up once none offers the item.
 	ForCache bool
+	// Allowance, if not nil, returns how long [Fetcher.From] may take while so many bytes
+	// have come. Past that it fails with context.DeadlineExceeded. It must not fall as they grow.
+	Allowance func(received int64) time.Duration
 }
 
 // A Result is the verified first parts of an item.

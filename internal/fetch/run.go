@@ -142,13 +142,18 @@ func (r *run) await() error {
 func (r *run) step(now time.Time) (time.Duration, error) {
 	moving := r.plan(now)
 	wait := time.Hour
-	if r.search != nil {
+	switch {
+	case r.search != nil:
 		var err error
 		if wait, err = r.search.step(now, moving); err != nil {
 			return 0, err
 		}
-	} else if r.probing == 0 && len(r.transfers) == 0 {
+	case r.probing == 0 && len(r.transfers) == 0:
 		return 0, r.failure
+	case r.want.Allowance != nil:
+		if wait = r.want.Allowance(r.received()) - now.Sub(r.start); wait <= 0 {
+			return 0, context.DeadlineExceeded
+		}
 	}
 	if len(r.transfers) > 0 && slices.ContainsFunc(r.holders, (*holder).idle) {
 		wait = min(wait, replanEvery*time.Duration(r.f.transfers.Load()))

@@ -85,6 +85,14 @@ func (r *run) stop(t *transfer) {
 	}
 }
 
+// received returns the bytes that the running transfers have brought.
+func (r *run) received() (bytes int64) {
+	for _, t := range r.transfers {
+		bytes += int64(t.stream.Progress().Received)
+	}
+	return bytes
+}
+
 // begin asks a holder for some parts. It reports false if the holder has been banned meanwhile.
 func (r *run) begin(h *holder, parts span, now time.Time) bool {
 	q, have := r.request(parts.from, parts.to), r.have
