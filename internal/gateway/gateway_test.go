@@ -175,6 +175,7 @@ func TestLogsAreFilteredAsReceiptsHaveThem(t *testing.T) {
 		for filter, keep := range map[string]func(log) bool{
 			`"address":[]`:                                         func(log) bool { return true },
 			`"address":"` + sample.Address + `"`:                   func(l log) bool { return l.Address == sample.Address },
+			`"topics":[[UNKNOWN,null]]`:                            func(l log) bool { return len(l.Topics) > 0 },
 			`"topics":[null,null,null,null,null]`:                  func(log) bool { return false },
 			`"topics":[null,[UNKNOWN,"` + sample.Topics[1] + `"]]`: func(l log) bool { return len(l.Topics) > 1 && l.Topics[1] == sample.Topics[1] },
 		} {
@@ -182,6 +183,11 @@ func TestLogsAreFilteredAsReceiptsHaveThem(t *testing.T) {
 			must(t, json.Unmarshal(ask(t, p.light, p.fill(`eth_getLogs {"blockHash":BLOCK,`+filter+`}`)).Result, &got))
 			if want := slices.DeleteFunc(slices.Clone(all), func(l log) bool { return !keep(l) }); fmt.Sprint(got) != fmt.Sprint(want) {
 				t.Errorf("%s: got %v, want %v", filter, got, want)
+			}
+		}
+		for _, filter := range []string{`"fromBlock":"0x1"`, `"toBlock":"latest"`, `"address":[null]`} {
+			if got := ask(t, p.light, p.fill(`eth_getLogs {"blockHash":BLOCK,`+filter+`}`)); got.Error == nil || got.Error.Code != jsonrpc.CodeInvalidParams {
+				t.Errorf("%s: got %.100v, want invalid params", filter, got)
 			}
 		}
 	})

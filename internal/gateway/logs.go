@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,24 +18,37 @@ const (
 	maxLogs      = 50_000
 )
 
-// anyOf is one value or a list of them. Empty, it matches everything.
-type anyOf[T comparable] []T
+// anyOf is one value or a list of them. Empty, or with a null in it, it matches everything.
+type anyOf[T comparable] []*T
 
 func (a *anyOf[T]) UnmarshalJSON(text []byte) error {
 	if text[0] == '"' {
 		text = slices.Concat([]byte("["), text, []byte("]"))
 	}
-	return json.Unmarshal(text, (*[]T)(a))
+	return json.Unmarshal(text, (*[]*T)(a))
 }
 
-func (a anyOf[T]) matches(v T) bool { return len(a) == 0 || slices.Contains(a, v) }
+func (a anyOf[T]) matches(v T) bool {
+	return len(a) == 0 || slices.ContainsFunc(a, func(want *T) bool { return want == nil || *want == v })
+}
 
 type logFilter struct {
 	BlockHash *hash          `json:"blockHash"`
-	From      BlockTag       `json:"fromBlock"`
-	To        BlockTag       `json:"toBlock"`
+	From      *BlockTag      `json:"fromBlock"`
+	To        *BlockTag      `json:"toBlock"`
 	Address   anyOf[address] `json:"address"`
 	Topics    []anyOf[hash]  `json:"topics"`
+}
+
+// check refuses what go-ethereum does, in place of guessing what was meant.
+func (f *logFilter) check() error {
+	switch {
+	case f.BlockHash != nil && (f.From != nil || f.To != nil):
+		return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 0: give either blockHash or a range of blocks")
+	case slices.Contains(f.Address, nil):
+		return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 0: an address is null")
+	}
+	return nil
 }
 
 func (f *logFilter) matches(l logShape) bool {
@@ -51,14 +65,12 @@ func (f *logFilter) matches(l logShape) bool {
 
 // blocks returns the numbers of the blocks that the filter covers.
 func (f *logFilter) blocks(ctx context.Context, b query.Backend) ([]uint64, error) {
-	if f.BlockHash != nil {
-		f.From = BlockTag{hash: f.BlockHash}
-		f.To = f.From
-	}
-	first, err := f.From.Resolve(ctx, b)
+	unnamed := &BlockTag{hash: f.BlockHash} // the latest, if there is no hash
+	from, to := *cmp.Or(f.From, unnamed), *cmp.Or(f.To, unnamed)
+	first, err := from.Resolve(ctx, b)
 	last := first
-	if err == nil && f.To != f.From {
-		last, err = f.To.Resolve(ctx, b)
+	if err == nil && to != from {
+		last, err = to.Resolve(ctx, b)
 	}
 	switch {
 	case err != nil:
@@ -78,7 +90,7 @@ func (f *logFilter) blocks(ctx context.Context, b query.Backend) ([]uint64, erro
 
 func (a api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var filter logFilter
-	if err := p.Read(1, &filter); err != nil {
+	if err := cmp.Or(p.Read(1, &filter), filter.check()); err != nil {
 		return nil, err
 	}
 	numbers, err := filter.blocks(ctx, a.backend)
