@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -20,22 +19,13 @@ const (
 	// Every neighbour is pinged once a round, so a death shows within a round and a timeout.
 	round       = 10 * time.Second
 	pingTimeout = 4500 * time.Millisecond
-	// A member that keeps finding new peers runs its rounds faster, down to this.
-	firstRound = 250 * time.Millisecond
 	// nearest is how many peers are neighbours for being near.
 	nearest = 12
 	// homeSize is the least number of peers in a member's home slice, in a network that has so many.
 	homeSize = 32
 	// homeSweep is the time in which all of the home slice is pinged.
-	homeSweep = 3 * time.Minute
-	// slicesPerRound bounds the far slices that a round refreshes.
-	slicesPerRound = 2
-	// lookupEvery is the time between lookups of a settled member's own identity.
-	lookupEvery = 2 * time.Minute
-	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.
-	bootstrapOdds = 4
-	maxVerifying  = 64
-	largeTable    = 1024
+	homeSweep    = 3 * time.Minute
+	maxVerifying = 64
 )
 
 func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
@@ -143,165 +133,4 @@ func (m *Member) others(home []transport.Contact) (contacts []transport.Contact)
 		contacts = append(contacts, m.lost[rand.N(n)], m.lost[n-1-rand.N(min(n, 4))])
 	}
 	return contacts
-}
-
-// explore finds the peers that this one does not know of. While the table
-// changes much, as at the start or after a partition, it copies all of it in
-// quick rounds. Otherwise it takes a few slices in each round.
-func (m *Member) explore(ctx context.Context, c Caller) {
-	lookedUp := time.Now()
-	cursor, wait := rand.Uint64(), firstRound
-	for unsettled := m.table.Len() < largeTable; ; {
-		before := m.table.Len()
-		if unsettled || time.Since(lookedUp) > lookupEvery {
-			m.lookUpSelf(ctx, c)
-			lookedUp = time.Now()
-		}
-		grew, fresh, ripe := false, 0, true
-		if unsettled {
-			fresh, ripe = m.copyAll(ctx, c)
-		} else {
-			cursor, grew = m.copyNext(ctx, c, cursor)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(beat.Align(wait/2 + rand.N(wait))):
-		}
-		m.mu.Lock()
-		news := m.news
-		m.news = 0
-		m.mu.Unlock()
-		busy := grew || news > homeSize/4 || m.table.Len() > before+before/8
-		if busy && !unsettled {
-			wait = 4 * firstRound
-		}
-		if wait = min(2*wait, round); !ripe {
-			wait = min(wait, round/4)
-		}
-		// A large table is dear to copy, so that stops once a copy brings next to nothing new.
-		filling := before < largeTable || !ripe || fresh > before/256
-		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
-	}
-}
-
-func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
-	bootstrap := m.cfg.Bootstrap
-	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
-		bootstrap = nil
-	}
-	heard, depth := lookUp(ctx, c, m.table, bootstrap, uint64(m.table.self), homeSize)
-	heard = heard[:min(len(heard), 4*homeSize)]
-	// A newcomer's table says nothing of where its home ends, and it would ping all that it hears of.
-	home := m.home()
-	if home.Bits == 0 {
-		home = m.homeAmong(heard)
-	}
-	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
-	home = wire.SliceOf(uint64(m.table.self), min(home.Bits, depth))
-	m.learn(home, wire.Slice{}, heard, m.table.Merge)
-}
-
-// learn takes in hearsay about a slice. What lies in the home slice counts only
-// once it has answered a ping, and so does a peer that has been dropped.
-func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply func(wire.Slice, []transport.Contact)) {
-	var near []transport.Contact
-	m.mu.Lock()
-	far := make([]transport.Contact, 0, len(m.live)+len(contacts))
-	for _, l := range m.live {
-		far = append(far, l.Contact)
-	}
-	for _, c := range contacts {
-		if home.Contains(c.ID) {
-			near = append(near, c)
-		} else if !m.givenUp(c) {
-			far = append(far, c)
-		}
-	}
-	SortByDistance(near, uint64(m.table.self))
-	m.suggest(near[:min(len(near), 4*homeSize)], false)
-	m.mu.Unlock()
-	apply(s, far)
-}
-
-// copySlice refreshes one slice. Unless that is near home, it returns how many
-// of its peers were unknown and known. The table's length would not tell,
-// since true contacts may take the place of a liar's false ones.
-func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (fresh, known int) {
-	// The last source has answered a ping, in case all that the table has there is false.
-	sources := m.table.Sources(s)
-	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
-		sources = append(sources[:min(len(sources), maxSources-1)], witness)
-	}
-	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []transport.Contact) bool { return m.vet(ctx, c, home, s, answer) })
-	if !ok {
-		return 0, 0
-	}
-	if s.Contains(m.table.self) || home.Contains(transport.ID(s.Prefix)) {
-		m.learn(home, s, contacts, m.table.Merge)
-		return 0, 0
-	}
-	believed := m.table.In(s)
-	m.learn(home, s, contacts, m.table.Replace)
-	now := m.table.In(s)
-	known = shared(now, believed)
-	return len(now) - known, known
-}
-
-func (m *Member) anyLive() (transport.Contact, bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, l := range m.live {
-		return l.Contact, true
-	}
-	return transport.Contact{}, false
-}
-
-// copyAll refreshes every slice, each from one of its own members: the near ones
-// halving toward home, and the far ones in sixteenths. While this peer's own
-// sixteenth still grows, so do the others, and in a large network it is too soon
-// to copy them. It returns how many unknown peers it heard of, and whether it copied all.
-func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
-	home, self := m.home(), uint64(m.table.self)
-	top := min(home.Bits, SurveyBits)
-	own := wire.SliceOf(self, top)
-	var copies sync.WaitGroup
-	var sum atomic.Int64
-	start := func(s wire.Slice) {
-		copies.Go(func() {
-			fresh, _ := m.copySlice(ctx, c, home, s)
-			sum.Add(int64(fresh))
-		})
-	}
-
-	before := len(m.table.In(own))
-	start(home)
-	for depth := top + 1; depth <= home.Bits; depth++ {
-		start(wire.SliceOf(self^1<<(64-depth), depth))
-	}
-	if m.table.Len() >= largeTable {
-		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
-			return int(sum.Load()), false
-		}
-	}
-	for i := range uint64(1) << top {
-		if s := wire.SliceOf(i<<(64-top), top); s != own {
-			start(s)
-		}
-	}
-	copies.Wait()
-	return int(sum.Load()), true
-}
-
-// copyNext refreshes the slices after cursor, each as large as a home slice.
-func (m *Member) copyNext(ctx context.Context, c Caller, cursor uint64) (next uint64, grew bool) {
-	home := m.home()
-	depth := bits.Len(uint(m.table.Len() / (2 * homeSize)))
-	for range min(slicesPerRound, 1+1<<depth/8) {
-		s := wire.SliceOf(cursor, depth)
-		fresh, known := m.copySlice(ctx, c, home, s)
-		grew = grew || fresh > known/2+4
-		cursor = s.Last() + 1
-	}
-	return cursor, grew
 }
