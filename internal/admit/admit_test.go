@@ -217,8 +217,8 @@ func TestAFalseInvitationEarnsNoReceipt(t *testing.T) {
 		m, size := Batch{Lots: []Lot{{Records: w.all}}}.manifest()
 		id, invitation := sha256.Sum256(m.encode()), s.endpoint.Invite(h.Addr)
 		s.count(id, codec.AppendBytes(nil, m.encode()), Batch{Lots: []Lot{{Records: w.all}}}, +1)
-		key := other.endpoint.Key()
-		copy(invitation[:], key[:])
+		theirs := other.endpoint.Invite(h.Addr)
+		copy(invitation[:len(transport.PublicKey{})], theirs[:])
 		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: offer{id, size, invitation}.encode(), Slow: true}))
 		if _, err := decodeAnswer(reply.Body, m); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("in another's name: %v", err)

@@ -226,12 +226,7 @@ func closeIfSlow(stream *transport.Stream, patience time.Duration) (stop func())
 func (in *intake) keep(items []item.Verified) error {
 	in.mu.Lock()
 	for _, v := range items {
-		for _, p := range v.Item().Parts {
-			in.size += len(p.Data)
-			for _, blob := range p.Blobs {
-				in.size += len(blob.Bytes())
-			}
-		}
+		in.size += item.Size(v.Item().Parts)
 	}
 	var flush []item.Verified
 	if in.gathered = append(in.gathered, items...); in.size >= flushBytes {

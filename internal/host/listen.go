@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -57,10 +58,8 @@ func listen[T any](ctx context.Context, flag, addr string, logger *slog.Logger, 
 		case !warned:
 			logger.Warn(fmt.Sprintf("%s %s is not an address of this machine. Waiting until it is. A router's outside address belongs in --advertise.", flag, addr))
 		}
-		select {
-		case <-ctx.Done():
+		if beat.Sleep(ctx, 2*time.Second) != nil {
 			return none, context.Cause(ctx)
-		case <-time.After(2 * time.Second):
 		}
 	}
 }

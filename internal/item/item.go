@@ -30,6 +30,17 @@ type Part struct {
 	Blobs []Blob
 }
 
+// Size returns the bytes in the parts' data and unpacked blobs.
+func Size(parts []Part) (bytes int) {
+	for _, p := range parts {
+		bytes += len(p.Data)
+		for _, blob := range p.Blobs {
+			bytes += len(blob.raw)
+		}
+	}
+	return bytes
+}
+
 // A Record is an item as its holder keeps and sends it, with blobs packed.
 // Records are shared between readers, and never changed.
 type Record struct {

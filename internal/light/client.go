@@ -105,12 +105,5 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 }
 
 func blockOf(b bundle.Block, evidence func(index int) ([]byte, error)) *query.Block {
-	block := &query.Block{Header: b.Header(), TxHashes: b.TxHashes(), Executions: b.Executions(), Evidence: evidence}
-	for _, part := range b.Parts() {
-		block.Size += len(part.Data)
-		for _, blob := range part.Blobs {
-			block.Size += len(blob.Bytes())
-		}
-	}
-	return block
+	return &query.Block{Header: b.Header(), TxHashes: b.TxHashes(), Executions: b.Executions(), Size: item.Size(b.Parts()), Evidence: evidence}
 }

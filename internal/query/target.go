@@ -24,9 +24,6 @@ func ByPosition(block uint64, index int) Target { return Target{position: Positi
 // ByBlock names a whole block.
 func ByBlock(block uint64) Target { return ByPosition(block, WholeBlock) }
 
-// Hash returns the target's hash, if it is named by one.
-func (t Target) Hash() (larchain.Hash, bool) { return t.hash, t.byHash }
-
 // String returns the text that [ParseTarget] reads.
 func (t Target) String() string {
 	switch {

@@ -127,9 +127,6 @@ func newLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/4, 2*minFirstWindow*MaxDatagram))
 }
 
-// Key returns the endpoint's public key.
-func (e *Endpoint) Key() PublicKey { return e.public }
-
 // ID returns the endpoint's identity.
 func (e *Endpoint) ID() ID { return e.public.ID() }
 
