@@ -123,3 +123,50 @@ No file of a workload changed. Tests that only follow a signature are left out.
 - An introducer knows the ticket, so it can pass a client a holder's token for another address. That costs the client a round trip.
 - One false claim of size can make a holder think that it has a last copy, and refuse other pulls for 3 s after each pull of that shard.
 - On real sockets the lab now keeps each sender's packets in order, whatever the jitter. No workload has any.
+
+## A third reading
+
+The changes from `530e2b6` to `96cc2d0` were read closely, and those from `b083fb2` on more lightly: the journal's laps, invitations,
+doubts, the interpreter's loop and the tape's ascents. No way was found to get a wrong trace, to lose a confirmed write, or to have an
+honest peer banned.
+
+| fault | measured before the fix | fix, and its test |
+| --- | --- | --- |
+| An audit's time followed from the size that the audited peer had listed | by listing 15 MB, a staller held one of 4 to 8 audit slots for 485 s, and a dripper passed after 65 s | the size counts only up to 256 KiB more than has come, so both fail within 15 s: `TestAListedSizeBuysNoTime` |
+| `eth_getLogs` took a null among a topic's choices for the zero hash. In go-ethereum it matches everything | no logs, and no error | it matches: `TestLogsAreFilteredAsReceiptsHaveThem` |
+| It ignored a range beside `blockHash`, and took a null address for zero | | both are refused, in the same test |
+| The protocol allowed any Zstandard frame, but the decoder's limit on memory also bounds the window | a streamed frame of 20 KB was an invalid proof. Peers make no such frame | the protocol names the limit |
+
+### Against what the code relies on
+
+| | checked | result |
+| --- | --- | --- |
+| `gohashtree` | the tree's tests on a copy with the SHA instructions switched off: AVX-512 on real hardware, and ARM's NEON under QEMU | pass. These paths had not been run |
+| `klauspost/compress` | blobs of 0 to 65,536 bytes, two frames in a row, and 5 MB of zeros | the limit holds; see above for the window |
+| `fdatasync`, rename | by reading: torn and stale laps, and a failure at each step of emptying the journal | no mismatch |
+| UDP | by reading: the limits and errors of segmentation and joining | no mismatch. A socket on all addresses may answer from another than was called, which [the peer's page](../docs/peer.md) now says |
+| `tlog`, `net/http`, JSON-RPC 2.0 | by reading: hashes, deadlines, batches, notifications and ids | no mismatch |
+
+### Tests that were changed
+
+From `530e2b6` to `96cc2d0` seven lines left tests, and none left a workload. No test was weakened.
+
+| file | lines | verdict |
+| --- | --- | --- |
+| `routing/routing_test.go` | 3: a key and a contact are made by two new functions | the same values |
+| `experiments/upkeep` | 2: a constant joined a block, and the first bundle's size follows a new flag | the same without the flag |
+| `experiments/repairtime` | 2: the log line | it gives the time to the eighth copy beside the old figure. The assertion is the same |
+
+### Tidied
+
+`routing/upkeep.go` and `transport/sender.go` each had two jobs, and were split. An item's size was summed in two places, and
+`beat.Sleep` written out in two. `Target.Hash` and `Endpoint.Key` had no caller but a test. No field of a `Config` is set by tests alone.
+
+### Left as it is
+
+- A peer that sends junk at 32 KiB/s, and breaks off before the last part, can still hold an audit for 8 minutes. It gets a strike.
+- An honest peer on a congested line may no longer fall 13 s behind early in a bundle of over 256 KiB, and catch up later. That earns a strike, not a ban.
+- A dripper that understates its claim's bytes passes when the audit draws a nearly empty bundle, as any dripper did before `8a08064`.
+- `6c43e4f` and `5d706d8` mend fault tests that failed now and then, and have no test of their own.
+- `admit` and `fetch` each have a few lines that check an item against the log, and each lets two replay at once. `fetch/search.go` and `repair/desk.go` are long.
+- The gateway reads a request's body, of up to 5 MB, before that takes one of its 256 turns. Only the number of connections bounds those.
