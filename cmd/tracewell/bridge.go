@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/progress"
@@ -21,9 +23,9 @@ import (
 func init() { register("bridge", "Publish an archive node's blocks to the peers.", &bridgeCmd{}) }
 
 type bridgeCmd struct {
-	Root   string  `required:"" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Root   string  `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
 	Data   string  `required:"" type:"path" placeholder:"DIR" help:"The folder for receipts and progress."`
-	Source string  `required:"" placeholder:"URL" help:"The archive node to read blocks from, or a file from \"larchain index\"."`
+	Source string  `required:"" type:"path" placeholder:"URL" help:"The archive node to read blocks from, or a file from \"larchain index\"."`
 	From   uint64  `default:"1" placeholder:"N" help:"The first block to publish."`
 	To     *uint64 `placeholder:"N" help:"The last block to publish, after which the bridge exits. Without it, the bridge follows the chain."`
 	Listen string  `default:":0" placeholder:"HOST:PORT" help:"The UDP address from which peers fetch. Only peers that the bridge has called will call it."`
@@ -33,7 +35,14 @@ func (c *bridgeCmd) Validate() error {
 	if first := max(c.From, 1); c.To != nil && *c.To < first {
 		return fmt.Errorf("--to %d is before the first block, %d", *c.To, first)
 	}
-	return nil
+	return host.CheckAddress("--listen", c.Listen)
+}
+
+// isURL reports whether a source has a scheme or a port. A mistyped file's
+// name has neither, and must not be looked up as a host's.
+func isURL(source string) bool {
+	authority, _, _ := strings.Cut(source, "/")
+	return strings.Contains(source, "://") || host.CheckAddress("--source", authority) == nil
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
@@ -53,9 +62,11 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		Root: root, FS: folder, Verifier: bundle.Verifier{NoTraces: true},
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Logger: slog.Default(),
 	}
-	if info, err := os.Stat(c.Source); err == nil && !info.IsDir() {
+	if !isURL(c.Source) {
 		index, err := archive.LoadIndex(c.Source)
-		if err != nil {
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w; for an archive node, write a URL such as http://127.0.0.1:8546", err)
+		} else if err != nil {
 			return err
 		}
 		cfg.To = cmp.Or(cfg.To, index.Blocks())
@@ -67,7 +78,7 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		defer remote.Close()
 		cfg.Source = remote
 	}
-	if cfg.Conn, err = transport.Listen(c.Listen); err != nil {
+	if cfg.Conn, err = transport.Listen(strings.TrimSpace(c.Listen)); err != nil {
 		return err
 	}
 	return runBridge(ctx, cfg)

@@ -20,7 +20,7 @@ import (
 )
 
 // TestBridgeScripts runs each script beside five empty peers. Their root file is
-// root.json, and $SOURCE is an archive of 12 blocks.
+// root.json, and $SOURCE is an archive of 12 blocks, at $ADDRESS.
 func TestBridgeScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers})
 }
@@ -36,6 +36,7 @@ func startEmptyPeers(env *testscript.Env) error {
 		a.Close()
 	})
 	env.Setenv("SOURCE", source.URL)
+	env.Setenv("ADDRESS", source.Listener.Addr().String())
 	root := a.Root(4, history.ByAddress, nil)
 	if err := os.WriteFile(filepath.Join(env.WorkDir, "lonely.json"), root.Marshal(), 0o600); err != nil {
 		return err

@@ -23,7 +23,7 @@ import (
 func init() { register("devnet", "Run a whole network on this machine.", &devnetCmd{}) }
 
 type devnetCmd struct {
-	Dir           string        `placeholder:"DIR" help:"Keep everything here, and carry on from an earlier run. Without it, a temporary folder is used and removed."`
+	Dir           string        `type:"path" placeholder:"DIR" help:"Keep everything here, and carry on from an earlier run. Without it, a temporary folder is used and removed."`
 	Peers         int           `default:"24" help:"Number of peers."`
 	Blocks        uint64        `default:"1000" help:"Blocks to store before the network is ready."`
 	Seed          uint64        `default:"1" help:"Seed of the chain."`

@@ -2,11 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net"
-	"os"
 
 	"github.com/larchain/tracewell/internal/gateway"
+	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/query"
 )
 
@@ -22,6 +22,10 @@ type gatewayCmd struct {
 	Names       nameFlags   `embed:""`
 }
 
+func (c *gatewayCmd) Validate() error {
+	return errors.Join(host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost), checkOrigins(c.AllowOrigin))
+}
+
 func (c *gatewayCmd) Run(ctx context.Context) error {
 	names, err := c.Names.load()
 	if err != nil {
@@ -32,12 +36,9 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer closeClient(client)
-	l, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
+	l, err := listenHTTP(ctx, c.Listen, "other machines can use this gateway, and they have to trust it")
 	if err != nil {
-		return fmt.Errorf("%w; choose another address with --listen HOST:PORT", err)
-	}
-	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		fmt.Fprintln(os.Stderr, "tracewell: warning: other machines can use this gateway, and they have to trust it")
+		return err
 	}
 	fmt.Printf("http://%v\n", l.Addr())
 	return gateway.Serve(ctx, l, gateway.New(gateway.Config{

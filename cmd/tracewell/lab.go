@@ -31,8 +31,8 @@ type labCmd struct {
 }
 
 type labRunCmd struct {
-	Workload string  `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
-	Out      string  `required:"" placeholder:"DIR" help:"Where the history and the report go, and the peers' data during the run."`
+	Workload string  `arg:"" type:"path" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
+	Out      string  `required:"" type:"path" placeholder:"DIR" help:"Where the history and the report go, and the peers' data during the run."`
 	Seed     *uint64 `placeholder:"N" help:"Use this seed in place of the scenario's."`
 }
 
@@ -72,8 +72,8 @@ func verdict(r *report.Report, out string) error {
 }
 
 type labGenerateCmd struct {
-	Out      string `required:"" placeholder:"DIR" help:"The folder to write."`
-	Scenario string `placeholder:"FILE" help:"Write requests for this scenario.json, and ignore the flags for the network."`
+	Out      string `required:"" type:"path" placeholder:"DIR" help:"The folder to write."`
+	Scenario string `type:"path" placeholder:"FILE" help:"Write requests for this scenario.json, and ignore the flags for the network."`
 
 	Seed          uint64        `group:"Network" default:"1" help:"Seeds the ledger and every random choice."`
 	Peers         int           `group:"Network" default:"500" help:"Peers at the start."`

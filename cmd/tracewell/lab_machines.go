@@ -30,7 +30,7 @@ const (
 
 // sharedRunFlags are the same for every machine of a run, and for its reference.
 type sharedRunFlags struct {
-	Workload string `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
+	Workload string `arg:"" type:"path" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
 	Index    string `required:"" type:"path" placeholder:"FILE" help:"The index of the workload's chain, from \"larchain index\"."`
 }
 
@@ -137,7 +137,7 @@ func (c *labCollectCmd) Run() error {
 }
 
 type labMergeCmd struct {
-	Workload  string   `arg:"" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
+	Workload  string   `arg:"" type:"path" name:"workload-dir" help:"A folder with scenario.json and requests.jsonl."`
 	Reference string   `required:"" type:"path" placeholder:"FILE" help:"The workload's true answers, from \"lab reference\"."`
 	Records   []string `arg:"" name:"records-dir" type:"path" help:"Folders to search for the records of \"lab collect\"."`
 	Faults    string   `type:"path" placeholder:"FILE" help:"A JSON list of the events that were brought on the machines from outside."`

@@ -24,7 +24,7 @@ func (labChildCmd) Run() error {
 type labDishonestCmd struct {
 	Peer        peerCmd            `embed:""`
 	As          workload.Behaviour `required:"" help:"How the peer misbehaves."`
-	Accomplices string             `placeholder:"FILE" help:"The devnet.json that lists the other dishonest peers, once it exists."`
+	Accomplices string             `type:"path" placeholder:"FILE" help:"The devnet.json that lists the other dishonest peers, once it exists."`
 }
 
 func (c *labDishonestCmd) Run(ctx context.Context) error {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/larchain/tracewell/internal/gateway"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 )
 
@@ -25,12 +25,12 @@ func (c *larchainNodeCmd) Validate() error {
 	if c.BlockInterval < 0 {
 		return errors.New("--block-interval cannot be negative")
 	}
-	return errors.Join(c.Ledger.validate(), c.Root.validate())
+	return errors.Join(c.Ledger.validate(), c.Root.validate(), host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost))
 }
 
 // Run prints the node's URL once it is ready and the root file is written.
 func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := listenHTTP(ctx, c.Listen, "other machines can send this node transactions, and reorganise its chain")
 	if err != nil {
 		return err
 	}

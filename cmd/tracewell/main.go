@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -31,15 +33,23 @@ func main() { os.Exit(run()) }
 func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&struct{}{}, append(commands,
+	var common struct {
+		Version kong.VersionFlag `help:"Show the version."`
+	}
+	parser := kong.Must(&common, append(slices.Concat(commands, valueReaders()),
+		kong.Vars{"version": version()},
 		kong.Name("tracewell"),
 		kong.Description("Trace past Larchain transactions through untrusted peers."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
-	command, err := parser.Parse(os.Args[1:])
+	args := os.Args[1:]
+	if len(args) > 0 && args[0] == "help" {
+		args = slices.Concat(args[1:], []string{"--help"})
+	}
+	command, err := parser.Parse(args)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "tracewell: %v\nRun \"tracewell --help\" for usage.\n", err)
+		fmt.Fprintf(os.Stderr, "tracewell: %v\nRun \"%s --help\" for usage.\n", err, misused(err))
 		return exitUsage
 	}
 	if err = command.Run(); err == nil {
@@ -51,4 +61,20 @@ func run() int {
 		return coded.ExitCode()
 	}
 	return exitFailed
+}
+
+// misused returns the command that an error in the arguments is about.
+func misused(err error) string {
+	if parse, ok := errors.AsType[*kong.ParseError](err); ok && parse.Context != nil && parse.Context.Selected() != nil {
+		return parse.Context.Selected().FullPath()
+	}
+	return "tracewell"
+}
+
+// version is what the go command has made of the commit or its tag.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return "tracewell " + info.Main.Version
+	}
+	return "tracewell"
 }

@@ -26,8 +26,8 @@ import (
 func init() { register("peer", "Store a share of the chain, and serve it to others.", &peerCmd{}) }
 
 type peerCmd struct {
-	Root          string         `required:"" placeholder:"FILE" help:"The network's root file."`
-	Data          string         `required:"" placeholder:"DIR" help:"The peer's own folder, for its key and its data."`
+	Root          string         `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Data          string         `required:"" type:"path" placeholder:"DIR" help:"The peer's own folder, for its key and its data."`
 	Capacity      disk.Bytes     `default:"5GB" help:"Most that the folder may ever hold."`
 	Listen        string         `default:":7847" help:"UDP address to listen on, as HOST:PORT. With no host, all of IPv4 and IPv6."`
 	Advertise     string         `placeholder:"IP[:PORT]" help:"Where others reach this peer, if not at the address that its packets come from."`

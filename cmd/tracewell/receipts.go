@@ -17,7 +17,7 @@ func init() {
 }
 
 type receiptsCmd struct {
-	Root string `required:"" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Root string `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
 	Data string `required:"" type:"path" placeholder:"DIR" help:"The folder of a bridge, which may be running."`
 }
 
@@ -32,10 +32,15 @@ func (c *receiptsCmd) Run() error {
 	}
 	defer folder.Close()
 	out := bufio.NewWriter(os.Stdout)
+	found := false
 	err = bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
+		found = true
 		for _, key := range r.Keys {
 			fmt.Fprintf(out, "%v\t%x\t%v\n", key, r.Signer[:], r.Holder.Addr)
 		}
 	})
+	if err == nil && !found {
+		fmt.Fprintf(os.Stderr, "tracewell: warning: %s has no receipts; is it a bridge's folder?\n", c.Data)
+	}
 	return errors.Join(err, out.Flush())
 }

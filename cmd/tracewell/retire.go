@@ -15,7 +15,7 @@ func init() {
 }
 
 type retireCmd struct {
-	Data string `required:"" placeholder:"DIR" help:"The peer's folder."`
+	Data string `required:"" type:"path" placeholder:"DIR" help:"The peer's folder."`
 }
 
 func (c *retireCmd) Run(ctx context.Context) error {

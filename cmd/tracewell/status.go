@@ -17,7 +17,7 @@ import (
 func init() { register("status", "Show a network's peers, copies and lost blocks.", &statusCmd{}) }
 
 type statusCmd struct {
-	Root  string  `required:"" placeholder:"FILE" help:"The network's root file."`
+	Root  string  `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
 	JSON  bool    `name:"json" help:"Print JSON."`
 	Block *uint64 `placeholder:"N" help:"List the peers that prove just now that they hold this block."`
 }

@@ -21,10 +21,10 @@ type traceCmd struct {
 	Client   clientFlags   `embed:""`
 	Output   outputFlags   `embed:""`
 	Timeout  time.Duration `default:"10s" help:"Refuse a target that is not verified in this time."`
-	Evidence string        `placeholder:"OUT" help:"Also write a file that 'tracewell verify' checks offline."`
+	Evidence string        `type:"path" placeholder:"OUT" help:"Also write a file that 'tracewell verify' checks offline."`
 
-	Hashes   string `group:"Many targets, to JSON lines" placeholder:"FILE" help:"Trace the hashes in this file."`
-	Out      string `group:"Many targets, to JSON lines" placeholder:"FILE" help:"Write the lines here, not to standard output."`
+	Hashes   string `group:"Many targets, to JSON lines" type:"path" placeholder:"FILE" help:"Trace the hashes in this file."`
+	Out      string `group:"Many targets, to JSON lines" type:"path" placeholder:"FILE" help:"Write the lines here, not to standard output."`
 	Resume   bool   `group:"Many targets, to JSON lines" help:"Add to --out only the targets that it lacks."`
 	Parallel int    `group:"Many targets, to JSON lines" default:"64" help:"The most targets to fetch at once."`
 

@@ -26,7 +26,7 @@ import (
 // The flags that trace, verify and gateway share.
 
 type rootFlag struct {
-	Root string `required:"" env:"TRACEWELL_ROOT" placeholder:"FILE" help:"The root file: all that is trusted."`
+	Root string `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The root file: all that is trusted."`
 }
 
 // load returns the root, and how a verdict names it.
@@ -41,7 +41,7 @@ func (f rootFlag) load() (*history.Root, string, error) {
 
 type clientFlags struct {
 	Root  rootFlag `embed:""`
-	State string   `placeholder:"DIR" help:"Where to keep addresses, bans, code and the newest checkpoint (default: your cache folder)."`
+	State string   `type:"path" placeholder:"DIR" help:"Where to keep addresses, bans, code and the newest checkpoint (default: your cache folder)."`
 }
 
 func (f clientFlags) open() (client *light.Client, against string, err error) {
@@ -60,7 +60,7 @@ func closeClient(c *light.Client) {
 }
 
 type nameFlags struct {
-	ABI   []string `sep:"none" placeholder:"PATH" help:"Decode with this ABI file, or all in this folder. May be repeated."`
+	ABI   []string `sep:"none" type:"path" placeholder:"PATH" help:"Decode with this ABI file, or all in this folder. May be repeated."`
 	Label []label  `sep:"none" placeholder:"ADDRESS=NAME" help:"Show an address by this name. May be repeated."`
 }
 

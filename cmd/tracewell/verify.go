@@ -17,11 +17,11 @@ import (
 func init() { register("verify", "Check an evidence file offline, and print its trace.", &verifyCmd{}) }
 
 type verifyCmd struct {
-	Evidence string `arg:"" help:"A file from 'tracewell trace --evidence' or the gateway's page."`
+	Evidence string `arg:"" type:"path" help:"A file from 'tracewell trace --evidence' or the gateway's page."`
 
 	Root    rootFlag    `embed:""`
 	Output  outputFlags `embed:""`
-	Compare string      `placeholder:"FILE" help:"Name the first frame where this trace, from another provider, differs. Exits 1 if one does."`
+	Compare string      `type:"path" placeholder:"FILE" help:"Name the first frame where this trace, from another provider, differs. Exits 1 if one does."`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error { return withExitCode(c.run(ctx)) }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -35,6 +37,35 @@ func (t *BlockTag) UnmarshalText(text []byte) error {
 	}
 	t.number = new(uint64)
 	return (*larchain.Quantity)(t.number).UnmarshalText(text)
+}
+
+// UnmarshalJSON reads a string, or an object of EIP-1898. Its requireCanonical
+// always holds, since no other block can be found by its hash.
+func (t *BlockTag) UnmarshalJSON(value []byte) error {
+	var text string
+	if json.Unmarshal(value, &text) == nil {
+		if string(value) == "null" {
+			return nil
+		}
+		return t.UnmarshalText([]byte(text))
+	}
+	if value[0] != '{' {
+		return errors.New(`a block is a string, such as "0x64" or "latest"`)
+	}
+	var object struct {
+		BlockNumber *string
+		BlockHash   *larchain.Hash
+	}
+	switch err := json.Unmarshal(value, &object); {
+	case err != nil:
+		return err
+	case (object.BlockNumber == nil) == (object.BlockHash == nil):
+		return errors.New("give either blockNumber or blockHash")
+	case object.BlockNumber != nil:
+		return t.UnmarshalText([]byte(*object.BlockNumber))
+	}
+	*t = BlockTag{hash: object.BlockHash}
+	return nil
 }
 
 // String names the block as go-ethereum's errors do.
