@@ -17,11 +17,14 @@ import (
 // takes several times its item's size, and a peer has no more processors.
 const parallelChecks = 2
 
-// A Batch is a request whose reply a wire.ItemWriter writes.
+// A BlobSource returns a blob from a node's disk. Any error counts as not having it.
+type BlobSource func(item.BlobHash) (item.PackedBlob, error)
+
+// A Batch is a request whose reply comes from wire.NewNamingWriter.
 type Batch struct {
 	Request []byte
-	// Have holds the blobs that the request names, in its order.
-	Have []item.Blob
+	// Stored has the blobs that need not be asked for.
+	Stored BlobSource
 	// Wanted, if not nil, chooses the items that are worth checking.
 	Wanted func(item.Key) bool
 	// Each takes every item that passes. Its error ends the batch.
@@ -38,8 +41,30 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 		return err
 	}
 	defer stream.Close()
+	// judge bans the sender if err is a lie.
+	judge := func(err error) error {
+		if !IsLie(err) {
+			return err
+		}
+		liar, _ := stream.Peer()
+		f.Ban(ctx, liar, err)
+		return fmt.Errorf("%w from %v: %w", item.ErrInvalid, liar, err)
+	}
+	reply := bufio.NewReader(stream)
+	names, err := wire.ReadNames(reply)
+	if errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return judge(err)
+	}
+	// The rest of the reply goes on arriving meanwhile.
+	sender, _ := stream.Peer()
+	blobs, err := f.named(ctx, sender, names, b.Stored)
+	if err != nil {
+		return judge(err)
+	}
 	var behind error
-	for items := wire.NewItemReader(bufio.NewReader(stream), b.Have); ; {
+	for items := wire.NewItemReader(reply, blobs); ; {
 		it, stub, err := items.Next()
 		if errors.Is(err, io.EOF) {
 			return behind
@@ -54,12 +79,8 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 		switch {
 		case errors.Is(err, history.ErrBehind):
 			behind = err
-		case IsLie(err):
-			liar, _ := stream.Peer()
-			f.Ban(ctx, liar, err)
-			return fmt.Errorf("%w from %v: %w", item.ErrInvalid, liar, err)
 		case err != nil:
-			return err
+			return judge(err)
 		default:
 			if err := b.Each(verified); err != nil {
 				return err

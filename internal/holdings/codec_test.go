@@ -17,7 +17,7 @@ var (
 		{Shard: 200, Filling: true},
 	}}
 	samplePull = Pull{
-		Shard: 5, Kind: item.Locator, Copies: 3, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}}, Have: []item.BlobHash{{1}},
+		Shard: 5, Kind: item.Locator, Copies: 3, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
 	}
 )
 
@@ -34,7 +34,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 }
 
 func TestTheLargestRequestsFitADatagram(t *testing.T) {
-	pull := Pull{Shard: maxShard, Kind: item.Bundle, Have: make([]item.BlobHash, MaxHave)}
+	pull := Pull{Shard: maxShard, Kind: item.Bundle}
 	for i := range uint64(maxRanges) {
 		pull.Blocks = append(pull.Blocks, store.Range{From: (2*i + 1) << 58, To: (2*i + 2) << 58})
 	}

@@ -12,14 +12,12 @@ import (
 const (
 	// PullSize is about how many bytes of items one pull asks for.
 	PullSize = 512 << 10
-	// MaxHave bounds [Pull.Have], and maxRanges [Pull.Blocks], so that a pull
-	// fits one request.
-	MaxHave   = 24
+	// maxRanges bounds [Pull.Blocks], so that a pull fits one request.
 	maxRanges = 16
 )
 
 // A Pull asks for the items of one kind in a shard, in some ranges of blocks.
-// The reply is an item stream, which may stop early after twice [PullSize].
+// The reply is a batch that names its blobs, and may stop early after twice [PullSize].
 // An empty one means that the peer has nothing to send just now.
 type Pull struct {
 	Shard item.Shard
@@ -28,8 +26,6 @@ type Pull struct {
 	Copies uint8
 	// Blocks are in order, and do not overlap.
 	Blocks []store.Range
-	// Have names blobs that need not be sent.
-	Have []item.BlobHash
 }
 
 // Asks reports whether an item is among those that the pull asks for.
@@ -46,10 +42,6 @@ func (p Pull) Append(b []byte) []byte {
 	for _, blocks := range p.Blocks {
 		b, base = appendRange(b, blocks, base), blocks.To
 	}
-	b = append(b, byte(len(p.Have)))
-	for _, hash := range p.Have {
-		b = append(b, hash[:]...)
-	}
 	return b
 }
 
@@ -61,9 +53,6 @@ func ParsePull(body []byte) (Pull, error) {
 	for range r.Int(maxRanges) {
 		blocks := readRange(r, base)
 		p.Blocks, base = append(p.Blocks, blocks), blocks.To
-	}
-	for range r.Int(MaxHave) {
-		p.Have = append(p.Have, r.Hash())
 	}
 	return p, r.Finish()
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLists bounds the lists that read the disk at once.
+	// maxLists bounds the lists, and requests for blobs, that read the disk at once.
 	maxLists = 4
 	// fewCopies is the most copies at which a pull ranks with clients.
 	fewCopies = 4
@@ -38,7 +38,7 @@ type Keeper interface {
 	Pulled(netip.AddrPort)
 }
 
-// A Server answers requests of [TypeList] and [TypePull] from a store.
+// A Server answers requests of [TypeList], [TypePull] and [wire.TypeBlobs] from a store.
 type Server struct {
 	store  *store.Store
 	log    *history.Log
@@ -70,6 +70,12 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	if pull, err := ParsePull(req.Body); err == nil {
 		s.keeper.Pulled(req.From)
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull) })
+	}
+	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
+		// The asker can check nothing of its batch without them, so they pass it on the link.
+		return inTurn(ctx, s.lists, func() transport.Response {
+			return transport.Response{Body: blobs.Reply(s.store.Blob), Class: transport.Urgent}
+		})
 	}
 	return transport.Response{}
 }
@@ -117,7 +123,7 @@ func (s *Server) pull(p Pull) transport.Response {
 // prove, so a bad disk makes a reply short and never wrong.
 func (s *Server) items(p Pull) []byte {
 	const leastItem = 64 // bytes in the store
-	w := wire.NewItemWriter(p.Have)
+	w := wire.NewNamingWriter()
 	size := 0
 	for _, blocks := range p.Blocks {
 		entries, err := s.store.List(p.Shard, p.Kind, blocks, (2*PullSize-size)/leastItem)

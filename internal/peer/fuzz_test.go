@@ -28,6 +28,7 @@ func FuzzRequests(f *testing.F) {
 		wire.Nearest{Count: 9}.Encode(),
 		wire.Slice{}.Encode(),
 		wire.Read{Key: item.BundleKey(1), Known: 2, To: 5}.Encode(),
+		wire.Blobs{{1}}.Encode(),
 		holdings.SummaryRequest{Below: 5}.Append(nil),
 		holdings.Nudge{From: 1, Shards: []item.Shard{0, 1}}.Append(nil),
 		holdings.Pull{Kind: item.Bundle, Blocks: []store.Range{{To: 9}}}.Append(nil),

@@ -147,7 +147,7 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(writes, admit.Types...)
 	mux.Handle(p.desk, repair.Types...)
-	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint.Load, p.desk), holdings.TypeList, holdings.TypePull)
+	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint.Load, p.desk), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
 	var h transport.Handler = mux
 	if cfg.Wrap != nil {
 		h = cfg.Wrap(h)

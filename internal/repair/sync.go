@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/audit"
@@ -47,7 +46,6 @@ const (
 type syncLoad struct {
 	running, scarce    int
 	bytes, scarceBytes int64
-	popular            popularBlobs
 }
 
 // add counts a sync in or out.
@@ -217,7 +215,6 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 	best := sources[0]
 	job := &transfer{
 		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.elsewhere(), item.Copies)),
-		have: sync.OnceValue(func() []item.Blob { return r.syncs.popular.get(r.cfg.Store) }),
 	}
 	for _, c := range sources {
 		job.sources = append(job.sources, &source{remote: r.remote(c.partner), line: &c.line})

@@ -61,8 +61,6 @@ type transfer struct {
 	below  uint64
 	theirs holdings.Contents
 	copies uint8
-	// have returns the blobs that need not be sent.
-	have func() []item.Blob
 
 	mu      sync.Mutex // guards err and short of each source
 	sources []*source
@@ -231,20 +229,13 @@ func (t *transfer) try(ctx context.Context, kind item.Kind, batch holdings.Batch
 		return ctx.Err()
 	}
 	pull := holdings.Pull{Shard: t.shard, Kind: kind, Copies: t.copies}
-	var have []item.Blob
-	if kind == item.Bundle {
-		have = t.have()
-	}
-	for _, blob := range have {
-		pull.Have = append(pull.Have, blob.Hash())
-	}
 	var stored error
 	err := t.fromAny(ctx, func(s *source) error {
 		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(rest.Bytes))
 		defer cancel()
 		pull.Blocks = rest.Blocks
 		began := time.Now()
-		items, sent, err := t.pull(ctx, s.remote.Peer, pull, have)
+		items, sent, err := t.pull(ctx, s.remote.Peer, pull)
 		s.line.time(int64(size(items)), time.Since(began))
 		if sent == 0 || len(items) == 0 && err != nil {
 			return cmp.Or(err, transport.ErrBusy)
@@ -299,11 +290,11 @@ func size(items []item.Verified) (bytes uint64) {
 // pull returns, once each, the items that a request asks for, a peer sends and
 // the store lacks. It also counts them together with those that the store has.
 // Any valid item proves itself, but a source must not choose what fills this disk.
-func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdings.Pull, have []item.Blob) (items []item.Verified, sent int, err error) {
+func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdings.Pull) (items []item.Verified, sent int, err error) {
 	seen := map[item.Key]bool{}
 	err = t.r.cfg.Fetcher.Items(ctx, from, fetch.Batch{
 		Request: pull.Append(nil),
-		Have:    have,
+		Stored:  t.r.cfg.Store.Blob,
 		Wanted: func(key item.Key) bool {
 			if !seen[key] && t.r.cfg.Store.Has(key) {
 				seen[key] = true

@@ -281,7 +281,10 @@ func FuzzFiles(f *testing.F) {
 			mem.WriteAt(tab.indexFile, data, 0),
 			mem.WriteAt(tab.journalFile(), data, 0)))
 		s := open(t, mem, roomy)
-		s.PopularBlobs(1)
+		_ = s.eachBundle(func(t *table, e entry) error { // as a sweep does; it must not panic
+			_, err := t.blobsOf(e)
+			return err
+		})
 		if _, err := s.Get(v.Item().Key); err != nil && !errors.Is(err, ErrNotFound) {
 			t.Error(err)
 		}

@@ -1,11 +1,7 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
 )
@@ -60,38 +56,6 @@ func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 		_, packed, err := s.table(blobTable(hash)).get(hash)
 		return item.PackedBlob{Hash: hash, Packed: packed}, err
 	})
-}
-
-// popularSample is about the number of bundles that PopularBlobs reads.
-const popularSample = 512
-
-// PopularBlobs returns up to n blobs that are stored, most used first, going
-// by a sample of the bundles. It reads the disk, so callers keep the result.
-func (s *Store) PopularBlobs(n int) []item.BlobHash {
-	uses := map[item.BlobHash]int{}
-	stride, seen := s.Stats().Bundles.Count/popularSample+1, 0
-	// The result is a hint, so what cannot be read is left out.
-	_ = s.eachBundle(func(t *table, e entry) error {
-		if seen++; seen%stride == 0 {
-			blobs, _ := t.blobsOf(e)
-			for _, blob := range blobs {
-				uses[blob.Hash]++
-			}
-		}
-		return nil
-	})
-	var popular []item.BlobHash
-	for _, hash := range slices.SortedFunc(maps.Keys(uses), func(a, b item.BlobHash) int {
-		return cmp.Or(cmp.Compare(uses[b], uses[a]), bytes.Compare(a[:], b[:]))
-	}) {
-		if len(popular) == n {
-			break
-		}
-		if _, err := s.table(blobTable(hash)).find(hash); err == nil {
-			popular = append(popular, hash)
-		}
-	}
-	return popular
 }
 
 func (s *Store) eachBundle(visit func(*table, entry) error) error {

@@ -37,8 +37,8 @@ func TestItemsComeBackFromARealFolder(t *testing.T) {
 			t.Errorf("Get(%v) = %v", key, err)
 		}
 	}
-	if got := s.PopularBlobs(1); !slices.Equal(got, []item.BlobHash{m.popular.Hash()}) {
-		t.Errorf("PopularBlobs = %x", got)
+	if got, err := s.Blob(m.popular.Hash()); err != nil || !slices.Equal(got.Packed, m.popular.Pack().Packed) {
+		t.Errorf("Blob = %x, %v", got.Packed, err)
 	}
 	if got := s.Stats(); got.Blobs.Count != 41 || got.Bundles.Count != 40 || got.Locators.Count != 801 || got.Shards != 8 {
 		t.Errorf("Stats = %+v", got)

@@ -18,6 +18,7 @@ import (
 // is known, and takes no more memory than that.
 type ItemWriter struct {
 	have    []item.BlobHash
+	naming  bool // have is the writer's choice, and starts the reply
 	records []*item.Record
 	stubs   []history.Stub
 	counted map[item.BlobHash]bool // blobs that size need not count again
@@ -33,9 +34,32 @@ func NewItemWriter(have []item.BlobHash) *ItemWriter {
 	return w
 }
 
+// NewNamingWriter starts a reply whose first frame names its blobs, up to
+// [MaxNamed], in place of sending them. The reader asks for those that it lacks.
+func NewNamingWriter() *ItemWriter {
+	w := NewItemWriter(nil)
+	w.naming = true
+	return w
+}
+
+// name adds a record's blobs to those that the reply names, while there is room.
+func (w *ItemWriter) name(rec *item.Record) {
+	for _, p := range rec.Parts {
+		for _, blob := range p.Blobs {
+			if !w.counted[blob.Hash] && len(w.have) < MaxNamed {
+				w.have, w.counted[blob.Hash] = append(w.have, blob.Hash), true
+				w.size += len(blob.Hash)
+			}
+		}
+	}
+}
+
 // Add appends an item, with its stub as complete as the sender can make it.
 func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 	w.records, w.stubs = append(w.records, rec), append(w.stubs, stub)
+	if w.naming {
+		w.name(rec)
+	}
 	_, size := Read{}.Sizes(rec.Parts)
 	for _, p := range rec.Parts {
 		for _, blob := range p.Blobs {
@@ -47,7 +71,7 @@ func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 			w.counted[blob.Hash] = true
 		}
 	}
-	const restOfHead = 52 // the key, the block and three lengths
+	const restOfHead = 52 // the key, the block and a few lengths
 	w.size += restOfHead + len(stub) + size
 }
 
@@ -68,6 +92,9 @@ func (w *ItemWriter) Bytes() []byte {
 	}
 	var frame []byte
 	reply := make([]byte, 0, w.size)
+	if w.naming && len(w.records) > 0 {
+		reply = codec.AppendBytes(reply, appendHashes(nil, w.have))
+	}
 	for n, rec := range w.records {
 		frame = binary.AppendUvarint(AppendKey(frame[:0], rec.Key), rec.Block)
 		frame = binary.AppendUvarint(codec.AppendBytes(frame, w.stubs[n]), uint64(len(rec.Parts)))
@@ -98,9 +125,13 @@ type ItemReader struct {
 // maxUnpacked bounds the blobs of one reply, which the reader keeps to its end.
 const maxUnpacked = 2 * item.MaxSize
 
-// NewItemReader reads a reply to a request that named the given blobs.
+// NewItemReader reads the items of a reply, given the blobs that it or its request has named.
 func NewItemReader(r *bufio.Reader, have []item.Blob) *ItemReader {
-	return &ItemReader{r: r, blobs: have[:len(have):len(have)]}
+	ir := &ItemReader{r: r, blobs: have[:len(have):len(have)]}
+	for _, blob := range have {
+		ir.unpacked += len(blob.Bytes())
+	}
+	return ir
 }
 
 // Next returns the next item, unverified, or io.EOF.

@@ -18,6 +18,7 @@ const (
 	TypeNearest Type = 0x02
 	TypeSlice   Type = 0x03
 	TypeRead    Type = 0x04
+	TypeBlobs   Type = 0x05
 )
 
 // A Mux is a handler that routes requests by their first byte, which it leaves

@@ -90,8 +90,10 @@ func (a *Actor) intN(n int) int {
 
 func (x exchange) kind() wire.Type { return wire.Type(x.req.Body[0]) }
 
-// isPull reports whether a type of request asks for whole items for another peer.
-func isPull(t wire.Type) bool { return t == holdings.TypePull || t == admit.TypePull }
+// isPull reports whether a type of request asks for whole items for another peer, or for their blobs.
+func isPull(t wire.Type) bool {
+	return t == holdings.TypePull || t == admit.TypePull || t == wire.TypeBlobs
+}
 
 // reads reports whether the exchange is a read whose reply has this status.
 func (x exchange) reads(status wire.Status) bool {

@@ -1,0 +1,71 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// ErrWithheld means that a peer named a blob and then did not send it. That is
+// no lie, since its disk may have lost the blob meanwhile.
+var ErrWithheld = errors.New("peer did not send a blob that it named")
+
+// busyPause is the wait before a busy peer is asked for blobs again.
+const busyPause = 200 * time.Millisecond
+
+// named returns the blobs with the given hashes: from the node's disk, or else
+// from the peer that named them. Each is checked against its whole hash, so a
+// fault of this node's cannot make the peer's items look wrong.
+func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []item.BlobHash, stored BlobSource) ([]item.Blob, error) {
+	blobs := make([]item.Blob, len(names))
+	var lacking []int
+	for i, hash := range names {
+		packed, err := stored(hash)
+		if err == nil {
+			blobs[i], err = item.Unpack(packed.Packed)
+		}
+		if err != nil || blobs[i].Hash() != hash {
+			lacking = append(lacking, i)
+		}
+	}
+	for len(lacking) > 0 {
+		var q wire.Blobs
+		for _, i := range lacking[:min(len(lacking), wire.MaxBlobsAsked)] {
+			q = append(q, names[i])
+		}
+		sent, err := f.askBlobs(ctx, from, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, blob := range sent {
+			blobs[lacking[0]], lacking = blob, lacking[1:]
+		}
+	}
+	return blobs, nil
+}
+
+// askBlobs returns the first blobs of q, at least one. It outwaits a busy peer:
+// the batch itself may take up all the memory that the peer allows one asker.
+func (f *Fetcher) askBlobs(ctx context.Context, from transport.Contact, q wire.Blobs) ([]item.Blob, error) {
+	for {
+		reply, err := f.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: wire.MaxBlobReply})
+		if err == nil {
+			blobs, err := q.DecodeReply(reply.Body)
+			if err == nil && len(blobs) == 0 {
+				return nil, ErrWithheld
+			}
+			return blobs, err
+		}
+		if !errors.Is(err, transport.ErrBusy) {
+			return nil, err
+		}
+		if err := beat.Sleep(ctx, busyPause); err != nil {
+			return nil, err
+		}
+	}
+}
