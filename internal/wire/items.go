@@ -2,8 +2,11 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -12,7 +15,8 @@ import (
 
 // An ItemWriter builds a reply that hands whole items to another peer. Each
 // is a frame with its key, block, stub and number of parts, and then a frame
-// for each part. A blob is sent once in a reply.
+// for each part. A blob is sent once in a reply, and a stub without the end
+// that it shares with the one before: nearby blocks have the same upper path.
 //
 // The reply may wait seconds for a slow link, so it is made only once its size
 // is known, and takes no more memory than that.
@@ -91,13 +95,15 @@ func (w *ItemWriter) Bytes() []byte {
 		return -1
 	}
 	var frame []byte
+	var last history.Stub
 	reply := make([]byte, 0, w.size)
 	if w.naming && len(w.records) > 0 {
 		reply = codec.AppendBytes(reply, appendHashes(nil, w.have))
 	}
 	for n, rec := range w.records {
 		frame = binary.AppendUvarint(AppendKey(frame[:0], rec.Key), rec.Block)
-		frame = binary.AppendUvarint(codec.AppendBytes(frame, w.stubs[n]), uint64(len(rec.Parts)))
+		frame = binary.AppendUvarint(appendStub(frame, w.stubs[n], last), uint64(len(rec.Parts)))
+		last = w.stubs[n]
 		reply = codec.AppendBytes(reply, frame)
 		for _, p := range rec.Parts {
 			frame = appendPart(frame[:0], p, place)
@@ -115,11 +121,31 @@ func (w *ItemWriter) Bytes() []byte {
 	return reply
 }
 
+// A stub is the number of hashes at its end that also end the last one, and then the others.
+func appendStub(b []byte, stub, last history.Stub) []byte {
+	shared := 0
+	for len(stub) >= sha256.Size && bytes.HasSuffix(last, stub[len(stub)-sha256.Size:]) {
+		stub, last, shared = stub[:len(stub)-sha256.Size], last[:len(last)-sha256.Size], shared+1
+	}
+	return codec.AppendBytes(binary.AppendUvarint(b, uint64(shared)), stub)
+}
+
+func readStub(r *codec.Reader, last history.Stub) history.Stub {
+	shared := last[len(last)-sha256.Size*r.Int(len(last)/sha256.Size):]
+	own := r.Bytes()
+	if len(own)+len(shared) > history.StubSize {
+		r.Fail("stub too long")
+		return nil
+	}
+	return slices.Concat(own, shared)
+}
+
 // An ItemReader reads what an [ItemWriter] wrote.
 type ItemReader struct {
 	r        *bufio.Reader
 	blobs    []item.Blob
 	unpacked int
+	stub     history.Stub // of the last item
 }
 
 // maxUnpacked bounds the blobs of one reply, which the reader keeps to its end.
@@ -142,7 +168,8 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 	}
 	r := codec.NewReader(frame)
 	it := item.Item{Key: ReadKey(r), Block: r.Uvarint()}
-	stub, parts := history.Stub(r.Bytes()), r.Int(item.MaxParts)
+	ir.stub = readStub(r, ir.stub)
+	parts := r.Int(item.MaxParts)
 	if err := r.Finish(); err != nil {
 		return item.Item{}, nil, err
 	}
@@ -168,5 +195,5 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 		}
 		it.Parts = append(it.Parts, part)
 	}
-	return it, stub, nil
+	return it, ir.stub, nil
 }

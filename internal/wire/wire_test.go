@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -98,6 +99,46 @@ func TestBlobTwiceInOnePartShiftsNoOther(t *testing.T) {
 	for i, want := range items {
 		if got, _, err := r.Next(); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("item %d came out changed: %v", i, err)
+		}
+	}
+}
+
+func TestBatchSendsTheSharedEndOfStubsOnce(t *testing.T) {
+	var stubs []history.Stub
+	for _, hashes := range []string{"abcdefghij", "klmdefghij", "klmdefghij", "j", "", "n", "opqrstuvwn"} {
+		stub := history.Stub{}
+		for _, letter := range []byte(hashes) {
+			stub = append(stub, bytes.Repeat([]byte{letter}, 32)...)
+		}
+		stubs = append(stubs, stub)
+	}
+	w := wire.NewItemWriter(nil)
+	for _, stub := range stubs {
+		w.Add(sample.Pack(nil, item.Blob.Pack), stub)
+	}
+	reply := w.Bytes()
+	for letter := byte('a'); letter <= 'w'; letter++ {
+		if n := bytes.Count(reply, bytes.Repeat([]byte{letter}, 32)); n != 1 {
+			t.Errorf("hash %c was sent %d times", letter, n)
+		}
+	}
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(reply)), nil)
+	for i, want := range stubs {
+		if _, got, err := r.Next(); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("stub %d came out as %s, %v", i, got, err)
+		}
+	}
+}
+
+// Otherwise each few bytes of a reply could have the reader copy megabytes.
+func TestStubsDoNotGrowThroughABatch(t *testing.T) {
+	stub, w := make(history.Stub, history.StubSize+32), wire.NewItemWriter(nil)
+	w.Add(sample.Pack(nil, item.Blob.Pack), stub[32:])
+	w.Add(sample.Pack(nil, item.Blob.Pack), stub)
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(w.Bytes())), nil)
+	for _, want := range []error{nil, codec.ErrMalformed} {
+		if _, _, err := r.Next(); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
 		}
 	}
 }
