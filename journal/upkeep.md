@@ -129,7 +129,7 @@ Small runs cannot show the saving, since a dripper has most of its share before 
 the second's traffic began 41 s later, after that copying. The simulation, with `-blocks 1536 -busy -small 60 -deaths 0` on seeds 11 to 13, showed no more than noise:
 drippers pulled 1.05, 1.00 and 2.48 shares before, and 0.64, 1.07 and 2.00 after.
 
-Not tried: a pull carries about 15% more than its items' data, mostly contracts that the 24 hashes of a request cannot name. Shorter hashes would change the protocol.
+In that run a pull also brought much code that the puller had. [pull-bytes.md](pull-bytes.md) has the cure.
 
 ## Tight disks are still open
 

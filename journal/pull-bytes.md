@@ -1,0 +1,75 @@
+# What a pull carries
+
+**Decision.** The reply to a pull names its code by hash, and the puller asks for what it lacks. A stub leaves out the
+hashes that it shares with the one before. Copying a share takes 15% fewer bytes among 100 peers, and about 11% fewer at full scale.
+
+## The problem
+
+Nearly all [upkeep](upkeep.md) is pulls. A request could name 24 blobs that the puller had, and all other code came again in each batch of three or four blocks.
+
+    cd experiments && go test ./pullbytes -v -args -seed 51
+
+Seven real peers on the simulated `wan` hold 40 of the 512 shards of 65,536 blocks of the default ledger: 5,120 blocks, and about 1 GB. An eighth copies them.
+It starts *empty*, or with *half* of the shards. The table has the KB that all eight sent for each block copied, without IP and UDP headers.
+Each cell is the mean of runs on the links of seeds 51 and 52, whose totals differ by 0.6 KB at most.
+
+| KB a block, empty / half | at `96cc2d0` | code named | **and stubs shared** |
+| --- | --- | --- | --- |
+| bundles' data | 151.7 / 151.8 | 151.7 / 151.8 | 151.7 / 151.8 |
+| **code, its hashes, and bundles' framing** | **25.4 / 24.4** | **1.8 / 1.3** | 1.8 / 1.3 |
+| locators' data | 12.9 / 12.9 | 12.9 / 12.9 | 12.9 / 12.9 |
+| **locators' stubs and keys** | **20.1 / 20.1** | 20.1 / 20.1 | **11.7 / 11.7** |
+| packet headers | 6.6 / 6.6 | 5.8 / 5.8 | 5.6 / 5.6 |
+| audits | 1.5 / 2.3 | 1.5 / 2.1 | 1.6 / 2.1 |
+| requests, and pieces sent again | 1.2 / 1.3 | 0.9 / 0.9 | 0.8 / 0.9 |
+| listings and summaries | 0.02 / 0.04 | 0.02 / 0.04 | 0.02 / 0.04 |
+| in all | 219.3 / 219.4 | 194.7 / 194.9 | **186.0 / 186.2** |
+| seconds for the copy | 107 / 50 | 100 / 46 | 95 / 43 |
+
+Only replies to clients have spare pieces, and a batch carries no checkpoint. The transport, listings and audits had been suspects, and together are 4%.
+
+## Code
+
+| option | |
+| --- | --- |
+| 4-byte hashes in the request | about 280 fit. Not built: a client with the best 256 [still gets 5 KB a trace](code-placement.md#bytes-for-a-trace), and collisions need a retry |
+| hashes inside each part | not built: the puller would wait a round trip for each item with new code, or hold a whole batch unchecked |
+| **hashes in the reply's first frame** | the request for lacking code overlaps the rest of the batch, and whole hashes cannot collide |
+
+An empty peer made about 410 requests for code in 1,800 pulls, and one that had half made 85 in 900. The store no longer samples its bundles for popular code.
+
+A batch of over 3 MB takes all the memory that its sender allows one address, so the request for its own code is answered "busy". Giving up there
+would have pulled that batch for ever. The puller waits instead, and a test covers it.
+
+A wrong name is now withholding, and no longer a lie: the puller cannot tell it from code that the sender has just lost. It stores nothing of that batch, and audits
+the sender. A wrong blob, or the name of a real one in the wrong place, is still a ban. If the sender dies between its two replies, the batch is lost too.
+
+## Stubs
+
+A locator's stub is larger than its data. A shard's locators come in order of block, and with 9 shard bits about 56 fall in each epoch, so half of each path is the one before.
+
+**This saving fades as a network grows.** With 16 bits a shard has a locator in under half of the epochs, and by that count saves next to nothing.
+A bridge's batches have the same form; what they save was not measured.
+
+## What is left
+
+Of the 186 KB, 165 are the items' own data. Zstandard takes [under 2%](locator-form.md#making-room-elsewhere) off a bundle. Less upkeep must now come from fewer copies made.
+
+An audit still brings its bundle's code. That also tests that the holder has it, and audits are 1% here.
+
+## Not for clients
+
+A client cannot spend a round trip on its code. It could name 128 blobs in place of 64. This was tried with `TestAuditorFillsTheLine` changed to 1,500 blocks, on seeds 61 to 63:
+
+| blobs named | blocks/s | KB received a block | KB sent |
+| --- | --- | --- | --- |
+| **64** | 32.0, 32.4, 31.9 | 184, 184, 183 | 5.0 |
+| 128 | 32.3, 33.1, 32.8 | 181, 180, 180 | 8.5 |
+
+Every probe carries the list, so what the client saves on its downlink it sends on its uplink, which at home is the narrower. That is not worth 2%.
+Naming more only in the request for parts was not tried; the offers' sizes would then be too high.
+
+## A wrong measurement
+
+The first run showed 190,000 reads and 280,000 lookups, and 20 KB more a block. The peers had found the other 472 shards short of locators, and were making them again.
+The experiment now hides that ability from them.
