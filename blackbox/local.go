@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/blackbox/disks"
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/judge"
 	"github.com/larchain/tracewell/blackbox/machine"
@@ -72,17 +73,34 @@ func (o *options) faults(ctx context.Context) error {
 }
 
 func (o *options) surface(ctx context.Context) error {
-	log, err := record.Create(o.out, 0)
-	if err != nil {
-		return err
-	}
-	err = surface.Run(ctx, surface.Config{Program: drive.Program{Path: o.program}, Seed: o.seed, Work: o.work, Out: o.out, Log: log})
-	if err := errors.Join(err, log.Close()); err != nil {
-		return err
-	}
-	events, err := record.Read(record.Path(o.out, 0))
+	events, err := o.recorded(ctx, surface.Run)
 	if err != nil {
 		return err
 	}
 	return report(judge.Probes(events))
+}
+
+func (o *options) disks(ctx context.Context) error {
+	if o.mode == "short" {
+		fmt.Println("mode short leaves this part out")
+		return nil
+	}
+	events, err := o.recorded(ctx, disks.Run)
+	if err != nil {
+		return err
+	}
+	return report(judge.Recoveries(events), judge.Probes(events))
+}
+
+// recorded runs a part of the check that has one record, and reads that back.
+func (o *options) recorded(ctx context.Context, part func(context.Context, drive.Setup) error) ([]record.Event, error) {
+	log, err := record.Create(o.out, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = part(ctx, drive.Setup{Program: drive.Program{Path: o.program}, Seed: o.seed, Work: o.work, Out: o.out, Log: log})
+	if err := errors.Join(err, log.Close()); err != nil {
+		return nil, err
+	}
+	return record.Read(record.Path(o.out, 0))
 }

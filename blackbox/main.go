@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -25,6 +24,7 @@ import (
 const usage = `usage:
   blackbox faults  [flags]                         run a network on loopback, and judge its record
   blackbox surface [flags]                         try the documented commands, errors and limits on a devnet
+  blackbox disks   [flags]                         cut the power of five loaded peers, fill their disks, and ask each alone
   blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
   blackbox judge RECORD...                         judge the records of all hosts
 `
@@ -42,7 +42,7 @@ func main() {
 	var o options
 	flags := flag.NewFlagSet("blackbox", flag.ExitOnError)
 	flags.StringVar(&o.program, "tracewell", "tracewell", "the `program` to check")
-	flags.StringVar(&o.mode, "mode", "full", "short, full, half (of the peers are dishonest), or backfill (faults strike during one)")
+	flags.StringVar(&o.mode, "mode", "full", "short, full, half (of the peers are dishonest), backfill (faults strike during one), or tight (all disks are)")
 	flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the chain, the liars and the faults")
 	flags.StringVar(&o.out, "out", "", "the `folder` for records and logs (default: a new temporary one)")
 	flags.StringVar(&o.work, "work", os.TempDir(), "the `folder` in which to keep disks for the length of the run")
@@ -65,6 +65,8 @@ func main() {
 		err = o.isolated(ctx, o.faults)
 	case "surface":
 		err = o.isolated(ctx, o.surface)
+	case "disks":
+		err = o.isolated(ctx, o.disks)
 	case "host":
 		err = o.withFolders(ctx, o.host)
 	case "judge":
@@ -126,8 +128,7 @@ func (o *options) host(ctx context.Context) error {
 
 func (o *options) play(ctx context.Context, p plan.Plan, addrs []netip.Addr, index int) error {
 	return scenario.Run(ctx, scenario.Config{
-		Plan: p, Addrs: addrs, Index: index, Program: drive.Program{Path: o.program},
-		Work: filepath.Join(o.work, fmt.Sprint("host-", index)), Out: o.out,
+		Plan: p, Addrs: addrs, Index: index, Program: drive.Program{Path: o.program}, Work: o.work, Out: o.out,
 	})
 }
 

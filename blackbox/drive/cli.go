@@ -19,6 +19,14 @@ type Program struct {
 	User machine.User
 }
 
+// A Setup says what a part of the check is to try, and where.
+type Setup struct {
+	Program   Program
+	Seed      uint64
+	Work, Out string
+	Log       *record.Writer
+}
+
 // Start starts a command that goes on running.
 func (p Program) Start(log string, args ...string) (*machine.Process, error) {
 	return p.User.Start(log, append([]string{p.Path}, args...)...)

@@ -94,10 +94,10 @@ func (h history) fresh() Verdict {
 	return v
 }
 
-// liars: a lie is refused, and its sender is banned and never asked again.
+// liars: a lie is refused, and its sender is banned and never asked again. Every junk peer must have been caught.
 func (h history) liars() Verdict {
 	v := Verdict{Promise: "liars"}
-	caught := 0
+	caught, caughtAt := 0, map[int]bool{}
 	tried := each(h.events, func(e record.Event) *record.Liar { return e.Liar }, func(e record.Event, l record.Liar) {
 		switch {
 		case l.Digest != "":
@@ -108,9 +108,13 @@ func (h history) liars() Verdict {
 			v.breach(e, "a banned peer was sent %d datagrams after a restart", l.AskedAgain)
 		case l.Banned:
 			caught++
+			caughtAt[e.Host] = true
 		}
 	})
 	v.require(caught > 0, "no liar was caught")
+	for host, peer := range h.plan.Peers {
+		v.require(peer.Behaviour != plan.Junk || caughtAt[host], "the junk peer of host %d was not caught", host)
+	}
 	v.Figures = fmt.Sprintf("%d of %d clients alone with a liar banned it for good", caught, tried)
 	return v
 }

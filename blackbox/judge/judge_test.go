@@ -80,9 +80,14 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 		"a lie believed":            {func(r run) { r["liar"].Liar.Digest = "wrong" }, "liars"},
 		"no ban":                    {func(r run) { r["liar"].Liar.Banned = false }, "liars"},
 		"a ban forgotten":           {func(r run) { r["liar"].Liar.AskedAgain = 1 }, "liars"},
+		"no liar tried":             {func(r run) { delete(r, "liar") }, "liars"},
+		"a junk peer left out":      {func(r run) { r["liar"].Host = 1 }, "liars"},
 		"an honest peer banned":     {func(r run) { r["done 2"].Done.Banned = []int{1} }, "honest"},
 		"a byte too many":           {func(r run) { r["usage"].Usage.Folder++ }, "resources"},
 		"too much memory":           {func(r run) { r["usage"].Usage.Resident = 61e6 }, "resources"},
+		"no peer measured":          {func(r run) { delete(r, "usage") }, "resources"},
+		"a tight run with room":     {func(r run) { r["plan"].Plan.Mode.Offer = plan.Roomy }, "resources"},
+		"a tight run without":       {func(r run) { r["plan"].Plan.Mode.Offer, r["usage"].Usage.Items = plan.Roomy, plan.Roomy }, ""},
 		"a failed probe":            {func(r run) { r["probe"].Probe.Problem = "exit code 2" }, "behaviour"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,5 +111,27 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 				t.Errorf("the report says that all held: %v", held)
 			}
 		})
+	}
+}
+
+func TestRecoveriesNeedEverySignedItemAndReusedLaps(t *testing.T) {
+	reused, first := record.Recovery{ReusedLap: true, Asked: 9}, record.Recovery{Asked: 9}
+	for name, c := range map[string]struct {
+		recoveries []record.Recovery
+		held       bool
+	}{
+		"half in reused laps": {[]record.Recovery{reused, first}, true},
+		"fewer":               {[]record.Recovery{reused, first, first}, false},
+		"no power loss":       {nil, false},
+		"nothing signed":      {[]record.Recovery{reused, {ReusedLap: true}}, false},
+		"a lost item":         {[]record.Recovery{reused, {Asked: 9, Missing: "block 7"}}, false},
+	} {
+		var events []record.Event
+		for _, r := range c.recoveries {
+			events = append(events, record.Event{Recovery: &r})
+		}
+		if v := judge.Recoveries(events); (len(v.Breaches) == 0) != c.held {
+			t.Errorf("%s: the breaches are %q", name, v.Breaches)
+		}
 	}
 }

@@ -83,18 +83,24 @@ func (h history) repaired() Verdict {
 	return v
 }
 
-// resources: no folder passes its capacity, and no honest peer 60 MB of memory.
+// resources: no folder passes its capacity, and no honest peer 60 MB of memory. A network that was meant to be
+// short of room must have been so.
 func (h history) resources() Verdict {
 	const memoryLimit = 60_000_000
 	v := Verdict{Promise: "resources"}
 	var fullest float64
 	var resident int64
+	honest, filled := 0, 0
 	each(h.events, func(e record.Event) *record.Usage { return e.Usage }, func(e record.Event, u record.Usage) {
 		peer := h.plan.Peers[e.Host]
 		if peer.Behaviour != plan.Honest {
 			return
 		}
 		fullest, resident = max(fullest, float64(u.Folder)/float64(peer.Capacity)), max(resident, u.Resident)
+		honest++
+		if u.Items >= peer.Capacity*4/5 {
+			filled++
+		}
 		if u.Folder > peer.Capacity {
 			v.breach(e, "the folder held %d bytes of %d", u.Folder, peer.Capacity)
 		}
@@ -102,6 +108,30 @@ func (h history) resources() Verdict {
 			v.breach(e, "the peer had %.1f MB resident at %s", float64(u.Resident)/1e6, u.ResidentAt.UTC().Format(time.TimeOnly))
 		}
 	})
-	v.Figures = fmt.Sprintf("at most %.0f%% of a capacity, and %d MB resident", 100*fullest, resident/1e6)
+	v.require(fullest > 0 && resident > 0, "no peer was measured")
+	v.require(h.plan.Mode.Offer == 0 || 4*filled >= honest, "under a quarter of the honest peers were short of room")
+	v.Figures = fmt.Sprintf("at most %.0f%% of a capacity, and %d MB resident; items filled 80%% or more of %d in %d folders",
+		100*fullest, resident/1e6, filled, honest)
+	return v
+}
+
+// Recoveries judges the peers that lost power: each had all that it signed for. At least half of those losses must have
+// come while a journal was being overwritten.
+func Recoveries(events []record.Event) Verdict {
+	v := Verdict{Promise: "durable"}
+	reused, asked := 0, 0
+	losses := each(events, func(e record.Event) *record.Recovery { return e.Recovery }, func(e record.Event, r record.Recovery) {
+		asked += r.Asked
+		if r.ReusedLap {
+			reused++
+		}
+		if r.Missing != "" {
+			v.breach(e, "%s", r.Missing)
+		} else if r.Asked == 0 {
+			v.breach(e, "a peer had signed for nothing")
+		}
+	})
+	v.require(losses > 0 && 2*reused >= losses, "under half of the power losses fell in a reused lap")
+	v.Figures = fmt.Sprintf("%d power losses, %d in a reused lap; %d reads of signed items, each from its signer alone", losses, reused, asked)
 	return v
 }

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,6 +20,7 @@ type Mode struct {
 	Peers     int     // on one machine; otherwise the addresses decide
 	Dishonest float64 // share of the peers
 	Forgers   bool    // they all forge, and none is one of the program's own liars
+	Offer     int64   // each peer's capacity, if the whole network is to be short of room
 	Blocks    uint64  // final at the start
 	Backfill  bool    // the faults begin when the first of those is stored, not the last
 	Rounds    int
@@ -35,6 +37,11 @@ var Modes = map[string]Mode{
 	"backfill": {
 		Peers: 20, Dishonest: 0.2, Blocks: 2000, Backfill: true,
 		Rounds: 4, Strikes: 3, Round: 25 * time.Second, Gap: 400 * time.Millisecond,
+	},
+	// About 620 blocks are stored by the end. The offers come to under twice what 8 copies of those need.
+	"tight": {
+		Peers: 20, Dishonest: 0.2, Offer: 90_000_000, Blocks: 450,
+		Rounds: 6, Strikes: 3, Round: 25 * time.Second, Gap: 200 * time.Millisecond,
 	},
 }
 
@@ -144,7 +151,7 @@ func cast(r *rand.Rand, mode Mode) map[int]Peer {
 	lie := deal[Behaviour](r, "forget", "stall", "drip", "deny", Misroute)
 	peers := map[int]Peer{}
 	for rank, i := range r.Perm(mode.Peers) {
-		peer := Peer{Behaviour: Honest, Capacity: Roomy}
+		peer := Peer{Behaviour: Honest, Capacity: cmp.Or(mode.Offer, Roomy)}
 		switch {
 		case rank < liars && mode.Forgers:
 			peer.Behaviour = Forge
@@ -182,7 +189,7 @@ func (p Plan) Storm() time.Duration { return time.Duration(p.Mode.Rounds) * p.Mo
 func (p Plan) Copies() int {
 	n := 0
 	for _, peer := range p.Peers {
-		if peer.Survives() && peer.Capacity == Roomy {
+		if peer.Survives() && peer.Capacity > Tight {
 			n++
 		}
 	}

@@ -30,6 +30,7 @@ type Event struct {
 	Fresh     *Fresh      `json:"fresh,omitempty"`
 	Liar      *Liar       `json:"liar,omitempty"`
 	Usage     *Usage      `json:"usage,omitempty"`
+	Recovery  *Recovery   `json:"recovery,omitempty"`
 	Probe     *Probe      `json:"probe,omitempty"`
 	Stall     *struct{}   `json:"stall,omitempty"` // the machine did not run the recorder
 	Done      *Done       `json:"done,omitempty"`
@@ -89,8 +90,16 @@ type Liar struct {
 // Usage is the most that a host's peer was seen to take.
 type Usage struct {
 	Folder     int64     `json:"folder"`
+	Items      int64     `json:"items"` // the part of the folder that is bundles, locators and code
 	Resident   int64     `json:"resident"`
 	ResidentAt time.Time `json:"resident_at"`
+}
+
+// Recovery is what a peer showed, with no other peer running, after it lost power.
+type Recovery struct {
+	ReusedLap bool   `json:"reused_lap"` // its journal was being overwritten
+	Asked     int    `json:"asked"`      // items that it had signed for
+	Missing   string `json:"missing,omitempty"`
 }
 
 // A Probe is one documented behaviour that was tried. It has a problem if it did not hold.

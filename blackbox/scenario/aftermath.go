@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
 	"github.com/larchain/tracewell/blackbox/machine"
 	"github.com/larchain/tracewell/blackbox/plan"
 	"github.com/larchain/tracewell/blackbox/record"
@@ -48,6 +49,23 @@ func (v *volunteer) sweep(ctx context.Context) error {
 		})
 	}
 	return g.Wait()
+}
+
+// refillLiar gives a junk peer that has no bundle the data of an honest peer that is gone for good. The network may give a liar
+// nothing, and with nothing it tells no lie. It sends no true item, so this mends no loss. Junk peers run only where all
+// hosts share a machine.
+func (v *volunteer) refillLiar(ctx context.Context) error {
+	if v.role.Behaviour != plan.Junk || len(v.candidates()) > 0 {
+		return nil
+	}
+	var fullest string
+	for i, peer := range v.Plan.Peers {
+		if data := v.dataOf(i); peer.Culled && (fullest == "" || folder.ItemBytes(data) > folder.ItemBytes(fullest)) {
+			fullest = data
+		}
+	}
+	return errors.Join(v.crash(plan.Replace), os.CopyFS(v.data(), os.DirFS(fullest)), os.Remove(filepath.Join(v.data(), "identity")),
+		v.startPeer(), v.awaitServing(ctx))
 }
 
 // examinePeer cuts this host's clients off from all peers but its own, which must then speak for itself.

@@ -112,7 +112,7 @@ func (h *host) trace(ctx context.Context, q question, state string, timeout time
 	return h.record(q, via, timeout+startAndExit, func() record.Outcome { return h.Program.Run(ctx, args...).Outcome() })
 }
 
-func (h *host) state(name string) string { return filepath.Join(h.Work, "state", name) }
+func (h *host) state(name string) string { return filepath.Join(h.path("state"), name) }
 
 func (h *host) record(q question, via string, limit time.Duration, send func() record.Outcome) record.Outcome {
 	from := time.Now()

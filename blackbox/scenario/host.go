@@ -34,13 +34,13 @@ const (
 	patience = 7 * time.Minute
 )
 
-// Config is the same on every host, but for Index and the paths.
+// Config is the same on every host of a machine, but for Index.
 type Config struct {
 	Plan    plan.Plan
 	Addrs   []netip.Addr // by host
 	Index   int
 	Program drive.Program
-	Work    string // for disks and state
+	Work    string // for disks and state, in a folder for each host
 	Out     string // for the record and logs
 }
 
@@ -61,7 +61,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	h := &host{Config: c, answered: map[drive.Call]bool{}}
 	h.Program.User = machine.UserOf(c.Index)
 	h.archive = drive.Node("http://" + h.addr(plan.Source, archivePort))
-	if err := os.MkdirAll(c.Work, 0o755); err != nil {
+	if err := os.MkdirAll(h.workOf(c.Index), 0o755); err != nil {
 		return err
 	}
 	if h.log, err = record.Create(c.Out, c.Index); err != nil {
@@ -96,9 +96,11 @@ func background(ctx context.Context, work func(context.Context)) (stop func()) {
 	}
 }
 
-func (h *host) path(name string) string { return filepath.Join(h.Work, name) }
+func (h *host) workOf(index int) string { return filepath.Join(h.Work, fmt.Sprint("host-", index)) }
+func (h *host) dataOf(index int) string { return filepath.Join(h.workOf(index), "disk", "data") }
+func (h *host) path(name string) string { return filepath.Join(h.workOf(h.Index), name) }
 func (h *host) root() string            { return h.path("root.json") }
-func (h *host) data() string            { return filepath.Join(h.disk.Dir, "data") }
+func (h *host) data() string            { return h.dataOf(h.Index) }
 
 func (h *host) dashboard() string       { return fmt.Sprint("127.0.0.1:", 9000+h.Index) }
 func (h *host) rpc() string             { return fmt.Sprint("127.0.0.1:", 10000+h.Index) }

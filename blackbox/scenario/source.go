@@ -2,19 +2,18 @@ package scenario
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
 	"github.com/larchain/tracewell/blackbox/machine"
 	"github.com/larchain/tracewell/blackbox/plan"
 	"github.com/larchain/tracewell/blackbox/record"
@@ -87,25 +86,13 @@ func (s *source) startBridge() (err error) {
 // readProgress notes the blocks that the bridge counts as stored.
 func (s *source) readProgress() {
 	s.bridgeDisk.Lock()
-	text, err := os.ReadFile(filepath.Join(s.data(), "progress.json"))
+	progress, err := folder.ReadProgress(s.data())
 	s.bridgeDisk.Unlock()
 	if err != nil {
-		return
-	}
-	var progress struct {
-		Final  uint64
-		Stored [][2]uint64
-	}
-	if err := json.Unmarshal(text, &progress); err != nil {
 		s.log.Probe("progress.json is always whole", err)
 	}
 	s.board.update(func(n *notice) {
-		stored := slices.Clone(n.Stored)
-		for _, run := range progress.Stored {
-			for block := run[0]; block <= run[1]; block++ {
-				stored = append(stored, block)
-			}
-		}
+		stored := slices.Concat(n.Stored, progress.Stored)
 		slices.Sort(stored)
 		n.Final, n.Stored = max(n.Final, progress.Final), slices.Compact(stored)
 	})

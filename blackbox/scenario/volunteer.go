@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
 	"github.com/larchain/tracewell/blackbox/machine"
 	"github.com/larchain/tracewell/blackbox/plan"
 	"github.com/larchain/tracewell/blackbox/record"
@@ -29,7 +30,7 @@ type volunteer struct {
 	mu     sync.Mutex // held while the peer is measured or its items are forged, or its disk is without power
 	peer   *machine.Process
 	usage  record.Usage
-	forger forger
+	forger *folder.Forger
 }
 
 func (v *volunteer) run(ctx context.Context) error {
@@ -45,10 +46,10 @@ func (v *volunteer) run(ctx context.Context) error {
 		}
 	})()
 	if v.role.Behaviour == plan.Forge {
-		v.forger = forger{dir: v.data(), random: v.rand(), forged: map[[headSize]byte]bool{}}
+		v.forger = folder.NewForger(v.data(), v.rand())
 		defer background(ctx, v.keepForging)()
 	}
-	for _, phase := range []func(context.Context) error{v.weather, v.blackout, v.sweep, v.examinePeer, v.recordReferences} {
+	for _, phase := range []func(context.Context) error{v.weather, v.blackout, v.sweep, v.refillLiar, v.examinePeer, v.recordReferences} {
 		if err := phase(ctx); err != nil {
 			return err
 		}
@@ -118,6 +119,7 @@ func (v *volunteer) measure() {
 	if size := machine.FolderSize(v.data()); size > v.usage.Folder {
 		v.usage.Folder = max(v.usage.Folder, min(size, machine.FolderSize(v.data())))
 	}
+	v.usage.Items = max(v.usage.Items, folder.ItemBytes(v.data()))
 	if resident := machine.PeakResident(v.peer.PID()); resident > v.usage.Resident {
 		v.usage.Resident, v.usage.ResidentAt = resident, time.Now()
 	}
@@ -136,7 +138,7 @@ func (v *volunteer) keepForging(ctx context.Context) {
 func (v *volunteer) forge(kind string) []uint64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	blocks, err := v.forger.forge(kind)
+	blocks, err := v.forger.Forge(kind)
 	if err != nil {
 		v.log.Probe("a peer's files are as documented", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,9 @@ func (t *trial) commands(ctx context.Context) {
 		{trace + "--timeout 10 5", 2, "timeout"},
 		{trace + "--timeout 0s 5", 2, "timeout"},
 		{trace + "--parallel 0 1..3", 2, "parallel"},
+		{trace + "--parallel 257 1..3", 2, "parallel"},
+		{trace + "--evidence - TX", 2, ""},
+		{"gateway --root ROOT --listen nonsense", 2, "listen"},
 		{trace + "--tracer noSuchTracer 5", 2, "callTracer"},
 		{trace + "--tracer-config {withLog} 5", 2, ""},
 		{trace + "--evidence no/such/folder/e TX", 1, "no/such/folder"},
@@ -74,7 +78,37 @@ func (t *trial) commands(ctx context.Context) {
 	r = t.run(ctx, "larchain run --input 0x0102 365f5f37365ff3")
 	t.expect("larchain run prints the output", r.Code == 0 && r.Stdout == "0x0102\n", r)
 
-	r = t.run(ctx, "status --root ROOT --json --block 5")
+	r = t.run(ctx, "larchain run --trace 5f5ffd")
+	t.expect("larchain run traces code that reverts, and exits with 0", r.Code == 0 && strings.Contains(r.Stderr, `"opName":"REVERT"`), r)
+	r = drive.Program{Path: "env"}.Run(ctx, "TRACEWELL_ROOT="+t.Root, t.Program.Path, "trace", "--json", t.SampleTx)
+	t.expect("TRACEWELL_ROOT names the root file", r.Outcome().Digest == t.sample, r)
+	_, err := os.Stat("cache/tracewell")
+	t.Log.Probe("the default state folder is in the user's cache", err)
+}
+
+// fields decodes a command's JSON, and expects it to have the named fields.
+func (t *trial) fields(ctx context.Context, line, names string) (got map[string]json.RawMessage) {
+	r := t.run(ctx, line)
+	err := json.Unmarshal([]byte(r.Stdout), &got)
+	missing := slices.DeleteFunc(strings.Fields(names), func(name string) bool { return got[name] != nil })
+	t.expect(fmt.Sprintf("%q prints its documented fields", line), r.Code == 0 && len(missing) == 0, "no", missing, err, r)
+	return got
+}
+
+// reports reads what "status" and "larchain stats" say of the devnet and its chain.
+func (t *trial) reports(ctx context.Context) {
+	stats := t.fields(ctx, fmt.Sprintf("larchain stats --json --seed %d --blocks %d", t.Seed, blocks),
+		"blocks empty_blocks transactions witness_bytes witness_bytes_code_inlined largest_witness_bytes codes code_bytes block_bytes hot_block_share root state_root")
+	t.expect("a seed fixes the root", strings.Contains(t.read(t.Root), `"root": `+string(stats["root"])+","), string(stats["root"]))
+
+	census := t.fields(ctx, "status --root ROOT --json",
+		"peers hosts failing_peers newest_block stored shards_by_copies lost_blocks lost_locator_shards loading")
+	var stored struct{ First, Last int }
+	var lost []any
+	t.expect("status finds every block", json.Unmarshal(census["stored"], &stored) == nil && stored.First == 1 && stored.Last == blocks &&
+		json.Unmarshal(census["lost_blocks"], &lost) == nil && len(lost) == 0, stored, lost)
+
+	r := t.run(ctx, "status --root ROOT --json --block 5")
 	var status struct{ Holders []struct{ ID, Addr string } }
 	t.expect("status lists a block's holders", json.Unmarshal([]byte(r.Stdout), &status) == nil && len(status.Holders) >= 5, r)
 	for _, p := range t.Peers {
@@ -86,6 +120,7 @@ func (t *trial) commands(ctx context.Context) {
 
 func (t *trial) rootFiles(ctx context.Context) {
 	root := t.read(t.Root)
+	t.expect("a root file is under 4 KB", len(root) < 4000, len(root))
 	wide := []byte{0xff, 0xfe}
 	for _, c := range root {
 		wide = binary.LittleEndian.AppendUint16(wide, uint16(c))
@@ -155,6 +190,11 @@ func (t *trial) stateFolder(ctx context.Context) {
 	}
 }
 
+// checksummed ends an evidence file.
+func checksummed(body []byte) string {
+	return string(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
+}
+
 func (t *trial) evidence(ctx context.Context) {
 	const verify = "verify --root ROOT --json "
 	t.traces(ctx, "trace writes evidence", "trace --root ROOT --json --evidence tx.evidence TX")
@@ -166,10 +206,16 @@ func (t *trial) evidence(ctx context.Context) {
 	for range 40 {
 		body := []byte(good[:len(good)-4])
 		body[random.IntN(min(len(body), 1<<(5+random.IntN(16))))] ^= 1 << random.IntN(8)
-		r := t.run(ctx, verify, t.file("forged.evidence", string(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))))
+		r := t.run(ctx, verify, t.file("forged.evidence", checksummed(body)))
 		t.expect("forged evidence is not accepted", failed(r, 1, "") || failed(r, 3, ""), r)
 	}
 	t.fails(ctx, verify+t.file("cut.evidence", good[:len(good)-1]), 3, "damaged")
+	later := []byte(good[:len(good)-4])
+	later[len("tracewell evidence\n")]++
+	t.fails(ctx, verify+t.file("later.evidence", checksummed(later)), 3, "unsupported")
+	block := t.run(ctx, "trace --root ROOT --json --evidence block.evidence 6")
+	again := t.run(ctx, verify+"block.evidence")
+	t.expect("a whole block has evidence", block.Code == 0 && again.Code == 0 && again.Stdout == block.Stdout, block, again)
 
 	theirs := t.run(ctx, verify+"tx.evidence").Stdout
 	r := t.run(ctx, "verify --root ROOT tx.evidence --compare", t.file("same.json", `{"jsonrpc":"2.0","id":1,"result":`+theirs+"}"))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -28,6 +29,7 @@ func (t *trial) methods(ctx context.Context) {
 		drive.NewCall("eth_getTransactionByBlockHashAndIndex", tx.BlockHash, tx.TransactionIndex),
 		drive.NewCall("eth_getTransactionReceipt", t.SampleTx),
 		drive.NewCall("eth_getBlockReceipts", tx.BlockHash),
+		drive.NewCall("eth_getBlockReceipts", map[string]any{"blockNumber": tx.BlockNumber}),
 		drive.NewCall("eth_getLogs", map[string]any{"fromBlock": "0x1", "toBlock": "0x14"}),
 		drive.NewCall("eth_getLogs", map[string]any{"fromBlock": "earliest", "toBlock": "0x3"}),
 		drive.NewCall("eth_getLogs", map[string]any{"blockHash": tx.BlockHash}),
@@ -118,19 +120,36 @@ func (t *trial) rpcLimits(ctx context.Context) {
 	}
 }
 
-// ownContract deploys a contract, and traces that through the peers once it is final.
-func (t *trial) ownContract(ctx context.Context) {
-	var accounts []string
-	var hash string
-	if !t.ready(t.Archive.Do(ctx, drive.NewCall("eth_accounts"), &accounts)) ||
-		!t.ready(t.Archive.Do(ctx, drive.NewCall("eth_sendTransaction", map[string]any{"from": accounts[0], "data": "0x602a5f5560015ff3"}), &hash)) {
+// extras tries the gateway's own methods, and its page.
+func (t *trial) extras(ctx context.Context) {
+	var evidence []byte
+	t.ready(t.RPC.Do(ctx, drive.NewCall("tracewell_getEvidence", t.SampleTx), &evidence))
+	t.traces(ctx, "the gateway's evidence verifies", "verify --root ROOT --json", t.file("gateway.evidence", string(evidence)))
+	var page struct{ Steps []json.RawMessage }
+	err := t.RPC.Do(ctx, drive.NewCall("tracewell_getSteps", t.SampleTx, "0", 0), &page)
+	t.expect("steps come 200 at a time at most", len(page.Steps) > 0 && len(page.Steps) <= 200, len(page.Steps), err)
+	var steps struct{ Truncated bool }
+	err = t.RPC.Do(ctx, drive.NewCall("debug_traceTransaction", t.SampleTx, map[string]any{"limit": 100}), &steps)
+	t.expect("steps that were cut say so", steps.Truncated, err)
+}
+
+// allowedCallers starts a gateway that lets one more origin and one more name in.
+func (t *trial) allowedCallers(ctx context.Context) {
+	const url = "http://127.0.0.1:7005"
+	gateway, err := t.Program.Start(filepath.Join(t.Out, "allowing.log"), "gateway", "--root", t.Root, "--listen", "127.0.0.1:7005",
+		"--allow-origin", "http://app.example:3000", "--allow-host", "rpc.example")
+	call := drive.NewCall("eth_chainId")
+	if !t.ready(err) || !t.ready(drive.Await(ctx, time.Minute, func() error { return drive.Node(url).Do(ctx, call, new(any)) })) {
 		return
 	}
-	early := t.RPC.Ask(ctx, callTrace(hash))
-	t.expect("a transaction that is not final is refused", early.Refused == "not_found", early)
-	t.ready(t.Archive.Do(ctx, drive.NewCall("larchain_mine", 128), new(any)))
-	t.Log.Probe("a user's transaction becomes traceable", drive.Await(ctx, 2*time.Minute, func() error {
-		return t.RPC.Do(ctx, callTrace(hash), new(any))
-	}))
-	t.agrees(ctx, callTrace(hash))
+	for header, want := range map[[2]string]int{
+		{"Origin", "http://app.example:3000"}: http.StatusOK,
+		{"Origin", "http://app.example:3001"}: http.StatusForbidden,
+		{"Host", "rpc.example"}:               http.StatusOK,
+		{"Host", "other.rpc.example"}:         http.StatusForbidden,
+	} {
+		status, _, err := drive.HTTP(ctx, http.MethodPost, url, string(call), header[:]...)
+		t.expect(fmt.Sprint("with one origin and one name allowed, ", header, " gets ", want), status == want, status, err)
+	}
+	t.ready(gateway.Stop())
 }

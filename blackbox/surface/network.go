@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,12 +23,17 @@ import (
 
 func (t *trial) bridges(ctx context.Context) {
 	const bridge = "bridge --root ROOT --listen 127.0.0.1:0 "
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { t.fails(ctx, bridge+"--data fourth --source http://127.0.0.1:7004", 1, "127.0.0.1:7004") })
 	r := t.run(ctx, bridge+"--data second --from 3 --to 6 --source "+string(t.Archive))
 	t.expect("a second bridge settles its range, and exits", r.Code == 0 && strings.Contains(t.read("second/progress.json"), `"settled":[[3,6]]`), r)
 	t.receipts(ctx, "second")
+	t.file("second/progress.json", `{"version":1,"sto`)
+	r = t.run(ctx, bridge+"--data second --from 3 --to 6 --source "+string(t.Archive))
+	t.expect("a bridge whose progress is damaged offers its blocks again", r.Code == 0 && strings.Contains(t.read("second/progress.json"), `"settled":[[3,6]]`), r)
 	t.fails(ctx, bridge+"--data third --from 6 --to 3 --source "+string(t.Archive), 2, "")
 	t.fails(ctx, bridge+"--data net/bridge --source "+string(t.Archive), 1, "net/bridge")
-	t.fails(ctx, bridge+"--data fourth --source http://127.0.0.1:7004", 1, "127.0.0.1:7004")
 }
 
 // receipts lists a bridge's receipts, and then those of copies of its folder in which one is forged, or cut.
@@ -110,6 +117,33 @@ func (t *trial) datagrams(ctx context.Context) {
 		status, _, err := drive.HTTP(ctx, http.MethodGet, target.HTTP+path, "")
 		t.expect("a peer serves "+path, status == http.StatusOK, status, err)
 	}
+	_, metrics, _ := drive.HTTP(ctx, http.MethodGet, target.HTTP+"/metrics", "")
+	for _, name := range []string{"state", "damaged_total", "fewest_copies", "shards"} {
+		t.expect("a peer has the metric tracewell_"+name, strings.Contains(string(metrics), "# HELP tracewell_"+name+" "), "none")
+	}
+}
+
+// drain asks a peer for its contacts 500 times a second, and gives the bits a second that come back beyond a first burst.
+func (t *trial) drain(addr string) float64 {
+	const burst, lasting = 40_000, 3 * time.Second
+	conn, err := net.Dial("udp", addr)
+	if !t.ready(err) {
+		return 0
+	}
+	defer conn.Close()
+	random, start, received := t.rand(), time.Now(), 0
+	for reply := make([]byte, 1<<16); time.Since(start) < lasting; {
+		nearest := append(binary.BigEndian.AppendUint64([]byte{0x02}, random.Uint64()), 20)
+		_, err := conn.Write(append(ask(random.Uint64(), nearest), make([]byte, 200)...))
+		t.ready(err, conn.SetReadDeadline(time.Now().Add(2*time.Millisecond)))
+		for err == nil {
+			var n int
+			n, err = conn.Read(reply)
+			received += n
+		}
+	}
+	t.expect("a peer names its contacts to a stranger", received > 0, "nothing")
+	return 8 * float64(received-burst) / time.Since(start).Seconds()
 }
 
 func running(pid int) bool {
@@ -187,24 +221,30 @@ func (t *trial) withoutBootstrap(ctx context.Context) {
 	t.ready(syscall.Kill(p.PID, syscall.SIGCONT))
 }
 
-// shrink starts a peer again from its command, with less room than it has used.
+// shrink starts a peer again from its command, with less room than it has used and with a limit on what it sends.
 func (t *trial) shrink(ctx context.Context) {
 	p := t.honest[1]
 	t.kill(ctx, p.PID)
 	capacity := machine.FolderSize(p.Dir) / 2
 	command := slices.Clone(p.Command[1:])
 	command[slices.Index(command, "--capacity")+1] = fmt.Sprint(capacity)
-	again, err := t.Program.Start(filepath.Join(t.Out, "shrunk.log"), command...)
+	again, err := t.Program.Start(filepath.Join(t.Out, "shrunk.log"), append(command, "--upload-limit", "100kbit/s")...)
 	if !t.ready(err) {
 		return
 	}
 	var status struct{ ID string }
 	err = drive.Await(ctx, time.Minute, func() error { return drive.Get(ctx, p.HTTP+"/status", &status) })
 	t.expect("a peer's command starts it again", status.ID == p.ID, status.ID, err)
-	drive.Sleep(ctx, 5*time.Second)
+	drive.Sleep(ctx, time.Second)
+	free, limited := t.drain(t.honest[0].Addr), t.drain(p.Addr)
+	t.expect("a peer keeps to its upload limit, which one without a limit passes", limited <= 100e3 && free > 100e3, limited, "and", free)
 	t.ready(again.Stop())
 	size := machine.FolderSize(p.Dir)
 	t.expect("a peer keeps to a smaller capacity", size <= capacity, size, "of", capacity)
+
+	other := regexp.MustCompile(`"shard_bits": \d+`).ReplaceAllString(t.read(t.Root), `"shard_bits": 20`)
+	t.fails(ctx, "peer --listen 127.0.0.1:7006 --data "+p.Dir+" --root "+t.file("other-network.json", other), 1, "network")
+	t.expect("a folder of another network is left as it is", machine.FolderSize(p.Dir) == size, machine.FolderSize(p.Dir), "for", size)
 }
 
 func (t *trial) retire(ctx context.Context) {
@@ -223,7 +263,14 @@ func (t *trial) withoutPeers(ctx context.Context) {
 	for _, p := range t.Peers {
 		t.kill(ctx, p.PID)
 	}
-	t.fails(ctx, "trace --root ROOT --timeout 1s 7", 3, "unavailable")
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { t.fails(ctx, "status --root ROOT", 1, "") })
+	wg.Go(func() { t.fails(ctx, "trace --root ROOT --timeout 1s 7", 3, "unavailable") })
+	wg.Go(func() {
+		r := t.run(ctx, "trace --root ROOT --timeout 200ms --parallel 1 1..40")
+		t.expect("a range stops after 6 unavailable blocks", failed(r, 3, "") && strings.Count(r.Stderr, "refused: unavailable") == 6, r)
+	})
 	start := time.Now()
 	_, got := t.post(ctx, batch(100, func(i int) drive.Call { return callTrace(fmt.Sprintf("0x%064x", i)) }))
 	took, refused := time.Since(start), strings.Count(got, `"reason":"unavailable"`)

@@ -16,18 +16,9 @@ import (
 
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/machine"
-	"github.com/larchain/tracewell/blackbox/record"
 )
 
 const blocks = 40
-
-// Config says what to try, and where.
-type Config struct {
-	Program   drive.Program
-	Seed      uint64
-	Work, Out string
-	Log       *record.Writer
-}
 
 type peer struct {
 	ID, Addr, Dir, HTTP, Behaviour string
@@ -49,7 +40,7 @@ type manifest struct {
 
 // A trial is a running devnet. Its folder is the working directory.
 type trial struct {
-	Config
+	drive.Setup
 	manifest
 	devnet *machine.Process
 	honest []peer
@@ -57,15 +48,18 @@ type trial struct {
 }
 
 // Run records a probe for each behaviour. An error means that there was no devnet to try.
-func Run(ctx context.Context, c Config) error {
-	t := &trial{Config: c}
+func Run(ctx context.Context, c drive.Setup) error {
+	t := &trial{Setup: c}
 	if err := errors.Join(os.Chdir(c.Work), os.Setenv("XDG_CACHE_HOME", filepath.Join(c.Work, "cache")), t.startDevnet(ctx)); err != nil {
 		return err
 	}
 	// The groups of a step run side by side. Later steps change the chain, and then take the network apart.
 	for _, step := range [][]func(context.Context){
-		{t.commands, t.rootFiles, t.stateFolder, t.evidence, t.batches, t.methods, t.rpcErrors, t.rpcLimits, t.bridges, t.datagrams},
-		{t.forkedRoot, t.ownContract},
+		{
+			t.commands, t.reports, t.rootFiles, t.stateFolder, t.evidence, t.batches,
+			t.methods, t.rpcErrors, t.rpcLimits, t.extras, t.allowedCallers, t.bridges, t.datagrams,
+		},
+		{t.forkedRoot, t.ownContracts},
 		{t.withoutSource, t.silentBootstrap, t.quietJournals},
 		{t.withoutBootstrap},
 		{t.shrink, t.retire},

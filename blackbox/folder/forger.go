@@ -1,30 +1,29 @@
-package scenario
+package folder
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 )
 
-// Where the fields of a frame's head lie, as docs/storage.md gives them.
-const sizeAt, blockAt, bodySumAt, headSize = 4, 8, 46, 50
-
-// A forger turns an ordinary peer into a liar. It changes a bit of each item in the peer's folder and corrects
+// A Forger turns an ordinary peer into a liar. It changes a bit of each item in the peer's folder and corrects
 // the checksum, so the peer serves the result in good faith.
-type forger struct {
+type Forger struct {
 	dir    string
 	random *rand.Rand
 	forged map[[headSize]byte]bool
 }
 
-// forge changes the items of a kind that are still true, and lists the blocks of all of that kind.
-func (f *forger) forge(kind string) ([]uint64, error) {
+// NewForger gives a forger for a peer's folder.
+func NewForger(dir string, random *rand.Rand) *Forger {
+	return &Forger{dir: dir, random: random, forged: map[[headSize]byte]bool{}}
+}
+
+// Forge changes the items of a kind that are still true, and lists the blocks of all of that kind.
+func (f *Forger) Forge(kind string) ([]uint64, error) {
 	var blocks []uint64
 	paths, _ := filepath.Glob(filepath.Join(f.dir, kind+"-*.data"))
 	for _, path := range paths {
@@ -37,12 +36,11 @@ func (f *forger) forge(kind string) ([]uint64, error) {
 	return blocks, nil
 }
 
-func (f *forger) forgeFile(path string) (blocks []uint64, err error) {
-	salt, err := strconv.ParseUint(strings.TrimSuffix(path[strings.LastIndex(path, "-")+1:], ".data"), 16, 32)
+func (f *Forger) forgeFile(path string) (blocks []uint64, err error) {
+	salt, err := saltOf(path)
 	if err != nil {
 		return nil, err
 	}
-	sum := func(b []byte) uint32 { return crc32.Update(uint32(salt), crc32.MakeTable(crc32.Castagnoli), b) }
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -51,14 +49,16 @@ func (f *forger) forgeFile(path string) (blocks []uint64, err error) {
 	be := binary.BigEndian
 	for at := int64(0); ; {
 		var head [headSize]byte
-		if n, _ := file.ReadAt(head[:], at); n < headSize || be.Uint32(head[:]) != sum(head[sizeAt:bodySumAt]) {
+		n, _ := file.ReadAt(head[:], at)
+		size, block, ok := salt.head(head[:n])
+		if !ok {
 			return blocks, nil // The file ends here, or is damaged.
 		}
-		start, size := at, max(be.Uint32(head[sizeAt:]), headSize)
+		start := at
 		at += int64(size)
 		if !f.forged[head] {
 			frame := make([]byte, size)
-			if n, _ := file.ReadAt(frame, start); n < len(frame) || be.Uint32(head[bodySumAt:]) != sum(frame[headSize:]) {
+			if n, _ := file.ReadAt(frame, start); n < len(frame) || be.Uint32(head[bodySumAt:]) != salt.sum(frame[headSize:]) {
 				continue
 			}
 			parts, err := partsOf(frame[headSize:])
@@ -68,15 +68,15 @@ func (f *forger) forgeFile(path string) (blocks []uint64, err error) {
 			if len(parts) == 0 { // the locator of a block's own hash
 				continue
 			}
-			part := pick(f.random, parts...)
+			part := parts[f.random.IntN(len(parts))]
 			part[f.random.IntN(len(part))] ^= 1 << f.random.IntN(8)
-			be.PutUint32(frame[bodySumAt:], sum(frame[headSize:]))
+			be.PutUint32(frame[bodySumAt:], salt.sum(frame[headSize:]))
 			if _, err := file.WriteAt(frame, start); err != nil {
 				return nil, err
 			}
 			f.forged[[headSize]byte(frame)] = true
 		}
-		blocks = append(blocks, be.Uint64(head[blockAt:])>>16)
+		blocks = append(blocks, block)
 	}
 }
 

@@ -1,0 +1,68 @@
+// Package folder reads and changes the files of peers and bridges, as docs/storage.md and docs/bridge.md describe them.
+package folder
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// Where the fields of a frame's head lie.
+const sizeAt, blockAt, bodySumAt, headSize = 4, 8, 46, 50
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A salt starts every checksum of a peer's folder.
+type salt uint32
+
+// saltOf reads the salt in a data file's name.
+func saltOf(path string) (salt, error) {
+	s, err := strconv.ParseUint(strings.TrimSuffix(path[strings.LastIndex(path, "-")+1:], ".data"), 16, 32)
+	return salt(s), err
+}
+
+func (s salt) sum(b []byte) uint32 { return crc32.Update(uint32(s), castagnoli, b) }
+
+// head reads the head of the frame with which b starts, if it starts with one.
+func (s salt) head(b []byte) (size int, block uint64, ok bool) {
+	be := binary.BigEndian
+	if len(b) < headSize || be.Uint32(b) != s.sum(b[sizeAt:bodySumAt]) {
+		return 0, 0, false
+	}
+	return max(int(be.Uint32(b[sizeAt:])), headSize), be.Uint64(b[blockAt:]) >> 16, true
+}
+
+// InReusedLap reports whether a peer's journal is being overwritten: it has a frame of an earlier lap after one of a later.
+func InReusedLap(dir string) bool {
+	paths, _ := filepath.Glob(filepath.Join(dir, "journal.*.data"))
+	if len(paths) == 0 {
+		return false
+	}
+	salt, err := saltOf(paths[0])
+	if err != nil {
+		return false
+	}
+	rest, _ := os.ReadFile(paths[0])
+	for latest := uint64(0); len(rest) > 0; {
+		size, lap, ok := salt.head(rest)
+		if ok && lap < latest {
+			return true
+		}
+		latest, rest = max(latest, lap), rest[min(max(size, 1), len(rest)):]
+	}
+	return false
+}
+
+// ItemBytes adds up a peer's files of bundles, locators and code.
+func ItemBytes(dir string) (total int64) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.data"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && !strings.HasPrefix(info.Name(), "journal.") {
+			total += info.Size()
+		}
+	}
+	return total
+}

@@ -1,0 +1,33 @@
+package folder
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+)
+
+// Progress is how far a bridge says that it has come.
+type Progress struct {
+	Final  uint64
+	Stored []uint64
+}
+
+// ReadProgress reads a bridge's progress.json. A file that cannot be read is no progress, and one that is not whole is an error.
+func ReadProgress(dir string) (Progress, error) {
+	var file struct {
+		Final  uint64
+		Stored [][2]uint64
+	}
+	if text, err := os.ReadFile(filepath.Join(dir, "progress.json")); err == nil {
+		if err := json.Unmarshal(text, &file); err != nil {
+			return Progress{}, err
+		}
+	}
+	p := Progress{Final: file.Final}
+	for _, run := range file.Stored {
+		for block := run[0]; block <= run[1]; block++ {
+			p.Stored = append(p.Stored, block)
+		}
+	}
+	return p, nil
+}
