@@ -34,8 +34,9 @@ const (
 	// maxNudges bounds those that wait for the next plan.
 	maxNudges = 128
 	// nearHosts is how many hosts round a shard's point will take it if they
-	// have room: enough for a bridge to get past liars and full disks.
-	nearHosts = 6 * item.Copies
+	// have room: as many as a client's widest search asks. Disks fill by whole
+	// regions of the space, and copies must get past those.
+	nearHosts = 88
 )
 
 // A role is what a peer does about a shard that belongs on it.

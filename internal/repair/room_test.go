@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,45 @@ func TestTightDisksHoldEightCopies(t *testing.T) {
 		if got := n.Total(pulled) - before; got > 0 {
 			t.Errorf("%d items are still moving", got)
 		}
+	})
+}
+
+// Half of the space has over 50 hosts, and room for about three quarters of its copies.
+func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		inFullHalf := func(node *peertest.Node) bool { return node.Contact.ID>>63 == 0 }
+		n := peertest.New(t, peertest.Options{
+			Seed: 45, Peers: 32, ShardBits: 7, Blocks: 1, Locators: 1,
+			Configure: func(node *peertest.Node, cfg *peer.Config) {
+				if inFullHalf(node) {
+					cfg.Capacity = 4_400_000
+				}
+			},
+		})
+		for range 38 {
+			n.JoinNear(0, 1)
+		}
+		time.Sleep(20 * time.Second)
+		n.Chain.BundleSize = func(block uint64) int {
+			if block > 1 && n.Sharding.Point(n.Sharding.Of(item.BundleKey(block)))>>63 == 0 {
+				return 100_000
+			}
+			return 2000
+		}
+		n.Chain.Grow(511)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		if err := n.Publish(ctx, 2, 512); err != nil {
+			t.Fatal(err)
+		}
+		// Shards move to make room, but a copy goes only when eight others are there.
+		for range 8 {
+			n.AwaitCopies(item.Copies, 0)
+			time.Sleep(15 * time.Second)
+		}
+		n.Kill(slices.DeleteFunc(n.Live(), inFullHalf)[:3]...)
+		n.AwaitCopies(item.Copies, 3*time.Minute)
 	})
 }
 
