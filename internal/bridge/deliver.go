@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,16 +9,12 @@ import (
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/audit"
 	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
 )
 
 const (
 	offerTimeout = time.Minute
-	// checkBytes is how much of a bundle a spot check reads: too much for a peer that drips.
-	checkBytes = 16 << 10
 	// A peer that is too busy for new blocks is asked again a few times, since the next nearest is a worse home.
 	busyPause = 150 * time.Millisecond
 	busyTries = 3
@@ -91,52 +86,19 @@ func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.
 	return d
 }
 
-// check finds out whether a peer answers an ordinary read of random parts of a
-// record exactly as the bridge would.
+// check makes a spot check of a record that a peer has signed for.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
-	q := drawRead(rec)
-	proof, err := b.log.Prove(rec.Block, rec.Stub, q.Known)
+	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
 		return unchecked
 	}
-	want := q.EncodeParts(proof, rec.Parts[q.From:q.To])
-	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(int64(len(want))))
-	defer cancel()
-	reply, err := b.endpoint.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: admit.Size(rec) + 4096})
-	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
-	case err != nil && ctx.Err() != nil:
+	switch err := spot.Check(ctx, b.endpoint, from); {
+	case err == nil:
+		return passed
+	case errors.Is(err, audit.ErrTooSlow):
 		return tooSlow
-	case err != nil, status != wire.StatusParts && status != wire.StatusNotHere:
-		return unanswered
-	case !bytes.Equal(reply.Body, want):
+	case errors.Is(err, audit.ErrRefuted):
 		return refuted
 	}
-	return passed
-}
-
-// drawRead returns a read of about checkBytes from a random place in a record.
-// It names all their blobs, since a peer may pack those in its own way.
-func drawRead(rec *item.Record) wire.Read {
-	at := rand.IntN(len(rec.Parts))
-	if len(rec.Parts[at].Blobs) > wire.MaxHave {
-		at = 0
-	}
-	q, size := wire.Read{Key: rec.Key, Known: rec.Block + 1, Upkeep: true}, 0
-	take := func(i int) bool {
-		if i < 0 || i == len(rec.Parts) || size >= checkBytes || i != at && len(q.Have)+len(rec.Parts[i].Blobs) > wire.MaxHave {
-			return false
-		}
-		for _, blob := range rec.Parts[i].Blobs[:min(len(rec.Parts[i].Blobs), wire.MaxHave)] {
-			q.Have = append(q.Have, wire.Short(blob.Hash))
-		}
-		size += len(rec.Parts[i].Data)
-		return true
-	}
-	for q.To = at; take(q.To); {
-		q.To++
-	}
-	for q.From = at; take(q.From - 1); {
-		q.From--
-	}
-	return q
+	return unanswered
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	// Surplus is dropped until this share of the capacity is free, beyond what
 	// the shards that this peer answers for still need.
 	freePercent = 15
+	// Of fewer bundles than this, eight whole ones would be over half. A spot
+	// check of one is still a greater share than a whole one is of a full-sized shard.
+	fewBundles = 2 * item.Copies
 )
 
 var errNotCovered = errors.New("a holder lacks items that this peer has")
@@ -143,9 +147,31 @@ func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours hold
 func (r *Repairer) serves(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
 	var a audit.Audit
 	for k, kind := range holdings.Kinds {
-		a.Probes[k] = audit.Probe{Slice: r.whole(ours.Shard, kind), Claim: ours.Contents[k], Own: r.cfg.Store}
+		probe := audit.Probe{Slice: r.whole(ours.Shard, kind), Claim: ours.Contents[k], Own: r.cfg.Store}
+		if kind != item.Bundle || probe.Claim.Count == 0 || probe.Claim.Count >= fewBundles {
+			a.Probes[k] = probe
+		} else if err := r.spotCheck(ctx, remote, probe.Slice); err != nil {
+			return err
+		}
 	}
 	return a.Run(ctx, r.cfg.Fetcher, remote)
+}
+
+// spotCheck checks that a peer serves a random piece of a random item of ours.
+func (r *Repairer) spotCheck(ctx context.Context, remote holdings.Remote, ours holdings.Slice) error {
+	entry, err := r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
+	if err != nil {
+		return err
+	}
+	rec, err := r.cfg.Store.Get(entry.Key)
+	if err != nil {
+		return err
+	}
+	spot, err := audit.DrawSpot(r.cfg.Log, rec)
+	if err != nil {
+		return err
+	}
+	return spot.Check(ctx, remote.Endpoint, remote.Peer)
 }
 
 func (r *Repairer) whole(shard item.Shard, kind item.Kind) holdings.Slice {

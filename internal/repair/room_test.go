@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 // tight returns options in which eight copies take 58 MB, on disks of 4.5 to
@@ -117,6 +120,33 @@ func TestRetiringHandsOverFirst(t *testing.T) {
 		n.Kill(leavers...)
 		n.AwaitCopies(item.Copies, 0)
 	})
+}
+
+// The others have passed their audits, and go on listing all and serving locators.
+func TestNothingIsHandedToPeersThatHaveLostTheBundles(t *testing.T) {
+	for name, blocks := range map[string]int{"small shards": 16, "large shards": 80} {
+		t.Run(name, func(t *testing.T) {
+			var lost atomic.Bool
+			o := peertest.Options{Seed: 46, Peers: 9, ShardBits: 2, Blocks: blocks, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+				cfg.Wrap = func(honest transport.Handler) transport.Handler {
+					return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+						if q, err := wire.DecodeRead(req.Body); err == nil && q.Key.Kind == item.Bundle && lost.Load() {
+							return transport.Response{Body: wire.Answer{Status: wire.StatusNotHere}.Encode()}
+						}
+						return honest.Serve(ctx, req)
+					})
+				}
+			}}
+			simulate(t, o, func(t *testing.T, n *peertest.Network) {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+				defer cancel()
+				lost.Store(true)
+				if err := n.Nearest(item.BundleKey(1))[0].Peer.Retire(ctx); !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("Retire = %v, want it to wait", err)
+				}
+			})
+		})
+	}
 }
 
 func TestRetiringFromAFewPeers(t *testing.T) {
