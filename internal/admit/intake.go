@@ -110,9 +110,12 @@ func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error 
 		if !in.usable(source) {
 			source, patience = 0, senderPatience
 		}
-		var items []item.Verified
+		var (
+			items []item.Verified
+			long  bool
+		)
 		err := whileBusy(ctx, patience, func() (err error) {
-			items, err = in.pull(ctx, in.sources[source], keys, patience)
+			items, long, err = in.pull(ctx, in.sources[source], keys, patience)
 			return err
 		})
 		switch {
@@ -123,7 +126,10 @@ func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error 
 			in.poor.set(source)
 			in.mu.Unlock()
 		}
-		if err := in.keep(items); err != nil {
+		if err = in.keep(items); long {
+			<-in.storing
+		}
+		if err != nil {
 			return err
 		}
 		keys = keys[len(items):]
@@ -138,19 +144,23 @@ func (in *intake) usable(source int) bool {
 }
 
 // pull returns the verified items of the first keys, at least one unless it
-// also returns an error. Only one long reply at a time takes the peer's memory.
-func (in *intake) pull(ctx context.Context, from transport.Contact, keys []item.Key, patience time.Duration) ([]item.Verified, error) {
-	items, err := in.read(ctx, from, keys, pullBytes, patience)
-	if !errors.Is(err, transport.ErrTooLong) {
-		return items, err
+// also returns an error. If they came in a long reply, the caller holds in.storing.
+// So however slow the disk, one long item waits for it and one is pulled.
+func (in *intake) pull(ctx context.Context, from transport.Contact, keys []item.Key, patience time.Duration) (items []item.Verified, long bool, err error) {
+	if items, err = in.read(ctx, from, keys, pullBytes, patience); !errors.Is(err, transport.ErrTooLong) {
+		return items, false, err
 	}
 	select {
 	case in.large <- struct{}{}:
 		defer func() { <-in.large }()
-		return in.read(ctx, from, keys[:1], transport.MaxReply, patience)
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, false, ctx.Err()
 	}
+	if items, err = in.read(ctx, from, keys[:1], transport.MaxReply, patience); err != nil {
+		return nil, false, err
+	}
+	in.storing <- struct{}{}
+	return items, true, nil
 }
 
 func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {

@@ -30,6 +30,9 @@ const (
 	// maxFurther more from all of them together. So fewer hosts cannot keep another out.
 	maxHosts   = 8
 	maxFurther = 3
+	// parallelReplies is how many pulls are answered from the disk at once. The
+	// rest wait their turn, and hold nothing meanwhile.
+	parallelReplies = 3
 	// blobCache bytes hold the contracts that make up most of the code in bundles.
 	blobCache = 384 << 10
 	// shunFor is how long a sender is told "busy" after it has sent junk.
@@ -74,9 +77,11 @@ type Server struct {
 	cfg      Config
 	endpoint atomic.Pointer[transport.Endpoint]
 	large    chan struct{}    // a lock, held to pull a reply past pullBytes
+	storing  chan struct{}    // a lock, taken before large is let go, and held until that reply's item is stored
 	spare    chan struct{}    // has a value for each pull beyond its batch's first
 	blobs    *fetch.BlobCache // that pulls name
 	checking chan struct{}    // has a value for each item that is being verified
+	replying chan struct{}    // has a value for each reply to a pull that is being made
 
 	mu        sync.Mutex
 	inHand    map[netip.Prefix]int // batches, by the sender's host
@@ -89,7 +94,8 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
-		cfg: cfg, large: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks),
+		cfg: cfg, large: make(chan struct{}, 1), storing: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls),
+		checking: make(chan struct{}, parallelChecks), replying: make(chan struct{}, parallelReplies),
 		blobs: fetch.NewBlobCache(blobCache), inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
@@ -110,10 +116,21 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		}
 	case TypePull:
 		if p, err := decodePull(r); err == nil {
-			return transport.Response{Body: encodeItems(p, s.held)}
+			return s.handOn(ctx, p)
 		}
 	}
 	return transport.Response{}
+}
+
+// handOn answers another peer's pull, unless that peer gives up before its turn.
+func (s *Server) handOn(ctx context.Context, p pull) transport.Response {
+	select {
+	case s.replying <- struct{}{}:
+		defer func() { <-s.replying }()
+		return transport.Response{Body: encodeItems(p, s.held)}
+	case <-ctx.Done():
+		return transport.Response{}
+	}
 }
 
 // held returns an item that this peer can serve, with its stub completed.
