@@ -44,6 +44,15 @@ would have pulled that batch for ever. The puller waits instead, and a test cove
 A wrong name is now withholding, and no longer a lie: the puller cannot tell it from code that the sender has just lost. It stores nothing of that batch, and audits
 the sender. A wrong blob, or the name of a real one in the wrong place, is still a ban. If the sender dies between its two replies, the batch is lost too.
 
+The further call might slow a rescue. `TestLoneSurvivor` in `experiments/repairtime` has almost no code to save, so it shows only that cost. These are means
+and standard errors of 19 runs each on seed 71, which was the worst of seeds 71 to 73 for the change:
+
+| seconds until | before | after |
+| --- | --- | --- |
+| the median lone shard has 2 copies | 33.5 ± 1.5 | 36.8 ± 1.5 |
+| all have 2 | 53.8 ± 1.0 | 55.3 ± 1.2 |
+| all have 8 | 71.4 ± 1.3 | 71.7 ± 1.2 |
+
 ## Stubs
 
 A locator's stub is larger than its data. A shard's locators come in order of block, and with 9 shard bits about 56 fall in each epoch, so half of each path is the one before.
