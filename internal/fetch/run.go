@@ -27,6 +27,8 @@ const (
 	maxProbeReply = 8 << 10
 	// replanEvery is how often transfers are judged while nothing happens.
 	replanEvery = 8 * time.Millisecond
+	// A fetch that begins beside bulkTransfers others is limited by the client's line, not by round trips.
+	bulkTransfers = 8
 )
 
 // A run is one fetch. Its loop owns all of its state; the goroutines that wait
@@ -43,6 +45,7 @@ type run struct {
 	timing  Timing
 	ticket  ticket
 	starved bool // the process was, when the fetch began
+	bulk    bool // it saves bytes rather than time
 
 	events chan func() error
 	tasks  sync.WaitGroup
@@ -70,7 +73,11 @@ func newRun(ctx context.Context, f *Fetcher, want Want) *run {
 		r.end = min(want.Parts, r.end)
 	}
 	if want.Key.Kind == item.Bundle {
-		r.have = f.blobs.Best(haveLength)
+		length := haveLength
+		if r.bulk = f.directory != nil && f.transfers.Load() >= bulkTransfers; r.bulk {
+			length = wire.MaxHave
+		}
+		r.have = f.blobs.Best(length)
 	}
 	return r
 }
@@ -161,9 +168,9 @@ func (r *run) step(now time.Time) (time.Duration, error) {
 	return wait, nil
 }
 
-func (r *run) request(from, to int) wire.Read {
-	q := wire.Read{Key: r.want.Key, Known: r.anchor.Size(), From: from, To: to, Upkeep: r.want.Upkeep, ForCache: r.want.ForCache}
-	for _, blob := range r.have {
+func (r *run) request(from, to int, have []item.Blob) wire.Read {
+	q := wire.Read{Key: r.want.Key, Known: r.anchor.Size(), From: from, To: to, Upkeep: r.want.Upkeep, ForCache: r.want.ForCache, Bulk: r.bulk}
+	for _, blob := range have {
 		q.Have = append(q.Have, wire.Short(blob.Hash()))
 	}
 	return q
@@ -171,7 +178,8 @@ func (r *run) request(from, to int) wire.Read {
 
 // probe asks a peer whether it holds the item. It reports false if the peer is banned.
 func (r *run) probe(to transport.Contact) bool {
-	q, have := r.request(0, r.end), r.have
+	have := r.have[:min(len(r.have), haveLength)] // a dozen peers get this list
+	q := r.request(0, r.end, have)
 	q.Probe = true
 	ask := transport.Ask{Expect: expectOffer, Limit: maxProbeReply}
 	introduce := r.ticket.id != 0 && r.timing.Probes < introducedProbes

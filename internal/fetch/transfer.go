@@ -95,7 +95,7 @@ func (r *run) received() (bytes int64) {
 
 // begin asks a holder for some parts. It reports false if the holder has been banned meanwhile.
 func (r *run) begin(h *holder, parts span, now time.Time) bool {
-	q, have := r.request(parts.from, parts.to), r.have
+	q, have := r.request(parts.from, parts.to, r.have), r.have
 	ctx, cancel := context.WithCancel(r.ctx)
 	stream, err := r.f.open(ctx, h.Contact, transport.Ask{Body: q.Encode()})
 	if err != nil {

@@ -104,7 +104,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 			resp = s.answer(q, req, rec)
 		}
 	})
-	resp.Class = classOf(q)
+	resp.Class, resp.NoSpares = classOf(q), q.Bulk
 	return resp
 }
 

@@ -121,7 +121,7 @@ func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Res
 	if t.class == Background {
 		t.sentAt = make([]time.Duration, seal.total)
 	}
-	t.spares = t.class == Client && s.waiting() == 0 // on a full link they would cost more time than they save
+	t.spares = t.class == Client && !resp.NoSpares && s.waiting() == 0 // on a full link they would cost more time than they save
 	s.transfers[id] = t
 	s.enqueue(t, 0, min(max(window, 1), maxFirstWindow))
 	s.schedule(t, true)

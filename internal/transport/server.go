@@ -52,6 +52,8 @@ type Response struct {
 	Class Class
 	// Ahead has a long reply pass those that have waited only briefly.
 	Ahead bool
+	// NoSpares has a long reply to a client go without spare pieces.
+	NoSpares bool
 	// NeedProof has an unproved caller prove its address and ask again.
 	NeedProof bool
 	// Introduce is passed on to other peers, if it names any.

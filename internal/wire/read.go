@@ -53,6 +53,8 @@ type Read struct {
 	Upkeep bool
 	// ForCache marks a read by a peer that will serve the item to others.
 	ForCache bool
+	// Bulk marks one of many reads that share the asker's line, which wants no spare pieces.
+	Bulk bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
 	// Ticket, if not zero, asks the holder of a locator to send [Introduced] to the holders of its block.
@@ -69,6 +71,7 @@ const (
 	flagUpkeep
 	flagForCache
 	flagTicket
+	flagBulk
 )
 
 // Encode returns the request.
@@ -82,6 +85,9 @@ func (q Read) Encode() []byte {
 	}
 	if q.ForCache {
 		b[1] |= flagForCache
+	}
+	if q.Bulk {
+		b[1] |= flagBulk
 	}
 	if q.Ticket != 0 {
 		b[1] |= flagTicket
@@ -100,7 +106,7 @@ func (q Read) Encode() []byte {
 // DecodeRead reads a request.
 func DecodeRead(body []byte) (Read, error) {
 	r := OpenRequest(body, TypeRead)
-	flags := r.Int(flagProbe | flagUpkeep | flagForCache | flagTicket)
+	flags := r.Int(flagProbe | flagUpkeep | flagForCache | flagTicket | flagBulk)
 	var ticket transport.Ticket
 	if flags&flagTicket != 0 {
 		if ticket = transport.Ticket(r.Uint64()); ticket == 0 {
@@ -108,7 +114,7 @@ func DecodeRead(body []byte) (Read, error) {
 		}
 	}
 	q := Read{
-		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0, ForCache: flags&flagForCache != 0,
+		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0, ForCache: flags&flagForCache != 0, Bulk: flags&flagBulk != 0,
 		Ticket: ticket, Key: ReadKey(r), Known: r.Uvarint(), From: r.Int(item.MaxParts), To: r.Int(item.MaxParts),
 	}
 	if q.From >= q.To {

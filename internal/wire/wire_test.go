@@ -58,6 +58,7 @@ func same[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, 
 func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, read)
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Ticket: 7})
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
 	same(t, wire.DecodeAnswer, answer)
 	same(t, wire.DecodePing, wire.Ping{From: contacts[1]})
 	same(t, wire.DecodePong, wire.Pong{Known: true, Status: []byte{1}})
