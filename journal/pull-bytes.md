@@ -2,6 +2,7 @@
 
 **Decision.** The reply to a pull names its code by hash, and the puller asks for what it lacks. A stub leaves out the
 hashes that it shares with the one before. Copying a share takes 15% fewer bytes among 100 peers, and about 11% fewer at full scale.
+A client with many fetches in flight does without spare pieces, and gets 5% more blocks a second.
 
 ## The problem
 
@@ -66,17 +67,29 @@ Of the 186 KB, 165 are the items' own data. Zstandard takes [under 2%](locator-f
 
 An audit still brings its bundle's code. That also tests that the holder has it, and audits are 1% here.
 
-## Not for clients
+## An auditor's bytes
 
-A client cannot spend a round trip on its code. It could name 128 blobs in place of 64. This was tried with `TestAuditorFillsTheLine` changed to 1,500 blocks, on seeds 61 to 63:
+A client cannot spend a round trip on its code. But one that has many fetches in flight is limited by its line, and can trade a little time for bytes.
+These are from `TestAuditorFillsTheLine`, changed to 1,500 blocks, on seeds 61 to 63:
 
-| blobs named | blocks/s | KB received a block | KB sent |
+| | blocks/s | KB received a block | KB sent |
 | --- | --- | --- | --- |
-| **64** | 32.0, 32.4, 31.9 | 184, 184, 183 | 5.0 |
-| 128 | 32.3, 33.1, 32.8 | 181, 180, 180 | 8.5 |
+| 64 blobs named | 32.0, 32.4, 31.9 | 184 | 5.0 |
+| 128 in every request | 32.3, 33.1, 32.8 | 180 | 8.5 |
+| **beside 8 other transfers: 128 in the request for parts alone, and no spare pieces** | **34.1, 34.0, 33.0** | **173** | 5.2 |
 
-Every probe carries the list, so what the client saves on its downlink it sends on its uplink, which at home is the narrower. That is not worth 2%.
-Naming more only in the request for parts was not tried; the offers' sizes would then be too high.
+The second row only moves the bytes to the uplink, since a dozen probes carry the list. In the third, the offers' sizes are about 2% too high, which did no harm that showed.
+
+The lab's auditor asks at a fixed rate, which had been just more than its line could carry. This is `lab generate --variant auditor --auditor-rate 34
+--peers 80 --clients 100 --rate 5 --blocks 3100 --duration 90s`, simulated, once each on seeds 81 and 82:
+
+| | blocks/s | useful Mbit/s | refused, of 3,070 | p50, ms |
+| --- | --- | --- | --- | --- |
+| before | 33.1, 33.0 | 44.1, 43.6 | 32, 19 | 940, 1,020 |
+| after | 33.9, 33.8 | 45.0, 44.5 | 0, 0 | 301, 412 |
+
+The line now carries about 34 blocks a second, so a higher fixed rate would still be refused in part. A line with room to spare was not measured:
+there a bulk fetch waits a round trip for a lost piece, and gains nothing for it.
 
 ## A wrong measurement
 
