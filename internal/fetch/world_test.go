@@ -170,14 +170,16 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 }
 
 // ranked returns the peers, nearest to a block's shard first.
-func (w *world) ranked(block uint64) []*testPeer {
+func (w *world) ranked(block uint64) []*testPeer { return w.rankedFor(item.BundleKey(block)) }
+
+func (w *world) rankedFor(key item.Key) []*testPeer {
 	byContact := map[transport.Contact]*testPeer{}
 	var contacts []transport.Contact
 	for _, p := range w.peers {
 		byContact[p.Contact], contacts = p, append(contacts, p.Contact)
 	}
 	sharding := item.Sharding(w.root.ShardBits)
-	routing.SortByDistance(contacts, sharding.Point(sharding.Of(item.BundleKey(block))))
+	routing.SortByDistance(contacts, sharding.Point(sharding.Of(key)))
 	peers := make([]*testPeer, len(contacts))
 	for i, c := range contacts {
 		peers[i] = byContact[c]
