@@ -22,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 func simulate(t *testing.T, l layout, test func(*testing.T, *network)) {
@@ -104,6 +105,28 @@ func TestReceiptsCountWhenNoPeerPassesItsSpotCheck(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny}, 3)
 	simulate(t, layout{peers: 9, blocks: 20, behaviours: liars}, func(_ *testing.T, n *network) {
 		n.wantHosts("receipts", n.load(time.Minute).receipts, n.all(), bridge.Quorum)
+	})
+}
+
+func TestLiarsAloneStoreNothingWhileHonestPeersAreFull(t *testing.T) {
+	const honest = 6
+	var full atomic.Bool
+	full.Store(true)
+	onOffer := func(_ context.Context, peer int) (transport.Response, bool) {
+		const statusFull = 2
+		return transport.Response{Body: []byte{statusFull}}, peer < honest && full.Load()
+	}
+	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny}, 2)
+	simulate(t, layout{peers: honest + len(liars), blocks: 10, behaviours: liars, onOffer: onOffer}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{To: 10})
+		if err := r.wait(2 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
+			t.Fatalf("with no room on honest peers: %v, and %d blocks stored", err, len(r.stored()))
+		}
+		full.Store(false)
+		if err := r.wait(2 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		n.wantHosts("honest copies", n.copies(), n.all(), 1)
 	})
 }
 

@@ -203,6 +203,7 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 		}
 	}
 	wasReliable := p.strikes == 0
+	p.full = errors.Is(o.err, admit.ErrFull) || slices.Contains(o.Held, false)
 	pl.judge(o, now)
 	if wasReliable && p.strikes > 0 || o.err != nil {
 		pl.withdraw(ctx, p)

@@ -39,6 +39,8 @@ type peer struct {
 	waitsSince time.Time
 	// lulled says that it has waited in a lull, which a peer does only once.
 	lulled bool
+	// full says that it had no room for its last offer, or declined some of it.
+	full bool
 
 	strikes   int // failures in a row
 	restUntil time.Time

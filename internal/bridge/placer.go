@@ -225,7 +225,7 @@ func (pl *placer) makeDo(ctx context.Context, t *lot, s search) {
 	hope := s.mayRecover || slices.ContainsFunc(t.placings, func(p placing) bool { return p.stage == unlikely && p.peer.mayRecover() })
 	if !hope || time.Since(t.short) >= grace {
 		signed := t.hosts(sound | doubtful)
-		if len(signed) >= Quorum {
+		if len(signed) >= Quorum && !pl.crowdedOut(t) {
 			pl.countStored(ctx, t)
 			pl.settle(ctx, t)
 			return
@@ -242,8 +242,17 @@ func (pl *placer) makeDo(ctx context.Context, t *lot, s search) {
 	}
 }
 
+// crowdedOut reports whether only doubted peers have signed for a lot while
+// others have no room for it. Liars are sent little, so theirs are the last disks to fill.
+func (pl *placer) crowdedOut(t *lot) bool {
+	return len(t.hosts(sound)) == 0 && slices.ContainsFunc(pl.table.Nearest(t.point, reaches[len(reaches)-1]), func(c transport.Contact) bool {
+		return pl.peers[c] != nil && pl.peers[c].full
+	})
+}
+
 // retry plans the parked lots again. Those that have waited long go back to
-// the peers that declined them, whose duties may have changed.
+// the peers that declined them, whose duties may have changed; and if they are
+// crowded out, to the doubted ones, which may pass a spot check by now.
 func (pl *placer) retry(ctx context.Context) {
 	if time.Since(pl.retried) < retryEvery {
 		return
@@ -254,7 +263,11 @@ func (pl *placer) retry(ctx context.Context) {
 		if !t.stored && time.Since(t.short) > 2*grace {
 			pl.warner.warn("waiting for more peers to take an item", "item", t.records[0].Key,
 				"hosts", len(t.hosts(sound|doubtful)), "needed", Quorum, "peers_known", pl.table.Len())
-			t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.stage == declined })
+			again := declined
+			if pl.crowdedOut(t) {
+				again |= doubtful
+			}
+			t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.stage&again != 0 })
 			t.short = time.Now().Add(-grace)
 		}
 		t.parked = false
