@@ -42,8 +42,8 @@ An empty peer made about 410 requests for code in 1,800 pulls, and one that had 
 A batch of over 3 MB takes all the memory that its sender allows one address, so the request for its own code is answered "busy". Giving up there
 would have pulled that batch for ever. The puller waits instead, and a test covers it.
 
-A wrong name is now withholding, and no longer a lie: the puller cannot tell it from code that the sender has just lost. It stores nothing of that batch, and audits
-the sender. A wrong blob, or the name of a real one in the wrong place, is still a ban. If the sender dies between its two replies, the batch is lost too.
+A wrong name is now withholding, and no longer a lie: the puller cannot tell it from code that the sender has just lost. It keeps the items before the one that needs it
+([at first it kept none](review.md#a-fourth-reading)), and audits the sender. A wrong blob, or the name of a real one in the wrong place, is still a ban.
 
 The further call might slow a rescue. `TestLoneSurvivor` in `experiments/repairtime` has almost no code to save, so it shows only that cost. These are means
 and standard errors of 19 runs each on seed 71, which was the worst of seeds 71 to 73 for the change:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
@@ -59,9 +60,10 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 	}
 	// The rest of the reply goes on arriving meanwhile.
 	sender, _ := stream.Peer()
-	blobs, err := f.named(ctx, sender, names, b.Stored)
-	if err != nil {
-		return judge(err)
+	// If some blobs do not come, the items before them are still taken, so the next pull needs fewer.
+	blobs, short := f.named(ctx, sender, names, b.Stored)
+	if IsLie(short) {
+		return judge(short)
 	}
 	var behind error
 	for items := wire.NewItemReader(reply, blobs); ; {
@@ -71,6 +73,9 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 		}
 		if err == nil && b.Wanted != nil && !b.Wanted(it.Key) {
 			continue
+		}
+		if short != nil && slices.ContainsFunc(it.Parts, lacksBlob) {
+			return short
 		}
 		var verified item.Verified
 		if err == nil {

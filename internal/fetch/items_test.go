@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -61,14 +62,16 @@ func (s *batchSource) Serve(_ context.Context, req transport.Request) transport.
 	return transport.Response{Body: s.batch}
 }
 
-// pullBatch reads the world's first item, in the form sent, from a source.
-func (w *world) pullBatch(source *batchSource, sent item.Item, stored shelf) (got []item.Item, banned bool, err error) {
-	header, err := w.log.Header(0)
-	if err != nil {
-		w.t.Fatal(err)
-	}
+// pullBatch reads the world's items, in the form sent, from a source.
+func (w *world) pullBatch(source *batchSource, stored shelf, sent ...item.Item) (got []item.Item, banned bool, err error) {
 	writer := wire.NewNamingWriter()
-	writer.Add(sent.Pack(nil, item.Blob.Pack), header.Stub())
+	for _, it := range sent {
+		header, err := w.log.Header(it.Block)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		writer.Add(it.Pack(nil, item.Blob.Pack), header.Stub())
+	}
 	source.batch = writer.Bytes()
 	key := ed25519.NewKeyFromSeed(slices.Repeat([]byte{7}, ed25519.SeedSize))
 	from := transport.Contact{ID: transport.PublicKey(key[32:]).ID(), Addr: netip.MustParseAddrPort("127.3.0.1:1")}
@@ -112,13 +115,14 @@ func TestABatchBringsOnlyTheBlobsThatAreLacking(t *testing.T) {
 		{"its disk gives another blob", it, shelve(blobs...).with(blobs[5], blobs[6].Pack().Packed), shelve(blobs...), 1, nil},
 		{"its disk gives noise", it, shelve(blobs...).with(blobs[5], []byte("noise")), shelve(blobs...), 1, nil},
 		{"the source has lost one", it, shelve(blobs[1:]...), nil, 1, fetch.ErrWithheld},
+		{"both have lost one", it, shelve(blobs...).with(blobs[5], blobs[6].Pack().Packed), nil, 1, fetch.ErrWithheld},
 		{"it sends another", it, shelve(blobs[1:]...), shelve().with(blobs[0], blobs[1].Pack().Packed), 1, item.ErrInvalid},
 		{"it names another", swapped, shelve(blobs...), nil, 0, item.ErrInvalid},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source := &batchSource{blobs: c.theirs}
-				got, banned, err := newWorld(t, steady, 4, it).pullBatch(source, c.sent, c.ours)
+				got, banned, err := newWorld(t, steady, 4, it).pullBatch(source, c.ours, c.sent)
 				if !errors.Is(err, c.want) || banned != errors.Is(c.want, item.ErrInvalid) || source.asked.Load() != c.asked {
 					t.Errorf("asked for %d blobs, banned: %v, error: %v", source.asked.Load(), banned, err)
 				}
@@ -135,9 +139,29 @@ func TestALargeBatchDoesNotKeepOutItsOwnBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		blob := item.NewBlob(listItem(9, 5000, item.Blob{}).Parts[1].Data)
 		it, source := listItem(0, 4<<20, blob), &batchSource{blobs: shelve(blob)}
-		got, _, err := newWorld(t, steady, 4, it).pullBatch(source, it, nil)
+		got, _, err := newWorld(t, steady, 4, it).pullBatch(source, nil, it)
 		if err != nil || len(got) != 1 || source.asked.Load() < 2 {
 			t.Errorf("took %d items after %d requests for the blob, of which the first should find no room: %v", len(got), source.asked.Load(), err)
+		}
+	})
+}
+
+// Otherwise each later pull would begin again, and run out of time at the same place.
+func TestABatchWhoseBlobsRunOutOfTimeKeepsItsFirstItems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var blobs []item.Blob
+		var items []item.Item
+		for block := range uint64(100) {
+			code := make([]byte, 24<<10)
+			_, _ = rand.NewChaCha8([32]byte{byte(block)}).Read(code)
+			blobs = append(blobs, item.NewBlob(code))
+			items = append(items, listItem(block, 1000, blobs[block]))
+		}
+		slow := steady
+		slow.Up = netsim.Mbit / 2
+		got, banned, err := newWorld(t, slow, 4, items...).pullBatch(&batchSource{blobs: shelve(blobs...)}, nil, items...)
+		if !errors.Is(err, context.DeadlineExceeded) || banned || len(got) < len(items)/4 || !reflect.DeepEqual(got, items[:len(got)]) {
+			t.Errorf("took %d items, banned: %v, error: %v", len(got), banned, err)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -20,7 +21,8 @@ const busyPause = 200 * time.Millisecond
 
 // named returns the blobs with the given hashes: from the node's disk, or else
 // from the peer that named them. Each is checked against its whole hash, so a
-// fault of this node's cannot make the peer's items look wrong.
+// fault of this node's cannot make the peer's items look wrong. With an error,
+// those that have not come are zero.
 func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []item.BlobHash, stored BlobSource) ([]item.Blob, error) {
 	blobs := make([]item.Blob, len(names))
 	var lacking []int
@@ -30,7 +32,7 @@ func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []ite
 			blobs[i], err = item.Unpack(packed.Packed)
 		}
 		if err != nil || blobs[i].Hash() != hash {
-			lacking = append(lacking, i)
+			blobs[i], lacking = item.Blob{}, append(lacking, i)
 		}
 	}
 	for len(lacking) > 0 {
@@ -40,13 +42,18 @@ func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []ite
 		}
 		sent, err := f.askBlobs(ctx, from, q)
 		if err != nil {
-			return nil, err
+			return blobs, err
 		}
 		for _, blob := range sent {
 			blobs[lacking[0]], lacking = blob, lacking[1:]
 		}
 	}
 	return blobs, nil
+}
+
+// lacksBlob reports whether a part uses a blob that [Fetcher.named] did not get.
+func lacksBlob(p item.Part) bool {
+	return slices.ContainsFunc(p.Blobs, func(b item.Blob) bool { return b.Hash() == item.BlobHash{} })
 }
 
 // askBlobs returns the first blobs of q, at least one. It outwaits a busy peer:
