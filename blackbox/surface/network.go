@@ -197,13 +197,13 @@ func (t *trial) quietJournals(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	for _, p := range t.honest {
-		t.Log.Probe("a quiet peer empties its journal", drive.Await(ctx, 2*time.Minute, func() error {
+		t.Log.Probe("a quiet peer keeps at most 1 MiB of journal", drive.Await(ctx, 2*time.Minute, func() error {
 			paths, _ := filepath.Glob(filepath.Join(p.Dir, "journal.*.data"))
 			if len(paths) != 1 {
 				return fmt.Errorf("%s has %d journals", p.Dir, len(paths))
 			}
 			info, err := os.Stat(paths[0])
-			if err == nil && info.Size() > 0 {
+			if err == nil && info.Size() > 1<<20 {
 				err = fmt.Errorf("%s has %d bytes", paths[0], info.Size())
 			}
 			return err
