@@ -76,7 +76,7 @@ when the checker could not unmount a disk, and was run again on the same seed.
 - It counts copies of bundles. Locators are tried only through the whole network, one for each block.
 - Every peer here is a near neighbour of every other, on links with no delay, so no client is introduced. Routing at scale is the lab's to test.
 - Its peers hold a few hundred blocks. Memory at real weight is in [scale.md](../docs/scale.md#churn-at-real-weight).
-- Its judge is shown to fail on doctored records, but no fault was planted in the product for it.
+- Its judge is shown to fail on doctored records, and `disks` on an emptied journal, but no fault was planted in the product for it.
 
 ## A probe that was wrong
 
@@ -187,5 +187,63 @@ They ran side by side on 9 threads of a machine at a load of about 55. Every ver
 `surface` then gained two probes, and passed its 284 on seed 869407336. A new client must find the one live entry in a bootstrap list of 16, since it now asks
 only three at a time. And each honest peer must empty its journal once blocks stop coming. That probe allows two minutes, since repair may still write.
 
-In one look during the faults, 3 of 42 journals had reached 16 MB. So few power losses here can fall in a reused lap, and that promise rests on the store's own tests.
+In one look during the faults, 3 of 42 journals had reached 16 MB. So few power losses in `faults` fall in a reused lap; [`disks`](#laps-and-tight-disks) now aims at one.
 The check also sees nothing of doubts, reserves, a slow host at the end of a load, or a client past its machine's capacity.
+
+## A liar with nothing to lie about
+
+`liars` failed with "0 of 0" in two runs: seed 303, whose record is lost, and a short one on seed 85981794 in CI at `96cc2d0`. That was the check's fault. It asked a `junk` peer only for
+blocks whose shards had a file in its folder, and the mode's one such peer had none. A bridge stops using a liar at its first failed spot check, so
+it may never get a bundle. In a short run of the first seed it is also replaced in the last round, and in the second rolled back. Peers' keys decide it too: seed 303 passed when run again.
+
+To force the case, a copy of the checker emptied the junk peer's disk in the blackout. These runs are all short, on seed 303, and passed every other verdict.
+
+| the checker | clients that banned the liar |
+| --- | --- |
+| as it was | **0 of 0** |
+| asks for blocks that the peer lacks | 2 of 4. The first two were told "not here", as a junk peer with nothing tells no lie |
+| gives the peer back its disk from before the faults | **0 of 0**: that had no bundle either |
+| gives it the folder of an honest peer that is gone, under a new key (chosen) | 4 of 4 |
+
+The verdict kept all its conditions, and gained one: every junk peer must be caught, where one liar was enough. The faults and their draws are the same.
+A junk peer sends no true item, so the folder mends no loss. It may still be empty during the faults, when the load then meets few lies; `surface` has four such peers.
+
+## Laps and tight disks
+
+More load in `faults` would have put power losses in reused laps, but repair would have hidden what one peer lost. So `disks` has five peers, reads their journals
+to time each blackout, and then runs each peer alone. With one peer's journal emptied after each blackout (seed 334932689), it failed for that peer all five times, and for no other.
+It samples three locators a block, and does not see a dropped shard come back.
+
+`-mode tight` gives each peer 90 MB, a figure fixed before its first run. It fails unless items filled 80% of at least a quarter of the honest peers' folders.
+
+These are all the other runs, at a load of 30 to 150. Every verdict of `faults` passed.
+
+| commit | mode, seed | answers equal to the archive's | stored, refused | blocks kept | all copies back | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 96cc2d0 | short, 303, with the old checker | 1,071 | 0 of 777 | 110 | 46 s | 37 MB |
+| 96cc2d0 | tight, 720343769 | 13,624 | 0 of 9,423 | 611 | 72 s | 44 MB |
+| e61eff6 | full, 843968453 | 16,698 | 0 of 11,814 | 589 | 74 s | 44 MB |
+| e61eff6 | backfill, 257507854 | 8,168 | 0 of 6,655 | 2,131 | 116 s | 44 MB |
+| 2004415 | short, 85981794, which had failed | 1,207 | 0 of 918 | 150 | 48 s | 39 MB |
+| a925272 | full, 843355865 | 13,753 | 0 of 9,170 | 572 | 99 s | 45 MB |
+| a925272 | backfill, 565755195 | 7,766 | 0 of 6,708 | 2,100 | 177 s | 47 MB |
+| a925272 | short in 15 namespaces, 272348068 | 1,204 | 0 of 924 | 151 | 49 s | 39 MB |
+| 67c4c92 | tight, 264716109 | 12,980 | 0 of 7,652 | 597 | 69 s | 44 MB |
+
+| commit | `disks`, seed | power losses; in a reused lap | reads of signed items, none missing |
+| --- | --- | --- | --- |
+| 96cc2d0 | 882523267 | 25; 19 | 35,588 |
+| a925272 | 675846292 | 25; 19 | 33,888 |
+| a925272 | 963654031 | 25; 20 | 35,255 |
+| 67c4c92 | 800313053 | 25; 20 | 33,752 |
+
+Its first three runs (286899386, 792437795, 632027308) **broke off**: the checker waited for new peers to serve before any bridge had given them the chain's history.
+
+`surface` passed on seeds 174861966 and 344357045 (`e61eff6`), 127692433 (`2004415`), 924366656 and 940131198 (`a925272`), and 937464426 (`67c4c92`). It **failed** one probe in each of two runs.
+
+- Seed 275950351 at `96cc2d0`: a peer limited to 100 kbit/s sent 166 over two seconds. Its steady rate is exact, but 39 KB may go at once at any limit, where the docs said
+  a quarter of a second's worth. The docs were corrected, and the probe allows 40 KB.
+- Seed 85981794 at `2004415`: the gateway refused an unknown hash after 7.5 s as `invalid_proof`, since three peers had lied, and not as `not_found`. **The cause is not known, and the probe is unchanged.**
+  It did not recur in 1,240 tries on 18 other devnets, some with more liars, paused peers or a starved gateway. Of 3,068 mistyped hashes in `faults`, one got that reason too.
+
+The probe of quiet journals wanted them empty, and never failed. The docs now say that one of up to 1 MiB may stay, so it allows that much.
