@@ -131,21 +131,6 @@ drippers pulled 1.05, 1.00 and 2.48 shares before, and 0.64, 1.07 and 2.00 after
 
 In that run a pull also brought much code that the puller had. [pull-bytes.md](pull-bytes.md) has the cure.
 
-## Tight disks are still open
+## Tight disks
 
-`lab generate --variant hot --tight --peers 100 --blocks 600 --clients 50 --rate 2 --duration 90s`, simulated with `load_settle_s` 30 and `settle_s` 10, on seeds 922 to 924:
-
-| | upkeep, kbit/s | traffic begins after the load | fewest honest copies |
-| --- | --- | --- | --- |
-| `b083fb2` | 1,299, 390, 568 | 30 s | 6, 6, 7 |
-| `70a2b3f` | 2,022, 793, 1,003 | 2 s | 6, 6, 7 |
-| the same, if the bridge leaves the radius to repair | 804, 405, 451 | 30 s | 6, 6, 7 |
-
-The second row is worse. The lab now finds the load settled at once, so the first audits and proofs fall in the measured time; they are about the size of the difference. How much
-is due to radius copies on full disks was not separated.
-
-Most of the traffic is reads for proofs: 8 bundles to drop a part of a shard that is often under 100 KB. Four in five proofs failed, after the reads. Those now wait until all 8 holders
-have listed the items, and a failed proof backs off.
-
-They fail because of a gridlock. Where the disks of a region fill during a load, the bridge scatters parts of shards over further peers. Holders then have no room to complete their copies,
-and nobody may drop a part until 8 holders have it. It clears slowly. That is the likely cause of the 3 and 4 honest copies seen at 500 peers, which did not recur at 100 or 200.
+They have [a page of their own](tight-disks.md).

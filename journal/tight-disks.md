@@ -1,0 +1,81 @@
+# Copies on tight disks
+
+**Decision.** A peer with room takes a shard if it is among the nearest 88 hosts, and not 48. A bridge does not call an item stored on liars' receipts alone while
+other peers are full. A small shard is proved with spot checks before it is dropped.
+
+## The problem
+
+At 500 real peers with `--tight`, some item had only 3 and 4 honest copies at the sweep (seeds 922 and 923), and 3 and 6 in a rerun at `96cc2d0`. Upkeep was 0.8 to 2 Mbit/s.
+
+The runs below are simulated with `-tick 5ms`, `load_settle_s` 30 and `settle_s` 10, one run each:
+
+    lab generate --variant hot --tight --blocks 3000 --duration 90s --clients 50 --rate 2
+
+## The cause
+
+The guess was a gridlock of parts in repair. That exists, but a census every 15 s showed that the copies were missing from the load's end: 137 items had one.
+
+`--tight` offers 1.8 times what the copies need. But liars have a sixth of that, and of an honest peer's 17 MB, 1.7 is set aside or overhead and 0.9 is contracts. So about 1.2 times is left.
+Identities fall unevenly, and in seed 922 two eighths of the space had under 40 honest peers each, for a mean of 52. Those filled, to the last peer.
+
+By XOR, such an eighth is the nearest 45 or so peers to every shard in it. Only a few peers past it were among the nearest 48 hosts. The rest had room, but declined the bridge's items
+and ignored nudges. With 100 or 200 peers there are at most 50 hosts, which is why the fault never showed there.
+
+The bridge, out of peers, then counted the receipts of those that had failed spot checks. They had room, since they are sent little. **On seed 931 that lost five blocks:**
+34 items were called stored, and no honest peer had them.
+
+## What changed
+
+- `05d4dc6`: 88 hosts, which is as far as a client searches. `TestAFullRegionSpillsIntoTheNext` could not finish its load before.
+- `cce6246`: to drop a shard of one or two bundles, a peer read a whole bundle from each of 8 holders. Under 16 bundles it now compares 16 KiB from a random place with its own.
+  The holders must still be sound by audits of whole bundles, and list every item. One that keeps only pieces fails those audits, and one that means harm can delete after either proof.
+- `3bfd265`: where all 88 hosts are full, the load waits.
+
+| seed | version | items under 5 served copies after the load | fewest honest copies at the sweep | upkeep, kbit/s |
+| --- | --- | --- | --- | --- |
+| 922 | `96cc2d0` | 1,091 | 1 | 905 |
+| 922 | with 88 hosts | 0 | 6 | 1,683 |
+| 922 | `cce6246` | 0 | 6 | 821 |
+| 931 | `96cc2d0` | 929 | 0 | 802 |
+| 931 | `cce6246` | 0 | 5 | 446 |
+| 923 | `3bfd265` | 0 | 6 | 640 |
+| 932 | `3bfd265` | 0 | 6 | 1,007 |
+
+The sweep leaves out misrouters, whose copies repair rightly counts. With them, no item had under 7 at the last census of any run with the change.
+The 1,683 and 1,007 include the first audits, since those loads counted as settled at once. The rows from `cce6246` on also have [smaller pulls](pull-bytes.md).
+
+Seed 922 on real processes, at `cce6246`, ended with 6 copies. That machine was overloaded and 79% of requests were refused, so the run says nothing of latency or upkeep.
+
+## What is left
+
+- **Parts clear slowly.** Over 300 s of seed 922, the shards without 8 whole copies fell from 1,063 of 2,048 to 196 in 160 s. Five hosts then left, and it ended at 186.
+  Most holders of such a shard have a part, so the median takes a part for the whole, and they have no room for the rest. A lost copy of the rest waits for room:
+  10 items stayed at 6 copies for the last minute. Items that only far peers have cost a client up to three more rounds.
+- **A bridge believed one or two drippers** in some of these loads, before the change and after. That leaves items at 7 copies until repair replaces them.
+  The likely cause is a first spot check that draws a very small bundle.
+
+Three ideas were rejected on paper:
+
+| idea | why not |
+| --- | --- |
+| size a shard by its largest claim | one false claim would make every holder yield it |
+| a holder yields every shard that it has no room to complete | nearly the whole region would move, into less room than it takes |
+| keep the last tenth of a disk for the nearest shards | seed 922 had a quarter of the space with only 5% free, so the spill would pass 88 hosts |
+
+Radius copies were 5% of the data, and are rare where peers are sparse.
+
+## Earlier runs, on 100 peers
+
+`lab generate --variant hot --tight --peers 100 --blocks 600 --clients 50 --rate 2 --duration 90s`, simulated with `load_settle_s` 30 and `settle_s` 10, on seeds 922 to 924:
+
+| | upkeep, kbit/s | traffic begins after the load | fewest honest copies |
+| --- | --- | --- | --- |
+| `b083fb2` | 1,299, 390, 568 | 30 s | 6, 6, 7 |
+| `70a2b3f` | 2,022, 793, 1,003 | 2 s | 6, 6, 7 |
+| the same, if the bridge leaves the radius to repair | 804, 405, 451 | 30 s | 6, 6, 7 |
+
+The second row is worse. The lab now finds the load settled at once, so the first audits and proofs fall in the measured time; they are about the size of the difference. How much
+is due to radius copies on full disks was not separated.
+
+Most of the traffic was reads for proofs: 8 bundles to drop a part of a shard that is often under 100 KB. Four in five proofs failed, after the reads. Those now wait until all 8 holders
+have listed the items, and a failed proof backs off.
