@@ -46,6 +46,9 @@ The 1,683 and 1,007 include the first audits, since those loads counted as settl
 
 Seed 922 on real processes, at `cce6246`, ended with 6 copies. That machine was overloaded and 79% of requests were refused, so the run says nothing of latency or upkeep.
 
+The test of the spill first gave its load two minutes, so that a stuck one would end early, and it failed once on that. In 20 traced runs the load took from 77 s to just over
+two minutes; the slowest lacked one copy. It now has five. It then passed 30 runs of 30, and still failed with 48 hosts.
+
 ## What is left
 
 - **Parts clear slowly.** Over 300 s of seed 922, the shards without 8 whole copies fell from 1,063 of 2,048 to 196 in 160 s. Five hosts then left, and it ended at 186.

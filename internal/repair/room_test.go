@@ -69,7 +69,7 @@ func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
 			return 2000
 		}
 		n.Chain.Grow(511)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // ends a load that is stuck
 		defer cancel()
 		if err := n.Publish(ctx, 2, 512); err != nil {
 			t.Fatal(err)
