@@ -52,11 +52,14 @@ func (v *volunteer) sweep(ctx context.Context) error {
 }
 
 // refillLiar gives a junk peer that has no bundle the data of an honest peer that is gone for good. The network may give a liar
-// nothing, and with nothing it tells no lie. It sends no true item, so this mends no loss. Junk peers run only where all
-// hosts share a machine.
+// nothing, and with nothing it tells no lie. A spoilt batch may begin with true items, which could mend a loss, so this
+// waits until the copies have been counted. Junk peers run only where all hosts share a machine.
 func (v *volunteer) refillLiar(ctx context.Context) error {
 	if v.role.Behaviour != plan.Junk || len(v.candidates()) > 0 {
 		return nil
+	}
+	if _, err := v.board.reach(ctx, back, func(n notice) bool { return n.Repaired }); err != nil {
+		return err
 	}
 	var fullest string
 	for i, peer := range v.Plan.Peers {
