@@ -1,23 +1,19 @@
 package serve_test
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"net/netip"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchain/tracewell/internal/history/historytest"
-	"github.com/larchain/tracewell/internal/host"
+	"github.com/larchain/tracewell/internal/host/hosttest"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/serve"
@@ -25,27 +21,16 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// recordVariable names a file. If it is set, the test program is a holder of that record.
-const recordVariable = "CROWD_RECORD"
+func TestMain(m *testing.M) { hosttest.Main(m, hold) }
 
-func TestMain(m *testing.M) {
-	if file := os.Getenv(recordVariable); file == "" {
-		m.Run()
-	} else if err := hold(file); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-// hold prints its address, and serves the file as every block until its input ends.
-func hold(file string) error {
-	host.BeFrugal()
+// hold serves the file as every block.
+func hold(file string) (addr string, err error) {
 	builder := historytest.NewBuilder()
 	builder.Append([32]byte{1})
 	root := builder.Root(8)
 	conn, err := transport.Listen("127.0.0.1:0")
 	if err != nil {
-		return err
+		return "", err
 	}
 	var server atomic.Pointer[serve.Server]
 	e := transport.New(conn, transport.Config{
@@ -66,9 +51,7 @@ func hold(file string) error {
 			return rec, err
 		},
 	}))
-	fmt.Println(conn.LocalAddr())
-	_, err = io.Copy(io.Discard, os.Stdin)
-	return err
+	return conn.LocalAddr().String(), nil
 }
 
 // BenchmarkCrowd reports the peak memory of a holder's process while 400 clients
@@ -79,7 +62,7 @@ func BenchmarkCrowd(b *testing.B) {
 			b.Run(fmt.Sprintf("%dKB/blocks=%d", kb, blocks), func(b *testing.B) {
 				var peak int64
 				for b.Loop() {
-					peak = max(peak, peakUnderCrowd(b, kb*1000, blocks))
+					peak = max(peak, hosttest.Peak(b, kb*1000, func(holder netip.AddrPort) { press(b, holder, blocks) }))
 				}
 				b.ReportMetric(float64(peak)/1e6, "peak-MB")
 			})
@@ -87,20 +70,8 @@ func BenchmarkCrowd(b *testing.B) {
 	}
 }
 
-func peakUnderCrowd(b *testing.B, size, blocks int) int64 {
-	file := filepath.Join(b.TempDir(), "record")
-	holder := exec.CommandContext(b.Context(), os.Args[0])
-	holder.Env, holder.Stderr = append(os.Environ(), recordVariable+"="+file), os.Stderr
-	in, _ := holder.StdinPipe()
-	out, _ := holder.StdoutPipe()
-	if err := os.WriteFile(file, make([]byte, size), 0o600); err != nil {
-		b.Fatal(err)
-	}
-	if err := holder.Start(); err != nil {
-		b.Fatal(err)
-	}
-	line, _, _ := bufio.NewReader(out).ReadLine()
-	to := transport.Contact{Addr: netip.MustParseAddrPort(string(line))}
+func press(b *testing.B, holder netip.AddrPort, blocks int) {
+	to := transport.Contact{Addr: holder}
 	var clients sync.WaitGroup
 	var served atomic.Int64
 	for i := range 400 {
@@ -123,20 +94,7 @@ func peakUnderCrowd(b *testing.B, size, blocks int) int64 {
 			}
 		})
 	}
-	clients.Wait()
-	peak := residentPeak(b, holder.Process.Pid)
-	in.Close()
-	if err := holder.Wait(); err != nil || served.Load() == 0 {
-		b.Fatalf("the holder served %d reads, and ended with %v", served.Load(), err)
+	if clients.Wait(); served.Load() == 0 {
+		b.Fatal("the holder served no read")
 	}
-	return peak
-}
-
-func residentPeak(b *testing.B, pid int) (bytes int64) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
-	if _, scanErr := fmt.Sscan(rest, &bytes); err != nil || scanErr != nil {
-		b.Fatal(err, scanErr)
-	}
-	return bytes << 10
 }
