@@ -105,3 +105,62 @@ The second run at 200 had a quieter machine, so the first is the fairer.
 
 The default `devnet --once` took 43 s on two busy threads at `b0c9e33`, and 79 s of CPU. Each block is run by the archive,
 the bridge and eight peers, which is most of that, so the default of 1,000 blocks was left as it is.
+
+## One peer in a hundred
+
+In a backfill by 50 bridges on one-core machines (`96cc2d0`), 102 peers peaked at 48 MB or less, and one at 72.
+
+**Cause.** A peer answered all of a backfill's pulls at once, up to the transport's 256. Each held its records, and then its reply,
+before the sender's bound on replies counted it. Clients' reads and repair's pulls already took turns. Pulls pile up at whichever
+peer falls behind for a few seconds, so only a rare one shows it. Since `d6b4143` three are read at a time. The others wait with
+nothing in hand, and cost no read if their caller gives up.
+
+The same commit closed a smaller hole. The lock on replies over 512 KiB was let go before the item was stored, so every batch could
+keep one behind a slow write. Now one is pulled while one waits for the disk.
+
+Each figure below is one run of 24 `lab machine` on loopback, two to a thread, with 48 peers and 4,000 blocks (seed 71). A temporary
+build sampled the heap, and stalled the disks of a quarter of the peers. The machine had a load of 25 to 150 from other work.
+
+| worst peer's `VmHWM`, MB | before | after |
+| --- | --- | --- |
+| no fault, five runs each | **66**, 51, **62**, 52, **61** | 53, 51, 53, 52, 52 |
+| reads or syncs stall for 8 s | **71**, and 63 among the stalled | 51 |
+| the same, with 1,200 blocks of three times the size (seed 72) | **67** | 52 |
+| two busy loops on a peer's thread, 8 s at a time | 55 | 55 |
+| large reads stall for 2.5 s, or take 200 ms | 58 | not run |
+| `SIGSTOP` for 2.5 s; syncs stall for 2.5 s | 47; 51 | not run |
+
+    go test ./internal/admit -run '^$' -bench Stalled -benchtime 1x
+
+| 200 pulls meet a stall of 2 s, two runs each | before | after |
+| --- | --- | --- |
+| items of 200 KB | 104, 122 | 35, 33 |
+| items of 1 MB | 239, 254 | 41, 43 |
+
+In the two largest heap profiles with slow reads, answers to pulls were 64% and 78% of the live heap. The peers at 71 and 66 had no fault of their own, and no
+profile was taken of them. They had 217 and 146 goroutines at the peak, as the stalled ones had. So the 72 MB is explained by its likeness to these, and not by a record of its own.
+
+The cost is within this machine's noise. Without faults the load took 48 to 61 s before and 52 to 65 after, or 6% more in the mean, with 3% more CPU.
+In the three pairs with faults it took 4 to 15% less time.
+
+**Wrong guesses.** A replay runs on values before they are proved, so a liar's changed byte might have sent it deep. But of 15,000 bundles with a changed byte
+none allocated 2 MB, and the worst of the 600 true ones took 3.2. Frames grow as their bytes come, and not to the length announced.
+Lowering the least memory limit from 36 to 30 MiB moved the median peak from 44 to 43 MB and the worst hardly at all, for 7% more CPU (two runs). It was not kept.
+
+**What is left.** The median in such a load is 44 MB, so **the aim of 35 is still missed**. The largest live heap since the change was 24 MB, of which 17 were items
+being taken in. By the code's limits, with the default chain's blocks, the parts could be:
+
+| holder | limit | about, MB |
+| --- | --- | --- |
+| a backfill's pulls, with their code unpacked | 15 of 512 KiB | 15 |
+| items gathered for the store, and manifests | 11 batches | 8 |
+| replies kept for sending | 12 MiB; 6 for a backfill | 13 |
+| replies being made | 3 for a backfill, 1 for repair, 3 for clients | 9 |
+| repair's pulls | 6, and 3 for last copies | 9 |
+| replays | 2 for a backfill, 2 for repair and audits | 8 |
+| the cache of records | 6 MiB | 6 |
+| the store's batch, recent index entries, code | | 3 |
+
+Resident memory is about the live heap and 28 MB. So **60 MB is measured, and does not follow from the limits**: a backfill, a repair and a crowd, each at
+its limit on one peer, would pass it. So could a sender that means to, since one item may unpack to 15 MiB before it is checked. One budget of bytes for all
+of these would mend both. It was not built, because a slow sender must not be able to hold it, and its cost to a backfill could not be measured here.
