@@ -206,7 +206,7 @@ To force the case, a copy of the checker emptied the junk peer's disk in the bla
 | gives it the folder of an honest peer that is gone, under a new key (chosen) | 4 of 4 |
 
 The verdict kept all its conditions, and gained one: every junk peer must be caught, where one liar was enough. The faults and their draws are the same.
-A junk peer sends no true item, so the folder mends no loss. It may still be empty during the faults, when the load then meets few lies; `surface` has four such peers.
+The folder comes only after the copies have been counted, since [a spoilt batch could mend a loss](review.md#a-fourth-reading). The peer may still be empty during the faults, when the load then meets few lies; `surface` has four such peers.
 
 ## Laps and tight disks
 

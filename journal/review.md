@@ -170,3 +170,43 @@ From `530e2b6` to `96cc2d0` seven lines left tests, and none left a workload. No
 - `6c43e4f` and `5d706d8` mend fault tests that failed now and then, and have no test of their own.
 - `admit` and `fetch` each have a few lines that check an item against the log, and each lets two replay at once. `fetch/search.go` and `repair/desk.go` are long.
 - The gateway reads a request's body, of up to 5 MB, before that takes one of its 256 turns. Only the number of connections bounds those.
+
+## A fourth reading
+
+The changes from `96cc2d0` to `b803efa` were read: named code and shared stubs, three replies at a time, tight disks, and bulk fetches.
+No way was found to get a wrong trace, to lose data, to have an honest peer banned, or to make two peers wait on each other.
+
+| fault | measured before the fix | fix, and its test |
+| --- | --- | --- |
+| A pull took no item until all its lacking code had come, though its time follows from the items' data alone | 100 bundles with 24 KB of new code each, at 500 kbit/s: none in 30 s, and each later pull starts afresh | the items before the first missing blob are kept: `TestABatchWhoseBlobsRunOutOfTimeKeepsItsFirstItems` |
+| The outside check refilled an empty `junk` peer while copies were being counted, on the belief that it sends no true item | by reading: it spoils a batch in one place, and repair keeps what came before. That could hide a loss from *repaired* | it is refilled after the count. Seed 85981794 passes with the refill forced |
+
+The first also showed on the default ledger. These are the bundles that an empty peer with a download limit of 250 kbit/s copied from seven holders
+in 20 simulated minutes, in 8 runs each (ledger seed 5, links of seed 3). From 500 kbit/s up, single runs showed no such difference.
+
+| | bundles |
+| --- | --- |
+| `96cc2d0` | 0, 42, 45, 52, 55, 68, 81, 87 |
+| code named | 0, 0, 0, 0, 51, 60, 62, 74 |
+| first items kept | 39, 47, 49, 55, 61, 69, 69, 86; and 11 in an earlier trial |
+
+### Tests that were changed
+
+No line left a workload.
+
+| where | change | verdict |
+| --- | --- | --- |
+| `blackbox`, *liars* | an empty `junk` peer is refilled, and each must be caught | stricter. The failure was the check's: it had asked nothing |
+| `blackbox`, elsewhere in `5da5813` | the forger, `progress.json`, a user's contract and several probes moved; the survivors with room are those above 40 MB | the same or stricter |
+| `blackbox`, quiet journals | up to 1 MiB may stay, where it was none | **looser**, as the docs now are. With `Tidy` switched off both forms pass (seed 211211175), probably since a scrub empties the journal. Only the store's own test covers it |
+| `TestAFullRegionSpillsIntoTheNext` | its load may take 5 minutes, not 2 | **looser** than when it was added. Its counts of copies are the same, and with 48 hosts it failed 3 runs of 3 |
+| `trace/usage.txt` | a malformed `gateway --listen` exits with 2, in `values.txt` | as strict: 2 is the documented code for wrong usage, and the message is matched more closely |
+| `store`, `holdings` | `PopularBlobs` and `Pull.Have` are gone | the fuzz test still parses every bundle's blobs |
+| `admit`, `serve` | a false invitation's key comes from another invitation; a benchmark's holder moved to `hosttest` | the same |
+
+### Left as it is
+
+- Copies may spill to the 88th host, and a client's search was seen to reach the 89th. So a few joins can hide a copy at that edge while all nearer disks stay full.
+- From a lone holder with an upload limit of 150 kbit/s, nothing was copied in 20 minutes, at `96cc2d0` too. At 300 kbit/s it was. The flag allows 100.
+- A wrong answer to a handover's spot check brings an audit, and no ban. A holder could already put a handover off by saying "busy".
+- If no peer passes the bridge's spot checks, one that says "full" keeps an item from counting as stored.
