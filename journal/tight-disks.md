@@ -46,8 +46,26 @@ The 1,683 and 1,007 include the first audits, since those loads counted as settl
 
 Seed 922 on real processes, at `cce6246`, ended with 6 copies. That machine was overloaded and 79% of requests were refused, so the run says nothing of latency or upkeep.
 
-The test of the spill first gave its load two minutes, so that a stuck one would end early, and it failed once on that. In 20 traced runs the load took from 77 s to just over
-two minutes; the slowest lacked one copy. It now has five. It then passed 30 runs of 30, and still failed with 48 hosts.
+## A slow spill
+
+The test of the spill gives its load two minutes, and failed about one run in 20: loads took from 77 s to just over two minutes. `844d048` raised the limit to five, which hid a fault in the bridge.
+
+The bridge forgot which items a peer had been too full for. And any receipt made that peer reliable again, even one for a single item or for none. So the same items went back to it,
+and circled among the full peers instead of moving outwards. One traced load made about 5,000 offers to 70 peers.
+
+| change | load, simulated seconds | runs |
+| --- | --- | --- |
+| none | 83 to 101 | 4 |
+| an empty receipt does not clear a peer's failures | 76 to 84 | 3 |
+| a receipt that declines anything does not clear them, and an empty one adds one | 71 to 83 | 3 |
+| no receipt clears them for 10 s after *full* | 71 to 79 | 3 |
+| *full* counts as declining the items | 56 to 66 | 3 |
+| **an item goes back to a peer that was full only for want of others** | 50 to 71, median 61 | 60 |
+
+Counting *full* as declining is as quick, but an item that ran out of peers would not wait for those to recover, and would settle sooner for fewer or doubted receipts.
+With the last row, such an item forgets the refusals first, so the rules for it are unchanged.
+
+The limit is two minutes again. The test passed all 60 runs, on its one seed, 45. With 48 hosts it failed 3 of 3. The 500-peer runs above were not repeated.
 
 ## What is left
 

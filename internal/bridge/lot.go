@@ -63,6 +63,8 @@ const (
 	doubtful
 	// declined was not taken.
 	declined
+	// noRoom was in an offer that the peer was too full for.
+	noRoom
 )
 
 // hosts returns the distinct hosts at which the lot is in any of the stages.
@@ -80,6 +82,13 @@ func (t *lot) hosts(stages stage) []netip.Prefix {
 // So one peer cannot count as several hosts.
 func (t *lot) tried(id transport.ID) bool {
 	return slices.ContainsFunc(t.placings, func(p placing) bool { return p.peer.ID == id })
+}
+
+// forget lets the peers in any of the stages be tried again, and reports whether there were any.
+func (t *lot) forget(stages stage) bool {
+	before := len(t.placings)
+	t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.stage&stages != 0 })
+	return len(t.placings) < before
 }
 
 // move sets the stage at a peer. Zero forgets the peer, so that it may be tried again.

@@ -210,6 +210,8 @@ func (pl *placer) conclude(ctx context.Context, o outcome) {
 	}
 	for i, t := range o.lots {
 		switch {
+		case errors.Is(o.err, admit.ErrFull):
+			t.move(p, noRoom)
 		case o.err != nil:
 			t.move(p, 0)
 		case !o.Held[i]:

@@ -177,7 +177,17 @@ type search struct {
 	mayRecover      bool
 }
 
-func (pl *placer) search(t *lot, taken []netip.Prefix) (s search) {
+// search goes back to the peers that had no room for a lot only for want of
+// others. Any receipt makes those reliable again, so it would circle among them.
+func (pl *placer) search(t *lot, taken []netip.Prefix) search {
+	s := pl.searchUntried(t, taken)
+	if len(taken)+len(s.reliable) < item.Copies && t.forget(noRoom) {
+		return pl.searchUntried(t, taken)
+	}
+	return s
+}
+
+func (pl *placer) searchUntried(t *lot, taken []netip.Prefix) (s search) {
 	now, seen := time.Now(), 0
 	for _, reach := range reaches {
 		nearest := pl.table.Nearest(t.point, reach)
@@ -267,7 +277,7 @@ func (pl *placer) retry(ctx context.Context) {
 			if pl.crowdedOut(t) {
 				again |= doubtful
 			}
-			t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.stage&again != 0 })
+			t.forget(again)
 			t.short = time.Now().Add(-grace)
 		}
 		t.parked = false

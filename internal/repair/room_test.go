@@ -69,11 +69,13 @@ func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
 			return 2000
 		}
 		n.Chain.Grow(511)
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // ends a load that is stuck
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
+		began := time.Now()
 		if err := n.Publish(ctx, 2, 512); err != nil {
 			t.Fatal(err)
 		}
+		t.Logf("the load took %v", time.Since(began))
 		// Shards move to make room, but a copy goes only when eight others are there.
 		for range 8 {
 			n.AwaitCopies(item.Copies, 0)
