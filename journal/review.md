@@ -173,7 +173,7 @@ From `530e2b6` to `96cc2d0` seven lines left tests, and none left a workload. No
 
 ## A fourth reading
 
-The changes from `96cc2d0` to `b803efa` were read: named code and shared stubs, three replies at a time, tight disks, and bulk fetches.
+The changes from `96cc2d0` to `90202a7` were read: named code and shared stubs, three replies at a time, tight disks, and bulk fetches.
 No way was found to get a wrong trace, to lose data, to have an honest peer banned, or to make two peers wait on each other.
 
 | fault | measured before the fix | fix, and its test |
@@ -199,7 +199,7 @@ No line left a workload.
 | `blackbox`, *liars* | an empty `junk` peer is refilled, and each must be caught | stricter. The failure was the check's: it had asked nothing |
 | `blackbox`, elsewhere in `5da5813` | the forger, `progress.json`, a user's contract and several probes moved; the survivors with room are those above 40 MB | the same or stricter |
 | `blackbox`, quiet journals | up to 1 MiB may stay, where it was none | **looser**, as the docs now are. With `Tidy` switched off both forms pass (seed 211211175), probably since a scrub empties the journal. Only the store's own test covers it |
-| `TestAFullRegionSpillsIntoTheNext` | its load may take 5 minutes, not 2 | **looser** than when it was added. Its counts of copies are the same, and with 48 hosts it failed 3 runs of 3 |
+| `TestAFullRegionSpillsIntoTheNext` | `844d048` gave its load 5 minutes, not 2 | that was looser, and [hid a fault](tight-disks.md#a-slow-spill). `90202a7` mended it, and the limit is 2 again |
 | `trace/usage.txt` | a malformed `gateway --listen` exits with 2, in `values.txt` | as strict: 2 is the documented code for wrong usage, and the message is matched more closely |
 | `store`, `holdings` | `PopularBlobs` and `Pull.Have` are gone | the fuzz test still parses every bundle's blobs |
 | `admit`, `serve` | a false invitation's key comes from another invitation; a benchmark's holder moved to `hosttest` | the same |
