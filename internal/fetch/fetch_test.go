@@ -270,31 +270,32 @@ func TestUnknownKeyIsRefusedBeforeTheDeadline(t *testing.T) {
 	})
 }
 
-// A lie about a hash that may not exist must not send the user to the root file.
-func TestOneLiarAmongTheSilentDoesNotMakeAHashInvalid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, wan, 20, listItem(0, 0))
-		c := w.client()
-		w.place(0, w.peers)
-		w.mustGet(c, 0, 0)
-		time.Sleep(5 * time.Second) // the client fills its table
+// Behind a partition the only peer that offers anything may be a liar. That must not send the user to the root file.
+func TestOneLiarAmongTheSilentIsNoInvalidProof(t *testing.T) {
+	for _, key := range []item.Key{item.LocatorKey([32]byte{1}), item.BundleKey(1)} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, wan, 20, listItem(0, 0), listItem(1, 0))
+			c := w.client()
+			w.place(0, w.peers)
+			w.mustGet(c, 0, 0)
+			time.Sleep(5 * time.Second) // the client fills its table
 
-		key := item.LocatorKey([32]byte{1})
-		nearest := w.rankedFor(key)
-		nearest[0].behave(func(context.Context, wire.Read, []byte) []byte { return []byte{byte(wire.StatusParts)} })
-		for _, p := range nearest[1:8] {
-			p.behave(func(ctx context.Context, _ wire.Read, reply []byte) []byte {
-				<-ctx.Done()
-				return reply
-			})
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-		defer cancel()
-		_, err := c.Get(ctx, fetch.Want{Key: key})
-		if !errors.Is(err, fetch.ErrUnavailable) || fetch.IsLie(err) || !c.Banned(nearest[0].Contact) {
-			t.Errorf("error = %v, and the bans are %v", err, c.banned)
-		}
-	})
+			nearest := w.rankedFor(key)
+			nearest[0].behave(func(context.Context, wire.Read, []byte) []byte { return []byte{byte(wire.StatusParts)} })
+			for _, p := range nearest[1:8] {
+				p.behave(func(ctx context.Context, _ wire.Read, reply []byte) []byte {
+					<-ctx.Done()
+					return reply
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+			defer cancel()
+			_, err := c.Get(ctx, fetch.Want{Key: key})
+			if !errors.Is(err, fetch.ErrUnavailable) || fetch.IsLie(err) || !c.Banned(nearest[0].Contact) {
+				t.Errorf("%v: error = %v, and the bans are %v", key, err, c.banned)
+			}
+		})
+	}
 }
 
 func TestShortHashCollisionIsNoLie(t *testing.T) {

@@ -418,7 +418,7 @@ func (s *search) verdict() error {
 		return s.r.pastPin
 	case s.denied() && (liars == 0 || !s.r.exists()):
 		return ErrNotFound // a liar's offer is no sign that there is anything to offer
-	case liars > 0 && (s.r.exists() || s.holdersBanned()):
+	case liars > 0 && (s.denied() || s.holdersBanned()): // and not where the honest ones may just be out of reach
 		return fmt.Errorf("%w: %d sent an %w", ErrUnavailable, liars, item.ErrInvalid)
 	}
 	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, len(s.ranked), len(s.asked))
