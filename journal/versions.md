@@ -82,3 +82,54 @@ The medians of p99 are 652 and 487 ms, but both kept up only on seed 1011, where
 The lab fell behind the new code twice, with little stolen: at p99, requests were 478 and 117 ms late. In those two runs the load
 ended after 10 s, against 24 s on seed 1011, and a peer's upkeep was 998 and 914 kbit/s, against 180 (the old code: 225 to 279).
 The traffic may have begun while peers were still busy with their start or with the load; this was not checked.
+
+## The final code
+
+The same two workloads ran on new seeds against `b24bdb2`, 500 peers each. Within a pair the requests were identical, byte for byte, and no run was repeated.
+In all twelve runs, no answer was wrong, no stored transaction was refused, and no block was lost. Latencies are in ms, and upkeep in kbit/s a peer.
+
+    CGO_ENABLED=0 go build ./cmd/tracewell
+    ./tracewell lab generate --out w --seed 1301 --blocks 4000 --clients 5000 --rate 250 --duration 120s    # then set load_settle_s to 45
+    ./tracewell lab generate --out w --seed 1311 --blocks 400 --clients 2500 --rate 250 --duration 30s --dishonest 0 --churn 0
+    ./tracewell lab run w --out o    # after either
+
+### With liars and churn
+
+| seed | commit | p50 | p99 | p99.9 | first p99 | invalid, all detected | a peer's CPU | worst peer, MB | upkeep | load, s | stolen, s | lab kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1301 | `2c92b88` | 213 | 638 | 868 | 851 | 7,597 | 3.55% | 67 | 244 | 129 | 363 | yes |
+| 1301 | `b24bdb2` | 198 | 487 | 652 | 803 | 6,411 | 0.93% | 39 | 156 | 80 | 25 | yes |
+| 1302 | `2c92b88` | 219 | 672 | 905 | 896 | 5,351 | 3.61% | 44 | 280 | 119 | 145 | no |
+| 1302 | `b24bdb2` | 204 | 530 | 707 | 835 | 4,202 | 1.19% | 40 | 496 | 35 | 24 | yes |
+| 1303 | `2c92b88` | 217 | 656 | 909 | 896 | 5,147 | 3.75% | 47 | 321 | 119 | 225 | yes |
+| 1303 | `b24bdb2` | 202 | 509 | 673 | 848 | 4,399 | 1.33% | 39 | 543 | 33 | 37 | yes |
+| median | `2c92b88` | 217 | 656 | 905 | 896 | | 3.61% | 47 | 280 | 119 | 225 | |
+| median | `b24bdb2` | 202 | 509 | 673 | 835 | | 1.19% | 39 | 496 | 35 | 25 | |
+
+Where both kept up, the p99 fell by 24 and 22%. On seed 1302 the lab sent the old code's requests 23 ms late at p99, against a limit of 20.
+
+### The first version, with no liars or churn
+
+| seed | commit | p50 | p99 | p99.9 | first p99 | a peer's CPU | worst peer, MB | upkeep | load, s | stolen, s | lab kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1311 | `091bbb6` | 207 | 621 | 743 | 814 | 2.90% | 52 | 266 | 35 | 27 | yes |
+| 1311 | `b24bdb2` | 194 | 484 | 670 | 815 | 0.83% | 39 | 114 | 12 | 5 | yes |
+| 1312 | `091bbb6` | 205 | 651 | 860 | 851 | 3.17% | 51 | 331 | 37 | 90 | yes |
+| 1312 | `b24bdb2` | 190 | 494 | 643 | 763 | 1.32% | 35 | 875 | 9 | 1 | no |
+| 1313 | `091bbb6` | 209 | 664 | 817 | 890 | 3.15% | 63 | 305 | 35 | 19 | yes |
+| 1313 | `b24bdb2` | 196 | 483 | 631 | 820 | 1.29% | 35 | 806 | 10 | 4 | no |
+| median | `091bbb6` | 207 | 651 | 817 | 851 | 3.15% | 52 | 305 | 35 | 27 | |
+| median | `b24bdb2` | 194 | 484 | 643 | 815 | 1.29% | 35 | 806 | 10 | 4 | |
+
+Both kept up only on seed 1311, where the p99 fell by 22% and first requests gained nothing. On the other two the lab fell behind the new code
+with almost nothing stolen: at p99, requests were 26 and 41 ms late, and packets 32 ms.
+
+### What weakens the comparison
+
+- **The new code's upkeep was higher in four pairs of six.** These are its two shortest loads on each workload, and they include both runs in which the lab
+  fell behind it. Seeds 1012 and 1013 showed the same. Work left from the start or the load may run on into the traffic; this is still not checked.
+- **The old code lost more CPU to other tenants in every pair,** up to 4% of the machine against 0.6%. It also used three times as much. The loss may have raised its latencies.
+- **Each commit ran its own lab.** The new one has the new shaper, and gives a peer one core where the old gave two, so the saving in CPU is partly the lab's.
+- **There are three pairs, and the old commit always ran first.** The short workload has only about 7,500 requests, so its p99.9 rests on a handful.
+- **The collapse on seed 1002 is not explained.** It did not recur, but no run of the new code here lost more than 37 s, against 939.
+- **One change to the product came later.** `0109fca` changes the reason given for a refusal, and was not timed.
