@@ -162,3 +162,25 @@ peers, tried on some machines, gained nothing. No profile was taken.
 
 **The plan was too tight.** It trusted the trials' rate, so the traffic began as the last bridges ended, with no time to spare. And only the machines that were to be
 destroyed were collected from early. The 100 records that this saved were lost with the directing computer's disk. Collect from all machines at every step, and keep the records elsewhere.
+
+## The last runs
+
+| run, commit | what | backfill | upkeep, kbit/s | back to 8 copies, median and longest | most MB |
+| --- | --- | --- | --- | --- | --- |
+| J, `e77c528` | 100 peers of 1.26 GB, 20 machines | 719 s | 2,512 | 141 s, 420 s | 74 |
+| N, `41f76eb` | the same seed, 50 machines | 325 s | 1,115 | 95 s, 382 s | 57 |
+| O, `96cc2d0` | the same again | 153 s | 625 | 120 s, 316 s | 72 |
+| P, `b24bdb2` | a new seed | 262 s | 656 | 76 s, 178 s | 50 |
+| K, `e77c528` | 2,000 peers, 100 machines, full weight | 794 s | 748 | 95 s, 365 s | 58 |
+| Q, `b24bdb2` | the same on a new seed | 580 s | 477 | 88 s, 285 s | 48 |
+
+From N to O the product changed little but for [the drippers' audits](upkeep.md#drippers-that-passed-on-an-empty-block), and upkeep fell further than the 0.85 Mbit/s that was expected.
+O's backfill was twice as quick too, on machines that used half the processor time for the same traffic. So **machines differ more than most changes do**, and no pair of these backfills times a change.
+P's peers also used 1.8 times O's processor time, which would explain its slower backfill; the new [bound on pulls](peer-footprint.md#one-peer-in-a-hundred) may have a part in it.
+
+[Smaller pulls](pull-bytes.md) were expected to bring P to 0.54 Mbit/s, and it does not show them. Its traffic began sooner after the load, whose last copies took the first 90 s. And
+some copying was still going on when it ended, which O had finished. With three deaths a run, the draw of who dies outweighs 15%.
+
+Q found one fault that no smaller run had. In its partition, 26 requests were refused as `invalid_proof`, which points at the root file: the holders were out of reach, and a junk peer was not.
+Since `0109fca` that is `unavailable`. Q also left 21 of 191 watched blocks short of 8 copies, 295 s after the destruction, against K's 4 of 187. Repair on full cores paces itself to four minutes, and the
+partition came in between; whether anything else held those back was not traced.

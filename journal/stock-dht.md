@@ -22,8 +22,8 @@ Each prints the table below, keeps its samples in `results/`, and draws [the plo
 Milliseconds, seed 1, one run each, at commit `243244e`. No request went unanswered, and every answer of Tracewell's was checked. The stock p99 is the
 seventh worst of 600, so it is rough. Its state counts only the identities and addresses in its table, and not the open connections that its speed rests on.
 
-Tracewell's side was run again at `2197d20`, after [introductions](round-trips.md), against the same samples of the DHT. Those are now the samples in `results/`.
-At 1,000 peers it gave 198 and 547 ms, and at 20,000 204 and 526, with 285 KB of routing state.
+Tracewell's side was run again at `2197d20`, after [introductions](round-trips.md), against the same samples of the DHT. At 1,000 peers it gave 198 and 547 ms, and at 20,000 204 and 526, with 285 KB of routing state.
+At `b803efa` it gave 197 and 526, and 202 and 539, which is the same within one run's noise. Those are the samples in `results/`.
 
 ## Method
 
