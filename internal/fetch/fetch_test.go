@@ -298,6 +298,26 @@ func TestOneLiarAmongTheSilentIsNoInvalidProof(t *testing.T) {
 	}
 }
 
+func TestOldBansDoNotMakeADeadNetworkAnInvalidProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 20, listItem(0, 0), listItem(1, 0))
+		c := w.client()
+		w.place(0, w.peers)
+		w.mustGet(c, 0, 0)
+		time.Sleep(5 * time.Second) // the client fills its table
+
+		for _, p := range w.ranked(1)[:6] {
+			c.Ban(t.Context(), p.Contact, item.ErrInvalid)
+		}
+		for _, p := range w.peers {
+			p.ep.Close()
+		}
+		if err := w.get(c, 1, 0); !errors.Is(err, fetch.ErrUnavailable) || fetch.IsLie(err) {
+			t.Errorf("error = %v", err)
+		}
+	})
+}
+
 func TestShortHashCollisionIsNoLie(t *testing.T) {
 	seen := map[wire.ShortHash]item.Blob{}
 	var a, b item.Blob

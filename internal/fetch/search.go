@@ -402,6 +402,9 @@ func (s *search) holdersBanned() bool {
 	return banned > 0 && 2*banned >= all
 }
 
+// unreachable reports whether peers were asked, and not even a liar has answered.
+func (s *search) unreachable() bool { return len(s.asked) > 0 && len(s.ranked)+len(s.r.liars) == 0 }
+
 func (s *search) verdict() error {
 	// A holder counts as a liar also if a fetch beside this one has caught it.
 	liars := 0
@@ -411,6 +414,7 @@ func (s *search) verdict() error {
 		}
 	}
 	switch {
+	case s.unreachable(): // whoever was banned before
 	case s.r.exists() && s.holdersBanned(): // whatever a staller may have offered
 		return fmt.Errorf("%w: many of its nearest peers have sent an %w", ErrUnavailable, item.ErrInvalid)
 	case liars < len(s.r.offered):
@@ -421,5 +425,6 @@ func (s *search) verdict() error {
 	case liars > 0 && (s.denied() || s.holdersBanned()): // and not where the honest ones may just be out of reach
 		return fmt.Errorf("%w: %d sent an %w", ErrUnavailable, liars, item.ErrInvalid)
 	}
-	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, len(s.ranked), len(s.asked))
+	asked := max(len(s.asked), len(s.ranked)) // a round forgets those that it cannot ask again
+	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, len(s.ranked), asked)
 }
