@@ -43,8 +43,10 @@ func main() {
 		if i < len(titles) {
 			panel(titles[i], rows[1:], firstFigure+i)
 		} else {
-			mark(left, top+20, "measured", "measured")
-			mark(left, top+44, "simulated", "simulated")
+			mark(left, top+20, "measured")
+			text(left+8, top+24, "start", "measured")
+			mark(left, top+44, "simulated")
+			text(left+8, top+48, "start", "simulated")
 			text(left-5, top+72, "start", "Letters name the runs in the table.")
 		}
 		fmt.Println("</g>")
@@ -79,7 +81,9 @@ func panel(title string, rows [][]string, column int) {
 	text(left+width/2, top+height+31, "middle", "peers")
 	for _, row := range rows {
 		if row[column] != "" {
-			mark(x(number(row[peersColumn])), y(number(row[column])), row[kindColumn], row[labelColumn])
+			atX, atY := x(number(row[peersColumn])), y(number(row[column]))
+			mark(atX, atY, row[kindColumn])
+			text(atX, atY-8, "middle", row[labelColumn])
 		}
 	}
 }
@@ -92,13 +96,12 @@ func number(cell string) float64 {
 	return v
 }
 
-func mark(x, y float64, kind, label string) {
+func mark(x, y float64, kind string) {
 	fill := "#1f5fa8"
 	if kind == "simulated" {
 		fill = "white"
 	}
 	fmt.Printf(`<circle cx="%.1f" cy="%.1f" r="4.5" fill="%s" stroke="#1f5fa8" stroke-width="1.5"/>`+"\n", x, y, fill)
-	text(x+8, y+4, "start", label)
 }
 
 func text(x, y float64, anchor, words string) {
