@@ -249,3 +249,82 @@ Its first three runs (286899386, 792437795, 632027308) **broke off**: the checke
   and one lie named the reason. It now says `unavailable`. That this was the run's cause is inferred from the message. The probe still wants `not_found`, so **the same draw of keys would fail it again**.
 
 The probe of quiet journals wanted them empty, and never failed. The docs now say that one of up to 1 MiB may stay, so it allows that much.
+
+## The final code
+
+The whole check ran at `086420e`, where one probe **failed**, and again at `901e1f0`, which has the fix. These are all the runs, once each, on new seeds.
+A model that had read neither the product nor the lab ran them. The 21 machines were virtual, with one core each (AMD EPYC) and an MTU of 1,500, and 6 of their
+20 peers forged. The other four modes ran side by side on 20 threads of one machine, at a load of 8 to 114.
+
+Every verdict of `faults` passed. Every answer equalled the archive's, and no honest peer was banned.
+
+| commit | mode, seed | answers | stored, refused | blocks kept | all copies back | slowest new block | liars banned | peak memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 086420e | full on 21 machines, 135171049 | 15,270 | 0 of 10,985 | 609 | 69 s | 22.7 s | 24 of 24 | 45 MB |
+| 086420e | full, 475151107 | 16,536 | 0 of 11,572 | 626 | 79 s | 20.2 s | 4 of 4 | 47 MB |
+| 086420e | half, 35931054 | 12,520 | 0 of 8,578 | 375 | 54 s | 24.3 s | 8 of 8 | 41 MB |
+| 086420e | backfill, 471758260 | 7,955 | 0 of 6,815 | 2,132 | 104 s | 18.1 s | 4 of 4 | 45 MB |
+| 086420e | tight, 751475836 | 11,792 | 0 of 9,409 | 617 | 77 s | 11.4 s | 4 of 4 | 43 MB |
+| 901e1f0 | full on 21 machines, 298756652 | 16,123 | 0 of 11,489 | 621 | 107 s | 16.7 s | 24 of 24 | 44 MB |
+| 901e1f0 | full, 460823950 | 15,731 | 0 of 10,033 | 582 | 93 s | 18.0 s | 4 of 4 | 45 MB |
+| 901e1f0 | half, 380102509 | 14,177 | 0 of 8,910 | 360 | 62 s | 20.3 s | 8 of 8 | 43 MB |
+| 901e1f0 | backfill, 130257351 | 8,021 | 0 of 6,702 | 2,130 | 81 s | 15.1 s | 4 of 4 | 48 MB |
+| 901e1f0 | tight, 847894952 | 12,893 | 0 of 9,463 | 626 | 56 s | 16.5 s | 4 of 4 | 46 MB |
+
+Refusals are counted outside partitions, and a new block's wait includes outages. "Liars banned" counts clients that were alone with one.
+`surface` has 327 probes. Each run of `disks` had 25 power losses, and passed its 96 probes.
+
+| commit, mode | `surface`, seed | `disks`, seed | losses in a reused lap | reads of signed items, none missing |
+| --- | --- | --- | --- | --- |
+| 086420e, full | 25507918 | 772457778 | 20 | 31,545 |
+| 086420e, half | 167092742 | 52927952 | 21 | 35,829 |
+| 086420e, backfill | 199216807 | 910720646 | 19 | 32,474 |
+| 086420e, tight | 474318153: **failed** one probe | 511057440 | 21 | 34,658 |
+| 901e1f0, full | 821130884 | 199885801 | 21 | 30,568 |
+| 901e1f0, half | 704574789 | 742169629 | 21 | 37,670 |
+| 901e1f0, backfill | 448313247 | 964339295 | 21 | 33,063 |
+| 901e1f0, tight | 286989356 | 194438758 | 21 | 34,653 |
+
+### The failure
+
+With every peer dead, a range must stop after 6 `unavailable` blocks. Blocks 2 and 4 were refused as `invalid_proof`, which points at the root file, and the
+range took 12 s, which fits trying all 40 blocks. Nothing unverified was printed. The client had banned half of those blocks' nearest peers earlier, and its bans
+outranked the silence. Since `901e1f0` it says `unavailable` when nobody answers. The probe was not changed.
+
+`surface` then passed on seed 474318153. That shows little, since a seed does not fix the peers' keys. So the case was also forced, on a devnet with `junk=0.5`:
+trace all 40 blocks, stop the devnet, and ask for the range again.
+
+| commit | with the state folder that holds the bans | with a new one |
+| --- | --- | --- |
+| 086420e | 29 `invalid_proof` and 11 `unavailable` | stops after 6 `unavailable` |
+| 901e1f0 | stops after 6 `unavailable` | stops after 6 `unavailable` |
+
+### The promises, and what the records show
+
+Each of the README's four promises has its rows in [guarantees.md](../docs/guarantees.md#the-four-promises). The figures are of the five runs at `901e1f0`.
+
+| promise | row | in the records | not shown |
+| --- | --- | --- | --- |
+| A trace is the archive's, or an explicit refusal | 1 | 66,945 answers, all equal. Every refusal was well formed and in time | that the archive is right. It is the same program, and only `oracle/` compares that with geth |
+| Stored means 5 durable writes | 2a | each item of 4,319 blocks had at least 5 valid signatures. After 100 power losses, signers served all of 135,954 reads | receipts are read at the end, not when a block is first counted. `disks` tries that moment once, with four hosts that can write |
+| Stored stays retrievable | 2b | all 4,319 were traced after the blackout, with no bridge. None of 46,597 requests was refused outside partitions | a last copy in a large network. Every item kept at least 3 honest signers, and a client alone with one peer is pointed at it |
+| Traceable within 30 minutes | 3a | 188 blocks timed; the slowest took 20.3 s | blocks between those samples, and long outages |
+| No wrong answer under partition | 3b | 19,556 of the answers came during one. Of 19,326 requests for stored blocks then, 641 were refused | partitions of over 20 s, or one-way ones |
+| Every invalid proof is detected, and its sender dropped | 4a | 44 of 44 clients refused, banned the liar, and sent it nothing after a restart | *every* response. It sees outcomes, not single replies |
+| Honest peers are not banned | 4b | 235 bans, all of liars | the bans of peers and bridges |
+
+The rows are narrower than the README in two places. 2b needs the last holder to be among the 88 nearest hosts, or to have handed its copy on, and a locator too
+for a hash. 4a covers the bytes that a client reads.
+
+### What it does not see
+
+[The earlier list](#what-it-cannot-see) still holds. Besides:
+
+- **It says nothing of speed or size.** It has at most 22 peers and about 2,100 blocks, links with no added delay or loss, and a few minutes of faults. The p99 on `wan`,
+  a hot transaction, an auditor, upkeep traffic and repair at 1 GB a peer are measured only by the lab.
+- In `faults` it takes any of four reasons for a refusal, and does not ask whether that was the best. At `901e1f0`, 237 requests for stored blocks got `not_found` during
+  partitions. Eleven other refusals said `invalid_proof` under a sound root file: nine for new blocks, and two for stored ones during a partition. The docs allow both.
+- Liars on separate machines only send wrong bytes. None stalls, denies or misroutes, and nowhere do they grind keys. The attesters are honest, but for one probe's forked root file.
+- Power loss is an ext4 shutdown on a virtual disk. No drive tears a sector or lies about a flush.
+- It drives the command line and the gateway, not the Go API or a browser, and only on Linux over IPv4. Rows of guarantees.md with no name in italics rest on the product's own tests.
+- A fault that needs a certain draw of keys can pass many runs. The one above showed in one run of four.
