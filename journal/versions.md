@@ -132,4 +132,4 @@ with almost nothing stolen: at p99, requests were 26 and 41 ms late, and packets
 - **Each commit ran its own lab.** The new one has the new shaper, and gives a peer one core where the old gave two, so the saving in CPU is partly the lab's.
 - **There are three pairs, and the old commit always ran first.** The short workload has only about 7,500 requests, so its p99.9 rests on a handful.
 - **The collapse on seed 1002 is not explained.** It did not recur, but no run of the new code here lost more than 37 s, against 939.
-- **One change to the product came later.** `0109fca` changes the reason given for a refusal, and was not timed.
+- **Two changes to the product came later.** `0109fca` and `901e1f0` change the reason given for a refusal, and were not timed against the old commits.
