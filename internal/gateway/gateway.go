@@ -3,10 +3,7 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"maps"
-	"net"
 	"net/http"
 	"time"
 
@@ -70,27 +67,4 @@ type api struct {
 	backend query.Backend
 	root    string
 	names   view.Names
-}
-
-// Serve answers HTTP on a listener until ctx ends, then lets the requests in
-// progress finish for a moment.
-func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
-	server := &http.Server{Handler: h, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute}
-	ended := make(chan error, 1)
-	go func() { ended <- server.Serve(l) }()
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	err := server.Shutdown(grace)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = server.Close()
-	}
-	if serving := <-ended; !errors.Is(serving, http.ErrServerClosed) {
-		return serving
-	}
-	return err
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larchain/tracewell/internal/pipeline"
 )
@@ -30,12 +30,13 @@ type Server struct {
 	timeout time.Duration
 	window  int
 	turns   chan struct{}
+	room    *semaphore.Weighted // of bodyRoom bytes
 }
 
 // NewServer returns a server that gives the methods of one HTTP request timeout
 // between them, and runs up to window entries of a batch at once.
 func NewServer(methods Methods, timeout time.Duration, window int) *Server {
-	return &Server{methods, timeout, window, make(chan struct{}, maxRequests)}
+	return &Server{methods, timeout, window, make(chan struct{}, maxRequests), semaphore.NewWeighted(bodyRoom)}
 }
 
 // An outcome is the answer to one request, not yet written.
@@ -52,9 +53,10 @@ func failure(code int, message string) outcome {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), s.timeout)
 	defer cancel()
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodySize))
+	body, taken, err := s.readBody(ctx, w, r)
+	defer s.room.Release(taken)
 	if err != nil {
-		http.Error(w, fmt.Sprintf("reading a request of at most %d bytes: %v", maxBodySize, err), http.StatusRequestEntityTooLarge)
+		refuseBody(w, err)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	maxConnections = 1024
+	// leastStay is how long a connection has to send a request, however many others wait.
+	leastStay = time.Second
+)
+
+// A lobby bounds a server's connections, and so the memory of their buffers,
+// headers and short bodies. When it is full, a newcomer takes the place of the
+// connection that has owed a request for longest, so idle and slow callers keep
+// nobody out. One whose request has arrived is never closed.
+type lobby struct {
+	stop <-chan struct{}
+
+	mu     sync.Mutex
+	guests map[net.Conn]*guest
+}
+
+type guest struct {
+	conn   net.Conn
+	cancel context.CancelFunc // ends its request
+	owing  time.Time          // since when it has owed a request; zero while one is answered
+}
+
+type guestKey struct{}
+
+// admit returns once there is a place for c, or the server is stopping. The
+// server accepts no other connection meanwhile.
+func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
+	for !l.makeRoom() {
+		select {
+		case <-time.After(leastStay / 100):
+		case <-l.stop:
+			_ = c.Close()
+			return ctx
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	g := &guest{c, cancel, time.Now()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.guests[c] = g
+	return context.WithValue(ctx, guestKey{}, g)
+}
+
+func (l *lobby) makeRoom() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.guests) < maxConnections {
+		return true
+	}
+	var slowest *guest
+	for _, g := range l.guests {
+		if !g.owing.IsZero() && (slowest == nil || g.owing.Before(slowest.owing)) {
+			slowest = g
+		}
+	}
+	if slowest == nil || time.Since(slowest.owing) < leastStay {
+		return false
+	}
+	l.dismiss(slowest)
+	return true
+}
+
+// dismiss needs l.mu.
+func (l *lobby) dismiss(g *guest) {
+	_ = g.conn.Close() // the server may have closed it already
+	g.cancel()
+	delete(l.guests, g.conn)
+}
+
+// note follows a connection's state.
+func (l *lobby) note(c net.Conn, state http.ConnState) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch g := l.guests[c]; {
+	case g == nil:
+	case state == http.StateIdle:
+		g.owing = time.Now()
+	case state == http.StateClosed:
+		l.dismiss(g)
+	}
+}
+
+// watch notes when each request to h has arrived whole.
+func (l *lobby) watch(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g := r.Context().Value(guestKey{}).(*guest)
+		arrived := func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			g.owing = time.Time{}
+		}
+		if r.ContentLength == 0 {
+			arrived()
+		}
+		watched := *r
+		watched.Body = watchedBody{r.Body, arrived}
+		h.ServeHTTP(w, &watched)
+	})
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	ended func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		b.ended()
+	}
+	return n, err
+}
