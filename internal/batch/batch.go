@@ -18,7 +18,8 @@ import (
 
 const (
 	// lookAhead is how many times Parallel may wait behind one slow target.
-	lookAhead = 3
+	// By default that is 8 s of a 50 Mbit/s line, and twice what the largest blocks take.
+	lookAhead = 4
 	// giveUpAfter targets in a row that are unavailable mean that the network is.
 	giveUpAfter = 6
 )

@@ -56,6 +56,7 @@ type Fetcher struct {
 	guides    guides
 	bans      *bans
 	intros    *introductions
+	line      *line
 	transfers atomic.Int32  // fetches that are reading a long reply
 	checking  chan struct{} // has a value for each item of a batch or an audit that is being verified
 
@@ -69,7 +70,7 @@ func New(cfg Config) *Fetcher {
 		cfg.Observer = Unobserved{}
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
-	f.intros = newIntroductions()
+	f.intros, f.line = newIntroductions(), newLine()
 	f.checking = make(chan struct{}, parallelChecks)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)

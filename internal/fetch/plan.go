@@ -132,7 +132,7 @@ func (r *run) plan(now time.Time) bool {
 	// No other holder would mend a slow link of our own, or one that other fetches share.
 	sharing := max(1, int(r.f.transfers.Load())) * r.f.cfg.Endpoint.Strain()
 	backlog := r.backlog()
-	if r.contested() {
+	if r.contested() || r.bulk {
 		backlog = max(backlog, crowded)
 	}
 	slack := margin*time.Duration(sharing) + r.patience(backlog)

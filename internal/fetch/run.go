@@ -47,6 +47,9 @@ type run struct {
 	starved bool // the process was, when the fetch began
 	bulk    bool // it saves bytes rather than time
 
+	booking *booking        // nil until it has asked for the line
+	turn    <-chan struct{} // not nil while it waits for the line
+
 	events chan func() error
 	tasks  sync.WaitGroup
 
@@ -74,7 +77,7 @@ func newRun(ctx context.Context, f *Fetcher, want Want) *run {
 	}
 	if want.Key.Kind == item.Bundle {
 		length := haveLength
-		if r.bulk = f.directory != nil && f.transfers.Load() >= bulkTransfers; r.bulk {
+		if r.bulk = f.directory != nil && (f.transfers.Load() >= bulkTransfers || f.line.shared(r.start)); r.bulk {
 			length = wire.MaxHave
 		}
 		r.have = f.blobs.Best(length)
@@ -103,6 +106,9 @@ func (r *run) loop() (Result, error) {
 	}
 	if r.timing.Transfers > 0 {
 		r.f.transfers.Add(-1)
+	}
+	if r.booking != nil {
+		r.f.line.leave(r.booking, time.Now())
 	}
 	r.tasks.Wait()
 	r.timing.Done = time.Since(r.start)
@@ -135,6 +141,8 @@ func (r *run) await() error {
 				return err
 			}
 		case <-timer.C:
+		case <-r.turn:
+			r.turn = nil
 		case <-r.ctx.Done():
 			if r.search == nil {
 				return r.ctx.Err()
@@ -147,7 +155,7 @@ func (r *run) await() error {
 
 // step starts whatever is now worth starting, and says when to look again.
 func (r *run) step(now time.Time) (time.Duration, error) {
-	moving := r.plan(now)
+	moving := r.inTurn(now)
 	wait := time.Hour
 	switch {
 	case r.search != nil:

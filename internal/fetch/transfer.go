@@ -82,6 +82,7 @@ func (r *run) stop(t *transfer) {
 	if p := t.stream.Progress(); p.Received > 0 {
 		r.timing.Bytes += p.Received
 		r.firstByte(p.First)
+		r.f.line.carried(t.holder.Addr.Addr(), p.Received, t.stream.Congested(), t.started, time.Now())
 	}
 }
 
@@ -89,6 +90,14 @@ func (r *run) stop(t *transfer) {
 func (r *run) received() (bytes int64) {
 	for _, t := range r.transfers {
 		bytes += int64(t.stream.Progress().Received)
+	}
+	return bytes
+}
+
+// expected returns the bytes that the running transfers have yet to bring.
+func (r *run) expected() (bytes int) {
+	for _, t := range r.transfers {
+		bytes += max(t.holder.size(span{t.asked.from, t.wanted.to})-t.stream.Progress().Received, 0)
 	}
 	return bytes
 }

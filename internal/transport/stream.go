@@ -93,6 +93,13 @@ func (s *Stream) Progress() Progress {
 	return s.flow
 }
 
+// Congested reports whether the reply has lost more pieces than noise explains.
+func (s *Stream) Congested() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.window != nil && s.window.congested()
+}
+
 // Peer returns who is answering, once a read has succeeded.
 func (s *Stream) Peer() (Contact, PublicKey) {
 	s.mu.Lock()
