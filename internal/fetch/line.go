@@ -15,6 +15,8 @@ const (
 	growthShare = 48
 	// mostBooked bounds what one fetch books. A longer reply is pulled as it comes, or its size is a lie.
 	mostBooked = 384 << 10
+	// Losses with a backlog under standingQueue are noise, which taking turns would not mend.
+	standingQueue = 5 * time.Millisecond
 	// sharedFor is how long a line counts as shared after a fetch has waited for it.
 	sharedFor = 3 * time.Second
 )

@@ -82,7 +82,8 @@ func (r *run) stop(t *transfer) {
 	if p := t.stream.Progress(); p.Received > 0 {
 		r.timing.Bytes += p.Received
 		r.firstByte(p.First)
-		r.f.line.carried(t.holder.Addr.Addr(), p.Received, t.stream.Congested(), t.started, time.Now())
+		overflowed := t.stream.Congested() && r.f.cfg.Endpoint.Backlog() > standingQueue
+		r.f.line.carried(t.holder.Addr.Addr(), p.Received, overflowed, t.started, time.Now())
 	}
 }
 
