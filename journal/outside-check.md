@@ -246,7 +246,7 @@ Its first three runs (286899386, 792437795, 632027308) **broke off**: the checke
 - Seed 85981794 at `2004415`: the gateway refused an unknown hash after 7.5 s as `invalid_proof`, since three peers had lied, and not as `not_found`.
   It did not recur in 1,240 tries on 18 other devnets, some with more liars, paused peers or a starved gateway. Of 3,068 mistyped hashes in `faults`, one got that reason too.
   A unit test then gave the same refusal (`fetch.TestOneLiarAmongTheSilentIsNoInvalidProof`): with half of the nearest peers silent or invented the client cannot say `not_found`,
-  and one lie named the reason. It now says `unavailable`. That this was the run's cause is inferred from the message. The probe still wants `not_found`, so **the same draw of keys would fail it again**.
+  and one lie named the reason. It now says `unavailable`. That this was the run's cause is inferred from the message. The probe wants `not_found`, and [two causes were found and fixed later](unknown-hashes.md).
 
 The probe of quiet journals wanted them empty, and never failed. The docs now say that one of up to 1 MiB may stay, so it allows that much.
 

@@ -1,6 +1,6 @@
 # When a refusal blames the proofs
 
-**Decision.** `invalid_proof` needs both lies and a network that answers. Silence outranks a lone liar, and old bans.
+**Decision.** `invalid_proof` needs both lies and a network that answers. Silence outranks a lone liar, and old bans, unless those have left hardly anyone to ask.
 
 ## The problem
 
@@ -24,8 +24,20 @@ Only the last was built, so the others have no figures.
 | say `not_found` if most of the widest round denies | the same, for a locator whose holders are all away |
 | **say `unavailable` unless most of the nearest deny, or half of the holders are banned and someone answers** | |
 
+## When nearly everyone is banned
+
+That rule had a cost. With seven liars banned and one peer dead, the second request was `unavailable`, so only the first refusal named a wrong root file.
+A client may not ask a banned peer, so it cannot learn whether that is alive.
+
+| option | why not |
+| --- | --- |
+| trust bans that are recent | a network can die a moment after a lie, as it does in the third case's test |
+| count only lies in history proofs | junk peers tell those too |
+| **blame the proofs if nobody answers, and three peers are banned for each that is left to ask** | |
+
+In the first two cases somebody answers, and in the third at most half of the peers were banned. Banned bootstrap entries count, since a client with a wrong root file may never get a table.
+
 ## What it costs
 
-- An unknown hash waits out its deadline and is `unavailable` if half of its nearest peers are silent. One probe of the outside check wants `not_found`, and can fail on that.
-- With every live peer banned and one dead, the second request is `unavailable`, where it was `invalid_proof`. A reader showed that with seven liars. So a wrong root file in a
-  tiny network is named only by the first refusal. The client cannot tell that case from old bans and a dead network.
+- An unknown hash waits out its deadline and is `unavailable` if half of its nearest peers are silent. [That is now rare where they are alive](unknown-hashes.md).
+- A dead network of which the client had banned three quarters gives `invalid_proof`. A wrong root file gives `unavailable` if over a quarter of the peers are dead and the rest are banned.

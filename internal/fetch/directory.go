@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -81,76 +80,88 @@ func (d *directory) beforeFetch(r *run) {
 	if d.postponed(r) {
 		return
 	}
+	guides := d.f.guides.all()
+	if len(guides) == 0 {
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	room := alongside
-	for i := 0; i < sliceCount && room > 0; i++ {
-		if time.Since(d.copied[i]) > staleAfter && d.start(i, nil, 0) {
-			if room--; !d.copied[i].IsZero() {
-				return
+	var due []int
+	for i := 0; i < sliceCount && len(due) < alongside; i++ {
+		if time.Since(d.copied[i]) > staleAfter && d.claim(i) {
+			if due = append(due, i); !d.copied[i].IsZero() {
+				break
 			}
 		}
 	}
+	d.start(due, guides)
 }
 
 func (d *directory) afterFetch(key item.Key, s *search) {
 	table, misled := d.f.table, false
-	sources := slices.DeleteFunc(slices.Clone(s.ranked), d.f.Banned)
-	for _, c := range sources {
+	heard := slices.DeleteFunc(slices.Clone(s.ranked), d.f.Banned)
+	for _, c := range heard {
 		if !table.Has(c) {
 			misled = misled || s.asked[c.Addr] != nil && s.asked[c.Addr].standing == holds
 			table.Add(c)
 		}
 	}
 	// A locator is followed at once by its bundle, which needs the link more.
-	if key.Kind != item.Bundle || len(sources) == 0 || d.postponed(s.r) {
+	if key.Kind != item.Bundle || len(heard) == 0 || d.postponed(s.r) {
 		return
-	}
-	// Every new client meets the bootstrap peers, whose links could not carry all their tables.
-	entry := func(c transport.Contact) bool { return s.asked[c.Addr] != nil && s.asked[c.Addr].entry }
-	if others := slices.DeleteFunc(slices.Clone(sources), entry); len(others) > 0 {
-		sources = others
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	var due []int
+	for i := range sliceCount {
+		if (d.copied[i].IsZero() || misled && i == int(s.point>>(64-routing.SurveyBits))) && d.claim(i) {
+			due = append(due, i)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	// Every new client meets the bootstrap peers, whose links could not carry all their tables.
+	var entries []transport.Contact
+	sources := d.f.guides.all()
+	for _, c := range heard {
+		if s.asked[c.Addr] != nil && s.asked[c.Addr].entry {
+			entries = append(entries, c)
+		} else if !slices.Contains(sources, c) {
+			sources = append(sources, c)
+		}
+	}
 	delay := linger
 	if d.sparse() {
 		delay = 0
 	}
-	for i := range sliceCount {
-		if d.copied[i].IsZero() || misled && i == int(s.point>>(64-routing.SurveyBits)) {
-			d.start(i, sources, delay)
+	d.tasks.Go(func() {
+		if beat.Sleep(d.ctx, delay) == nil {
+			d.spread(due, sources, entries)
 		}
-	}
+	})
 }
 
-// start copies a slice after a delay, from some sources or the guides, unless that
-// was tried lately or there is nobody to ask. The caller holds d.mu.
-func (d *directory) start(i int, sources []transport.Contact, delay time.Duration) bool {
+// claim reports whether a slice may be copied now, which it may not if that was tried lately. The caller holds d.mu.
+func (d *directory) claim(i int) bool {
 	if d.closing || time.Since(d.tried[i]) <= recopyPause {
 		return false
 	}
-	if sources = slices.Concat(sources, d.f.guides.all()); len(sources) == 0 {
-		return false
-	}
 	d.tried[i] = time.Now()
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	d.tasks.Go(func() {
-		if beat.Sleep(d.ctx, delay) == nil {
-			d.copy(i, sources)
-		}
-	})
 	return true
 }
 
+// copy renews a slice in the background, from the first of sources that will do.
 func (d *directory) copy(i int, sources []transport.Contact) {
-	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
-	contacts, ok := d.f.table.Copy(d.ctx, d.f, slice, sources)
-	if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
-		return
-	}
-	d.f.table.Replace(slice, contacts)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.copied[i] = time.Now()
+	d.tasks.Go(func() {
+		slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
+		contacts, ok := d.f.table.Copy(d.ctx, d.f, slice, sources)
+		if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
+			return
+		}
+		d.f.table.Replace(slice, contacts)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.copied[i] = time.Now()
+	})
 }

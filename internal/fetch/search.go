@@ -43,6 +43,8 @@ const (
 	// A search lasts this many times its slowest answer before it calls an item
 	// absent. On a slow network, rounds pass before it has come near the holders.
 	patientHops = 5
+	// A client that hears nobody blames the proofs only if it has banned this many peers for each that it may still ask.
+	bansPerSilent = 3
 )
 
 // A standing is what has become of a probe.
@@ -71,6 +73,9 @@ type search struct {
 	asked  map[netip.AddrPort]*candidate
 	ranked []transport.Contact // those that have answered, nearest first
 	passed []transport.Contact // banned ones, likewise
+	// denials has those whose latest answer was "not here". Asking again does not take that back.
+	denials map[netip.AddrPort]bool
+	shunned map[netip.AddrPort]bool // not asked, because they are banned
 
 	repeats  repeats
 	held     []transport.Contact // not asked yet, because replies are late
@@ -89,7 +94,10 @@ type search struct {
 
 func newSearch(r *run) *search {
 	sharding := item.Sharding(r.f.cfg.Root.ShardBits)
-	return &search{r: r, point: sharding.Point(sharding.Of(r.want.Key)), asked: map[netip.AddrPort]*candidate{}}
+	return &search{
+		r: r, point: sharding.Point(sharding.Of(r.want.Key)),
+		asked: map[netip.AddrPort]*candidate{}, denials: map[netip.AddrPort]bool{}, shunned: map[netip.AddrPort]bool{},
+	}
 }
 
 // doublings returns how often the search has widened.
@@ -124,7 +132,7 @@ func (s *search) askNearest(contacts []transport.Contact) {
 		if len(hosts) == s.width() || s.outranked(c) {
 			break
 		}
-		if s.r.f.Banned(c) {
+		if s.shuns(c) {
 			s.passOver(c)
 		} else if hosts[host] < perHost<<s.doublings() {
 			if hosts[host]++; narrow && (len(hosts) > narrowWidth || hosts[host] > 1) {
@@ -150,6 +158,15 @@ func (s *search) release() {
 		}
 	}
 	s.held, s.released = nil, true
+}
+
+// shuns reports whether a peer is banned, and remembers if so.
+func (s *search) shuns(c transport.Contact) bool {
+	banned := s.r.f.Banned(c)
+	if banned {
+		s.shunned[c.Addr] = true
+	}
+	return banned
 }
 
 // passOver remembers the nearest peers that were not asked because they are banned.
@@ -220,7 +237,7 @@ func (s *search) background(find func() []transport.Contact, use func([]transpor
 // bootstrap asks some more of the root file's peers.
 func (s *search) bootstrap() {
 	s.background(func() []transport.Contact { return s.r.f.entries(s.r.ctx) }, func(entries []transport.Contact) {
-		entries = slices.DeleteFunc(entries, func(c transport.Contact) bool { return s.asked[c.Addr] != nil || s.r.f.Banned(c) })
+		entries = slices.DeleteFunc(entries, func(c transport.Contact) bool { return s.asked[c.Addr] != nil || s.shuns(c) })
 		for _, c := range entries[:min(len(entries), entriesAsked)] {
 			if s.ask(c); s.asked[c.Addr] != nil {
 				s.asked[c.Addr].entry = true
@@ -265,9 +282,10 @@ func (s *search) heard(from transport.Contact, answer wire.Answer) {
 		}
 	}
 	contacts := routing.Credible(from.Addr, answer.Contacts)
+	delete(s.denials, from.Addr)
 	switch answer.Status {
 	case wire.StatusNotHere:
-		c.standing = lacks
+		s.mark(from, lacks)
 		s.askNearest(contacts)
 		return
 	case wire.StatusBusy, wire.StatusBehind:
@@ -302,6 +320,9 @@ func (s *search) failed(peer transport.Contact, err error) {
 func (s *search) mark(peer transport.Contact, as standing) {
 	if c := s.asked[peer.Addr]; c != nil {
 		c.standing = as
+	}
+	if as == lacks {
+		s.denials[peer.Addr] = true
 	}
 }
 
@@ -379,7 +400,7 @@ func (s *search) denied() bool {
 	nearest := s.nearest(firstWidth, s.r.f.Banned, s.ranked)
 	denials := 0
 	for _, peer := range nearest {
-		if c := s.asked[peer.Addr]; c != nil && c.standing == lacks {
+		if s.denials[peer.Addr] {
 			denials++
 		}
 	}
@@ -391,7 +412,9 @@ func (s *search) unpromised() bool { return len(s.r.offered) == len(s.r.liars) &
 
 // absent reports whether to give up before the deadline.
 func (s *search) absent() bool {
-	return !s.r.exists() && s.unpromised() && s.denied() && time.Since(s.r.start) >= patientHops*s.slowest
+	// With no table, two or three who answer first would be most of the nearest. For a block, a checkpoint decides.
+	enough := s.r.want.Key.Kind == item.Bundle || len(s.denials) > min(firstWidth/2, s.count(waiting)+s.count(silent))
+	return !s.r.exists() && s.unpromised() && enough && s.denied() && time.Since(s.r.start) >= patientHops*s.slowest
 }
 
 // holdersBanned reports whether half of the peers that should hold the item have lied before.
@@ -402,8 +425,13 @@ func (s *search) holdersBanned() bool {
 	return banned > 0 && 2*banned >= all
 }
 
-// unreachable reports whether peers were asked, and not even a liar has answered.
-func (s *search) unreachable() bool { return len(s.asked) > 0 && len(s.ranked)+len(s.r.liars) == 0 }
+// unanswered reports whether not even a liar has answered.
+func (s *search) unanswered() bool { return len(s.ranked)+len(s.r.liars) == 0 }
+
+// mostBanned reports whether bans have left hardly anyone to ask. The silence of so few says nothing of the network.
+func (s *search) mostBanned() bool {
+	return len(s.shunned) > 0 && len(s.shunned) >= bansPerSilent*(len(s.asked)+len(s.held))
+}
 
 func (s *search) verdict() error {
 	// A holder counts as a liar also if a fetch beside this one has caught it.
@@ -414,7 +442,9 @@ func (s *search) verdict() error {
 		}
 	}
 	switch {
-	case s.unreachable(): // whoever was banned before
+	case s.unanswered() && s.mostBanned():
+		return fmt.Errorf("%w: most of the known peers have sent an %w", ErrUnavailable, item.ErrInvalid)
+	case s.unanswered(): // even if its holders are among the banned
 	case s.r.exists() && s.holdersBanned(): // whatever a staller may have offered
 		return fmt.Errorf("%w: many of its nearest peers have sent an %w", ErrUnavailable, item.ErrInvalid)
 	case liars < len(s.r.offered):

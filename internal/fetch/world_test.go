@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/fetch"
@@ -85,6 +86,9 @@ type world struct {
 	clients int
 }
 
+// inventedPort is one at which no peer listens.
+const inventedPort = 2
+
 type testPeer struct {
 	transport.Contact
 	ep    *transport.Endpoint
@@ -93,6 +97,9 @@ type testPeer struct {
 	mu    sync.Mutex
 	held  map[item.Key]*item.Record
 	twist func(ctx context.Context, q wire.Read, honest []byte) []byte
+
+	// invents makes it put a peer that does not exist in the place of each one in a slice.
+	invents atomic.Bool
 }
 
 func (p *testPeer) get(key item.Key) (*item.Record, error) {
@@ -151,7 +158,18 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p.ep = transport.New(w.listen(c.Addr, netsim.Peer), transport.Config{Key: key, Handler: mux})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	server := serve.New(serve.Config{Root: w.root, Log: w.log, Get: p.get, Table: table, Fetcher: f, Load: p.ep.Load})
-	mux.Handle(routing.NewMember(routing.MemberConfig{Table: table}), routing.Types...)
+	member := routing.NewMember(routing.MemberConfig{Table: table})
+	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+		resp := member.Serve(ctx, req)
+		if _, err := wire.DecodeSlice(req.Body); err == nil && p.invents.Load() && resp.Body != nil {
+			contacts, _ := wire.DecodeContacts(resp.Body)
+			for i, c := range contacts {
+				contacts[i] = transport.Contact{ID: c.ID ^ 1, Addr: netip.AddrPortFrom(c.Addr.Addr(), inventedPort)}
+			}
+			resp.Body = wire.AppendContacts(nil, contacts)
+		}
+		return resp
+	}), routing.Types...)
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := server.Serve(ctx, req)
 		p.mu.Lock()
