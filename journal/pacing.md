@@ -26,6 +26,23 @@ One test changed on the way: it read the estimate once, at the end, and now take
 A late first copy of a piece that had been pulled again was taken as proof that everything before its second copy was lost. It
 showed up only when parity pieces made such copies common; see [racing.md](racing.md).
 
+## Doubling ahead of the losses
+
+The test of a standing backlog (12 callers, 10 Mbit/s, at most 1.12 times the bytes) failed 6 runs of 659. Each 200 ms that seemed to lose
+under 3% doubled the pace, but its losses came a period late, and were divided by twice as many pieces. Two runs in three reached
+49 Mbit/s, and sent 1.115 times the bytes. A few kept a false estimate of 24 Mbit/s to the end, and sent 1.3 times.
+
+| try | runs | median | worst | what else |
+| --- | --- | --- | --- | --- |
+| divide by the smaller of this period and the one before | 240 | 1.081 | 1.119 | a fifth still doubled twice |
+| wait a period after each doubling | 240 | 1.093 | 1.128 | a caller beside a slow one got 10.7 Mbit/s, not 13.7 |
+| stop doubling as soon as losses show | 800 | 1.078 | 1.293 | |
+| the first and third, and cut from the pace if it is under what arrives | 1,500 | 1.076 | 1.101 | that caller got 8.9 |
+| the first and third | 1,200 | 1.077 | 1.111 | kept |
+
+One of those 1,200 runs had a call reset. Late replies had raised its caller's patience to 2.1 s, so one lost pull outlasted the 3 s for
+which a peer keeps a reply. That reading comes from the gaps in other runs, and from a test that repeats it. A caller now pulls again within 1.4 s.
+
 ## Yielding to the owner's traffic
 
 Back-to-back batches left a Reno flow about 3 of 20 Mbit/s. The window ignores loss under 2%, because at the 0.3% of the `wan` model Reno's

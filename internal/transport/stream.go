@@ -18,6 +18,8 @@ const (
 	// timerSlack allows for a peer's disk and scheduler.
 	timerSlack = 20 * time.Millisecond
 	maxBackoff = time.Second
+	// maxPullGap lets a caller pull twice before the peer drops a reply that waits for it.
+	maxPullGap = keepReply/2 - 100*time.Millisecond
 	// maxSilence is how long a peer may say nothing before the call fails.
 	maxSilence = 5 * time.Second
 	// speedSample is the fewest pieces whose arrival tells a speed.
@@ -255,11 +257,11 @@ func (s *Stream) sendPull(seqs []int, now time.Time) {
 // deadline is when to act on silence. A flight that has begun to arrive comes
 // without pause, so a short gap means that its tail is lost.
 func (s *Stream) deadline() time.Time {
-	answer := s.pulled.Add(s.backoff)
 	if s.window == nil {
-		return answer
+		return s.pulled.Add(s.backoff)
 	}
-	if gap := s.flow.Last.Add(s.backoff / 2); gap.After(answer) {
+	answer := s.pulled.Add(min(s.backoff, maxPullGap))
+	if gap := s.flow.Last.Add(min(s.backoff/2, maxPullGap)); gap.After(answer) {
 		return gap
 	}
 	return answer

@@ -451,3 +451,35 @@ func TestAnyOneLossCostsNoRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestAPatientCallerPullsTwiceWhileItsReplyIsKept(t *testing.T) {
+	const pieces = 60
+	loseFirst := func(is func([]byte) bool) func([]byte) []byte {
+		var once sync.Once
+		return func(b []byte) []byte {
+			if is(b) {
+				once.Do(func() { b = nil })
+			}
+			return b
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: 40 * time.Millisecond}), 1)
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			resp := serveContent(ctx, req)
+			if resp.NoSpares = true; len(resp.Body) > 1 {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			return resp
+		})}, loseFirst(func(b []byte) bool { return b[0] == 0x15 && binary.BigEndian.Uint16(b[17:]) == pieces-1 }))
+		client := start(t, n, clientAddr, transport.Config{}, loseFirst(func(b []byte) bool { return b[0] == 0x12 }))
+		to := transport.Contact{ID: server.ID(), Addr: serverAddr}
+		for _, size := range []int{1, 2, 2, 2} {
+			fetchAndCompare(t, client, to, size)
+		}
+		if backlog := client.Backlog(); backlog < time.Second {
+			t.Fatalf("late replies left a backlog of only %v", backlog)
+		}
+		fetchAndCompare(t, client, to, pieces*1195-100)
+	})
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -83,6 +84,7 @@ func (u *uplink) pace() int {
 type tally struct {
 	start         time.Time
 	sent, repeats int
+	before        int // what the tally before it sent
 	// settling is set just after a cut, while losses at the old pace are still being reported.
 	settling bool
 }
@@ -115,10 +117,15 @@ func (u *uplink) sending(now time.Time, pieces int) {
 		u.ceiling = min(assumedSpeed/3, u.limit) // a guess is good for one flight
 	}
 	age := now.Sub(t.start)
+	// Losses are reported late: while the pace doubles they are a share of the
+	// tally before, and the probe is too far above the link to wait for this one's end.
+	lossy := t.repeats*100 > max(min(t.sent, cmp.Or(t.before, t.sent)), tallyPieces)*3
+	if lossy {
+		u.probe = 0
+	}
 	if t.sent < tallyPieces || age < tallyTime {
 		return
 	}
-	lossy := t.repeats*100 > t.sent*3
 	cut := lossy && !t.settling
 	if cut {
 		u.cut(max(t.sent-t.repeats, t.sent/2), t.sent)
@@ -129,7 +136,7 @@ func (u *uplink) sending(now time.Time, pieces int) {
 	if carried := int(float64(t.sent*dataPayload) / age.Seconds()); !lossy && carried > min(u.speed, u.pace()/4*3) {
 		u.report(carried, true)
 	}
-	*t = tally{start: now, settling: cut}
+	*t = tally{start: now, before: t.sent, settling: cut}
 }
 
 // cut lowers the pace to just under the share of pieces that got through.
