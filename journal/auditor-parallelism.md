@@ -97,6 +97,9 @@ losses. A fetch is bulk if any has lately waited. The look-ahead is now 256 bloc
 
 The first form cut the room on losses alone, and got 2.7 blocks a second where all peers were lossy. A cut now also needs a standing queue.
 
+The test, unchanged, then passed 90 runs of 90, with the line 97% full at worst. Where no line is the limit nothing changed: `trace 1..1500` from a devnet of 16 real
+peers on loopback, timed alternately, gave 432, 473 and 434 blocks a second before, and 437, 412 and 472 at `e1d88ca`, with the same output.
+
 ## What is left
 
 A line with a very short queue, or with heavy random loss, is slower than when everything ran at once. On round trips of 300 ms a batch fills about 70% of the line.
