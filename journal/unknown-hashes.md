@@ -41,6 +41,9 @@ The 28 came in three runs where the clients' process was so starved that stored 
 
 One stored transaction was called `not_found` in these runs, after 4 s. Its client had no table, two peers had denied it, and nine had yet to answer. A search now ends early only after six denials, or more than are outstanding.
 
+The first version made a refusal late: the outside check's `faults` failed on seed 466992297. A new client in a partition ran out of time, and then spent the second
+that it allows its copies on waiting for sources that were cut off. A client now ends at once after a fetch that failed.
+
 ## What is left
 
 - In a large network the nearest peers all lie in one slice. If that came from a misrouter, an unknown hash there is `unavailable` until the slice is copied again.

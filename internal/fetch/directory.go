@@ -25,7 +25,7 @@ const (
 	// linger is how long a client outlives a trace before it copies the rest. A
 	// command that ends with its trace would throw those copies away half done.
 	linger = 100 * time.Millisecond
-	// lastCopies is how long a client that knows few peers waits for its copies before it ends.
+	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
 	lastCopies = time.Second
 	// maxPostponed is the longest that late replies keep a new client from filling its table.
 	maxPostponed = 2 * time.Minute
@@ -43,6 +43,7 @@ type directory struct {
 
 	mu      sync.Mutex
 	closing bool
+	failed  bool                  // the latest fetch did, so its caller may be out of time
 	copied  [sliceCount]time.Time // zero if never
 	tried   [sliceCount]time.Time
 }
@@ -65,9 +66,10 @@ func (d *directory) postponed(r *run) bool {
 func (d *directory) close() {
 	d.mu.Lock()
 	d.closing = true
+	wait := d.sparse() && !d.failed
 	d.mu.Unlock()
 	defer d.stop()
-	if d.sparse() {
+	if wait {
 		defer time.AfterFunc(lastCopies, d.stop).Stop()
 	} else {
 		d.stop()
@@ -106,12 +108,13 @@ func (d *directory) afterFetch(key item.Key, s *search) {
 			table.Add(c)
 		}
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failed = !s.r.complete()
 	// A locator is followed at once by its bundle, which needs the link more.
 	if key.Kind != item.Bundle || len(heard) == 0 || d.postponed(s.r) {
 		return
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	var due []int
 	for i := range sliceCount {
 		if (d.copied[i].IsZero() || misled && i == int(s.point>>(64-routing.SurveyBits))) && d.claim(i) {

@@ -122,6 +122,20 @@ func TestOneLiarDoesNotFillANewClientsTable(t *testing.T) {
 	})
 }
 
+func TestARefusedClientDoesNotWaitForItsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 20, listItem(0, 10))
+		for _, p := range w.peers[3:] {
+			p.ep.Close()
+		}
+		c, start := w.client(), time.Now()
+		err := refusalAfter(t, c, item.BundleKey(0), 2*time.Second)
+		if c.Close(); !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != 2*time.Second {
+			t.Errorf("the client ended after %v of simulated time, with %v", time.Since(start), err)
+		}
+	})
+}
+
 // With a wrong root file every peer that answers seems to lie. Once they are banned, only the dead are left to ask.
 func TestTheDeadDoNotHideThatEveryoneElseIsBanned(t *testing.T) {
 	for _, dead := range []int{1, 0} {
