@@ -28,6 +28,7 @@ type Quota struct {
 	used  int64
 	// ceiling is the capacity, once the folder has been within it.
 	ceiling int64
+	waived  bool
 }
 
 // NewQuota caps fsys. A folder that is over capacity already may not pass its
@@ -55,6 +56,19 @@ func (q *Quota) Used() int64 {
 	return q.used
 }
 
+// Waive refuses no write until end is called. It is for finishing writes that
+// were admitted under an earlier capacity, before anything else writes.
+func (q *Quota) Waive() (end func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waived = true
+	return func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.waived, q.ceiling = false, max(q.ceiling, q.used)
+	}
+}
+
 // WriteAt implements [FS].
 func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 	if err := q.grow(name, off+int64(len(p))); err != nil {
@@ -77,7 +91,7 @@ func (q *Quota) grow(name string, size int64) error {
 	if q.used <= q.capacity {
 		q.ceiling = q.capacity
 	}
-	if more > 0 && q.used+more > q.ceiling {
+	if more > 0 && !q.waived && q.used+more > q.ceiling {
 		return fmt.Errorf("%w: %s would take the folder past its %v", ErrFull, name, Bytes(q.capacity))
 	}
 	q.used += more

@@ -21,7 +21,10 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{folder: f, quota: quota, config: config, tables: map[tableID]*table{}, stranded: map[item.BlobHash][]location{}}
-	if s.journal, err = openJournal(&s.folder); err != nil {
+	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
+	end := quota.Waive()
+	s.journal, err = openJournal(&s.folder)
+	if end(); err != nil {
 		return nil, err
 	}
 	ids, litter, err := s.findTables()

@@ -224,6 +224,29 @@ func TestCapacityIsKeptAndUsed(t *testing.T) {
 	}
 }
 
+func TestASmallerCapacityAfterACrash(t *testing.T) {
+	crashed, items := disktest.NewMem(), newMaker(9).blocks(0, 64, 150_000, 3)
+	must(t, open(t, crashed, roomy).Put(items))
+	crashed = crashed.PowerLoss(nil) // about 11 MB are left, in the journal alone
+	for _, capacity := range []int64{8_000_000, 16_000_000} {
+		s, err := tryOpen(crashed.Clone(), capacity, testConfig)
+		must(t, err)
+		kept := items
+		for shard := range item.Shard(8) {
+			if !slices.Contains(s.Shards(), shard) {
+				kept = outside(kept, shard)
+			}
+		}
+		holdsExactly(t, s, kept)
+		if st := s.Stats(); st.Used > capacity || st.Shards == 0 || (st.Shed == 0) != (capacity == 16_000_000) {
+			t.Errorf("at %d bytes the store has %+v", capacity, st)
+		}
+		if err := s.quota.WriteAt("other", []byte{0}, capacity-s.quota.Used()); !errors.Is(err, disk.ErrFull) {
+			t.Errorf("a write past %d bytes: %v", capacity, err)
+		}
+	}
+}
+
 func TestOpenRefusesWithoutHarm(t *testing.T) {
 	mem := disktest.NewMem()
 	items := newMaker(8).blocks(0, 8, 1000, 1)
