@@ -1,7 +1,7 @@
 # A peer's memory and CPU
 
 **Decision.** A peer runs on two processors, and lowers `GOGC` as its live heap grows, so that it has about 6 MB
-of garbage at any size (`internal/host/runtime.go`). Bulk replies are short, and take no more memory than their length.
+of garbage at any size (`internal/host/runtime.go`). A memory limit [follows what is in use](#free-pages-not-bytes-in-flight). Bulk replies are short, and take no more memory than their length.
 
 ## The problem
 
@@ -163,4 +163,51 @@ being taken in. By the code's limits, with the default chain's blocks, the parts
 
 Resident memory is about the live heap and 28 MB. So **60 MB is measured, and does not follow from the limits**: a backfill, a repair and a crowd, each at
 its limit on one peer, would pass it. So could a sender that means to, since one item may unpack to 15 MiB before it is checked. One budget of bytes for all
-of these would mend both. It was not built, because a slow sender must not be able to hold it, and its cost to a backfill could not be measured here.
+of these would mend both. It was not built, because a slow sender must not be able to hold it. The next section has what it could save in an ordinary backfill.
+
+## Free pages, not bytes in flight
+
+**Decision.** The memory limit is the live heap, the runtime's stacks and tables, and 8 MiB, or 24 MiB if that is more. It had been 36 MiB, or the live heap and 14.
+That takes 3 to 4 MB off a backfill's peak. There is still no shared budget of bytes.
+
+    tracewell devnet --peers 12 --blocks 1000 --block-interval 0 --once --seed 911
+
+All runs were on four threads of a busy machine, where one build's CPU varied from 68 to 108 s. A static build has 14 MB of the program's own pages resident, and the runtime's
+tables take about 3. The live heap is usually near 7 MB, and 11 at its peak. With garbage that seldom reached the old limit, so the runtime kept the pages that each burst had freed.
+
+Of the live heap at the peak (16 peers, 1,500 blocks, seed 901), 24% was items being read, with their code, and 21% replays. The compressor was 12%, replies to pulls 11%, and pieces not yet read 5%.
+
+| in turn, on seeds 911 to 913 | median peer, MB | worst, MB | CPU of all peers, s | whole run, s |
+| --- | --- | --- | --- | --- |
+| `a300edb` | 41.7, 41.4, 40.4 | 44, 44, 47 | 108, 101, 68 | 41, 37, 26 |
+| three pulls at once for all batches together, as a tight budget would allow | 39.9, 40.3, 39.8 | 47, 45, 43 | 106, 82, 73 | 40, 31, 28 |
+| Zstandard's fastest level, whose tables are 1 MB smaller | 40.1, 39.7, 38.6 | 46, 47, 45 | 96, 80, 67 | 37, 31, 26 |
+| both, with one replay, one reply at a time and pulls of 256 KiB | 37.1, 36.6, 35.9 | 41, 42, 42 | 115, 91, 76 | 42, 34, 29 |
+| 4 MB of garbage | 40.5, 37.6, 37.5 | 48, 42, 43 | 117, 85, 80 | 41, 31, 29 |
+| unmapping the program's pages after the start | 40.2, 39.1, 38.5 | 44, 43, 43 | 99, 87, 75 | 37, 32, 28 |
+| a least limit of 24 MiB | 36.0, 35.4, 35.5 | 39, 38, 37 | 114, 82, 73 | 42, 31, 28 |
+
+So the guess that bytes in flight make the peak was mostly wrong for this load: a budget saves 1 MB, and the tightest limits on everything miss 35 too. The fastest level does nothing for the worst peer,
+and would change the code that clients download. Unmapped pages stay in the page cache, so that lowers the figure and frees nothing.
+
+To compare CPU, four builds ran side by side on the same threads, on seeds 921 to 924:
+
+| limit | median peer, MB | worst, MB | CPU, against the first row |
+| --- | --- | --- | --- |
+| 36 MiB, or live and 14 | 41.6, 42.9, 41.5, 41.6 | 46, 47, 44, 48 | |
+| 24 MiB, or live and 14 | 36.6, 38.0, 36.1, 36.4 | 40, 41, 39, 44 | +9, +6, +8, -1% |
+| **24 MiB, or live, stacks, tables and 8** | 37.3, 40.3, 37.4, 38.9 | 45, 42, 39, 42 | -2, +4, +3, +1% |
+| the same with 7, without seed 921 | 39.3, 36.2, 37.4 | 42, 42, 41 | +6, +7, 0% |
+
+The second row saves more, but a crowd's stacks could use up its 14 MiB, and the collector would then run without pause. The third cannot be squeezed in that way. It was then checked on new seeds:
+
+| before / after | median peer, MB | worst, MB | CPU, s | time |
+| --- | --- | --- | --- | --- |
+| in turn, 941 to 943 | 39.9 / 37.0, 40.4 / 36.7, 40.3 / 36.0 | 47 / 39, 43 / 39, 45 / 41 | 84 / 87, 73 / 91, 84 / 84 | 32 / 32, 28 / 34, 32 / 32 s |
+| side by side, 944 and 945 | 41.1 / 37.4, 40.9 / 37.3 | 44 / 40, 47 / 38 | 89 / 92, 81 / 81 | 60 / 61, 55 / 55 s |
+| the lab in turn, 931 to 933: 32 peers, 600 blocks, churn, 40 requests a second | 36.6 / 34.5, 35.9 / 34.3, 35.8 / 34.3 | 44 / 44, 45 / 38, 42 / 42 | 74 / 74, 75 / 80, 70 / 82 | warm p99 499 / 517, 622 / 502, 514 / 493 ms |
+
+`BenchmarkCrowd` was about the same or lower in five of its cases, over three runs. With 400 different bundles of 4 MB it rose, from 45, 46 and 48 MB to 49, 48 and 48.
+
+**The aim of 35 is still missed in a backfill, and 60 is still measured and not implied by the limits.** One run before the change tried many kinds of work at once (seed 904): 16 peers, blocks of three times
+the size every 200 ms, a hot transaction, and a fifth of the peers each killed, wiped and paused. The worst peer had 50 MB, with the profiler linked in. That run overloaded its four threads, and 43 of 500 blocks were not stored by its end.

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -85,4 +87,31 @@ func TestTheCollectorFollowsTheHeap(t *testing.T) {
 	settlesAt(30)
 	runtime.KeepAlive(burst)
 	settlesAt(200)
+}
+
+// A limit that a crowd's stacks had used up would make the collector run without pause.
+func TestTheMemoryLimitLeavesRoomBesideStacks(t *testing.T) {
+	const goroutines, frame = 400, 100 << 10
+	var deep, ended sync.WaitGroup
+	leave := make(chan struct{})
+	deep.Add(goroutines)
+	for i := range goroutines {
+		ended.Go(func() {
+			var onStack [frame]byte
+			onStack[i] = 1
+			deep.Done()
+			<-leave
+			if !slices.Contains(onStack[:], 1) {
+				t.Error("a stack lost its byte")
+			}
+		})
+	}
+	deep.Wait()
+	runtime.GC()
+	live, beside := memoryInUse()
+	if room := memoryLimit(live, beside) - int64(live) - goroutines*frame; room < 6<<20 {
+		t.Errorf("the limit leaves %d bytes beside the live heap and the stacks", room)
+	}
+	close(leave)
+	ended.Wait()
 }

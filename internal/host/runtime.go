@@ -30,10 +30,8 @@ type tuning struct {
 // again after the next collection. Each setting stops the world, so one that
 // has not changed is left alone.
 func retune(old tuning) {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	live := sample[0].Value.Uint64()
-	next := tuning{gcPercent(live), memoryLimit(live)}
+	live, beside := memoryInUse()
+	next := tuning{gcPercent(live), memoryLimit(live, beside)}
 	if next.percent != old.percent {
 		debug.SetGCPercent(next.percent)
 	}
@@ -41,6 +39,25 @@ func retune(old tuning) {
 		debug.SetMemoryLimit(next.limit)
 	}
 	runtime.AddCleanup(new(*byte), retune, next)
+}
+
+// memoryInUse returns the live heap, and what the runtime holds beside the heap:
+// stacks and its own tables.
+func memoryInUse() (live, beside uint64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	beside = samples[1].Value.Uint64()
+	for _, heap := range samples[2:] {
+		beside -= heap.Value.Uint64()
+	}
+	return samples[0].Value.Uint64(), beside
 }
 
 // gcPercent allows about the same amount of garbage at any size of heap, where
@@ -54,8 +71,8 @@ func gcPercent(live uint64) int {
 }
 
 // memoryLimit has the runtime hand back the free pages that a burst leaves,
-// before it takes more. It stays well above the live heap, for the same reason.
-func memoryLimit(live uint64) int64 {
-	const least, beside = 36 << 20, 14 << 20 // stacks, the runtime's own tables, and garbage
-	return int64(max(least, live+beside))
+// before it takes more. It stays well above all that is in use, for the same reason.
+func memoryLimit(live, beside uint64) int64 {
+	const least, slack = 24 << 20, 8 << 20 // garbage, and the gaps between objects
+	return int64(max(least, live+beside+slack))
 }
