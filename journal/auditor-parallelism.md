@@ -96,6 +96,8 @@ losses. A fetch is bulk if any has lately waited. The look-ahead is now 256 bloc
 | 450 requests within a second | 10.5, 23.6, 22.8 | 26.6, 26.4, 26.7 | 193 to 336 refused | 159 to 162 |
 
 The first form cut the room on losses alone, and got 2.7 blocks a second where all peers were lossy. A cut now also needs a standing queue.
+It also booked for locators. A review found that one peer which offered 400 KB for each of 16 unknown hashes, and stalled, held a stored block back for 7 s.
+Only blocks known to exist now book.
 
 The test, unchanged, then passed 90 runs of 90, with the line 97% full at worst. Where no line is the limit nothing changed: `trace 1..1500` from a devnet of 16 real
 peers on loopback, timed alternately, gave 432, 473 and 434 blocks a second before, and 437, 412 and 472 at `e1d88ca`, with the same output.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -66,6 +67,35 @@ func TestABulkReadGetsNoSparePieces(t *testing.T) {
 			if got := float64(c.ep.Stats().Received-before) / float64(len(reply.Body)); got < 1.06 != bulk {
 				t.Errorf("bulk: %v, and %.3f times the reply came", bulk, got)
 			}
+		}
+	})
+}
+
+// One peer offers every hash that it is asked for, and sends nothing.
+func TestOffersOfUnknownHashesDoNotHoldTheLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		w.rankedFor(unknownHash)[0].behave(func(ctx context.Context, q wire.Read, honest []byte) []byte {
+			if q.Key != unknownHash {
+				return honest
+			}
+			if !q.Probe {
+				_ = late(20*time.Second)(ctx, q, honest)
+			}
+			return wire.Answer{Status: wire.StatusOffer, Offer: wire.Offer{Speed: 5 << 20, Sizes: []int{400_000}}}.Encode()
+		})
+		var asks sync.WaitGroup
+		defer asks.Wait()
+		for range 16 { // as one batch at the gateway
+			asks.Go(func() { _ = refusalAfter(t, c, unknownHash, 7500*time.Millisecond) })
+		}
+		time.Sleep(500 * time.Millisecond)
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 7500*time.Millisecond)
+		defer cancel()
+		_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
+		if err != nil || time.Since(start) > time.Second {
+			t.Errorf("a stored block took %v of simulated time: %v", time.Since(start), err)
 		}
 	})
 }

@@ -127,11 +127,12 @@ func (l *line) admit(now time.Time) {
 }
 
 // inTurn plans a run's transfers, unless it must wait for the line, and reports
-// whether it has no need of more holders. Only a client's search books, once it has an offer.
+// whether it has no need of more holders. Only a client's search books, once it has an
+// offer, and only for a block that exists: no honest holder would end a false offer of anything else.
 func (r *run) inTurn(now time.Time) bool {
 	if r.booking == nil {
 		h := r.cheapest(span{0, r.end})
-		if r.f.directory == nil || r.search == nil || h == nil {
+		if r.f.directory == nil || r.search == nil || !r.exists() || h == nil {
 			return r.plan(now)
 		}
 		deadline, _ := r.ctx.Deadline()
