@@ -24,6 +24,11 @@ Each row is one run of a real gateway on loopback. The senders stop one byte sho
 | take room as the bytes come | half-read bodies could wait for each other, or honest ones be refused where they can wait |
 | stop accepting at the limit on connections | 1,024 idle callers would keep all others out for 2 minutes |
 
+## A refusal that never arrived
+
+The first version answered 413 from the announced length, and closed with the body unread. Three callers in four then got a reset in place of the answer.
+The tests ran on pipes, which have no resets, and the outside check found it. A refused body is now read and discarded first.
+
 ## What is left
 
 A connection has 1 s to send its request, so that a burst of honest callers does not close its own. A flood of slow callers is therefore worked off at 1,024 a second, and

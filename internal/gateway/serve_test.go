@@ -166,6 +166,26 @@ func TestLongBodiesHoldTheirRoomUntilAnswered(t *testing.T) {
 	})
 }
 
+// Over TCP, a caller whose body is left unread gets a reset in place of the refusal.
+func TestRefusedBodiesAreReadToTheirEnd(t *testing.T) {
+	for _, chunked := range []bool{false, true} {
+		withSite(t, func(t *testing.T, s *site) {
+			long, tooLong := posting("slow", 5<<20, chunked), posting("now", 12<<20, chunked)
+			s.expect(t, tooLong, http.StatusRequestEntityTooLarge, 0)
+			const ahead = 12 // who keep the room for 9 s
+			for range ahead {
+				s.send(long)
+			}
+			synctest.Wait()
+			s.expect(t, long, http.StatusServiceUnavailable, Timeout)
+			synctest.Wait()
+			if unread := int64(len(tooLong)+(ahead+1)*len(long)) - s.taken.Load(); unread != 0 {
+				t.Errorf("%d bytes were left unread", unread)
+			}
+		})
+	}
+}
+
 func TestSlowCallersGiveUpTheirConnections(t *testing.T) {
 	for name, text := range map[string]string{
 		"silent": "", "in the header": "POST / HT", "in the body": unfinished(posting("now", 100, false)),

@@ -59,8 +59,10 @@ func (s *Server) readBody(ctx context.Context, w http.ResponseWriter, r *http.Re
 	return body, size, nil
 }
 
-// refuseBody answers a request whose body was not read, without waiting for the rest of it.
-func refuseBody(w http.ResponseWriter, err error) {
+// refuseBody answers a request whose body was not kept. It discards the rest first,
+// until the read deadline: a caller that is still sending would get a reset, and no answer.
+func refuseBody(w http.ResponseWriter, r *http.Request, err error) {
+	_, _ = io.Copy(io.Discard, r.Body)
 	status := http.StatusBadRequest
 	switch {
 	case errors.Is(err, errTooLong):

@@ -56,7 +56,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, taken, err := s.readBody(ctx, w, r)
 	defer s.room.Release(taken)
 	if err != nil {
-		refuseBody(w, err)
+		refuseBody(w, r, err)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
