@@ -67,6 +67,20 @@ With the last row, such an item forgets the refusals first, so the rules for it 
 
 The limit is two minutes again. The test passed all 60 runs, on its one seed, 45. With 48 hosts it failed 3 of 3. The 500-peer runs above were not repeated.
 
+## One full peer
+
+If no peer passes a spot check, one that says "full" keeps an item from counting as stored. That stays. To the bridge, a liar that says so among honest peers that cannot be read
+looks the same as one honest, full peer among liars, which is how seed 931 lost blocks.
+
+| idea | why not |
+| --- | --- |
+| wait only if 5 hosts are full | with 4, liars' receipts alone would make an item stored |
+| give up waiting after some minutes | disks stay full for longer than that |
+| believe a peer that sends the right bytes too slowly | drippers would pass, and clients cannot read from those |
+
+The wait ends when any signer passes, and the bridge keeps trying them. After two minutes in which none could be read, that took 32 s
+(`TestOneFullPeerDelaysStoringOnlyUntilAnotherPassesItsSpotCheck`). A failing peer's rest is 5 minutes at most.
+
 ## What is left
 
 - **Parts clear slowly.** Over 300 s of seed 922, the shards without 8 whole copies fell from 1,063 of 2,048 to 196 in 160 s. Five hosts then left, and it ended at 186.

@@ -30,6 +30,7 @@ import (
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 func must[T any](v T, err error) T {
@@ -51,6 +52,8 @@ type layout struct {
 	capacity   func(peer int) int64
 	// onOffer, if not nil, may answer an offer in a peer's place.
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
+	// unreadable, if not nil, says whether all peers break off reads just now.
+	unreadable func() bool
 }
 
 // A network is an archive and real peers.
@@ -126,6 +129,18 @@ func (n *network) startPeer(i int) {
 		},
 	})
 	actor.SetLying(true)
+	if n.unreadable != nil {
+		conduct := cfg.Wrap
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			rest := conduct(honest)
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if bytes.HasPrefix(req.Body, []byte{byte(wire.TypeRead)}) && n.unreadable() {
+					return transport.Response{}
+				}
+				return rest.Serve(ctx, req)
+			})
+		}
+	}
 	if n.onOffer != nil {
 		conduct := cfg.Wrap
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
