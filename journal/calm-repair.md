@@ -232,4 +232,4 @@ so shards with a second, idle source were not passed on. In `experiments/repairt
 | **and whoever has begun a shard goes first** | **93** | **167** |
 | and one large transfer at a time from a last holder; not kept | 83 | 179 |
 
-The line needs 104 s to send each byte once. Where the other 50 go was not traced.
+The line needs 104 s to send each byte once. The other 50 were [traced later](slow-holders.md#a-survivor-at-10-mbits).

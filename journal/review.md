@@ -207,6 +207,6 @@ No line left a workload.
 ### Left as it is
 
 - Copies may spill to the 88th host, and a client's search was seen to reach the 89th. So a few joins can hide a copy at that edge while all nearer disks stay full.
-- From a lone holder with an upload limit of 150 kbit/s, nothing was copied in 20 minutes, at `96cc2d0` too. At 300 kbit/s it was. The flag allows 100.
+- From a lone holder with an upload limit of 150 kbit/s, nothing was copied in 20 minutes, at `96cc2d0` too. At 300 kbit/s it was. The flag allows 100. [Since mended](slow-holders.md).
 - A wrong answer to a handover's spot check brings an audit, and no ban. A holder could already put a handover off by saying "busy".
-- If no peer passes the bridge's spot checks, one that says "full" keeps an item from counting as stored.
+- If no peer passes the bridge's spot checks, one that says "full" keeps an item from counting as stored. [That stays](tight-disks.md#one-full-peer).

@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -24,6 +28,8 @@ type BlobSource func(item.BlobHash) (item.PackedBlob, error)
 // A Batch is a request whose reply comes from wire.NewNamingWriter.
 type Batch struct {
 	Request []byte
+	// LeastSpeed, if not zero, ends the batch after a minute in which fewer bytes a second have come.
+	LeastSpeed int
 	// Stored has the blobs that need not be asked for.
 	Stored BlobSource
 	// Wanted, if not nil, chooses the items that are worth checking.
@@ -37,11 +43,22 @@ type Batch struct {
 // peer. Items that the log cannot judge yet are passed over, and then the
 // error is history.ErrBehind. A peer may send fewer items than it was asked for.
 func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
 	stream, err := f.open(ctx, from, transport.Ask{Body: b.Request})
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
+	var blobBytes atomic.Int64
+	if b.LeastSpeed > 0 {
+		watcher.Go(func() {
+			awaitStall(ctx, b.LeastSpeed, func() int { return stream.Progress().Received + int(blobBytes.Load()) })
+			cancel()
+		})
+	}
 	// judge bans the sender if err is a lie.
 	judge := func(err error) error {
 		if !IsLie(err) {
@@ -61,7 +78,7 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 	// The rest of the reply goes on arriving meanwhile.
 	sender, _ := stream.Peer()
 	// If some blobs do not come, the items before them are still taken, so the next pull needs fewer.
-	blobs, short := f.named(ctx, sender, names, b.Stored)
+	blobs, short := f.named(ctx, sender, names, b.Stored, &blobBytes)
 	if IsLie(short) {
 		return judge(short)
 	}
@@ -91,6 +108,18 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 				return err
 			}
 		}
+	}
+}
+
+// awaitStall returns after a minute in which received has grown by under so much a second, or when ctx ends.
+func awaitStall(ctx context.Context, speed int, received func() int) {
+	const seconds = 60
+	for before := 0; beat.Sleep(ctx, seconds*time.Second) == nil; {
+		now := received()
+		if now-before < speed*seconds {
+			return
+		}
+		before = now
 	}
 }
 

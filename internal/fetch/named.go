@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -22,8 +23,8 @@ const busyPause = 200 * time.Millisecond
 // named returns the blobs with the given hashes: from the node's disk, or else
 // from the peer that named them. Each is checked against its whole hash, so a
 // fault of this node's cannot make the peer's items look wrong. With an error,
-// those that have not come are zero.
-func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []item.BlobHash, stored BlobSource) ([]item.Blob, error) {
+// those that have not come are zero. It adds the bytes that come to received.
+func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []item.BlobHash, stored BlobSource, received *atomic.Int64) ([]item.Blob, error) {
 	blobs := make([]item.Blob, len(names))
 	var lacking []int
 	for i, hash := range names {
@@ -40,7 +41,7 @@ func (f *Fetcher) named(ctx context.Context, from transport.Contact, names []ite
 		for _, i := range lacking[:min(len(lacking), wire.MaxBlobsAsked)] {
 			q = append(q, names[i])
 		}
-		sent, err := f.askBlobs(ctx, from, q)
+		sent, err := f.askBlobs(ctx, from, q, received)
 		if err != nil {
 			return blobs, err
 		}
@@ -58,10 +59,11 @@ func lacksBlob(p item.Part) bool {
 
 // askBlobs returns the first blobs of q, at least one. It outwaits a busy peer:
 // the batch itself may take up all the memory that the peer allows one asker.
-func (f *Fetcher) askBlobs(ctx context.Context, from transport.Contact, q wire.Blobs) ([]item.Blob, error) {
+func (f *Fetcher) askBlobs(ctx context.Context, from transport.Contact, q wire.Blobs, received *atomic.Int64) ([]item.Blob, error) {
 	for {
 		reply, err := f.Do(ctx, from, transport.Ask{Body: q.Encode(), Limit: wire.MaxBlobReply})
 		if err == nil {
+			received.Add(int64(len(reply.Body)))
 			blobs, err := q.DecodeReply(reply.Body)
 			if err == nil && len(blobs) == 0 {
 				return nil, ErrWithheld

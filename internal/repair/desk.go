@@ -37,6 +37,8 @@ const (
 	// have room: as many as a client's widest search asks. Disks fill by whole
 	// regions of the space, and copies must get past those.
 	nearHosts = 88
+	// statusSize is the length of a status. A slow peer adds a byte.
+	statusSize = 8
 )
 
 // A role is what a peer does about a shard that belongs on it.
@@ -83,6 +85,8 @@ type Desk struct {
 	store    *store.Store
 	log      *history.Log
 	table    *routing.Table
+	// slow says that this peer's upload limit is too low for ordinary pulls.
+	slow bool
 	// called and written wake the repairer, at once or at its leisure.
 	called, written chan struct{}
 	// retired is closed once a retiring peer has handed everything over.
@@ -103,7 +107,9 @@ type Desk struct {
 }
 
 func newDesk(cfg Config) *Desk {
+	speed, _ := cfg.Endpoint.Load()
 	return &Desk{
+		slow:     speed < slowLine,
 		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log, table: cfg.Table,
 		called:   make(chan struct{}, 1),
 		written:  make(chan struct{}, 1),
@@ -179,6 +185,9 @@ func roughly(n int64) int64 {
 func (d *Desk) Status() []byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.slow && len(d.status) == statusSize {
+		return append(slices.Clip(d.status), 1)
+	}
 	return d.status
 }
 

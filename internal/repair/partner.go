@@ -56,7 +56,9 @@ type partner struct {
 	line      line
 	// narrowSyncs[n] counts those that are running with it as one of only n sources.
 	narrowSyncs [scarceCopies + 1]int
-	ties        map[item.Shard]*tie
+	// salvaging says that a salvage is running with it as a source.
+	salvaging bool
+	ties      map[item.Shard]*tie
 }
 
 // A tie is what this peer remembers of one partner's dealings with one shard.
@@ -257,6 +259,9 @@ func (r *Repairer) poll(ctx context.Context, p *partner) {
 		}
 	})
 }
+
+// slow reports whether a partner says that its line is.
+func (p *partner) slow() bool { return len(p.status) > statusSize }
 
 // filling reports whether a bridge is writing to a partner.
 func (p *partner) filling() bool {

@@ -33,6 +33,7 @@ type shard struct {
 	handedOver holdings.Contents
 
 	survey
+	salvaging
 }
 
 // plan looks at everything afresh, and starts the jobs that are needed.
@@ -61,6 +62,7 @@ func (r *Repairer) plan(ctx context.Context) {
 	r.startAudits(ctx)
 	r.startNudges(ctx, shards, mail.filling)
 	r.startSyncs(ctx, shards, mail.filling)
+	r.startSalvages(ctx, shards)
 	r.inspect(ctx, shards)
 	// What a proof reads from others must be newer than what they can read here.
 	notice.radius, notice.suspects, notice.doubts, notice.stats = radius, r.suspects(), r.doubts(), r.tally(shards)
@@ -79,7 +81,7 @@ func (r *Repairer) interests() []*shard {
 	shards := make([]*shard, 0, len(r.shards))
 	for _, id := range slices.Sorted(maps.Keys(r.shards)) {
 		s := r.shards[id]
-		if s.held = r.contents.of(id, everything); s.held.Count() > 0 || s.taken || s.busy || !r.due(s.invitedUntil) {
+		if s.held = r.contents.of(id, everything); s.held.Count() > 0 || s.taken || s.busy || s.stopSalvage != nil || !r.due(s.invitedUntil) {
 			shards = append(shards, s)
 		} else {
 			delete(r.shards, id)

@@ -92,8 +92,8 @@ type Repairer struct {
 	jobs     sync.WaitGroup
 	outcomes chan func() bool
 	pace     pace
-	// pulling and rescuing have a slot for each pull in flight.
-	pulling, rescuing chan struct{}
+	// pulling, rescuing and salvaging have a slot for each pull in flight.
+	pulling, rescuing, salvaging chan struct{}
 }
 
 // New returns a repairer that is not yet running.
@@ -110,6 +110,7 @@ func New(cfg Config) *Repairer {
 		pace:      pace{idle: cfg.Idle, turn: make(chan struct{}, 1)},
 		pulling:   make(chan struct{}, maxPulls),
 		rescuing:  make(chan struct{}, maxRescues),
+		salvaging: make(chan struct{}, maxSalvagePulls),
 	}
 }
 

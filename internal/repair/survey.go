@@ -122,6 +122,7 @@ func (r *Repairer) survey(s *shard, radius uint64) {
 			s.likely++
 		}
 	}
+	s.sizeByLastResorts()
 
 	switch {
 	case s.duty == placement.Chosen:

@@ -95,11 +95,15 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	stats := r.cfg.Store.Stats()
 	damaged := stats.Damaged
 	var behind []*shard
+	lastHolders := map[*partner]bool{}
 	var owed float64
 	var backlog int64
 	for _, s := range shards {
-		if since(&s.behindSince, len(s.sources(damaged)) > 0, r.now); !s.behindSince.IsZero() {
-			behind = append(behind, s)
+		sources := s.sources(damaged)
+		if since(&s.behindSince, len(sources) > 0, r.now); !s.behindSince.IsZero() {
+			if behind = append(behind, s); len(sources) == 1 && s.elsewhere() <= 1 {
+				lastHolders[sources[0].partner] = true
+			}
 			s.mostLacked = max(s.mostLacked, s.size-s.held.Bytes())
 			backlog += s.mostLacked
 			owed += owedFor(s.size-s.held.Bytes(), s.elsewhere(), r.now.Sub(s.behindSince))
@@ -114,12 +118,8 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 	for _, s := range behind {
 		sources := s.sources(damaged)
 		_, written := filling[s.id]
-		for _, c := range sources {
-			c.needed = r.now
-			c.guestUntil = later(c.guestUntil, r.now.Add(syncRest))
-			written = written || c.claim.Filling
-		}
-		sources = slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
+		written = written || slices.ContainsFunc(sources, func(c claimant) bool { return c.claim.Filling })
+		sources = r.rested(s, sources)
 		// Among few claims a part may pass for the whole.
 		if (!s.whole || s.copies < item.Copies) && !r.due(r.resumedUntil) {
 			continue
@@ -128,15 +128,25 @@ func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[
 			written && !r.due(s.behindSince.Add(fillingPatience)) {
 			continue
 		}
-		// What finds no room would be pulled, checked and thrown away.
 		sources = fullest(sources)
-		if batch := min(sources[0].lacking(), holdings.PullSize); stats.Free < batch+batch/4+leastRoom+min(r.syncs.bytes+r.syncs.scarceBytes, maxPulls*holdings.PullSize) {
-			continue
-		}
-		if !r.loaded(s.elsewhere(), sources) && !r.waitsTurn(s, sources) {
-			r.sync(ctx, s, sources, damaged)
+		if asked := sparing(sources, lastHolders); r.hasRoomToPull(asked[0], stats.Free) && !r.loaded(s.elsewhere(), asked) && !r.waitsTurn(s, sources) {
+			r.sync(ctx, s, asked, damaged)
 		}
 	}
+}
+
+// rested keeps a shard's sources as partners, and returns those that may be asked now.
+func (r *Repairer) rested(s *shard, sources []claimant) []claimant {
+	for _, c := range sources {
+		c.needed, c.guestUntil = r.now, later(c.guestUntil, r.now.Add(syncRest))
+	}
+	return slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
+}
+
+// hasRoomToPull reports whether a first batch fits. What does not would be pulled, checked and thrown away.
+func (r *Repairer) hasRoomToPull(source claimant, free int64) bool {
+	batch := min(source.lacking(), holdings.PullSize)
+	return free >= batch+batch/4+leastRoom+min(r.syncs.bytes+r.syncs.scarceBytes, maxPulls*holdings.PullSize)
 }
 
 // rank orders shards by their copies. Of the scarce, those that are begun go
@@ -156,6 +166,14 @@ func fullest(sources []claimant) []claimant {
 			cmp.Compare(a.claim.Contents[1].Count, b.claim.Contents[1].Count))
 	})
 	return slices.DeleteFunc(sources, func(c claimant) bool { return !c.claim.Contents.Same(best.claim.Contents) })
+}
+
+// sparing leaves out the last holders of other shards, if any source remains. Their lines are needed for those.
+func sparing(sources []claimant, lastHolders map[*partner]bool) []claimant {
+	if others := slices.DeleteFunc(slices.Clone(sources), func(c claimant) bool { return lastHolders[c.partner] }); len(others) > 0 {
+		return others
+	}
+	return sources
 }
 
 // waitsTurn reports whether other new holders should copy a scarce shard
@@ -186,41 +204,36 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// sources returns the claimants that may have items which this peer lacks. One
-// that has fewer is left to pull from this peer first, unless it never will.
-// One that fails audits serves only when no sound peer has anything.
+// sources returns the sound claimants that may have items which this peer lacks.
+// One that has fewer is left to pull from this peer first, unless it never will.
 func (s *shard) sources(damaged uint64) []claimant {
-	if !s.taken {
-		return nil
-	}
-	anySound := slices.ContainsFunc(s.claimants, func(c claimant) bool { return c.counts() })
 	var sources []claimant
 	for _, c := range s.claimants {
-		ahead := false
-		for k, theirs := range c.claim.Contents {
-			ahead = ahead || theirs.Count > 0 && !theirs.Same(c.ours[k]) && (theirs.Count >= c.ours[k].Count || c.claim.Surplus)
-		}
-		if !ahead || s.heeds(c) || !c.record.Sound() && (anySound || !c.record.Failing()) {
-			continue
-		}
-		if t := c.tie(s.id); t.damaged != damaged || !t.absorbed.Same(c.claim.Contents) {
+		if c.record.Sound() && !s.isLastResort(c) && s.mayGain(c, c.claim.Surplus, damaged) {
 			sources = append(sources, c)
 		}
 	}
 	return sources
 }
 
+// mayGain reports whether a claim is worth comparing with this peer's copy.
+func (s *shard) mayGain(c claimant, evenIfFewer bool, damaged uint64) bool {
+	ahead := false
+	for k, theirs := range c.claim.Contents {
+		ahead = ahead || theirs.Count > 0 && !theirs.Same(c.ours[k]) && (theirs.Count >= c.ours[k].Count || evenIfFewer)
+	}
+	if !s.taken || !ahead || s.heeds(c) {
+		return false
+	}
+	t := c.tie(s.id)
+	return t.damaged != damaged || !t.absorbed.Same(c.claim.Contents)
+}
+
 // sync pulls from sources that all have the same.
 func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damaged uint64) {
-	best := sources[0]
-	job := &transfer{
-		r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(s.elsewhere(), item.Copies)),
-	}
-	for _, c := range sources {
-		job.sources = append(job.sources, &source{remote: r.remote(c.partner), line: &c.line})
-	}
+	job := r.newTransfer(s, sources, s.elsewhere())
 	running, stop := context.WithCancel(ctx)
-	s.busy, s.sync = true, &runningSync{stop, sources, s.elsewhere(), best.lacking()}
+	s.busy, s.sync = true, &runningSync{stop, sources, s.elsewhere(), sources[0].lacking()}
 	r.syncs.add(s.sync, 1)
 	r.start(ctx, func() func() {
 		defer stop()
@@ -231,33 +244,50 @@ func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damag
 			if s.busy, s.sync = false, nil; err == nil || !paused && job.items.Load() == 0 {
 				s.behindSince = time.Time{}
 			}
-			r.stats.Listings += uint64(job.listings)
-			r.stats.ItemsPulled += job.items.Load()
-			r.stats.BytesPulled += job.bytes.Load()
-			local := err != nil && !paused && !errors.Is(err, errNoSource)
-			for i, c := range sources {
-				t := c.tie(s.id)
-				if err == nil || job.items.Load() > 0 {
-					t.letdowns = 0
-				} else if !local && !paused {
-					t.restUntil, t.letdowns = time.Now().Add(syncRest<<min(t.letdowns, syncBackoffs)), t.letdowns+1
-				}
-				// Another source's word is not taken for what this one has.
-				if err == nil && job.sources[i].listed == len(holdings.Kinds) {
-					t.absorbed, t.damaged = job.theirs, damaged
-				}
-				if r.blame(c.partner, job.sources[i].err); job.sources[i].short {
-					r.blame(c.partner, holdings.ErrShort)
-				}
-			}
-			if local {
-				s.rest = time.Now().Add(syncRest)
-				if !errors.Is(err, disk.ErrFull) {
-					r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
-				}
-			}
+			r.conclude(s, job, sources, damaged, err, paused)
 		}
 	})
+}
+
+func (r *Repairer) newTransfer(s *shard, sources []claimant, copies int) *transfer {
+	best := sources[0]
+	job := &transfer{r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(copies, item.Copies))}
+	for _, c := range sources {
+		job.sources = append(job.sources, &source{remote: r.remote(c.partner), line: &c.line})
+	}
+	return job
+}
+
+// conclude notes what a transfer has shown of its sources. One that was paused is not held against them.
+func (r *Repairer) conclude(s *shard, job *transfer, sources []claimant, damaged uint64, err error, paused bool) {
+	r.stats.Listings += uint64(job.listings)
+	r.stats.ItemsPulled += job.items.Load()
+	r.stats.BytesPulled += job.bytes.Load()
+	local := err != nil && !paused && !errors.Is(err, errNoSource)
+	for i, c := range sources {
+		t := c.tie(s.id)
+		if err == nil || job.items.Load() > 0 {
+			t.letdowns = 0
+		} else if !local && !paused {
+			t.restUntil, t.letdowns = time.Now().Add(syncRest<<min(t.letdowns, syncBackoffs)), t.letdowns+1
+		}
+		if job.sources[i].outlasted && !s.isLastResort(c) {
+			s.outlasted = append(s.outlasted, c.partner)
+		}
+		// Another source's word is not taken for what this one has.
+		if err == nil && job.sources[i].listed == len(holdings.Kinds) {
+			t.absorbed, t.damaged = job.theirs, damaged
+		}
+		if r.blame(c.partner, job.sources[i].err); job.sources[i].short {
+			r.blame(c.partner, holdings.ErrShort)
+		}
+	}
+	if local {
+		s.rest = time.Now().Add(syncRest)
+		if !errors.Is(err, disk.ErrFull) {
+			r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
+		}
+	}
 }
 
 // blame notes that a source has not delivered what it claimed, if err says so.

@@ -61,8 +61,10 @@ type transfer struct {
 	below  uint64
 	theirs holdings.Contents
 	copies uint8
+	// salvage is nil unless the sources are last resorts.
+	salvage *salvage
 
-	mu      sync.Mutex // guards err and short of each source
+	mu      sync.Mutex // guards err, short and outlasted of each source
 	sources []*source
 
 	listings     int
@@ -79,6 +81,28 @@ type source struct {
 	err error
 	// short says that it sent less than it listed.
 	short bool
+	// outlasted says that a pull from it ran out of time.
+	outlasted bool
+}
+
+// terms are the limits under which a transfer works.
+type terms struct {
+	// slots has one for each pull in flight.
+	slots            chan struct{}
+	perSource        int
+	lasts, busyPause time.Duration
+	// leastSpeed, if not zero, takes the place of a deadline for each pull.
+	leastSpeed int
+}
+
+func (t *transfer) terms() terms {
+	switch {
+	case t.salvage != nil:
+		return terms{t.r.salvaging, 1, salvageTime, salvagePause, salvageSpeed}
+	case t.copies <= 1:
+		return terms{t.r.rescuing, pullsPerSource, transferTime, busyPause, 0}
+	}
+	return terms{t.r.pulling, pullsPerSource, transferTime, busyPause, 0}
 }
 
 // run returns nil once this peer has all that one of the sources lists, and
@@ -92,7 +116,7 @@ func (t *transfer) run(ctx context.Context) error {
 	if err := t.r.cfg.Log.Sync(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTime)
+	ctx, cancel := context.WithTimeout(ctx, t.terms().lasts)
 	defer cancel()
 	// Bundles go first, since locators can be made from them and not the other way round.
 	for k := range holdings.Kinds {
@@ -131,12 +155,16 @@ func (t *transfer) copyKind(ctx context.Context, k int) error {
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
 	var paused error
-	pulls.SetLimit(min(pullsPerShard, pullsPerSource*len(t.sources)))
+	pulls.SetLimit(min(pullsPerShard, t.terms().perSource*len(t.sources)))
+	fill := t.fill
+	if t.salvage != nil {
+		fill = t.fillInTurn
+	}
 	for _, batch := range holdings.Batches(gaps) {
 		if paused = t.r.pace.spend(ctx, batch.Bytes, int(t.copies)); paused != nil {
 			break
 		}
-		pulls.Go(func() error { return t.fill(ctx, slice.Kind, batch) })
+		pulls.Go(func() error { return fill(ctx, slice.Kind, batch) })
 	}
 	return cmp.Or(pulls.Wait(), paused)
 }
@@ -198,45 +226,58 @@ func (t *transfer) release(s *source, err error) {
 	}
 }
 
-// fill pulls one batch, waiting for a while if its sources are busy.
+// fill pulls one batch, or leaves it if its sources stay busy.
 func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
-	rest := batch
+	err := t.insist(ctx, kind, batch)
+	if errors.Is(err, transport.ErrBusy) {
+		t.incomplete.Store(true)
+		return nil
+	}
+	return err
+}
+
+// insist pulls one batch, waiting for a while if its sources are busy.
+func (t *transfer) insist(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	rest, pause := batch, t.terms().busyPause
 	for range busyRounds {
 		if err := t.try(ctx, kind, batch, &rest); !errors.Is(err, transport.ErrBusy) {
 			return err
 		}
 		select {
-		case <-time.After(beat.Align(busyPause/2 + rand.N(busyPause))):
+		case <-time.After(beat.Align(pause/2 + rand.N(pause))):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	t.incomplete.Store(true)
-	return nil
+	return transport.ErrBusy
 }
 
 // try pulls a batch and stores it. It keeps what a source that breaks off did
 // send, since that may be the only copy, and leaves what remains in rest.
 func (t *transfer) try(ctx context.Context, kind item.Kind, batch holdings.Batch, rest *holdings.Batch) error {
-	slots := t.r.pulling
-	if t.copies <= 1 {
-		slots = t.r.rescuing
-	}
+	terms := t.terms()
 	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
+	case terms.slots <- struct{}{}:
+		defer func() { <-terms.slots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	pull := holdings.Pull{Shard: t.shard, Kind: kind, Copies: t.copies}
 	var stored error
 	err := t.fromAny(ctx, func(s *source) error {
-		ctx, cancel := context.WithTimeout(ctx, pullSlack+audit.Allowance(rest.Bytes))
+		limit := pullSlack + audit.Allowance(rest.Bytes)
+		if terms.leastSpeed > 0 {
+			limit = terms.lasts
+		}
+		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		pull.Blocks = rest.Blocks
 		began := time.Now()
 		items, sent, err := t.pull(ctx, s.remote.Peer, pull)
 		s.line.time(int64(size(items)), time.Since(began))
+		if errors.Is(err, context.DeadlineExceeded) && time.Since(began) > pullSlack {
+			t.ranOut(s)
+		}
 		if sent == 0 || len(items) == 0 && err != nil {
 			return cmp.Or(err, transport.ErrBusy)
 		}
@@ -276,6 +317,13 @@ func (t *transfer) fellShort(s *source) {
 	t.incomplete.Store(true)
 }
 
+// ranOut notes that a source's pull ran out of time.
+func (t *transfer) ranOut(s *source) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.outlasted = true
+}
+
 // size returns the bytes in items, without their blobs.
 func size(items []item.Verified) (bytes uint64) {
 	for _, v := range items {
@@ -293,8 +341,9 @@ func size(items []item.Verified) (bytes uint64) {
 func (t *transfer) pull(ctx context.Context, from transport.Contact, pull holdings.Pull) (items []item.Verified, sent int, err error) {
 	seen := map[item.Key]bool{}
 	err = t.r.cfg.Fetcher.Items(ctx, from, fetch.Batch{
-		Request: pull.Append(nil),
-		Stored:  t.r.cfg.Store.Blob,
+		Request:    pull.Append(nil),
+		LeastSpeed: t.terms().leastSpeed,
+		Stored:     t.r.cfg.Store.Blob,
 		Wanted: func(key item.Key) bool {
 			if !seen[key] && t.r.cfg.Store.Has(key) {
 				seen[key] = true
