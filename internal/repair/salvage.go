@@ -184,7 +184,7 @@ func (t *transfer) fillInTurn(ctx context.Context, kind item.Kind, batch holding
 	turn := salvageTurn * time.Duration(min(max(batch.Bytes, holdings.PullSize), item.MaxSize)) / holdings.PullSize
 	began, before, own := time.Now(), t.held(kind, batch.Blocks), t.items.Load()
 	overtaken := func() bool { return t.held(kind, batch.Blocks) > before+int(t.items.Load()-own) }
-	for time.Since(began) < time.Duration(t.salvage.ahead.Load())*turn {
+	for time.Since(began) < min(time.Duration(t.salvage.ahead.Load())*turn, salvageTime/2) {
 		if err := beat.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}

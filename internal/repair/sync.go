@@ -209,7 +209,9 @@ func later(a, b time.Time) time.Time {
 func (s *shard) sources(damaged uint64) []claimant {
 	var sources []claimant
 	for _, c := range s.claimants {
-		if c.record.Sound() && !s.isLastResort(c) && s.mayGain(c, c.claim.Surplus, damaged) {
+		// One pull that ran out of time must not leave it waiting behind a salvage from a liar.
+		passedOver := s.stopSalvage != nil && !c.salvaging && !c.slow()
+		if c.record.Sound() && (passedOver || !s.isLastResort(c)) && s.mayGain(c, c.claim.Surplus, damaged) {
 			sources = append(sources, c)
 		}
 	}
