@@ -250,7 +250,7 @@ Its first three runs (286899386, 792437795, 632027308) **broke off**: the checke
 
 The probe of quiet journals wanted them empty, and never failed. The docs now say that one of up to 1 MiB may stay, so it allows that much.
 
-## The final code
+## A dead network and old bans
 
 The whole check ran at `086420e`, where one probe **failed**, and again at `901e1f0`, which has the fix. These are all the runs, once each, on new seeds.
 A model that had read neither the product nor the lab ran them. The 21 machines were virtual, with one core each (AMD EPYC) and an MTU of 1,500, and 6 of their
@@ -272,7 +272,7 @@ Every verdict of `faults` passed. Every answer equalled the archive's, and no ho
 | 901e1f0 | tight, 847894952 | 12,893 | 0 of 9,463 | 626 | 56 s | 16.5 s | 4 of 4 | 46 MB |
 
 Refusals are counted outside partitions, and a new block's wait includes outages. "Liars banned" counts clients that were alone with one.
-`surface` has 327 probes. Each run of `disks` had 25 power losses, and passed its 96 probes.
+`surface` had 327 probes. Each run of `disks` had 25 power losses, and passed its 96 probes. At `901e1f0` the five runs compared 66,945 answers.
 
 | commit, mode | `surface`, seed | `disks`, seed | losses in a reused lap | reads of signed items, none missing |
 | --- | --- | --- | --- | --- |
@@ -299,19 +299,62 @@ trace all 40 blocks, stop the devnet, and ask for the range again.
 | 086420e | 29 `invalid_proof` and 11 `unavailable` | stops after 6 `unavailable` |
 | 901e1f0 | stops after 6 `unavailable` | stops after 6 `unavailable` |
 
+## What looping the short mode found
+
+The product changed again after `901e1f0`, and the check did not. Running `-mode short` over and over during that work found three faults, all in the product.
+Those runs are not in the tables here.
+
+| seed | fault | fixed in |
+| --- | --- | --- |
+| 689699127 | After `e54ccae`, a request over 5 MiB could get a reset in place of 413. The gateway closed the connection with the body unread | `de41591` |
+| 466992297, 372386537 | After `7b1b6e0`, a refusal came 1 s late. A new client that had run out of time [still waited for its table](unknown-hashes.md) | `42e28cf` |
+| 938622786 | A peer that was killed, and restarted with a smaller capacity, would not start. Its journal's replay was refused for lack of room | `bde21ed` |
+
+## The final code
+
+The whole check ran at `f6ae444`, and **every verdict passed**. These are all the runs, once each, on new seeds. A model that wrote none of the product or the check ran them.
+The 21 machines were virtual, with one core each and an MTU of 1,500, and 6 of their 20 peers forged. The other four modes ran side by side on one machine
+of 32 threads (AMD EPYC), at a load of 5 to 148.
+
+| mode, seed | answers, all equal to the archive's | stored, refused | blocks kept | all copies back | slowest new block; less outages | liars banned | peak memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| full on 21 machines, 473167040 | 14,565 | 0 of 10,380 | 601 | 66 s | 15.2 s; 7.6 s | [23 of 24](#the-client-that-banned-nobody) | 41.0 MB |
+| full, 276499624 | 15,010 | 0 of 10,059 | 615 | 78 s | 22.4 s; 6.9 s | 4 of 4 | 42.8 MB |
+| half, 152731093 | 11,456 | 0 of 8,882 | 349 | 53 s | 21.2 s; 5.9 s | 8 of 8 | 39.7 MB |
+| backfill, 900072195 | 7,749 | 0 of 6,793 | 2,108 | 120 s | 13.8 s; 2.5 s | 4 of 4 | 44.7 MB |
+| tight, 785342816 | 13,310 | 0 of 8,990 | 607 | 73 s | 17.4 s; 3.4 s | 4 of 4 | 43.6 MB |
+
+Refusals are counted outside partitions. "Liars banned" counts clients that were alone with one.
+Each run of `surface` passed its 327 probes. Each run of `disks` had 25 power losses, and passed its 96 probes.
+
+| mode | `surface`, seed | `disks`, seed | losses in a reused lap | reads of signed items, none missing |
+| --- | --- | --- | --- | --- |
+| full | 744059902 | 689699716 | 18 | 31,051 |
+| half | 359639612 | 544474517 | 20 | 33,345 |
+| backfill | 743949494 | 831631387 | 20 | 39,164 |
+| tight | 703395845 | 767082818 | 19 | 37,687 |
+
+### The client that banned nobody
+
+On the 21 machines, one client that was alone with a forger was refused block 96 as `unavailable`: "no peer has it". It printed no trace, and banned nobody.
+The judge allows that, since a denial is no lie. The three other clients of that forger banned it.
+
+The check had damaged that peer's disk under a minute before, and the peer had logged damaged items. The forger lists a block by its frame's head, even if the body is damaged,
+and a peer does not serve such an item. That is the likely cause. It is inferred, since the disk was not kept.
+
 ### The promises, and what the records show
 
-Each of the README's four promises has its rows in [guarantees.md](../docs/guarantees.md#the-four-promises). The figures are of the five runs at `901e1f0`.
+Each of the README's four promises has its rows in [guarantees.md](../docs/guarantees.md#the-four-promises). The figures are of all the runs at `f6ae444`.
 
 | promise | row | in the records | not shown |
 | --- | --- | --- | --- |
-| A trace is the archive's, or an explicit refusal | 1 | 66,945 answers, all equal. Every refusal was well formed and in time | that the archive is right. It is the same program, and only `oracle/` compares that with geth |
-| Stored means 5 durable writes | 2a | each item of 4,319 blocks had at least 5 valid signatures. After 100 power losses, signers served all of 135,954 reads | receipts are read at the end, not when a block is first counted. `disks` tries that moment once, with four hosts that can write |
-| Stored stays retrievable | 2b | all 4,319 were traced after the blackout, with no bridge. None of 46,597 requests was refused outside partitions | a last copy in a large network. Every item kept at least 3 honest signers, and a client alone with one peer is pointed at it |
-| Traceable within 30 minutes | 3a | 188 blocks timed; the slowest took 20.3 s | blocks between those samples, and long outages |
-| No wrong answer under partition | 3b | 19,556 of the answers came during one. Of 19,326 requests for stored blocks then, 641 were refused | partitions of over 20 s, or one-way ones |
-| Every invalid proof is detected, and its sender dropped | 4a | 44 of 44 clients refused, banned the liar, and sent it nothing after a restart | *every* response. It sees outcomes, not single replies |
-| Honest peers are not banned | 4b | 235 bans, all of liars | the bans of peers and bridges |
+| A trace is the archive's, or an explicit refusal | 1 | 62,090 answers, all equal. Every refusal was well formed and in time | that the archive is right. It is the same program, and only `oracle/` compares that with geth |
+| Stored means 5 durable writes | 2a | each item of 4,280 blocks had at least 5 valid signatures. After 100 power losses, signers served all of 141,247 reads | receipts are read at the end, not when a block is first counted. `disks` tries that moment once, with four hosts that can write |
+| Stored stays retrievable | 2b | all 4,280 were traced after the blackout, with no bridge. None of 45,104 requests was refused outside partitions | a last copy, least of all in a large network. Every item kept at least 2 honest signers, and a client alone with one peer is pointed at it |
+| Traceable within 30 minutes | 3a | 157 blocks timed; the slowest took 22.4 s | blocks between those samples, and long outages |
+| No wrong answer under partition | 3b | 16,277 of the answers came during one. Of 15,989 requests for stored blocks then, 357 were refused | partitions of over 17 s, or one-way ones |
+| Every invalid proof is detected, and its sender dropped | 4a | all 44 clients alone with a liar refused. 43 said `invalid_proof`, banned it, and sent it nothing after a restart | *every* response. It sees outcomes, not single replies, so a lie that was dropped with no ban could pass for a denial |
+| Honest peers are not banned | 4b | 231 bans, all of liars | the bans of peers and bridges |
 
 The rows are narrower than the README in two places. 2b needs the last holder to be among the 88 nearest hosts, or to have handed its copy on, and a locator too
 for a hash. 4a covers the bytes that a client reads.
@@ -322,9 +365,12 @@ for a hash. 4a covers the bytes that a client reads.
 
 - **It says nothing of speed or size.** It has at most 22 peers and about 2,100 blocks, links with no added delay or loss, and a few minutes of faults. The p99 on `wan`,
   a hot transaction, an auditor, upkeep traffic and repair at 1 GB a peer are measured only by the lab.
-- In `faults` it takes any of four reasons for a refusal, and does not ask whether that was the best. At `901e1f0`, 237 requests for stored blocks got `not_found` during
-  partitions. Eleven other refusals said `invalid_proof` under a sound root file: nine for new blocks, and two for stored ones during a partition. The docs allow both.
+- **It has no probe for most of what changed after `901e1f0`**: the rescue of a last copy from a slow holder, fetches that share a full line, and the gateway's limits on
+  long bodies and connections. Its memory figure is of honest peers, not of gateways or bridges.
+- In `faults` it takes any of four reasons for a refusal, and does not ask whether that was the best. Here 87 requests for stored blocks got `not_found` during
+  partitions. Apart from clients alone with a liar, 14 refusals said `invalid_proof` under a sound root file: ten for blocks not yet counted as stored, and four for stored ones during a partition.
+  The docs allow that where liars are all that offer a block, which the record cannot confirm.
 - Liars on separate machines only send wrong bytes. None stalls, denies or misroutes, and nowhere do they grind keys. The attesters are honest, but for one probe's forked root file.
 - Power loss is an ext4 shutdown on a virtual disk. No drive tears a sector or lies about a flush.
 - It drives the command line and the gateway, not the Go API or a browser, and only on Linux over IPv4. Rows of guarantees.md with no name in italics rest on the product's own tests.
-- A fault that needs a certain draw of keys can pass many runs. The one above showed in one run of four.
+- A fault that needs a certain draw of keys or timing can pass many runs. [The one at `086420e`](#the-failure) showed in one run of four.
