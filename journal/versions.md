@@ -133,3 +133,44 @@ with almost nothing stolen: at p99, requests were 26 and 41 ms late, and packets
 - **There are three pairs, and the old commit always ran first.** The short workload has only about 7,500 requests, so its p99.9 rests on a handful.
 - **The collapse on seed 1002 is not explained.** It did not recur, but no run of the new code here lost more than 37 s, against 939.
 - **Two changes to the product came later.** `0109fca` and `901e1f0` change the reason given for a refusal, and were not timed against the old commits.
+
+## Taking turns, and slow holders
+
+`f6ae444` adds [turns on a client's line](auditor-parallelism.md#taking-turns), [salvage](slow-holders.md), a steadier [pace](pacing.md) and a tighter
+[memory limit](peer-footprint.md) to `a300edb`. None was meant to move the headline. The two ran alternately on a machine of their own, with 500 real processes and `load_settle_s` 30.
+Cells are old, then new.
+
+| `--blocks 2000 --duration 70s` | p50, ms | p99, ms | first p99 | worst peer, MB | refused |
+| --- | --- | --- | --- | --- | --- |
+| seed 1531 | 208, 208 | 548, 564 | 887, 907 | 40, 38 | 0, 0 |
+| 1532 | 205, 203 | 507, 507 | 827, 814 | 38, 35 | 0, 0 |
+| 1533 | 202, 202 | 529, 531 | 861, 867 | 38, 39 | 0, 0 |
+
+| the [death run](../docs/performance.md#targets) | p99, ms | after the deaths | auditor, blocks/s | worst freshness, s | refused of 48,000 | lab kept up | whole run, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| seed 1511 | 1,384, 535 | 549, 534 | 32.7, 33.9 | 21.1, 17.0 | 103, 0 | no, yes | 213, 232 |
+| 1512 | 1,580, 1,231 | 596, 704 | 32.3, 31.6 | 13.8, 13.9 | 124, 4 | no, no | 215, 246 |
+| 1513 | 688, 546 | 561, 547 | 33.8, 33.9 | 12.7, 13.5 | 3, 0 | no, yes | 216, 244 |
+
+I claim no gain from the second table: where the lab falls behind, it measures the machine. The old code had more upkeep in each pair, 909 to 973 kbit/s against 540 to 654.
+
+**Not explained: the new runs lasted 19 to 31 s longer.** In the one such pair whose log I read, all of that was the wait for the very last copies, 58 s against 38. Thirty seconds before,
+the counts of copies were within 0.2%. A pull that runs out of time now makes its source a last resort, which may be the cause. Simulations of 160 peers, of which a fifth die, showed no clear
+difference: on seeds 1551 to 1554 the old code waited 53, 27, 74 and 59 s, and the new 86, 28, 57 and 61.
+
+### On a shared machine
+
+The first runs of `f6ae444` looked like a bad regression. The lab fell behind in all of them. No answer was wrong and no block was lost.
+
+| run | commit | CPU-seconds stolen | p50 / p99, ms | refused |
+| --- | --- | --- | --- | --- |
+| the whole reference, seed 1501 | `f6ae444` | 572 | 229 / 1,048 | 0 |
+| 1502 | `f6ae444` | 655 | 221 / 926 | 0 |
+| 1503 | `f6ae444` | 626 | 293 / refused | 8.5% |
+| death, 1511 | `f6ae444` | 303 | refused | 64% |
+| death, 1511, alternately from here on | `a300edb` | 4 | 250 / 3,123 | 1.0% |
+| | `f6ae444` | 124 | 221 / 906 | 0.2% |
+| death, 1512 | `a300edb` | 239 | 475 / refused | 9.0% |
+| | `f6ae444` | 99 | 386 / 6,526 | 3.4% |
+
+The old code did as badly there, once with nothing stolen, so stolen time does not show all of a machine's slowness. This is the [collapse](overload.md) of a lab that is short of CPU. A hot run was broken off.
