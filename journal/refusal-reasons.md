@@ -41,3 +41,11 @@ In the first two cases somebody answers, and in the third at most half of the pe
 
 - An unknown hash waits out its deadline and is `unavailable` if half of its nearest peers are silent. [That is now rare where they are alive](unknown-hashes.md).
 - A dead network of which the client had banned three quarters gives `invalid_proof`. A wrong root file gives `unavailable` if over a quarter of the peers are dead and the rest are banned.
+
+## Open: no time left for the checkpoint
+
+After `f6ae444`, the outside check's `surface` part failed once in eight runs (`-mode short`, seed 518669431). On a half-dishonest devnet, block 0xffff was refused as
+`unavailable` ("the newest checkpoint: no peer answered"), where `too_recent` is right.
+
+From reading `light.Client.Replay`, and not reproduced: a block past the checkpoint is searched for first, and the checkpoint is asked for only once that has said "not found".
+If the search says so only at the deadline, no time is left to ask. The likely mend is to ask for the checkpoint beside a search that has lasted a second. It is not built.
