@@ -20,6 +20,14 @@ const (
 	packedSize = idRest + 4 + 2
 )
 
+func (b bucket) len() int {
+	if len(b) == 0 {
+		return 0
+	}
+	v4 := int(binary.BigEndian.Uint16(b))
+	return v4 + (len(b)-2-v4*packedSize)/(packedSize+16-4)
+}
+
 // pack appends contacts to an empty bucket.
 func (b bucket) pack(contacts []transport.Contact) bucket {
 	if len(contacts) == 0 {

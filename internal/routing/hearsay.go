@@ -48,7 +48,7 @@ type Caller interface {
 	Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error)
 }
 
-// AskNearest asks a peer for the n peers nearest to point. It also returns who answered.
+// AskNearest asks a peer for n peers round a point, as [Table.Around] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
 	n = min(n, wire.MaxNearest)
 	from, contacts, err := askContacts(ctx, c, to, transport.Ask{
@@ -65,6 +65,13 @@ func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice)
 		return nil, err
 	}
 	return slices.DeleteFunc(append(contacts, from), func(c transport.Contact) bool { return !s.Contains(c.ID) }), nil
+}
+
+// AskWithin asks a peer for all the peers no further than radius from point,
+// and returns them nearest first. No crowd pushes anyone out of this answer.
+func AskWithin(ctx context.Context, c Caller, to transport.Contact, point, radius uint64) ([]transport.Contact, error) {
+	contacts, err := AskSlice(ctx, c, to, Covering(point, radius))
+	return within(contacts, point, radius), err
 }
 
 // Resolve turns a root file's bootstrap entries into contacts of unknown

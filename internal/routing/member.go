@@ -149,7 +149,7 @@ func (m *Member) Serve(_ context.Context, req transport.Request) transport.Respo
 	}
 	var contacts []transport.Contact
 	if q, err := wire.DecodeNearest(req.Body); err == nil {
-		contacts = m.table.Nearest(q.Point, q.Count)
+		contacts = m.table.Around(q.Point, q.Count)
 	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
 		if !req.Proved && contactSize*m.table.Len()>>min(s.Bits, 32) > req.Room {
 			return transport.Response{NeedProof: true}

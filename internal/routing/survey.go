@@ -18,6 +18,8 @@ const (
 	// copyTimeout bounds the wait for one slice from one peer.
 	copyTimeout = 7 * time.Second
 	maxSources  = 3
+	// loners is how many of a slice's peers that stand apart from any crowd a copy is checked against.
+	loners = 8
 )
 
 // Copy fetches what a slice holds now, from up to three of sources in order.
@@ -40,12 +42,18 @@ func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources 
 		if err != nil || !vet(contacts) {
 			continue
 		}
-		if believed := t.In(s); len(contacts) > 0 && 4*shared(contacts, believed) >= 3*len(believed) {
+		// A crowd that names only itself would confirm most of what the table has.
+		if believed := t.In(s); len(contacts) > 0 && confirms(contacts, believed) && confirms(contacts, loneliest(believed, loners)) {
 			return contacts, true
 		}
 		all, answered = append(all, contacts...), true
 	}
 	return all, answered
+}
+
+// confirms reports whether an answer has three quarters of what was believed. Churn explains the rest.
+func confirms(answer, believed []transport.Contact) bool {
+	return 4*shared(answer, believed) >= 3*len(believed)
 }
 
 // shared counts the contacts that are in both lists. It sorts them.

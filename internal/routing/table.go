@@ -26,8 +26,9 @@ import (
 
 const (
 	bucketBits = 8
-	// farBucket and ownBucket bound a bucket's contacts, and perHost those of one host in it.
-	farBucket = 192
+	// farBucket and ownBucket bound a bucket's contacts, and perHost those of one
+	// host in it. A bucket has 78 of 20,000 peers, so most of its room is for crowds.
+	farBucket = 1024
 	ownBucket = 8192
 	perHost   = 8
 	// contactSize is the least that a contact takes on the wire.
@@ -204,16 +205,18 @@ func (t *Table) roomFor(b int, contacts []transport.Contact) bool {
 	return len(contacts) <= t.room(b)
 }
 
-// admit keeps, earliest first, the contacts for which a bucket has room.
+// admit keeps the earliest contacts of each identity and host. If those are too
+// many for a bucket, it thins them where they are densest.
 func (t *Table) admit(b int, contacts []transport.Contact) []transport.Contact {
 	ids, hosts := make(map[transport.ID]bool, len(contacts)), make(map[netip.Prefix]int, len(contacts))
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool {
+	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool {
 		host := t.Host(c)
-		if len(ids) >= t.room(b) || ids[c.ID] || hosts[host] >= perHost {
+		if ids[c.ID] || hosts[host] >= perHost {
 			return true
 		}
 		ids[c.ID] = true
 		hosts[host]++
 		return false
 	})
+	return loneliest(contacts, t.room(b))
 }
