@@ -18,6 +18,8 @@ const inboxPackets = 4096
 type Stats struct {
 	SentBytes, SentPackets         uint64 // written, whatever became of them
 	ReceivedBytes, ReceivedPackets uint64 // made ready for reading
+	// ArrivedBytes and ArrivedPackets count all that came as far as its router and its line.
+	ArrivedBytes, ArrivedPackets uint64
 	// Overflowed counts packets dropped by a full queue of this socket's.
 	Overflowed uint64
 }
@@ -35,6 +37,7 @@ type Conn struct {
 	readable sync.Cond
 	random   *rand.Rand
 	up, down line
+	router   *router
 	inLine   int // packets that wait on the wheel for the line down
 	inbox    queue
 	stats    Stats
@@ -46,6 +49,7 @@ func (n *Network) newConn(addr netip.AddrPort, role Role, socket Socket) *Conn {
 	addr = unmap(addr)
 	c := &Conn{network: n, addr: addr, role: role, socket: socket, wheel: n.wheelOf(addr)}
 	c.random = rand.New(rand.NewPCG(n.seed, hashAddr(n.seed, addr)))
+	c.up.seed, c.down.seed = hashAddr(n.seed+1, addr), hashAddr(n.seed+2, addr)
 	c.readable.L = &c.mu
 	return c
 }
@@ -100,7 +104,7 @@ func (c *Conn) write(train []byte, size int, to netip.AddrPort) error {
 		datagram := train[:min(size, len(train))]
 		train = train[len(datagram):]
 		var room [2]time.Duration
-		arrivals, err := c.depart(room[:0], len(datagram), now, access, path)
+		arrivals, err := c.depart(room[:0], len(datagram), to, now, access, path)
 		if err != nil {
 			return err
 		}
@@ -122,7 +126,7 @@ func (c *Conn) write(train []byte, size int, to netip.AddrPort) error {
 
 // depart puts a packet on the line up, and appends the times at which its
 // copies, if any, reach the far end's line.
-func (c *Conn) depart(arrivals []time.Duration, size int, now time.Duration, access Access, path Path) ([]time.Duration, error) {
+func (c *Conn) depart(arrivals []time.Duration, size int, to netip.AddrPort, now time.Duration, access Access, path Path) ([]time.Duration, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
@@ -133,11 +137,12 @@ func (c *Conn) depart(arrivals []time.Duration, size int, now time.Duration, acc
 	}
 	c.stats.SentBytes += uint64(size)
 	c.stats.SentPackets++
+	c.router.sent(to.Addr(), now)
 	sent, ok := c.up.carry(size, now, access.Up, access.Queue)
 	if !ok {
 		c.stats.Overflowed++
 	}
-	if !ok || path.MTU > 0 && size > path.MTU || c.random.Float64() < path.Loss {
+	if !ok || c.up.fades(sent, access.Fading) || path.MTU > 0 && size > path.MTU || c.random.Float64() < path.Loss {
 		return nil, nil
 	}
 	arrival := func() time.Duration {
@@ -156,10 +161,18 @@ func (c *Conn) arrive(p *packet) {
 	access := (*c.network.model.Load()).AccessOf(c.addr, c.role)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.stats.ArrivedBytes += uint64(len(p.data))
+	c.stats.ArrivedPackets++
+	if !c.router.admits(p.from.Addr(), p.due) {
+		p.free()
+		return
+	}
 	done, ok := c.down.carry(len(p.data), p.due, access.Down, access.Queue)
 	switch {
 	case !ok:
 		c.stats.Overflowed++
+		p.free()
+	case c.down.fades(done, access.Fading):
 		p.free()
 	case c.inLine == 0 && (done <= now || c.socket != nil && done <= now+c.network.tick):
 		// A real packet has been held to a whole tick already.
@@ -226,7 +239,16 @@ func (c *Conn) Close() error {
 }
 
 // A line carries one packet at a time, in one direction.
-type line struct{ busyUntil time.Duration }
+type line struct {
+	seed      uint64
+	busyUntil time.Duration
+}
+
+// fades reports whether a packet that is through at a time is lost to [Access.Fading].
+func (l *line) fades(at time.Duration, share float64) bool {
+	const spell = 4 * time.Millisecond
+	return share > 0 && unit(mix(l.seed+uint64(at/spell))) < share
+}
 
 // carry returns when the last bit of a packet is through, or false if more
 // than limit of traffic is waiting.

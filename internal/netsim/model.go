@@ -25,6 +25,8 @@ type Access struct {
 	Up, Down Rate
 	// Queue is how much traffic waits in each direction; the rest is dropped.
 	Queue time.Duration
+	// Fading is the share of the time in which a direction loses all that it carries, in spells of 4 ms.
+	Fading float64
 }
 
 // A Path is what happens to a packet, one way, between two lines.

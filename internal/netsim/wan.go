@@ -49,13 +49,16 @@ type Site struct {
 	Extra time.Duration
 }
 
+// wanQueue is how much traffic waits for a line.
+const wanQueue = 100 * time.Millisecond
+
 // WAN is the world-wide network of volunteers' lines that docs/workloads.md describes.
 type WAN struct{ Seed uint64 }
 
 // SiteOf draws the site of a socket, which it shares with all at its IP address.
 func (w WAN) SiteOf(addr netip.AddrPort) Site {
 	const least, most = 2 * time.Millisecond, 15 * time.Millisecond
-	h := hashAddr(w.Seed, netip.AddrPortFrom(addr.Addr(), 0))
+	h := hashHost(w.Seed, addr)
 	site := Site{Extra: least + time.Duration(h>>32)%(most-least)}
 	for p := h % 100; p >= regionPercent[site.Region]; site.Region++ {
 		p -= regionPercent[site.Region]
@@ -65,19 +68,23 @@ func (w WAN) SiteOf(addr netip.AddrPort) Site {
 
 // AccessOf implements [Model].
 func (w WAN) AccessOf(addr netip.AddrPort, role Role) Access {
-	const queue = 100 * time.Millisecond
 	if role == Client {
-		return Access{Up: 10 * Mbit, Down: 50 * Mbit, Queue: queue}
+		return Access{Up: 10 * Mbit, Down: 50 * Mbit, Queue: wanQueue}
 	}
 	up := peerUploads[hashAddr(^w.Seed, addr)%uint64(len(peerUploads))]
-	return Access{Up: up, Down: 100 * Mbit, Queue: queue}
+	return Access{Up: up, Down: 100 * Mbit, Queue: wanQueue}
 }
 
 // Between implements [Model].
 func (w WAN) Between(from, to netip.AddrPort) Path {
 	a, b := w.SiteOf(from), w.SiteOf(to)
-	roundTrip := roundTripMS[a.Region][b.Region]*time.Millisecond + a.Extra + b.Extra
-	return Path{Delay: roundTrip / 2, Loss: 0.003, MTU: 1400}
+	return wanPath(roundTripMS[a.Region][b.Region]*time.Millisecond + a.Extra + b.Extra)
+}
+
+func wanPath(roundTrip time.Duration) Path { return Path{Delay: roundTrip / 2, Loss: 0.003, MTU: 1400} }
+
+func hashHost(seed uint64, addr netip.AddrPort) uint64 {
+	return hashAddr(seed, netip.AddrPortFrom(addr.Addr(), 0))
 }
 
 func hashAddr(seed uint64, addr netip.AddrPort) uint64 {
