@@ -20,6 +20,7 @@ linters:
             - "**/internal/peer/*.go"
             - "**/internal/bridge/*.go"
             - "**/internal/census/*.go"
+            - "**/internal/pointer/*.go"
             - "**/internal/repair/*.go"
             - "**/internal/placement/*.go"
             - "**/internal/holdings/*.go"

@@ -20,6 +20,7 @@ import (
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/repair"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/serve"
@@ -144,6 +145,7 @@ func (p *Peer) run(cfg Config) {
 	mux := &wire.Mux{}
 	mux.Handle(p.member, routing.Types...)
 	mux.Handle(p.reads, wire.TypeRead)
+	mux.Handle(pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts), pointer.Types...)
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(writes, admit.Types...)
 	mux.Handle(p.desk, repair.Types...)
@@ -163,6 +165,8 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { repairer.Run(ctx) })
 	p.tasks.Go(func() { p.tend(ctx) })
+	holder := pointer.Holder{ID: p.contact.ID, Port: cfg.Advertise.Port(), Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: p.store}
+	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }
 
 // Contact returns the peer's identity, and the address that it advertises or listens on.

@@ -1,0 +1,84 @@
+package pointer
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// checkEvery is how soon a holder notices that it has new shards or new keepers.
+	checkEvery = 3 * time.Second
+	// callsAtOnce bounds the calls of one check. Each is a new flow for a home router to track.
+	callsAtOnce = 96
+)
+
+// A Holder is a peer that may have shards to announce.
+type Holder struct {
+	ID transport.ID
+	// Port is the one that it advertises, if any.
+	Port     uint16
+	Sharding item.Sharding
+	Table    *routing.Table
+	Store    Store
+}
+
+// A Store is what a holder serves from.
+type Store interface {
+	// Shards returns, in order, the shards in which it has any item.
+	Shards() []item.Shard
+	// Version changes whenever its items do.
+	Version() uint64
+}
+
+// Announce keeps pointers to the holder's far shards alive, until ctx ends.
+// While it has none, it sends nothing.
+func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
+	var (
+		calls sync.WaitGroup
+		mu    sync.Mutex // guards s
+		s     = schedule{rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+	)
+	defer calls.Wait()
+	storeVersion, held := h.Store.Version(), h.Store.Shards()
+	var tableVersion uint64
+	for beat.Sleep(ctx, beat.Align(checkEvery)) == nil {
+		before := held
+		if v := h.Store.Version(); v != storeVersion {
+			storeVersion, held = v, h.Store.Shards()
+		}
+		if v := h.Table.Version(); v != tableVersion || !slices.Equal(before, held) {
+			tableVersion = v
+			p := planFor(h.Table, h.Sharding, far(h.Table, h.ID, h.Sharding, held))
+			mu.Lock()
+			s.follow(p)
+			mu.Unlock()
+		}
+		mu.Lock()
+		due := s.next(time.Now(), callsAtOnce)
+		mu.Unlock()
+		for _, c := range due {
+			calls.Go(func() {
+				err := h.tell(ctx, caller, c)
+				mu.Lock()
+				defer mu.Unlock()
+				s.ended(c, err == nil, time.Now())
+			})
+		}
+	}
+}
+
+func (h Holder) tell(ctx context.Context, caller routing.Caller, c call) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	a := Announcement{Holder: h.ID, Port: h.Port, Lifetime: c.lifetime, Shards: c.shards}
+	_, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Limit: 1})
+	return err
+}
