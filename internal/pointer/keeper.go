@@ -32,7 +32,7 @@ func (k *Keeper) Serve(_ context.Context, req transport.Request) transport.Respo
 		if q.All && !req.Proved {
 			return transport.Response{NeedProof: true}
 		}
-		return transport.Response{Body: k.lookUp(q).Encode(), Class: transport.Client}
+		return transport.Response{Body: k.Lookup(q).Encode(), Class: transport.Client}
 	}
 	a, err := DecodeAnnouncement(req.Body)
 	if err != nil {
@@ -49,7 +49,8 @@ func (k *Keeper) Serve(_ context.Context, req transport.Request) transport.Respo
 	return transport.Response{Body: []byte{}, Class: transport.Urgent}
 }
 
-func (k *Keeper) lookUp(q Lookup) Reply {
+// Lookup returns the holders that have announced a shard, nearest to its point first.
+func (k *Keeper) Lookup(q Lookup) Reply {
 	k.mu.Lock()
 	holders := k.book.holders(q.Shard, time.Now())
 	k.mu.Unlock()

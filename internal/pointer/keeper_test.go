@@ -21,7 +21,7 @@ func announce(t *testing.T, k *Keeper, c transport.Contact, shards Runs) bool {
 }
 
 func holdersOf(k *Keeper, shard item.Shard) []transport.Contact {
-	return k.lookUp(Lookup{Shard: shard, All: true}).Holders
+	return k.Lookup(Lookup{Shard: shard, All: true}).Holders
 }
 
 func TestAPointerNamesOnlyAProvedAddress(t *testing.T) {
@@ -77,7 +77,7 @@ func TestLiarsNeitherPushAPointerOutNorKeepOneOut(t *testing.T) {
 		if len(got) != maxPointers || !slices.Contains(got, early) || !slices.Contains(got, late) {
 			t.Errorf("%d pointers, want %d with both true ones", len(got), maxPointers)
 		}
-		if first := k.lookUp(Lookup{Shard: 5}); len(first.Holders) != FirstHolders || !first.More {
+		if first := k.Lookup(Lookup{Shard: 5}); len(first.Holders) != FirstHolders || !first.More {
 			t.Errorf("the first reply has %d holders, and More is %v", len(first.Holders), first.More)
 		}
 	})
