@@ -10,14 +10,25 @@ import (
 	"io/fs"
 )
 
-// ErrFull marks a write for which there is no room, on the device or under a [Quota].
-var ErrFull = errors.New("no room on disk")
+var (
+	// ErrFull marks a write for which there is no room, on the device or under a [Quota].
+	ErrFull = errors.New("no room on disk")
+	// ErrDetached says that a restart would not find what is written to a folder.
+	ErrDetached = errors.New("the folder is detached")
+)
+
+// Unlimited is the room on a device that has no known size.
+const Unlimited = 1 << 60
 
 // An FS is one flat folder. It is safe for concurrent use. Errors about a file
 // that does not exist match [fs.ErrNotExist].
 //
 // A write survives power loss only after Sync. A file's creation, renaming or
 // removal does so only after SyncDir.
+//
+// If Sync fails, every write since the last Sync must be made again. Linux
+// gives up on those bytes, reports that once, and may go on showing them to
+// reads, even to those of a later process. So reading a file back proves nothing.
 type FS interface {
 	// ReadAt fills p, or fails; with [io.ErrUnexpectedEOF] if the file is too short.
 	ReadAt(name string, p []byte, off int64) error
@@ -33,6 +44,9 @@ type FS interface {
 	Size(name string) (int64, error)
 	// List returns the size of every file, by name.
 	List() (map[string]int64, error)
+	// Probe returns the room that is left on the device. It fails if the folder
+	// is read-only, and with [ErrDetached] if a restart would not find it whole.
+	Probe() (available int64, err error)
 }
 
 // ReadFile returns the whole of a file.

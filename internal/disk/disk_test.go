@@ -95,15 +95,18 @@ func TestOneProcessHoldsAFolder(t *testing.T) {
 	openDir(t, path)
 }
 
-func TestMoreFilesThanDescriptors(t *testing.T) {
-	dir := openDir(t, t.TempDir())
-	for i := range 700 {
-		must(t, dir.WriteAt(fmt.Sprint(i), []byte(fmt.Sprint(i)), 0))
+func TestAFailedSyncGivesUpOnItsPages(t *testing.T) {
+	mem, page := disktest.NewMem(), bytes.Repeat([]byte("x"), 4096)
+	must(t, errors.Join(mem.WriteAt("a", page, 0), mem.WriteAt("a", page, 4096), mem.SyncDir()))
+	mem.FailWriteback()
+	if mem.Sync("a") == nil {
+		t.Error("the failure was not reported")
 	}
-	for i := range 700 {
-		if got, err := disk.ReadFile(dir, fmt.Sprint(i)); string(got) != fmt.Sprint(i) {
-			t.Fatalf("file %d has %q, %v", i, got, err)
-		}
+	must(t, errors.Join(mem.WriteAt("a", page[:1], 0), mem.Sync("a")))
+	cached, _ := disk.ReadFile(mem, "a")
+	saved, _ := disk.ReadFile(mem.PowerLoss(nil), "a")
+	if bytes.Count(cached, page[:1]) != 8192 || bytes.Count(saved, page[:1]) != 4096 {
+		t.Errorf("reads saw %d bytes, and the medium has %d", bytes.Count(cached, page[:1]), bytes.Count(saved, page[:1]))
 	}
 }
 

@@ -18,7 +18,7 @@ func (h *handle) readCached(p []byte, off int64) int {
 	}
 	vector := unix.Iovec{Base: &p[0]}
 	vector.SetLen(len(p))
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, h.Fd(), uintptr(unsafe.Pointer(&vector)), 1,
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, h.fd, uintptr(unsafe.Pointer(&vector)), 1,
 		uintptr(off), uintptr(off>>32), unix.RWF_NOWAIT)
 	if errno == 0 {
 		return int(n)
@@ -33,7 +33,7 @@ func (h *handle) readCached(p []byte, off int64) int {
 // the last change, which would cost a commit of the file system's own journal.
 func (h *handle) syncData() error {
 	for {
-		if err := unix.Fdatasync(int(h.Fd())); err == nil {
+		if err := unix.Fdatasync(int(h.fd)); err == nil {
 			return nil
 		} else if !errors.Is(err, unix.EINTR) {
 			return &os.PathError{Op: "sync", Path: h.Name(), Err: err}

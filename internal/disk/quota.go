@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 )
 
 const (
@@ -10,7 +12,12 @@ const (
 	blockSize = 4096
 	// entrySize covers a file's share of the folder's own blocks.
 	entrySize = 128
+	// stallTime is twice as long as Linux waits for a disk before it resets it.
+	stallTime = time.Minute
 )
+
+// ErrStalled says that the disk has neither done nor refused what it was asked.
+var ErrStalled = errors.New("the disk has not answered for over a minute")
 
 // Cost returns the room that a [Quota] charges for a file of this size: no
 // less than either ls or du would show.
@@ -18,7 +25,8 @@ func Cost(size int64) int64 { return (size+blockSize-1)/blockSize*blockSize + en
 
 // A Quota is an [FS] that refuses, with [ErrFull], any write that would take
 // its folder past a capacity. All of the folder's writers must go through it,
-// and no two may change the same file at once.
+// and no two may change the same file at once. So it also knows whether the
+// disk has failed any of them.
 type Quota struct {
 	FS
 	capacity int64
@@ -29,6 +37,13 @@ type Quota struct {
 	// ceiling is the capacity, once the folder has been within it.
 	ceiling int64
 	waived  bool
+	// device is the size at which the folder would fill its device, as of the last Probe.
+	device int64
+	fault  error
+	// calls counts those that wait for the disk, and progressed is when one
+	// last ended, or the first of them began.
+	calls      int
+	progressed time.Time
 }
 
 // NewQuota caps fsys. A folder that is over capacity already may not pass its
@@ -38,7 +53,7 @@ func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &Quota{FS: fsys, capacity: capacity, sizes: sizes, used: blockSize}
+	q := &Quota{FS: fsys, capacity: capacity, sizes: sizes, used: blockSize, device: Unlimited}
 	for _, size := range sizes {
 		q.used += Cost(size)
 	}
@@ -48,6 +63,69 @@ func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 
 // Capacity returns the cap, in bytes.
 func (q *Quota) Capacity() int64 { return q.capacity }
+
+// Usable returns the capacity, or as much of it as the device has room for.
+func (q *Quota) Usable() int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return min(q.capacity, q.device)
+}
+
+// Fault returns the disk's last failure to change or probe the folder, until
+// ClearFault is called; or [ErrStalled] while that lasts.
+func (q *Quota) Fault() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.calls > 0 && time.Since(q.progressed) > stallTime {
+		return ErrStalled
+	}
+	return q.fault
+}
+
+// ClearFault is for whoever has seen the disk work again.
+func (q *Quota) ClearFault() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.fault = nil
+}
+
+// watch runs a call to the disk. It keeps the error for Fault, unless that is
+// only of a missing file.
+func (q *Quota) watch(call func() error) error {
+	q.mu.Lock()
+	if q.calls++; q.calls == 1 {
+		q.progressed = time.Now()
+	}
+	q.mu.Unlock()
+	err := call()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.calls, q.progressed = q.calls-1, time.Now()
+	if IgnoreMissing(err) != nil {
+		q.fault = err
+	}
+	return err
+}
+
+// Probe implements [FS].
+func (q *Quota) Probe() (available int64, err error) {
+	err = q.watch(func() error {
+		available, err = q.FS.Probe()
+		return err
+	})
+	if err == nil {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.device = q.used + available
+	}
+	return available, err
+}
+
+// Sync implements [FS].
+func (q *Quota) Sync(name string) error { return q.watch(func() error { return q.FS.Sync(name) }) }
+
+// SyncDir implements [FS].
+func (q *Quota) SyncDir() error { return q.watch(q.FS.SyncDir) }
 
 // Used returns the room that the folder takes.
 func (q *Quota) Used() int64 {
@@ -75,7 +153,7 @@ func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 		return err
 	}
 	// A write that fails stays charged, since some of it may have landed.
-	return q.FS.WriteAt(name, p, off)
+	return q.watch(func() error { return q.FS.WriteAt(name, p, off) })
 }
 
 func (q *Quota) grow(name string, size int64) error {
@@ -101,7 +179,7 @@ func (q *Quota) grow(name string, size int64) error {
 
 // Truncate implements [FS].
 func (q *Quota) Truncate(name string, size int64) error {
-	if err := q.FS.Truncate(name, size); err != nil {
+	if err := q.watch(func() error { return q.FS.Truncate(name, size) }); err != nil {
 		return err
 	}
 	q.mu.Lock()
@@ -114,7 +192,7 @@ func (q *Quota) Truncate(name string, size int64) error {
 
 // Rename implements [FS].
 func (q *Quota) Rename(from, to string) error {
-	if err := q.FS.Rename(from, to); err != nil {
+	if err := q.watch(func() error { return q.FS.Rename(from, to) }); err != nil {
 		return err
 	}
 	q.mu.Lock()
@@ -127,7 +205,7 @@ func (q *Quota) Rename(from, to string) error {
 
 // Remove implements [FS].
 func (q *Quota) Remove(name string) error {
-	err := q.FS.Remove(name)
+	err := q.watch(func() error { return q.FS.Remove(name) })
 	if IgnoreMissing(err) == nil {
 		q.mu.Lock()
 		defer q.mu.Unlock()

@@ -48,7 +48,7 @@ func view[T any](s *Store, read func() (T, error)) (T, error) {
 }
 
 // mending runs read until it meets no damage. The caller is the writer. Each
-// round forgets an entry or does without an index, so the rounds end.
+// round empties the journal, forgets an entry or does without an index, so the rounds end.
 func mending[T any](s *Store, read func() (T, error)) (T, error) {
 	for {
 		v, err := read()
@@ -63,6 +63,14 @@ func mending[T any](s *Store, read func() (T, error)) (T, error) {
 }
 
 func (s *Store) mend(d *damage) error {
+	if d.missing == nil && d.entry != (entry{}) && s.journal.unsynced[d.table] {
+		// The kernel may have failed to write the file back, and have dropped its
+		// pages since. The journal still has them.
+		if s.journal.doubtful = true; s.settle() == nil {
+			return nil
+		}
+		d.unreadable = true
+	}
 	if d.missing != nil {
 		s.stranded[*d.missing] = append(s.stranded[*d.missing], d.location)
 	} else {
@@ -86,6 +94,10 @@ func (s *Store) rebuild(id tableID) error {
 			return err
 		}
 	}
+	return s.relist(id)
+}
+
+func (s *Store) relist(id tableID) error {
 	t, err := s.rebuildTable(id)
 	if err != nil {
 		return err
@@ -113,4 +125,12 @@ func (s *Store) revive(blob item.BlobHash) {
 		}
 	}
 	delete(s.stranded, blob)
+}
+
+// vouch is view for a read that tells others what the store holds.
+func vouch[T any](s *Store, read func() (T, error)) (none T, _ error) {
+	if err := s.unlisted(); err != nil {
+		return none, err
+	}
+	return view(s, read)
 }

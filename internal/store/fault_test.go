@@ -214,7 +214,7 @@ func TestEveryDamagedByteCostsAtMostOneItem(t *testing.T) {
 func TestOneBundleBringsBackAPopularBlobForAll(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(14)
 	s, items := open(t, mem, roomy), m.blocks(0, 30, 1000, 0)
-	must(t, s.Put(items))
+	must(t, errors.Join(s.Put(items), s.Drop())) // The journal would mend the blob.
 	blobs := s.table(blobTable(m.popular.Hash()))
 	e, err := blobs.find(m.popular.Hash())
 	must(t, err)

@@ -67,11 +67,14 @@ func (s salt) renumber(frame []byte, block uint64) {
 
 // parseHead reads the head in the first headSize bytes of b.
 func (s salt) parseHead(b []byte) (head, bool) {
+	size := int(binary.BigEndian.Uint32(b[4:]))
+	if size < bodyStart {
+		return head{}, false
+	}
 	if _, ok := s.unseal(b[:headSize]); !ok {
 		return head{}, false
 	}
-	h := head{size: int(binary.BigEndian.Uint32(b[4:])), block: uint48(b[8:]), name: [32]byte(b[14:])}
-	return h, h.size >= bodyStart
+	return head{size: size, block: uint48(b[8:]), name: [32]byte(b[14:])}, true
 }
 
 func putUint48(b []byte, v uint64) {

@@ -46,7 +46,7 @@ func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
 // Has reports whether an item is listed. It does not read the item's body, so
 // a later Get may still find it damaged.
 func (s *Store) Has(key item.Key) bool {
-	_, err := view(s, func() (entry, error) { return s.tableFor(key).find(key.Name) })
+	_, err := vouch(s, func() (entry, error) { return s.tableFor(key).find(key.Name) })
 	return err == nil
 }
 

@@ -57,33 +57,48 @@ type journal struct {
 	doubtful bool
 }
 
-// openJournal finishes the writes that a crash interrupted.
+// openJournal finishes the writes that a crash interrupted. It believes nothing
+// that the last process left to be durable, whatever reads show: that process
+// may have ended before an fsync, or after one that failed.
 func openJournal(f *folder) (*journal, error) {
-	j := &journal{folder: f, unsynced: map[tableID]bool{}}
 	size, err := f.sizeOf(f.journalFile())
 	if err != nil {
 		return nil, err
 	}
-	if size == 0 {
+	j := &journal{folder: f, size: size, unsynced: map[tableID]bool{}, doubtful: true}
+	j.length.Store(size)
+	if size > 0 {
+		// Which files a damaged frame named is unknown, so all are synced.
+		ids, _, err := f.findTables()
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			j.unsynced[id] = true
+		}
+	}
+	if j.checkpoint() == nil {
 		return j, nil
 	}
-	j.size = size
-	j.length.Store(size)
-	if err := j.replay(false); err != nil {
+	// A disk that cannot be written can still be served from, if the writes are
+	// in place. The journal stays doubtful, so nothing is confirmed until it works.
+	err = j.eachWrite(j.size, func(w write) error {
+		if have, err := j.read(j.file(w.table, "data"), w.off, len(w.data)); err == nil && bytes.Equal(have, w.data) {
+			return nil
+		}
+		return j.reapply(w)
+	})
+	if err != nil {
 		return nil, fmt.Errorf("replaying the journal: %w", err)
 	}
-	// Which files a damaged frame named is unknown, so all are synced.
-	ids, _, err := f.findTables()
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range ids {
-		j.unsynced[id] = true
-	}
-	// A disk that cannot be written can still be served from. The journal is
-	// left doubtful, and the next write tries again.
-	_ = j.checkpoint()
 	return j, nil
+}
+
+// trial finds out whether the disk takes a batch. The journal must be empty, and is left so.
+func (j *journal) trial() error {
+	j.doubtful = true
+	j.length.Store(batchSize)
+	return errors.Join(j.fs.WriteAt(j.journalFile(), make([]byte, batchSize), 0), j.fs.Sync(j.journalFile()), j.checkpoint())
 }
 
 // commit applies the writes in a frame durably. If it fails, the journal is
@@ -116,25 +131,12 @@ func (j *journal) apply(w write) error {
 	return j.fs.WriteAt(j.file(w.table, "data"), w.data, w.off)
 }
 
-// replay applies every sound frame again. Unless forced it skips the writes
-// that are in place, so that a store opens on a disk that is full.
-func (j *journal) replay(force bool) error {
-	return j.eachWrite(j.size, func(w write) error {
-		if !force {
-			if have, err := j.read(j.file(w.table, "data"), w.off, len(w.data)); err == nil && bytes.Equal(have, w.data) {
-				return nil
-			}
-		}
-		if j.apply(w) == nil {
-			return nil
-		}
-		return j.applyAroundBadSectors(w)
-	})
-}
-
-// applyAroundBadSectors gives up the bytes of a write that fall in sectors
+// reapply is apply, except that it gives up the bytes that fall in sectors
 // which can be neither written nor read. Later reads find them damaged.
-func (j *journal) applyAroundBadSectors(w write) error {
+func (j *journal) reapply(w write) error {
+	if j.apply(w) == nil {
+		return nil
+	}
 	for len(w.data) > 0 {
 		n := min(int(sectorEnd(w.off)-w.off), len(w.data))
 		if err := j.apply(write{w.table, w.off, w.data[:n]}); err != nil && !j.unreadable(j.file(w.table, "data"), w.off) {
@@ -203,7 +205,7 @@ const parallelSyncs = 8
 func (j *journal) syncData() error {
 	if j.doubtful {
 		// After a failed fsync the next may succeed with nothing written.
-		if err := j.replay(true); err != nil {
+		if err := j.eachWrite(j.size, j.reapply); err != nil {
 			return err
 		}
 	}

@@ -47,12 +47,15 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err := s.change(s.shrink); err != nil {
 		return nil, fmt.Errorf("shrinking the store to %v: %w", disk.Bytes(quota.Capacity()), err)
 	}
+	_, _ = quota.Probe() // A folder that fails can still be served from.
 	return s, nil
 }
 
-// shrink drops the farthest shards until the folder is within its capacity.
+// shrink drops the farthest shards until the folder is within its capacity. A
+// device that others have filled costs no shard.
 func (s *Store) shrink() error {
-	if s.quota.Used() <= s.quota.Capacity() {
+	capacity := s.quota.Capacity()
+	if s.quota.Used() <= capacity {
 		return nil
 	}
 	sizes := map[item.Shard]int64{}
@@ -69,11 +72,11 @@ func (s *Store) shrink() error {
 	}
 	slices.SortFunc(shards, func(a, b item.Shard) int { return cmp.Or(cmp.Compare(distance(b), distance(a)), cmp.Compare(b, a)) })
 	shards = slices.Compact(shards)
-	for s.room() < 0 {
+	for s.room(capacity) < 0 {
 		// Blobs go with the shards that use them, so half of the excess is
 		// dropped at a time.
 		n := 0
-		for excess := -s.room() / 2; excess >= 0 && n < len(shards); n++ {
+		for excess := -s.room(capacity) / 2; excess >= 0 && n < len(shards); n++ {
 			excess -= sizes[shards[n]]
 		}
 		if err := s.drop(shards[:n]); err != nil {
@@ -83,7 +86,7 @@ func (s *Store) shrink() error {
 		if err := s.sweep(); err != nil {
 			return err
 		}
-		if shards = shards[n:]; n == 0 && s.room() < 0 {
+		if shards = shards[n:]; n == 0 && s.room(capacity) < 0 {
 			return fmt.Errorf("%w: other files fill the folder", disk.ErrFull)
 		}
 	}

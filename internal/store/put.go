@@ -16,14 +16,13 @@ const batchSize = 1 << 20
 
 // Put stores items. When it returns nil, each of them has a sound copy that
 // will survive power loss; a copy that was there already is read to make sure.
+// With no items it tells whether those already stored are still that safe.
 // After an error some may be stored. One of no room matches [disk.ErrFull].
 func (s *Store) Put(items []item.Verified) error {
 	return s.change(func() error {
-		if s.journal.doubtful {
-			// Until the disk works again, even the copies in hand may not be durable.
-			if err := s.note(s.settle()); err != nil {
-				return err
-			}
+		// Until the disk works again, even the copies in hand may not be durable.
+		if err := s.recover(); err != nil {
+			return err
 		}
 		b := batch{staged: map[frameName]bool{}}
 		for i, v := range items {
@@ -38,7 +37,9 @@ func (s *Store) Put(items []item.Verified) error {
 				b.frames, b.size = b.frames[:0], 0
 			}
 		}
-		return nil
+		// Writes to a folder that has been unmounted or deleted succeed as ever.
+		_, err := s.quota.Probe()
+		return err
 	})
 }
 
@@ -152,9 +153,12 @@ func (s *Store) commit(b *batch) error {
 // appendAt returns the offset for more frames. A disk that cannot read the
 // file's last sector cannot add to it either, so they then go in the next.
 func (s *Store) appendAt(t *table) int64 {
-	suspect := t.unread || s.failed != nil
-	if suspect && t.end%sectorSize != 0 && s.unreadable(t.dataFile, t.end) {
+	if t.unread && s.endsInBadSector(t) {
 		return sectorEnd(t.end)
 	}
 	return t.end
+}
+
+func (s *Store) endsInBadSector(t *table) bool {
+	return t.end%sectorSize != 0 && s.unreadable(t.dataFile, t.end)
 }

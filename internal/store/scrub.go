@@ -78,6 +78,10 @@ func (s *Store) check(t *table, e entry) error {
 	if _, err := t.checkBody(e); err != nil || t.id.kind() != item.Bundle {
 		return err
 	}
+	return s.checkBlobs(t, e)
+}
+
+func (s *Store) checkBlobs(t *table, e entry) error {
 	blobs, err := t.blobsOf(e)
 	for _, blob := range blobs {
 		if _, err := s.table(blobTable(blob.Hash)).find(blob.Hash); err != nil {

@@ -66,7 +66,8 @@ type Store struct {
 
 	mu     sync.RWMutex
 	tables map[tableID]*table
-	failed error // of the last write; the writer may read it without mu
+	// listErr is why the folder could not be listed when that was last tried.
+	listErr error
 
 	shed int // set by Open
 
@@ -115,6 +116,9 @@ func (s *Store) Version() uint64 { return s.version.Load() }
 
 // Shards returns the shards that hold any item, in order.
 func (s *Store) Shards() []item.Shard {
+	if s.unlisted() != nil {
+		return nil
+	}
 	var shards []item.Shard
 	for _, t := range s.allTables() {
 		if t.id.kind() != blobKind && t.total.Count > 0 {
@@ -125,12 +129,18 @@ func (s *Store) Shards() []item.Shard {
 	return slices.Compact(shards)
 }
 
-// Free returns the room for more items, in bytes.
-func (s *Store) Free() int64 { return max(s.room()-batchSize, 0) }
+// Free returns the room for more items, in bytes: what both the capacity and
+// the device have left. There is none during a [Store.Fault].
+func (s *Store) Free() int64 {
+	if s.Fault() != nil {
+		return 0
+	}
+	return max(s.room(s.quota.Usable())-batchSize, 0)
+}
 
-// room returns what is left of the capacity once the journal is emptied, and
+// room returns what is left of a capacity once the journal is emptied, and
 // room is set aside to write every index and to rewrite any file of blobs.
-func (s *Store) room() int64 {
+func (s *Store) room(capacity int64) int64 {
 	var aside, largest int64
 	s.mu.RLock()
 	for _, t := range s.tables {
@@ -141,12 +151,13 @@ func (s *Store) room() int64 {
 		}
 	}
 	s.mu.RUnlock()
-	return s.quota.Capacity() - s.quota.Used() + s.journal.length.Load() - s.config.Reserve - aside - disk.Cost(largest)
+	return capacity - s.quota.Used() + s.journal.length.Load() - s.config.Reserve - aside - disk.Cost(largest)
 }
 
 // Stats describes a store at one moment.
 type Stats struct {
 	// Capacity, Used and Free are in bytes. Used covers the whole folder.
+	// Capacity is less than was offered if the device has no room for that.
 	Capacity, Used, Free int64
 	Shards               int
 	Bundles              Summary
@@ -156,24 +167,27 @@ type Stats struct {
 	Damaged uint64
 	// Shed counts the shards that Open dropped to fit a smaller capacity.
 	Shed int
-	// WriteError is why the disk refused the last write, or empty.
+	// WriteError is the text of [Store.Fault], or empty.
 	WriteError string
 }
 
 // Stats returns the store's totals, without reading the disk.
 func (s *Store) Stats() Stats {
 	st := Stats{
-		Capacity: s.quota.Capacity(), Used: s.quota.Used(), Free: s.Free(),
+		Capacity: s.quota.Usable(), Used: s.quota.Used(), Free: s.Free(),
 		Shards: len(s.Shards()), Damaged: s.damaged.Load(), Shed: s.shed,
+	}
+	if err := s.Fault(); err != nil {
+		st.WriteError = err.Error()
+	}
+	if s.unlisted() != nil {
+		return st
 	}
 	totals := map[item.Kind]*Summary{item.Bundle: &st.Bundles, item.Locator: &st.Locators, blobKind: &st.Blobs}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for id, t := range s.tables {
 		totals[id.kind()].merge(t.total)
-	}
-	if s.failed != nil {
-		st.WriteError = s.failed.Error()
 	}
 	return st
 }
@@ -187,5 +201,5 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
-	return s.journal.checkpoint()
+	return s.settle()
 }

@@ -47,7 +47,7 @@ func scramble(x uint64) uint64 {
 // Summary describes a shard's items of one kind in a range of blocks. It reads
 // nothing from disk if the range leaves out only recently stored items.
 func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary, error) {
-	return view(s, func() (sum Summary, err error) {
+	return vouch(s, func() (sum Summary, err error) {
 		t := s.table(tableOf(kind, shard))
 		if t.index.total.Count == 0 || blocks.covers(t.index.blocks) {
 			sum = t.total
@@ -75,7 +75,7 @@ type Entry struct {
 // block. It stops at the end of the block that brings it to limit entries, so
 // the next page starts at the block after the last.
 func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
-	return view(s, func() ([]Entry, error) {
+	return vouch(s, func() ([]Entry, error) {
 		t := s.table(tableOf(kind, shard))
 		entries, err := t.firstByBlock(blocks, limit)
 		if err != nil {
@@ -123,7 +123,7 @@ func (t *table) firstByBlock(blocks Range, limit int) (entries []entry, err erro
 // shard's items of one kind in a range of blocks; or [ErrNotFound].
 func (s *Store) Random(shard item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
 	rank := func(e entry) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
-	return view(s, func() (Entry, error) {
+	return vouch(s, func() (Entry, error) {
 		t := s.table(tableOf(kind, shard))
 		var best entry
 		err := t.eachIn(blocks, func(e entry) {

@@ -112,6 +112,15 @@ func (t *table) entries(blocks Range) (entries []entry, err error) {
 	return entries, err
 }
 
+// lists reports whether the table has an entry.
+func (t *table) lists(e entry) (found bool, err error) {
+	err = t.each(e.id, e.id, func(other entry) bool {
+		found = other == e
+		return !found
+	})
+	return found, err
+}
+
 // search returns the first entry for which match holds, among those that
 // share an id with name.
 func (t *table) search(name [32]byte, match func(entry) (bool, error)) (found entry, err error) {

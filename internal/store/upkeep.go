@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/disk"
@@ -17,9 +16,9 @@ const (
 // write commits a journal's frame that makes the data files grow by growth bytes.
 func (s *Store) write(frame []byte, growth int64) error {
 	cost := disk.Cost(int64(len(frame)))
-	room := s.room()
+	room := s.room(s.quota.Usable())
 	if growth+max(cost, batchSize) > room {
-		return fmt.Errorf("%w: the store has %v free", disk.ErrFull, disk.Bytes(s.Free()))
+		return s.errFull()
 	}
 	limit := min(max(s.quota.Used()/16, minJournal), maxJournal, room-growth)
 	var err error
@@ -30,35 +29,29 @@ func (s *Store) write(frame []byte, growth int64) error {
 		err = s.journal.rewind()
 	}
 	if err != nil {
-		return s.note(err)
+		return err
 	}
 	if err = s.journal.commit(frame); err != nil {
 		_ = s.settle() // gives back the room; if it fails, the next Put tries again
 	}
-	return s.note(err)
+	return err
 }
 
-// Tidy gives back the room of a journal that a load has made long, if the store
-// has not changed since the last call.
+// Tidy is to be called every few seconds. It looks for faults of the folder, and
+// for the end of one. It gives back the room of a journal that a load has made
+// long, if the store has not changed since the last call.
 func (s *Store) Tidy() error {
-	if s.journal.length.Load() <= batchSize {
-		return nil
-	}
 	return s.change(func() error {
 		quiet := s.tidiedAt == s.Version()
-		if s.tidiedAt = s.Version(); !quiet {
-			return nil
+		s.tidiedAt = s.Version()
+		if s.Fault() != nil || s.journal.doubtful {
+			return s.recover()
+		}
+		if err := s.checkFolder(); err != nil || !quiet || s.journal.length.Load() <= batchSize {
+			return err
 		}
 		return s.settle()
 	})
-}
-
-// note records how the last write ended, for Stats.
-func (s *Store) note(err error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.failed = err
-	return err
 }
 
 // settle empties the journal. After a failure it also cuts off what the
@@ -69,6 +62,11 @@ func (s *Store) settle() error {
 			t := s.table(id)
 			if err := disk.IgnoreMissing(s.fs.Truncate(t.dataFile, t.end)); err != nil {
 				return err
+			}
+			if s.endsInBadSector(t) {
+				marked := *t
+				marked.unread = true
+				s.publish(&marked)
 			}
 		}
 	}
@@ -84,6 +82,9 @@ const (
 // writeIndexes writes the indexes that are stale or far behind. Since an index
 // can be rebuilt, a failure costs nothing but memory until the next attempt.
 func (s *Store) writeIndexes() {
+	if s.Fault() != nil {
+		return
+	}
 	s.mu.RLock()
 	recent, due := 0, false
 	for _, t := range s.tables {

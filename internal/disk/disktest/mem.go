@@ -2,6 +2,7 @@
 package disktest
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -9,6 +10,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
+
+	"github.com/larchain/tracewell/internal/disk"
 )
 
 // ErrPowerLost is the error of every use of a [Mem] after its PowerLoss.
@@ -26,21 +30,45 @@ const (
 	Rename   Op = "rename"
 	Remove   Op = "remove"
 	SyncDir  Op = "syncdir"
-	Stat     Op = "stat" // Size and List
+	Stat     Op = "stat" // Size, List and Probe
 )
 
 // Changes reports whether the operation can change what is on the disk.
 func (op Op) Changes() bool { return op != Read && op != Stat }
 
 // A Mem is a [disk.FS] in memory that knows what has been synced.
+//
+// Like Linux, it gives up on the pages that a failed Sync should have saved.
+// Reads still see them, but no later Sync saves one until it is written again.
 type Mem struct {
 	mu     sync.Mutex
 	names  map[string]*file
 	synced map[string]*file // names, as of the last SyncDir
 	fault  func(Op, string) error
+	size   int64 // of the device, or zero
 }
 
-type file struct{ now, synced contents }
+type file struct {
+	now, synced contents
+	// abandoned is the file as it was when writing it back last failed.
+	abandoned contents
+	// unreported says that no Sync has told of that failure.
+	unreported bool
+}
+
+// writtenBack returns what the medium would hold once the dirty pages were on it.
+func (f *file) writtenBack() contents {
+	c := f.now.clone()
+	for i, page := range f.abandoned.pages[:min(len(f.abandoned.pages), len(c.pages))] {
+		if len(page) > 0 && len(c.pages[i]) > 0 && &page[0] == &c.pages[i][0] {
+			if c.pages[i] = nil; i < len(f.synced.pages) {
+				c.pages[i] = f.synced.pages[i]
+			}
+		}
+	}
+	c.resize(c.size)
+	return c
+}
 
 // NewMem returns an empty disk.
 func NewMem() *Mem { return &Mem{names: map[string]*file{}, synced: map[string]*file{}} }
@@ -54,6 +82,34 @@ func (m *Mem) SetFault(fault func(op Op, name string) error) {
 	m.fault = fault
 }
 
+// SetSize gives the device a size, past which writes fail with [disk.ErrFull].
+func (m *Mem) SetSize(size int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.size = size
+}
+
+// FailWriteback gives up on every unsynced page, as when the kernel fails to
+// write them in the background. The next Sync of each such file fails, once.
+func (m *Mem) FailWriteback() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, f := range m.names {
+		if !slices.EqualFunc(f.writtenBack().pages, f.synced.pages, slices.Equal) {
+			f.abandoned, f.unreported = f.now.clone(), true
+		}
+	}
+}
+
+// DropCaches makes reads see the medium in place of the pages that were given up on.
+func (m *Mem) DropCaches() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, f := range m.names {
+		f.now, f.abandoned = f.writtenBack(), contents{}
+	}
+}
+
 // Clone returns a second disk in the same state, without the fault. It is what
 // a process that was killed would leave. The two share unchanged pages.
 func (m *Mem) Clone() *Mem {
@@ -64,13 +120,13 @@ func (m *Mem) Clone() *Mem {
 		names = maps.Clone(names)
 		for name, f := range names {
 			if copies[f] == nil {
-				copies[f] = &file{f.now.clone(), f.synced}
+				copies[f] = &file{f.now.clone(), f.synced, f.abandoned, f.unreported}
 			}
 			names[name] = copies[f]
 		}
 		return names
 	}
-	return &Mem{names: clone(m.names), synced: clone(m.synced)}
+	return &Mem{names: clone(m.names), synced: clone(m.synced), size: m.size}
 }
 
 // PowerLoss ends m, and returns the disk as it comes back. If rng is nil,
@@ -82,6 +138,7 @@ func (m *Mem) PowerLoss(rng *rand.Rand) *Mem {
 	m.fault = func(Op, string) error { return ErrPowerLost }
 	survives := func() bool { return rng != nil && rng.IntN(2) == 0 }
 	next := NewMem()
+	next.size = m.size
 	names := slices.AppendSeq(slices.Collect(maps.Keys(m.names)), maps.Keys(m.synced))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
@@ -90,8 +147,8 @@ func (m *Mem) PowerLoss(rng *rand.Rand) *Mem {
 			f = m.names[name]
 		}
 		if f != nil {
-			c := f.synced.mix(f.now, survives)
-			next.names[name] = &file{c.clone(), c}
+			c := f.synced.mix(f.writtenBack(), survives)
+			next.names[name] = &file{now: c.clone(), synced: c}
 		}
 	}
 	next.synced = maps.Clone(next.names)
@@ -182,7 +239,11 @@ func (m *Mem) WriteAt(name string, p []byte, off int64) error {
 	if m.names[name] == nil {
 		m.names[name] = &file{}
 	}
-	m.names[name].now.write(p, off)
+	f := m.names[name]
+	if growth := off + int64(len(p)) - f.now.size; m.size > 0 && growth > max(m.size-m.bytes(), 0) {
+		return pathError(Write, name, disk.ErrFull)
+	}
+	f.now.write(p, off)
 	return pathError(Write, name, err)
 }
 
@@ -196,10 +257,21 @@ func (m *Mem) Truncate(name string, size int64) error {
 
 // Sync implements [disk.FS].
 func (m *Mem) Sync(name string) error {
-	return m.do(Sync, name, func(f *file) error {
-		f.synced = f.now.clone()
-		return nil
-	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f, err := m.names[name], m.faultFor(Sync, name)
+	switch {
+	case f == nil:
+		err = cmp.Or(err, fs.ErrNotExist)
+	case errors.Is(err, ErrPowerLost):
+	case err != nil:
+		f.abandoned, f.unreported = f.now.clone(), false
+	case f.unreported:
+		f.unreported, err = false, syscall.EIO
+	default:
+		f.synced = f.writtenBack()
+	}
+	return pathError(Sync, name, err)
 }
 
 // Rename implements [disk.FS].
@@ -246,4 +318,15 @@ func (m *Mem) List() (map[string]int64, error) {
 		return nil
 	})
 	return sizes, err
+}
+
+// Probe implements [disk.FS].
+func (m *Mem) Probe() (available int64, err error) {
+	err = m.do(Stat, "", func(*file) error {
+		if available = disk.Unlimited; m.size > 0 {
+			available = max(m.size-m.bytes(), 0)
+		}
+		return nil
+	})
+	return available, err
 }
