@@ -26,7 +26,7 @@ const (
 	// within these bounds: a new or ailing disk is checked often.
 	shortestRest = time.Minute
 	longestRest  = 24 * time.Hour
-	// A store that has taken nothing for tidyEvery is tidied.
+	// tidyEvery is how long a fault of an idle folder, or its end, may go unnoticed.
 	tidyEvery = 10 * time.Second
 
 	// addressFile holds a version byte, up to maxAddresses contacts and a checksum.
@@ -40,6 +40,7 @@ const (
 func (p *Peer) tend(ctx context.Context) {
 	defer p.saveAddresses()
 	soundSince, damaged, steps := time.Now(), uint64(0), 0
+	faulty := false
 	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
 	defer timer.Stop()
 	tidy := time.NewTimer(tidyEvery)
@@ -49,15 +50,17 @@ func (p *Peer) tend(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-tidy.C:
-			if err := p.store.Tidy(); err != nil {
-				p.logger.Warn("cannot empty the store's journal", "err", err)
+			// A fault is in the peer's Stats, whose watcher logs it once.
+			if p.store.Tidy() != nil || faulty {
+				faulty = p.store.Fault() != nil
+				p.desk.Changed()
 			}
 			tidy.Reset(beat.Align(tidyEvery))
 			continue
 		case <-timer.C:
 		}
 		passed, err := p.store.Scrub(scrubStep)
-		if err != nil {
+		if err != nil && p.store.Fault() == nil {
 			p.logger.Warn("cannot check the store", "err", err)
 		}
 		if found := p.store.Stats().Damaged; found > damaged {
@@ -94,7 +97,7 @@ func (p *Peer) saveAddresses() {
 	for i := range contacts {
 		contacts[i] = neighbours[i].Contact
 	}
-	if err := disk.Replace(p.folder, addressFile, seal(wire.AppendContacts([]byte{addressVersion}, contacts))); err != nil {
+	if err := disk.Replace(p.folder, addressFile, seal(wire.AppendContacts([]byte{addressVersion}, contacts))); err != nil && p.store.Fault() == nil {
 		p.logger.Warn("cannot save the addresses of peers", "err", err)
 	}
 }
