@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/compare"
 	"github.com/larchain/tracewell/internal/evidence"
@@ -55,11 +56,11 @@ func (c *verifyCmd) run(ctx context.Context) (err error) {
 	if c.Compare == "" {
 		return out.print(ctx, result, against)
 	}
-	difference, err := claim.First(ctx, result, out.tracer)
+	report, err := claim.Compare(ctx, result, out.tracer)
 	if err != nil {
 		return err
 	}
-	return c.report(result, against, out.label, difference)
+	return c.report(result, against, out.label, report)
 }
 
 func readEvidence(path string) ([]byte, error) {
@@ -71,15 +72,19 @@ func readEvidence(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, evidence.MaxSize+1))
 }
 
-func (c *verifyCmd) report(r *query.Result, against, tracer string, d *compare.Difference) (err error) {
+func (c *verifyCmd) report(r *query.Result, against, tracer string, report compare.Report) (err error) {
+	d := report.Difference
 	if c.Output.JSON {
-		err = json.NewEncoder(os.Stdout).Encode(map[string]any{"tracer": tracer, "equal": d == nil, "difference": d})
+		err = json.NewEncoder(os.Stdout).Encode(map[string]any{"tracer": tracer, "equal": d == nil, "difference": d, "not_compared": append([]string{}, report.NotCompared...)})
 	} else {
 		fmt.Printf("Verified     %v against %s\nCompared     %s, as %s\n", r, against, c.Compare, tracer)
-		if d == nil {
-			_, err = fmt.Println("Result       the traces are equal")
-		} else {
+		switch {
+		case d != nil:
 			_, err = fmt.Printf("Differs at   %s\n  verified   %s\n  claimed    %s\n", d.Where, d.Verified, d.Claimed)
+		case len(report.NotCompared) > 0:
+			_, err = fmt.Printf("Result       the traces are equal in all that was compared\nNot compared %s\n", strings.Join(report.NotCompared, "\n             "))
+		default:
+			_, err = fmt.Println("Result       the traces are equal")
 		}
 	}
 	if err == nil && d != nil {

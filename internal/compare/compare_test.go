@@ -49,15 +49,20 @@ func trace(t testing.TB, r *query.Result, name, config string) string {
 	return text.String()
 }
 
-// first compares a claim under the tracer that its shape suggests.
 func first(t testing.TB, r *query.Result, text string) *Difference {
+	t.Helper()
+	return report(t, r, text).Difference
+}
+
+// report compares a claim under the tracer that its shape suggests.
+func report(t testing.TB, r *query.Result, text string) Report {
 	t.Helper()
 	claim, err := Parse([]byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
 	name, config := claim.Tracer()
-	d, err := claim.First(t.Context(), r, newTracer(t, name, config))
+	d, err := claim.Compare(t.Context(), r, newTracer(t, name, config))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -137,6 +142,84 @@ func TestEmptyClaimsDiffer(t *testing.T) {
 			if first(t, sample(t, index, 1), claim) == nil {
 				t.Errorf("%s passes for index %d", claim, index)
 			}
+		}
+	}
+}
+
+func TestNothingPassesThatAReaderWouldReadDifferently(t *testing.T) {
+	r := sample(t, 0, 1)
+	const calls, diff, logger = "callTracer ", `prestateTracer {"diffMode":true}`, "structLogger "
+	user := vmtest.Address(0).String()
+	for _, c := range [][3]string{
+		// A name twice, or in a form that some reader takes for a member's.
+		{calls, `"value":"0x7"`, `"value":"0x7","Value":"0x1"`},
+		{calls, `"value":"0x7"`, `"value":"0x1","value":"0x7"`},
+		{calls, `"value":"0x7"`, `"v\u0061lue":"0x1","value":"0x7"`},
+		{calls, `"value":"0x7"`, `"value":"0x7","ga\u017f":"0x1"`},
+		{calls, `"value":"0x7"`, `"value":"0x7","Error":"execution reverted"`},
+		{calls, `"value":"0x7"`, `"value":"0x7","Calls":[{}]`},
+		{calls, `"value":"0x7"`, `"value":"0x7","gas_used":"0x1"`},
+		{calls, `"value":"0x7"`, `"value\u0000x":"0x1","value":"0x7"`},
+		{calls, `"value":"0x7"`, `"value\ud800":"0x1","value":"0x7"`},
+		{calls, `"value":"0x7"`, `"value":"0x7","__proto__":{"error":"out of gas"}`},
+		{logger, `"depth":1`, `"depth":1,"stac\u212a":[]`},
+		// A value of another type, or in a base that a reader must guess.
+		{calls, `"value":"0xa"`, `"value":"a"`},
+		{calls, `"gas":"0x4c4b40"`, `"gas":5000000`},
+		{calls, `"value":"0x7"`, `"value":"0x7","error":"0x"`},
+		{calls, `"value":"0x7"`, `"value":"0x7","error":{}`},
+		{calls, `"value":"0x7"`, `"value":"0x7","error":0`},
+		{logger, `"failed":false`, `"failed":"false"`},
+		{logger, `"pc":27,`, `"pc":"1b",`},
+		{logger, `"failed":false`, `"failed":false,"truncated":true`},
+		// Zero is not nothing.
+		{diff, `"post":{"` + user + `":{`, `"post":{"` + user + `":{"balance":"0x0",`},
+		{diff, `"post":{`, `"post":{"` + vmtest.Address(9).String() + `":{},`},
+		// One tracer's true trace, beside a false one in another's shape.
+		{logger, `{"gas"`, `{"type":"CALL","value":"0x1","gas"`},
+		{logger, `{"gas"`, `{"` + user + `":{},"gas"`},
+	} {
+		name, config, _ := strings.Cut(c[0], " ")
+		text := trace(t, r, name, config)
+		if !strings.Contains(text, c[1]) {
+			t.Fatalf("%s is not in %.600s", c[1], text)
+		}
+		rejects(t, r, c[2], strings.Replace(text, c[1], c[2], 1))
+	}
+	for _, beside := range []string{`"Result":{}`, `"result":{}`, `"error":{"code":1}`, `"value":"0x1"`} {
+		rejects(t, r, beside, `{"jsonrpc":"2.0","id":1,`+beside+`,"result":`+trace(t, r, "callTracer", "")+`}`)
+	}
+}
+
+func rejects(t *testing.T, r *query.Result, name, claim string) {
+	t.Helper()
+	if _, err := Parse([]byte(claim)); err == nil && first(t, r, claim) == nil {
+		t.Errorf("%s passes", name)
+	}
+}
+
+func TestEveryMemberOfATraceIsKnown(t *testing.T) {
+	for _, with := range tracers {
+		for _, name := range regexp.MustCompile(`"(\w+)":`).FindAllStringSubmatch(trace(t, sample(t, query.WholeBlock, 1), with[0], with[1]), -1) {
+			if !mistakable(name[1]) {
+				t.Errorf("%s could be added in another case", name[1])
+			}
+		}
+	}
+}
+
+func TestWhatWasNotComparedIsNamed(t *testing.T) {
+	r := sample(t, 0, 1)
+	withLogs := trace(t, r, "callTracer", `{"withLog":true}`)
+	for claim, want := range map[string]string{
+		withLogs:                      "",
+		trace(t, r, "callTracer", ""): "logs",
+		strings.Replace(withLogs, `,"index":"0x0"`, "", 1):                "fields that the other trace leaves out: index",
+		strings.Replace(withLogs, `{`, `{"time":"1ms","\u001b[2J":1,`, 1): `fields of the provider's own: "\x1b[2J", time`,
+		trace(t, r, "structLogger", `{"disableStack":true}`):              "each step's stack; each step's memory; each step's return data",
+	} {
+		if got := report(t, r, claim); got.Difference != nil || strings.Join(got.NotCompared, "; ") != want {
+			t.Errorf("got %+v and %q, want %q", got.Difference, got.NotCompared, want)
 		}
 	}
 }

@@ -1,118 +1,123 @@
 package compare
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
-	"math/big"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"github.com/larchain/tracewell/internal/textfile"
 )
 
-// Each function here takes a place's name, the verified value and the claimed one.
+// A rule compares the verified value at a place with the claimed one. Nil stands for null, and for no value.
+type rule func(w *walk, where string, verified, claimed any) *Difference
 
-func blocks(verified, claimed any) *Difference {
-	return elements("the block", verified, claimed, func(i int, v, c any) *Difference {
-		where := fmt.Sprintf("transaction %d", i)
-		if has(c, "txHash") || v == nil {
-			if d := fields(where, v, c, "txHash"); d != nil {
+// A walk notes the names of the members that a comparison has passed over.
+type walk struct {
+	leftOut map[string]bool // by the claim
+	extra   map[string]bool // the provider's own
+}
+
+// A member is one field of an object.
+type member struct {
+	name string
+	rule rule
+	// optional is set for what older providers leave out.
+	optional bool
+	// inline is set if the rule names places well without the member's name.
+	inline bool
+}
+
+func required(name string, read scalar) member { return nested(name, lax(read)) }
+func nested(name string, r rule) member        { return member{name: name, rule: r} }
+func optional(name string, r rule) member      { return member{name: name, rule: r, optional: true} }
+func inline(name string, r rule) member        { return member{name: name, rule: r, inline: true} }
+
+// record is the rule for an object with fixed members.
+func record(members ...member) rule {
+	return func(w *walk, where string, verified, claimed any) *Difference {
+		return w.members(where, verified, claimed, members)
+	}
+}
+
+func (w *walk) members(where string, verified, claimed any, members []member) *Difference {
+	v, _ := verified.(object)
+	c, isObject := claimed.(object)
+	if verified == nil && claimed == nil {
+		return nil
+	} else if verified == nil || !isObject {
+		return differ(where, verified, claimed)
+	}
+	for _, m := range members {
+		at := within(where, m.name)
+		if m.inline {
+			at = where
+		}
+		if m.optional && c[m.name] == nil {
+			w.leftOut[m.name] = w.leftOut[m.name] || v[m.name] != nil
+		} else if d := m.rule(w, at, v[m.name], c[m.name]); d != nil {
+			return d
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		if !slices.ContainsFunc(members, func(m member) bool { return m.name == name }) {
+			if d := w.passOver(where, name, c[name]); d != nil {
 				return d
 			}
 		}
-		if d := fields(where, v, c, "error"); d != nil {
-			return d
-		}
-		return traces(where, field(v, "result"), field(c, "result"))
-	})
-}
-
-func traces(where string, verified, claimed any) *Difference {
-	_, flat := verified.(list)
-	switch {
-	case flat:
-		return elements(where, verified, claimed, func(i int, v, c any) *Difference {
-			keys := []string{"type", "traceAddress", "action", "subtraces", "error", "result"}
-			return fields(within(where, fmt.Sprint("frame ", i)), v, c, stated(c, keys, "blockHash", "blockNumber", "transactionHash", "transactionPosition")...)
-		})
-	case has(verified, "structLogs"):
-		if d := elements(within(where, "structLogs"), field(verified, "structLogs"), field(claimed, "structLogs"), func(i int, v, c any) *Difference {
-			return fields(within(where, fmt.Sprint("step ", i)), v, c, "pc", "op", "depth", "gas", "gasCost", "stack", "memory", "storage", "returnData", "error")
-		}); d != nil {
-			return d
-		}
-		return fields(where, verified, claimed, "failed", "returnValue", "gas")
-	case has(verified, "from"):
-		return calls(where, "0", verified, claimed)
-	}
-	return values(where, "", verified, claimed)
-}
-
-// calls compares how a call began, then what it did, then how it ended. So a
-// changed inner call is named, and not the outer one whose gas it changed.
-func calls(outer, path string, verified, claimed any) *Difference {
-	where := within(outer, "call "+path)
-	if (verified == nil) != (claimed == nil) {
-		return &Difference{where, brief(verified), brief(claimed)}
-	}
-	where += " (" + brief(verified) + ")"
-	if d := fields(where, verified, claimed, "type", "from", "to", "value", "input", "gas"); d != nil {
-		return d
-	}
-	if d := elements(within(where, "calls"), field(verified, "calls"), field(claimed, "calls"), func(i int, v, c any) *Difference {
-		return calls(outer, path+"."+strconv.Itoa(i), v, c)
-	}); d != nil {
-		return d
-	}
-	if d := elements(within(where, "logs"), field(verified, "logs"), field(claimed, "logs"), func(i int, v, c any) *Difference {
-		return fields(within(where, fmt.Sprint("log ", i)), v, c, stated(c, []string{"address", "topics", "data"}, "index", "position")...)
-	}); d != nil {
-		return d
-	}
-	return fields(where, verified, claimed, stated(claimed, []string{"error", "output", "gasUsed"}, "revertReason")...)
-}
-
-// stated adds to keys those that older providers leave out, if the claim has them.
-func stated(claimed any, keys []string, optional ...string) []string {
-	return append(keys, slices.DeleteFunc(optional, func(key string) bool { return !has(claimed, key) })...)
-}
-
-func brief(call any) string {
-	if call == nil {
-		return "no such call"
-	}
-	to := "nowhere"
-	if has(call, "to") {
-		to = show(field(call, "to"))
-	}
-	return show(field(call, "type")) + " to " + to
-}
-
-func fields(where string, verified, claimed any, keys ...string) *Difference {
-	for _, key := range keys {
-		if d := values(within(where, show(key)), key, field(verified, key), field(claimed, key)); d != nil {
-			return d
-		}
 	}
 	return nil
 }
 
-// elements pairs up two lists, with nil for what the shorter one lacks.
-func elements(where string, verified, claimed any, compare func(i int, v, c any) *Difference) *Difference {
-	vs, _ := verified.(list)
-	cs, isList := claimed.(list)
-	if !isList && claimed != nil {
-		return &Difference{where, show(verified), show(claimed)}
+// passOver notes a member that the verified side has no place for, unless a reader could take it for part of a trace.
+func (w *walk) passOver(where, name string, value any) *Difference {
+	if value != nil && mistakable(name) {
+		return differ(within(where, show(name)), nil, value)
 	}
-	for i := range max(len(vs), len(cs)) {
-		if d := compare(i, at(vs, i), at(cs, i)); d != nil {
-			return d
-		}
-	}
-	if len(vs) != len(cs) {
-		return &Difference{where, show(verified), show(claimed)}
-	}
+	w.extra[name] = true
 	return nil
+}
+
+// traceNames are the names of all tracers' members, folded. JavaScript's Object.assign makes __proto__ a source of any.
+var traceNames = strings.Fields(`action address balance blockhash blocknumber calls calltype code codehash creationmethod data depth
+	error failed from gas gascost gasused index init input logs memory nonce op output pc position post pre proto result returndata
+	returnvalue revertreason stack storage structlogs subtraces to topics traceaddress transactionhash transactionposition
+	truncated txhash type value`)
+
+// mistakable reports whether some reader would take a name for that of a trace's member, or for an
+// address or a selector. Readers ignore case, or dashes and underscores, or all that follows a NUL.
+func mistakable(name string) bool {
+	name, _, _ = strings.Cut(textfile.Fold(name), "\x00")
+	name = strings.Map(func(r rune) rune {
+		if r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)) {
+			return r
+		}
+		return -1
+	}, name)
+	return strings.HasPrefix(name, "0x") || slices.Contains(traceNames, name)
+}
+
+// indexed is the rule for a list, which may be left out if it is empty. Element gives each element's place and rule.
+func indexed(element func(where string, i int) (string, rule)) rule {
+	return func(w *walk, where string, verified, claimed any) *Difference {
+		vs, _ := verified.(list)
+		cs, isList := claimed.(list)
+		if !isList && claimed != nil {
+			return differ(where, verified, claimed)
+		}
+		for i := range max(len(vs), len(cs)) {
+			place, compare := element(where, i)
+			if at(vs, i) == nil && at(cs, i) == nil {
+				return differ(where, verified, claimed)
+			}
+			if d := compare(w, place, at(vs, i), at(cs, i)); d != nil {
+				return d
+			}
+		}
+		return nil
+	}
 }
 
 func at(l list, i int) any {
@@ -122,72 +127,43 @@ func at(l list, i int) any {
 	return nil
 }
 
-// values compares anything. The key is that of the nearest field above.
-func values(where, key string, verified, claimed any) *Difference {
-	switch v := verified.(type) {
-	case list:
-		return elements(where, v, claimed, func(i int, v, c any) *Difference { return values(fmt.Sprintf("%s[%d]", where, i), key, v, c) })
-	case object:
-		if c, isObject := claimed.(object); isObject || claimed == nil && len(v) == 0 {
-			return members(where, v, c)
+// keyed is the rule for an object whose names are data, such as addresses. It may be left out if it is empty.
+func keyed(key scalar, value rule) rule {
+	return func(w *walk, where string, verified, claimed any) *Difference {
+		v, _ := verified.(object)
+		c, isObject := claimed.(object)
+		if !isObject && claimed != nil {
+			return differ(where, verified, claimed)
 		}
-	default:
-		if canonical(key, verified) == canonical(key, claimed) {
-			return nil
+		spelt := object{}
+		for _, name := range slices.Sorted(maps.Keys(c)) {
+			digits, ok := key(name)
+			plain := "0x" + strings.TrimPrefix(digits, "0x")
+			if _, twice := spelt[plain]; twice {
+				return &Difference{within(where, show(plain)), "one entry", "two entries"}
+			} else if _, exists := v[plain]; !ok || !exists {
+				return &Difference{within(where, show(name)), "no such entry", show(c[name])}
+			}
+			spelt[plain] = c[name]
 		}
+		for _, name := range slices.Sorted(maps.Keys(v)) {
+			if d := value(w, within(where, name), v[name], spelt[name]); d != nil {
+				return d
+			}
+		}
+		return nil
 	}
-	return &Difference{where, show(verified), show(claimed)}
 }
 
-// members compares objects whose keys may be addresses, slots or selectors, in any spelling.
-func members(where string, verified, claimed object) *Difference {
-	spelt := object{}
-	for _, key := range slices.Sorted(maps.Keys(claimed)) {
-		name := key
-		if digits := strings.TrimPrefix(strings.ToLower(key), "0x"); len(digits) >= 8 && isHex(digits[:8]) {
-			name = "0x" + digits
-		}
-		if _, twice := spelt[name]; twice {
-			return &Difference{within(where, show(name)), "one entry", "two entries"}
-		}
-		spelt[name] = claimed[key]
+func differ(where string, verified, claimed any) *Difference {
+	d := &Difference{where, show(verified), show(claimed)}
+	if where == "" {
+		d.Where = "the trace"
 	}
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(verified)), maps.Keys(spelt))
-	slices.Sort(keys)
-	return fields(where, verified, spelt, slices.Compact(keys)...)
-}
-
-func isHex(digits string) bool { return strings.Trim(digits, "0123456789abcdef") == "" }
-
-// quantities are the fields whose text is a number, and not bytes.
-var quantities = []string{"gas", "gasUsed", "gasCost", "value", "balance", "nonce", "index", "position", "stack"}
-
-// canonical returns one spelling for a scalar, and "" for one that is empty.
-func canonical(key string, value any) string {
-	switch v := value.(type) {
-	case nil:
-		return ""
-	case json.Number:
-		return strings.TrimLeft(v.String(), "0")
-	case string:
-		digits := strings.TrimPrefix(strings.ToLower(v), "0x")
-		if !isHex(digits) {
-			return v
-		}
-		if n, ok := new(big.Int).SetString(digits, 16); ok && slices.Contains(quantities, key) {
-			return strings.TrimLeft(n.String(), "0")
-		}
-		return digits
-	case list:
-		if len(v) == 0 {
-			return ""
-		}
-	case object:
-		if len(v) == 0 {
-			return ""
-		}
+	if _, isText := claimed.(string); d.Verified == d.Claimed && isText {
+		d.Claimed = strconv.Quote(d.Claimed)
 	}
-	return show(value)
+	return d
 }
 
 // show returns a value in brief, with control characters escaped.

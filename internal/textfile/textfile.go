@@ -3,9 +3,6 @@
 package textfile
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -33,16 +30,4 @@ func Read(path string, limit int64) ([]byte, error) {
 // Lines splits a text at each LF, CRLF or CR.
 func Lines(text string) []string {
 	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
-}
-
-// UnmarshalJSON is [json.Unmarshal], with the line of a syntax error named, and
-// with numbers in untyped values kept as [json.Number].
-func UnmarshalJSON(text []byte, into any) error {
-	// Unmarshal checks the whole text, where a decoder stops after one value.
-	if syntax, ok := errors.AsType[*json.SyntaxError](json.Unmarshal(text, &struct{}{})); ok {
-		return fmt.Errorf("line %d is not valid JSON: %w", len(Lines(string(text[:max(syntax.Offset-1, 0)]))), syntax)
-	}
-	dec := json.NewDecoder(bytes.NewReader(text))
-	dec.UseNumber()
-	return dec.Decode(into)
 }

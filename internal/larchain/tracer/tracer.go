@@ -3,11 +3,13 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -25,7 +27,38 @@ var (
 )
 
 // A Tracer is one of the tracers with its options. It is safe for concurrent use.
-type Tracer struct{ format format }
+type Tracer struct {
+	name   string
+	format format
+}
+
+// Name returns one of [Names].
+func (t *Tracer) Name() string { return t.name }
+
+// Omits says in words what the traces of xs lack that other options would add.
+func (t *Tracer) Omits(xs []*vm.Execution) []string {
+	var omitted []string
+	note := func(is bool, what string) {
+		if is {
+			omitted = append(omitted, what)
+		}
+	}
+	switch f := t.format.(type) {
+	case *callTracer:
+		note(f.OnlyTopCall, "inner calls")
+		note(!f.WithLog && slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 }), "logs")
+	case *prestateTracer:
+		note(f.DisableCode, "code")
+		note(f.DisableStorage, "storage")
+	case *structLogger:
+		note(f.Limit != 0, "steps past the limit")
+		note(f.DisableStack, "each step's stack")
+		note(!f.EnableMemory, "each step's memory")
+		note(f.DisableStorage, "each step's storage")
+		note(!f.EnableReturnData, "each step's return data")
+	}
+	return omitted
+}
 
 // A format is a tracer's options, as JSON fills them.
 type format interface {
@@ -37,17 +70,20 @@ type format interface {
 // is a JSON object of its options, or empty. As in geth, options that the
 // tracer does not have are ignored.
 func New(name string, config json.RawMessage) (*Tracer, error) {
+	if i := slices.IndexFunc(Names, func(known string) bool { return strings.EqualFold(known, cmp.Or(name, "structLogger")) }); i >= 0 {
+		name = Names[i]
+	}
 	var f format
-	switch strings.ToLower(name) {
-	case "calltracer":
+	switch name {
+	case "callTracer":
 		f = new(callTracer)
-	case "prestatetracer":
+	case "prestateTracer":
 		f = new(prestateTracer)
-	case "structlogger", "":
+	case "structLogger":
 		f = new(structLogger)
-	case "flatcalltracer":
+	case "flatCallTracer":
 		f = new(flatCallTracer)
-	case "4bytetracer":
+	case "4byteTracer":
 		f = new(fourByteTracer)
 	default:
 		return nil, fmt.Errorf("%w %.40q: there are %s", ErrUnknown, name, strings.Join(Names, ", "))
@@ -58,7 +94,7 @@ func New(name string, config json.RawMessage) (*Tracer, error) {
 	if p, ok := f.(*prestateTracer); ok && p.DiffMode && p.IncludeEmpty {
 		return nil, errors.New("cannot use diffMode with includeEmpty")
 	}
-	return &Tracer{f}, nil
+	return &Tracer{name, f}, nil
 }
 
 // FromRPC returns the tracer that the last parameter of geth's debug_trace
