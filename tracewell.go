@@ -13,8 +13,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/query"
 )
@@ -55,7 +55,7 @@ type Client struct {
 
 // Open reads the root file and opens a UDP socket. It does not wait for the network.
 func Open(c Config) (*Client, error) {
-	root, err := history.LoadRoot(c.Root)
+	root, err := bundle.LoadRoot(c.Root)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func limited(ctx context.Context) (context.Context, context.CancelFunc) {
 // with no network, and returns the same trace. Evidence that the root does not
 // prove gives a [*Refusal].
 func Verify(rootFile string, evidence []byte) (*Trace, error) {
-	root, err := history.LoadRoot(rootFile)
+	root, err := bundle.LoadRoot(rootFile)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -46,7 +45,7 @@ func isURL(source string) bool {
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
-	root, err := history.LoadRoot(c.Root)
+	root, err := bundle.LoadRoot(c.Root)
 	if err != nil {
 		return err
 	}

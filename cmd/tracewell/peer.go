@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/idle"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -56,7 +55,7 @@ func (c *peerCmd) Run(ctx context.Context) error {
 func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) error {
 	host.BeFrugal()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	root, err := history.LoadRoot(c.Root)
+	root, err := bundle.LoadRoot(c.Root)
 	if err != nil {
 		return err
 	}

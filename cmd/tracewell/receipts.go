@@ -9,7 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
 )
 
 func init() {
@@ -22,7 +22,7 @@ type receiptsCmd struct {
 }
 
 func (c *receiptsCmd) Run() error {
-	root, err := history.LoadRoot(c.Root)
+	root, err := bundle.LoadRoot(c.Root)
 	if err != nil {
 		return err
 	}

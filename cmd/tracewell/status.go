@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"github.com/larchain/tracewell/internal/census"
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/transport"
@@ -23,7 +22,7 @@ type statusCmd struct {
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	root, err := history.LoadRoot(c.Root)
+	root, err := bundle.LoadRoot(c.Root)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/light"
@@ -31,7 +32,7 @@ type rootFlag struct {
 
 // load returns the root, and how a verdict names it.
 func (f rootFlag) load() (*history.Root, string, error) {
-	root, err := history.LoadRoot(f.Root)
+	root, err := bundle.LoadRoot(f.Root)
 	if err != nil {
 		return nil, "", err
 	}

@@ -101,9 +101,20 @@ func changePeers(ts *testscript.TestScript, n *lighttest.Network, args []string)
 	}
 }
 
-// root newest|other FILE writes a root file: this chain's newest, or another seed's.
+// root newest|other|renamed FILE writes a root file: this chain's newest, another
+// seed's, or a pin of this chain's headers under another chain ID.
 func writeRoot(ts *testscript.TestScript, n *lighttest.Network, args []string) {
 	a := n.Archive
+	if args[0] == "renamed" {
+		headers, err := a.HeaderHashes(context.Background(), 0, int(a.Final()+1))
+		ts.Check(err)
+		renamed := history.NewBuilder(1, nil)
+		renamed.Append(headers...)
+		root := renamed.Root(n.Root.ShardBits)
+		root.Hosts, root.Bootstrap = n.Root.Hosts, n.Root.Bootstrap
+		writeScriptFile(ts, args[1], string(root.Marshal()))
+		return
+	}
 	if args[0] == "other" {
 		chain := lighttest.SmallChain
 		chain.Seed++

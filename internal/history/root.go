@@ -128,6 +128,9 @@ func parseRootJSON(text []byte) (f rootFile, err error) {
 	case head.Version != rootVersion:
 		return f, fmt.Errorf("it has version %d, and this program reads version %d", head.Version, rootVersion)
 	}
+	if err := textfile.CheckNames(text); err != nil {
+		return f, err
+	}
 	dec := json.NewDecoder(bytes.NewReader(text))
 	dec.DisallowUnknownFields()
 	var mistyped *json.UnmarshalTypeError
