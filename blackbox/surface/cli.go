@@ -156,7 +156,7 @@ func (t *trial) rootFiles(ctx context.Context) {
 // forkedRoot pins a history that the same attesters signed, and that the peers do not have.
 func (t *trial) forkedRoot(ctx context.Context) {
 	const fork = drive.Node("http://127.0.0.1:7003")
-	args := strings.Fields(fmt.Sprintf("larchain node --seed %d --blocks %d --block-interval 0 --block-scale 0.5 --listen 127.0.0.1:7003"+
+	args := strings.Fields(fmt.Sprintf("larchain node --seed-keys --seed %d --blocks %d --block-interval 0 --block-scale 0.5 --listen 127.0.0.1:7003"+
 		" --root-out fork.json --hosts address --bootstrap %s --shard-bits %s",
 		t.Seed, blocks/2, t.honest[0].Addr, regexp.MustCompile(`"shard_bits": (\d+)`).FindStringSubmatch(t.read(t.Root))[1]))
 	node, err := t.Program.Start(filepath.Join(t.Out, "fork.log"), args...)

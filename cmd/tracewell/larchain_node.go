@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/larchain/tracewell/internal/gateway"
@@ -18,6 +19,8 @@ type larchainNodeCmd struct {
 	Listen        string        `default:"127.0.0.1:8546" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
 	AllowHost     []string      `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
 	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain."`
+	NewKeys       bool          `xor:"keys" help:"Give secret keys to a saved chain whose attesters' keys follow from its seed. Its network then needs the new root file."`
+	SeedKeys      bool          `xor:"keys" help:"Derive a new chain's attester keys from the seed, as the devnet does. Anyone can then sign for it."`
 	Root          rootFlags     `embed:""`
 }
 
@@ -37,12 +40,18 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	defer listener.Close()
 	a, err := archive.Open(ctx, archive.Config{
 		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
-		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data,
+		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(),
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
+	switch {
+	case !a.HasSecretKeys() && !c.SeedKeys:
+		fmt.Fprintln(os.Stderr, "tracewell: warning: this chain's attester keys follow from its seed, so anyone can sign for it; see --new-keys")
+	case a.HasSecretKeys() && c.Data == "":
+		fmt.Fprintln(os.Stderr, "tracewell: warning: without --data the attesters' keys end with this process, and the next one needs a new root file")
+	}
 	if err := c.Root.write(c.rootFile(ctx, a)); err != nil {
 		return err
 	}
@@ -50,13 +59,27 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...))
 }
 
+func (c *larchainNodeCmd) keys() archive.Keys {
+	switch {
+	case c.SeedKeys:
+		return archive.SeedKeys
+	case c.NewKeys:
+		return archive.ReplaceSeedKeys
+	}
+	return archive.SecretKeys
+}
+
 // rootFile keeps the pin of an earlier root file of this chain, so that a
 // restart does not leave peers' histories behind their root.
 func (c *larchainNodeCmd) rootFile(ctx context.Context, a *archive.Archive) *history.Root {
 	root := a.Root(c.Root.ShardBits, c.Root.Hosts, c.Root.Bootstrap)
-	if old, err := history.LoadRoot(c.Root.RootOut); err == nil && history.NewLog(old).Pull(ctx, a) == nil {
-		old.ShardBits, old.Hosts, old.Bootstrap = root.ShardBits, root.Hosts, root.Bootstrap
-		return old
+	old, err := history.LoadRoot(c.Root.RootOut)
+	if err != nil {
+		return root
 	}
-	return root
+	old.ShardBits, old.Hosts, old.Bootstrap = root.ShardBits, root.Hosts, root.Bootstrap
+	if old.Network() != root.Network() || history.NewLog(old).Pull(ctx, a) != nil {
+		return root
+	}
+	return old
 }

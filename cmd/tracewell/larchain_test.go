@@ -25,3 +25,9 @@ func TestARestartedNodeKeepsOnlyItsOwnPin(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeMakesSecretKeysByDefault(t *testing.T) {
+	if keys := new(larchainNodeCmd).keys(); keys != archive.SecretKeys {
+		t.Errorf("keys = %d", keys)
+	}
+}

@@ -27,7 +27,7 @@ func (n *Net) startArchive(ctx context.Context, l layout) error {
 	}
 	defer r.Close()
 	fmt.Fprintf(n.config.Progress, "Building a chain of %d blocks in %s\n", n.config.Blocks, n.config.Dir)
-	archive, err := n.spawn("archive", w, "larchain", "node",
+	archive, err := n.spawn("archive", w, "larchain", "node", "--seed-keys",
 		"--seed", fmt.Sprint(l.Seed), "--blocks", fmt.Sprint(n.config.Blocks), "--block-interval", "0",
 		"--listen", "127.0.0.1:0", "--data", n.path("archive"), "--root-out", n.Root,
 		"--shard-bits", fmt.Sprint(l.ShardBits), "--hosts", "address", "--bootstrap", strings.Join(bootstrap, ","))

@@ -8,8 +8,6 @@ package archive
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +38,8 @@ type Config struct {
 	Interval time.Duration
 	// Dir is the folder that lets a later archive carry on with the same chain. It may be empty.
 	Dir string
+	// Keys says who the attesters are. Without a Dir, secret keys end with the archive.
+	Keys Keys
 }
 
 func (c Config) ledger() ledger.Config {
@@ -50,6 +50,7 @@ func (c Config) ledger() ledger.Config {
 type Archive struct {
 	*chain
 	attested *history.Builder
+	secret   bool // its keys do not follow from the seed
 	funded   []larchain.Address
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
@@ -73,13 +74,20 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{attested: newAttesters(c.Seed), funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
+	a := &Archive{funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
 	var past []event
+	keys := seedKeys(c.Seed)
 	if c.Dir != "" {
-		if a.journal, past, err = openJournal(c.Dir, l.Config()); err != nil {
+		if a.journal, past, err = openJournal(c.Dir, l.Config(), c.Keys); err != nil {
 			return nil, err
 		}
+		if a.secret = a.journal.keys != nil; a.secret {
+			keys = a.journal.keys
+		}
+	} else if a.secret = c.Keys.secret(false); a.secret {
+		keys = randomKeys()
 	}
+	a.attested = history.NewBuilder(larchain.ChainID, keys)
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, a.Close())
@@ -118,16 +126,8 @@ func (a *Archive) Close() error {
 	return j.dir.Close()
 }
 
-// newAttesters returns an empty history whose four attesters follow from the
-// seed. So their keys are no secret: Larchain is a chain for trying things out.
-func newAttesters(seed uint64) *history.Builder {
-	keys := make([]ed25519.PrivateKey, 4)
-	for i := range keys {
-		secret := sha256.Sum256(fmt.Appendf(nil, "larchain %d attester %d", seed, i))
-		keys[i] = ed25519.NewKeyFromSeed(secret[:])
-	}
-	return history.NewBuilder(larchain.ChainID, keys)
-}
+// HasSecretKeys reports whether the attesters' keys are secret, and do not follow from the seed.
+func (a *Archive) HasSecretKeys() bool { return a.secret }
 
 // attest signs for the blocks that have become final.
 func (a *Archive) attest() {

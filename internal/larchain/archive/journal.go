@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +12,13 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 )
 
+const journalFile = "chain.jsonl"
+
+// A journal's version says who the attesters are. So a program that knows no
+// key files refuses their folder, and does not sign with the seed's keys.
 const (
-	journalFile    = "chain.jsonl"
-	journalVersion = 1
+	versionSeedKeys = 1
+	versionKeyFiles = 2
 )
 
 // A journal is all that is saved of a chain: its seed, and what was done to it.
@@ -21,6 +26,7 @@ const (
 type journal struct {
 	dir  *disk.Dir
 	size int64
+	keys []ed25519.PrivateKey // nil if they follow from the seed
 }
 
 type journalHead struct {
@@ -30,11 +36,12 @@ type journalHead struct {
 	StateScale float64 `json:"state_scale"`
 }
 
-// An event says that the chain grew, and then took a transaction, or was reorganised, or neither.
+// An event says that the chain grew, and then took transactions, or was reorganised, or neither.
 type event struct {
 	// Tip and Hash name the newest block afterwards.
-	Tip   uint64         `json:"tip"`
-	Hash  larchain.Hash  `json:"hash"`
+	Tip  uint64        `json:"tip"`
+	Hash larchain.Hash `json:"hash"`
+	// Sent is the transactions, one after another.
 	Sent  larchain.Bytes `json:"sent,omitempty"`
 	Reorg int            `json:"reorg,omitempty"`
 }
@@ -50,13 +57,13 @@ func (e event) start() uint64 {
 }
 
 // openJournal locks a folder, and returns its journal with the events so far.
-func openJournal(path string, c ledger.Config) (*journal, []event, error) {
+func openJournal(path string, c ledger.Config, keys Keys) (*journal, []event, error) {
 	dir, err := disk.Open(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	j := &journal{dir: dir}
-	events, err := j.load(journalHead{journalVersion, c.Seed, c.BlockScale, c.StateScale})
+	events, err := j.load(journalHead{versionSeedKeys, c.Seed, c.BlockScale, c.StateScale}, keys)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
 	}
@@ -64,14 +71,22 @@ func openJournal(path string, c ledger.Config) (*journal, []event, error) {
 }
 
 // load reads the events, and writes them back without those that a later one implies.
-func (j *journal) load(head journalHead) ([]event, error) {
+func (j *journal) load(head journalHead, keys Keys) ([]event, error) {
 	text, err := disk.ReadFile(j.dir, journalFile)
 	var events []event
-	if err == nil {
-		events, err = parseJournal(text, head)
+	saved := err == nil
+	if saved {
+		head.Version, events, err = parseJournal(text, head)
 	}
 	if disk.IgnoreMissing(err) != nil {
 		return nil, err
+	}
+	// The keys are durable before the head says that there are any, and are never made anew after that.
+	if has := head.Version == versionKeyFiles; has || keys.secret(saved) {
+		if j.keys, err = loadKeys(j.dir, !has); err != nil {
+			return nil, err
+		}
+		head.Version = versionKeyFiles
 	}
 	text = appendLine(nil, head)
 	for _, e := range events {
@@ -81,32 +96,32 @@ func (j *journal) load(head journalHead) ([]event, error) {
 	return events, disk.Replace(j.dir, journalFile, text)
 }
 
-func parseJournal(text []byte, want journalHead) ([]event, error) {
+// parseJournal reads the journal of the chain that want names, in any version.
+func parseJournal(text []byte, want journalHead) (version int, events []event, err error) {
 	lines := bytes.Split(text, []byte("\n"))
 	var head journalHead
 	switch err := json.Unmarshal(lines[0], &head); {
 	case err != nil || len(lines) < 2:
-		return nil, fmt.Errorf("line 1 of %s is damaged", journalFile)
-	case head.Version != want.Version:
-		return nil, fmt.Errorf("%s has version %d, and this program reads version %d", journalFile, head.Version, want.Version)
-	case head != want:
-		return nil, fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
+		return 0, nil, fmt.Errorf("line 1 of %s is damaged", journalFile)
+	case head.Version != versionSeedKeys && head.Version != versionKeyFiles:
+		return 0, nil, fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionKeyFiles)
+	case head != journalHead{head.Version, want.Seed, want.BlockScale, want.StateScale}:
+		return 0, nil, fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
 			head.Seed, head.BlockScale, head.StateScale)
 	}
-	var events []event
 	tip := uint64(Depth)
 	// What follows the last newline was never synced, so nobody was told of it.
 	for i, line := range lines[1 : len(lines)-1] {
 		var e event
 		if json.Unmarshal(line, &e) != nil || e.Tip < tip || e.start() < tip || e.Tip > 2*MaxBlocks || e.Sent != nil && e.Reorg != 0 {
-			return nil, fmt.Errorf("line %d of %s is damaged", i+2, journalFile)
+			return 0, nil, fmt.Errorf("line %d of %s is damaged", i+2, journalFile)
 		}
 		if last := len(events) - 1; last >= 0 && events[last].isGrowth() {
 			events = events[:last]
 		}
 		events, tip = append(events, e), e.Tip
 	}
-	return events, nil
+	return head.Version, events, nil
 }
 
 // append returns once the event is durable.

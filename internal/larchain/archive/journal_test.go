@@ -105,10 +105,10 @@ func TestAClosedArchiveDoesNotChange(t *testing.T) {
 }
 
 func FuzzParseJournal(f *testing.F) {
-	head := journalHead{Version: journalVersion}
+	head := journalHead{Version: versionSeedKeys}
 	f.Add(appendLine(appendLine(appendLine(nil, head), event{Tip: 130, Sent: []byte{1}}), event{Tip: 131, Reorg: 2}))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		events, _ := parseJournal(text, head)
+		_, events, _ := parseJournal(text, head)
 		tip := uint64(Depth)
 		for _, e := range events {
 			if e.start() < tip {

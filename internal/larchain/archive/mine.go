@@ -27,7 +27,7 @@ type miner struct {
 func (a *Archive) Mine(n int) error {
 	return a.change(func() (event, error) {
 		for range n {
-			if err := a.mine(nil); err != nil {
+			if err := a.mine(); err != nil {
 				return event{}, err
 			}
 		}
@@ -35,17 +35,20 @@ func (a *Archive) Mine(n int) error {
 	})
 }
 
-// Send adds a block at once, with the ledger's transactions and then tx. If
-// the chain refuses tx, nothing is added.
-func (a *Archive) Send(tx *larchain.Transaction) error {
-	return a.change(func() (event, error) { return a.send(tx) })
+// Send adds a block at once, with the ledger's transactions and then txs. If
+// the chain refuses one of txs, or the block has no room for it, nothing is added.
+func (a *Archive) Send(txs ...*larchain.Transaction) error {
+	return a.change(func() (event, error) { return a.send(txs) })
 }
 
-func (a *Archive) send(tx *larchain.Transaction) (event, error) {
-	if !slices.Contains(a.funded, tx.From) {
-		return event{}, fmt.Errorf("unknown account %v: eth_accounts lists those that can send", tx.From)
+func (a *Archive) send(txs []*larchain.Transaction) (e event, err error) {
+	for _, tx := range txs {
+		if !slices.Contains(a.funded, tx.From) {
+			return e, fmt.Errorf("unknown account %v: eth_accounts lists those that can send", tx.From)
+		}
+		e.Sent = tx.Append(e.Sent)
 	}
-	return event{Sent: tx.Append(nil)}, a.mine(tx)
+	return e, a.mine(txs...)
 }
 
 // Reorg replaces the newest blocks, fewer than [Depth]. Each new block has a
@@ -83,21 +86,21 @@ func (a *Archive) settle(e event) error {
 	return nil
 }
 
-// mine adds the ledger's next block, with one more transaction if sent is not nil.
-func (a *Archive) mine(sent *larchain.Transaction) error {
+// mine adds the ledger's next block, with the sent transactions at its end.
+func (a *Archive) mine(sent ...*larchain.Transaction) error {
 	if a.pending == nil {
 		a.pending = a.ledger.Next()
-	}
-	txs := a.pending
-	if sent != nil {
-		txs = append(slices.Clip(txs), sent)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// One of the ledger's own transactions is refused only if users have drained its sender.
-	b, refused := a.execute(txs)
-	if err := refused[sent]; err != nil {
-		return err
+	b, refused := a.execute(slices.Concat(a.pending, sent))
+	for i, tx := range sent {
+		if err := refused[tx]; err != nil && len(sent) > 1 {
+			return fmt.Errorf("transaction %d: %w", i, err)
+		} else if err != nil {
+			return err
+		}
 	}
 	a.seal(b)
 	a.pending = nil
@@ -159,7 +162,7 @@ func (a *Archive) catchUp(ctx context.Context, genesis *ledger.State, past []eve
 
 func (a *Archive) mineTo(ctx context.Context, tip uint64) error {
 	for ctx.Err() == nil && a.Tip() < tip {
-		if err := a.mine(nil); err != nil {
+		if err := a.mine(); err != nil {
 			return err
 		}
 	}
@@ -171,9 +174,12 @@ func (a *Archive) redo(e event) (err error) {
 		err = a.reorg(e.Reorg)
 	} else if e.Sent != nil {
 		r := codec.NewReader(e.Sent)
-		tx := larchain.ReadTransaction(r)
+		var txs []*larchain.Transaction
+		for r.Err() == nil && r.Len() > 0 {
+			txs = append(txs, larchain.ReadTransaction(r))
+		}
 		if err = r.Finish(); err == nil {
-			err = a.mine(tx)
+			err = a.mine(txs...)
 		}
 	}
 	if err != nil {

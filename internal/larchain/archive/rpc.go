@@ -39,6 +39,7 @@ func (a *Archive) Handler(hosts ...string) http.Handler {
 		"eth_call":                 a.callMethod(outputOf),
 		"eth_estimateGas":          a.callMethod(gasFor),
 		"eth_sendTransaction":      a.sendTransaction,
+		"larchain_sendBlock":       a.sendBlock,
 		"larchain_mine":            a.controlMethod(maxMined, a.Mine),
 		"larchain_reorg":           a.controlMethod(math.MaxInt32, a.Reorg),
 		"larchain_setInterval":     a.controlMethod(math.MaxInt32, a.setIntervalMillis),
@@ -136,26 +137,49 @@ func gasFor(s snapshot, tx *larchain.Transaction) (any, error) {
 	return larchain.Quantity(gas), err
 }
 
-// sendTransaction gives a transaction without a gas limit all the gas, and
-// does not estimate: one that reverts is as worth tracing as any.
 func (a *Archive) sendTransaction(_ context.Context, p jsonrpc.Params) (any, error) {
 	var r request
 	if err := p.Read(1, &r); err != nil {
 		return nil, err
 	}
-	var hash larchain.Hash
-	err := a.change(func() (event, error) {
-		tx, err := r.transaction(a.state.after(a.head.Header.Number)) // only a change writes these
-		if err != nil {
-			return event{}, err
+	hashes, err := a.sendRequests(r)
+	if err != nil {
+		return nil, err
+	}
+	return hashes[0], nil
+}
+
+func (a *Archive) sendBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+	var requests []request
+	if err := p.Read(1, &requests); err != nil {
+		return nil, err
+	}
+	if len(requests) == 0 || len(requests) > larchain.MaxTransactions {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 0: give 1 to %d transactions", larchain.MaxTransactions)
+	}
+	return a.sendRequests(requests...)
+}
+
+// sendRequests gives a transaction without a gas limit all the gas, and does
+// not estimate: one that reverts is as worth tracing as any.
+func (a *Archive) sendRequests(requests ...request) (hashes []larchain.Hash, err error) {
+	err = a.change(func() (event, error) {
+		var txs []*larchain.Transaction
+		earlier := map[larchain.Address]uint64{}
+		for _, r := range requests {
+			tx, err := r.transaction(a.state.after(a.head.Header.Number)) // only a change writes these
+			if err != nil {
+				return event{}, err
+			}
+			if tx.Nonce += earlier[tx.From]; r.Nonce != nil {
+				tx.Nonce = uint64(*r.Nonce)
+			}
+			earlier[tx.From]++
+			txs, hashes = append(txs, tx), append(hashes, tx.Hash())
 		}
-		if r.Nonce != nil {
-			tx.Nonce = uint64(*r.Nonce)
-		}
-		hash = tx.Hash()
-		return a.send(tx)
+		return a.send(txs)
 	})
-	return hash, err
+	return hashes, err
 }
 
 // A count is a JSON number, or a quantity.

@@ -67,6 +67,34 @@ func (c rpcClient) send(tx object) (receipt struct{ TransactionHash, ContractAdd
 
 func hexWord(n int) string { return fmt.Sprintf("0x%064x", n) }
 
+func TestABlockCanBeFilledToItsGasLimit(t *testing.T) {
+	config := small(2)
+	config.Dir = t.TempDir()
+	a := open(t, config)
+	c := rpcClient{t, a.Handler()}
+	burn := func(total uint64) (txs []object) {
+		for ; total > 0; total -= min(total, larchain.MaxTransactionGas) {
+			txs = append(txs, object{"from": a.Funded()[0], "input": "0xfe", "gas": larchain.Quantity(min(total, larchain.MaxTransactionGas))})
+		}
+		return txs
+	}
+	ledgers, err := open(t, small(3)).Replay(t.Context(), a.Tip()+1, 0)
+	check(t, err)
+	room, tip := larchain.MaxBlockGas-ledgers.Header.GasUsed, a.Tip()
+	if _, failure := c.try("larchain_sendBlock", burn(room+1)); failure == nil || !strings.Contains(failure.Message, "transaction 9: block is full") || a.Tip() != tip {
+		t.Fatalf("one gas too many gives %v, and the tip %d", failure, a.Tip())
+	}
+	c.call("larchain_sendBlock", burn(room))
+	check(t, a.Mine(Depth))
+	check(t, a.Close())
+
+	a = open(t, config)
+	if full, err := a.Replay(t.Context(), tip+1, 0); err != nil || full.Header.GasUsed != larchain.MaxBlockGas {
+		t.Fatalf("after a restart: %+v, %v", full, err)
+	}
+	verifyItems(t, rootOf(a), a, tip+1)
+}
+
 func TestAUserDeploysCallsAndTraces(t *testing.T) {
 	a := open(t, small(1))
 	c, root := rpcClient{t, a.Handler()}, rootOf(a)
