@@ -82,6 +82,7 @@ func New(cfg Config) *Fetcher {
 
 // Close waits for the upkeep that follows a fetch. It does not close the endpoint.
 func (f *Fetcher) Close() {
+	defer f.bans.close()
 	if f.directory != nil {
 		f.directory.close()
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
@@ -307,7 +308,7 @@ func TestOldBansDoNotMakeADeadNetworkAnInvalidProof(t *testing.T) {
 		time.Sleep(5 * time.Second) // the client fills its table
 
 		for _, p := range w.ranked(1)[:6] {
-			c.Ban(t.Context(), p.Contact, item.ErrInvalid)
+			c.Ban(t.Context(), p.Contact, transport.PublicKey{}, item.ErrInvalid)
 		}
 		for _, p := range w.peers {
 			p.ep.Close()
@@ -403,8 +404,10 @@ func FuzzSavedState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			c := newWorld(t, netsim.LAN(), 4, listItem(0, 0)).client()
-			for _, saved := range [][]byte{body, fetch.Seal(body)} {
-				_, _, _ = c.LoadBans(fetch.ThisChain, saved), c.LoadRoutes(saved), c.LoadBlobs(saved)
+			for _, version := range []byte{1, 2} {
+				for _, saved := range [][]byte{body, fetch.Seal(version, body)} {
+					_, _, _ = c.LoadBans(fetch.ThisChain, saved), c.LoadRoutes(saved), c.LoadBlobs(saved)
+				}
 			}
 			if err := errors.Join(c.LoadBans(fetch.ThisChain, c.SaveBans(fetch.ThisChain)), c.LoadRoutes(c.SaveRoutes()), c.LoadBlobs(c.SaveBlobs())); err != nil {
 				t.Errorf("saved state does not load: %v", err)

@@ -64,8 +64,8 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 		if !IsLie(err) {
 			return err
 		}
-		liar, _ := stream.Peer()
-		f.Ban(ctx, liar, err)
+		liar, key := stream.Peer()
+		f.Ban(ctx, liar, key, err)
 		return fmt.Errorf("%w from %v: %w", item.ErrInvalid, liar, err)
 	}
 	reply := bufio.NewReader(stream)

@@ -34,6 +34,8 @@ const (
 // A run is one fetch. Its loop owns all of its state; the goroutines that wait
 // on the network hand it functions to call.
 type run struct {
+	keys map[transport.Contact]transport.PublicKey // of those who have answered
+
 	assembly
 	f       *Fetcher
 	ctx     context.Context
@@ -65,6 +67,7 @@ type run struct {
 
 func newRun(ctx context.Context, f *Fetcher, want Want) *run {
 	r := &run{
+		keys:     map[transport.Contact]transport.PublicKey{},
 		assembly: assembly{end: item.MaxParts, waiting: map[int][]delivery{}},
 		f:        f, want: want, anchor: f.Anchor(), start: time.Now(),
 		events:  make(chan func() error, 64),
@@ -227,6 +230,7 @@ func (r *run) probe(to transport.Contact) bool {
 }
 
 func (r *run) probed(reply transport.Reply, q wire.Read, have []item.Blob) error {
+	r.keys[reply.From] = reply.Key
 	if len(reply.Body) == 0 || wire.Status(reply.Body[0]) != wire.StatusParts {
 		r.answered(reply.From, reply.Body)
 		return nil
@@ -297,7 +301,7 @@ func (r *run) caught(liar transport.Contact, why error) {
 	if !errors.Is(why, item.ErrInvalid) {
 		why = fmt.Errorf("%w: %w", item.ErrInvalid, why)
 	}
-	r.f.Ban(r.ctx, liar, why)
+	r.f.Ban(r.ctx, liar, r.keys[liar], why)
 	r.failure = why
 	r.liars[liar.Addr], r.offered[liar.Addr] = true, true
 	r.discard(func(d delivery) bool { return d.from.Addr == liar.Addr })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
@@ -17,21 +18,27 @@ import (
 // A light client keeps three things between runs, each as its own byte string.
 // None is trusted: a false one costs time, and never changes an answer.
 
-const stateVersion = 1
+// The versions of the formats. Bans of version 1 have no keys, and still load.
+const (
+	bansVersion   = 2
+	routesVersion = 1
+	blobsVersion  = 1
+)
 
-func seal(body []byte) []byte {
-	b := append(append(make([]byte, 0, 1+len(body)+4), stateVersion), body...)
+func seal(version byte, body []byte) []byte {
+	b := append(append(make([]byte, 0, 1+len(body)+4), version), body...)
 	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
-func unseal(saved []byte) *codec.Reader {
+// unseal returns a reader of the body, which has failed unless the version is one of those given.
+func unseal(saved []byte, versions ...byte) *codec.Reader {
 	r := codec.NewReader(saved)
 	body := r.Take(len(saved) - 4)
 	if r.Uint32() != crc32.ChecksumIEEE(body) {
 		r.Fail("wrong checksum")
 		return r
 	}
-	if r = codec.NewReader(body); r.Byte() != stateVersion {
+	if r = codec.NewReader(body); !slices.Contains(versions, r.Byte()) {
 		r.Fail("unknown version")
 	}
 	return r
@@ -50,28 +57,53 @@ func readTime(r *codec.Reader) time.Time {
 	return time.Unix(int64(seconds), 0)
 }
 
-// SaveBans returns the bans of one scope.
+// BansVersion changes whenever [Fetcher.SaveBans] has more to save than was loaded.
+func (f *Fetcher) BansVersion() uint64 {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	return f.bans.news
+}
+
+// SaveBans returns the bans of one scope: the cleared namesakes as a list of
+// contacts, and then for each ban its contact, time and key.
 func (f *Fetcher) SaveBans(scope Scope) []byte {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	var b []byte
-	for id, entry := range f.bans.ids.All {
-		if entry.scope == scope {
-			b = appendTime(wire.AppendContacts(b, []transport.Contact{{ID: id, Addr: entry.addr}}), entry.at)
+	var cleared []transport.Contact
+	for c := range f.bans.cleared.All {
+		cleared = append(cleared, c)
+	}
+	b := wire.AppendContacts(nil, cleared)
+	for id, list := range f.bans.ids.All {
+		for _, entry := range list {
+			if entry.scope == scope {
+				b = appendTime(wire.AppendContacts(b, []transport.Contact{{ID: id, Addr: entry.addr}}), entry.at)
+				b = append(b, entry.key[:]...)
+			}
 		}
 	}
-	return seal(b)
+	return seal(bansVersion, b)
 }
 
 // LoadBans adds saved bans to those in force.
 func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	r := unseal(saved)
+	r := unseal(saved, 1, bansVersion)
+	hasKeys := r.Err() == nil && saved[0] == bansVersion
+	if hasKeys {
+		for _, c := range wire.ReadContacts(r, nil) {
+			f.bans.cleared.Put(c, struct{}{})
+		}
+	}
 	for r.Len() > 0 {
-		liars, at := wire.ReadContacts(r, nil), readTime(r)
+		liars, entry := wire.ReadContacts(r, nil), ban{at: readTime(r), scope: scope}
+		if hasKeys {
+			r.Fill(entry.key[:])
+		}
 		if r.Err() == nil && len(liars) == 1 && liars[0].ID != 0 {
-			f.bans.add(liars[0].ID, ban{liars[0].Addr, at, scope})
+			entry.addr = liars[0].Addr
+			f.bans.add(liars[0].ID, entry)
 		}
 	}
 	return r.Finish()
@@ -90,12 +122,12 @@ func (f *Fetcher) SaveRoutes() []byte {
 	for _, g := range f.guides.list {
 		b = binary.AppendUvarint(wire.AppendContacts(b, []transport.Contact{g.Contact}), uint64(min(g.rtt, time.Minute).Microseconds()))
 	}
-	return seal(b)
+	return seal(routesVersion, b)
 }
 
 // LoadRoutes adds saved routes to a light client's.
 func (f *Fetcher) LoadRoutes(saved []byte) error {
-	r := unseal(saved)
+	r := unseal(saved, routesVersion)
 	f.table.Load(r)
 	f.directory.mu.Lock()
 	for i := range f.directory.copied {
@@ -118,12 +150,12 @@ func (f *Fetcher) SaveBlobs() []byte {
 	for _, e := range f.blobs.entries {
 		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(e.uses)), e.Bytes())
 	}
-	return seal(b)
+	return seal(blobsVersion, b)
 }
 
 // LoadBlobs replaces the cache of blobs.
 func (f *Fetcher) LoadBlobs(saved []byte) error {
-	r := unseal(saved)
+	r := unseal(saved, blobsVersion)
 	if r.Len() > 2*f.blobs.limit {
 		return errors.New("saved blobs are larger than the cache")
 	}

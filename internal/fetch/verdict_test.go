@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
@@ -168,7 +169,7 @@ func TestADeadNetworkIsUnavailableThoughHalfOfItIsBanned(t *testing.T) {
 
 		for i, p := range w.ranked(1) {
 			if p.ep.Close(); i < 10 {
-				c.Ban(t.Context(), p.Contact, item.ErrInvalid)
+				c.Ban(t.Context(), p.Contact, transport.PublicKey{}, item.ErrInvalid)
 			}
 		}
 		for _, key := range []item.Key{item.BundleKey(1), unknownHash} {

@@ -8,11 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/larchain/tracewell/internal/textfile"
 )
@@ -144,17 +141,7 @@ func (r *Root) readNetwork(f rootFile) error {
 	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
 		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
 	}
-	for _, entry := range f.Bootstrap {
-		entry = strings.TrimSpace(entry)
-		host, port, err := net.SplitHostPort(entry)
-		number, portErr := strconv.ParseUint(port, 10, 16)
-		odd := strings.ContainsFunc(host, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })
-		if err != nil || portErr != nil || number == 0 || host == "" || odd {
-			return fmt.Errorf("bootstrap address %q is not HOST:PORT", entry)
-		}
-		r.Bootstrap = append(r.Bootstrap, entry)
-	}
-	return nil
+	return r.addBootstrap(f.Bootstrap)
 }
 
 func parseHex32(s string) ([]byte, bool) {

@@ -62,7 +62,7 @@ func (c *Client) RoutingSize() int {
 
 // Locate implements [query.Backend].
 func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position, error) {
-	defer c.keepBans()
+	defer c.keep()
 	result, err := c.fetcher.Get(ctx, fetch.Want{Key: item.LocatorKey(hash)})
 	if errors.Is(err, fetch.ErrNotFound) && !errors.Is(err, context.Canceled) {
 		return query.Position{}, query.Refuse(query.NotFound,
@@ -82,7 +82,7 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	if number == 0 {
 		return nil, query.Refuse(query.Unsupported, "block 0 has no transactions, and peers do not store it")
 	}
-	defer c.keepBans()
+	defer c.keep()
 	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs}
 	covered := number < c.fetcher.Anchor().Size()
 	result, err := c.fetcher.Get(ctx, want)

@@ -1,18 +1,18 @@
 package light
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -29,59 +29,118 @@ const (
 
 	// codeFresh is the age up to which the code file is good enough.
 	codeFresh = 10 * time.Second
+	// routesFresh is the same for the routes, of which a minute outdates one in 400.
+	routesFresh = time.Minute
+	// settleTime is how long after a request the table has taken in what that set off.
+	settleTime = 3 * time.Second
 )
 
 // Open returns a client on a new UDP socket, which keeps its state below a
 // folder; or below the user's cache folder, if that is empty. Nothing in the
 // folder is trusted, and other processes may use it at the same time. A folder
 // that cannot be written is an error of [Client.Close] alone.
-func Open(root *history.Root, stateDir string) (*Client, error) {
+//
+// The client also joins through the peers in bootstrap, given as HOST:PORT.
+func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, error) {
+	joining, err := root.WithBootstrap(bootstrap...)
+	if err != nil {
+		return nil, err
+	}
 	conn, err := transport.Listen(":0")
 	if err != nil {
 		return nil, err
 	}
+	c := New(Config{Root: joining, Conn: conn})
 	if stateDir == "" {
 		cache, err := os.UserCacheDir()
 		if err != nil {
-			return New(Config{Root: root, Conn: conn}), nil //nolint:nilerr // A user without a home needs no state.
+			return c, nil //nolint:nilerr // A user without a home needs no state.
 		}
 		stateDir = filepath.Join(cache, "tracewell")
 	}
-	// Most bans outlast a root file, but none is taken to another network: the
-	// honest peers of one would look like liars to a client of the other.
-	f := &folder{own: subfolder(stateDir, root.Marshal()), chain: subfolder(stateDir, []byte(root.Network()))}
-	c := New(Config{Root: root, Conn: conn, Observer: f})
-	c.folder = f
-	f.load(c.fetcher)
+	// No ban for wrong data is taken to another network: the honest peers of one
+	// would look like liars to a client of the other.
+	c.folder = &folder{own: subfolder(stateDir, root.Marshal()), chain: subfolder(stateDir, []byte(root.Network()))}
+	c.folder.load(c.fetcher)
 	return c, nil
 }
 
-// keepBans saves new bans at once, so that they survive a process that is killed.
-func (c *Client) keepBans() {
+// keep saves what a request has taught, so that it survives a process that is killed.
+func (c *Client) keep() {
 	if c.folder != nil {
-		_ = c.folder.saveBans(c.fetcher) // Close tries again, and reports.
+		c.folder.keep(c.fetcher)
 	}
 }
 
-// A folder keeps a fetcher's state, and observes it to learn of new bans.
+// A folder keeps a fetcher's state.
 type folder struct {
-	fetch.Unobserved
+	// own is for one root file, and chain for all those of its network.
 	own, chain dir
-	codeSound  bool        // as loaded
-	unsaved    atomic.Bool // bans
+	codeSound  bool // as loaded
 
-	mu sync.Mutex // held while bans are saved
+	mu          sync.Mutex // held while saving, and for the rest
+	bansVersion uint64     // as saved
+	routes      struct {   // as saved
+		version uint64
+		peers   int
+		at      time.Time
+	}
+	settling *time.Timer // nil unless a save is pending
+	closed   bool
 }
-
-func (f *folder) Banned(context.Context, transport.Contact, error) { f.unsaved.Store(true) }
 
 // load takes in whatever is sound. The rest is written afresh on saving.
 func (f *folder) load(into *fetch.Fetcher) {
+	pin := into.Anchor()
 	f.loadCheckpoint(into)
 	loadBans(f.chain, fetch.ThisChain, into)
 	loadBans(f.own, fetch.ThisRoot, into)
+	// A ban for a proof that misses a checkpoint holds under every root file that
+	// accepts that checkpoint, whatever its pin and its bootstrap list.
+	for _, other := range f.own.siblings() {
+		if len(other.list(bansPrefix)) == 0 {
+			continue
+		}
+		theirs := other.read(checkpointFile)
+		if _, err := into.Anchor().Restore(theirs); err == nil || bytes.Equal(theirs, pin.Marshal()) {
+			loadBans(other, fetch.ThisRoot, into)
+		}
+	}
 	_ = into.LoadRoutes(f.own.read(routesFile))
+	f.noteRoutes(into.Table())
 	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
+}
+
+// keep saves what is new, now and once more when the table has settled. It
+// leaves failures for save to meet and report.
+func (f *folder) keep(from *fetch.Fetcher) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saveNews(from); f.settling == nil && !f.closed {
+		f.settling = time.AfterFunc(settleTime, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.settling = nil
+			f.saveNews(from)
+		})
+	}
+}
+
+// saveNews saves bans at once, and routes if they have grown by half or are no longer fresh.
+func (f *folder) saveNews(from *fetch.Fetcher) {
+	if f.closed {
+		return
+	}
+	_ = f.saveBans(from)
+	t := from.Table()
+	if t.Version() != f.routes.version && (2*t.Len() > 3*f.routes.peers || time.Since(f.routes.at) > routesFresh) {
+		f.noteRoutes(t)
+		_ = f.own.write(routesFile, from.SaveRoutes())
+	}
+}
+
+func (f *folder) noteRoutes(t *routing.Table) {
+	f.routes.version, f.routes.peers, f.routes.at = t.Version(), t.Len(), time.Now()
 }
 
 func (f *folder) loadCheckpoint(into *fetch.Fetcher) {
@@ -99,17 +158,22 @@ func loadBans(d dir, scope fetch.Scope, into *fetch.Fetcher) []string {
 	return names
 }
 
+// saveBans also saves the checkpoint, by which other root files judge them.
 func (f *folder) saveBans(from *fetch.Fetcher) error {
-	if !f.unsaved.Swap(false) {
+	version := from.BansVersion()
+	if version == f.bansVersion {
 		return nil
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.own, fetch.ThisRoot, from))
-	if err != nil {
-		f.unsaved.Store(true)
+	err := cmp.Or(f.saveCheckpoint(from), mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.own, fetch.ThisRoot, from))
+	if err == nil {
+		f.bansVersion = version
 	}
 	return err
+}
+
+func (f *folder) saveCheckpoint(from *fetch.Fetcher) error {
+	f.loadCheckpoint(from) // another process may have saved a newer one
+	return f.own.write(checkpointFile, from.Anchor().Marshal())
 }
 
 func mergeBans(d dir, scope fetch.Scope, from *fetch.Fetcher) error {
@@ -123,13 +187,18 @@ func mergeBans(d dir, scope fetch.Scope, from *fetch.Fetcher) error {
 	return nil
 }
 
+// save saves everything, for the last time.
 func (f *folder) save(from *fetch.Fetcher) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed = true; f.settling != nil {
+		f.settling.Stop()
+	}
 	f.own.tidy()
 	f.chain.tidy()
-	f.loadCheckpoint(from) // another process may have saved a newer one
 	err := cmp.Or(
 		f.saveBans(from),
-		f.own.write(checkpointFile, from.Anchor().Marshal()),
+		f.saveCheckpoint(from),
 		f.own.write(routesFile, from.SaveRoutes()),
 		f.saveCode(from),
 	)

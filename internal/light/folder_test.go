@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/light/lighttest"
 	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 func onLoopback(t *testing.T) *lighttest.Network {
@@ -98,6 +101,52 @@ func TestBansOutlastANewerRootFile(t *testing.T) {
 	if other.Fetcher().Banned(n.Peers[0].Contact) {
 		t.Error("the ban holds on another chain")
 	}
+}
+
+func TestBansForAFalseHistoryProofHoldUnderEveryRootFileOfThatHistory(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	killed, liar := open(t, n, dir), n.Peers[0].Contact
+	defer killed.Close()
+	killed.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
+	_, err := killed.Newest(t.Context())
+	must(t, errors.Join(err, n.Archive.Mine(30)))
+
+	fewer := *n.Root
+	fewer.Bootstrap = fewer.Bootstrap[1:]
+	for name, root := range map[string]*history.Root{
+		"another bootstrap list": &fewer,
+		"a newer pin":            n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap),
+	} {
+		c, err := light.Open(root, dir)
+		must(t, err)
+		if !c.Fetcher().Banned(liar) {
+			t.Errorf("%s has lifted the ban", name)
+		}
+		must(t, c.Close())
+	}
+}
+
+func TestAKilledClientRejoinsWithoutTheBootstrapPeers(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	n.Root.Bootstrap = n.Root.Bootstrap[:1]
+	killed := open(t, n, dir)
+	defer killed.Close()
+	traceOf(t, killed, query.ByBlock(4), "callTracer")
+	// It may learn of the others only just after its trace.
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
+		saved := fetch.New(fetch.Config{Root: n.Root})
+		if paths, _ := filepath.Glob(filepath.Join(dir, "*", "routes")); len(paths) == 1 {
+			data, _ := os.ReadFile(paths[0])
+			if saved.LoadRoutes(data) == nil && saved.Table().Len() > 1 {
+				break
+			}
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("no addresses were saved")
+		}
+	}
+	n.Peers[0].Stop()
+	must(t, useOnce(t, n, dir))
 }
 
 func TestRootFileOfAnotherHistoryBansNobodyForTheRightOne(t *testing.T) {

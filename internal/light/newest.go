@@ -27,7 +27,7 @@ var errNoAnswer = errors.New("no peer answered")
 
 // Newest implements [query.Backend]. It asks several peers for their checkpoint.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
-	defer c.keepBans()
+	defer c.keep()
 	err := c.askNewest(ctx, false)
 	for errors.Is(err, errNoAnswer) && ctx.Err() == nil {
 		err = c.askNewest(ctx, true)
@@ -84,7 +84,7 @@ func (c *Client) learnFrom(ctx context.Context, peer transport.Contact) error {
 	case errors.Is(err, history.ErrBehind), errors.Is(err, history.ErrBeyondPin):
 		return nil
 	case fetch.IsLie(err):
-		c.fetcher.Ban(ctx, caller.replier, err)
+		c.fetcher.Ban(ctx, caller.reply.From, caller.reply.Key, err)
 	}
 	return err
 }
@@ -92,11 +92,11 @@ func (c *Client) learnFrom(ctx context.Context, peer transport.Contact) error {
 // A namingCaller notes who replied, since a bootstrap entry names no peer.
 type namingCaller struct {
 	*fetch.Fetcher
-	replier transport.Contact
+	reply transport.Reply
 }
 
 func (n *namingCaller) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
 	reply, err := n.Fetcher.Do(ctx, to, ask)
-	n.replier = reply.From
+	n.reply = reply
 	return reply, err
 }

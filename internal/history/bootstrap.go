@@ -1,0 +1,34 @@
+package history
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// WithBootstrap returns a copy of the root that also names other peers, as HOST:PORT.
+func (r *Root) WithBootstrap(entries ...string) (*Root, error) {
+	more := *r
+	more.Bootstrap = slices.Clone(r.Bootstrap)
+	if err := more.addBootstrap(entries); err != nil {
+		return nil, err
+	}
+	return &more, nil
+}
+
+func (r *Root) addBootstrap(entries []string) error {
+	for _, entry := range entries {
+		entry = strings.TrimSpace(entry)
+		host, port, err := net.SplitHostPort(entry)
+		number, portErr := strconv.ParseUint(port, 10, 16)
+		odd := strings.ContainsFunc(host, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })
+		if err != nil || portErr != nil || number == 0 || host == "" || odd {
+			return fmt.Errorf("bootstrap address %q is not HOST:PORT", entry)
+		}
+		r.Bootstrap = append(r.Bootstrap, entry)
+	}
+	return nil
+}
