@@ -26,6 +26,7 @@ func init() { register("peer", "Store a share of the chain, and serve it to othe
 
 type peerCmd struct {
 	Root          string         `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Entries       bootstrapFlag  `embed:""`
 	Data          string         `required:"" type:"path" placeholder:"DIR" help:"The peer's own folder, for its key and its data."`
 	Capacity      disk.Bytes     `default:"5GB" help:"Most that the folder may ever hold."`
 	Listen        string         `default:":7847" help:"UDP address to listen on, as HOST:PORT. With no host, all of IPv4 and IPv6."`
@@ -55,7 +56,7 @@ func (c *peerCmd) Run(ctx context.Context) error {
 func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) error {
 	host.BeFrugal()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	root, err := bundle.LoadRoot(c.Root)
+	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,15 @@ func CheckAddress(flag, addr string) error {
 	return nil
 }
 
+// CheckRemote is [CheckAddress] for an address to call, which needs both parts.
+func CheckRemote(flag, addr string) error {
+	host, port, _ := net.SplitHostPort(addr)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" || strings.ContainsAny(host, " /") {
+		return fmt.Errorf("%s %q: write HOST:PORT, such as 192.0.2.7:7847 or [2001:db8::7]:7847", flag, addr)
+	}
+	return nil
+}
+
 func listen[T any](ctx context.Context, flag, addr string, logger *slog.Logger, open func(string) (T, error)) (none T, _ error) {
 	if err := CheckAddress(flag, addr); err != nil {
 		return none, err

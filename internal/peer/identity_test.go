@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/disk/disktest"
 )
 
@@ -46,19 +45,11 @@ func TestAnUnreadableIdentityIsNotReplaced(t *testing.T) {
 	}
 }
 
-func FuzzFolder(f *testing.F) {
+func FuzzIdentity(f *testing.F) {
 	f.Add(encodeIdentity(make([]byte, 32)))
-	f.Add(seal([]byte{addressVersion, 0, 0}))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		if seed, ok := decodeIdentity(in); ok && !bytes.Contains(in, encodeIdentity(seed)) {
 			t.Errorf("%x gives the seed %x", in, seed)
-		}
-		p := &Peer{folder: disktest.NewMem()}
-		if err := disk.Replace(p.folder, addressFile, seal(in)); err != nil {
-			t.Fatal(err)
-		}
-		if contacts := p.loadAddresses(); len(contacts) > len(in) {
-			t.Errorf("%d bytes give %d contacts", len(in), len(contacts))
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/addressbook"
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/fetch"
@@ -158,13 +159,14 @@ func (p *Peer) run(cfg Config) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
-	known := p.loadAddresses()
+	known := addressbook.Load(p.folder)
 	p.table.Merge(wire.Slice{}, known)
 	p.member.Suggest(known...)
 	p.tasks.Go(func() { p.member.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { repairer.Run(ctx) })
 	p.tasks.Go(func() { p.tend(ctx) })
+	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	holder := pointer.Holder{ID: p.contact.ID, Port: cfg.Advertise.Port(), Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: p.store}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }

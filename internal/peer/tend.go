@@ -1,18 +1,15 @@
 package peer
 
 import (
-	"bytes"
 	"context"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/addressbook"
 	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
 )
 
 const (
@@ -28,17 +25,10 @@ const (
 	longestRest  = 24 * time.Hour
 	// tidyEvery is how long a fault of an idle folder, or its end, may go unnoticed.
 	tidyEvery = 10 * time.Second
-
-	// addressFile holds a version byte, up to maxAddresses contacts and a checksum.
-	// A peer rejoins through them when the root file's bootstrap peers are long gone.
-	addressFile    = "addresses"
-	addressVersion = 1
-	maxAddresses   = 48
 )
 
-// tend scrubs and tidies the store and saves the address book, until ctx ends.
+// tend scrubs and tidies the store, until ctx ends.
 func (p *Peer) tend(ctx context.Context) {
-	defer p.saveAddresses()
 	soundSince, damaged, steps := time.Now(), uint64(0), 0
 	faulty := false
 	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
@@ -68,9 +58,7 @@ func (p *Peer) tend(ctx context.Context) {
 			soundSince, damaged, steps = time.Now(), found, 0
 			p.desk.Changed()
 		}
-		if steps++; steps == quickSteps {
-			p.saveAddresses() // a whole pass may take hours
-		}
+		steps++
 		if !passed {
 			pause := time.Second
 			if steps >= quickSteps || p.desk.Backfilling() {
@@ -79,36 +67,23 @@ func (p *Peer) tend(ctx context.Context) {
 			timer.Reset(beat.Align(pause))
 			continue
 		}
-		p.saveAddresses()
 		steps = 0
 		timer.Reset(min(max(time.Since(soundSince)/2, shortestRest), longestRest))
 	}
 }
 
-// saveAddresses keeps the neighbours that have stayed longest. A peer that
-// has none keeps the book that it had.
-func (p *Peer) saveAddresses() {
+// addresses picks the peers for the address book: the neighbours that have
+// stayed longest, who are likeliest to stay on, and as many from all over the
+// space, so that a crowd round this peer cannot fill the book.
+func (p *Peer) addresses() []transport.Contact {
 	neighbours := p.member.Neighbours()
 	if len(neighbours) == 0 {
-		return
-	}
-	slices.SortFunc(neighbours, func(a, b routing.Neighbour) int { return a.Since.Compare(b.Since) })
-	contacts := make([]transport.Contact, min(len(neighbours), maxAddresses))
-	for i := range contacts {
-		contacts[i] = neighbours[i].Contact
-	}
-	if err := disk.Replace(p.folder, addressFile, seal(wire.AppendContacts([]byte{addressVersion}, contacts))); err != nil && p.store.Fault() == nil {
-		p.logger.Warn("cannot save the addresses of peers", "err", err)
-	}
-}
-
-// loadAddresses returns the address book, or nothing if it cannot be read.
-func (p *Peer) loadAddresses() []transport.Contact {
-	saved, err := disk.ReadFile(p.folder, addressFile)
-	body := len(saved) - crc32.Size
-	if err != nil || body < 1 || saved[0] != addressVersion || !bytes.Equal(saved, seal(slices.Clip(saved[:body]))) {
 		return nil
 	}
-	contacts, _ := wire.DecodeContacts(saved[1:body])
-	return contacts
+	slices.SortFunc(neighbours, func(a, b routing.Neighbour) int { return a.Since.Compare(b.Since) })
+	var contacts []transport.Contact
+	for _, n := range neighbours[:min(len(neighbours), addressbook.Size/2)] {
+		contacts = append(contacts, n.Contact)
+	}
+	return append(contacts, p.table.Sample(addressbook.Size)...)
 }

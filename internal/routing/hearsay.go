@@ -24,10 +24,10 @@ func MayName(source, addr netip.AddrPort) bool {
 		return false
 	case ip.IsLoopback():
 		return from.IsLoopback()
-	case ip.IsPrivate():
-		return from.IsLoopback() || from.IsPrivate()
+	case !ip.IsGlobalUnicast():
+		return false
 	default:
-		return ip.IsGlobalUnicast()
+		return transport.IsPublic(ip) || !transport.IsPublic(from)
 	}
 }
 

@@ -81,11 +81,11 @@ func TestOneHostCannotFillABucket(t *testing.T) {
 
 func TestPublicPeerCannotNamePrivateAddresses(t *testing.T) {
 	var contacts []transport.Contact
-	for _, a := range []string{"127.0.0.1:1", "10.0.0.1:1", "169.254.0.1:1", "224.0.0.1:1", "0.0.0.0:1", "[::1]:1", "192.0.2.7:0", "192.0.2.7:1"} {
+	for _, a := range []string{"127.0.0.1:1", "10.0.0.1:1", "169.254.0.1:1", "224.0.0.1:1", "0.0.0.0:1", "[::1]:1", "100.64.0.1:1", "192.0.2.7:1", "1.2.3.7:0", "1.2.3.7:1"} {
 		contacts = append(contacts, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort(a)})
 	}
 	want := contacts[len(contacts)-1]
-	if got := routing.Credible(netip.MustParseAddrPort("192.0.2.1:1"), contacts); !slices.Equal(got, []transport.Contact{want}) {
+	if got := routing.Credible(netip.MustParseAddrPort("1.2.3.1:1"), contacts); !slices.Equal(got, []transport.Contact{want}) {
 		t.Errorf("kept %v", got)
 	}
 }

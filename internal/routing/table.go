@@ -130,6 +130,18 @@ func (t *Table) Random() (transport.Contact, bool) {
 	return transport.Contact{}, false
 }
 
+// Sample returns up to n contacts, in random order. They are drawn by place, so
+// identities that were ground to crowd one spot gain no weight.
+func (t *Table) Sample(n int) []transport.Contact {
+	var sample []transport.Contact
+	for range 2 * n {
+		if c, ok := t.Random(); ok && len(sample) < n && !slices.Contains(sample, c) {
+			sample = append(sample, c)
+		}
+	}
+	return sample
+}
+
 // Add records a contact that has answered a call, in place of any other
 // address for its identity.
 func (t *Table) Add(c transport.Contact) {
