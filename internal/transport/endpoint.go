@@ -46,6 +46,8 @@ type Config struct {
 	MaxTransfers int
 	// Sessions is how many others' keys and tokens an endpoint with a handler keeps, at least. Zero means 1,024.
 	Sessions int
+	// OnSend, if not nil, is told where each datagram or train goes. It must not block.
+	OnSend func(to netip.Addr)
 }
 
 // Stats counts an endpoint's UDP payload bytes.
@@ -60,9 +62,10 @@ type Endpoint struct {
 	conn     Conn
 	public   PublicKey
 	exchange *exchange
-	upload   *rate.Limiter // nil without a cap
-	download *downloadCap  // likewise
-	server   *server       // nil without a handler
+	upload   *rate.Limiter    // nil without a cap
+	download *downloadCap     // likewise
+	onSend   func(netip.Addr) // may be nil
+	server   *server          // nil without a handler
 
 	sent, received, sentToClients atomic.Uint64
 	late                          lateness
@@ -102,6 +105,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 	}
 	e := &Endpoint{
 		conn:        conn,
+		onSend:      cfg.OnSend,
 		public:      PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
 		exchange:    newExchange(cfg.Key, secrets),
 		upload:      newLimiter(cfg.UploadLimit),
@@ -177,6 +181,9 @@ func (e *Endpoint) remember(addr netip.AddrPort, s session) {
 func (e *Endpoint) send(packet []byte, to netip.AddrPort, class Class) {
 	if e.upload != nil && !e.upload.AllowN(time.Now(), len(packet)) {
 		return
+	}
+	if e.onSend != nil {
+		e.onSend(to.Addr())
 	}
 	if write(e.conn, packet, to) != nil {
 		return
