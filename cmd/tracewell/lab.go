@@ -75,17 +75,22 @@ type labGenerateCmd struct {
 	Out      string `required:"" type:"path" placeholder:"DIR" help:"The folder to write."`
 	Scenario string `type:"path" placeholder:"FILE" help:"Write requests for this scenario.json, and ignore the flags for the network."`
 
-	Seed          uint64        `group:"Network" default:"1" help:"Seeds the ledger and every random choice."`
-	Peers         int           `group:"Network" default:"500" help:"Peers at the start."`
-	PeersPerHost  int           `group:"Network" default:"4" help:"Peers that share a host."`
-	Blocks        uint64        `group:"Network" default:"10000" help:"Blocks stored before the traffic."`
-	BlockScale    float64       `group:"Network" default:"1" help:"Multiplies the transactions in a block."`
-	StateScale    float64       `group:"Network" default:"1" help:"Multiplies the accounts and contracts."`
-	BlockInterval time.Duration `group:"Network" help:"Keep the chain growing at this pace."`
-	Network       string        `group:"Network" default:"wan" help:"lan or wan."`
-	Dishonest     float64       `group:"Network" default:"0.2" help:"Share of dishonest peers, split among the six behaviours."`
-	Churn         float64       `group:"Network" default:"1" help:"Share of hosts that leave in an hour."`
-	Tight         bool          `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
+	Seed          uint64             `group:"Network" default:"1" help:"Seeds the ledger and every random choice."`
+	Peers         int                `group:"Network" default:"500" help:"Peers at the start."`
+	PeersPerHost  int                `group:"Network" default:"4" help:"Peers that share a host."`
+	Blocks        uint64             `group:"Network" default:"10000" help:"Blocks stored before the traffic."`
+	BlockScale    float64            `group:"Network" default:"1" help:"Multiplies the transactions in a block."`
+	StateScale    float64            `group:"Network" default:"1" help:"Multiplies the accounts and contracts."`
+	BlockInterval time.Duration      `group:"Network" help:"Keep the chain growing at this pace."`
+	Network       string             `group:"Network" default:"wan" help:"lan, wan or cities."`
+	Dishonest     float64            `group:"Network" default:"0.2" help:"Share of dishonest peers, split among the six behaviours."`
+	As            workload.Behaviour `group:"Network" placeholder:"BEHAVIOUR" help:"Give every dishonest peer this one behaviour."`
+	Churn         float64            `group:"Network" default:"1" help:"Share of hosts that leave in an hour."`
+	ChurnShape    float64            `group:"Network" default:"1" help:"The Weibull shape of hosts' lifetimes."`
+	HeadStart     time.Duration      `group:"Network" help:"For a simulation: peers start with full tables and disks, and run for this long before the traffic."`
+	Mobile        float64            `group:"Network" help:"Share of clients on mobile lines."`
+	ClientAge     time.Duration      `group:"Network" help:"How long each client has run before the traffic."`
+	Tight         bool               `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
 
 	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor" help:"One of ${enum}."`
 	Clients     int           `group:"Traffic" default:"10000" help:"Light clients."`
@@ -118,6 +123,11 @@ func (c *labGenerateCmd) scenario() (workload.Scenario, error) {
 	s.BlockIntervalMS = float64(c.BlockInterval) / float64(time.Millisecond)
 	s.Dishonest, s.ChurnPerHour = generate.EvenShares(c.Dishonest), c.Churn
 	s.Warmup = workload.Seconds(c.Duration.Seconds() / 6)
+	s.ChurnShape, s.MobileClients, s.ClientAge = workload.Shape(c.ChurnShape), c.Mobile, workload.Seconds(c.ClientAge.Seconds())
+	s.HeadStart, s.LoadSettle = c.HeadStart > 0, workload.Seconds(c.HeadStart.Seconds())
+	if c.As != "" {
+		s.Dishonest = workload.Shares{c.As: c.Dishonest}
+	}
 	if c.Tight {
 		s.CapacityMB = generate.TightCapacity(s)
 	}

@@ -141,11 +141,12 @@ type labMergeCmd struct {
 	Reference string   `required:"" type:"path" placeholder:"FILE" help:"The workload's true answers, from \"lab reference\"."`
 	Records   []string `arg:"" name:"records-dir" type:"path" help:"Folders to search for the records of \"lab collect\"."`
 	Faults    string   `type:"path" placeholder:"FILE" help:"A JSON list of the events that were brought on the machines from outside."`
+	Destroyed []int    `placeholder:"N" help:"The machines that were ended for good on purpose. The merge fails unless every other has finished."`
 	Out       string   `required:"" type:"path" placeholder:"DIR" help:"Where the history and the reports go."`
 }
 
 func (c *labMergeCmd) Run() (err error) {
-	var in merge.Input
+	in := merge.Input{Destroyed: c.Destroyed}
 	if in.Workload, err = workload.Load(c.Workload); err != nil {
 		return err
 	}

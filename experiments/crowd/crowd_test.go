@@ -90,7 +90,7 @@ func start(t *testing.T) []*member {
 			root.Bootstrap = append(root.Bootstrap, m.Addr.String())
 		}
 		if i%5 == 4 {
-			m.behaviour, liars = workload.Dishonest()[(i/5+4)%len(workload.Dishonest())], append(liars, m.Contact)
+			m.behaviour, liars = workload.Mixed()[(i/5+4)%len(workload.Mixed())], append(liars, m.Contact)
 		}
 	}
 	for _, m := range members {

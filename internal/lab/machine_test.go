@@ -95,6 +95,7 @@ func runMachines(t *testing.T) merge.Input {
 
 func TestMachines(t *testing.T) {
 	in := runMachines(t)
+	in.Destroyed = []int{3}
 	// merged passes each record through its file format, and lets a test change it.
 	merged := func(change func(*merge.Record)) (*report.Report, *merge.Figures) {
 		changed := in
@@ -157,6 +158,14 @@ func TestMachines(t *testing.T) {
 		}
 	})); r.LostBlocks != 40 || r.LostLocators != 40 {
 		t.Errorf("with empty disks, %d blocks and the locators of %d are lost", r.LostBlocks, r.LostLocators)
+	}
+	in.Records = slices.DeleteFunc(in.Records, func(r *merge.Record) bool { return r.Machine.Index == 1 })
+	if r, _ := merged(func(*merge.Record) {}); r.MissingMachines != 1 || len(r.Broken) == 0 {
+		t.Errorf("without one machine's record, %d are missing, and the verdict is %q", r.MissingMachines, r.Broken)
+	}
+	in.Destroyed = nil
+	if r, _ := merged(func(*merge.Record) {}); r.MissingMachines != 2 {
+		t.Errorf("with another that ended unannounced, %d are missing", r.MissingMachines)
 	}
 	in.Reference.Machines++
 	if _, _, err := lab.Merge(in, t.TempDir()); err == nil {

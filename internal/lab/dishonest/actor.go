@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -23,7 +24,7 @@ import (
 type Config struct {
 	Behaviour workload.Behaviour
 	Seed      uint64
-	// Accomplices returns the dishonest peers, which a misrouter names.
+	// Accomplices returns the dishonest peers, which misrouters and sly peers name.
 	Accomplices func() []transport.Contact
 	// Dead returns one of the addresses at which nobody listens.
 	Dead func(n uint16) netip.AddrPort
@@ -34,10 +35,13 @@ type Actor struct {
 	config   Config
 	sharding item.Sharding
 	lying    atomic.Bool
+	puller   *puller // of a peer that clogs
 
 	mu     sync.Mutex
 	random *rand.Rand
 	decoys map[item.Kind][2]item.Key // two items that the peer was seen to hold
+	// lured has the clients to which a sly peer drips.
+	lured *recent.Map[netip.AddrPort, struct{}]
 }
 
 // Infect changes a peer's configuration, so that the peer has the behaviour
@@ -46,9 +50,16 @@ func Infect(p *peer.Config, c Config) *Actor {
 	a := &Actor{
 		config: c, sharding: item.Sharding(p.Root.ShardBits),
 		random: rand.New(rand.NewPCG(c.Seed, 0)), decoys: map[item.Kind][2]item.Key{},
+		lured: recent.New[netip.AddrPort, struct{}](dripCalls),
 	}
-	if c.Behaviour == workload.Drip {
-		p.Conn = newDripConn(p.Conn, &a.lying)
+	switch c.Behaviour {
+	case workload.Drip:
+		p.Conn = newDripConn(p.Conn, func(netip.AddrPort) bool { return a.lying.Load() })
+	case workload.Sly:
+		p.Conn = newDripConn(p.Conn, a.isLured)
+	case workload.Clog:
+		a.puller = newPuller(a, p.Conn)
+		p.Conn = a.puller.shared
 	}
 	p.Wrap = a.wrap
 	return a
@@ -68,13 +79,20 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 	distort := map[workload.Behaviour]func(context.Context, exchange) []byte{
 		workload.Junk: a.junk, workload.Stall: stall, workload.Drip: dripShort,
 		workload.Deny: a.deny, workload.Misroute: a.misroute, workload.Forget: forget,
+		workload.Sly: a.sly, workload.Clog: a.clog,
 	}[a.config.Behaviour]
 	if distort == nil {
 		return honest
 	}
 	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := honest.Serve(ctx, req)
-		if a.lying.Load() && resp.Body != nil && !resp.NeedProof {
+		if !a.lying.Load() || resp.NeedProof {
+			return resp
+		}
+		if a.config.Behaviour == workload.Sly {
+			resp.Introduce.To = a.inPlaceOf(resp.Introduce.To)
+		}
+		if resp.Body != nil {
 			resp.Body = distort(ctx, exchange{honest, req, resp})
 		}
 		return resp

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
@@ -28,14 +30,18 @@ const (
 
 var (
 	read       = wire.Read{Key: item.BundleKey(1), To: 2}
+	absent     = item.BundleKey(99)
 	nearest    = wire.Nearest{Point: 7, Count: 8}
 	honestPeer = transport.Contact{ID: 7, Addr: netip.MustParseAddrPort("10.1.0.1:1")}
 	accomplice = transport.Contact{ID: 9, Addr: netip.MustParseAddrPort("10.1.0.2:1")}
 )
 
-// truth is what an honest peer that holds every item would say.
+// truth is what an honest peer that holds every item but one would say.
 func truth(request []byte) []byte {
 	if q, err := wire.DecodeRead(request); err == nil {
+		if q.Key == absent {
+			return wire.Answer{Status: wire.StatusNotHere, Contacts: []transport.Contact{honestPeer}}.Encode()
+		}
 		part := item.PackedPart{Data: bytes.Repeat([]byte{byte(q.Key.Block())}, partSize)}
 		return q.EncodeParts([]byte("proof"), []item.PackedPart{part, part})
 	}
@@ -43,6 +49,21 @@ func truth(request []byte) []byte {
 		return (&holdings.Summary{Claims: []holdings.Claim{{Shard: 3}}}).Append(nil)
 	}
 	return wire.AppendContacts(nil, slices.Repeat([]transport.Contact{honestPeer}, nearest.Count))
+}
+
+// pulled counts the bytes that the liar has pulled from its caller. No two tests run at once.
+var pulled atomic.Int64
+
+// neighbour holds a shard, from which the liar may pull.
+func neighbour(_ context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	if wire.Type(req.Body[0]) == holdings.TypePull {
+		pulled.Add(holdings.PullSize)
+		return transport.Response{Body: make([]byte, holdings.PullSize)}
+	}
+	return transport.Response{Body: truth(req.Body)}
 }
 
 // against runs a test in a bubble, with a function that calls a peer which has a behaviour.
@@ -63,7 +84,8 @@ func against(t *testing.T, b workload.Behaviour, test func(t *testing.T, call fu
 				return transport.Response{Body: truth(req.Body)}
 			}))})
 		defer server.Close()
-		client := transport.New(ours, transport.Config{})
+		pulled.Store(0)
+		client := transport.New(ours, transport.Config{Handler: transport.HandlerFunc(neighbour)})
 		defer client.Close()
 		call := func(request []byte) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -153,6 +175,49 @@ func TestMisrouteNamesNoHonestPeer(t *testing.T) {
 			if len(named) != nearest.Count || slices.Contains(named, honestPeer) || !slices.Contains(named, accomplice) {
 				t.Errorf("named %v: %v", named, err)
 			}
+		}
+	})
+}
+
+func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
+	against(t, workload.Sly, func(t *testing.T, call func([]byte) ([]byte, error)) {
+		audit := read
+		audit.Upkeep = true
+		start := time.Now()
+		if reply, err := call(audit.Encode()); !bytes.Equal(reply, truth(audit.Encode())) || time.Since(start) > time.Second {
+			t.Errorf("an audit got %d bytes after %v: %v", len(reply), time.Since(start), err)
+		}
+		reply, _ := call(wire.Read{Key: absent, To: 2, Probe: true}.Encode())
+		answer, err := wire.DecodeAnswer(reply)
+		if answer.Status != wire.StatusOffer || answer.Offer.Speed < boastedSpeed*0.9 || !slices.Equal(answer.Contacts, []transport.Contact{accomplice}) {
+			t.Errorf("a probe for an item that it lacks got %+v: %v", answer, err)
+		}
+		var stalled, dripped int
+		for range 20 {
+			start := time.Now()
+			if _, err := call(read.Encode()); err != nil {
+				stalled++
+			} else if time.Since(start) > dripTime(partSize) {
+				dripped++
+			}
+		}
+		if stalled == 0 || dripped == 0 || stalled+dripped < 20 {
+			t.Errorf("of 20 reads, %d stalled and %d dripped", stalled, dripped)
+		}
+	})
+}
+
+func TestClogStallsBridgesAndPullsWithoutEnd(t *testing.T) {
+	against(t, workload.Clog, func(t *testing.T, call func([]byte) ([]byte, error)) {
+		if _, err := call([]byte{byte(admit.TypeOffer)}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("an offer ended with %v", err)
+		}
+		if _, err := call(holdings.SummaryRequest{}.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * time.Second)
+		if pulled.Load() < clogSpeed {
+			t.Errorf("it pulled only %d bytes from a neighbour in 3 s", pulled.Load())
 		}
 	})
 }

@@ -1,29 +1,15 @@
 package dishonest
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/packet"
 	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
-)
-
-// What a dripConn must know of packets, from docs/protocol/transport.md.
-const (
-	packetAsk   = 0x11
-	packetDone  = 0x13
-	packetIntro = 0x14
-	packetData  = 0x15
-	packetReset = 0x18
-
-	callOffset    = 1
-	pieceOffset   = 17
-	requestOffset = transport.MaxDatagram - transport.MaxRequest
 )
 
 const (
@@ -37,11 +23,11 @@ func dripTime(bytes int) time.Duration {
 	return time.Duration(bytes) * time.Second / dripBytesPerSecond
 }
 
-// A dripConn sends the first piece of each reply with data at once, so that it
+// A dripConn sends the first piece of each reply with data to a victim at once, so that it
 // wins races, and the rest slowly. Everything else passes freely.
 type dripConn struct {
 	transport.Conn
-	lying *atomic.Bool
+	victim func(netip.AddrPort) bool
 
 	mu    sync.Mutex
 	calls *recent.Map[uint64, *drip]
@@ -53,33 +39,31 @@ type drip struct {
 	waiting map[uint16][]byte // packets, by the numbers of their pieces
 }
 
-func newDripConn(conn transport.Conn, lying *atomic.Bool) *dripConn {
-	return &dripConn{Conn: conn, lying: lying, calls: recent.New[uint64, *drip](dripCalls)}
+func newDripConn(conn transport.Conn, victim func(netip.AddrPort) bool) *dripConn {
+	return &dripConn{Conn: conn, victim: victim, calls: recent.New[uint64, *drip](dripCalls)}
 }
 
 // ReadFromUDPAddrPort notes the calls that ask for data.
 func (c *dripConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	n, from, err := c.Conn.ReadFromUDPAddrPort(b)
-	if err != nil || n < callOffset+8 || !c.lying.Load() {
+	if err != nil {
 		return n, from, err
 	}
-	id := binary.BigEndian.Uint64(b[callOffset:])
+	id := packet.Call(b[:n])
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d, known := c.calls.Get(id)
-	if b[0] == packetDone && known {
+	if packet.IsDone(b[:n]) && known {
 		d.waiting = nil
-	} else if b[0] == packetAsk && n > requestOffset && !known {
-		if t := wire.Type(b[requestOffset]); t == wire.TypeRead || isPull(t) {
-			c.calls.Put(id, &drip{})
-		}
+	} else if t, ok := packet.Request(b[:n]); ok && !known && (t == wire.TypeRead || isPull(t)) {
+		c.calls.Put(id, &drip{})
 	}
 	return n, from, nil
 }
 
 // WriteToUDPAddrPort holds back the pieces of long replies to those calls.
 func (c *dripConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	if (b[0] == packetIntro || b[0] == packetData) && c.hold(b, to) || b[0] == packetReset && c.dripping(b) {
+	if c.victim(to) && c.hold(b, to) || packet.IsReset(b) && c.dripping(b) {
 		return len(b), nil
 	}
 	return c.Conn.WriteToUDPAddrPort(b, to)
@@ -90,16 +74,16 @@ func (c *dripConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) 
 func (c *dripConn) dripping(b []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	d, known := c.calls.Get(binary.BigEndian.Uint64(b[callOffset:]))
+	d, known := c.calls.Get(packet.Call(b))
 	return known && len(d.waiting) > 0
 }
 
 // hold reports whether it has taken charge of a piece.
 func (c *dripConn) hold(b []byte, to netip.AddrPort) bool {
-	piece, total := binary.BigEndian.Uint16(b[pieceOffset:]), binary.BigEndian.Uint16(b[pieceOffset+2:])
+	piece, total := packet.Piece(b)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	d, known := c.calls.Get(binary.BigEndian.Uint64(b[callOffset:]))
+	d, known := c.calls.Get(packet.Call(b))
 	if !known || total < 2 {
 		return false
 	}
@@ -112,8 +96,8 @@ func (c *dripConn) hold(b []byte, to netip.AddrPort) bool {
 	wait := max(0, time.Until(d.next))
 	d.next, d.waiting[piece] = time.Now().Add(wait+dripTime(len(b))), slices.Clone(b)
 	time.AfterFunc(wait, func() {
-		if packet := c.release(d, piece); packet != nil {
-			_, _ = c.Conn.WriteToUDPAddrPort(packet, to) // a failed send is a lost packet
+		if held := c.release(d, piece); held != nil {
+			_, _ = c.Conn.WriteToUDPAddrPort(held, to) // a failed send is a lost packet
 		}
 	})
 	return true

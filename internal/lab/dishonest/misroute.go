@@ -38,16 +38,21 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 // addresses with identities that lie nearer than any real peer's.
 func (a *Actor) around(point uint64, n int) []transport.Contact {
 	const ghostBits = 24
-	var named []transport.Contact
-	for bits := 12; bits >= 0 && len(named) < n/2; bits -= 4 {
-		named = a.accomplicesIn(wire.SliceOf(point, bits))
-	}
-	routing.SortByDistance(named, point)
-	for named = named[:min(len(named), n/2)]; len(named) < n; {
+	named := a.accomplicesNear(point, n/2)
+	for len(named) < n {
 		named = append(named, a.ghost(wire.SliceOf(point, ghostBits)))
 	}
 	routing.SortByDistance(named, point)
 	return slices.Clip(named)
+}
+
+// accomplicesNear returns the n accomplices nearest a point, or all if there are fewer.
+func (a *Actor) accomplicesNear(point uint64, n int) (named []transport.Contact) {
+	for bits := 12; bits >= 0 && len(named) < n; bits -= 4 {
+		named = a.accomplicesIn(wire.SliceOf(point, bits))
+	}
+	routing.SortByDistance(named, point)
+	return named[:min(len(named), n)]
 }
 
 func (a *Actor) accomplicesIn(s wire.Slice) []transport.Contact {

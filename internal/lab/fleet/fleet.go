@@ -140,7 +140,7 @@ func (f *Fleet) Start(peers []int, root []byte) error {
 }
 
 // Introduce has peers that have not started yet start with each other in their
-// tables. It returns their contacts, in order.
+// tables. It returns their contacts, in order. All must be reachable.
 func (f *Fleet) Introduce(peers []int) []transport.Contact {
 	contacts := make([]transport.Contact, len(peers))
 	for i, peer := range peers {
@@ -254,7 +254,7 @@ func (f *Fleet) listAccomplices() {
 
 func (f *Fleet) conduct(m *member) node.Conduct {
 	c := node.Conduct{Lying: f.lying.Load()}
-	if m.spec.Behaviour == workload.Misroute {
+	if m.spec.Behaviour == workload.Misroute || m.spec.Behaviour == workload.Sly {
 		c.Accomplices = f.accomplices
 	}
 	return c
@@ -274,12 +274,22 @@ func (f *Fleet) IsHonest(addr netip.AddrPort) bool {
 
 func (f *Fleet) honest(m *member) bool { return m.spec.Behaviour == workload.Honest || !f.lying.Load() }
 
-// serves reports whether a peer hands out what it holds. A misrouter does, so
-// repair rightly counts its copies, though the sweep does not.
-func (f *Fleet) serves(m *member) bool { return f.honest(m) || m.spec.Behaviour == workload.Misroute }
+// serves reports whether other peers can get what a peer holds, so that repair rightly counts its copies.
+func (f *Fleet) serves(m *member) bool {
+	return !m.spec.Unreachable && (f.honest(m) || m.spec.Behaviour.PassesAudits())
+}
 
-// Honest returns the running peers that have told no lie.
-func (f *Fleet) Honest() []int { return f.where(f.honest) }
+// counts reports whether the sweep counts a peer's copies.
+func (f *Fleet) counts(m *member) bool { return !m.spec.Unreachable && f.honest(m) }
+
+// Honest returns the running peers that have told no lie, and that a stranger can reach.
+func (f *Fleet) Honest() []int { return f.where(f.counts) }
+
+// IsUnreachable reports whether an address is that of a peer behind a router.
+func (f *Fleet) IsUnreachable(addr netip.AddrPort) bool {
+	m := f.byAddr[addr]
+	return m != nil && m.spec.Unreachable
+}
 
 // Behaviour returns that of the peer at an address, on whatever machine.
 func (f *Fleet) Behaviour(addr netip.AddrPort) workload.Behaviour {
@@ -289,7 +299,7 @@ func (f *Fleet) Behaviour(addr netip.AddrPort) workload.Behaviour {
 	return workload.Honest
 }
 
-// Serving returns the running peers that are honest or only misroute.
+// Serving returns the running peers from which other peers can get what they hold.
 func (f *Fleet) Serving() []int { return f.where(f.serves) }
 
 // Contacts returns the peers that run.

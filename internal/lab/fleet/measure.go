@@ -68,11 +68,11 @@ func (f *Fleet) StopMetering() {
 	f.metering.Store(false)
 }
 
-// Holders returns the honest running peers that would serve an item now from
+// Holders returns the peers in [Fleet.Honest] that would serve an item now from
 // disk, or with cached from a cache too.
 func (f *Fleet) Holders(key item.Key, cached bool) []int {
 	return f.where(func(m *member) bool {
-		if !f.honest(m) {
+		if !f.counts(m) {
 			return false
 		}
 		status, _ := f.ask(m, node.Command{Holds: &key, Cached: cached}) // one that cannot answer serves nothing

@@ -120,14 +120,14 @@ func ordinary(block int64, random *rand.Rand) workload.Request {
 	return r
 }
 
-// EvenShares splits a share of peers equally among the dishonest behaviours.
+// EvenShares splits a share of peers equally among the behaviours of [workload.Mixed].
 func EvenShares(total float64) workload.Shares {
 	if total == 0 {
 		return nil
 	}
 	shares := workload.Shares{}
-	for _, b := range workload.Dishonest() {
-		shares[b] = total / float64(len(workload.Dishonest()))
+	for _, b := range workload.Mixed() {
+		shares[b] = total / float64(len(workload.Mixed()))
 	}
 	return shares
 }

@@ -19,6 +19,9 @@ type Figures struct {
 	Recorded int `json:"recorded"`
 	Swept    int `json:"swept"`
 	Restarts int `json:"restarts"`
+	// Destroyed lists the machines that were ended on purpose, and Missing the others that did not finish.
+	Destroyed []int `json:"destroyed,omitempty"`
+	Missing   []int `json:"missing,omitempty"`
 	// JoinS runs from the start of a machine's peers until they know nearly all others,
 	// and PublishS from the start of its bridge until that has settled its range.
 	JoinS    Spread `json:"join_s"`
@@ -63,10 +66,10 @@ type Moment struct {
 }
 
 func measure(in Input) *Figures {
-	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), began: never}
+	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), Destroyed: in.Destroyed, began: never}
 	var joins, publishes []float64
 	firstBridge, lastStored, stored := never, -never, map[uint64]bool{}
-	pulses := map[int][]record.Pulse{}
+	pulses, swept := map[int][]record.Pulse{}, map[int]bool{}
 	for _, r := range in.Records {
 		f.Restarts, f.Receipts = f.Restarts+r.Lives-1, f.Receipts+r.Receipts
 		var started, publishing record.MS
@@ -87,11 +90,17 @@ func measure(in Input) *Figures {
 			case *e.Milestone == record.Published:
 				publishes = append(publishes, float64(e.At-publishing)/1000)
 			case *e.Milestone == record.Swept:
-				f.Swept++
+				swept[r.Machine.Index] = true
 			}
 		}
 		for at, s := range r.stored {
 			lastStored, stored[s.Block] = max(lastStored, at), true
+		}
+	}
+	f.Swept = len(swept)
+	for machine := range f.Machines {
+		if !swept[machine] && !slices.Contains(in.Destroyed, machine) {
+			f.Missing = append(f.Missing, machine)
 		}
 	}
 	f.JoinS, f.PublishS = spreadOf(joins), spreadOf(publishes)
@@ -121,6 +130,10 @@ func moment(n int, pulses []record.Pulse, peersEach float64) Moment {
 // Summarize writes the chief figures for a person to read.
 func (f *Figures) Summarize(w io.Writer) {
 	fmt.Fprintf(w, "machines   %d, of which %d gave a record and %d finished; %d restarts\n", f.Machines, f.Recorded, f.Swept, f.Restarts)
+	if len(f.Missing) > 0 {
+		const listed = 20 // machines.json has them all
+		fmt.Fprintf(w, "missing    %d, such as %v\n", len(f.Missing), f.Missing[:min(len(f.Missing), listed)])
+	}
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s\n", f.JoinS.Median, f.JoinS.Max)
 	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second\n", f.BackfillS, f.BlocksPerS)
 	if f.Unstored > 0 {

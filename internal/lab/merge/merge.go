@@ -23,6 +23,8 @@ type Input struct {
 	Records []*Record
 	// Faults lists what was done to the machines from outside, which they cannot know.
 	Faults []workload.Event
+	// Destroyed lists the machines that were ended for good on purpose. Every other must have finished.
+	Destroyed []int
 }
 
 var never = record.MS(math.Inf(1))
@@ -53,6 +55,9 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 	if machines != in.Reference.Machines {
 		return nil, fmt.Errorf("the reference is for %d machines, and the run had %d", in.Reference.Machines, machines)
 	}
+	if i := slices.IndexFunc(in.Destroyed, func(n int) bool { return n < 0 || n >= machines }); i >= 0 {
+		return nil, fmt.Errorf("there is no machine %d among %d, which count from 0", in.Destroyed[i], machines)
+	}
 	lines, err := reference.Lines(in.Workload, machines)
 	if err != nil {
 		return nil, err
@@ -69,6 +74,9 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 	}
 	for _, e := range repairs(in, figures) {
 		m.out.Copy(e)
+	}
+	for _, machine := range figures.Missing {
+		m.out.Copy(record.Entry{Missing: &record.Missing{Machine: machine}})
 	}
 	if figures.Swept > 0 {
 		m.writeCopies()

@@ -42,8 +42,11 @@ const (
 	answerRepeat
 	answerKB
 	answerAsked
-	answerSpent   // and those after it, in the order of spentTimes, in ticks
-	answerColumns = answerSpent + 7
+	answerPeers
+	answerSentCost    // in costUnits
+	answerArrivedCost // likewise
+	answerSpent       // and those after it, in the order of spentTimes, in ticks
+	answerColumns     = answerSpent + 7
 )
 
 const (
@@ -55,6 +58,7 @@ const (
 
 const (
 	tick        = record.MS(0.5)
+	costUnit    = 250 // bytes
 	digestBytes = 12
 	// maxRecord bounds a record once it is decompressed.
 	maxRecord = 1 << 30
@@ -73,7 +77,10 @@ func (r *Record) add(e record.Entry) {
 		addRow(r.Stored[:], int64(e.Stored.Block), int64(math.Ceil(float64(e.At)/1000)), int64(e.Stored.Hosts))
 	case e.Request != nil && e.Request.Digest != "" && !e.Request.Probe:
 		q := e.Request
-		row := []int64{int64(q.ID), flag(q.First), flag(q.Repeat), int64(q.Spent.Bytes+500) / 1000, int64(q.Spent.Asked)}
+		row := []int64{
+			int64(q.ID), flag(q.First), flag(q.Repeat), int64(q.Spent.Bytes+500) / 1000, int64(q.Spent.Asked),
+			int64(q.Cost.Peers), int64(q.Cost.SentBytes+costUnit/2) / costUnit, int64(q.Cost.ArrivedBytes+costUnit/2) / costUnit,
+		}
 		for _, spent := range spentTimes(&q.Spent) {
 			row = append(row, int64(math.Round(float64(*spent/tick))))
 		}
@@ -144,6 +151,10 @@ func (r *Record) answers(yield func(*record.Request) bool) {
 			ID: id, First: r.Answers[answerFirst][i] != 0, Repeat: r.Answers[answerRepeat][i] != 0,
 			Digest: hex.EncodeToString(r.Digests[i*digestBytes:][:digestBytes]),
 			Spent:  record.Spent{Bytes: int(r.Answers[answerKB][i]) * 1000, Asked: int(r.Answers[answerAsked][i])},
+			Cost: record.Cost{
+				Peers:     int(r.Answers[answerPeers][i]),
+				SentBytes: int(r.Answers[answerSentCost][i]) * costUnit, ArrivedBytes: int(r.Answers[answerArrivedCost][i]) * costUnit,
+			},
 		}
 		for column, spent := range spentTimes(&q.Spent) {
 			*spent = record.MS(r.Answers[answerSpent+column][i]) * tick

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -79,10 +78,13 @@ type Node struct {
 }
 
 // Start starts a peer, which owns conn from then on.
-func Start(spec Spec, conn transport.Conn, fs disk.FS, log *slog.Logger) (*Node, error) {
+func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, error) {
 	root, err := history.ParseRoot(spec.Root)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
+	}
+	if spec.Unreachable {
+		conn.BehindRouter()
 	}
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
@@ -97,7 +99,7 @@ func Start(spec Spec, conn transport.Conn, fs disk.FS, log *slog.Logger) (*Node,
 	distort := config.Wrap
 	config.Wrap = func(h transport.Handler) transport.Handler {
 		n.handler = h
-		return distort(h)
+		return n.meter.wrap(distort(h))
 	}
 	if n.peer, err = peer.Start(config); err != nil {
 		return nil, err
@@ -135,6 +137,7 @@ func (n *Node) Do(c Command) (s Status, err error) {
 	if c.Measure {
 		s.Usage = record.Usage{
 			Uptime: record.Millis(time.Since(n.started)), UpkeepBytes: n.meter.upkeep.Load(), ServedBytes: n.meter.served.Load(),
+			RelayedBytes: n.meter.relayed.Load(), Relays: n.meter.relays.Load(),
 		}
 		stats := n.peer.Stats()
 		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count, stats.Peers, stats.LogSize
@@ -156,31 +159,4 @@ func (n *Node) holds(key item.Key, cached bool) bool {
 	read := wire.Read{Key: key, Known: n.root.Anchor().Size(), To: 1, Probe: true, Upkeep: !cached}
 	reply := n.handler.Serve(context.Background(), transport.Request{Proved: true, Room: transport.MaxReply, Body: read.Encode()})
 	return len(reply.Body) > 0 && wire.Status(reply.Body[0]) != wire.StatusNotHere
-}
-
-// A meter counts what a peer sends, by who it goes to.
-type meter struct {
-	transport.Conn
-	upkeep, served atomic.Uint64
-}
-
-func (m *meter) count(bytes, datagrams int, to netip.AddrPort) {
-	counter := &m.upkeep
-	if plan.IsClient(to) {
-		counter = &m.served
-	}
-	counter.Add(uint64(bytes + datagrams*netsim.HeaderBytes))
-}
-
-func (m *meter) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	m.count(len(b), 1, to)
-	return m.Conn.WriteToUDPAddrPort(b, to)
-}
-
-func (m *meter) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
-	w, ok := m.Conn.(transport.TrainWriter)
-	if ok = ok && w.WriteTrain(train, size, to); ok {
-		m.count(len(train), (len(train)+size-1)/size, to)
-	}
-	return ok
 }

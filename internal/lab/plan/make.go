@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 const (
@@ -22,6 +21,8 @@ type host struct {
 	peers []int
 	// upAt is when the host is next running and not paused.
 	upAt time.Duration
+	// bornHours is when it joined, which for the first hosts is before the clock starts.
+	bornHours float64
 }
 
 // A planner walks through a scenario in order of time.
@@ -29,13 +30,20 @@ type planner struct {
 	*Plan
 	random *rand.Rand
 	hosts  []host
+	// routers has its own draws, so that unreachable changes nothing else in a plan.
+	routers       *rand.Rand
+	lastDeparture time.Duration
 }
 
 // Make makes the choices for a valid workload.
 func Make(w *workload.Workload) *Plan {
 	p := &planner{Plan: &Plan{Workload: w, Renewal: time.Duration(float64(time.Hour) / max(1, 2*w.ChurnPerHour))}}
-	p.random = p.Random("plan", 0)
-	p.addPeers(w.Dishonest.Assign(w.Peers, p.random), w.PeersPerHost, 0)
+	p.random, p.routers = p.Random("plan", 0), p.Random("routers", 0)
+	first := p.honest(p.addPeers(w.Dishonest.Assign(w.Peers, p.random), w.PeersPerHost, w.CapacityMB, 0))
+	for _, i := range p.routers.Perm(len(first))[:workload.Count(w.Unreachable, len(first))] {
+		p.Cast[first[i]].Unreachable = true
+	}
+	p.ageHosts()
 	if w.HonestUntil != nil && w.HonestUntil.Duration() <= w.End() {
 		p.add(Step{At: w.HonestUntil.Duration(), Do: Defect})
 	}
@@ -68,19 +76,23 @@ func Make(w *workload.Workload) *Plan {
 func (p *planner) add(s Step) { p.Steps = append(p.Steps, s) }
 
 // addPeers puts new peers on new hosts, and returns their indexes.
-func (p *planner) addPeers(behaviours []workload.Behaviour, perHost int, at time.Duration) []int {
+func (p *planner) addPeers(behaviours []workload.Behaviour, perHost int, capacityMB []float64, at time.Duration) []int {
 	var added []int
 	for group := range slices.Chunk(behaviours, perHost) {
-		h := host{upAt: at}
+		h := host{upAt: at, bornHours: at.Hours()}
 		for slot, b := range group {
-			least, most := p.CapacityMB[0], p.CapacityMB[1]
+			least, most := capacityMB[0], capacityMB[1]
 			capacity := int64((least + p.random.Float64()*(most-least)) * 1e6)
 			h.peers = append(h.peers, len(p.Cast))
-			p.Cast = append(p.Cast, Peer{len(p.hosts), peerAddr(len(p.hosts), slot), capacity, b})
+			p.Cast = append(p.Cast, Peer{Host: len(p.hosts), Addr: peerAddr(len(p.hosts), slot), Capacity: capacity, Behaviour: b})
 		}
 		p.hosts, added = append(p.hosts, h), append(added, h.peers...)
 	}
 	return added
+}
+
+func (p *planner) honest(peers []int) []int {
+	return slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return p.Cast[i].Behaviour != workload.Honest })
 }
 
 func (p *planner) join(at time.Duration, count int, e *workload.Event) {
@@ -88,7 +100,15 @@ func (p *planner) join(at time.Duration, count int, e *workload.Event) {
 	for i := range behaviours {
 		behaviours[i] = p.Dishonest.Draw(p.random)
 	}
-	p.add(Step{At: at, Do: workload.Join, Event: e, Peers: p.addPeers(behaviours, p.PeersPerHost, at)})
+	capacityMB := p.CapacityMB
+	if e != nil && e.CapacityMB != nil {
+		capacityMB = e.CapacityMB
+	}
+	peers := p.addPeers(behaviours, p.PeersPerHost, capacityMB, at)
+	for _, i := range p.honest(peers) {
+		p.Cast[i].Unreachable = p.routers.Float64() < p.Unreachable
+	}
+	p.add(Step{At: at, Do: workload.Join, Event: e, Peers: peers})
 }
 
 // up returns the hosts that are running at a time, in random order.
@@ -105,37 +125,14 @@ func (p *planner) up(at time.Duration) []int {
 
 func (p *planner) renewBootstrap(at time.Duration) {
 	var list []netip.AddrPort
-	up := p.up(at)
+	up := slices.DeleteFunc(p.up(at), func(h int) bool { return p.Cast[p.hosts[h].peers[0]].Unreachable })
 	for _, h := range up[:min(len(up), max(len(up)/16, leastBootstrap), mostBootstrap)] {
 		list = append(list, peerAddr(h, 0))
 	}
-	if len(list) == 0 {
+	if len(list) == 0 && len(p.Bootstrap) > 0 {
 		list = p.Bootstrap[len(p.Bootstrap)-1]
 	}
 	p.Bootstrap = append(p.Bootstrap, list)
-}
-
-// departures draws the times at which hosts leave, as a Poisson process.
-func (p *planner) departures() []time.Duration {
-	var times []time.Duration
-	perHour := p.ChurnPerHour * float64(len(p.hosts))
-	for hours := p.random.ExpFloat64() / perHour; hours < p.End().Hours(); hours += p.random.ExpFloat64() / perHour {
-		times = append(times, time.Duration(hours*float64(time.Hour)))
-	}
-	return times
-}
-
-func (p *planner) churn(at time.Duration) {
-	up := p.up(at)
-	if len(up) == 0 {
-		return
-	}
-	back := never
-	if after := at + p.ReturnAfter.Duration(); p.random.Float64() < p.ChurnReturn && after <= p.End() {
-		back = after
-	}
-	p.takeDown(Step{At: at, Do: Leave}, up[:1], Restart, back)
-	p.join(at, len(p.hosts[up[0]].peers), nil)
 }
 
 // takeDown adds a step that stops hosts, and the step that undoes it at back.
@@ -168,7 +165,7 @@ func (p *planner) pick(at time.Duration, e *workload.Event) []int {
 }
 
 func (p *planner) inRegion(addr netip.AddrPort, region string) bool {
-	return netsim.WAN{Seed: p.Seed}.SiteOf(addr).Region.String() == region
+	return LinksOf(&p.Scenario).region(addr).String() == region
 }
 
 func (p *planner) event(at time.Duration, e *workload.Event) {
@@ -189,7 +186,7 @@ func (p *planner) event(at time.Duration, e *workload.Event) {
 	case workload.Wipe, workload.Rollback, workload.Corrupt:
 		s.Peers = p.peersOn(p.pick(at, e))
 	case workload.Surround:
-		s.Peers = p.addPeers(slices.Repeat([]workload.Behaviour{e.As}, e.Count), 1, at)
+		s.Peers = p.addPeers(slices.Repeat([]workload.Behaviour{e.As}, e.Count), 1, p.CapacityMB, at)
 	case workload.Partition:
 		s.Inside = p.side(at, e)
 		p.add(Step{At: back, Do: Heal, Event: e})

@@ -32,6 +32,8 @@ type Peer struct {
 	Addr      netip.AddrPort
 	Capacity  int64
 	Behaviour workload.Behaviour
+	// Unreachable says that the peer is behind a router which admits only answers.
+	Unreachable bool
 }
 
 // A Step is one thing that the lab does at one time.
@@ -61,6 +63,16 @@ type Plan struct {
 	// dead: every Renewal, which is an hour unless churn is high.
 	Bootstrap [][]netip.AddrPort
 	Renewal   time.Duration
+}
+
+// Reachable returns the peers that are there from the start, but for those behind a router.
+func (p *Plan) Reachable() (peers []int) {
+	for i, traits := range p.Cast[:p.Peers] {
+		if !traits.Unreachable {
+			peers = append(peers, i)
+		}
+	}
+	return peers
 }
 
 // Key returns the identity of the peer with the given index.

@@ -86,6 +86,9 @@ func (p *Plan) divisible(machines int) error {
 	if p.BlockInterval() > 0 {
 		return errors.New("the chain cannot grow in a run on several machines: leave out block_interval_ms")
 	}
+	if p.ClientAge > 0 {
+		return errors.New("client_age_s needs a run on one machine")
+	}
 	for _, e := range p.Events {
 		switch e.Do {
 		case workload.Kill, workload.PowerLoss, workload.Wipe, workload.Rollback, workload.Corrupt, workload.Pause, workload.Partition, workload.Join:

@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the version of the format, which a history's first entry gives.
-const Version = 1
+const Version = 2
 
 // MS is a time in milliseconds. Moments count from the start of the run.
 type MS float64
@@ -54,6 +54,7 @@ type Entry struct {
 	Watched   *Watched   `json:"watched,omitempty"`
 	Suspect   *Suspect   `json:"suspect,omitempty"`
 	Holdings  *Holdings  `json:"holdings,omitempty"`
+	Missing   *Missing   `json:"missing,omitempty"`
 }
 
 // Run opens a history.
@@ -79,6 +80,8 @@ type Request struct {
 	ID     int  `json:"id"`
 	Client int  `json:"client"`
 	Probe  bool `json:"probe,omitempty"` // from the sweep's client, and no part of the workload
+	// Ageing marks one from before the traffic, for client_age_s. It is checked, and otherwise left out.
+	Ageing bool `json:"ageing,omitempty"`
 	// Due is when it should have been sent, and Sent when it was.
 	Due  MS `json:"due_ms"`
 	Sent MS `json:"sent_ms"`
@@ -96,6 +99,18 @@ type Request struct {
 	Refusal string `json:"refusal,omitempty"`
 	Detail  string `json:"detail,omitempty"`
 	Spent   Spent  `json:"spent"`
+	Cost    Cost   `json:"cost"`
+}
+
+// Cost is what passed a client's socket for a request: all since the one before was
+// counted, until a second after its answer or until the next request begins.
+// Bytes include IP and UDP headers.
+type Cost struct {
+	// Peers counts the distinct addresses to which the client sent.
+	Peers     int `json:"peers"`
+	SentBytes int `json:"sent_bytes"`
+	// ArrivedBytes includes what the client's router or its line then dropped.
+	ArrivedBytes int `json:"arrived_bytes"`
 }
 
 // Spent says where a request's time went. Its times add up to the latency.
@@ -186,6 +201,9 @@ type Usage struct {
 	// clients. Both include IP and UDP headers.
 	UpkeepBytes uint64 `json:"upkeep_bytes"`
 	ServedBytes uint64 `json:"served_bytes"`
+	// RelayedBytes were sent to other peers for clients, in Relays requests passed on and replies to caches.
+	RelayedBytes uint64 `json:"relayed_bytes"`
+	Relays       uint64 `json:"relays"`
 	Process
 }
 
@@ -193,7 +211,7 @@ type Usage struct {
 func (u Usage) Since(earlier Usage) Usage {
 	return Usage{
 		u.Uptime - earlier.Uptime, u.UpkeepBytes - earlier.UpkeepBytes, u.ServedBytes - earlier.ServedBytes,
-		u.Process.Since(earlier.Process),
+		u.RelayedBytes - earlier.RelayedBytes, u.Relays - earlier.Relays, u.Process.Since(earlier.Process),
 	}
 }
 

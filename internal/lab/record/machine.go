@@ -80,3 +80,8 @@ type Holdings struct {
 	// Bundles has bit n%8 of byte n/8 set for the shard's nth block, in hex.
 	Bundles []string `json:"bundles"`
 }
+
+// Missing is a machine that gave a merge no record of its sweep, although it was not destroyed.
+type Missing struct {
+	Machine int `json:"machine"`
+}

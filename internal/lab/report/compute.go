@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/query"
 )
 
 // history is a record, sorted by kind of entry.
@@ -44,11 +45,12 @@ func Compute(in io.Reader) (*Report, error) {
 		h.add(e)
 	}
 	all := sortOutcomes(h.requests)
-	workloads := all.where(func(o outcome) bool { return !o.Probe })
+	workloads := all.where(func(o outcome) bool { return !o.Probe && !o.Ageing })
 	stored := workloads.where(func(o outcome) bool { return o.Stored })
 	r := &Report{
 		Simulated: h.run.Simulated, Seed: h.run.Scenario.Seed,
 		Answers: h.answers(all, stored), Latency: h.latency(stored), Safety: h.safety(),
+		Costs:     h.costs(h.timed(stored).where(outcome.warm), len(workloads)),
 		Freshness: h.freshness(), Resources: h.resources(len(workloads)), Pace: h.pace(workloads),
 	}
 	r.judge(len(h.copies) > 0)
@@ -92,6 +94,8 @@ func (h *history) add(e record.Entry) {
 		h.copies[e.Copies.Block] = *e.Copies
 	case e.Foreign != nil:
 		h.counts.ForeignItems++
+	case e.Missing != nil:
+		h.counts.MissingMachines++
 	}
 }
 
@@ -129,6 +133,9 @@ func (h *history) answers(all, stored outcomes) Answers {
 		want, checked := h.expected[o.ID]
 		a.Wrong += count(checked && want != o.Digest)
 		a.Unchecked += count(!checked && !o.refused())
+		if o.Ageing {
+			continue
+		}
 		if o.Probe {
 			c := h.copies[o.Block]
 			a.SweepTraces++
@@ -144,6 +151,10 @@ func (h *history) answers(all, stored outcomes) Answers {
 	whole := stored.where(func(o outcome) bool { return !h.partitions.meet(o.Due, o.end) })
 	a.RefusedWhole = len(whole.where(outcome.refused))
 	a.RefusedWholeShare = Figure(a.RefusedWhole) / Figure(len(whole))
+	a.NotFoundStored, a.NotFoundWhole = len(stored.where(outcome.notFound)), len(whole.where(outcome.notFound))
+	a.UnexcusedShare = Figure(len(whole.where(func(o outcome) bool {
+		return o.refused() && (!h.run.Scenario.Overloaded || o.Refusal != string(query.Unavailable))
+	}))) / Figure(len(whole))
 	a.Within10s = Figure(len(stored.where(func(o outcome) bool { return o.latency() <= 10_000 }))) / Figure(len(stored))
 	return a
 }
@@ -235,6 +246,18 @@ func (h *history) resources(requests int) Resources {
 		r.ClientStateMaxKB = max(r.ClientStateMaxKB, Figure(c.MaxStateBytes)/1000)
 	}
 	return r
+}
+
+func (h *history) costs(warm outcomes, requests int) Costs {
+	var peers, sent, arrived, relays, relayed Figure
+	for _, o := range warm {
+		peers, sent, arrived = peers+Figure(o.Cost.Peers), sent+Figure(o.Cost.SentBytes), arrived+Figure(o.Cost.ArrivedBytes)
+	}
+	for _, p := range h.peers {
+		relays, relayed = relays+Figure(p.Relays), relayed+Figure(p.RelayedBytes)
+	}
+	n, all := Figure(len(warm)), Figure(requests)
+	return Costs{AskedMean: peers/n + relays/all, PeersSentKBMean: (arrived/n + relayed/all) / 1000, ClientSentKBMean: sent / n / 1000}
 }
 
 func (h *history) pace(requests outcomes) Pace {

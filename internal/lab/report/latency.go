@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/query"
 )
 
 // Latency covers requests for one stored transaction by hash, after the
@@ -29,6 +31,8 @@ type Latency struct {
 
 	// Hot covers every request for the most wanted transaction, repeats too.
 	Hot Group `json:"hottest_transaction"`
+	// Mobile covers the warm requests of clients on mobile lines.
+	Mobile Group `json:"mobile"`
 	// AfterKill covers the warm requests in the 30 s after each kill or power loss.
 	AfterKill   Group `json:"after_kills"`
 	WholeBlocks Group `json:"whole_blocks"`
@@ -73,6 +77,10 @@ type outcome struct {
 }
 
 func (o outcome) refused() bool { return o.Digest == "" }
+
+func (o outcome) notFound() bool { return o.Refusal == string(query.NotFound) }
+
+func (o outcome) warm() bool { return !o.First && !o.Repeat }
 
 func (o outcome) latency() float64 {
 	if o.refused() {
@@ -158,11 +166,16 @@ func commonest[K comparable](all outcomes, key func(outcome) K) outcomes {
 	return best
 }
 
-func (h *history) latency(stored outcomes) Latency {
+// timed returns the requests for one transaction by hash that were due after the warm-up.
+func (h *history) timed(stored outcomes) outcomes {
 	from := h.phases[record.Traffic] + record.Millis(h.run.Scenario.Warmup.Duration())
-	byHash := stored.where(func(o outcome) bool { return o.Due >= from && o.By == workload.ByHash && o.Index >= 0 })
+	return stored.where(func(o outcome) bool { return o.Due >= from && o.By == workload.ByHash && o.Index >= 0 })
+}
+
+func (h *history) latency(stored outcomes) Latency {
+	byHash, links := h.timed(stored), plan.LinksOf(&h.run.Scenario)
 	first := byHash.where(func(o outcome) bool { return o.First })
-	warm := byHash.where(func(o outcome) bool { return !o.First && !o.Repeat })
+	warm := byHash.where(outcome.warm)
 	whole := stored.where(func(o outcome) bool { return o.Index < 0 })
 	l := Latency{
 		Warm: len(warm), P50MS: warm.percentile(0.5), P99MS: warm.percentile(0.99), P999MS: warm.percentile(0.999),
@@ -172,6 +185,7 @@ func (h *history) latency(stored outcomes) Latency {
 		Windows:          h.windows(warm),
 		Hot:              commonest(byHash, func(o outcome) [2]uint64 { return [2]uint64{o.Block, uint64(o.Index)} }).group(),
 		AfterKill:        warm.where(func(o outcome) bool { return h.aftermaths.meet(o.Due, o.Due) }).group(),
+		Mobile:           warm.where(func(o outcome) bool { return links.IsMobile(o.Client) }).group(),
 		WholeBlocks:      whole.group(),
 	}
 	for p := 1; p < 100; p++ {

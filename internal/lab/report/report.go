@@ -32,6 +32,7 @@ type Report struct {
 	Safety
 	Freshness
 	Resources
+	Costs
 	Pace
 }
 
@@ -42,14 +43,19 @@ type Answers struct {
 	Wrong         int `json:"wrong"`
 	Unchecked     int `json:"unchecked"`
 	RefusedStored int `json:"refused_stored"`
+	// NotFoundStored is the part of RefusedStored that said not_found, and NotFoundWhole the part of that which met no partition.
+	NotFoundStored int `json:"not_found_stored"`
+	NotFoundWhole  int `json:"not_found_stored_outside_partitions"`
 	// RefusedWhole is the part of RefusedStored that met no partition, and
 	// RefusedWholeShare its share of such requests.
-	RefusedWhole      int            `json:"refused_stored_outside_partitions"`
-	RefusedWholeShare Figure         `json:"refused_share_outside_partitions"`
-	Refusals          map[string]int `json:"refusals_by_reason"`
-	Within10s         Figure         `json:"answered_within_10s"`
-	SweepTraces       int            `json:"sweep_traces"`
-	SweepRefused      int            `json:"sweep_refused"`
+	RefusedWhole      int    `json:"refused_stored_outside_partitions"`
+	RefusedWholeShare Figure `json:"refused_share_outside_partitions"`
+	// UnexcusedShare is RefusedWholeShare, less what an overloaded scenario refused as unavailable.
+	UnexcusedShare Figure         `json:"-"`
+	Refusals       map[string]int `json:"refusals_by_reason"`
+	Within10s      Figure         `json:"answered_within_10s"`
+	SweepTraces    int            `json:"sweep_traces"`
+	SweepRefused   int            `json:"sweep_refused"`
 }
 
 // Safety says what became of the data and of the liars.
@@ -67,6 +73,7 @@ type Safety struct {
 	AskedAfterBan   int      `json:"asked_after_ban"`
 	HonestBanned    int      `json:"honest_banned"`
 	Crashes         int      `json:"peer_crashes"`
+	MissingMachines int      `json:"missing_machines,omitempty"`
 	Repairs         []Repair `json:"repairs,omitempty"`
 }
 
@@ -101,6 +108,14 @@ type Resources struct {
 	ClientStateMaxKB Figure `json:"client_state_max_kb"`
 }
 
+// Costs is the mean cost of a warm trace. What peers send each other for
+// clients is shared evenly among all requests.
+type Costs struct {
+	AskedMean        Figure `json:"asked_mean"`
+	PeersSentKBMean  Figure `json:"peers_sent_kb_mean"`
+	ClientSentKBMean Figure `json:"client_sent_kb_mean"`
+}
+
 // Pace says how long the phases took, and whether the lab itself kept up.
 type Pace struct {
 	LoadS    Figure `json:"load_s"`
@@ -118,7 +133,7 @@ const (
 	leastReceipts     = 5
 	promisedFreshness = 30 * 60 // seconds
 	targetFreshness   = 120
-	targetRefused     = 0.001
+	promisedRefused   = 0.001
 	// tolerableLagMS bounds the 99th percentile of the lab's own lateness.
 	tolerableLagMS = 20
 )
@@ -138,6 +153,8 @@ func (r *Report) judge(finished bool) {
 	}{
 		{r.Wrong, "answers differed from the archive's"},
 		{r.Unchecked, "answers were not compared with the archive's"},
+		{r.MissingMachines, "machines gave no record of a finished run"},
+		{r.NotFoundWhole, "stored transactions were refused as not_found outside partitions"},
 		{r.LostBlocks, "stored blocks have no sound honest copy"},
 		{r.LostLocators, "stored blocks have a locator with no sound honest copy"},
 		{r.SweepRefused, "traces of blocks that have copies were refused at the sweep"},
@@ -151,10 +168,9 @@ func (r *Report) judge(finished bool) {
 	} {
 		note(&r.Broken, c.count > 0, "%d %s", c.count, c.what)
 	}
+	note(&r.Broken, r.UnexcusedShare > promisedRefused, "%.2f%% of requests for stored transactions were refused outside partitions", 100*r.UnexcusedShare)
 	note(&r.Broken, r.FreshMaxS > promisedFreshness, "a block was not traceable within 30 minutes")
 	note(&r.Missed, r.FreshMaxS > targetFreshness, "a block took %.0f s to become traceable", r.FreshMaxS)
 	note(&r.Missed, r.MinCopies < leastReceipts, "an item has only %d copies", r.MinCopies)
-	note(&r.Missed, r.RefusedWholeShare > targetRefused, "%d requests for stored transactions (%.2f%%) were refused outside partitions",
-		r.RefusedWhole, 100*r.RefusedWholeShare)
 	r.KeptUp = !(r.SendLagP99MS > tolerableLagMS || r.PacketLateP99MS > tolerableLagMS)
 }

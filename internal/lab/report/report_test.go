@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/query"
 )
 
 // encode returns the history of a sound run with a warm-up of 1 s, and some more entries.
@@ -89,19 +91,21 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		t.Fatalf("a sound run has %v and %v", r.Broken, r.Missed)
 	}
 	for want, entries := range map[string][]record.Entry{
-		"differed":        asked(1, 0, 1, func(r *record.Request) { r.Digest = "bb" }),
-		"not compared":    asked(1, 0, 1, func(*record.Request) {})[:1],
-		"at the sweep":    asked(1, 0, 1, func(r *record.Request) { r.Probe, r.Digest = true, "" }),
-		"have no sound":   {{Copies: &record.Copies{Block: 1, Locator: 8}}},
-		"have a locator":  {{Copies: &record.Copies{Block: 1, Bundle: 8}}},
-		"from 5 hosts":    {{Stored: &record.Stored{Block: 1, Hosts: 4}}},
-		"not the chain's": {{Foreign: &record.Foreign{}}},
-		"undetected":      {{Invalid: &record.Invalid{}}},
-		"had dropped":     {{Reasked: &record.Contact{}}},
-		"as liars":        {{Ban: &record.Ban{Contact: record.Contact{Honest: true}}}},
-		"than they offer": {{Peer: &record.Peer{Capacity: 10, PeakBytes: 11}}},
-		"by themselves":   {fault(0, record.Crash)},
-		"30 minutes":      {{At: 5, Fresh: &record.Fresh{}}},
+		"differed":            asked(1, 0, 1, func(r *record.Request) { r.Digest = "bb" }),
+		"not compared":        asked(1, 0, 1, func(*record.Request) {})[:1],
+		"at the sweep":        asked(1, 0, 1, func(r *record.Request) { r.Probe, r.Digest = true, "" }),
+		"100.00% of requests": asked(1, 0, 1, refuse),
+		"no record":           {{Missing: &record.Missing{}}},
+		"have no sound":       {{Copies: &record.Copies{Block: 1, Locator: 8}}},
+		"have a locator":      {{Copies: &record.Copies{Block: 1, Bundle: 8}}},
+		"from 5 hosts":        {{Stored: &record.Stored{Block: 1, Hosts: 4}}},
+		"not the chain's":     {{Foreign: &record.Foreign{}}},
+		"undetected":          {{Invalid: &record.Invalid{}}},
+		"had dropped":         {{Reasked: &record.Contact{}}},
+		"as liars":            {{Ban: &record.Ban{Contact: record.Contact{Honest: true}}}},
+		"than they offer":     {{Peer: &record.Peer{Capacity: 10, PeakBytes: 11}}},
+		"by themselves":       {fault(0, record.Crash)},
+		"30 minutes":          {{At: 5, Fresh: &record.Fresh{}}},
 	} {
 		if r := compute(t, entries...); len(r.Broken) != 1 || !strings.Contains(r.Broken[0], want) {
 			t.Errorf("broken: %q, want just %q", r.Broken, want)
@@ -124,6 +128,54 @@ func TestOutagesAreSetApart(t *testing.T) {
 	r = compute(t, fault(0, workload.StopBridges), record.Entry{At: 9000, Fresh: &record.Fresh{Final: 1000}})
 	if len(r.Broken) > 0 || !math.IsInf(float64(r.FreshOutageMaxS), 1) {
 		t.Errorf("with no bridge: %q, %+v", r.Broken, r.Freshness)
+	}
+}
+
+func TestRefusalsBreakAPromise(t *testing.T) {
+	const requests = 2000
+	for name, c := range map[string]struct {
+		reason     query.Reason
+		refused    int
+		overloaded bool
+		before     []record.Entry
+		broken     bool
+	}{
+		"one in a thousand":         {reason: query.Unavailable, refused: 2},
+		"more":                      {reason: query.Unavailable, refused: 3, broken: true},
+		"many in overload":          {reason: query.Unavailable, refused: 600, overloaded: true},
+		"a false cause in overload": {reason: query.TooRecent, refused: 3, overloaded: true, broken: true},
+		"one not found":             {reason: query.NotFound, refused: 1, overloaded: true, broken: true},
+		"not found in a partition":  {reason: query.NotFound, refused: 600, before: []record.Entry{fault(0, workload.Partition)}},
+	} {
+		entries := append(slices.Clip(c.before), record.Entry{Run: &record.Run{Version: record.Version, Scenario: workload.Scenario{Overloaded: c.overloaded}}})
+		for i := range requests {
+			entries = append(entries, asked(i+1, 2000, 5, func(r *record.Request) {
+				if i < c.refused {
+					r.Digest, r.Refusal = "", string(c.reason)
+				}
+			})...)
+		}
+		r := compute(t, entries...)
+		if len(r.Broken) > 0 != c.broken || r.NotFoundStored != c.refused*count(c.reason == query.NotFound) {
+			t.Errorf("%s: broken %q, with %d not found", name, r.Broken, r.NotFoundStored)
+		}
+	}
+}
+
+func TestCostsAreOfWarmTracesAndWhatPeersDoForThem(t *testing.T) {
+	cost := func(peers int, change func(*record.Request)) []record.Entry {
+		return asked(peers, 2000, 5, func(r *record.Request) {
+			r.Cost = record.Cost{Peers: peers, SentBytes: 1000 * peers, ArrivedBytes: 10_000 * peers}
+			change(r)
+		})
+	}
+	r := compute(t, slices.Concat(
+		cost(4, func(*record.Request) {}), cost(8, func(*record.Request) {}),
+		cost(50, func(r *record.Request) { r.First = true }), cost(60, func(r *record.Request) { r.Ageing = true }),
+		[]record.Entry{{Peer: &record.Peer{Usage: record.Usage{Relays: 3, RelayedBytes: 6000}}}},
+	)...)
+	if want := (Costs{AskedMean: 7, PeersSentKBMean: 62, ClientSentKBMean: 6}); r.Costs != want || r.Requests != 3 {
+		t.Errorf("%d requests cost %+v, want 3 and %+v", r.Requests, r.Costs, want)
 	}
 }
 

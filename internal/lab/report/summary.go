@@ -14,11 +14,21 @@ func (r *Report) Summarize(w io.Writer) {
 		row(name, "%.0f ms: locator %.0f, holders %.0f, first byte %.0f, transfer %.0f, verify %.1f, trace %.1f; %.0f KB",
 			b.TotalMS, b.LocatorMS, b.HoldersMS, b.FirstByteMS, b.TransferMS, b.VerifyMS, b.TraceMS, b.KB)
 	}
-	row("answers", "%d requests, %d checked, %d wrong, %d refused though stored", r.Requests, r.Checked, r.Wrong, r.RefusedStored)
+	row("answers", "%d requests, %d checked, %d wrong, %d refused though stored (%d as not_found)",
+		r.Requests, r.Checked, r.Wrong, r.RefusedStored, r.NotFoundStored)
 	if r.Warm > 0 {
 		row("warm", "p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms (%d requests)", r.P50MS, r.P99MS, r.P999MS, r.Warm)
 		breakdown("  median", r.MedianSpent)
 		breakdown("  worst 1%", r.SlowestSpent)
+		row("  cost", "%.1f peers asked; peers sent %.0f KB, and the client %.1f KB", r.AskedMean, r.PeersSentKBMean, r.ClientSentKBMean)
+	}
+	for _, g := range []struct {
+		name string
+		Group
+	}{{"  mobile", r.Mobile}, {"  aftermath", r.AfterKill}} {
+		if g.Requests > 0 {
+			row(g.name, "p50 %.0f ms, p99 %.0f ms (%d requests)", g.P50MS, g.P99MS, g.Requests)
+		}
 	}
 	if r.First > 0 {
 		row("first", "p50 %.0f ms, p99 %.0f ms (%d requests)", r.FirstP50MS, r.FirstP99MS, r.First)
@@ -37,7 +47,7 @@ func (r *Report) Summarize(w io.Writer) {
 		row("processes", "%.2f%% of a core each, at most %.0f MB resident", r.PeerCPUPercent, r.PeerRSSMaxMB)
 	}
 	if !r.KeptUp {
-		row("overloaded", "the machine could not keep up: at p99, requests were %.0f ms late and packets up to %.0f ms",
+		row("late", "the machine could not keep up: at p99, requests were %.0f ms late and packets up to %.0f ms",
 			r.SendLagP99MS, r.PacketLateP99MS)
 	}
 	for _, missed := range r.Missed {

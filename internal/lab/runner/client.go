@@ -23,8 +23,9 @@ import (
 // A client is the product's light client, and the [fetch.Observer] that watches it.
 type client struct {
 	*light.Client
-	run  *run
-	addr netip.AddrPort
+	run   *run
+	addr  netip.AddrPort
+	meter *meter
 
 	mu      sync.Mutex // also guards each of its attempts
 	dropped map[netip.AddrPort]bool
@@ -55,8 +56,9 @@ func (r *run) newClient(addr netip.AddrPort) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &client{run: r, addr: addr, dropped: map[netip.AddrPort]bool{}}
-	c.Client = light.New(light.Config{Root: r.root(), Conn: conn, Observer: c})
+	conn.BehindRouter()
+	c := &client{run: r, addr: addr, meter: newMeter(conn), dropped: map[netip.AddrPort]bool{}}
+	c.Client = light.New(light.Config{Root: r.root(), Conn: c.meter, Observer: c})
 	return c, nil
 }
 

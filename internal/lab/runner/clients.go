@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -23,7 +22,8 @@ import (
 type clients struct {
 	run    *run
 	sends  func(workload.Request) bool
-	probes atomic.Int64 // new clients made by the lab itself
+	users  map[int]*user // only the goroutine that sends uses the map
+	probes atomic.Int64  // new clients made by the lab itself
 
 	mu       sync.Mutex
 	lastID   int
@@ -39,68 +39,10 @@ type Answer struct {
 }
 
 func newClients(r *run) *clients {
-	return &clients{run: r, sends: func(workload.Request) bool { return true }, lastID: len(r.plan.Requests), answered: map[uint64][]Answer{}}
-}
-
-// A user is one of the workload's clients, which exists from its first request to its last.
-type user struct {
-	// open makes the client at its first call, which is in a request's own time and delays no other.
-	open  func() (*client, error)
-	asked map[uint64]bool // blocks
-	left  atomic.Int64    // requests that have not ended
-}
-
-// send makes each of the workload's requests at its time, whatever has become
-// of the earlier ones, and waits for them all.
-func (cs *clients) send(ctx context.Context) error {
-	r := cs.run
-	users := map[int]*user{}
-	for _, line := range r.plan.Requests {
-		if !cs.sends(line) {
-			continue
-		}
-		if users[line.Client] == nil {
-			open := sync.OnceValues(func() (*client, error) { return r.newClient(plan.ClientAddr(line.Client)) })
-			users[line.Client] = &user{open: open, asked: map[uint64]bool{}}
-		}
-		users[line.Client].left.Add(1)
+	return &clients{
+		run: r, sends: func(workload.Request) bool { return true }, users: map[int]*user{},
+		lastID: len(r.plan.Requests), answered: map[uint64][]Answer{},
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		for i, line := range r.plan.Requests {
-			if !cs.sends(line) {
-				continue
-			}
-			due := r.start.Add(line.At())
-			if err := beat.Sleep(ctx, time.Until(due)); err != nil {
-				return err
-			}
-			u := users[line.Client]
-			req := &record.Request{ID: i + 1, Client: line.Client, Due: r.history.Time(due), First: len(u.asked) == 0}
-			target := cs.aim(line, req)
-			req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
-			group.Go(func() error {
-				c, err := u.open()
-				if err != nil {
-					return err
-				}
-				if err = cs.trace(ctx, c, target, req); u.left.Add(-1) == 0 {
-					err = errors.Join(err, cs.retire(c))
-				}
-				return err
-			})
-		}
-		return nil
-	})
-	err := group.Wait()
-	for _, u := range users {
-		if len(u.asked) > 0 && u.left.Load() > 0 {
-			if c, failed := u.open(); failed == nil {
-				err = errors.Join(err, cs.retire(c))
-			}
-		}
-	}
-	return err
 }
 
 // aim works out what a line of the workload asks for now, and notes it in req.
@@ -134,30 +76,22 @@ func Aim(line workload.Request, hashes [][32]byte, req *record.Request) query.Ta
 	return query.ByPosition(req.Block, req.Index)
 }
 
-// trace makes a request and records it.
+// trace makes a request of the lab's own, and records it.
 func (cs *clients) trace(ctx context.Context, c *client, target query.Target, req *record.Request) error {
 	if err := c.trace(ctx, target, req); err != nil {
 		return err
 	}
-	cs.note(target, req)
+	cs.note(target, req, time.Now())
 	return nil
 }
 
-func (cs *clients) note(target query.Target, req *record.Request) {
-	cs.run.history.Add(record.Entry{Request: req})
+func (cs *clients) note(target query.Target, req *record.Request, ended time.Time) {
+	cs.run.history.Copy(record.Entry{At: cs.run.history.Time(ended), Request: req})
 	if req.Digest != "" {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
 		cs.answered[req.Block] = append(cs.answered[req.Block], Answer{req.ID, target, req.Tracer})
 	}
-}
-
-func (cs *clients) retire(c *client) error {
-	size := c.RoutingSize()
-	cs.mu.Lock()
-	cs.state = max(cs.state, size)
-	cs.mu.Unlock()
-	return c.Close()
 }
 
 func (cs *clients) maxState() int {
@@ -171,12 +105,17 @@ func (cs *clients) newProbe() (*client, error) {
 	return cs.run.newClient(plan.ProbeAddr(int(cs.probes.Add(1))))
 }
 
-func (cs *clients) probeRequest(block uint64, index int, by workload.By) *record.Request {
+// newID returns an ID for a request that is not among the workload's lines.
+func (cs *clients) newID() int {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.lastID++
+	return cs.lastID
+}
+
+func (cs *clients) probeRequest(block uint64, index int, by workload.By) *record.Request {
 	return &record.Request{
-		ID: cs.lastID, Probe: true, Due: cs.run.history.Time(time.Now()),
+		ID: cs.newID(), Probe: true, Due: cs.run.history.Time(time.Now()),
 		Block: block, Index: index, By: by, Tracer: workload.CallTracer, Stored: cs.run.feed.isStored(block),
 	}
 }

@@ -124,6 +124,9 @@ func (f *feed) onReceipt(receipt admit.Receipt) {
 		return
 	}
 	f.run.history.Add(record.Entry{Receipt: &record.Receipt{Peer: receipt.Holder.Addr, Items: len(receipt.Keys)}})
+	if f.run.fleet.IsUnreachable(receipt.Holder.Addr) {
+		return // no stranger can read its copy
+	}
 	host := receipt.Holder.Addr.Addr()
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -75,7 +75,7 @@ func (cs *clients) traceAsNewcomer(ctx context.Context, block uint64) (bool, err
 		return false, err
 	}
 	if err = c.trace(ctx, target, req); req.Digest != "" {
-		cs.note(target, req)
+		cs.note(target, req, time.Now())
 	}
 	return req.Digest != "", errors.Join(err, c.Close())
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/larchain/tracewell/internal/history/historydisk"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/placement"
@@ -32,16 +31,18 @@ func (r *run) headStart(ctx context.Context) error {
 	if !ok {
 		return errors.New("head_start works only in a simulation")
 	}
-	first := r.fleet.All()[:r.plan.Peers]
-	holdings, err := r.deal(ctx, r.fleet.Introduce(first))
+	reachable := r.plan.Reachable()
+	holdings, err := r.deal(ctx, reachable)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, peer := range first {
+	for _, peer := range reachable {
 		group.Go(func() error { return r.fill(ctx, sim.Folder(peer), r.plan.Cast[peer].Capacity, holdings[peer]) })
 	}
+	r.setWeather(unlimited)
+	first := r.fleet.All()[:r.plan.Peers]
 	if err := errors.Join(group.Wait(), r.fleet.Start(first, r.root().Marshal())); err != nil {
 		return err
 	}
@@ -55,17 +56,17 @@ func (r *run) headStart(ctx context.Context) error {
 }
 
 // deal returns the items that belong on each peer, and counts every block as stored.
-func (r *run) deal(ctx context.Context, peers []transport.Contact) ([][]item.Verified, error) {
+func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) {
 	root, log := r.root(), history.NewLog(r.root())
 	if err := log.Pull(ctx, r.archive); err != nil {
 		return nil, err
 	}
 	table, index := routing.NewTable(0, root.Hosts), map[transport.ID]int{}
-	for i, c := range peers {
+	for i, c := range r.fleet.Introduce(peers) {
 		table.Add(c)
-		index[c.ID] = i
+		index[c.ID] = peers[i]
 	}
-	sharding, holdings := item.Sharding(root.ShardBits), make([][]item.Verified, len(peers))
+	sharding, holdings := item.Sharding(root.ShardBits), make([][]item.Verified, r.plan.Peers)
 	for block := range r.plan.Blocks + 1 {
 		items, err := r.verifiedItems(ctx, log, block)
 		if err != nil {
@@ -73,7 +74,7 @@ func (r *run) deal(ctx context.Context, peers []transport.Contact) ([][]item.Ver
 		}
 		fewest := len(peers)
 		for _, it := range items {
-			// Dishonest peers get their copies too, but like repair this does not count them.
+			// Peers that fail audits get their copies too, but like repair this does not count them.
 			var hosts []netip.Prefix
 			nearest := table.Nearest(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies)
 			placement.Choose(nearest, item.Copies, table.Host, func(c transport.Contact) bool {
@@ -81,7 +82,7 @@ func (r *run) deal(ctx context.Context, peers []transport.Contact) ([][]item.Ver
 				if holdings[peer] = append(holdings[peer], it); !slices.Contains(hosts, table.Host(c)) {
 					hosts = append(hosts, table.Host(c))
 				}
-				return slices.Contains([]workload.Behaviour{workload.Honest, workload.Misroute}, r.plan.Cast[peer].Behaviour)
+				return r.plan.Cast[peer].Behaviour.PassesAudits()
 			})
 			fewest = min(fewest, len(hosts))
 		}

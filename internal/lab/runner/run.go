@@ -77,13 +77,14 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Wr
 	defer r.fleet.Close()
 	r.feed = newFeed(r)
 	r.feed.source = r.archive
-	place.SetWeather(world.Weather{Seed: w.Seed, FirstPacket: w.FirstPacket.Duration()})
+	place.SetWeather(world.Weather{Links: plan.Links{Seed: w.Seed}, FirstPacket: w.FirstPacket.Duration()})
 	defer r.feed.stop()
 	r.clients = newClients(r)
+	defer r.clients.close()
 	r.watching, r.unwatch = context.WithCancel(ctx)
 	defer r.stopWatching()
 
-	for _, step := range []func(context.Context) error{r.load, r.traffic, r.settleAndSweep, r.clients.check} {
+	for _, step := range []func(context.Context) error{r.load, r.clients.age, r.traffic, r.settleAndSweep, r.clients.check} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -130,7 +131,7 @@ func (r *run) prepareTraffic() error {
 	if err := r.fleet.OnDisks(rolledBack, func(_ int, d world.Disk) error { return d.Snapshot() }); err != nil {
 		return err
 	}
-	r.setWeather()
+	r.setWeather(limited)
 	r.fleet.StartMetering()
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	loadPatience = 2 * time.Minute
 	// copyPatience is how long it may go without a new copy before it is over.
 	copyPatience = 45 * time.Second
+	// mirrorPatience is how long peers may go without a new extra copy before they count as done.
+	mirrorPatience = 20 * time.Second
 )
 
 func (r *run) load(ctx context.Context) error {
@@ -48,13 +51,33 @@ func (r *run) load(ctx context.Context) error {
 	if r.plan.BlockInterval() == 0 {
 		r.feed.stop()
 	}
+	return r.awaitMirrors(ctx)
+}
+
+// awaitMirrors applies the scenario's delays without its rate limits, so that peers
+// can measure each other and make extra copies, until they have stopped making any.
+func (r *run) awaitMirrors(ctx context.Context) error {
+	if r.plan.Network == workload.LAN {
+		return nil
+	}
+	r.setWeather(unlimited)
+	limit := cmp.Or(r.plan.LoadSettle.Duration(), forever)
+	most := r.fleet.Measure().Items
+	for began, grew := time.Now(), time.Now(); time.Since(began) < limit && time.Since(grew) < mirrorPatience; {
+		if err := beat.Sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
+			return err
+		}
+		if now := r.fleet.Measure().Items; now > most {
+			most, grew = now, time.Now()
+		}
+	}
 	return nil
 }
 
 // awaitJoins waits until honest peers know, on average, nearly as many peers as there are.
 func (r *run) awaitJoins(ctx context.Context) error {
 	const enough = 0.95
-	want := enough * float64(len(r.fleet.Serving())) * float64(r.plan.Peers-1)
+	want := enough * float64(len(r.fleet.Serving())) * float64(len(r.plan.Reachable())-1)
 	began := time.Now()
 	for float64(r.fleet.Measure().Known) < want && time.Since(began) < joinPatience {
 		if err := beat.Sleep(ctx, poll); err != nil {

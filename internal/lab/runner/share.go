@@ -73,6 +73,7 @@ func RunShare(ctx context.Context, part Share, place world.World, out *record.Wr
 	r.feed = newFeed(r)
 	r.feed.newest = r.plan.Blocks
 	r.clients = newClients(r)
+	defer r.clients.close()
 	r.watching, r.unwatch = context.WithCancel(ctx)
 	defer r.stopWatching()
 	defer r.feed.stop()
@@ -121,10 +122,10 @@ func (s *share) elapsed() time.Duration {
 // have stopped learning of more: a machine may never start.
 func (s *share) join(ctx context.Context) error {
 	const near, exact, lull, patience = 0.05, 0.0005, 15 * time.Second, 5 * time.Minute
-	best := 1.0
+	best, others := 1.0, len(s.plan.Reachable())-1
 	for began, improved := time.Now(), time.Now(); s.elapsed() < 0 && time.Since(began) < patience; {
 		// Tables may be too long as well, with peers that a liar invented.
-		known := float64(s.fleet.Measure().Known) / float64(len(s.fleet.Serving())*(s.plan.Peers-1))
+		known := float64(s.fleet.Measure().Known) / float64(len(s.fleet.Serving())*others)
 		off := math.Abs(1 - known)
 		if off < best-exact {
 			best, improved = off, time.Now()
@@ -174,7 +175,7 @@ func (s *share) catchUp() []int {
 		}
 	}
 	if s.elapsed() > 0 {
-		s.setWeather()
+		s.setWeather(limited)
 	}
 	maps.DeleteFunc(up, func(_ int, running bool) bool { return !running })
 	return slices.Sorted(maps.Keys(up))

@@ -58,10 +58,10 @@ func (r *run) take(number int, s plan.Step) error {
 		r.fleet.SetPaused(s.Peers, s.Do == workload.Pause)
 	case workload.Partition:
 		r.partitions = append(r.partitions, s)
-		r.setWeather()
+		r.setWeather(limited)
 	case plan.Heal:
 		r.partitions = slices.DeleteFunc(r.partitions, func(p plan.Step) bool { return p.Event == s.Event })
-		r.setWeather()
+		r.setWeather(limited)
 	case plan.Defect:
 		r.fleet.Defect()
 	case workload.KillHolders:
@@ -94,8 +94,13 @@ func (r *run) restartAfter(peers []int, change func(world.Disk) error) error {
 	return err
 }
 
-func (r *run) setWeather() {
-	w := world.Weather{Seed: r.plan.Seed, WAN: r.plan.Network == workload.WAN, FirstPacket: r.plan.FirstPacket.Duration()}
+// lines says whether the scenario's rate limits apply, beside its delays.
+type lines bool
+
+const limited, unlimited lines = false, true
+
+func (r *run) setWeather(l lines) {
+	w := world.Weather{Links: plan.LinksOf(&r.plan.Scenario), Unlimited: l == unlimited, FirstPacket: r.plan.FirstPacket.Duration()}
 	for _, p := range r.partitions {
 		w.Partitions = append(w.Partitions, p.Inside)
 	}

@@ -19,10 +19,19 @@ const (
 	Deny     Behaviour = "deny"     // says that it holds nothing
 	Misroute Behaviour = "misroute" // names only dishonest peers and dead addresses
 	Forget   Behaviour = "forget"   // confirms writes, keeps nothing, claims everything
+	Sly      Behaviour = "sly"      // passes audits, draws clients, and then stalls or drips to them
+	Clog     Behaviour = "clog"     // stalls bridges, and pulls as much as it may from other peers
 )
 
 // Dishonest lists every behaviour but [Honest].
-func Dishonest() []Behaviour { return []Behaviour{Junk, Stall, Drip, Deny, Misroute, Forget} }
+func Dishonest() []Behaviour { return append(Mixed(), Sly, Clog) }
+
+// Mixed lists the behaviours among which the reference workload splits its dishonest peers.
+func Mixed() []Behaviour { return []Behaviour{Junk, Stall, Drip, Deny, Misroute, Forget} }
+
+// PassesAudits reports whether such a peer hands what it holds to other peers,
+// so that repair counts its copies. The sweep counts only an honest peer's.
+func (b Behaviour) PassesAudits() bool { return b == Honest || b == Misroute || b == Sly || b == Clog }
 
 // ParseBehaviour returns the behaviour with the given name.
 func ParseBehaviour(name string) (Behaviour, error) {

@@ -54,6 +54,8 @@ type Event struct {
 	Count  int       `json:"count,omitempty"`
 	As     Behaviour `json:"as,omitempty"`
 	Depth  int       `json:"depth,omitempty"`
+	// CapacityMB has the least and the most that a newcomer offers, in place of the scenario's.
+	CapacityMB []float64 `json:"capacity_mb,omitempty"`
 }
 
 // hostsField stands for share or region, of which an event takes one.
@@ -68,7 +70,7 @@ var eventFields = map[Action]struct{ needs, may []string }{
 	Corrupt:     {[]string{hostsField}, nil},
 	Pause:       {[]string{hostsField, "for_s"}, nil},
 	Partition:   {[]string{hostsField, "for_s"}, nil},
-	Join:        {[]string{hostsField}, nil},
+	Join:        {[]string{hostsField}, []string{"capacity_mb"}},
 	KillHolders: {[]string{"block"}, []string{"keep", "of"}},
 	Surround:    {[]string{"block", "count", "as"}, []string{"of"}},
 	Forge:       {[]string{"count"}, nil},
@@ -88,6 +90,7 @@ func (e *Event) validate(s *Scenario) problems {
 	}{
 		{hostsField, e.Share != 0 || e.Region != ""}, {"for_s", e.For != 0}, {"block", e.Block != 0}, {"of", e.Of != ""},
 		{"keep", e.Keep != 0}, {"count", e.Count != 0}, {"as", e.As != ""}, {"depth", e.Depth != 0},
+		{"capacity_mb", e.CapacityMB != nil},
 	} {
 		needed := slices.Contains(fields.needs, f.name)
 		p.require(f.set || !needed, "%s needs %s", e.Do, f.name)
@@ -104,6 +107,9 @@ func (e *Event) validate(s *Scenario) problems {
 	p.between("count", float64(e.Count), 0, MaxPeers)
 	p.between("depth", float64(e.Depth), 0, 127)
 	p.require(s.BlockIntervalMS > 0 || max(e.Block, -e.Block) <= int64(s.Blocks), "block %d is not among the %d that are stored", e.Block, s.Blocks)
+	if e.CapacityMB != nil {
+		p.capacity(e.CapacityMB)
+	}
 	if e.Of != "" {
 		spell(&p, "of", &e.Of, AtBlock, AtLocator)
 	}

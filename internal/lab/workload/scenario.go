@@ -21,9 +21,16 @@ type Network string
 
 // The networks.
 const (
-	LAN Network = "lan"
-	WAN Network = "wan"
+	LAN    Network = "lan"
+	WAN    Network = "wan"
+	Cities Network = "cities"
 )
+
+// A Shape is that of a Weibull distribution. At 1 it has no memory.
+type Shape float64
+
+// IsZero keeps the default out of a scenario's file.
+func (s Shape) IsZero() bool { return s == 1 }
 
 // A Scenario is everything in a workload but its requests.
 type Scenario struct {
@@ -36,15 +43,20 @@ type Scenario struct {
 	CapacityMB      []float64 `json:"capacity_mb"` // least and most
 	ShardBits       uint8     `json:"shard_bits,omitempty"`
 	Network         Network   `json:"network"`
+	MobileClients   float64   `json:"mobile_clients,omitempty"`
+	Unreachable     float64   `json:"unreachable,omitempty"`
 	FirstPacket     Seconds   `json:"first_packet_s,omitempty"`
 	BlockIntervalMS float64   `json:"block_interval_ms,omitempty"`
 	Dishonest       Shares    `json:"dishonest,omitempty"`
 	HonestUntil     *Seconds  `json:"honest_until_s,omitempty"` // nil: dishonest from the load on
 	ChurnPerHour    float64   `json:"churn_per_hour,omitempty"`
+	ChurnShape      Shape     `json:"churn_shape,omitzero"`
 	ChurnReturn     float64   `json:"churn_return,omitempty"`
 	ReturnAfter     Seconds   `json:"return_after_s"`
 	HeadStart       bool      `json:"head_start,omitempty"`
 	LoadSettle      Seconds   `json:"load_settle_s,omitempty"` // 0: no limit
+	ClientAge       Seconds   `json:"client_age_s,omitempty"`
+	Overloaded      bool      `json:"overloaded,omitempty"`
 	Warmup          Seconds   `json:"warmup_s,omitempty"`
 	Deadline        Seconds   `json:"deadline_s"`
 	Settle          Seconds   `json:"settle_s"`
@@ -55,7 +67,7 @@ type Scenario struct {
 func DefaultScenario() Scenario {
 	return Scenario{
 		BlockScale: 1, StateScale: 1, PeersPerHost: 1, CapacityMB: []float64{2000, 20000},
-		Network: LAN, ReturnAfter: 120, Deadline: 10, Settle: 60,
+		Network: LAN, ChurnShape: 1, ReturnAfter: 120, Deadline: 10, Settle: 60,
 	}
 }
 
@@ -88,6 +100,10 @@ func (s *Scenario) Validate() error {
 	p.between("shard_bits", float64(s.ShardBits), 0, 24)
 	p.between("block_interval_ms", s.BlockIntervalMS, 0, maxSeconds)
 	p.between("churn_per_hour", s.ChurnPerHour, 0, 1000)
+	p.between("churn_shape", float64(s.ChurnShape), 0.3, 10)
+	p.between("mobile_clients", s.MobileClients, 0, 1)
+	p.between("unreachable", s.Unreachable, 0, 1)
+	p.between("client_age_s", float64(s.ClientAge), 0, 24*3600)
 	p.between("churn_return", s.ChurnReturn, 0, 1)
 	p.between("return_after_s", float64(s.ReturnAfter), 0, maxSeconds)
 	p.between("first_packet_s", float64(s.FirstPacket), 0, 60)
@@ -98,9 +114,8 @@ func (s *Scenario) Validate() error {
 	if s.HonestUntil != nil {
 		p.between("honest_until_s", float64(*s.HonestUntil), 0, maxSeconds)
 	}
-	c := s.CapacityMB
-	p.require(len(c) == 2 && c[0] > 0 && c[0] <= c[1] && c[1] <= 1e9, "capacity_mb is %v, and must be [least, most], both above 0", c)
-	spell(&p, "network", &s.Network, LAN, WAN)
+	p.capacity(s.CapacityMB)
+	spell(&p, "network", &s.Network, LAN, WAN, Cities)
 	p.add(s.Dishonest.Validate())
 	for i := range s.Events {
 		for _, err := range s.Events[i].validate(s) {
@@ -108,6 +123,10 @@ func (s *Scenario) Validate() error {
 		}
 	}
 	return errors.Join(p...)
+}
+
+func (p *problems) capacity(mb []float64) {
+	p.require(len(mb) == 2 && mb[0] > 0 && mb[0] <= mb[1] && mb[1] <= 1e9, "capacity_mb is %v, and must be [least, most], both above 0", mb)
 }
 
 // ParseEvents reads and validates a JSON list of more events for the scenario.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/node"
+	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/netsim"
@@ -62,7 +63,7 @@ func NewReal(c RealConfig) (*Real, error) {
 	}
 	return &Real{
 		config: c, layout: site{c.Machines, layout}, lock: lock, network: netsim.New(netsim.LAN(), c.Seed),
-		weather: Weather{Seed: c.Seed}, children: map[*child]struct{}{},
+		weather: Weather{Links: plan.Links{Seed: c.Seed}}, children: map[*child]struct{}{},
 	}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/lab/node"
+	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/netsim"
 )
@@ -53,18 +54,23 @@ type Disk interface {
 
 // Weather is the state of the network.
 type Weather struct {
-	Seed uint64
-	WAN  bool
+	plan.Links
+	// Unlimited keeps the paths' delays and losses, and lifts the lines' limits.
+	Unlimited bool
 	// FirstPacket is the longest that a path takes to be set up.
 	FirstPacket time.Duration
 	// Partitions lists, for each one that is on, the addresses inside.
 	Partitions [][]netip.Addr
 }
 
+type unlimited struct{ netsim.Model }
+
+func (unlimited) AccessOf(netip.AddrPort, netsim.Role) netsim.Access { return netsim.Access{} }
+
 func (w Weather) apply(n *netsim.Network) {
-	model := netsim.LAN()
-	if w.WAN {
-		model = netsim.WAN{Seed: w.Seed}
+	model := w.Model()
+	if w.Unlimited {
+		model = unlimited{model}
 	}
 	if w.FirstPacket > 0 {
 		model = netsim.Cold(model, w.FirstPacket)

@@ -1,0 +1,59 @@
+// Package packet reads what the lab must know of a datagram, as anyone on its
+// path could. docs/protocol/transport.md has the formats.
+package packet
+
+import (
+	"encoding/binary"
+
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// The first bytes of datagrams.
+const (
+	ask   = 0x11
+	done  = 0x13
+	intro = 0x14
+	data  = 0x15
+	reset = 0x18
+	note  = 0x19
+)
+
+const (
+	callOffset    = 1
+	pieceOffset   = 17
+	requestOffset = transport.MaxDatagram - transport.MaxRequest
+)
+
+// Call returns the call to which a datagram belongs, or 0 if it is too short to have one.
+func Call(b []byte) uint64 {
+	if len(b) < callOffset+8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(b[callOffset:])
+}
+
+// Request returns the type of the request in a datagram, if it has one.
+func Request(b []byte) (wire.Type, bool) {
+	if len(b) <= requestOffset || b[0] != ask {
+		return 0, false
+	}
+	return wire.Type(b[requestOffset]), true
+}
+
+// Piece returns which of how many pieces of a reply a datagram is. The total is 0 if it is none.
+func Piece(b []byte) (number, total uint16) {
+	if len(b) < pieceOffset+4 || b[0] != intro && b[0] != data {
+		return 0, 0
+	}
+	return binary.BigEndian.Uint16(b[pieceOffset:]), binary.BigEndian.Uint16(b[pieceOffset+2:])
+}
+
+// IsDone reports whether a datagram says that the caller wants no more.
+func IsDone(b []byte) bool { return len(b) > 0 && b[0] == done }
+
+// IsReset reports whether a datagram says that the peer will not reply.
+func IsReset(b []byte) bool { return len(b) > 0 && b[0] == reset }
+
+// PassesOn reports whether a datagram is a request that one peer passes to another for a client.
+func PassesOn(b []byte) bool { return len(b) > 0 && b[0] == note }

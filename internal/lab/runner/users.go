@@ -1,0 +1,154 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/query"
+)
+
+const (
+	// linger is how long after an answer a client's traffic is still charged to that request.
+	linger = time.Second
+	// An ageing client asks once in usualGap. With a head start it makes as many requests, headStartGap apart.
+	usualGap, headStartGap = 20 * time.Second, 2 * time.Second
+)
+
+// A user is one of the workload's clients, which exists from its first request to its last.
+type user struct {
+	// open makes the client at its first call, which is in a request's own time and delays no other.
+	open  func() (*client, error)
+	asked map[uint64]bool // blocks
+	left  atomic.Int64    // requests that have not ended
+	// lingering records the request that ended last, unless that has been done.
+	lingering atomic.Pointer[func()]
+}
+
+// enrol makes the users, each of which has its ageing requests and the workload's before it.
+func (cs *clients) enrol(ageing int) {
+	for _, line := range cs.run.plan.Requests {
+		if !cs.sends(line) {
+			continue
+		}
+		if cs.users[line.Client] == nil {
+			open := sync.OnceValues(func() (*client, error) { return cs.run.newClient(plan.ClientAddr(line.Client)) })
+			cs.users[line.Client] = &user{open: open, asked: map[uint64]bool{}}
+			cs.users[line.Client].left.Add(int64(ageing))
+		}
+		cs.users[line.Client].left.Add(1)
+	}
+}
+
+// send makes the workload's requests.
+func (cs *clients) send(ctx context.Context) error {
+	if len(cs.users) == 0 { // none has aged
+		cs.enrol(0)
+	}
+	return cs.sendLines(ctx, cs.run.start, cs.run.plan.Requests, func(i int) *record.Request { return &record.Request{ID: i + 1} })
+}
+
+// age has every client run for client_age_s. Each asks for blocks that are
+// drawn from the workload's own requests, and for any transaction in them.
+func (cs *clients) age(ctx context.Context) error {
+	r := cs.run
+	each, gap := int(r.plan.ClientAge.Duration()/usualGap), usualGap
+	if each == 0 {
+		return nil
+	}
+	if r.plan.HeadStart {
+		gap = headStartGap
+	}
+	var lines []workload.Request
+	cs.enrol(each)
+	for _, number := range slices.Sorted(maps.Keys(cs.users)) {
+		random := r.plan.Random("age", number)
+		for n := range each {
+			line := r.plan.Requests[random.IntN(len(r.plan.Requests))]
+			line.Client, line.AtMS = number, float64(gap.Milliseconds())*(float64(n)+random.Float64())
+			if line.Tx != nil {
+				line.Tx = new(random.Float64())
+			}
+			lines = append(lines, line)
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b workload.Request) int { return cmp.Compare(a.AtMS, b.AtMS) })
+	r.log.Info("ageing the clients", "clients", len(cs.users), "requests", len(lines))
+	r.setWeather(limited)
+	return cs.sendLines(ctx, time.Now(), lines, func(int) *record.Request { return &record.Request{ID: cs.newID(), Ageing: true} })
+}
+
+// sendLines makes each request at its time, whatever has become of the earlier ones, and waits for them all.
+func (cs *clients) sendLines(ctx context.Context, start time.Time, lines []workload.Request, request func(line int) *record.Request) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for i, line := range lines {
+			if !cs.sends(line) {
+				continue
+			}
+			due := start.Add(line.At())
+			if err := beat.Sleep(ctx, time.Until(due)); err != nil {
+				return err
+			}
+			u, req := cs.users[line.Client], request(i)
+			req.Client, req.Due, req.First = line.Client, cs.run.history.Time(due), len(u.asked) == 0
+			target := cs.aim(line, req)
+			req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
+			group.Go(func() error { return cs.ask(ctx, u, target, req) })
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// ask makes one of a user's requests, and records it with its cost.
+func (cs *clients) ask(ctx context.Context, u *user, target query.Target, req *record.Request) error {
+	c, err := u.open()
+	if err != nil {
+		return err
+	}
+	if earlier := u.lingering.Swap(nil); earlier != nil {
+		(*earlier)()
+	}
+	if err := c.trace(ctx, target, req); err != nil {
+		return err
+	}
+	ended := time.Now()
+	note := sync.OnceFunc(func() {
+		req.Cost = c.meter.read()
+		cs.note(target, req, ended)
+	})
+	u.lingering.Store(&note)
+	err = beat.Sleep(ctx, linger)
+	if note(); u.left.Add(-1) > 0 {
+		return err
+	}
+	size := c.RoutingSize()
+	cs.mu.Lock()
+	cs.state = max(cs.state, size)
+	cs.mu.Unlock()
+	u.lingering.Store(nil)
+	u.open = nil // and with it the client's memory
+	return cmp.Or(err, c.Close())
+}
+
+// close ends the clients that a failed run has left open.
+func (cs *clients) close() {
+	for _, u := range cs.users {
+		if len(u.asked) > 0 && u.open != nil {
+			if c, err := u.open(); err == nil {
+				_ = c.Close() // the run has an error already
+			}
+		}
+	}
+}
