@@ -44,6 +44,8 @@ type Config struct {
 	// checkpoint. It need not be trusted, and processes may share it. If it is
 	// empty, the user's cache folder is used.
 	State string
+	// Bootstrap names peers to join through, as HOST:PORT, besides those in the root file.
+	Bootstrap []string
 }
 
 // A Client is a light client. It is safe for concurrent use, and sends nothing
@@ -59,7 +61,7 @@ func Open(c Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := light.Open(root, c.State)
+	client, err := light.Open(root, c.State, c.Bootstrap...)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/larchain/tracewell/internal/history"
@@ -14,8 +13,8 @@ type bootstrapFlag struct {
 	Bootstrap []string `env:"TRACEWELL_BOOTSTRAP" placeholder:"HOST:PORT" help:"A peer to join through, besides those in the root file. May be repeated."`
 }
 
-// loadRoot reads a root file, and adds the flag's addresses to its own.
-func (f bootstrapFlag) loadRoot(path string) (*history.Root, error) {
+// entries returns the flag's addresses, checked.
+func (f bootstrapFlag) entries() ([]string, error) {
 	var entries []string
 	for _, entry := range f.Bootstrap {
 		if entry = strings.TrimSpace(entry); entry == "" {
@@ -26,10 +25,18 @@ func (f bootstrapFlag) loadRoot(path string) (*history.Root, error) {
 		}
 		entries = append(entries, entry)
 	}
+	return entries, nil
+}
+
+// loadRoot reads a root file, and adds the flag's addresses to its own.
+func (f bootstrapFlag) loadRoot(path string) (*history.Root, error) {
+	entries, err := f.entries()
+	if err != nil {
+		return nil, err
+	}
 	root, err := bundle.LoadRoot(path)
 	if err != nil {
 		return nil, err
 	}
-	root.Bootstrap = slices.Concat(entries, root.Bootstrap)
-	return root, nil
+	return root.WithBootstrap(entries...)
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/larchain/tracewell/internal/census"
 	"github.com/larchain/tracewell/internal/item"
@@ -15,14 +18,29 @@ import (
 
 func init() { register("status", "Show a network's peers, copies and lost blocks.", &statusCmd{}) }
 
+// exitUnhealthy tells a failed check from a network that could not be looked at.
+const exitUnhealthy = 4
+
 type statusCmd struct {
-	Root  string  `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
-	JSON  bool    `name:"json" help:"Print JSON."`
-	Block *uint64 `placeholder:"N" help:"List the peers that prove just now that they hold this block."`
+	Root  string        `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Join  bootstrapFlag `embed:""`
+	JSON  bool          `name:"json" help:"Print JSON."`
+	Block *uint64       `xor:"mode" placeholder:"N" help:"List the peers that prove just now that they hold this block."`
+
+	Check  bool          `xor:"mode" group:"Checking" help:"Exit with code 4 if blocks are lost, scarce or stale, or the network is full."`
+	MaxAge time.Duration `group:"Checking" default:"30m" help:"The longest time without a new checkpoint, or 0 for a chain that has ended (default: ${default})."`
+	Grace  time.Duration `group:"Checking" default:"30s" help:"Look again after this long, and fail only on what has lasted (default: ${default})."`
+}
+
+func (c *statusCmd) Validate() error {
+	if c.MaxAge < 0 || c.Grace < 0 {
+		return errors.New("--max-age and --grace cannot be negative")
+	}
+	return nil
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	root, err := bundle.LoadRoot(c.Root)
+	root, err := c.Join.loadRoot(c.Root)
 	if err != nil {
 		return err
 	}
@@ -40,20 +58,33 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		err = c.printCensus(ctx, taker)
 	}
 	if errors.Is(err, census.ErrNoPeers) {
-		return fmt.Errorf("%w: check that the network is up, and the bootstrap addresses in %s", err, c.Root)
+		return fmt.Errorf("%w: check that the network is up, and the bootstrap addresses in %s, or name a peer with --bootstrap", err, c.Root)
 	}
 	return err
 }
 
-func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) error {
-	found, err := taker.Take(ctx)
+func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) (err error) {
+	var found *census.Census
+	if c.Check {
+		found, err = taker.Check(ctx, census.Limits{MaxAge: c.MaxAge, Grace: c.Grace})
+	} else {
+		found, err = taker.Take(ctx)
+	}
 	switch {
 	case err != nil:
-		return err
 	case c.JSON:
-		return json.NewEncoder(os.Stdout).Encode(found)
+		err = json.NewEncoder(os.Stdout).Encode(found)
+	default:
+		err = found.Print(os.Stdout)
 	}
-	return found.Print(os.Stdout)
+	if err != nil || len(found.Problems) == 0 {
+		return err
+	}
+	var kinds []string
+	for _, p := range found.Problems {
+		kinds = append(kinds, p.Kind)
+	}
+	return codedError{fmt.Errorf("the check failed: %s", strings.Join(slices.Compact(kinds), ", ")), exitUnhealthy}
 }
 
 func (c *statusCmd) printHolders(ctx context.Context, taker *census.Taker) error {

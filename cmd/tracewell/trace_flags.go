@@ -41,14 +41,19 @@ func (f rootFlag) load() (*history.Root, string, error) {
 }
 
 type clientFlags struct {
-	Root  rootFlag `embed:""`
-	State string   `type:"path" placeholder:"DIR" help:"Where to keep addresses, bans, code and the newest checkpoint (default: your cache folder)."`
+	Root  rootFlag      `embed:""`
+	State string        `type:"path" placeholder:"DIR" help:"Where to keep addresses, bans, code and the newest checkpoint (default: your cache folder)."`
+	Join  bootstrapFlag `embed:""`
 }
 
 func (f clientFlags) open() (client *light.Client, against string, err error) {
+	bootstrap, err := f.Join.entries()
+	if err != nil {
+		return nil, "", err
+	}
 	root, against, err := f.Root.load()
 	if err == nil {
-		client, err = light.Open(root, f.State)
+		client, err = light.Open(root, f.State, bootstrap...)
 	}
 	return client, against, err
 }

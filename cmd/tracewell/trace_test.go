@@ -57,6 +57,7 @@ func startNetwork(env *testscript.Env) error {
 	env.Defer(func() { n.Close() })
 	env.Values[networkKey{}] = n
 	env.Setenv("HOME", env.WorkDir)
+	env.Setenv("PEER", n.Root.Bootstrap[0])
 	fourth, err4 := n.Archive.TxHashes(4)
 	fifth, err5 := n.Archive.TxHashes(5)
 	if err := errors.Join(err4, err5); err != nil {
@@ -101,10 +102,13 @@ func changePeers(ts *testscript.TestScript, n *lighttest.Network, args []string)
 	}
 }
 
-// root newest|other|renamed FILE writes a root file: this chain's newest, another
-// seed's, or a pin of this chain's headers under another chain ID.
+// root newest|lonely|other|renamed FILE writes a root file: this chain's newest, the same
+// with no bootstrap peers, another seed's, or a pin of this chain's headers under another chain ID.
 func writeRoot(ts *testscript.TestScript, n *lighttest.Network, args []string) {
-	a := n.Archive
+	a, bootstrap := n.Archive, n.Root.Bootstrap
+	if args[0] == "lonely" {
+		bootstrap = nil
+	}
 	if args[0] == "renamed" {
 		headers, err := a.HeaderHashes(context.Background(), 0, int(a.Final()+1))
 		ts.Check(err)
@@ -123,7 +127,7 @@ func writeRoot(ts *testscript.TestScript, n *lighttest.Network, args []string) {
 		ts.Check(err)
 		defer a.Close()
 	}
-	writeScriptFile(ts, args[1], string(a.Root(n.Root.ShardBits, history.ByAddress, n.Root.Bootstrap).Marshal()))
+	writeScriptFile(ts, args[1], string(a.Root(n.Root.ShardBits, history.ByAddress, bootstrap).Marshal()))
 }
 
 // replace FILE OLD NEW changes the first OLD in a file.

@@ -22,12 +22,8 @@ import (
 // ErrNoPeers means that no peer answered.
 var ErrNoPeers = errors.New("no peer answered")
 
-const (
-	// parallel bounds the peers that are questioned at once.
-	parallel = 64
-	// maxPeers bounds the contacts that a census tries.
-	maxPeers = 1 << 17
-)
+// parallel bounds the peers that are questioned at once.
+const parallel = 64
 
 // A Taker takes censuses. It is safe for concurrent use.
 type Taker struct {
@@ -74,13 +70,22 @@ type Census struct {
 	Peers   int `json:"peers"`
 	Hosts   int `json:"hosts"`
 	Failing int `json:"failing_peers"`
+	// HostsWithRoom counts the hosts of sound peers that say they can store more.
+	HostsWithRoom int `json:"hosts_with_room"`
 	// Newest is the newest block under a signed checkpoint.
 	Newest uint64 `json:"newest_block"`
+	// QuietSeconds is the median time for which sound peers say they have seen no
+	// new checkpoint. Each counts from its own start, so the truth may be longer.
+	QuietSeconds int64 `json:"checkpoint_age_s"`
 	// Stored runs from the lowest block found to the highest, or is nil.
 	Stored *Span `json:"stored"`
 	// Copies[n] counts the shards that have whole copies on n hosts, among
-	// those that hold anything or should.
+	// those that hold anything or should. All the hosts in a crowd count as one.
 	Copies []int `json:"shards_by_copies"`
+	// Scarce lists the shards that have a copy, but fewer than [SafeCopies].
+	Scarce []item.Shard `json:"scarce_shards"`
+	// Crowded lists the shards with copies where identities lie too densely to be chance.
+	Crowded []item.Shard `json:"crowded_shards"`
 	// Loading says that a bridge was writing, so what seems lost may be on its way.
 	Loading bool `json:"loading"`
 	// Lost lists the blocks within Stored of which no copy was found.
@@ -88,6 +93,8 @@ type Census struct {
 	// LostLocators lists the shards that have far fewer locators than chance
 	// allows, or have lost blocks and so very likely locators.
 	LostLocators []item.Shard `json:"lost_locator_shards"`
+	// Problems is nil, unless [Taker.Check] took the census.
+	Problems []Problem `json:"problems,omitzero"`
 }
 
 // A member is a peer that answered.
@@ -95,6 +102,7 @@ type member struct {
 	remote holdings.Remote
 	claims []holdings.Claim
 	sound  bool
+	vitals *Vitals // nil if it gave none
 }
 
 // Take questions and audits every peer that it can find.
@@ -129,19 +137,18 @@ func each(n int, do func(i int)) {
 
 // everyone returns the peers that answer, among all that any of them knows of.
 func (t *Taker) everyone(ctx context.Context) []transport.Contact {
+	if !t.orient(ctx) {
+		return nil
+	}
 	var mu sync.Mutex
 	var live []transport.Contact
-	c := &crawl{t: t, limit: maxPeers, toward: func(id transport.ID) uint64 { return uint64(id) }, found: func(c transport.Contact) {
+	c := t.newCrawl(func(transport.Contact) bool { return true }, func(c transport.Contact) {
 		mu.Lock()
 		defer mu.Unlock()
 		live = append(live, c)
-	}}
-	if c.run(ctx, wire.MaxNearest) && len(c.tried) >= wire.MaxNearest {
-		// One answer cannot name them all, and neighbours lead only to neighbours.
-		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
-		c.try(ctx, t.table.Nearest(0, t.table.Len()), askedNearest)
-		c.tasks.Wait()
-	}
+	})
+	c.try(ctx, t.table.In(wire.Slice{})...)
+	c.tasks.Wait()
 	return live
 }
 
@@ -178,6 +185,9 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
+	}
+	if m.sound {
+		m.vitals = t.vitalsOf(ctx, c)
 	}
 	return m
 }

@@ -2,6 +2,7 @@ package census_test
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/transport"
@@ -28,12 +30,18 @@ func observe(t *testing.T, test func(*testing.T, *peertest.Network, *census.Take
 			}
 		}})
 		time.Sleep(time.Minute)
-		endpoint := transport.New(n.Socket(), transport.Config{})
-		defer endpoint.Close()
-		taker := census.New(n.Root, endpoint, n.Chain)
-		defer taker.Close()
-		test(t, n, taker)
+		test(t, n, newTaker(t, n))
 	})
+}
+
+func newTaker(t *testing.T, n *peertest.Network) *census.Taker {
+	endpoint := transport.New(n.Socket(), transport.Config{})
+	taker := census.New(n.Root, endpoint, n.Chain)
+	t.Cleanup(func() {
+		taker.Close()
+		endpoint.Close()
+	})
+	return taker
 }
 
 func take(t *testing.T, taker *census.Taker) (*census.Census, string) {
@@ -52,7 +60,7 @@ func take(t *testing.T, taker *census.Taker) (*census.Census, string) {
 func TestAWholeNetwork(t *testing.T) {
 	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
 		c, text := take(t, taker)
-		for _, want := range []string{"Peers 24 on 24 hosts; 2 failed", "Newest final block 64", "Stored blocks 1-64", "Lost blocks none", "locators none"} {
+		for _, want := range []string{"Peers 24 on 24 hosts; 2 failed", "Hosts with room 22", "Newest final block 64", "Stored blocks 1-64", "Lost blocks none", "locators none"} {
 			if !strings.Contains(text, want) {
 				t.Errorf("%q lacks %q", text, want)
 			}
@@ -106,6 +114,74 @@ func TestLossesAreReported(t *testing.T) {
 		}
 		if _, err := taker.Holders(t.Context(), item.BundleKey(1)); !errors.Is(err, census.ErrNoPeers) {
 			t.Errorf("with no peers, Holders = %v", err)
+		}
+	})
+}
+
+func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hidden := map[*peertest.Node]bool{}
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if hidden[node] {
+				cfg.Conn.(*netsim.Conn).BehindRouter()
+			}
+		}})
+		for _, node := range n.Nodes[4:] {
+			hidden[node] = true
+			n.Kill(node)
+			n.Start(node)
+		}
+		time.Sleep(10 * time.Second)
+		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
+			t.Errorf("census: %s", text)
+		}
+	})
+}
+
+func TestACrowdCountsAsOneHost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 48, ShardBits: 4, Blocks: 32})
+		key := item.BundleKey(5)
+		shard := n.Sharding.Of(key)
+		var crowd []*peertest.Node
+		for range 20 {
+			crowd = append(crowd, n.JoinNear(n.Sharding.Point(shard), 10))
+		}
+		time.Sleep(2 * time.Minute)
+		// The other holders die, and nobody is left who could copy from the crowd.
+		for _, node := range n.Live() {
+			if !slices.Contains(crowd, node) && node.Peer.Has(key) {
+				n.Kill(node)
+			}
+		}
+		n.Sim.Block(func(from, to netip.AddrPort) bool { return from.Addr().As4()[1] == 1 && to.Addr().As4()[1] == 1 })
+		n.Root.Bootstrap = []string{crowd[0].Contact.Addr.String()}
+		c, text := take(t, newTaker(t, n))
+		if copies := len(n.Sweep()[key]); copies < item.Copies || !slices.Contains(c.Crowded, shard) || !slices.Contains(c.Scarce, shard) {
+			t.Errorf("with %d copies of shard %d, all in a crowd: %s", copies, shard, text)
+		}
+	})
+}
+
+func TestHoldersAreFoundBehindACrowdOfAnySize(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const honest = 12
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: honest, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if node.Index >= honest {
+				dishonest.Infect(cfg, dishonest.Config{Behaviour: workload.Deny}).SetLying(true)
+			}
+		}})
+		key := item.BundleKey(5)
+		want := len(n.Sweep()[key])
+		for range 200 {
+			n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 8)
+		}
+		time.Sleep(20 * time.Second)
+		if got, err := newTaker(t, n).Holders(t.Context(), key); err != nil || len(got) < want {
+			t.Errorf("%d holders of %d: %v", len(got), want, err)
 		}
 	})
 }

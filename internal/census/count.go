@@ -2,9 +2,11 @@ package census
 
 import (
 	"context"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
@@ -20,7 +22,11 @@ type copyOf struct {
 
 // count works out a census from what the members have proved.
 func (t *Taker) count(ctx context.Context, members []member, size uint64) *Census {
-	c := &Census{Peers: len(members), Newest: size - 1, Lost: []Span{}, LostLocators: []item.Shard{}, Copies: []int{}}
+	c := &Census{
+		Peers: len(members), Newest: size - 1, Lost: []Span{}, Copies: []int{},
+		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
+	}
+	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
 	hosts := map[netip.Prefix]bool{}
 	shards := map[item.Shard][]copyOf{}
 	for _, m := range members {
@@ -47,6 +53,7 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 	for shard, copies := range shards {
 		locators[shard] = reference(copies, 1)
 	}
+	radius := t.table.Radius(item.Copies)
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
 		thin := holed[shard] || placement.TooFew(locators[shard], usual)
@@ -54,7 +61,13 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 			c.LostLocators = append(c.LostLocators, shard)
 		}
 		if thin || len(shards[shard]) > 0 {
-			n := t.wholeCopies(shards[shard])
+			n, crowded := t.wholeCopies(shards[shard], t.sharding.Point(shard), radius)
+			if crowded {
+				c.Crowded = append(c.Crowded, shard)
+			}
+			if len(shards[shard]) > 0 && n < SafeCopies {
+				c.Scarce = append(c.Scarce, shard)
+			}
 			c.Copies = append(c.Copies, make([]int, max(n+1-len(c.Copies), 0))...)
 			c.Copies[n]++
 		}
@@ -71,12 +84,49 @@ func reference(copies []copyOf, k int) int {
 	return placement.Median(counts)
 }
 
-func (t *Taker) wholeCopies(copies []copyOf) int {
+// wholeCopies counts the hosts with a whole copy of the shard at a point. One
+// owner may run every peer in a crowd, so those count as one, and it says if there are any.
+func (t *Taker) wholeCopies(copies []copyOf, point, radius uint64) (hosts int, crowded bool) {
 	bundles, locators := reference(copies, 0), reference(copies, 1)
-	whole := func(c copyOf) bool {
-		return placement.Whole(c.contents[0].Count, bundles) && placement.Whole(c.contents[1].Count, locators)
+	crowds := t.crowdsRound(point, radius)
+	owners := map[netip.Prefix]bool{}
+	for _, c := range copies {
+		switch peer := c.remote.Peer; {
+		case !placement.Whole(c.contents[0].Count, bundles) || !placement.Whole(c.contents[1].Count, locators):
+		case crowds.Has(uint64(peer.ID) ^ point):
+			owners[netip.Prefix{}], crowded = true, true
+		default:
+			owners[t.table.Host(peer)] = true
+		}
 	}
-	return len(placement.Choose(copies, len(copies), func(c copyOf) netip.Prefix { return t.table.Host(c.remote.Peer) }, whole))
+	return len(owners), crowded
+}
+
+// crowdsRound judges as repair does, and as far out as 64 peers are expected.
+func (t *Taker) crowdsRound(point, radius uint64) placement.Crowds {
+	const shells = 8
+	near := t.table.Within(point, min(radius, math.MaxUint64/shells)*shells|(shells-1))
+	distances := make([]uint64, len(near))
+	for i, c := range near {
+		distances[i] = uint64(c.ID) ^ point
+	}
+	return placement.FindCrowds(distances, radius)
+}
+
+// sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.
+func (t *Taker) sumVitals(members []member) (hostsWithRoom int, quiet int64) {
+	const someBlocks = 1 << 20 // bytes: an ordinary one takes 150 KB
+	hosts := map[netip.Prefix]bool{}
+	var seconds []int64
+	for _, m := range members {
+		if m.vitals == nil {
+			continue
+		}
+		if seconds = append(seconds, int64(m.vitals.Quiet/time.Second)); m.vitals.Free >= someBlocks {
+			hosts[t.table.Host(m.remote.Peer)] = true
+		}
+	}
+	return len(hosts), placement.Median(seconds)
 }
 
 // blocksFound says for each block whether a sound peer claims it. Block numbers

@@ -8,24 +8,31 @@ import (
 
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
-	// holderReach is how many peers round an item are asked for it.
-	holderReach = 192
+	// holderReach is how many peers are expected in the region that is asked for an
+	// item. It is four times a client's search, to allow for a table with invented peers.
+	holderReach = 64
 	// holderTimeout is how long each has to send all of it.
 	holderTimeout = 6 * time.Second
 )
 
 // Holders returns the peers that send a whole, valid item from their own disks
-// just now, nearest first. It asks about the nearest two hundred.
+// just now, nearest first. It asks every peer in the region round the item,
+// however many they are, and every one that a keeper points to.
 func (t *Taker) Holders(ctx context.Context, key item.Key) ([]transport.Contact, error) {
-	point := t.sharding.Point(t.sharding.Of(key))
+	if !t.orient(ctx) {
+		return nil, errors.Join(ErrNoPeers, ctx.Err())
+	}
+	shard := t.sharding.Of(key)
+	point, radius := t.sharding.Point(shard), t.table.Radius(holderReach)
 	var mu sync.Mutex
 	holders := []transport.Contact{}
-	c := &crawl{t: t, limit: 8 * holderReach, toward: func(transport.ID) uint64 { return point }, found: func(c transport.Contact) {
+	c := t.newCrawl(func(c transport.Contact) bool { return uint64(c.ID)^point <= radius }, func(c transport.Contact) {
 		read, cancel := context.WithTimeout(ctx, holderTimeout)
 		defer cancel()
 		if _, err := t.fetcher.From(read, c, fetch.Want{Key: key, Upkeep: true}); err == nil {
@@ -33,10 +40,20 @@ func (t *Taker) Holders(ctx context.Context, key item.Key) ([]transport.Contact,
 			defer mu.Unlock()
 			holders = append(holders, c)
 		}
-	}}
-	if !c.run(ctx, holderReach) {
-		return nil, errors.Join(ErrNoPeers, ctx.Err())
-	}
+	})
+	keepers := pointer.Keepers(t.table, t.sharding, shard)
+	c.try(ctx, t.table.Within(point, radius)...)
+	c.try(ctx, t.table.Nearest(point, holderReach)...)
+	each(len(keepers), func(i int) { c.try(ctx, t.pointedTo(ctx, keepers[i], shard)...) })
+	c.tasks.Wait()
 	routing.SortByDistance(holders, point)
 	return holders, ctx.Err()
+}
+
+// pointedTo returns all that a keeper names as holders of a shard.
+func (t *Taker) pointedTo(ctx context.Context, keeper transport.Contact, shard item.Shard) []transport.Contact {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	reply, _ := pointer.Lookup{Shard: shard, All: true}.Do(ctx, t.endpoint, keeper) // the others have the same pointers
+	return reply.Holders
 }

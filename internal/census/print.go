@@ -14,27 +14,41 @@ func (c *Census) Print(w io.Writer) error {
 	if c.Failing > 0 {
 		fmt.Fprintf(t, "; %d failed an audit, and their copies are not counted", c.Failing)
 	}
-	fmt.Fprintf(t, "\nNewest final block\t%d\n", c.Newest)
+	fmt.Fprintf(t, "\nHosts with room\t%d", c.HostsWithRoom)
+	if c.full() {
+		fmt.Fprintf(t, "; too few to store a new block")
+	}
+	fmt.Fprintf(t, "\nNewest final block\t%d, for at least %v\n", c.Newest, c.quiet())
 	if c.Stored == nil {
 		fmt.Fprintf(t, "Stored blocks\tnone\n")
-		return t.Flush()
+	} else {
+		c.printStored(t)
 	}
-	fmt.Fprintf(t, "Stored blocks\t%v\n", *c.Stored)
+	for _, p := range c.Problems {
+		fmt.Fprintf(t, "Problem: %s\t%s\n", p.Kind, p.Message)
+	}
+	return t.Flush()
+}
+
+func (c *Census) printStored(t io.Writer) {
+	fmt.Fprintf(t, "Stored blocks\t%v", *c.Stored)
+	if behind := total(c.unstored()); behind > 0 {
+		fmt.Fprintf(t, "; %s behind", plural(behind, "block"))
+	}
+	fmt.Fprintln(t)
 	for copies, shards := range c.Copies {
 		if shards > 0 {
 			fmt.Fprintf(t, "Shards on %s\t%d\n", plural(uint64(copies), "host"), shards)
 		}
 	}
-	var lost uint64
-	for _, span := range c.Lost {
-		lost += span.Len()
+	if len(c.Crowded) > 0 {
+		fmt.Fprintf(t, "Crowded shards\t%s; a crowd counts as one host\n", some(uint64(len(c.Crowded)), c.Crowded))
 	}
-	fmt.Fprintf(t, "Lost blocks\t%s\n", some(lost, c.Lost))
+	fmt.Fprintf(t, "Lost blocks\t%s\n", some(total(c.Lost), c.Lost))
 	fmt.Fprintf(t, "Shards that lost locators\t%s\n", some(uint64(len(c.LostLocators)), c.LostLocators))
 	if c.Loading {
 		fmt.Fprintf(t, "Note\ta bridge is writing, so what seems lost may be on its way\n")
 	}
-	return t.Flush()
 }
 
 func plural(n uint64, noun string) string {

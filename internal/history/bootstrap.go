@@ -9,11 +9,11 @@ import (
 	"unicode"
 )
 
-// WithBootstrap returns a copy of the root that also names other peers, as HOST:PORT.
+// WithBootstrap returns a copy of the root that names other peers, given as HOST:PORT, before its own.
 func (r *Root) WithBootstrap(entries ...string) (*Root, error) {
 	more := *r
-	more.Bootstrap = slices.Clone(r.Bootstrap)
-	if err := more.addBootstrap(entries); err != nil {
+	more.Bootstrap = nil
+	if err := more.addBootstrap(slices.Concat(entries, r.Bootstrap)); err != nil {
 		return nil, err
 	}
 	return &more, nil

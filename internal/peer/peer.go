@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/addressbook"
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/census"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
@@ -147,6 +148,8 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(p.member, routing.Types...)
 	mux.Handle(p.reads, wire.TypeRead)
 	mux.Handle(pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts), pointer.Types...)
+	vitals := census.NewReporter(p.log, p.store.Free)
+	mux.Handle(vitals, census.TypeVitals)
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(writes, admit.Types...)
 	mux.Handle(p.desk, repair.Types...)
@@ -167,6 +170,7 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { repairer.Run(ctx) })
 	p.tasks.Go(func() { p.tend(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
+	p.tasks.Go(func() { vitals.Run(ctx) })
 	holder := pointer.Holder{ID: p.contact.ID, Port: cfg.Advertise.Port(), Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: p.store}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }
