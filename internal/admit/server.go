@@ -260,7 +260,7 @@ func (s *Server) preface(ctx context.Context, sender transport.Contact, o offer)
 	}
 	var reply transport.Reply
 	err = whileBusy(ctx, senderPatience, func() (err error) {
-		reply, err = e.Do(ctx, sender, transport.Ask{Body: append([]byte{byte(TypeManifest)}, o.id[:]...), Limit: maxManifest + maxEnclosed})
+		reply, err = e.Do(ctx, sender, transport.Ask{Body: append([]byte{byte(TypeManifest)}, o.id[:]...), Key: o.invitation.Key(), Limit: maxManifest + maxEnclosed})
 		return err
 	})
 	if err != nil {

@@ -47,7 +47,7 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
-	stream, err := f.open(ctx, from, transport.Ask{Body: b.Request})
+	stream, err := f.open(ctx, from, transport.Ask{Body: b.Request, Buffer: transport.MaxReply})
 	if err != nil {
 		return err
 	}

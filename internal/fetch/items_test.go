@@ -140,8 +140,8 @@ func TestALargeBatchDoesNotKeepOutItsOwnBlobs(t *testing.T) {
 		blob := item.NewBlob(listItem(9, 5000, item.Blob{}).Parts[1].Data)
 		it, source := listItem(0, 4<<20, blob), &batchSource{blobs: shelve(blob)}
 		got, _, err := newWorld(t, steady, 4, it).pullBatch(source, nil, it)
-		if err != nil || len(got) != 1 || source.asked.Load() < 2 {
-			t.Errorf("took %d items after %d requests for the blob, of which the first should find no room: %v", len(got), source.asked.Load(), err)
+		if err != nil || len(got) != 1 || source.asked.Load() == 0 {
+			t.Errorf("took %d items after %d requests for the blob: %v", len(got), source.asked.Load(), err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 )
 
 // None of these errors shows that a peer has lied.
@@ -26,13 +27,22 @@ var (
 // An Ask is a request, and what the caller knows of its reply.
 type Ask struct {
 	Body []byte
-	// Expect is the length of reply that should come in one round trip from a
-	// peer that has not been called lately. The request is padded to a third
-	// of it, which works up to about 3,400 bytes.
+	// Class ranks the call in the peer's queue, and on the caller's own downlink.
+	Class Class
+	// Key, unless it is zero, is the only key whose reply will be taken.
+	Key PublicKey
+	// Expect is the length of reply that should come in the first round trip, up to
+	// [Endpoint.FirstFlight]. A caller with no token pays for it by sending a third as much.
+	// The rest of a longer reply follows a round trip later, or at once with a token.
 	Expect int
+	// Hold keeps back all but the first Expect bytes until [Stream.Release].
+	Hold bool
 	// Limit is the longest reply that the caller will take, to the next whole
 	// piece. Zero means MaxReply.
 	Limit int
+	// Buffer is how much of the reply may come ahead of its reader, if that is more than a window of 1.2 MB.
+	// A reader that waits for other calls to the same peer needs all of it, since the peer's memory may be full until then.
+	Buffer int
 	// Slow says that the peer has work to do first. The ask is then repeated
 	// seldom, and the wait is not taken for a round trip or a queue.
 	Slow bool
@@ -47,6 +57,7 @@ type Ask struct {
 // A Reply is a whole answer, and who gave it.
 type Reply struct {
 	From Contact
+	// Key is the one under which Body was sealed. Two keys can have one ID, so this is whom to blame for a lie.
 	Key  PublicKey
 	Body []byte
 }
@@ -85,18 +96,21 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 }
 
 func (e *Endpoint) newStream(ctx context.Context, to Contact, id callID, ask Ask) *Stream {
-	ask.Limit = cmp.Or(ask.Limit, MaxReply)
-	return &Stream{
+	ask.Limit, ask.Buffer = cmp.Or(ask.Limit, MaxReply), max(ask.Buffer, maxWindow*dataPayload)
+	s := &Stream{
 		e: e, ctx: ctx, to: to, ask: ask, id: id,
 		digest: sha256.Sum256(ask.Body),
 		latest: noPiece,
 		ready:  make(chan struct{}, 1),
 	}
+	s.booking = booking{stream: s, class: ask.Class, since: time.Now()}
+	return s
 }
 
 func (e *Endpoint) start(s *Stream) *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now()
 	e.mu.Lock()
 	switch {
 	case len(s.ask.Body) > MaxRequest:
@@ -109,44 +123,22 @@ func (e *Endpoint) start(s *Stream) *Stream {
 		s.err = ErrBusy
 	default:
 		e.streams[s.id] = s
-		s.firstWindow = e.firstWindow
-		if known, _ := e.sessions.Get(s.to.Addr); s.to.ID == 0 || s.to.ID == known.id {
+		s.request.token, s.trusted = e.token(s.to.Addr, now)
+		if known, _ := e.sessions.Get(s.to.Addr); s.accepts(known.key, known.id) {
 			s.session = known
 		}
 	}
 	e.mu.Unlock()
 	if s.err == nil {
-		s.begin()
+		s.begin(now)
 	}
 	return s
 }
 
-// FirstFlight returns the bytes of a long reply that come without waiting for a pull.
-func (e *Endpoint) FirstFlight() int {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.firstWindow * dataPayload
-}
-
-// Strain says how congested the endpoint's own link has been lately: 1 if it
-// has not, and more as long replies keep losing pieces.
-func (e *Endpoint) Strain() int {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return max(1, maxFirstWindow/2/e.firstWindow)
-}
-
-// forget ends the endpoint's part in a call. A long reply shows whether the
-// first window suits the endpoint's link.
+// forget ends the endpoint's part in a call.
 func (e *Endpoint) forget(s *Stream) {
+	e.line.close(&s.booking)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	delete(e.streams, s.id)
-	switch w := s.window; {
-	case w == nil:
-	case w.congested():
-		e.firstWindow = min(e.firstWindow, max(s.firstWindow/2, minFirstWindow))
-	case w.missing == 0 && len(w.have) >= speedSample:
-		e.firstWindow = min(e.firstWindow+e.firstWindow/8, maxFirstWindow)
-	}
 }

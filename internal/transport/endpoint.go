@@ -6,12 +6,12 @@
 // key can derive, and that depends on the request. So a caller knows who said
 // what in answer to which question, and nobody can put words in a peer's mouth.
 //
-// A peer sends at most three times what it received until the caller shows a
-// token that was sent to its address. That includes what it has other peers
-// send: see [Introduction]. Then the caller steers a long reply: it
-// keeps the congestion window, pulls more as pieces arrive, and pulls lost
-// pieces again. The peer paces all of its replies together at the speed of its
-// own link. docs/protocol/transport.md has the formats.
+// A peer sends at most three times what it has received, until the caller's first
+// pull shows that the reply reaches it. A caller that wants more at once pays with
+// padding, or shows a token from an earlier reply. The caller steers a long reply: it
+// keeps the congestion window, shares its downlink among its calls, and pulls lost
+// pieces again. The peer ranks requests by [Class], and paces all of its replies together
+// at the speed of its uplink. docs/protocol/transport.md has the formats.
 package transport
 
 import (
@@ -44,7 +44,7 @@ type Config struct {
 	DownloadLimit int
 	// MaxTransfers caps the requests that are being answered at once. Zero means 256.
 	MaxTransfers int
-	// Sessions is how many others' keys and tokens an endpoint with a handler keeps, at least. Zero means 1,024.
+	// Sessions is how many others' tokens an endpoint keeps, at least, and their keys if it has a handler. Zero means 1,024.
 	Sessions int
 	// OnSend, if not nil, is told where each datagram or train goes. It must not block.
 	OnSend func(to netip.Addr)
@@ -63,9 +63,10 @@ type Endpoint struct {
 	public   PublicKey
 	exchange *exchange
 	upload   *rate.Limiter    // nil without a cap
-	download *downloadCap     // likewise
-	onSend   func(netip.Addr) // may be nil
 	server   *server          // nil without a handler
+	onSend   func(netip.Addr) // may be nil
+	line     *downlink
+	payer    payer
 
 	sent, received, sentToClients atomic.Uint64
 	late                          lateness
@@ -74,23 +75,11 @@ type Endpoint struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu          sync.Mutex // guards what follows; taken after a Stream's lock
-	streams     map[callID]*Stream
-	sessions    *recent.Map[netip.AddrPort, session]
-	firstWindow int
-}
-
-// An endpoint remembers at least so many others: more if it also answers calls.
-const clientSessions, peerSessions = 256, 1024
-
-// A session is what a caller remembers of a peer that has answered.
-type session struct {
-	key    PublicKey
-	id     ID
-	secret secret
-	token  token
-	rtt    time.Duration // zero if not measured
-	heard  time.Time     // when a reply last began
+	mu       sync.Mutex // guards what follows; taken after a Stream's lock
+	streams  map[callID]*Stream
+	sessions *recent.Map[netip.AddrPort, session]
+	tokens   *recent.Map[packedAddr, heldToken]
+	refused  stamp // when a peer last refused a token
 }
 
 // New starts an endpoint, which owns conn from then on.
@@ -104,21 +93,21 @@ func New(conn Conn, cfg Config) *Endpoint {
 		secrets = sessions
 	}
 	e := &Endpoint{
-		conn:        conn,
-		onSend:      cfg.OnSend,
-		public:      PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
-		exchange:    newExchange(cfg.Key, secrets),
-		upload:      newLimiter(cfg.UploadLimit),
-		download:    newDownloadCap(cfg.DownloadLimit),
-		streams:     map[callID]*Stream{},
-		sessions:    recent.New[netip.AddrPort, session](sessions),
-		firstWindow: maxFirstWindow,
+		conn:     conn,
+		onSend:   cfg.OnSend,
+		public:   PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
+		exchange: newExchange(cfg.Key, secrets),
+		upload:   newLimiter(cfg.UploadLimit),
+		line:     newDownlink(cfg.DownloadLimit, readBuffer(conn)),
+		streams:  map[callID]*Stream{},
+		sessions: recent.New[netip.AddrPort, session](sessions),
+		tokens:   recent.New[packedAddr, heldToken](max(cfg.Sessions, peerSessions)),
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	if cfg.Handler != nil {
 		e.server = newServer(e, cfg)
-		e.tasks.Go(e.server.sender.run)
-		e.tasks.Go(e.server.work)
+		e.tasks.Go(e.server.send)
+		e.tasks.Go(e.server.stand)
 	}
 	e.tasks.Go(e.receive)
 	return e
@@ -128,7 +117,7 @@ func newLimiter(bytesPerSecond int) *rate.Limiter {
 	if bytesPerSecond <= 0 {
 		return nil
 	}
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/4, 2*minFirstWindow*MaxDatagram))
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/4, 2*leastDepth*MaxDatagram))
 }
 
 // ID returns the endpoint's identity.
@@ -137,12 +126,6 @@ func (e *Endpoint) ID() ID { return e.public.ID() }
 // Stats returns the traffic so far.
 func (e *Endpoint) Stats() Stats {
 	return Stats{e.sent.Load(), e.received.Load(), e.sentToClients.Load()}
-}
-
-// RTT returns the round trip to addr, if a recent call has measured it.
-func (e *Endpoint) RTT(addr netip.AddrPort) (time.Duration, bool) {
-	s := e.session(addr)
-	return s.rtt, s.rtt > 0
 }
 
 // Close ends every call, closes the socket, and waits for the handlers.
@@ -160,26 +143,10 @@ func (e *Endpoint) Close() error {
 	return err
 }
 
-func (e *Endpoint) session(addr netip.AddrPort) session {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	s, _ := e.sessions.Get(addr)
-	return s
-}
-
-func (e *Endpoint) remember(addr netip.AddrPort, s session) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if old, _ := e.sessions.Get(addr); s.rtt == 0 && old.id == s.id {
-		s.rtt = old.rtt // another call has measured it meanwhile
-	}
-	e.sessions.Put(addr, s)
-}
-
 // send writes a datagram, or a train of them of which all but the last are
 // full. A failure is the same to the protocol as a loss.
 func (e *Endpoint) send(packet []byte, to netip.AddrPort, class Class) {
-	if e.upload != nil && !e.upload.AllowN(time.Now(), len(packet)) {
+	if len(packet) == 0 || e.upload != nil && !e.upload.AllowN(time.Now(), len(packet)) {
 		return
 	}
 	if e.onSend != nil {
@@ -214,21 +181,22 @@ func (e *Endpoint) receive() {
 func (e *Endpoint) dispatch(packet []byte, from netip.AddrPort) {
 	r := codec.NewReader(packet)
 	t, call := packetType(r.Byte()), callID(r.Uint64())
+	now := time.Now()
 	switch t {
 	case typeAsk, typePull, typeDone, typeNote:
 		if e.server != nil {
-			e.server.handle(t, transferID{from, call}, r, len(packet))
+			e.server.handle(t, transferID{from, call}, r, len(packet), now)
 		}
-	case typeIntro, typeData, typeWorking, typeBusy, typeReset:
-		if e.download != nil {
-			e.download.arrived(time.Now(), len(packet))
-		}
+	case typeIntro, typeData, typeWorking, typeBusy, typeReset, typeRetry:
 		e.mu.Lock()
 		s := e.streams[call]
 		e.mu.Unlock()
-		if s != nil {
-			s.handle(t, packet)
+		if s == nil {
+			e.line.arrived(&booking{}, len(packet), now)
+			return
 		}
+		s.handle(t, packet, now)
+		e.line.arrived(&s.booking, len(packet), now)
 	}
 }
 

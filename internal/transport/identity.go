@@ -5,12 +5,12 @@ import (
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strconv"
 	"sync"
 
@@ -23,6 +23,7 @@ import (
 type PublicKey [ed25519.PublicKeySize]byte
 
 // An ID is a peer's place in the XOR space: the first 8 bytes of its key's SHA-256.
+// A second key with a given ID can be found, so blame belongs to keys and not to IDs.
 type ID uint64
 
 // ID returns the place of the key's owner.
@@ -52,7 +53,14 @@ type Contact struct {
 
 func (c Contact) String() string { return c.ID.String() + "@" + c.Addr.String() }
 
-// A secret is known only to one caller and one peer.
+// Each key is derived with HKDF-SHA-256 (RFC 5869), under a label of its own.
+const (
+	labelSecret = "tracewell transport 2 secret"
+	labelReply  = "tracewell transport 2 reply"
+	labelToken  = "tracewell transport 2 token"
+)
+
+// A secret is known only to the owners of two keys, and serves calls in both directions.
 type secret [32]byte
 
 // An exchange agrees on secrets under the X25519 form of an Ed25519 key.
@@ -60,70 +68,57 @@ type exchange struct {
 	private *ecdh.PrivateKey
 	public  [32]byte
 
-	mu sync.Mutex
-	// shared is by the other side's key, and serves calls in both directions.
-	shared *recent.Map[[32]byte, [32]byte]
+	mu      sync.Mutex
+	secrets *recent.Map[[32]byte, secret] // by the other side's whole X25519 key
 }
 
 func newExchange(key ed25519.PrivateKey, remembered int) *exchange {
 	scalar := sha512.Sum512(key.Seed())
-	k, err := ecdh.X25519().NewPrivateKey(scalar[:32])
-	if err != nil {
-		panic(err) // every 32-byte string is a key
-	}
-	return &exchange{private: k, public: [32]byte(k.PublicKey().Bytes()), shared: recent.New[[32]byte, [32]byte](remembered)}
+	k := must(ecdh.X25519().NewPrivateKey(scalar[:32]))
+	return &exchange{private: k, public: [32]byte(k.PublicKey().Bytes()), secrets: recent.New[[32]byte, secret](remembered)}
 }
 
-// montgomery returns the X25519 form of the key.
-func (k PublicKey) montgomery() ([32]byte, error) {
-	p, err := new(edwards25519.Point).SetBytes(k[:])
+// agreeWithPeer returns the secret that is shared with the owner of an Ed25519 key.
+func (x *exchange) agreeWithPeer(key PublicKey) (secret, error) {
+	p, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil {
-		return [32]byte{}, err
+		return secret{}, err
 	}
-	return [32]byte(p.BytesMontgomery()), nil
+	return x.agree([32]byte(p.BytesMontgomery()))
 }
 
-// agree derives the secret between x and remote, of which one is the X25519
-// form of peer. The peer's Ed25519 key is hashed in, because two Ed25519 keys
-// have each X25519 form.
-func (x *exchange) agree(remote [32]byte, peer PublicKey) (secret, error) {
+// agree returns the secret that is shared with the owner of an X25519 key.
+func (x *exchange) agree(remote [32]byte) (secret, error) {
 	x.mu.Lock()
-	shared, known := x.shared.Get(remote)
+	shared, known := x.secrets.Get(remote)
 	x.mu.Unlock()
-	if !known {
-		pub, err := ecdh.X25519().NewPublicKey(remote[:])
-		if err != nil {
-			return secret{}, err
-		}
-		product, err := x.private.ECDH(pub)
-		if err != nil {
-			return secret{}, err
-		}
-		shared = [32]byte(product)
-		x.mu.Lock()
-		x.shared.Put(remote, shared)
-		x.mu.Unlock()
+	if known {
+		return shared, nil
 	}
-	return sha256.Sum256(slices.Concat([]byte("tracewell transport 1"), shared[:], peer[:])), nil
+	product, err := x.private.ECDH(must(ecdh.X25519().NewPublicKey(remote[:])))
+	if err != nil {
+		return secret{}, err
+	}
+	shared = secret(must(hkdf.Extract(sha256.New, product, []byte(labelSecret))))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.secrets.Put(remote, shared)
+	return shared, nil
 }
 
-// replyCipher returns the cipher for one reply. It depends on the request, so
-// a reply cannot be passed off as the answer to another, and on the peer's
-// fresh salt, so no key serves two replies.
-func (s secret) replyCipher(call callID, salt uint64, request [sha256.Size]byte) cipher.AEAD {
-	var in [80]byte
-	copy(in[:], s[:])
-	copy(in[32:], request[:])
-	binary.BigEndian.PutUint64(in[64:], uint64(call))
-	binary.BigEndian.PutUint64(in[72:], salt)
-	key := sha256.Sum256(in[:])
-	block, err := aes.NewCipher(key[:16])
+// replyCipher returns the cipher for one reply. It depends on the peer's Ed25519 key,
+// as two of those have each X25519 form; on the request, so a reply cannot be passed off
+// as the answer to another; and on the peer's fresh salt, so no key serves two replies.
+func (s secret) replyCipher(peer PublicKey, request [sha256.Size]byte, call callID, salt uint64) cipher.AEAD {
+	info := append(append(append(make([]byte, 0, 128), labelReply...), peer[:]...), request[:]...)
+	info = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(info, uint64(call)), salt)
+	return must(cipher.NewGCM(must(aes.NewCipher(must(hkdf.Expand(sha256.New, s[:], string(info), 16))))))
+}
+
+// must is for primitives that fail only when given a key of the wrong length.
+func must[T any](v T, err error) T {
 	if err != nil {
-		panic(err) // the length is right
+		panic(err)
 	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(err) // AES has the block size that GCM needs
-	}
-	return aead
+	return v
 }

@@ -86,25 +86,31 @@ func (s *server) introduce(in Introduction, caller [32]byte, addr netip.AddrPort
 	}
 }
 
-// note takes a note from id.from. It counts against the limits of that address, since
-// anyone can name any other. Nothing but its reply is ever sent to the address that it names.
-func (s *server) note(id transferID, n note, size int) {
+// note queues a note from id.from. It counts against the limits of that address, since anyone
+// can name any other. Nothing but its reply is ever sent to the address that it names. The caller holds s.mu.
+func (s *server) note(id transferID, n note, now time.Time) {
 	key := noted{transferID{n.addr, id.call}, n.caller, sha256.Sum256(n.body)}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, seen := s.noted.Get(key); seen || size < noteSize || s.running[id] != nil || s.full(id.from.Addr()) {
+	asker := owner{host: HostOf(id.from.Addr())}
+	if _, seen := s.noted.Get(key); seen || !s.handling.admits(asker) {
 		return
 	}
 	s.noted.Put(key, struct{}{})
-	req := Request{From: n.addr, Via: &Contact{n.sender, id.from}, Room: noteSize - introOverhead, Body: bytes.Clone(n.body)}
-	s.run(id, func(ctx context.Context) {
-		resp := s.handler.Serve(ctx, req)
-		if resp.Body == nil || len(resp.Body) > req.Room {
-			return
-		}
-		if seal, err := s.sealer(Ticket(id.call).call(s.e.ID()), n.caller, key.digest); err == nil {
-			seal.total = 1
-			s.e.send(seal.intro(0, s.e.public, s.token(req.From, time.Now()), resp.Body), req.From, resp.Class)
-		}
-	})
+	n.body = bytes.Clone(n.body)
+	s.enqueue(&call{id: id, ask: askPacket{caller: n.caller}, note: &n, asker: asker, arrived: now})
+}
+
+const noteRoom = noteSize - introOverhead
+
+func (n *note) request(via netip.AddrPort) Request {
+	return Request{From: n.addr, Via: &Contact{n.sender, via}, Room: noteRoom, Body: n.body}
+}
+
+func (s *server) answerNote(c *call, seal *sealer, resp Response) {
+	s.mu.Lock()
+	s.handled(c)
+	s.mu.Unlock()
+	if seal != nil && len(resp.Body) <= noteRoom {
+		seal.token = s.mint(c.note.addr)
+		s.e.send(sealShort(seal, resp.Body, true), c.note.addr, resp.Class)
+	}
 }

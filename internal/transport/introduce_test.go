@@ -84,7 +84,7 @@ func TestIntroducedPeerAnswersOnceAndGivesItsToken(t *testing.T) {
 		if reply, err := awaited.Finish(); err != nil || reply.From != p.others[0] || !bytes.Equal(reply.Body, content(100)) {
 			t.Fatalf("got %d bytes from %v, error %v", len(reply.Body), reply.From, err)
 		}
-		const introOverhead = 77
+		const introOverhead = 79
 		if got := p.toClient.Load(); got != 3*introOverhead+100 {
 			t.Errorf("two empty replies and one of 100 bytes took %d bytes", got)
 		}
@@ -118,7 +118,7 @@ func TestIntroductionsKeepTheLimitOnAmplification(t *testing.T) {
 		p.net.Block(func(_, to netip.AddrPort) bool { return to == clientAddr }) // as if its address were forged
 		most := int64(0)
 		for _, own := range []int{0, 90, 1200, 3400, 1 << 20} {
-			for _, passed := range []int{0, 147, 148, 3000} {
+			for _, passed := range []int{0, 145, 146, 3000} {
 				for _, pad := range []bool{false, true} {
 					p.ticket, p.passed = transport.NewTicket(), sized(passed)
 					before := p.client.Stats().Sent

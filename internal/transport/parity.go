@@ -1,54 +1,87 @@
 package transport
 
-import "crypto/subtle"
+import "github.com/klauspost/reedsolomon"
 
-// A reply to a client carries a spare piece after each group of pieces: their
-// XOR. One loss in a group then costs no round trip. Spares are numbered after
-// the reply's own pieces, and are never pulled or sent twice. The last piece,
-// being short, belongs to no group; it is its own spare.
-const groupSize = 24
+// A reply to a client ends with spare pieces. Any n of them make up for any n lost
+// pieces among the reply's last coverSize, so those losses cost no round trip.
+// A piece that is lost earlier is pulled again while the rest are still coming.
+//
+// The code is Reed-Solomon's with a Cauchy matrix over GF(2^8). Only its field
+// comes from the library, whose encoders invert a matrix as wide as the reply.
+const (
+	coverSize = maxFirstWindow
+	maxSpares = 16
+)
 
-// groupOf returns the pieces that spare number g covers, in a reply of total pieces.
-func groupOf(g, total int) (first, end int) {
-	return g * groupSize, min((g+1)*groupSize, total-1)
+var field reedsolomon.LowLevel
+
+// sparesFor returns how many spares go with a reply: enough for all but one reply in
+// a thousand where 0.3% of packets are lost, and twice that on a lossy line.
+func sparesFor(total int, lossy bool) int {
+	n := 2 + min(total, coverSize)/64
+	if lossy {
+		return 2 * n
+	}
+	return n
 }
 
-// spareFor returns the spare that follows a piece, if one does.
-func spareFor(seq, total int) (int, bool) {
-	if seq == total-1 {
-		return seq, true
+// firstCovered returns the first piece that a reply's spares cover.
+func firstCovered(total int) int { return max(total-coverSize, 0) }
+
+// coefficient is the weight, in a spare, of the ith piece that it covers.
+func coefficient(spare, i int) byte { return reedsolomon.Inv(byte(coverSize+spare) ^ byte(i)) }
+
+// makeSpare writes a spare of body over buf.
+func makeSpare(buf, body []byte, spare int) []byte {
+	clear(buf)
+	total := pieces(len(body))
+	for first, seq := firstCovered(total), firstCovered(total); seq < total; seq++ {
+		field.GalMulSliceXor(coefficient(spare, seq-first), cut(body, seq), buf)
 	}
-	_, end := groupOf(seq/groupSize, total)
-	return total + seq/groupSize, seq == end-1
+	return buf
 }
 
-// payload returns a piece of a reply, or a spare, which it makes in buf.
-func payload(buf *[dataPayload]byte, body []byte, seq, total int) []byte {
-	if seq < total {
-		return cut(body, seq, dataPayload)
-	}
-	clear(buf[:])
-	for i, end := groupOf(seq-total, total); i < end; i++ {
-		subtle.XORBytes(buf[:], buf[:], cut(body, i, dataPayload))
-	}
-	return buf[:]
+// A spare is one that has come.
+type spare struct {
+	number int
+	sum    []byte
 }
 
-// rebuild turns a spare into the piece that its group lacks, if that is exactly one.
-func rebuild(spare []byte, g int, pieces [][]byte, have []bool) (seq int, ok bool) {
-	first, end := groupOf(g, len(pieces))
-	seq = -1
-	for i := first; i < end; i++ {
-		switch {
-		case have[i] && len(pieces[i]) == len(spare):
-		case have[i] || seq >= 0:
-			return 0, false
-		default:
-			seq = i
+// rebuild fills in the covered pieces that are nil, if there are spares enough,
+// and returns their indices. They come out padded with zeros, in the spares' memory.
+func rebuild(covered [][]byte, spares []spare) (lost []int) {
+	for i, piece := range covered {
+		if piece == nil {
+			if lost = append(lost, i); len(lost) > len(spares) {
+				return nil
+			}
 		}
 	}
-	for i := first; i < end && seq >= 0; i++ {
-		subtle.XORBytes(spare, spare, pieces[i])
+	// Each spare, less the pieces that have come, is an equation in the lost ones.
+	rows := make([][]byte, len(lost))
+	for r, s := range spares[:len(lost)] {
+		for i, piece := range covered {
+			if piece == nil {
+				rows[r] = append(rows[r], coefficient(s.number, i))
+			} else {
+				field.GalMulSliceXor(coefficient(s.number, i), piece, s.sum)
+			}
+		}
 	}
-	return seq, seq >= 0
+	// Every square part of a Cauchy matrix has an inverse, so no pivot is zero.
+	for r, row := range rows {
+		scale, sum := reedsolomon.Inv(row[r]), spares[r].sum
+		field.GalMulSlice(scale, row, row)
+		field.GalMulSlice(scale, sum, sum)
+		for other := range rows {
+			if factor := rows[other][r]; other != r {
+				field.GalMulSliceXor(factor, row, rows[other])
+				field.GalMulSliceXor(factor, sum, spares[other].sum)
+			}
+		}
+	}
+	for r, i := range lost {
+		covered[i] = spares[r].sum
+	}
+	return lost
 }

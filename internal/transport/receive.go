@@ -1,152 +1,189 @@
 package transport
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/codec"
 )
 
+// secondPull is the number of pieces after which a caller that has paid repeats its
+// first pull. The rest of the reply waits for that one packet, and losses come in bursts.
+const secondPull = 8
+
 // handle takes a packet for the stream. The other methods here run with s.mu held.
-func (s *Stream) handle(t packetType, packet []byte) {
+func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
 	switch {
 	case s.ended, s.awaited && t != typeIntro:
 	case t == typeWorking:
 		s.heard = now
-	case t == typeBusy:
+	case t == typeBusy && s.short():
 		s.end(ErrBusy)
 	case t == typeReset:
 		s.end(ErrReset)
-	default:
-		if p, err := decodePiece(packet); err == nil {
-			s.latest = p.seq
-			s.receive(p, now)
-			s.latest = noPiece
+	case t == typeRetry:
+		if p, err := decodeRetry(codec.NewReader(packet[headerSize:])); err == nil {
+			s.retry(p, now)
 		}
+	case t == typeIntro, t == typeData:
+		s.receive(packet, now)
 	}
 }
 
-func (s *Stream) receive(p piece, now time.Time) {
-	sameReply := s.window != nil && p.salt == s.salt
-	if !sameReply && s.window != nil && !s.intro {
+func (s *Stream) receive(packet []byte, now time.Time) {
+	p, err := decodePiece(packet)
+	begun := s.window != nil && p.salt == s.salt && p.length == s.flow.Total
+	if err != nil || s.ended || !begun && !s.short() {
 		return
 	}
-	payload, aead, ok := s.authenticate(p, sameReply)
+	o, ok := s.open(p, begun)
 	if !ok {
+		s.keepEarly(p, packet, now)
 		return
 	}
-	s.heard = now
-	if !sameReply && !s.startReply(p, aead, now) {
+	s.heard, s.latest = now, p.seq
+	if !begun && !s.startReply(p, o, now) {
 		return
+	} else if o.token != 0 || !begun {
+		s.e.remember(s.to.Addr, s.session, o.token, now)
 	}
-	if p.seq >= len(s.pieces) {
-		p.seq, ok = rebuild(payload, p.seq-len(s.pieces), s.pieces, s.window.have)
+	w := s.window
+	losses, missing := w.losses, w.missing
+	if p.seq >= firstSpare {
+		s.addSpare(p.seq-firstSpare, o.payload)
+	} else if w.wants(p.seq) && len(o.payload) == pieceLength(p.seq, p.length) {
+		s.add(p.seq, o.payload, now)
 	}
-	if !ok || !s.filled(p.seq, payload) || !s.window.arrived(p.seq, now.Sub(s.pulled) < s.session.rtt*3/4) {
-		return
+	s.rebuild(now)
+	if w.losses > losses {
+		s.e.line.lost(HostOf(s.to.Addr.Addr()).Addr(), w.losses-losses, now)
 	}
-	s.pieces[p.seq] = payload
-	s.flow.Received += len(payload)
-	s.flow.Last, s.backoff = now, s.patience()
-	if p.seq < s.firstWindow && s.window.missing > 0 && s.flow.Received >= speedSample*dataPayload {
-		s.speed = s.flow.Speed()
-	}
-	switch {
-	case s.window.missing == 0:
+	if w.missing == 0 {
 		s.end(nil)
-	case s.intro:
-	default:
-		s.pull(now)
-		if p.seq == s.read {
-			beat.Signal(s.ready)
+	}
+	repeat := w.missing < missing && len(w.have)-w.missing == secondPull
+	s.pull(now, p.seq == noPiece || !s.trusted && (!begun || repeat))
+	if s.latest = noPiece; !begun {
+		early := s.early
+		s.early = nil
+		for _, packet := range early {
+			s.receive(packet, now)
 		}
 	}
 }
 
-// filled reports whether a piece is full, as all but the last must be. Otherwise
-// a peer could seem to make progress at no cost.
-func (s *Stream) filled(seq int, payload []byte) bool {
-	return seq == len(s.pieces)-1 || len(payload) == dataPayload || s.intro && len(payload) == introPayload
+// opened is what an authenticated packet has told.
+type opened struct {
+	payload []byte
+	token   token // or zero
+	aead    cipher.AEAD
+	session session
 }
 
-// authenticate opens a piece, and learns the peer's key and token from an intro.
-func (s *Stream) authenticate(p piece, sameReply bool) (payload []byte, aead cipher.AEAD, ok bool) {
-	known := s.session
-	if p.intro && p.key != known.key {
-		if known.id != 0 && s.window != nil {
-			return nil, nil, false
+// open authenticates a piece. Only the intro of a new reply can name another key than the one that is known.
+func (s *Stream) open(p piece, begun bool) (o opened, ok bool) {
+	o.session, o.aead = s.session, s.aead
+	var err error
+	if p.intro && p.key != o.session.key {
+		if s.window != nil {
+			return o, false
 		}
-		known = session{key: p.key, id: p.key.ID()}
-		if s.to.ID != 0 && known.id != s.to.ID {
+		if o.session.key, o.session.id = p.key, p.key.ID(); !s.accepts(p.key, o.session.id) {
 			s.end(ErrWrongPeer)
-			return nil, nil, false
+			return o, false
 		}
-		remote, err := p.key.montgomery()
-		if err == nil {
-			known.secret, err = s.e.exchange.agree(remote, p.key)
-		}
-		if err != nil {
-			return nil, nil, false
-		}
+		o.session.secret, err = s.e.exchange.agreeWithPeer(p.key)
 	}
-	if known.id == 0 {
-		return nil, nil, false // without a peer's key, anyone could derive the cipher
+	if err != nil || o.session.id == 0 {
+		return o, false // without a peer's key, anyone could derive the cipher
 	}
-	if aead = s.aead; !sameReply {
-		aead = known.secret.replyCipher(s.id, p.salt, s.digest)
+	if !begun {
+		o.aead = o.session.secret.replyCipher(o.session.key, s.digest, s.id, p.salt)
 	}
-	payload, err := p.open(aead)
-	if err != nil || p.intro && len(payload) < 8 {
-		return nil, nil, false
+	if o.payload, err = p.open(o.aead); err != nil || p.intro && len(o.payload) < 8 {
+		return o, false
 	}
 	if p.intro {
-		known.token, payload = token(binary.BigEndian.Uint64(payload)), payload[8:]
+		o.token, o.payload = token(binary.BigEndian.Uint64(o.payload)), o.payload[8:]
 	}
-	s.session = known
-	return payload, aead, true
+	return o, true
 }
 
-// startReply takes the first piece to come of a reply. It reports whether there is one.
-func (s *Stream) startReply(p piece, aead cipher.AEAD, now time.Time) bool {
-	if !s.began.IsZero() {
-		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
-		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0), s.warm)
-		s.began = time.Time{}
+// keepEarly keeps a piece that may have passed the intro with its key. Once a few have, the intro is lost.
+func (s *Stream) keepEarly(p piece, packet []byte, now time.Time) {
+	if s.window != nil || s.ended || p.intro || len(s.early) >= s.request.window+maxSpares {
+		return
 	}
-	// A wait that only a passing queue explains is no round trip.
-	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patienceWith(s.e.Lateness()) {
-		// A slow handler only ever adds to a sample, so a low one counts at once.
-		sample := max(now.Sub(s.asked), time.Microsecond)
-		if s.session.rtt > 0 && sample > s.session.rtt {
-			sample = s.session.rtt + (sample-s.session.rtt)/8
-		}
-		s.session.rtt = sample
+	if s.early = append(s.early, bytes.Clone(packet)); len(s.early) == leastReordering {
+		s.answered(now)
+		s.e.send(encodePull(s.id, feedback{salt: p.salt, latest: noPiece}, s.request.window, []int{0}), s.to.Addr, Background)
+		s.pulled = now
 	}
-	s.asked = time.Time{}
+}
+
+// startReply takes the first packet to come of a reply. It reports whether the call goes on.
+func (s *Stream) startReply(p piece, o opened, now time.Time) bool {
+	s.session, s.aead, s.salt = o.session, o.aead, p.salt
 	s.session.heard = now
-	s.e.remember(s.to.Addr, s.session)
-	s.backoff = s.patience()
-	switch {
-	case p.total == 0 && s.retries < maxRetries && s.window == nil:
-		s.retries++
-		s.sendAsk(now)
-		s.timer.Reset(s.backoff)
-		return false
-	case p.total == 0:
-		return false
-	case (p.total-1)*introPayload >= s.ask.Limit+s.ask.Limit/16:
+	s.answered(now)
+	total := pieces(p.length)
+	if total > pieces(s.ask.Limit) || p.length > MaxReply {
 		s.end(ErrTooLong)
 		return false
 	}
-	s.aead, s.salt, s.intro = aead, p.salt, p.intro
-	s.window, s.pieces = newWindow(p.total, s.firstWindow), make([][]byte, p.total)
-	s.flow = Progress{Total: p.total * dataPayload, First: now, Last: now}
-	s.reported = s.flow
-	s.timer.Reset(s.backoff / 2)
+	if p.seq == noPiece && s.trusted && s.retries == 0 && len(s.early) == 0 {
+		s.e.doubtTokens(now)
+	}
+	s.window, s.pieces, s.spares = newWindow(total, s.request.window), make([][]byte, total), nil
+	s.flow = Progress{Total: p.length, First: now, Last: now}
+	if !s.short() {
+		s.e.line.expect(&s.booking, s.window.limit*MaxDatagram)
+	}
+	s.arm(now)
 	return true
+}
+
+// add takes a piece that the window wants.
+func (s *Stream) add(seq int, payload []byte, now time.Time) {
+	if s.window.front <= s.request.window && seq >= s.request.window {
+		s.speed, s.run = s.runSpeed(), Progress{} // the peer may have waited for a pull
+	}
+	s.window.arrived(seq, now.Add(-s.session.rtt/2))
+	if s.pieces[seq] = payload; seq < s.bought {
+		s.e.payer.arrived(now)
+	}
+	s.flow.add(len(payload), now)
+	s.run.add(len(payload), now)
+	if s.backoff > s.patienceWith(0) {
+		s.backoff = s.patience()
+	}
+	if seq == s.read {
+		beat.Signal(s.ready)
+	}
+}
+
+func (s *Stream) addSpare(number int, sum []byte) {
+	if number < maxSpares && len(sum) == dataPayload && s.window.limit == len(s.pieces) &&
+		!slices.ContainsFunc(s.spares, func(other spare) bool { return other.number == number }) {
+		s.spares = append(s.spares, spare{number, sum})
+		s.window.allSent()
+	}
+}
+
+// rebuild makes lost pieces from the spares, once there are enough.
+func (s *Stream) rebuild(now time.Time) {
+	if len(s.spares) == 0 {
+		return
+	}
+	first := firstCovered(len(s.pieces))
+	for _, i := range rebuild(s.pieces[first:], s.spares) {
+		s.add(first+i, s.pieces[first+i][:pieceLength(first+i, s.flow.Total)], now)
+		s.spares = nil
+	}
 }

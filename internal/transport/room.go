@@ -1,61 +1,83 @@
 package transport
 
-// replyMemory bounds the replies that are being built or kept for sending. The last one taken in may pass it.
-const replyMemory = 12 << 20
+import "net/netip"
 
-// A claim is the memory that one reply takes.
-type claim struct {
-	bytes int
+const (
+	defaultMaxTransfers = 256
+	// replyMemory bounds the replies that are being built or kept for sending. The last one taken in may pass it.
+	replyMemory = 12 << 20
+)
+
+// An owner says whose share of a pool a call takes.
+type owner struct {
+	host  netip.Prefix
 	class Class
+	// proved is false while the address could be forged. Such calls share
+	// one account, and take nothing from those of the host or class that they name.
+	proved bool
 }
 
-// Claim sets memory aside for a long reply that has yet to be built, until the
-// handler returns. If it reports true, the reply will not be turned away for want of room.
-func (r Request) Claim(bytes int, class Class) bool {
-	s := r.sender
-	if s == nil {
-		return true
+// A pool divides something scarce by one rule: nobody may take more who already
+// holds as much as is free, and no host that holds a third as much. So one class
+// gets at most half, one host a quarter, and some is always left for a newcomer.
+// These are the dynamic thresholds of Choudhury and Hahne (1998).
+type pool struct {
+	free int
+	held map[owner]int // by the keys that accounts returns
+}
+
+func newPool(size int) pool { return pool{size, map[owner]int{}} }
+
+func (o owner) accounts() (group, host owner) {
+	if o.proved {
+		group = owner{class: o.class, proved: true}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if delete(s.claims, r.id); !s.hasRoom(r.id, class) {
+	return group, owner{host: o.host, proved: o.proved}
+}
+
+func (p *pool) admits(o owner) bool {
+	group, host := o.accounts()
+	return p.free > 0 && p.held[group] < p.free && 3*p.held[host] <= p.free
+}
+
+// add takes n units, or gives them back if n is negative.
+func (p *pool) add(o owner, n int) {
+	p.free -= n
+	group, host := o.accounts()
+	for _, account := range [...]owner{group, host} {
+		if p.held[account] += n; p.held[account] == 0 {
+			delete(p.held, account)
+		}
+	}
+}
+
+// The methods below run with s.mu held.
+
+// hasRoom reports whether one more long reply may be taken in.
+func (s *server) hasRoom(o owner) bool { return s.replies.admits(o) && s.memory.admits(o) }
+
+// claim sets memory aside for a call's reply, in place of any that it had.
+func (s *server) claim(c *call, bytes int, class Class) bool {
+	s.unclaim(c)
+	o := owner{c.asker.host, class, c.asker.proved}
+	if !s.hasRoom(o) {
 		return false
 	}
-	s.claims[r.id] = claim{bytes, class}
+	s.hold(c, o, bytes)
 	return true
 }
 
-func (s *sender) unclaim(id transferID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.claims, id)
+func (s *server) hold(c *call, o owner, bytes int) {
+	s.unclaim(c)
+	c.holder, c.memory = o, max(bytes, 1)
+	s.replies.add(o, 1)
+	s.memory.add(o, c.memory)
 }
 
-// hasRoom reports whether one more reply may be taken in. The caller holds s.mu.
-func (s *sender) hasRoom(id transferID, class Class) bool {
-	var held, heldForClients, heldForHost, forHost int
-	count := func(other transferID, c claim) {
-		if held += c.bytes; c.class == Client {
-			heldForClients += c.bytes
-		}
-		if other.from.Addr() == id.from.Addr() {
-			heldForHost += c.bytes
-			forHost++
-		}
+func (s *server) unclaim(c *call) {
+	if c.memory > 0 {
+		s.replies.add(c.holder, -1)
+		s.memory.add(c.holder, -c.memory)
+		c.memory = 0
 	}
-	for other, t := range s.transfers {
-		count(other, claim{cap(t.body), t.class}) // a reply that was built piece by piece may take twice its length
-	}
-	for other, c := range s.claims {
-		count(other, c)
-	}
-	switch class {
-	case Background:
-		held *= 2 // half of the memory is kept for the other classes
-	case Client:
-		held = max(held, 2*heldForClients) // that half is 0.5 s of a fast link, and a crowd has caches in memory too
-	case Urgent:
-	}
-	return held < replyMemory && heldForHost < replyMemory/hostShare &&
-		len(s.transfers)+len(s.claims) < s.maxTransfers && forHost <= s.maxTransfers/hostShare
 }

@@ -1,9 +1,8 @@
 package transport
 
 import (
-	"cmp"
-	"context"
-	"sync"
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -11,37 +10,60 @@ import (
 )
 
 const (
-	// keepReply is how long a reply is kept after its last piece was sent.
+	// keepReply is how long a reply is kept for a caller that has fallen silent.
 	keepReply = 3 * time.Second
-	// backgroundDelay is how long background pieces let others pass.
-	backgroundDelay = time.Second
-	// headStart is how much sooner a reply that goes ahead is due.
-	headStart = 300 * time.Millisecond
 	// quietWait is how long a reply may wait its turn before pulls are told "working".
 	quietWait = time.Second
+	// turnPieces is what a reply gets before it lets later ones of its class pass. A usual one ends in its first turn.
+	turnPieces = 256
 )
 
 // A transfer is a long reply on its way out.
 type transfer struct {
-	id      transferID
-	seal    sealer
-	body    []byte
-	class   Class
-	ahead   bool
-	spares  bool      // whether spare pieces go with it
-	queue   []int     // pieces to send, in order
-	queued  []bool    // by sequence number
-	due     time.Time // ranks transfers: when the queue would be sent if it had the link to itself
-	active  time.Time // when it last sent or was pulled
-	served  time.Time // when it last sent, or else began
-	sent    int       // pieces, repeats too
-	fresh   int       // the first piece after all that have been sent
-	repeats int       // pieces pulled again
-	sample  sample
+	seal  *sealer
+	body  []byte
+	total int
+	class Class
+	rank  Class // its class, unless it goes ahead
+
+	// confirmed is set once the caller has echoed the salt. Until then, sending takes from the call's budget.
+	confirmed bool
+	hello     helloState
+	fresh     int   // the first piece that has never been sent
+	limit     int   // the caller wants the pieces below this
+	repeats   []int // pieces to send again, which go first
+	spares    int   // to follow the last piece
+	spared    int   // of those, the ones that have been sent
+
+	due      time.Time // orders a class: when its turn would end if it had the link to itself
+	active   time.Time // when it last sent or was pulled
+	served   time.Time // when it last sent, or else began
+	sent     int       // packets of all kinds
+	repeated int       // pieces pulled again
+	sample   sample
 	// sentAt has the time of each piece of a background reply that has been sent just once.
 	sentAt []time.Duration // since the sender began; else zero
 	// sentBefore is what all transfers had sent before its first piece.
 	sentBefore int
+}
+
+// A transfer that is not confirmed says hello when it first has to stop, if its budget is
+// the cause, or if the caller could open nothing without the key in a first piece that may be lost.
+type helloState uint8
+
+const (
+	helloUnsaid helloState = iota
+	helloDue
+	helloSaid
+)
+
+// wanted returns the packets that the caller has asked for and not been sent.
+func (t *transfer) wanted() int {
+	n := len(t.repeats) + t.limit - t.fresh
+	if t.limit == t.total {
+		n += t.spares - t.spared
+	}
+	return n
 }
 
 // A sample is what a transfer has sent since its caller last reported a speed.
@@ -51,149 +73,49 @@ type sample struct {
 	heldBack   bool // by courtesy, so that its speed is not the link's
 }
 
-// A sender paces all long replies together. It sends the transfer that is due
-// first, so a short or old one goes before a long or new one, and none starves.
+// A sender paces all long replies together. Classes share the link by their weights. Within one, the
+// reply that is due first goes first, so a begun one ends before a new one starts, unless that is much shorter.
 type sender struct {
-	e            *Endpoint
-	maxTransfers int
-	began        time.Time
-	wake         chan struct{}
+	began time.Time
+	wake  chan struct{}
+	timer *time.Timer // wakes it too
 
-	mu        sync.Mutex
-	timer     *time.Timer // wakes the sender
-	link      uplink
-	courtesy  courtesy
-	sent      int // pieces of all transfers
-	transfers map[transferID]*transfer
-	claims    map[transferID]claim
+	calls    []*call // those with transfers
+	shares   shares
+	link     uplink
+	courtesy courtesy
+	sent     int // pieces of all transfers
 	// free is when the link will have sent all that it was given, and
 	// backgroundFree is when a background reply may next be given to it.
 	free, backgroundFree time.Time
 }
 
-func newSender(e *Endpoint, limit, maxTransfers int) *sender {
-	return &sender{
-		e:            e,
-		maxTransfers: maxTransfers,
-		began:        time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
-		wake:         make(chan struct{}, 1),
-		timer:        time.NewTimer(keepReply),
-		link:         newUplink(limit),
-		courtesy:     newCourtesy(),
-		transfers:    map[transferID]*transfer{},
-		claims:       map[transferID]claim{},
+func newSender(limit int) sender {
+	return sender{
+		began:    time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
+		wake:     make(chan struct{}, 1),
+		timer:    time.NewTimer(keepReply),
+		link:     newUplink(limit),
+		courtesy: newCourtesy(),
 	}
 }
 
-// Load returns the speed at which the endpoint expects to send, in bytes a
-// second, and how long a new reply to a client would wait for the link.
-func (e *Endpoint) Load() (speed int, wait time.Duration) {
-	s := e.server.sender
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	speed = min(s.link.speed, max(s.link.pace(), s.link.arriving)) // a passing cut is not the link's speed
-	return speed, timeFor(s.waiting()*MaxDatagram, speed)
-}
-
-// waiting returns the pieces that a new reply to a client would queue with.
-func (s *sender) waiting() (pieces int) {
-	for _, t := range s.transfers {
-		if t.class != Background {
-			pieces += len(t.queue)
-		}
-	}
-	return pieces
-}
-
-func timeFor(bytes, speed int) time.Duration {
-	return time.Duration(bytes) * time.Second / time.Duration(speed)
-}
-
-// start takes a reply in, unless there is no room for it.
-func (s *sender) start(ctx context.Context, id transferID, seal sealer, resp Response, window int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, claimed := s.claims[id]
-	if delete(s.claims, id); ctx.Err() != nil || !claimed && !s.hasRoom(id, resp.Class) {
-		return false
-	}
-	t := &transfer{id: id, seal: seal, body: resp.Body, class: resp.Class, ahead: resp.Ahead, queued: make([]bool, seal.total), served: time.Now()}
-	if t.class == Background {
-		t.sentAt = make([]time.Duration, seal.total)
-	}
-	t.spares = t.class == Client && !resp.NoSpares && s.waiting() == 0 // on a full link they would cost more time than they save
-	s.transfers[id] = t
-	s.enqueue(t, 0, min(max(window, 1), maxFirstWindow))
-	s.schedule(t, true)
-	return true
-}
-
-// asked returns the transfer of which more is wanted, or nil. It drops one that
-// has been sent three times over: a caller that loses so much has no use for the
-// rest, and forged packets must not replay a reply at its caller for ever.
-func (s *sender) asked(id transferID) *transfer {
-	if t := s.transfers[id]; t != nil && t.sent <= 3*t.seal.total+maxFirstWindow {
-		return t
-	}
-	delete(s.transfers, id)
-	return nil
-}
-
-// askedAgain reports whether a repeated request already has a reply. If all
-// that was wanted has been sent, it was lost, and the first piece goes again.
-func (s *sender) askedAgain(id transferID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.asked(id)
-	if t != nil && len(t.queue) == 0 {
-		s.enqueue(t, 0, 1)
-		s.schedule(t, true)
-	}
-	return t != nil
-}
-
-// pull queues the runs of pieces in r. It returns the signal that is due to the caller, if any.
-func (s *sender) pull(id transferID, r *codec.Reader) (signal packetType, due bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.asked(id)
-	if t == nil {
-		return typeReset, true
-	}
-	now := time.Now()
-	f, waiting, repeats := decodeFeedback(r), len(t.queue), t.repeats
-	s.report(t, f, now)
-	for budget := maxWindow; r.Len() >= 4 && budget > 0; {
-		first, count := int(r.Uint16()), min(int(r.Uint16()), budget)
-		s.enqueue(t, first, count)
-		budget -= count
-	}
-	if t.repeats > repeats && f.latest != noPiece { // a pull after silence may be for pieces that are only late
-		s.courtesy.lost = now
-	}
-	if t.active = now; len(t.queue) > waiting {
-		s.schedule(t, waiting == 0)
-	}
-	return typeWorking, waiting > 0 && now.Sub(t.served) > quietWait
-}
-
-func (s *sender) done(id transferID, f feedback) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if t := s.transfers[id]; t != nil {
-		delete(s.transfers, id)
-		s.report(t, f, time.Now())
-	}
-	if len(s.transfers) == 0 {
+func (s *sender) remove(c *call) {
+	if s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c }); len(s.calls) == 0 {
 		s.timer.Stop()
 	}
 }
 
+// beginTurn puts a transfer behind those of its class that would end sooner.
+func (s *sender) beginTurn(t *transfer, now time.Time) {
+	t.due = now.Add(timeFor(min(t.total-t.fresh, turnPieces)*MaxDatagram, s.link.speed))
+}
+
 // report passes on a caller's word. A speed counts if the caller has been sent
 // enough to know, and had the link to itself: otherwise it saw only its share.
-func (s *sender) report(t *transfer, f feedback, now time.Time) {
+func (s *sender) report(caller netip.Addr, t *transfer, f feedback, now time.Time) {
 	if f.latest < len(t.sentAt) && t.sentAt[f.latest] != 0 {
-		s.courtesy.roundTrip(t.id.from.Addr(), now.Sub(s.began)-t.sentAt[f.latest], now, &s.link)
+		s.courtesy.roundTrip(caller, now.Sub(s.began)-t.sentAt[f.latest], now, &s.link)
 	}
 	m := t.sample
 	if f.speed <= 0 || m.pieces < speedSample || t.sent < (s.sent-t.sentBefore)*7/8 {
@@ -205,35 +127,133 @@ func (s *sender) report(t *transfer, f feedback, now time.Time) {
 	}
 }
 
-func (s *sender) enqueue(t *transfer, first, count int) {
-	for seq := first; seq < min(first+count, t.seal.total) && len(t.queue) < maxWindow; seq++ {
-		if !t.queued[seq] {
-			if seq < t.fresh {
-				t.repeats++
-				s.link.repeated(t.id.from.Addr(), t.repeats)
-			}
-			t.queued[seq] = true
-			t.queue = append(t.queue, seq)
-			if spare, ok := spareFor(seq, t.seal.total); ok && seq >= t.fresh && t.spares {
-				t.queue = append(t.queue, spare)
-			}
+func timeFor(bytes, speed int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(speed)
+}
+
+// Load returns the speed at which the endpoint expects to send, in bytes a
+// second, and how long a new reply to a client would wait for the link.
+func (e *Endpoint) Load() (speed int, wait time.Duration) {
+	s := e.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sender.link.expected(), s.linkWait(Client)
+}
+
+// The methods below run with s.mu held.
+
+// linkWait returns how long a new reply of a class would wait for the link: for all that
+// is ready in its class, and for the share of that time which the others would take.
+func (s *server) linkWait(class Class) time.Duration {
+	var ready [classCount]int
+	for _, c := range s.sender.calls {
+		ready[c.transfer.rank.index()] += s.ready(c)
+	}
+	own, ahead := ready[class.index()], 0
+	for other := Mirror; other <= LastCopy; other++ {
+		ahead += min(ready[other.index()], max(own, 1)*other.weight()/class.weight())
+	}
+	return timeFor(ahead*MaxDatagram, s.sender.link.expected())
+}
+
+// ready returns how many pieces of a call's reply may be sent now.
+func (s *server) ready(c *call) int {
+	n := c.transfer.wanted()
+	if n == 0 || c.transfer.confirmed {
+		return n
+	}
+	return min(n, s.budget(c)/MaxDatagram)
+}
+
+// start takes a long reply in, unless there is no room for it.
+func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []byte {
+	o := owner{c.asker.host, resp.Class, c.asker.proved}
+	if c.memory == 0 && !s.hasRoom(o) {
+		return s.noRoom(c, now)
+	}
+	s.hold(c, o, cap(resp.Body)) // a reply that was built piece by piece may take twice its length
+	seal.token = s.validator.mint(c.id.from, stampOf(now))
+	t := &transfer{seal: seal, body: resp.Body, total: pieces(len(resp.Body)), class: resp.Class, rank: resp.Class, served: now}
+	t.limit = min(max(c.ask.window, 1), maxFirstWindow, t.total)
+	if resp.Ahead {
+		t.rank = LastCopy
+	}
+	if t.class <= Background {
+		t.sentAt = make([]time.Duration, t.total)
+	}
+	if t.class == Client && !resp.NoSpares && s.linkWait(Client) < clientPatience/4 { // on a full link they would cost more time than they save
+		t.spares = sparesFor(t.total, c.ask.flags&flagLossy != 0)
+	}
+	c.transfer, c.ask.body = t, nil
+	c.credit -= introOverhead // for the hello
+	s.sender.calls = append(s.sender.calls, c)
+	s.sender.beginTurn(t, now)
+	s.wakeFor(c, now)
+	return nil
+}
+
+// wakeFor notes a sign of life from a caller, and wakes the sender if the call has more to send.
+func (s *server) wakeFor(c *call, now time.Time) {
+	if t := c.transfer; t != nil {
+		if t.active = now; t.wanted() > 0 || t.hello == helloDue {
+			beat.Signal(s.sender.wake)
 		}
 	}
 }
 
-// schedule ranks a transfer whose queue has grown, and wakes the sender.
-func (s *sender) schedule(t *transfer, wasIdle bool) {
-	t.active = time.Now()
-	due := t.active.Add(timeFor(len(t.queue)*MaxDatagram, s.link.speed))
-	if t.class == Background {
-		due = due.Add(backgroundDelay)
-	}
+// pull raises a transfer's limit, and queues the runs of lost pieces in r.
+func (s *server) pull(id transferID, r *codec.Reader, now time.Time) []byte {
+	c, f, limit := s.calls[id], decodeFeedback(r), int(r.Uint16())
 	switch {
-	case t.ahead:
-		// It keeps its first rank, so that such replies end one by one and not all together.
-		t.due = cmp.Or(t.due, due.Add(-headStart))
-	case wasIdle || due.After(t.due):
-		t.due = due
+	case r.Err() != nil:
+		return nil
+	case c == nil:
+		return signal(typeReset, id)
+	case !s.feedback(c, f, now):
+		return nil
 	}
-	beat.Signal(s.wake)
+	t := c.transfer
+	waiting, repeated := t.wanted() > 0, t.repeated
+	// A caller that loses so much has no use for the rest, and one that takes nothing must not hold the memory for ever.
+	if t.sent > 3*t.total+maxFirstWindow || !waiting && now.Sub(t.served) > maxHandling {
+		s.drop(c)
+		return signal(typeReset, id)
+	}
+	t.limit = max(t.limit, min(limit, t.total, t.fresh+maxWindow))
+	for budget := maxWindow - len(t.repeats); r.Len() >= 4 && budget > 0; {
+		first, count := int(r.Uint16()), min(int(r.Uint16()), budget)
+		for seq := first; seq < min(first+count, t.fresh); seq++ {
+			if i, queued := slices.BinarySearch(t.repeats, seq); !queued {
+				t.repeats = slices.Insert(t.repeats, i, seq)
+				t.repeated++
+				s.sender.link.repeated(c.asker.host.Addr(), t.repeated)
+			}
+		}
+		budget -= count
+	}
+	if t.repeated > repeated && f.latest != noPiece { // a pull after silence may be for pieces that are only late
+		s.sender.courtesy.lost = now
+	}
+	if s.wakeFor(c, now); waiting && now.Sub(t.served) > quietWait {
+		return signal(typeWorking, id)
+	}
+	return nil
+}
+
+// feedback takes a caller's word on a reply, and reports whether it has really seen some of it.
+func (s *server) feedback(c *call, f feedback, now time.Time) bool {
+	t := c.transfer
+	if t == nil || f.salt != t.seal.salt {
+		return false
+	}
+	if !t.confirmed {
+		if s.ready(c) == 0 && t.fresh < t.total {
+			t.sample = sample{} // it has waited for this, and not for the link
+		}
+		t.confirmed = true
+		s.validator.clear(c.asker.host)
+		s.hold(c, owner{c.asker.host, t.class, true}, c.memory)
+	}
+	s.sender.report(c.asker.host.Addr(), t, f, now)
+	return true
 }

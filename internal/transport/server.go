@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"net/netip"
 	"sync"
 	"time"
@@ -15,73 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/recent"
 )
 
-// A Request is what a [Handler] is asked. Nothing in it is authenticated.
-type Request struct {
-	From netip.AddrPort
-	// Via is the sender of the [Introduction] in which the request came, or nil. From is
-	// then only its word, and is sent nothing unless the response has a Body that fits Room.
-	Via *Contact
-	// Proved is true if the caller is known to receive what is sent to From.
-	Proved bool
-	// Room is the longest reply that can be sent without proving From first.
-	Room int
-	Body []byte
-
-	sender *sender // nil if no long reply can follow
-	id     transferID
-}
-
-// A Class says how a reply ranks against others that wait to be sent.
-type Class uint8
-
-const (
-	// Background is upkeep that yields to the other classes, and to other programs on its link.
-	Background Class = iota
-	// Urgent is upkeep that ranks with clients.
-	Urgent
-	// Client is a reply to a light client.
-	Client
-)
-
-// A Response is a [Handler]'s answer. The zero Response resets the call, which
-// the caller sees as [ErrReset] and never as a lie.
-type Response struct {
-	// Body is the reply, and must not be changed afterwards. If it is longer
-	// than the request's Room, the caller proves its address and asks again.
-	Body  []byte
-	Class Class
-	// Ahead has a long reply pass those that have waited only briefly.
-	Ahead bool
-	// NoSpares has a long reply to a client go without spare pieces.
-	NoSpares bool
-	// NeedProof has an unproved caller prove its address and ask again.
-	NeedProof bool
-	// Introduce is passed on to other peers, if it names any.
-	Introduce Introduction
-}
-
-// A Handler answers requests, many at once. It may be slow:
-// the caller is told to wait, and ctx ends when the caller gives up. Datagrams
-// get lost, so one call may reach it more than once.
-type Handler interface {
-	Serve(ctx context.Context, req Request) Response
-}
-
-// HandlerFunc makes a function a [Handler].
-type HandlerFunc func(ctx context.Context, req Request) Response
-
-// Serve calls f.
-func (f HandlerFunc) Serve(ctx context.Context, req Request) Response { return f(ctx, req) }
-
-const (
-	defaultMaxTransfers = 256
-	// hostShare is the part of the transfers and of the reply memory that one address may take.
-	hostShare = 4
-	// A token is good for the period in which it was made, and the next.
-	tokenPeriod = 15 * time.Minute
-	// maxHandling bounds the time that one request can occupy a handler.
-	maxHandling = 2 * time.Minute
-)
+// maxHandling bounds the time for which a call can occupy a handler, or hold a reply without taking any of it.
+const maxHandling = 2 * time.Minute
 
 // A transferID names one call at the peer that answers it.
 type transferID struct {
@@ -89,181 +22,249 @@ type transferID struct {
 	call callID
 }
 
-// A server takes requests in and runs the handler.
-type server struct {
-	e            *Endpoint
-	handler      Handler
-	sender       *sender
-	tokenKey     [32]byte
-	maxTransfers int
-	jobs         chan func() // to the standing worker, while it is idle
+// A call is a request at the peer that answers it. It waits in the queue, is
+// handled, and then has a transfer if its reply is long.
+type call struct {
+	id      transferID
+	ask     askPacket
+	note    *note // in which the ask came, or nil
+	proof   proof
+	asker   owner // of its place among the requests being handled
+	arrived time.Time
+	// credit is three times what has come from the caller, less what has been sent on that account.
+	credit int
 
-	mu      sync.Mutex
-	running map[transferID]context.CancelFunc
-	perHost map[netip.Addr]int // running, by address
-	noted   *recent.Map[noted, struct{}]
+	cancel   context.CancelFunc // set while it is handled
+	holder   owner              // of its reply's memory
+	memory   int                // zero if it holds none
+	transfer *transfer
+}
+
+// A server takes requests in, runs the handler, and sends the replies.
+type server struct {
+	e       *Endpoint
+	handler Handler
+
+	mu        sync.Mutex // guards what follows, and every call and transfer
+	calls     map[transferID]*call
+	validator validator
+	// paid has the latest calls whose padding may still be on its way, and must not start them again.
+	paid                      *recent.Map[transferID, struct{}]
+	noted                     *recent.Map[noted, struct{}]
+	handling, replies, memory pool
+	queue                     queue
+	sender                    sender
 }
 
 func newServer(e *Endpoint, cfg Config) *server {
-	s := &server{
-		e:            e,
-		handler:      cfg.Handler,
-		maxTransfers: cmp.Or(cfg.MaxTransfers, defaultMaxTransfers),
-		jobs:         make(chan func()),
-		running:      map[transferID]context.CancelFunc{},
-		perHost:      map[netip.Addr]int{},
-		noted:        recent.New[noted, struct{}](notesRemembered),
+	places := cmp.Or(cfg.MaxTransfers, defaultMaxTransfers)
+	return &server{
+		e:         e,
+		handler:   cfg.Handler,
+		calls:     map[transferID]*call{},
+		validator: newValidator(cfg.Key),
+		paid:      recent.New[transferID, struct{}](defaultMaxTransfers),
+		noted:     recent.New[noted, struct{}](notesRemembered),
+		handling:  newPool(places),
+		replies:   newPool(places),
+		memory:    newPool(replyMemory),
+		queue:     queue{parked: true, wake: make(chan struct{}, 1)},
+		sender:    newSender(cfg.UploadLimit),
 	}
-	s.sender = newSender(e, cfg.UploadLimit, s.maxTransfers)
-	rand.Read(s.tokenKey[:])
-	return s
 }
 
-func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int) {
-	switch t {
+// handle takes a packet from a caller.
+func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, now time.Time) {
+	var answer []byte
+	s.mu.Lock()
+	switch c := s.calls[id]; t {
 	case typeAsk:
-		if ask, err := decodeAsk(r); err == nil {
-			s.ask(id, ask, size)
+		if ask, err := decodeAsk(r); err == nil && c == nil {
+			answer = s.ask(id, ask, size, now)
+		} else if err == nil {
+			answer = s.askedAgain(c, ask, size, now)
 		}
 	case typeNote:
-		if n, err := decodeNote(r); err == nil {
-			s.note(id, n, size)
+		if n, err := decodeNote(r); err == nil && c == nil && size >= noteSize {
+			s.note(id, n, now)
 		}
 	case typePull:
-		if signal, due := s.sender.pull(id, r); due {
-			s.signal(signal, id)
-		}
+		answer = s.pull(id, r, now)
 	case typeDone:
-		s.sender.done(id, decodeFeedback(r))
-		s.mu.Lock()
-		if cancel := s.running[id]; cancel != nil {
-			cancel()
+		if c != nil {
+			s.feedback(c, decodeFeedback(r), now)
+			s.drop(c)
 		}
-		s.mu.Unlock()
+	}
+	s.mu.Unlock()
+	s.e.send(answer, id.from, Background)
+}
+
+func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id.call) }
+
+// The methods from here to answer run with s.mu held. Those that return bytes return a packet for the caller, or nil.
+
+// ask queues a new request, or turns it away before it has cost anything.
+func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []byte {
+	if size == MaxDatagram {
+		if _, seen := s.paid.Get(id); seen && ask.flags&flagPadding != 0 {
+			return nil
+		}
+		s.paid.Put(id, struct{}{})
+	}
+	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now, credit: amplification * size}
+	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
+	switch {
+	case s.overdue(&c, s.queue.wait(ask.class, now)):
+		return signal(typeBusy, id)
+	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.hasRoom(c.asker):
+		return s.noRoom(&c, now)
+	}
+	c.ask.body = bytes.Clone(ask.body)
+	s.enqueue(new(c))
+	return nil
+}
+
+// noRoom has an unproved caller come back with a token, since forged asks may be all that is in its way.
+func (s *server) noRoom(c *call, now time.Time) []byte {
+	if c.proof == unproved {
+		return s.retry(c, 0, now)
+	}
+	return signal(typeBusy, c.id)
+}
+
+func (s *server) retry(c *call, size int, now time.Time) []byte {
+	return retryPacket{s.e.public, s.validator.mint(c.id.from, stampOf(now)), size}.encode(c.id.call)
+}
+
+// askedAgain takes padding, or the ask of a caller that has heard nothing.
+func (s *server) askedAgain(c *call, ask askPacket, size int, now time.Time) []byte {
+	c.credit = min(c.credit+amplification*size, 2*MaxReply)
+	switch t := c.transfer; {
+	case ask.flags&flagPadding != 0:
+	case t != nil && t.sent > 0:
+		c.credit -= introOverhead
+		t.hello = helloDue
+	default:
+		c.credit -= headerSize
+		defer s.wakeFor(c, now)
+		return signal(typeWorking, c.id)
+	}
+	s.wakeFor(c, now)
+	return nil
+}
+
+// drop ends a call in any state.
+func (s *server) drop(c *call) {
+	switch {
+	case c.transfer != nil:
+		s.sender.remove(c)
+	case c.cancel != nil:
+		c.cancel() // its worker does the rest
+		return
+	default:
+		s.queue.remove(c)
+		s.handling.add(c.asker, -1)
+	}
+	s.unclaim(c)
+	delete(s.calls, c.id)
+}
+
+// answer runs the handler, and sends a short reply or starts a long one.
+func (s *server) answer(ctx context.Context, c *call, req Request) {
+	digest := sha256.Sum256(req.Body)
+	resp := s.handler.Serve(ctx, req)
+	var seal *sealer
+	if ctx.Err() == nil && resp.Body != nil && len(resp.Body) <= MaxReply && (req.Proved || !resp.NeedProof) {
+		seal = s.sealer(c, digest, len(resp.Body))
+	}
+	if c.note != nil {
+		s.answerNote(c, seal, resp)
+		return
+	}
+
+	var packets []byte
+	var short, intro bool
+	now := time.Now()
+	s.mu.Lock()
+	switch {
+	case ctx.Err() != nil:
+	case resp.NeedProof && !req.Proved:
+		packets = s.retry(c, 0, now)
+	case seal == nil:
+		packets = signal(typeReset, c.id)
+	case pieces(len(resp.Body)) > shortPieces:
+		packets = s.start(c, seal, resp, now)
+	case wireSize(len(resp.Body)) > s.budget(c):
+		packets = s.retry(c, price(wireSize(len(resp.Body))), now)
+	default:
+		// A new token lets the caller's next ask clear what this reply adds to its debt.
+		short, intro = true, wireSize(len(resp.Body)) > c.credit || wantsIntro(c, now) || pieces(len(resp.Body)) > 1
+		if s.spend(c, wireSize(len(resp.Body)), now); intro {
+			seal.token = s.validator.mint(c.id.from, stampOf(now))
+		}
+	}
+	s.handled(c)
+	credit := c.credit
+	s.mu.Unlock()
+
+	if short {
+		packets = sealShort(seal, resp.Body, intro)
+	}
+	if s.e.send(packets, c.id.from, resp.Class); short {
+		// Each note draws at most its own length, so an address gets no more through others than it could from here.
+		s.introduce(resp.Introduce, c.ask.caller, c.id.from, credit)
 	}
 }
 
-func (s *server) signal(t packetType, id transferID) {
-	s.e.send(appendHeader(nil, t, id.call), id.from, Background)
+// wantsIntro reports whether the caller needs the peer's key, or will soon need a new token.
+func wantsIntro(c *call, now time.Time) bool {
+	return c.ask.flags&flagIntro != 0 || c.proof != addressProved || c.ask.token.made(now).age(now) > tokenLife/8
 }
 
-func (s *server) ask(id transferID, ask askPacket, size int) {
+func sealShort(seal *sealer, body []byte, intro bool) []byte {
+	packets := make([]byte, 0, wireSize(len(body)))
+	if !intro {
+		return seal.data(packets, 0, body)
+	}
+	for seq := range pieces(len(body)) {
+		packets = seal.piece(packets, body, seq)
+	}
+	return packets
+}
+
+// sealer returns the sealer of a new reply to the request with this digest, or nil if the caller's key is none.
+func (s *server) sealer(c *call, digest [sha256.Size]byte, length int) *sealer {
+	shared, err := s.e.exchange.agree(c.ask.caller)
+	if err != nil {
+		return nil
+	}
+	call, salt := c.id.call, random64()
+	if c.note != nil {
+		call = Ticket(call).call(s.e.ID())
+	}
+	return &sealer{aead: shared.replyCipher(s.e.public, digest, call, salt), call: call, salt: salt, length: length, key: &s.e.public}
+}
+
+func (s *server) mint(addr netip.AddrPort) token {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.running[id] != nil, s.sender.askedAgain(id):
-		s.signal(typeWorking, id)
-	case s.full(id.from.Addr()):
-		s.signal(typeBusy, id)
-	default:
-		ask.body = bytes.Clone(ask.body)
-		s.run(id, func(ctx context.Context) { s.answer(ctx, id, ask, size) })
-	}
+	return s.validator.mint(addr, stampOf(time.Now()))
 }
 
-// full reports whether there is no room for a request from host. The caller holds s.mu.
-func (s *server) full(host netip.Addr) bool {
-	return len(s.running) >= s.maxTransfers || s.perHost[host] > s.maxTransfers/hostShare
+// budget returns the bytes that may be sent for a call with no further sign
+// that its caller receives them. Like spend, it runs with s.mu held.
+func (s *server) budget(c *call) int {
+	if c.proof == unproved {
+		return c.credit
+	}
+	return c.credit + s.validator.left(c.asker.host)
 }
 
-// run starts the handling of a request. The caller holds s.mu.
-func (s *server) run(id transferID, handle func(context.Context)) {
-	host := id.from.Addr()
-	ctx, cancel := context.WithTimeout(s.e.ctx, maxHandling)
-	s.running[id] = cancel
-	s.perHost[host]++
-	s.spawn(func() {
-		defer cancel()
-		handle(ctx)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.running, id)
-		if s.perHost[host]--; s.perHost[host] == 0 {
-			delete(s.perHost, host)
-		}
-	})
-}
-
-// spawn runs a job on the standing worker, or if that is busy, on a new goroutine.
-func (s *server) spawn(job func()) {
-	select {
-	case s.jobs <- job:
-	default:
-		s.e.tasks.Go(job)
+// spend takes bytes from a call's credit, and the rest from its host's allowance.
+func (s *server) spend(c *call, bytes int, now time.Time) {
+	if c.credit -= bytes; c.credit < 0 {
+		s.validator.spend(c.asker.host, c.ask.token, -c.credit, now)
+		c.credit = 0
 	}
-}
-
-// work keeps a goroutine whose stack has grown. A new one is copied several times on its way to the disk.
-func (s *server) work() {
-	for {
-		select {
-		case job := <-s.jobs:
-			job()
-		case <-s.e.ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *server) answer(ctx context.Context, id transferID, ask askPacket, size int) {
-	now := time.Now()
-	fresh := s.token(id.from, now)
-	req := Request{From: id.from, Room: MaxReply, Body: ask.body, sender: s.sender, id: id}
-	defer s.sender.unclaim(id)
-	if req.Proved = ask.token == fresh || ask.token == s.token(id.from, now.Add(-tokenPeriod)); !req.Proved {
-		req.Room = roomFor(size)
-	}
-	digest := sha256.Sum256(ask.body)
-	resp := s.handler.Serve(ctx, req)
-	if ctx.Err() != nil {
-		return
-	}
-	retry := !req.Proved && (resp.NeedProof || len(resp.Body) > req.Room)
-	seal, err := s.sealer(id.call, ask.caller, digest)
-	if err != nil || !retry && (resp.Body == nil || len(resp.Body) > MaxReply) {
-		s.signal(typeReset, id)
-		return
-	}
-	switch {
-	case retry:
-		s.e.send(seal.intro(0, s.e.public, fresh, nil), id.from, resp.Class)
-	case !req.Proved:
-		seal.total = pieces(len(resp.Body), introPayload)
-		for seq := range seal.total {
-			s.e.send(seal.intro(seq, s.e.public, fresh, cut(resp.Body, seq, introPayload)), id.from, resp.Class)
-		}
-	case len(resp.Body) <= dataPayload:
-		seal.total = 1
-		s.e.send(seal.data(make([]byte, dataOverhead+len(resp.Body)), 0, resp.Body), id.from, resp.Class)
-	default:
-		seal.total = pieces(len(resp.Body), dataPayload)
-		if !s.sender.start(ctx, id, seal, resp, ask.window) {
-			s.signal(typeBusy, id)
-		}
-	}
-	// Each note draws at most its own length, so an address gets no more through others than it could from here.
-	s.introduce(resp.Introduce, ask.caller, id.from, amplification*size-introsSize(len(resp.Body)))
-}
-
-// sealer returns the sealer of a new reply to the request with this digest.
-func (s *server) sealer(call callID, caller [32]byte, digest [sha256.Size]byte) (sealer, error) {
-	shared, err := s.e.exchange.agree(caller, s.e.public)
-	if err != nil {
-		return sealer{}, err
-	}
-	salt := random64()
-	return sealer{aead: shared.replyCipher(call, salt, digest), call: call, salt: salt}, nil
-}
-
-// token returns the token for an address. Every input has the same length, so
-// a keyed hash is a sound MAC.
-func (s *server) token(addr netip.AddrPort, now time.Time) token {
-	var in [32 + 16 + 2 + 4]byte
-	ip := addr.Addr().As16()
-	copy(in[:], s.tokenKey[:])
-	copy(in[32:], ip[:])
-	binary.BigEndian.PutUint16(in[48:], addr.Port())
-	binary.BigEndian.PutUint32(in[50:], uint32(now.UnixNano()/int64(tokenPeriod)))
-	sum := sha256.Sum256(in[:])
-	return token(binary.BigEndian.Uint64(sum[:]))
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -24,6 +25,19 @@ type TrainWriter interface {
 	WriteTrain(train []byte, size int, to netip.AddrPort) bool
 }
 
+// A Buffered is a [Conn] that knows how much it can hold for its reader.
+type Buffered interface {
+	// ReadBuffer returns the bytes of full datagrams that can wait to be read.
+	ReadBuffer() int
+}
+
+func readBuffer(conn Conn) int {
+	if b, ok := conn.(Buffered); ok {
+		return b.ReadBuffer()
+	}
+	return math.MaxInt32
+}
+
 // Listen opens a UDP socket with buffers that hold a burst of replies.
 func Listen(addr string) (*Socket, error) {
 	local, err := net.ResolveUDPAddr("udp", addr)
@@ -34,7 +48,7 @@ func Listen(addr string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The system may grant less. That costs speed, and nothing else.
+	// The system may grant less. Calls then ask for less at a time.
 	_ = conn.SetReadBuffer(4 << 20)
 	_ = conn.SetWriteBuffer(1 << 20)
 	return newSocket(conn)

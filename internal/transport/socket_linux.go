@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larchain/tracewell/internal/recent"
 )
 
 // A Socket is a real UDP socket, for a process that is mostly idle.
@@ -24,14 +27,17 @@ type Socket struct {
 	conn   *net.UDPConn
 	raw    syscall.RawConn
 	family uint16
+	called *calledAddresses // nil if the socket is bound to one address
 	in     socketReader
 	out    socketWriter
 }
 
 func newSocket(conn *net.UDPConn) (*Socket, error) {
 	s := &Socket{conn: conn, family: unix.AF_INET6}
-	if conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4() {
-		s.family = unix.AF_INET
+	local := conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
+	level, option := unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
+	if local.Is4() {
+		s.family, level, option = unix.AF_INET, unix.IPPROTO_IP, unix.IP_PKTINFO
 	}
 	s.in.try, s.out.try = s.in.receive, s.out.send
 	var err error
@@ -39,6 +45,9 @@ func newSocket(conn *net.UDPConn) (*Socket, error) {
 		err = s.raw.Control(func(fd uintptr) {
 			// A kernel that can join datagrams can also cut them.
 			s.out.trains = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1) == nil
+			if local.IsUnspecified() && unix.SetsockoptInt(int(fd), level, option, 1) == nil {
+				s.called = &calledAddresses{by: recent.New[packedAddr, [16]byte](peerSessions)}
+			}
 		})
 	}
 	if err != nil {
@@ -52,6 +61,15 @@ func (s *Socket) LocalAddr() net.Addr { return s.conn.LocalAddr() }
 
 // SetReadBuffer asks the kernel to hold so many bytes for the reader.
 func (s *Socket) SetReadBuffer(bytes int) error { return s.conn.SetReadBuffer(bytes) }
+
+// ReadBuffer implements [Buffered].
+func (s *Socket) ReadBuffer() int {
+	// The kernel charges a datagram for its whole buffer of 2 KiB, and for the record of it.
+	const charged = 2048 + 256
+	granted := 0
+	_ = s.raw.Control(func(fd uintptr) { granted, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) }) // it fails only once closed
+	return granted / charged * MaxDatagram
+}
 
 // Close frees the port, and ends a read with [net.ErrClosed].
 func (s *Socket) Close() error { return s.conn.Close() }
@@ -67,6 +85,7 @@ func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 		} else if r.errno != 0 {
 			return 0, netip.AddrPort{}, os.NewSyscallError("recvmsg", r.errno)
 		}
+		s.called.note(r.address(), r.called)
 	}
 	datagram := r.unread[:min(r.size, len(r.unread))]
 	r.unread = r.unread[len(datagram):]
@@ -77,6 +96,11 @@ func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	if s.WriteTrain(b, len(b), to) {
 		return len(b), nil
+	}
+	if source := s.called.of(to); source.IsValid() {
+		if n, _, err := s.conn.WriteMsgUDPAddrPort(b, appendSource(nil, s.family, source), to); err == nil {
+			return n, nil
+		} // the machine may have lost that address
 	}
 	return s.conn.WriteToUDPAddrPort(b, to) // to wait, or to learn what is wrong
 }
@@ -90,7 +114,13 @@ func (s *Socket) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 		return false
 	}
 	w.setBytes(train)
-	w.setSegment(size, len(train) > size)
+	control := appendSource(w.control[:0], s.family, s.called.of(to))
+	if len(train) > size {
+		var segment [2]byte
+		binary.NativeEndian.PutUint16(segment[:], uint16(size))
+		control = appendControl(control, unix.IPPROTO_UDP, unix.UDP_SEGMENT, segment[:])
+	}
+	w.header.SetControllen(len(control))
 	err := s.raw.Control(w.try)
 	w.setBytes(nil)
 	if len(train) > size && w.errno == unix.EIO {
@@ -103,12 +133,9 @@ func (s *Socket) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 type message struct {
 	header  unix.Msghdr
 	bytes   unix.Iovec
+	control [64]byte              // aligned, as it follows a struct of words
 	name    unix.RawSockaddrInet6 // or an Inet4, which starts alike
-	control struct {
-		unix.Cmsghdr
-		value [4]byte
-	}
-	errno unix.Errno
+	errno   unix.Errno
 }
 
 func (m *message) setBytes(b []byte) {
@@ -157,15 +184,6 @@ type socketWriter struct {
 	try    func(fd uintptr)
 }
 
-func (w *socketWriter) setSegment(size int, cut bool) {
-	if w.header.SetControllen(0); cut {
-		w.header.SetControllen(unix.CmsgLen(2))
-		w.control.Level, w.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		w.control.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(w.control.value[:], uint16(size))
-	}
-}
-
 func (w *socketWriter) send(fd uintptr) {
 	_, _, w.errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&w.header)), 0)
 }
@@ -175,28 +193,29 @@ func (w *socketWriter) send(fd uintptr) {
 // that for other calls.
 const monitorEvery = 256 << 10
 
-type readBuffer [64 << 10]byte
+type trainBuffer [64 << 10]byte
 
-// readBuffers are borrowed, so that a socket that waits holds none.
-var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+// trainBuffers are borrowed, so that a socket that waits holds none.
+var trainBuffers = sync.Pool{New: func() any { return new(trainBuffer) }}
 
 type socketReader struct {
 	mu sync.Mutex
 	message
-	buf      *readBuffer
-	unread   []byte // the rest of a train
-	size     int    // of its datagrams
-	unwaking int    // bytes read since the last ordinary call
+	buf      *trainBuffer
+	unread   []byte     // the rest of a train
+	size     int        // of its datagrams
+	called   netip.Addr // to which it was sent, if the kernel says
+	unwaking int        // bytes read since the last ordinary call
 	try      func(fd uintptr) bool
 }
 
 // receive reads a train. It reports false if there is none yet.
 func (r *socketReader) receive(fd uintptr) bool {
 	if r.buf == nil {
-		r.buf = readBuffers.Get().(*readBuffer)
+		r.buf = trainBuffers.Get().(*trainBuffer)
 	}
 	r.setBytes(r.buf[:])
-	r.header.SetControllen(unix.CmsgLen(len(r.control.value)))
+	r.header.SetControllen(len(r.control))
 	var n uintptr
 	if r.unwaking < monitorEvery {
 		n, _, r.errno = unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&r.header)), 0)
@@ -205,14 +224,16 @@ func (r *socketReader) receive(fd uintptr) bool {
 		r.unwaking = 0
 	}
 	if r.errno != 0 {
-		readBuffers.Put(r.buf)
+		trainBuffers.Put(r.buf)
 		r.buf, r.unread, r.bytes.Base = nil, nil, nil
 		return r.errno != unix.EAGAIN
 	}
 	r.unread, r.size = r.buf[:n], int(n)
 	r.unwaking += int(n)
-	if r.header.Controllen != 0 && r.control.Level == unix.IPPROTO_UDP && r.control.Type == unix.UDP_GRO {
-		r.size = max(int(binary.NativeEndian.Uint32(r.control.value[:])), 1)
+	if r.header.Controllen != 0 {
+		var size int
+		size, r.called = parseControl(r.control[:r.header.Controllen])
+		r.size = cmp.Or(size, r.size)
 	}
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -63,5 +64,34 @@ func TestSocketTellsFailures(t *testing.T) {
 	_, err := socket.WriteToUDPAddrPort([]byte{1}, addr)
 	if readErr := <-read; !errors.Is(readErr, net.ErrClosed) || !errors.Is(err, net.ErrClosed) {
 		t.Errorf("once closed, a read gave %v and a write %v", readErr, err)
+	}
+}
+
+// A router drops an answer from another address than the one that was called.
+func TestRepliesComeFromTheAddressThatWasCalled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has all of 127.0.0.0/8, and says where a datagram was sent")
+	}
+	caller, back := listen(t, "127.0.0.1:0")
+	peer, addr := listen(t, ":0")
+	buf := make([]byte, transport.MaxDatagram)
+	for _, ip := range []string{"127.0.0.2", "127.0.0.3"} {
+		called := netip.AddrPortFrom(netip.MustParseAddr(ip), addr.Port())
+		_, err := caller.WriteToUDPAddrPort([]byte{1}, called)
+		if _, _, readErr := peer.ReadFromUDPAddrPort(buf); err != nil || readErr != nil {
+			t.Fatal(err, readErr)
+		}
+		if _, err = peer.WriteToUDPAddrPort([]byte{2}, back); err != nil {
+			t.Fatal(err)
+		}
+		datagrams := 1
+		if peer.WriteTrain(make([]byte, 200), 100, back) {
+			datagrams += 2
+		}
+		for range datagrams {
+			if _, from, err := caller.ReadFromUDPAddrPort(buf); err != nil || from != called {
+				t.Errorf("called %v, and was answered from %v, error %v", called, from, err)
+			}
+		}
 	}
 }

@@ -29,19 +29,20 @@ func (c deafConn) Close() error {
 }
 
 // FuzzSealedPieces plays a peer that owns its key and keeps no other rule. Each
-// four bytes of the script are one piece: flags, sequence, total and length.
+// four bytes of the script are one piece: flags, sequence, the pieces in the reply, and length.
 func FuzzSealedPieces(f *testing.F) {
-	const intro, newSalt, pause, full = 1, 2, 4, 255
-	f.Add([]byte{intro, 0, 1, 9})
-	f.Add([]byte{intro, 0, 0, 0, newSalt, 0, 3, full, newSalt, 3, 3, full, newSalt | pause, 2, 3, 7})
-	f.Add([]byte{intro, 0, 0, 0, newSalt, 0, 200, 0, newSalt, 1, 200, 0})
+	const intro, newSalt, pause, isSpare, full = 1, 2, 4, 8, 255
+	f.Add([]byte{intro, 0, 1, full})
+	f.Add([]byte{intro, 0, 2, full, newSalt, 1, 3, full, newSalt, 3, 3, full, newSalt | pause, 2, 3, 7})
+	f.Add([]byte{intro, 0, 200, full, 0, 1, 200, 0, 0, 150, 200, full, isSpare, 0, 200, full})
+	f.Add([]byte{0, 1, 5, full, intro, 0, 5, full, isSpare, 0, 5, full, isSpare, 0, 5, full, isSpare, 3, 5, full, 0, 4, 5, full, 0, 3, 5, full})
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	public := PublicKey(key.Public().(ed25519.PublicKey))
 	f.Fuzz(func(t *testing.T, script []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			e := New(deafConn{closed: make(chan struct{})}, Config{})
 			defer e.Close()
-			shared, err := newExchange(key, 1).agree(e.exchange.public, public)
+			shared, err := newExchange(key, 1).agree(e.exchange.public)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -53,12 +54,15 @@ func FuzzSealedPieces(f *testing.F) {
 			}()
 			for ; len(script) >= 4; script = script[4:] {
 				flags, seq, length := script[0], int(script[1]), int(script[3])
-				seal := sealer{call: s.id, salt: uint64(flags & newSalt), total: int(script[2])}
-				seal.aead = shared.replyCipher(s.id, seal.salt, sha256.Sum256(nil))
-				if flags&intro != 0 {
-					e.dispatch(seal.intro(seq, public, 1, make([]byte, length*introPayload/full)), s.to.Addr)
+				seal := sealer{call: s.id, salt: uint64(flags & newSalt), length: offset(int(script[2]), MaxReply), key: &public, token: 1}
+				seal.aead = shared.replyCipher(public, sha256.Sum256(nil), s.id, seal.salt)
+				if flags&isSpare != 0 {
+					seq += firstSpare
+				}
+				if buf := make([]byte, 0, MaxDatagram); flags&intro != 0 {
+					e.dispatch(seal.intro(buf, seq, make([]byte, length*introPayload/full)), s.to.Addr)
 				} else {
-					e.dispatch(seal.data(make([]byte, MaxDatagram), seq, make([]byte, length*dataPayload/full)), s.to.Addr)
+					e.dispatch(seal.data(buf, seq, make([]byte, length*dataPayload/full)), s.to.Addr)
 				}
 				if synctest.Wait(); flags&pause != 0 {
 					time.Sleep(time.Second)
@@ -69,7 +73,7 @@ func FuzzSealedPieces(f *testing.F) {
 			if s.window != nil && s.flow.Received < (len(s.pieces)-s.window.missing-1)*introPayload {
 				t.Errorf("%d pieces were taken, with %d bytes in all", len(s.pieces)-s.window.missing, s.flow.Received)
 			}
-			if len(reply.Body) > s.flow.Total {
+			if reply.Body != nil && len(reply.Body) != s.flow.Total {
 				t.Errorf("a reply of %d bytes was announced as %d", len(reply.Body), s.flow.Total)
 			}
 		})

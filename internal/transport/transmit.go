@@ -14,78 +14,114 @@ const (
 	backgroundBurst = 20 * time.Millisecond
 )
 
-// next takes a train from the transfer that is due first, and drops transfers
+// next takes a train from the transfer whose turn it is, and drops transfers
 // whose callers have gone. If nothing may be sent now, it sets the timer.
-func (s *sender) next(seqs []int) (*transfer, []int) {
+func (s *server) next(seqs []int) (*call, []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var first *transfer
+	out := &s.sender
+	var first *call
 	now, wait := time.Now(), keepReply
-	for id, t := range s.transfers {
-		ahead := s.free.Sub(now)
-		if t.class == Background {
-			ahead = max(ahead, s.backgroundFree.Sub(now))
+	for i := len(out.calls) - 1; i >= 0; i-- {
+		c := out.calls[i]
+		t, ready := c.transfer, s.ready(c)
+		ahead := out.free.Sub(now)
+		if t.class <= Background {
+			ahead = max(ahead, out.backgroundFree.Sub(now))
 		}
 		switch {
-		case len(t.queue) == 0:
+		case t.hello == helloDue, ready == 0 && t.owesHello(c.ask.flags):
+			t.hello = helloSaid
+			t.sent++
+			return c, append(seqs, noPiece)
+		case ready == 0:
 			if now.Sub(t.active) >= keepReply {
-				delete(s.transfers, id)
+				s.drop(c)
 			}
 		case ahead > slack:
 			wait = min(wait, ahead-slack/2)
-		case first == nil || t.due.Before(first.due):
-			first = t
+		case first == nil || out.before(t, first.transfer):
+			first = c
 		}
 	}
 	if first != nil {
 		return first, s.take(first, seqs, now)
 	}
-	if s.timer.Stop(); len(s.transfers) > 0 {
-		s.timer.Reset(wait)
+	if out.timer.Stop(); len(out.calls) > 0 {
+		out.timer.Reset(wait)
 	}
 	return nil, nil
 }
 
-// take moves a burst of a transfer's queue into seqs, and books the link for it.
-func (s *sender) take(t *transfer, seqs []int, now time.Time) []int {
-	linkPace := s.link.pace()
+// owesHello is asked of a transfer that can send nothing now.
+func (t *transfer) owesHello(flags askFlags) bool {
+	return t.hello == helloUnsaid && !t.confirmed && (t.wanted() > 0 || flags&flagIntro != 0)
+}
+
+func (s *sender) before(a, b *transfer) bool {
+	if a.rank != b.rank {
+		return s.shares.before(a.rank, b.rank)
+	}
+	return !a.due.After(b.due)
+}
+
+// take appends a burst of a call's pieces to seqs, and books the link for it.
+func (s *server) take(c *call, seqs []int, now time.Time) []int {
+	out, t := &s.sender, c.transfer
+	linkPace := out.link.pace()
 	pace, span := linkPace, burst
-	if t.class == Background {
-		pace, span = s.courtesy.limit(pace), backgroundBurst
+	if t.class <= Background {
+		pace, span = out.courtesy.limit(pace), backgroundBurst
 	}
 	perBurst := int(int64(pace) * int64(span) / int64(time.Second) / MaxDatagram)
-	seqs = seqs[:copy(seqs[:min(len(seqs), max(perBurst, 1))], t.queue)]
-	t.queue = t.queue[len(seqs):]
-	for _, seq := range seqs {
-		if seq < len(t.sentAt) {
-			if t.sentAt[seq] = 0; seq >= t.fresh {
-				t.sentAt[seq] = now.Sub(s.began)
-			}
-		}
-		if seq < t.seal.total {
-			t.queued[seq] = false
-			t.fresh = max(t.fresh, seq+1)
-		}
+	turn := t.fresh / turnPieces
+	for range min(s.ready(c), max(perBurst, 1), MaxTrain) {
+		seqs = append(seqs, t.pop(now.Sub(out.began)))
+	}
+	if t.fresh/turnPieces > turn {
+		out.beginTurn(t, now)
 	}
 	bytes := len(seqs) * MaxDatagram
-	s.free = later(s.free, now).Add(timeFor(bytes, linkPace))
-	if t.class == Background {
-		s.backgroundFree = later(s.backgroundFree, now).Add(timeFor(bytes, pace))
-		s.courtesy.sent += bytes
+	if !t.confirmed {
+		s.spend(c, bytes, now)
 	}
-	s.link.sending(now, len(seqs))
+	out.shares.charge(t.rank, len(seqs))
+	out.free = later(out.free, now).Add(timeFor(bytes, linkPace))
+	if t.class <= Background {
+		out.backgroundFree = later(out.backgroundFree, now).Add(timeFor(bytes, pace))
+		out.courtesy.sent += bytes
+	}
+	out.link.sending(now, len(seqs))
 	m := &t.sample
 	if m.pieces == 0 {
 		m.start = now
 	}
-	m.pieces, m.end, m.heldBack = m.pieces+len(seqs), s.free.Add(-slack), m.heldBack || pace < linkPace
-	if t.sent == 0 {
-		t.sentBefore = s.sent
+	m.pieces, m.end, m.heldBack = m.pieces+len(seqs), out.free.Add(-slack), m.heldBack || pace < linkPace
+	if t.fresh <= len(seqs) {
+		t.sentBefore = out.sent
 	}
 	t.sent += len(seqs)
-	s.sent += len(seqs)
+	out.sent += len(seqs)
 	t.active, t.served = now, now
 	return seqs
+}
+
+// pop returns the next of the pieces that are wanted, which is sent at the given time.
+func (t *transfer) pop(at time.Duration) (seq int) {
+	switch {
+	case len(t.repeats) > 0:
+		seq, t.repeats, at = t.repeats[0], t.repeats[1:], 0
+	case t.fresh < t.limit:
+		seq = t.fresh
+		t.fresh++
+	default:
+		seq = firstSpare + t.spared
+		t.spared++
+	}
+	if seq < len(t.sentAt) {
+		t.sentAt[seq] = at
+	}
+	return seq
 }
 
 func later(a, b time.Time) time.Time {
@@ -98,31 +134,30 @@ func later(a, b time.Time) time.Time {
 var trains = sync.Pool{New: func() any { return new([MaxTrain * MaxDatagram]byte) }}
 
 // transmit seals pieces end to end, and sends them in as few trains as it can.
-func (s *sender) transmit(t *transfer, seqs []int) {
+func (s *server) transmit(c *call, seqs []int) {
 	buf := trains.Get().(*[MaxTrain * MaxDatagram]byte)
 	defer trains.Put(buf)
-	var spare [dataPayload]byte
-	n := 0
+	t, train := c.transfer, buf[:0]
 	for i, seq := range seqs {
-		n += len(t.seal.data(buf[n:], seq, payload(&spare, t.body, seq, t.seal.total)))
-		if n%MaxDatagram != 0 || i == len(seqs)-1 {
-			s.e.send(buf[:n], t.id.from, t.class)
-			n = 0
+		if train = t.seal.piece(train, t.body, seq); len(train)%MaxDatagram != 0 || i == len(seqs)-1 {
+			s.e.send(train, c.id.from, t.class)
+			train = train[:0]
 		}
 	}
 }
 
-func (s *sender) run() {
-	defer s.timer.Stop()
-	var seqs [MaxTrain]int
+// send is the goroutine that sends all long replies.
+func (s *server) send() {
+	defer s.sender.timer.Stop()
+	seqs := make([]int, 0, MaxTrain)
 	for s.e.ctx.Err() == nil {
-		if t, train := s.next(seqs[:]); t != nil {
-			s.transmit(t, train)
+		if c, train := s.next(seqs); c != nil {
+			s.transmit(c, train)
 			continue
 		}
 		select {
-		case <-s.wake:
-		case <-s.timer.C:
+		case <-s.sender.wake:
+		case <-s.sender.timer.C:
 		case <-s.e.ctx.Done():
 		}
 	}

@@ -95,7 +95,7 @@ func TestRepliesSurviveBadLinks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				_, client, to := pair(t, model, serveContent)
-				for _, size := range []int{2500, 0, 1, 1194, 1195, 1196, 40_000, 150_000, 3 << 20} {
+				for _, size := range []int{2500, 0, 1, 1152, 1153, 1154, 3539, 3540, 40_000, 150_000, 3 << 20} {
 					fetchAndCompare(t, client, to, size)
 				}
 			})
@@ -110,8 +110,9 @@ func TestCongestionCutsTheRate(t *testing.T) {
 		for range calls {
 			fetchAndCompare(t, client, to, size)
 		}
-		if sent := server.Stats().Sent; sent > size*calls*5/4 {
-			t.Errorf("sent %d bytes to deliver %d over a link slower than any estimate", sent, size*calls)
+		sent := server.Stats().Sent
+		if t.Logf("sent %d bytes to deliver %d over a link slower than any estimate", sent, size*calls); sent > size*calls*5/4 {
+			t.Fail()
 		}
 	})
 }
@@ -122,7 +123,7 @@ func TestUnprovedAddressGetsAtMostThreeTimesItsBytes(t *testing.T) {
 		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
 		client := start(t, n, clientAddr, transport.Config{}, nil)
 		n.Block(func(_, to netip.AddrPort) bool { return to == clientAddr }) // as if its address were forged
-		for _, size := range []int{0, 50, 93, 94, 95, 1000, 1200, 2400, 3400, 3500, 1 << 20} {
+		for _, size := range []int{0, 50, 93, 94, 95, 1000, 1200, 2400, 3400, 3539, 3540, 50_000, 1 << 20} {
 			for _, expect := range []int{0, size, 1 << 20} {
 				before := server.Stats()
 				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
@@ -145,14 +146,16 @@ func TestRepeatedAsksDoNotReplayAReplyForEver(t *testing.T) {
 		conn, _ := n.Listen(clientAddr, netsim.Peer)
 		var ask atomic.Pointer[[]byte]
 		client := transport.New(tapped{conn, func(b []byte) []byte {
-			if b[0] != 0x11 {
+			if b[0] != 0x21 {
 				return nil // the peer never hears that the call is done
 			}
 			ask.Store(&b)
 			return b
 		}}, transport.Config{})
 		defer client.Close()
-		fetchAndCompare(t, client, transport.Contact{ID: server.ID(), Addr: serverAddr}, 10_000)
+		for _, size := range []int{1, 10_000} { // with a token, the second needs no pull
+			fetchAndCompare(t, client, transport.Contact{ID: server.ID(), Addr: serverAddr}, size)
+		}
 		forged := bytes.Clone(*ask.Load())
 		clear(forged[41:49]) // it needs no token
 		for range 2000 {
@@ -218,9 +221,12 @@ func TestFailuresAreTold(t *testing.T) {
 func TestSlowHandlerKeepsItsCallerAndOverloadIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, client, to := pair(t, netsim.LAN(), func(ctx context.Context, req transport.Request) transport.Response {
-			time.Sleep(30 * time.Second)
+			if bytes.Equal(req.Body, sized(1)) {
+				time.Sleep(30 * time.Second)
+			}
 			return serveContent(ctx, req)
 		})
+		fetchAndCompare(t, client, to, 0) // for a token
 		errs := make([]error, 200)
 		var wg sync.WaitGroup
 		for i := range errs {
@@ -305,7 +311,7 @@ func TestCancelledCallsLeaveNothing(t *testing.T) {
 
 // FuzzDatagram sends a datagram to a peer, and to a caller as part of its own call.
 func FuzzDatagram(f *testing.F) {
-	for kind := byte(0x11); kind <= 0x19; kind++ {
+	for kind := byte(0x21); kind <= 0x2a; kind++ {
 		f.Add(append([]byte{kind}, make([]byte, 100)...))
 		f.Add(append([]byte{kind}, content(1231)...))
 	}
@@ -428,41 +434,8 @@ func TestStandingBacklogDoesNotOverflowTheUplink(t *testing.T) {
 	})
 }
 
-func TestAnyOneLossCostsNoRoundTrip(t *testing.T) {
-	const delay, pieces = 100 * time.Millisecond, 60
-	for lost := range pieces {
-		synctest.Test(t, func(t *testing.T) {
-			var once sync.Once
-			drop := func(b []byte) []byte {
-				if b[0] == 0x15 && int(binary.BigEndian.Uint16(b[17:])) == lost {
-					once.Do(func() { b = nil })
-				}
-				return b
-			}
-			n := netsim.New(link(100, netsim.Path{Delay: delay}), 1)
-			server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, drop)
-			client, to := start(t, n, clientAddr, transport.Config{}, nil), transport.Contact{ID: server.ID(), Addr: serverAddr}
-			fetchAndCompare(t, client, to, 1)
-			began := time.Now()
-			fetchAndCompare(t, client, to, pieces*1195-100)
-			if trips := time.Since(began) / (2 * delay); trips != 1 {
-				t.Errorf("without piece %d, the reply took %d round trips", lost, trips)
-			}
-		})
-	}
-}
-
 func TestAPatientCallerPullsTwiceWhileItsReplyIsKept(t *testing.T) {
 	const pieces = 60
-	loseFirst := func(is func([]byte) bool) func([]byte) []byte {
-		var once sync.Once
-		return func(b []byte) []byte {
-			if is(b) {
-				once.Do(func() { b = nil })
-			}
-			return b
-		}
-	}
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(link(100, netsim.Path{Delay: 40 * time.Millisecond}), 1)
 		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
@@ -471,8 +444,8 @@ func TestAPatientCallerPullsTwiceWhileItsReplyIsKept(t *testing.T) {
 				time.Sleep(1500 * time.Millisecond)
 			}
 			return resp
-		})}, loseFirst(func(b []byte) bool { return b[0] == 0x15 && binary.BigEndian.Uint16(b[17:]) == pieces-1 }))
-		client := start(t, n, clientAddr, transport.Config{}, loseFirst(func(b []byte) bool { return b[0] == 0x12 }))
+		})}, lose(1, isPiece(pieces-1)))
+		client := start(t, n, clientAddr, transport.Config{}, lose(1, isPull))
 		to := transport.Contact{ID: server.ID(), Addr: serverAddr}
 		for _, size := range []int{1, 2, 2, 2} {
 			fetchAndCompare(t, client, to, size)
@@ -480,6 +453,6 @@ func TestAPatientCallerPullsTwiceWhileItsReplyIsKept(t *testing.T) {
 		if backlog := client.Backlog(); backlog < time.Second {
 			t.Fatalf("late replies left a backlog of only %v", backlog)
 		}
-		fetchAndCompare(t, client, to, pieces*1195-100)
+		fetchAndCompare(t, client, to, pieces*1193-100)
 	})
 }

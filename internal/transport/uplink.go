@@ -71,6 +71,9 @@ func (u *uplink) report(arrived int, keptUp bool) {
 	u.arriving = min(best/2, arrived) * 2
 }
 
+// expected returns the speed at which replies will go. A passing cut is not the link's speed.
+func (u *uplink) expected() int { return min(u.speed, max(u.pace(), u.arriving)) }
+
 // pace runs above the estimate, or a faster link would never show.
 func (u *uplink) pace() int {
 	pace := max(u.speed+min(u.speed/4, u.limit-u.speed), u.probe)

@@ -1,145 +1,178 @@
 package transport
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Windows, in pieces.
 const (
 	minWindow = 4
-	// maxFirstWindow lets a usual reply go in one paced flight. An endpoint
-	// that meets congestion starts its later calls with less.
+	// maxFirstWindow lets a usual reply go in one flight. It is safe only because the peer
+	// paces it at the speed of its uplink, and the caller asks for no more than its downlink takes.
 	maxFirstWindow = 192
-	minFirstWindow = 16
-	maxWindow      = 1024
-	// A piece is lost once one that was asked for this many places later has come.
-	reorderLimit = 3
+	// maxWindow fills 100 Mbit/s at a round trip of 100 ms. It also bounds what is kept for a slow reader.
+	maxWindow = 1024
+	// A piece is lost once one this many places later has come (RFC 9002, section 6.1.1).
+	leastReordering = 3
 	// pullEvery is the room that is worth a pull, if a quarter of the window is more. Each wakes the peer.
 	pullEvery = 2 * MaxTrain
 )
 
 // A window is a caller's view of one long reply: what has come, what is on
-// its way, and how much may be. It does no I/O and has no clock.
+// its way, and how much may be. It does no I/O, and is told the time.
+//
+// The peer sends new pieces in order, so judged <= front <= limit.
 type window struct {
-	have     []bool
-	missing  int
-	highest  int   // of the pieces that have come
-	next     int   // the first piece never asked for
-	flight   []int // pieces asked for, in that order; some may have come
-	inFlight int   // those that have not
-	lost     []int // to ask for again
+	have    []bool
+	missing int
+	limit   int    // pieces below it have been asked for
+	front   int    // pieces below it have been sent
+	judged  int    // pieces below it have come, or are holes
+	holes   []hole // in order
 
-	size      int
-	slowStart bool
-	losses    int // seen as gaps
-	silences  int // since the last piece came
+	reordering int // places by which a piece may be late
+	size       int
+	slowStart  bool
+	losses     int // seen as gaps
+	silences   int // since the last piece came
 	// A round is one window's worth of pieces that came or were lost.
 	roundLeft, roundLost int
-	roundCut             bool
+	roundFlight          int // the size before this round cut it, or zero
+}
+
+// A hole is a lost piece.
+type hole struct {
+	seq   int
+	asked time.Time // zero until it is pulled again
+	// limit is the window's when it was. Repeats are sent first, so pieces past that show it lost once more.
+	limit int
 }
 
 // newWindow returns the window of a reply whose request asked for first pieces.
 func newWindow(total, first int) *window {
-	w := &window{have: make([]bool, total), missing: total, size: max(first, minFirstWindow), slowStart: true, roundLeft: first}
-	w.take(first)
-	return w
+	return &window{
+		have: make([]bool, total), missing: total, limit: min(first, total),
+		reordering: leastReordering, size: maxFirstWindow, slowStart: true, roundLeft: maxFirstWindow,
+	}
 }
 
-// arrived records a piece, and reports whether it is new. One that is out of
-// order and comes too soon to answer the last pull is a late first copy, and
-// says nothing about the pieces that were asked for before its second.
-func (w *window) arrived(seq int, tooSoon bool) bool {
-	if w.have[seq] {
-		return false
-	}
+// wants reports whether a piece has been asked for, and has not come.
+func (w *window) wants(seq int) bool { return seq < w.limit && !w.have[seq] }
+
+// arrived records a piece that it wants. One that fills a hole which was pulled after
+// tooRecent is the late first copy, and shows that the path reorders so much.
+func (w *window) arrived(seq int, tooRecent time.Time) {
 	w.have[seq] = true
 	w.missing--
 	w.silences = 0
-	for at, s := range w.flight {
-		if s == seq {
-			w.inFlight--
-			if seq >= w.highest || !tooSoon {
-				w.giveUp(at + 1 - reorderLimit)
-			}
-			break
+	if i, found := slices.BinarySearchFunc(w.holes, seq, func(h hole, seq int) int { return h.seq - seq }); found {
+		if w.holes[i].asked.After(tooRecent) {
+			w.reordering = min(max(w.reordering, w.front-seq), MaxTrain)
 		}
+		w.holes = slices.Delete(w.holes, i, i+1)
 	}
-	w.highest = max(w.highest, seq)
-	for len(w.flight) > 0 && w.have[w.flight[0]] {
-		w.flight = w.flight[1:]
+	if w.front = max(w.front, seq+1); w.front == len(w.have) {
+		w.allSent()
 	}
+	w.judge(w.front - w.reordering)
 	if w.slowStart {
 		w.size = min(w.size+1, maxWindow)
 	}
 	w.count(0)
-	return true
 }
 
-// giveUp takes as lost what has not come of the first n pieces in flight.
-func (w *window) giveUp(n int) {
-	for ; n > 0; n-- {
-		if seq := w.flight[0]; !w.have[seq] {
-			w.lost = append(w.lost, seq)
-			w.inFlight--
+// allSent takes as lost whatever has not come, since nothing later will show it.
+func (w *window) allSent() {
+	w.front = w.limit
+	w.judge(w.front)
+}
+
+// judge takes as lost what has not come of the pieces below end.
+func (w *window) judge(end int) {
+	for ; w.judged < end; w.judged++ {
+		if !w.have[w.judged] {
+			w.holes = append(w.holes, hole{seq: w.judged})
 			w.count(1)
 		}
-		w.flight = w.flight[1:]
 	}
 }
 
-// count halves the window once in a round that loses over 2%, and adds to it
-// after one that does not. Rarer losses are taken for noise on the line.
+// count halves the window in a round that loses over 2%, or cuts it to what got through if that is
+// less, and adds to it after a round that loses nothing. Rarer losses are taken for noise on the line.
 func (w *window) count(lost int) {
 	w.losses += lost
-	if w.roundLost += lost; !w.roundCut && w.roundLost > 2+w.size/50 {
-		w.size = max(w.size/2, minWindow)
-		w.slowStart, w.roundCut = false, true
-		w.roundLeft = w.inFlight + 1 // losses among these have the same cause
+	if w.roundLost += lost; w.roundFlight == 0 && w.roundLost > 2+w.size/50 {
+		w.slowStart, w.roundFlight = false, min(w.size, len(w.have))
+		w.roundLeft = min(w.limit-w.judged+len(w.holes), w.size) // losses among these have the same cause
+	}
+	if w.roundFlight > 0 {
+		w.size = max(min(w.size, w.roundFlight/2, w.roundFlight-w.roundLost), minWindow)
 	}
 	if w.roundLeft--; w.roundLeft <= 0 {
-		if !w.roundCut && w.roundLost == 0 {
+		if w.roundLost == 0 {
 			w.size = min(w.size+2, maxWindow)
 		}
-		w.roundLeft, w.roundLost, w.roundCut = w.size, 0, false
+		w.roundLeft, w.roundLost, w.roundFlight = w.size, 0, 0
 	}
 }
+
+// lostAgain has a hole pulled once more.
+func (w *window) lostAgain(h *hole) {
+	if !h.asked.IsZero() {
+		h.asked = time.Time{}
+		w.count(1)
+	}
+}
+
+// idle reports whether all that has been asked for has come.
+func (w *window) idle() bool { return w.limit == len(w.have)-w.missing }
 
 // silence returns the last pieces in flight, to be asked for again. If the
 // flight is only waiting in the peer's queue that costs nothing, and if it was
 // lost, their arrival shows so. Only silence that repeats cuts the window.
-func (w *window) silence() []int {
+func (w *window) silence() (tail []int) {
 	if w.silences++; w.silences > 3 {
 		w.size, w.slowStart = max(w.size/2, minWindow), false
 	}
-	tail := slices.DeleteFunc(slices.Clone(w.flight), func(seq int) bool { return w.have[seq] })
-	return tail[max(0, len(tail)-reorderLimit):]
+	w.judge(w.front)
+	for i := range w.holes {
+		w.lostAgain(&w.holes[i])
+	}
+	for seq := max(w.front, w.limit-leastReordering); seq < w.limit; seq++ {
+		tail = append(tail, seq)
+	}
+	return tail
 }
 
-// congested reports whether so much was lost that the first window was too large.
+// congested reports whether more was lost than noise explains.
 func (w *window) congested() bool { return w.losses > 4+(len(w.have)-w.missing)/16 }
 
-// room returns how many pieces to ask for now.
-func (w *window) room() int {
-	free := min(w.size-w.inFlight, len(w.lost)+len(w.have)-w.next)
-	last := free == len(w.have)-w.next
-	if free <= 0 || len(w.lost) == 0 && !last && free < min(pullEvery, w.size/4) {
-		return 0
+// repair returns the holes to pull now, and the room that the window has left after them.
+func (w *window) repair(now time.Time) (lost []int, room int) {
+	inFlight := w.limit - w.front
+	for i := range w.holes {
+		if h := &w.holes[i]; w.judged > h.limit {
+			w.lostAgain(h)
+		} else if !h.asked.IsZero() {
+			inFlight++
+		}
 	}
-	return free
+	room = w.size - inFlight
+	for i := range w.holes {
+		if h := &w.holes[i]; h.asked.IsZero() && room > 0 && len(lost) < maxRuns-leastReordering {
+			h.asked, h.limit, lost = now, w.limit, append(lost, h.seq)
+			room--
+		}
+	}
+	return lost, room
 }
 
-// take returns up to n pieces to ask for, lost ones first, and counts them as in flight.
-func (w *window) take(n int) []int {
-	start := len(w.flight)
-	for len(w.flight)-start < n && (len(w.lost) > 0 || w.next < len(w.have)) {
-		seq := w.next
-		if len(w.lost) > 0 {
-			seq, w.lost = w.lost[0], w.lost[1:]
-		} else {
-			w.next++
-		}
-		if !w.have[seq] {
-			w.flight = append(w.flight, seq)
-			w.inFlight++
-		}
+// worthPulling returns how many new pieces below end to ask for, given the room.
+func (w *window) worthPulling(room, end int) int {
+	n := min(room, end-w.limit)
+	if n <= 0 || w.limit+n < len(w.have) && !w.idle() && n < min(pullEvery, w.size/4) {
+		return 0
 	}
-	return w.flight[start:]
+	return n
 }

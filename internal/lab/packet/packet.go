@@ -11,12 +11,12 @@ import (
 
 // The first bytes of datagrams.
 const (
-	ask   = 0x11
-	done  = 0x13
-	intro = 0x14
-	data  = 0x15
-	reset = 0x18
-	note  = 0x19
+	ask   = 0x21
+	done  = 0x23
+	intro = 0x24
+	data  = 0x25
+	reset = 0x28
+	note  = 0x29
 )
 
 const (
@@ -41,12 +41,16 @@ func Request(b []byte) (wire.Type, bool) {
 	return wire.Type(b[requestOffset]), true
 }
 
-// Piece returns which of how many pieces of a reply a datagram is. The total is 0 if it is none.
+// Piece returns which of how many pieces of a reply a datagram is. The total is 0 if it holds none.
 func Piece(b []byte) (number, total uint16) {
-	if len(b) < pieceOffset+4 || b[0] != intro && b[0] != data {
+	if len(b) < pieceOffset+6 || b[0] != intro && b[0] != data {
 		return 0, 0
 	}
-	return binary.BigEndian.Uint16(b[pieceOffset:]), binary.BigEndian.Uint16(b[pieceOffset+2:])
+	const hello, firstPiece, otherPiece = 0xffff, 1153, 1193
+	if number = binary.BigEndian.Uint16(b[pieceOffset:]); number == hello {
+		return 0, 0
+	}
+	return number, uint16((binary.BigEndian.Uint32(b[pieceOffset+2:]) + 2*otherPiece - firstPiece - 1) / otherPiece)
 }
 
 // IsDone reports whether a datagram says that the caller wants no more.

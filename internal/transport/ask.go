@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+)
+
+// maxRetries bounds how often a peer may have the caller ask again: for want of room, of proof, and of padding.
+const maxRetries = 3
+
+// The methods here run with s.mu held.
+
+func (s *Stream) begin(now time.Time) {
+	s.warm = now.Sub(s.session.heard) < warmPath
+	s.heard, s.backoff = now, s.patience()
+	if s.awaited {
+		s.request.window, s.pulled, s.backoff = shortPieces, now, maxSilence
+	} else {
+		s.began, s.asked = now, now
+		s.plan(now)
+		s.sendAsk(now)
+	}
+	s.alarm, s.timer = now.Add(s.backoff), time.AfterFunc(s.backoff, s.expire)
+}
+
+// plan sizes the first flight by what the downlink has free, and pays for it unless the token will.
+func (s *Stream) plan(now time.Time) {
+	ask, q := s.ask, &s.request
+	most := min(pieces(ask.Limit), maxFirstWindow)
+	expected := min(pieces(cmp.Or(ask.Expect, ask.Limit)), most)
+	q.caller, q.class, q.body, q.flags = s.e.exchange.public, ask.Class, ask.Body, 0
+	if expected > shortPieces {
+		q.flags |= flagLong
+	}
+	if s.session.id == 0 || !s.trusted {
+		q.flags |= flagIntro
+	}
+	unbounded := q.token != 0 && !ask.Hold
+	if !unbounded {
+		expected = min(pieces(ask.Expect), most)
+	}
+	window, free, lossy := s.e.line.open(&s.booking, expected, now)
+	if lossy {
+		q.flags |= flagLossy
+	}
+	paid := min(ask.Expect, offset(max(window, shortPieces), MaxReply))
+	if unbounded {
+		window = min(window+free, most)
+	}
+	q.window = max(q.window, window, shortPieces)
+
+	switch s.unpaid = 0; {
+	case ask.Introduce:
+		s.size = MaxDatagram
+	case s.trusted:
+	case pieces(paid) <= shortPieces:
+		s.size = max(s.size, price(wireSize(paid)))
+	default:
+		flight := (pieces(paid)+sparesFor(pieces(paid), lossy))*MaxDatagram + introOverhead
+		s.size, s.unpaid = MaxDatagram, (price(flight)-1)/MaxDatagram
+		s.e.payer.add(s)
+	}
+}
+
+func (s *Stream) sendAsk(now time.Time) {
+	if s.ask.Slow && s.request.token != 0 {
+		s.began, s.asked, s.backoff = time.Time{}, time.Time{}, max(s.backoff, maxBackoff)
+	}
+	s.pulled = now
+	s.e.send(s.request.encode(s.id, s.size), s.to.Addr, Background)
+}
+
+// retry asks again with the token that the peer has sent. The packet is not sealed,
+// so nothing of it outlasts the call, unless a reply follows.
+func (s *Stream) retry(p retryPacket, now time.Time) {
+	switch {
+	case !s.accepts(p.key, p.key.ID()):
+		s.end(ErrWrongPeer)
+		return
+	case !s.short() || s.retries == maxRetries || p.token == s.request.token && p.size <= s.size:
+		return // it may answer a repeat of the earlier ask
+	}
+	if s.trusted && s.retries == 0 && p.size > 0 {
+		s.e.doubtTokens(now)
+	}
+	s.answered(now)
+	s.retries++
+	s.heard, s.size, s.request.token, s.trusted = now, min(p.size, MaxDatagram), p.token, true
+	s.plan(now)
+	s.request.flags |= flagIntro
+	s.sendAsk(now)
+	s.arm(now)
+}
+
+// answered takes the time that the first answer to the ask has taken.
+func (s *Stream) answered(now time.Time) {
+	if !s.began.IsZero() {
+		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
+		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0), s.warm)
+	}
+	// A wait that only a passing queue explains is no round trip.
+	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patienceWith(s.e.Lateness()) {
+		// A slow handler only ever adds to a sample, so a low one counts at once.
+		sample := max(now.Sub(s.asked), time.Microsecond)
+		if s.session.rtt > 0 && sample > s.session.rtt {
+			sample = s.session.rtt + (sample-s.session.rtt)/8
+		}
+		s.session.rtt = sample
+	}
+	s.began, s.asked, s.backoff = time.Time{}, time.Time{}, s.patience()
+}

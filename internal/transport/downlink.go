@@ -1,0 +1,285 @@
+package transport
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// lineQueue is the traffic that a home router queues before it drops any.
+	lineQueue = 100 * time.Millisecond
+	// leastDepth, in pieces, keeps pulls from being smaller than they are worth.
+	leastDepth = 16
+	// recoveryTime is the time in which a pace that has been cut grows e-fold, which is 4% in a tallyTime.
+	recoveryTime = 5 * time.Second
+)
+
+// A downlink shares the endpoint's own line among its calls. Replies that all come
+// at once overflow a router or the socket, and then all end late. So a piece is booked
+// before it is asked for, from a bucket that fills at the pace of the line, and calls that
+// find it empty take turns. A peer that stalls has cost only the time of what it was asked for.
+//
+// Its lock is taken after a Stream's.
+type downlink struct {
+	limit  int // on the pace
+	buffer int // bytes of full datagrams that the socket holds
+
+	mu      sync.Mutex
+	pace    int
+	level   int // of the bucket, in bytes; negative after pieces that came unbooked
+	filled  time.Time
+	waiting []*booking
+	shares  shares
+	timer   *time.Timer // for the first of them
+
+	meter  speedometer
+	tally  tally         // of pieces that came, and were lost
+	losers [2]netip.Addr // the last two hosts whose replies overflowed the line
+	cutAt  int           // the speed when they did, or zero
+	// loss is a running mean of the share of pieces that are lost.
+	loss float64
+}
+
+// A booking is one call's place at a downlink, whose lock guards it.
+type booking struct {
+	stream  *Stream
+	class   Class
+	since   time.Time // when its turn began
+	granted int       // pieces in this turn
+	want    int       // pieces for which it waits, or zero
+	bytes   int       // booked, and not yet come
+}
+
+func newDownlink(limit, buffer int) *downlink {
+	if limit <= 0 {
+		limit = math.MaxInt32
+	}
+	d := &downlink{limit: limit, buffer: buffer, pace: min(assumedSpeed, limit), filled: time.Now()}
+	d.level = d.depth()
+	return d
+}
+
+// Downlink returns the best speed at which replies have lately arrived, in bytes a
+// second, or zero until some have. The endpoint's line is at least that fast.
+func (e *Endpoint) Downlink() int {
+	e.line.mu.Lock()
+	defer e.line.mu.Unlock()
+	return e.line.meter.best
+}
+
+// FirstFlight returns the bytes of a long reply that come without waiting for a pull, on an idle line.
+func (e *Endpoint) FirstFlight() int {
+	e.line.mu.Lock()
+	defer e.line.mu.Unlock()
+	e.line.fill(time.Now())
+	return min(e.line.depth()/MaxDatagram, maxFirstWindow) * dataPayload
+}
+
+// Strain says how congested the endpoint's own link has been lately: 1 if it
+// has not, and more as long replies keep losing pieces.
+func (e *Endpoint) Strain() int { return max(1, maxFirstWindow/2*dataPayload/e.FirstFlight()) }
+
+// depth is the most that may be asked for at once: what both the router and the socket can queue.
+func (d *downlink) depth() int {
+	return max(min(d.pace/int(time.Second/lineQueue), d.buffer), leastDepth*MaxDatagram)
+}
+
+// fill brings the bucket and the pace up to date. The pace aims at twice the measured speed, or
+// a faster line would never show. A slow speed may be the senders', until two have overflowed the line.
+func (d *downlink) fill(now time.Time) {
+	passed := now.Sub(d.filled)
+	if passed < time.Millisecond/4 {
+		return
+	}
+	d.filled = now
+	aim := 2 * float64(d.meter.best)
+	if !d.losers[1].IsValid() {
+		aim = max(aim, assumedSpeed)
+	}
+	if d.cutAt > 0 {
+		aim = min(aim, float64(d.pace)*math.Exp(min(float64(passed)/float64(recoveryTime), 16)))
+	}
+	d.pace = max(d.pace, int(min(aim, float64(d.limit))))
+	d.level = int(min(float64(d.level)+float64(d.pace)*passed.Seconds(), float64(d.depth())))
+}
+
+// grant books up to want pieces.
+func (d *downlink) grant(b *booking, want int, now time.Time) int {
+	n := max(0, min(want, d.level/MaxDatagram))
+	d.level -= n * MaxDatagram
+	b.bytes += n * MaxDatagram
+	d.shares.charge(b.class, n)
+	if b.granted += n; b.granted >= turnPieces {
+		b.since, b.granted = now, 0
+	}
+	return n
+}
+
+// first returns the waiting call whose turn it is, or nil.
+func (d *downlink) first() (first *booking) {
+	for _, b := range d.waiting {
+		if first == nil || d.before(b, first) {
+			first = b
+		}
+	}
+	return first
+}
+
+func (d *downlink) before(a, b *booking) bool {
+	if a.class != b.class {
+		return d.shares.before(a.class, b.class)
+	}
+	return a.since.Before(b.since)
+}
+
+// open books what it can of a first flight, and never waits. It also returns the
+// pieces that are free beyond those, and whether the line is worth more spares.
+func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int, lossy bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fill(now)
+	d.settle(b, 0)
+	if first := d.first(); first == nil || d.before(b, first) {
+		granted = d.grant(b, want, now)
+		free = max(d.level/MaxDatagram, 0)
+	}
+	const lossyShare = 0.006 // twice what the usual number of spares is meant for
+	return granted, free, d.loss > lossyShare
+}
+
+// book returns how many of want pieces may be pulled now. If that is not all of
+// them, more will be granted through [Stream.granted] when the call's turn comes.
+func (d *downlink) book(b *booking, want int, now time.Time) (n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fill(now)
+	if first := d.first(); (first == nil || d.before(b, first)) && d.lack(want) <= 0 {
+		n = d.grant(b, want, now)
+	}
+	if b.want = want - n; b.want > 0 {
+		d.waiting = append(d.waiting, b)
+		d.schedule()
+	}
+	return n
+}
+
+// lack returns the bytes that the bucket lacks for a pull that is worth sending.
+func (d *downlink) lack(want int) int { return min(want*MaxDatagram, d.depth()/4) - d.level }
+
+// schedule sets the timer for the call whose turn it is.
+func (d *downlink) schedule() {
+	first := d.first()
+	if first == nil {
+		return
+	}
+	wait := timeFor(max(d.lack(first.want), 0), d.pace) + time.Millisecond/4
+	if d.timer == nil {
+		d.timer = time.AfterFunc(wait, d.turn)
+	} else {
+		d.timer.Reset(wait)
+	}
+}
+
+// turn grants pieces to the calls that wait, while the bucket has enough.
+func (d *downlink) turn() {
+	for {
+		now := time.Now()
+		d.mu.Lock()
+		d.fill(now)
+		b := d.first()
+		if b == nil || d.lack(b.want) > 0 {
+			d.schedule()
+			d.mu.Unlock()
+			return
+		}
+		n := d.grant(b, b.want, now)
+		d.leave(b)
+		d.mu.Unlock()
+		b.stream.granted(n, now)
+	}
+}
+
+func (d *downlink) leave(b *booking) {
+	if b.want > 0 {
+		d.waiting, b.want = slices.DeleteFunc(d.waiting, func(other *booking) bool { return other == b }), 0
+	}
+}
+
+// settle sets what a call has booked. The debt is bounded, so that packets which nobody asked for cannot stop pulls for long.
+func (d *downlink) settle(b *booking, bytes int) {
+	d.level = min(max(d.level+b.bytes-bytes, -4*d.depth()), d.depth())
+	b.bytes = bytes
+}
+
+// expect corrects a booking, once the length of its first flight is known.
+func (d *downlink) expect(b *booking, bytes int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.settle(b, bytes)
+	d.schedule()
+}
+
+// close gives back what a call has booked. Whatever still comes for it is counted on arrival.
+func (d *downlink) close(b *booking) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.leave(b)
+	d.settle(b, 0)
+	d.schedule()
+}
+
+// arrived counts a packet of a reply. What was not booked is paid for now.
+func (d *downlink) arrived(b *booking, size int, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if b.bytes -= size; b.bytes < 0 {
+		d.fill(now)
+		d.settle(b, 0)
+	}
+	if size == MaxDatagram {
+		d.measure(now)
+	}
+}
+
+// lossSpan is the number of pieces over which the share that is lost is averaged: some twenty usual replies.
+const lossSpan = 2000
+
+// measure takes a full packet into the samples of the line's speed.
+func (d *downlink) measure(now time.Time) {
+	d.loss -= d.loss / lossSpan
+	if d.tally.sent++; d.tally.sent >= tallyPieces && now.Sub(d.tally.start) >= tallyTime {
+		d.tally = tally{start: now}
+	}
+	if d.meter.add(now); d.meter.best > d.cutAt+d.cutAt/2 {
+		d.cutAt, d.losers = 0, [2]netip.Addr{} // those losses were not the line's
+	}
+}
+
+// lost counts pieces from a host that did not come. If over 3% are lost while replies arrive at
+// about the best speed known, the line is full, and the pace drops under that speed. A host that
+// feigns losses can so take it down to half of the speed at which it sends, and no further.
+func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.loss += float64(pieces) / lossSpan
+	t := &d.tally
+	t.repeats += pieces
+	if t.settling || t.repeats*100 <= max(t.sent, 2*tallyPieces)*3 || d.meter.latest <= d.meter.best/2 {
+		return
+	}
+	d.fill(now)
+	d.pace = min(max(min(d.pace, d.meter.best)/8*7, d.meter.best/2, leastCeiling), d.pace)
+	if d.cutAt, d.tally = d.meter.best, (tally{start: now, settling: true}); host != d.losers[0] {
+		d.losers = [2]netip.Addr{host, d.losers[0]}
+	}
+}
+
+// usable returns the speed at which replies are expected to arrive.
+func (d *downlink) usable() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return min(d.pace, max(d.meter.best, assumedSpeed))
+}

@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"context"
+	"net/netip"
+)
+
+// A Request is what a [Handler] is asked. Nothing in it is authenticated.
+type Request struct {
+	From netip.AddrPort
+	// Via is the sender of the [Introduction] in which the request came, or nil. From is
+	// then only its word, and is sent nothing unless the response has a Body that fits Room.
+	Via *Contact
+	// Proved is true if the caller has received what was sent to From, within the last 12 hours.
+	Proved bool
+	// Room is the longest reply that the caller's token, or what it has paid so far, will
+	// cover. The rest of a longer one follows as more is paid, or else a round trip later.
+	Room int
+	// Class is the caller's word.
+	Class Class
+	Body  []byte
+
+	server *server // nil if no long reply can follow
+	call   *call
+}
+
+// Claim sets memory aside for a long reply that has yet to be built, until the
+// handler returns. If it reports true, the reply will not be turned away for want of room.
+func (r Request) Claim(bytes int, class Class) bool {
+	if r.server == nil {
+		return true
+	}
+	r.server.mu.Lock()
+	defer r.server.mu.Unlock()
+	return r.server.claim(r.call, bytes, class)
+}
+
+// A Response is a [Handler]'s answer. The zero Response resets the call, which
+// the caller sees as [ErrReset] and never as a lie.
+type Response struct {
+	// Body is the reply, and must not be changed afterwards.
+	Body []byte
+	// Class ranks a long reply on the peer's uplink.
+	Class Class
+	// Ahead gives a long reply the highest rank, whatever its class.
+	Ahead bool
+	// NoSpares has a long reply to a client go without spare pieces.
+	NoSpares bool
+	// NeedProof has an unproved caller prove its address and ask again.
+	NeedProof bool
+	// Introduce is passed on to other peers, if it names any.
+	Introduce Introduction
+}
+
+// A Handler answers requests, many at once. It may be slow:
+// the caller is told to wait, and ctx ends when the caller gives up. Datagrams
+// get lost, so one call may reach it more than once.
+type Handler interface {
+	Serve(ctx context.Context, req Request) Response
+}
+
+// HandlerFunc makes a function a [Handler].
+type HandlerFunc func(ctx context.Context, req Request) Response
+
+// Serve calls f.
+func (f HandlerFunc) Serve(ctx context.Context, req Request) Response { return f(ctx, req) }

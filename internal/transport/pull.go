@@ -1,0 +1,137 @@
+package transport
+
+import "time"
+
+const (
+	// assumedRTT stands in for the round trip to a peer that has not been timed.
+	assumedRTT = 250 * time.Millisecond
+	// timerSlack allows for a peer's disk and scheduler.
+	timerSlack = 20 * time.Millisecond
+	maxBackoff = time.Second
+	// maxPullGap lets a caller pull three times before the peer drops a reply that waits for it.
+	maxPullGap = keepReply * 3 / 10
+	// maxSilence is how long a peer may say nothing before the call fails.
+	maxSilence = 5 * time.Second
+	// reportEvery is the number of pieces between reports of speed within one reply.
+	reportEvery = 128
+)
+
+// granted takes pieces from the downlink. It and expire take s.mu, and the other methods here run with it held.
+func (s *Stream) granted(pieces int, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.permit, s.queued = s.permit+pieces, false
+	s.pull(now, false)
+}
+
+// pull asks for lost pieces, and for as many new ones as the window, the reader and the
+// downlink allow. With always, it sends a packet even if it has nothing new to ask for.
+func (s *Stream) pull(now time.Time, always bool, again ...int) {
+	if s.ended || s.short() {
+		return
+	}
+	w, end := s.window, min(len(s.pieces), s.read+s.ask.Buffer/dataPayload)
+	if s.ask.Hold {
+		end = min(end, max(pieces(s.ask.Expect), w.limit))
+	}
+	if w.idle() {
+		s.heard = now // the peer has owed nothing
+	}
+	lost, room := w.repair(now)
+	n := w.worthPulling(room, end)
+	if n > s.permit && !s.queued {
+		s.permit += s.e.line.book(&s.booking, n-s.permit, now)
+		s.queued = n > s.permit
+	}
+	if n = min(n, s.permit); n == 0 && len(lost) == 0 && !always {
+		return
+	}
+	s.permit -= n
+	w.limit += n
+	speed := 0
+	if s.run.Received >= reportEvery*dataPayload {
+		speed, s.run = s.run.Speed(), Progress{}
+	}
+	s.e.send(encodePull(s.id, feedback{s.salt, speed, s.latest}, w.limit, append(lost, again...)), s.to.Addr, Background)
+	s.pulled = now
+	s.arm(now)
+}
+
+// patience is how long an answer to an ask or pull may take.
+func (s *Stream) patience() time.Duration {
+	queue := s.e.Lateness()
+	if s.e.server == nil { // a client makes too few calls for their mean to keep up
+		queue = max(queue, min(s.e.Backlog(), maxBackoff))
+	}
+	return s.patienceWith(queue)
+}
+
+func (s *Stream) patienceWith(queue time.Duration) time.Duration {
+	slack := timerSlack + 2*queue
+	if s.session.rtt == 0 {
+		return assumedRTT*3/2 + slack
+	}
+	return s.session.rtt*5/4 + slack
+}
+
+// deadline is when to act on silence. A flight that has begun to arrive comes
+// without pause, so a short gap means that its tail is lost.
+func (s *Stream) deadline() time.Time {
+	switch {
+	case s.window == nil:
+		return s.pulled.Add(s.backoff)
+	case s.window.idle():
+		return s.pulled.Add(maxPullGap)
+	default:
+		return later(s.pulled.Add(min(s.backoff, maxPullGap)), s.flow.Last.Add(min(s.backoff/2, maxPullGap)))
+	}
+}
+
+// arm brings the timer forward to the deadline. A later deadline waits until the timer fires.
+func (s *Stream) arm(now time.Time) {
+	if deadline := s.deadline(); deadline.Before(s.alarm) {
+		s.alarm = deadline
+		s.timer.Reset(deadline.Sub(now))
+	}
+}
+
+// silence is how long the peer may say nothing.
+func (s *Stream) silence() time.Duration {
+	if s.ask.Repeat != nil && s.window == nil {
+		return 2 * maxSilence
+	}
+	return maxSilence
+}
+
+func (s *Stream) expire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if s.window == nil {
+		s.backoff = max(s.backoff, s.patience()) // other calls may have met a queue since the ask
+	}
+	longer := min(2*s.backoff, max(maxBackoff, s.patience()))
+	switch {
+	case s.ended:
+		return
+	case now.Sub(s.heard) >= s.silence():
+		s.end(ErrTimeout)
+		return
+	case now.Before(s.deadline()):
+	case s.short():
+		s.asked, s.backoff = time.Time{}, longer
+		if s.pulled = now; !s.awaited && (s.window != nil || s.ask.Repeat == nil || s.ask.Repeat()) {
+			s.sendAsk(now)
+		}
+	case s.window.idle():
+		if s.queued && now.Sub(s.flow.Last) > keepReply {
+			s.permit++ // so that no call starves, even while junk fills the line
+		}
+		s.pull(now, true) // or the peer would drop the reply
+	default:
+		s.pull(now, true, s.window.silence()...)
+		s.backoff = longer
+	}
+	s.alarm = s.deadline()
+	s.timer.Reset(s.alarm.Sub(now))
+}

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// clientPatience is the longest that a client's request waits, for a processor and for
+// the uplink together. Past that another holder is quicker, even on another continent.
+// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
+const clientPatience = 250 * time.Millisecond
+
+// A queue holds the requests that wait for a processor.
+//
+// Handlers may block for long, so their number says nothing about the processors.
+// Instead, a worker that takes a request summons one other, which Go runs only
+// when a processor is free. So the wait is here, where it is ranked and seen.
+type queue struct {
+	calls    [classCount][]*call // oldest first
+	shares   shares
+	summoned bool // a worker is about to look at the queue
+	parked   bool // the standing worker is free
+	wake     chan struct{}
+}
+
+// wait returns how long the oldest request of a class has waited.
+func (q *queue) wait(class Class, now time.Time) time.Duration {
+	if calls := q.calls[class.index()]; len(calls) > 0 {
+		return now.Sub(calls[0].arrived)
+	}
+	return 0
+}
+
+// first returns the request whose turn it is, or nil.
+func (q *queue) first() (first *call) {
+	for _, calls := range q.calls {
+		if len(calls) > 0 && (first == nil || q.shares.before(calls[0].ask.class, first.ask.class)) {
+			first = calls[0]
+		}
+	}
+	return first
+}
+
+func (q *queue) remove(c *call) {
+	calls := &q.calls[c.ask.class.index()]
+	i := slices.Index(*calls, c)
+	*calls = slices.Delete(*calls, i, i+1)
+}
+
+// The methods below run with s.mu held, except work and stand.
+
+// overdue reports whether a request that waits so long for a processor is better turned away.
+func (s *server) overdue(c *call, wait time.Duration) bool {
+	if c.ask.class != Client {
+		return false
+	} else if c.ask.flags&flagLong != 0 {
+		wait += s.linkWait(Client)
+	}
+	return wait > clientPatience
+}
+
+func (s *server) enqueue(c *call) {
+	s.calls[c.id] = c
+	s.handling.add(c.asker, 1)
+	calls := &s.queue.calls[c.ask.class.index()]
+	*calls = append(*calls, c)
+	s.summon()
+}
+
+func (s *server) summon() {
+	q := &s.queue
+	if q.summoned || q.first() == nil {
+		return
+	}
+	if q.summoned = true; q.parked {
+		q.parked = false
+		q.wake <- struct{}{}
+	} else {
+		s.e.tasks.Go(func() { s.work(false) })
+	}
+}
+
+// work answers requests until another worker is ready to. Stepping aside then lets the sender run.
+func (s *server) work(standing bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := &s.queue
+	for q.summoned = false; !q.summoned && q.first() != nil && s.e.ctx.Err() == nil; {
+		s.serve(q.first())
+	}
+	q.parked = q.parked || standing
+}
+
+// stand is the standing worker. Its stack has grown, where a new goroutine's is copied several times on its way to the disk.
+func (s *server) stand() {
+	for {
+		select {
+		case <-s.queue.wake:
+			s.work(true)
+		case <-s.e.ctx.Done():
+			return
+		}
+	}
+}
+
+// serve takes a request out of the queue, and releases s.mu while it is answered.
+func (s *server) serve(c *call) {
+	if s.overdue(c, time.Since(c.arrived)) {
+		s.drop(c)
+		s.mu.Unlock()
+		s.e.send(signal(typeBusy, c.id), c.id.from, Background)
+		s.mu.Lock()
+		return
+	}
+	s.queue.remove(c)
+	s.queue.shares.charge(c.ask.class, 1)
+	s.summon()
+	req := Request{From: c.id.from, Proved: c.proof == addressProved, Room: MaxReply, Class: c.ask.class, Body: c.ask.body, server: s, call: c}
+	if c.note != nil {
+		req = c.note.request(c.id.from)
+	} else if c.proof == unproved {
+		req.Room = roomFor(c.credit)
+	}
+	ctx, cancel := context.WithTimeout(s.e.ctx, maxHandling)
+	c.cancel = cancel
+	s.mu.Unlock()
+	s.answer(ctx, c, req)
+	cancel()
+	s.mu.Lock()
+}
+
+// handled frees a call's place, and ends it unless it has a transfer.
+func (s *server) handled(c *call) {
+	if s.handling.add(c.asker, -1); c.transfer == nil {
+		s.unclaim(c)
+		delete(s.calls, c.id)
+	}
+}
