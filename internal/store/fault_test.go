@@ -24,7 +24,14 @@ type life struct {
 
 func newLife() *life {
 	m := newMaker(10)
-	return &life{batches: [][]item.Verified{m.blocks(0, 6, 3000, 2), m.blocks(6, 10, 3000, 2), m.blocks(10, 13, 3000, 2)}}
+	direct := func(block uint64) item.Verified {
+		return verified(item.BundleKey(block), block, item.Part{Data: m.data(minDirect / 2), Blobs: []item.Blob{m.popular}})
+	}
+	return &life{batches: [][]item.Verified{
+		append(m.blocks(0, 6, 3000, 2), direct(16), direct(24)),
+		append(m.blocks(6, 10, 3000, 2), direct(17), direct(25), direct(23), direct(31)),
+		m.blocks(10, 13, 3000, 2),
+	}}
 }
 
 func (l *life) all() []item.Verified { return slices.Concat(l.batches...) }
@@ -279,7 +286,7 @@ func FuzzFiles(f *testing.F) {
 		must(t, errors.Join(
 			mem.WriteAt(tab.dataFile, slices.Concat(data, frame), 0),
 			mem.WriteAt(tab.indexFile, data, 0),
-			mem.WriteAt(tab.journalFile(), data, 0)))
+			mem.WriteAt(tab.journalFile, data, 0)))
 		s := open(t, mem, roomy)
 		_ = s.eachBundle(func(t *table, e entry) error { // as a sweep does; it must not panic
 			_, err := t.blobsOf(e)
@@ -318,11 +325,11 @@ func TestCrashOrFailureAtEveryWriteOfTheJournalsLaps(t *testing.T) {
 
 func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	mem := disktest.NewMem()
-	s, items := open(t, mem, roomy), newMaker(17).blocks(0, 3*minJournal/200_000, 200_000, 3)
+	s, items := open(t, mem, roomy), newMaker(17).blocks(0, 3*minJournal/50_000, 50_000, 0)
 	for batch := range slices.Chunk(items, 4) {
 		must(t, s.Put(batch))
 	}
-	if size, _ := mem.Size(s.journalFile()); s.journal.lap < 3 || size > minJournal || size <= s.journal.size {
+	if size, _ := mem.Size(s.journalFile); s.journal.lap < 3 || size > minJournal || size <= s.journal.size {
 		t.Errorf("the journal has %d bytes, and is at %d in lap %d", size, s.journal.size, s.journal.lap)
 	}
 	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
@@ -330,7 +337,7 @@ func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	must(t, quiet.Put(items[:40]))
 	for _, emptied := range []bool{false, true} {
 		must(t, quiet.Tidy())
-		if size, _ := quiet.sizeOf(quiet.journalFile()); size == 0 != emptied {
+		if size, _ := quiet.sizeOf(quiet.journalFile); size == 0 != emptied {
 			t.Errorf("after Tidy the journal has %d bytes", size)
 		}
 	}

@@ -21,7 +21,12 @@ import (
 // ErrOtherNetwork says that a folder holds the items of another chain.
 var ErrOtherNetwork = errors.New("the folder holds the data of another network")
 
-const formatVersion = "2"
+// A folder's version is in the name of its journal. Data files and indexes
+// have in theirs the version in which their own format last changed.
+const (
+	folderVersion = "3"
+	tableVersion  = "2"
+)
 
 // A tableID is a kind and a shard. Blobs have a kind and shards of their own.
 type tableID uint32
@@ -43,17 +48,21 @@ func (id tableID) shard() item.Shard { return item.Shard(id & (1<<24 - 1)) }
 // salt are in every name, where no damaged byte can reach them.
 type folder struct {
 	fs   disk.FS
-	tag  string
+	tag  string // the network and the salt
 	salt salt
+	// journalFile is a name, which is of an earlier version until such a journal has been emptied.
+	journalFile string
 }
 
 var filePattern = regexp.MustCompile(
-	`^(?:journal|(blobs|bundles|locators)-([0-9a-f]{6}))\.(v(\d+)-[0-9a-f]{8}-([0-9a-f]{8}))\.(?:data|index)(?:\.tmp)?$`)
+	`^(?:journal|(blobs|bundles|locators)-([0-9a-f]{6}))\.v(\d+)-([0-9a-f]{8}-([0-9a-f]{8}))\.(?:data|index)(?:\.tmp)?$`)
 
-func (f *folder) journalFile() string { return "journal." + f.tag + ".data" }
+func (f *folder) journalOf(version string) string {
+	return "journal.v" + version + "-" + f.tag + ".data"
+}
 
 func (f *folder) file(id tableID, suffix string) string {
-	return fmt.Sprintf("%s-%06x.%s.%s", kindNames[id.kind()], uint32(id.shard()), f.tag, suffix)
+	return fmt.Sprintf("%s-%06x.v%s-%s.%s", kindNames[id.kind()], uint32(id.shard()), tableVersion, f.tag, suffix)
 }
 
 // findFolder takes its tag from the files in fsys. If there are none, the tag is empty.
@@ -66,13 +75,17 @@ func findFolder(fsys disk.FS) (folder, error) {
 	for name := range files {
 		switch m := filePattern.FindStringSubmatch(name); {
 		case m == nil:
-		case m[4] != formatVersion:
-			return folder{}, fmt.Errorf("%s has format %s, and this program reads format %s", name, m[4], formatVersion)
-		case f.tag != "" && f.tag != m[3]:
-			return folder{}, fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[3])
+		case m[3] != tableVersion && (m[1] != "" || m[3] != folderVersion):
+			return folder{}, fmt.Errorf("%s has format %s, and this program reads formats %s and %s", name, m[3], tableVersion, folderVersion)
+		case f.tag != "" && f.tag != m[4]:
+			return folder{}, fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[4])
 		default:
-			f.tag, f.salt = m[3], salt(parseHex(m[5]))
+			f.tag, f.salt = m[4], salt(parseHex(m[5]))
 		}
+	}
+	f.journalFile = f.journalOf(folderVersion)
+	if _, ok := files[f.journalOf(tableVersion)]; ok && files[f.journalFile] == 0 {
+		f.journalFile = f.journalOf(tableVersion)
 	}
 	return f, nil
 }
@@ -84,11 +97,12 @@ func openFolder(fsys disk.FS, config Config) (folder, error) {
 		return folder{}, err
 	}
 	network := sha256.Sum256(append([]byte{byte(config.Sharding)}, config.Network...))
-	prefix := fmt.Sprintf("v%s-%x-", formatVersion, network[:4])
+	prefix := fmt.Sprintf("%x-", network[:4])
 	if f.tag == "" {
 		var b [4]byte
 		rand.Read(b[:])
 		f.tag, f.salt = fmt.Sprintf("%s%x", prefix, b), salt(binary.BigEndian.Uint32(b[:]))
+		f.journalFile = f.journalOf(folderVersion)
 	}
 	if !strings.HasPrefix(f.tag, prefix) {
 		return folder{}, ErrOtherNetwork

@@ -91,12 +91,17 @@ func (f *folder) readFrame(name string, b []byte, off int64) (head, []byte, erro
 	if err := f.readAt(name, b, off); err != nil {
 		return head{}, nil, err
 	}
-	h, headOK := f.salt.parseHead(b)
-	body, bodyOK := f.salt.unseal(b[headSize:])
-	if !headOK || !bodyOK || h.size != len(b) {
-		return head{}, nil, errCorrupt
+	return f.salt.parseFrame(b)
+}
+
+// parseFrame returns the head and body of the frame that b should be.
+func (s salt) parseFrame(b []byte) (head, []byte, error) {
+	if h, ok := s.parseHead(b); ok && h.size == len(b) {
+		if body, ok := s.unseal(b[headSize:]); ok {
+			return h, body, nil
+		}
 	}
-	return h, body, nil
+	return head{}, nil, errCorrupt
 }
 
 // scan calls visit for each frame with a sound head between two offsets of a

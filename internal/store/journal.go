@@ -15,12 +15,14 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 )
 
-// A write adds whole frames to the end of one data file.
+// A write adds whole frames to the end of one data file, or gives a body its head.
 type write struct {
 	table tableID
 	off   int64
 	data  []byte
 }
+
+func (w write) isHead() bool { return len(w.data) == headSize }
 
 const writeHeadSize = 4 + 8 + 4
 
@@ -41,6 +43,10 @@ func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []b
 // journal. So a frame that a scan finds after any crash is durable, and a
 // second receipt for it needs no fsync.
 //
+// Bundles are too large to be written twice. They go straight to their files
+// with zeros for heads, which no scan takes for frames, and are synced there.
+// Only then does the journal give them their heads.
+//
 // While writes keep coming it goes round its file in laps. Overwriting changes
 // nothing that the file system must log, so it costs a part of what appending does.
 type journal struct {
@@ -52,6 +58,10 @@ type journal struct {
 	size     int64
 	lap      uint64
 	unsynced map[tableID]bool
+	// unnamed says that a data file may have been made since the folder was synced.
+	unnamed bool
+	// refused holds the heads in a frame that failed, and may yet be in the file.
+	refused []write
 	// doubtful says that the disk failed. Files may then hold writes that
 	// were refused, or have lost those that an fsync could not save.
 	doubtful bool
@@ -61,7 +71,7 @@ type journal struct {
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
 func openJournal(f *folder) (*journal, error) {
-	size, err := f.sizeOf(f.journalFile())
+	size, err := f.sizeOf(f.journalFile)
 	if err != nil {
 		return nil, err
 	}
@@ -98,27 +108,38 @@ func openJournal(f *folder) (*journal, error) {
 func (j *journal) trial() error {
 	j.doubtful = true
 	j.length.Store(batchSize)
-	return errors.Join(j.fs.WriteAt(j.journalFile(), make([]byte, batchSize), 0), j.fs.Sync(j.journalFile()), j.checkpoint())
+	return errors.Join(j.fs.WriteAt(j.journalFile, make([]byte, batchSize), 0), j.fs.Sync(j.journalFile), j.checkpoint())
 }
 
-// commit applies the writes in a frame durably. If it fails, the journal is
-// doubtful, and takes no more until a checkpoint has succeeded.
-func (j *journal) commit(frame []byte) error {
+// commit makes headless bodies durable, and then the writes in a frame, which
+// must have room for its parity. If it fails, the journal is doubtful, and
+// takes no more until it has been settled.
+func (j *journal) commit(bodies []write, frame []byte) (err error) {
+	defer func() { j.doubtful = err != nil }()
+	if err := j.writeBodies(bodies); err != nil {
+		return err
+	}
+	writes := parseWrites(frame[bodyStart:])
 	j.salt.renumber(frame, j.lap)
-	err := j.fs.WriteAt(j.journalFile(), frame, j.size)
+	frame = j.salt.appendParity(frame, j.size, j.lap)
+	err = j.fs.WriteAt(j.journalFile, frame, j.size)
 	if err == nil {
-		err = j.fs.Sync(j.journalFile())
+		err = j.fs.Sync(j.journalFile)
 	}
 	if err == nil && j.length.Load() == 0 {
 		err = j.fs.SyncDir() // The file may be new.
 	}
-	for _, w := range parseWrites(frame[bodyStart:]) {
+	for _, w := range writes {
 		if err == nil {
 			err = j.apply(w)
 		}
 	}
 	if err != nil {
-		j.doubtful = true
+		for _, w := range writes {
+			if w.isHead() {
+				j.refused = append(j.refused, write{w.table, w.off, make([]byte, headSize)})
+			}
+		}
 		return err
 	}
 	j.size += int64(len(frame))
@@ -126,9 +147,54 @@ func (j *journal) commit(frame []byte) error {
 	return nil
 }
 
+func (j *journal) writeBodies(bodies []write) error {
+	if len(bodies) == 0 {
+		return nil
+	}
+	tables := make([]tableID, len(bodies))
+	for i, w := range bodies {
+		if err := j.apply(w); err != nil {
+			return err
+		}
+		tables[i] = w.table
+	}
+	return j.syncTables(tables)
+}
+
 func (j *journal) apply(w write) error {
 	j.unsynced[w.table] = true
+	j.unnamed = j.unnamed || w.off == 0
 	return j.fs.WriteAt(j.file(w.table, "data"), w.data, w.off)
+}
+
+// settle empties the journal. After a failure it also cuts each data file back
+// to its end, which removes what the refused frame left there.
+func (j *journal) settle(end func(tableID) int64) error {
+	cut := func(id tableID) error { return disk.IgnoreMissing(j.fs.Truncate(j.file(id, "data"), end(id))) }
+	// Until the journal is empty a crash may replay the refused frame, so the
+	// bodies that it names only lose their heads.
+	headless := map[tableID]bool{}
+	for _, w := range j.refused {
+		if err := j.reapply(w); err != nil {
+			return err
+		}
+		headless[w.table] = true
+	}
+	for id := range j.unsynced {
+		if j.doubtful && !headless[id] {
+			if err := cut(id); err != nil {
+				return err
+			}
+		}
+	}
+	if err := j.checkpoint(); err != nil {
+		return err
+	}
+	j.refused = nil
+	for id := range headless {
+		_ = cut(id) // If they stay, the next frames overwrite them.
+	}
+	return nil
 }
 
 // reapply is apply, except that it gives up the bytes that fall in sectors
@@ -148,16 +214,23 @@ func (j *journal) reapply(w write) error {
 }
 
 // eachWrite calls visit for the writes in the first size bytes of the journal.
-// Its frames have no name, and their lap in place of a block. After the last lap
+// Its frames of writes have no name, and their lap in place of a block. After the last lap
 // come what is left of earlier ones, and of the frames inside those.
 func (f *folder) eachWrite(size int64, visit func(write) error) error {
 	var lap uint64
-	_, err := f.scan(f.journalFile(), 0, size, func(off int64, h head) error {
-		if h.name != [32]byte{} || h.block < lap {
+	sound := int64(-1) // the offset of the last frame of writes that was
+	_, err := f.scan(f.journalFile, 0, size, func(off int64, h head) error {
+		e, isParity := guarded(h, off)
+		if h.block < lap || h.name != [32]byte{} && (!isParity || e.off == sound) {
 			return nil
 		}
 		lap = h.block
-		_, body, err := f.readFrame(f.journalFile(), make([]byte, h.size), off)
+		_, body, err := f.readFrame(f.journalFile, make([]byte, h.size), off)
+		if err == nil && isParity {
+			body, err = f.restore(e, body)
+		} else if err == nil {
+			sound = off
+		}
 		for _, w := range parseWrites(body) {
 			if err := visit(w); err != nil {
 				return err
@@ -201,6 +274,21 @@ func (j *journal) rewind() error {
 // parallelSyncs lets a file system serve several fsyncs with one flush.
 const parallelSyncs = 8
 
+// syncTables makes data files durable, names included.
+func (j *journal) syncTables(ids []tableID) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(parallelSyncs)
+	for _, id := range ids {
+		syncs.Go(func() error { return disk.IgnoreMissing(j.fs.Sync(j.file(id, "data"))) })
+	}
+	err := syncs.Wait()
+	if err == nil && j.unnamed {
+		err = j.fs.SyncDir()
+		j.unnamed = err != nil
+	}
+	return err
+}
+
 // syncData makes the frames so far needless.
 func (j *journal) syncData() error {
 	if j.doubtful {
@@ -209,15 +297,8 @@ func (j *journal) syncData() error {
 			return err
 		}
 	}
-	var syncs errgroup.Group
-	syncs.SetLimit(parallelSyncs)
-	for _, id := range slices.Sorted(maps.Keys(j.unsynced)) {
-		syncs.Go(func() error { return disk.IgnoreMissing(j.fs.Sync(j.file(id, "data"))) })
-	}
-	if err := syncs.Wait(); err != nil {
-		return err
-	}
-	if err := j.fs.SyncDir(); err != nil {
+	j.unnamed = true // or renamed, by a writer that has not lived to sync that
+	if err := j.syncTables(slices.Sorted(maps.Keys(j.unsynced))); err != nil {
 		return err
 	}
 	clear(j.unsynced)
@@ -230,7 +311,12 @@ func (j *journal) syncAndEmpty() error {
 		return err
 	}
 	j.length.Store(0)
-	return errors.Join(
-		disk.IgnoreMissing(j.fs.Truncate(j.journalFile(), 0)),
-		disk.IgnoreMissing(j.fs.Sync(j.journalFile())))
+	err := errors.Join(disk.IgnoreMissing(j.fs.Truncate(j.journalFile, 0)), disk.IgnoreMissing(j.fs.Sync(j.journalFile)))
+	if current := j.journalOf(folderVersion); err == nil && j.journalFile != current {
+		// The next commit makes the new file, and earlier programs then refuse the folder.
+		if err = disk.IgnoreMissing(j.fs.Remove(j.journalFile)); err == nil {
+			j.journalFile = current
+		}
+	}
+	return err
 }

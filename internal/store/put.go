@@ -11,8 +11,12 @@ import (
 )
 
 // batchSize is the amount of data after which a Put commits what it has so
-// far. It bounds the memory that a Put uses, at one fsync each.
+// far. It bounds the memory that a Put uses, at one commit each.
 const batchSize = 1 << 20
+
+// minDirect is the least that a batch must add to a file of bundles to be
+// written there directly, at one more fsync. journal/store.md has the trade.
+const minDirect = 64 << 10
 
 // Put stores items. When it returns nil, each of them has a sound copy that
 // will survive power loss; a copy that was there already is read to make sure.
@@ -58,11 +62,36 @@ type frameName struct {
 type stagedFrame struct {
 	frameName
 	block      uint64
+	size       int // no less than that of the frame
 	appendBody func([]byte) []byte
 }
 
-func (b *batch) add(f stagedFrame, bodySize int) {
-	b.frames, b.staged[f.frameName], b.size = append(b.frames, f), true, b.size+bodyStart+bodySize
+func (b *batch) add(name frameName, block uint64, bodySize int, appendBody func([]byte) []byte) {
+	f := stagedFrame{name, block, bodyStart + bodySize, appendBody}
+	b.frames, b.staged[name], b.size = append(b.frames, f), true, b.size+f.size
+}
+
+// A run is the frames that a batch has for one table.
+type run struct {
+	frames []stagedFrame
+	direct bool
+}
+
+// runs returns the batch by table, and a bound on the size of its direct runs.
+// Blobs come first, so a reader never finds a bundle without them.
+func (b *batch) runs() (runs []run, direct int) {
+	slices.SortStableFunc(b.frames, func(a, b stagedFrame) int { return cmp.Compare(a.table, b.table) })
+	for rest := b.frames; len(rest) > 0; {
+		n, size := 0, 0
+		for ; n < len(rest) && rest[n].table == rest[0].table; n++ {
+			size += rest[n].size
+		}
+		r := run{rest[:n], rest[0].table.kind() == item.Bundle && size >= minDirect}
+		if runs, rest = append(runs, r), rest[n:]; r.direct {
+			direct += size
+		}
+	}
+	return runs, direct
 }
 
 // stage adds to b the frames of an item and its blobs that the store lacks.
@@ -78,14 +107,14 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 				return err
 			} else if lacking {
 				packed := blob.Pack().Packed
-				b.add(stagedFrame{name, 0, func(body []byte) []byte { return append(body, packed...) }}, len(packed))
+				b.add(name, 0, len(packed), func(body []byte) []byte { return append(body, packed...) })
 			}
 		}
 	}
 	name := frameName{tableOf(it.Key.Kind, s.config.Sharding.Of(it.Key)), it.Key.Name}
 	lacking, err := s.lacks(b, name)
 	if lacking {
-		b.add(stagedFrame{name, it.Block, func(body []byte) []byte { return appendItem(body, it, v.Stub()) }}, itemSize(it, v.Stub()))
+		b.add(name, it.Block, itemSize(it, v.Stub()), func(body []byte) []byte { return appendItem(body, it, v.Stub()) })
 	}
 	return err
 }
@@ -106,28 +135,41 @@ func (s *Store) commit(b *batch) error {
 	if len(b.frames) == 0 {
 		return nil
 	}
-	// Blobs sort first, so a reader never finds a bundle without them.
-	slices.SortStableFunc(b.frames, func(a, b stagedFrame) int { return cmp.Compare(a.table, b.table) })
-	buffer := borrow(bodyStart + b.size + len(b.frames)*writeHeadSize)
+	runs, direct := b.runs()
+	buffer := borrow(bodyStart + b.size + len(b.frames)*(writeHeadSize+headSize) + maxParitySize)
 	defer buffer.release()
 	var (
-		grown   []*table
+		spare   = buffer.b[:0:direct]
+		bodies  []write
+		grown   = make([]*table, 0, len(runs))
 		growth  int64
 		entries = make([]entry, 0, len(b.frames))
 	)
-	record := s.salt.appendFrame(buffer.b[:0], [32]byte{}, 0, func(body []byte) []byte {
-		for rest := b.frames; len(rest) > 0; entries = entries[:0] {
-			t := s.table(rest[0].table)
-			end := s.appendAt(t)
-			body = appendWrite(body, t.id, end, func(data []byte) []byte {
-				for ; len(rest) > 0 && rest[0].table == t.id; rest = rest[1:] {
-					f, start := rest[0], len(data)
+	record := s.salt.appendFrame(buffer.b[direct:direct], [32]byte{}, 0, func(body []byte) []byte {
+		for _, r := range runs {
+			t := s.table(r.frames[0].table)
+			start := s.appendAt(t)
+			end := start
+			appendRun := func(data []byte) []byte {
+				for _, f := range r.frames {
+					before := len(data)
 					data = s.salt.appendFrame(data, f.name, f.block, f.appendBody)
-					entries = append(entries, entry{idOf(f.name), f.block, end, len(data) - start})
-					end += int64(len(data) - start)
+					entries = append(entries, entry{idOf(f.name), f.block, end, len(data) - before})
+					end += int64(len(data) - before)
 				}
 				return data
-			})
+			}
+			if entries = entries[:0]; r.direct {
+				data := appendRun(spare)
+				bodies, spare = append(bodies, write{t.id, start, data}), data[len(data):]
+				for _, e := range entries {
+					head := data[e.off-start:][:headSize]
+					body = appendWrite(body, t.id, e.off, func(b []byte) []byte { return append(b, head...) })
+					clear(head)
+				}
+			} else {
+				body = appendWrite(body, t.id, start, appendRun)
+			}
 			grown = append(grown, t.with(entries, end))
 			if growth += disk.Cost(end) + int64(len(entries))*entrySize; t.end > 0 {
 				growth -= disk.Cost(t.end)
@@ -135,7 +177,7 @@ func (s *Store) commit(b *batch) error {
 		}
 		return body
 	})
-	if err := s.write(record, growth); err != nil {
+	if err := s.write(bodies, record, growth); err != nil {
 		return err
 	}
 	for _, t := range grown {

@@ -68,7 +68,7 @@ func eachBadSector(t *testing.T, try func(t *testing.T, s *Store, bad *badSector
 	sizes, err := sound.List()
 	must(t, err)
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		t.Run(strings.Replace(name, s.tag+".", "", 1), func(t *testing.T) {
+		t.Run(strings.Replace(name, "v2-"+s.tag+".", "", 1), func(t *testing.T) {
 			for off := int64(0); off < sizes[name]; off += sectorSize {
 				bad := &badSector{sound.Clone(), name, off}
 				try(t, open(t, bad, roomy), bad, items)
@@ -153,4 +153,23 @@ func TestLackOfDescriptorsForgetsNothing(t *testing.T) {
 	}
 	mem.SetFault(nil)
 	holdsExactly(t, s, items)
+}
+
+func TestABadSectorOfTheJournalCostsNothing(t *testing.T) {
+	crashed, m := disktest.NewMem(), newMaker(26)
+	s := open(t, crashed, roomy)
+	batches := [][]item.Verified{m.blocks(0, 4, 5000, 8), {m.locator(4)}, m.blocks(5, 6, minDirect, 20), {m.locator(6)}}
+	for _, batch := range batches {
+		must(t, s.Put(batch))
+	}
+	crashed = crashed.PowerLoss(nil)
+	size, err := crashed.Size(s.journalFile)
+	must(t, err)
+	for off := int64(0); off < size; off += sectorSize {
+		garbled := crashed.Clone()
+		must(t, garbled.WriteAt(s.journalFile, m.data(sectorSize), off))
+		for _, fsys := range []disk.FS{garbled, &badSector{crashed.Clone(), s.journalFile, off}} {
+			holdsExactly(t, open(t, fsys, roomy), slices.Concat(batches...))
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/disk"
@@ -301,4 +302,47 @@ func TestFingerprintVector(t *testing.T) {
 	if got := fingerprint(item.BundleKey(0)); got != 0xe220a8397b1dcdaf {
 		t.Errorf("fingerprint = %#x", got)
 	}
+}
+
+// A meter counts what a store asks of its disk.
+type meter struct {
+	disk.FS
+	written, syncs, read, reads atomic.Int64
+}
+
+func (m *meter) WriteAt(name string, p []byte, off int64) error {
+	m.written.Add(int64(len(p)))
+	return m.FS.WriteAt(name, p, off)
+}
+
+func (m *meter) ReadAt(name string, p []byte, off int64) error {
+	m.read.Add(int64(len(p)))
+	m.reads.Add(1)
+	return m.FS.ReadAt(name, p, off)
+}
+
+func (m *meter) Sync(name string) error {
+	m.syncs.Add(1)
+	return m.FS.Sync(name)
+}
+
+func TestABundleIsWrittenOnce(t *testing.T) {
+	mem, m := disktest.NewMem(), newMaker(27)
+	counted := &meter{FS: mem}
+	s := open(t, counted, roomy)
+	var items []item.Verified
+	for block := range uint64(6) {
+		items = append(items, verified(item.BundleKey(8*block), 8*block, item.Part{Data: m.data(150_000)}))
+	}
+	counted.syncs.Store(0)
+	must(t, s.Put(items))
+	if written, syncs := counted.written.Load(), counted.syncs.Load(); written > 920_000 || syncs != 2 {
+		t.Errorf("900,000 bytes for one shard took %d, and %d fsyncs", written, syncs)
+	}
+	mem, walked := mem.PowerLoss(nil), 0
+	must(t, Walk(mem, func(*item.Record) error { walked++; return nil }))
+	if walked != len(items) {
+		t.Errorf("Walk found %d of %d items", walked, len(items))
+	}
+	holdsExactly(t, open(t, mem, roomy), items)
 }

@@ -13,9 +13,9 @@ const (
 	maxJournal = 32 << 20
 )
 
-// write commits a journal's frame that makes the data files grow by growth bytes.
-func (s *Store) write(frame []byte, growth int64) error {
-	cost := disk.Cost(int64(len(frame)))
+// write commits bodies and a journal's frame, which make the data files grow by growth bytes.
+func (s *Store) write(bodies []write, frame []byte, growth int64) error {
+	cost := disk.Cost(int64(len(frame) + maxParitySize))
 	room := s.room(s.quota.Usable())
 	if growth+max(cost, batchSize) > room {
 		return s.errFull()
@@ -31,7 +31,7 @@ func (s *Store) write(frame []byte, growth int64) error {
 	if err != nil {
 		return err
 	}
-	if err = s.journal.commit(frame); err != nil {
+	if err = s.journal.commit(bodies, frame); err != nil {
 		_ = s.settle() // gives back the room; if it fails, the next Put tries again
 	}
 	return err
@@ -54,23 +54,17 @@ func (s *Store) Tidy() error {
 	})
 }
 
-// settle empties the journal. After a failure it also cuts off what the
-// refused write left at the ends of data files.
+// settle empties the journal, and undoes a write that failed.
 func (s *Store) settle() error {
 	if s.journal.doubtful {
 		for id := range s.journal.unsynced {
-			t := s.table(id)
-			if err := disk.IgnoreMissing(s.fs.Truncate(t.dataFile, t.end)); err != nil {
-				return err
-			}
-			if s.endsInBadSector(t) {
-				marked := *t
-				marked.unread = true
-				s.publish(&marked)
+			if t := *s.table(id); s.endsInBadSector(&t) {
+				t.unread = true
+				s.publish(&t)
 			}
 		}
 	}
-	return s.journal.checkpoint()
+	return s.journal.settle(func(id tableID) int64 { return s.table(id).end })
 }
 
 // Bounds on the entries that are held in memory, and found by a scan at Open.

@@ -17,13 +17,13 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 		return err
 	}
 	// The journal is read first: whatever leaves it later is in the data files.
-	journaled := map[tableID][]byte{}
-	size, err := f.sizeOf(f.journalFile())
+	journaled := map[tableID][]write{}
+	size, err := f.sizeOf(f.journalFile)
 	if err != nil {
 		return err
 	}
 	err = f.eachWrite(size, func(w write) error {
-		journaled[w.table] = append(journaled[w.table], w.data...)
+		journaled[w.table] = append(journaled[w.table], w)
 		return nil
 	})
 	if err != nil {
@@ -65,7 +65,7 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 
 // eachFrame calls visit for the sound frames of a table's file, and then for
 // those that the journal holds for it.
-func (f *folder) eachFrame(id tableID, journaled []byte, visit func(head, []byte) error) error {
+func (f *folder) eachFrame(id tableID, journaled []write, visit func(head, []byte) error) error {
 	name := f.file(id, "data")
 	size, err := f.sizeOf(name)
 	if err != nil {
@@ -78,12 +78,34 @@ func (f *folder) eachFrame(id tableID, journaled []byte, visit func(head, []byte
 		}
 		return visit(h, body)
 	})
-	for err == nil && len(journaled) >= bodyStart {
-		h, ok := f.salt.parseHead(journaled)
-		if !ok || h.size > len(journaled) {
-			break
+	for _, w := range journaled {
+		if err == nil {
+			err = f.eachFrameOf(w, visit)
 		}
-		err, journaled = visit(h, journaled[bodyStart:h.size]), journaled[h.size:]
 	}
 	return err
+}
+
+// eachFrameOf calls visit for the sound frames that a write of the journal makes.
+func (f *folder) eachFrameOf(w write, visit func(head, []byte) error) error {
+	for rest := w.data; len(rest) >= headSize; {
+		h, ok := f.salt.parseHead(rest)
+		if ok && w.isHead() {
+			body, err := f.read(f.file(w.table, "data"), w.off+headSize, h.size-headSize)
+			if err != nil {
+				return ignoreCorrupt(err)
+			}
+			rest = slices.Concat(rest, body)
+		}
+		if !ok || h.size > len(rest) {
+			break
+		}
+		if _, body, err := f.salt.parseFrame(rest[:h.size]); err == nil {
+			if err := visit(h, body); err != nil {
+				return err
+			}
+		}
+		rest = rest[h.size:]
+	}
+	return nil
 }
