@@ -58,6 +58,7 @@ func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 		q.used += Cost(size)
 	}
 	q.ceiling = q.used
+	_, _ = q.Probe() // A folder that fails here has a Fault, and can still be read.
 	return q, nil
 }
 

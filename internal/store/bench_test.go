@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 type backfill struct {
 	*maker
 	store *Store
+	disk  *meter
 	// contracts are those that bundles share, the most popular first.
 	contracts []item.Blob
 }
@@ -23,8 +25,8 @@ func newBackfill(b *testing.B) *backfill {
 	dir, err := disk.Open(b.TempDir())
 	must(b, err)
 	b.Cleanup(func() { dir.Close() })
-	f := &backfill{maker: newMaker(20)}
-	f.store, err = tryOpen(dir, roomy, Config{Sharding: 5})
+	f := &backfill{maker: newMaker(20), disk: &meter{FS: dir}}
+	f.store, err = tryOpen(f.disk, roomy, Config{Sharding: 5})
 	must(b, err)
 	for range 1000 {
 		f.contracts = append(f.contracts, item.NewBlob(f.data(3000)))
@@ -49,6 +51,22 @@ func (f *backfill) locatorsOf(uint64) (items []item.Verified) {
 	return items
 }
 
+// spreadOf returns a fat batch of a bridge: six bundles in as many shards, and locators for all.
+func (f *backfill) spreadOf(n uint64) (items []item.Verified) {
+	for i := range uint64(6) {
+		items = slices.Concat(items, f.bundleOf(6*n+i), f.locatorsOf(n))
+	}
+	return items
+}
+
+// shardOf returns a batch of repair: six bundles of one shard.
+func (f *backfill) shardOf(n uint64) (items []item.Verified) {
+	for i := range uint64(6) {
+		items = append(items, f.bundleOf(32*(6*n+i))...)
+	}
+	return items
+}
+
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -60,6 +78,7 @@ func cpuTime(b *testing.B) time.Duration {
 func BenchmarkPut(b *testing.B) {
 	for name, batch := range map[string]func(*backfill, uint64) []item.Verified{
 		"bundle": (*backfill).bundleOf, "locators": (*backfill).locatorsOf,
+		"spread": (*backfill).spreadOf, "shard": (*backfill).shardOf,
 	} {
 		b.Run(name, func(b *testing.B) {
 			f := newBackfill(b)
@@ -74,6 +93,9 @@ func BenchmarkPut(b *testing.B) {
 				must(b, f.store.Put(items))
 			}
 			b.ReportMetric(float64((cpuTime(b)-before).Microseconds())/float64(b.N), "cpu-µs/op")
+			must(b, f.store.Close())
+			b.ReportMetric(float64(f.disk.written.Load())/1000/float64(b.N), "written-KB/op")
+			b.ReportMetric(float64(f.disk.syncs.Load())/float64(b.N), "fsyncs/op")
 		})
 	}
 }
@@ -86,6 +108,22 @@ func BenchmarkGet(b *testing.B) {
 		keys["bundle"] = append(keys["bundle"], bundle[0].Item().Key)
 		keys["locator"] = append(keys["locator"], locators[0].Item().Key)
 		keys["miss"] = append(keys["miss"], f.locator(0).Item().Key)
+	}
+	common := map[item.BlobHash]bool{}
+	for _, blob := range f.contracts[:256] {
+		common[blob.Hash()] = true
+	}
+	// A client wants the parts up to its transaction's, and may have the common contracts.
+	for name, skip := range map[string]func(item.BlobHash) bool{"prefix": nil, "prefix-with-code": func(h item.BlobHash) bool { return common[h] }} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			read, reads := f.disk.read.Load(), f.disk.reads.Load()
+			for i := 0; b.Loop(); i++ {
+				must(b, f.store.View(keys["bundle"][i%1000], Want{To: 2 + i%55, Skip: skip}, func(*item.Record) {}))
+			}
+			b.ReportMetric(float64(f.disk.read.Load()-read)/1000/float64(b.N), "read-KB/op")
+			b.ReportMetric(float64(f.disk.reads.Load()-reads)/float64(b.N), "reads/op")
+		})
 	}
 	for _, name := range []string{"bundle", "locator", "miss"} {
 		b.Run(name, func(b *testing.B) {

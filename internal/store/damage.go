@@ -38,7 +38,7 @@ func (t *table) blame(err error, e entry) error {
 // looks like damage, so damage is believed only if it recurs under the lock.
 func view[T any](s *Store, read func() (T, error)) (T, error) {
 	v, err := read()
-	if d := (*damage)(nil); errors.As(err, &d) {
+	if _, damaged := errors.AsType[*damage](err); damaged {
 		err = s.change(func() (err error) {
 			v, err = mending(s, read)
 			return err
@@ -52,8 +52,8 @@ func view[T any](s *Store, read func() (T, error)) (T, error) {
 func mending[T any](s *Store, read func() (T, error)) (T, error) {
 	for {
 		v, err := read()
-		var d *damage
-		if !errors.As(err, &d) {
+		d, damaged := errors.AsType[*damage](err)
+		if !damaged {
 			return v, err
 		}
 		if err := s.mend(d); err != nil {

@@ -267,7 +267,7 @@ func TestAFrameInsideAnItemIsNotTakenForOne(t *testing.T) {
 	mem := disktest.NewMem()
 	s := open(t, mem, roomy)
 	forged := verified(item.BundleKey(8), 8, item.Part{Data: []byte("forged")})
-	frame := (s.salt + 1).appendFrame(nil, forged.Item().Key.Name, 8, func(b []byte) []byte { return appendItem(b, forged.Item(), forged.Stub()) })
+	frame := (s.salt + 1).appendFrame(nil, forged.Item().Key.Name, 8, func(b []byte) []byte { return s.salt.appendItem(b, forged.Item(), forged.Stub()) })
 	must(t, errors.Join(s.Put([]item.Verified{verified(item.BundleKey(0), 0, item.Part{Data: frame})}), s.Close()))
 	flip(t, mem, s.table(tableOf(item.Bundle, 0)).dataFile, 0)
 	holdsExactly(t, open(t, mem, roomy), nil)
@@ -276,22 +276,32 @@ func TestAFrameInsideAnItemIsNotTakenForOne(t *testing.T) {
 // FuzzFiles gives each sort of file arbitrary bytes, inside sound checksums and outside.
 func FuzzFiles(f *testing.F) {
 	v := newMaker(16).bundle(0, 10)
-	f.Add(appendItem(nil, v.Item(), v.Stub()))
+	for _, v := range []item.Verified{v, newMaker(16).bundle(0, minSplit)} {
+		f.Add(salt(0).appendItem(nil, v.Item(), v.Stub()))
+	}
 	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 7})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parseWrites(data)
+		if end := listEnd(data); end > 0 && end <= len(data) {
+			sealed := slices.Clone(data)
+			salt(0).seal(sealed[listStart-sumSize : end])
+			_ = new(parsed).parse(0, sealed)
+		}
 		mem := disktest.NewMem()
 		tab := open(t, mem, roomy).table(tableOf(item.Bundle, 0))
 		frame := tab.salt.appendFrame(nil, v.Item().Key.Name, 0, func(b []byte) []byte { return append(b, data...) })
 		must(t, errors.Join(
 			mem.WriteAt(tab.dataFile, slices.Concat(data, frame), 0),
 			mem.WriteAt(tab.indexFile, data, 0),
-			mem.WriteAt(tab.journalFile, data, 0)))
+			mem.WriteAt(tab.journalFile, tab.salt.appendParity(slices.Clone(data), 0, 0), 0)))
 		s := open(t, mem, roomy)
 		_ = s.eachBundle(func(t *table, e entry) error { // as a sweep does; it must not panic
 			_, err := t.blobsOf(e)
 			return err
 		})
+		if err := s.View(v.Item().Key, Want{To: 1}, func(*item.Record) {}); err != nil && !errors.Is(err, ErrNotFound) {
+			t.Error(err)
+		}
 		if _, err := s.Get(v.Item().Key); err != nil && !errors.Is(err, ErrNotFound) {
 			t.Error(err)
 		}
@@ -334,7 +344,9 @@ func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	}
 	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
 	quiet := open(t, disktest.NewMem(), roomy)
-	must(t, quiet.Put(items[:40]))
+	for batch := range slices.Chunk(items[:40], 4) {
+		must(t, quiet.Put(batch))
+	}
 	for _, emptied := range []bool{false, true} {
 		must(t, quiet.Tidy())
 		if size, _ := quiet.sizeOf(quiet.journalFile); size == 0 != emptied {

@@ -2,37 +2,155 @@ package store
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/item"
 )
 
+// tableFor returns a table to look a key up in.
 func (s *Store) tableFor(key item.Key) *table {
 	if key.Kind != item.Bundle && key.Kind != item.Locator {
-		return &table{folder: &s.folder} // empty
+		return noTable
 	}
-	return s.table(tableOf(key.Kind, s.config.Sharding.Of(key)))
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if t := s.tables[tableOf(key.Kind, s.config.Sharding.Of(key))]; t != nil {
+		return t
+	}
+	return noTable
+}
+
+var noTable = &table{}
+
+// A Want says which of an item's bytes a reader needs.
+type Want struct {
+	// From and To are the first part wanted and the one after the last. They may lie past the end.
+	From, To int
+	// Skip, if not nil, tells the blobs that the reader has already.
+	Skip func(item.BlobHash) bool
 }
 
 // Get returns an item whose checksums, and those of its blobs, have just
 // passed. If there is none, the error is [ErrNotFound].
 func (s *Store) Get(key item.Key) (*item.Record, error) {
-	return view(s, func() (*item.Record, error) {
+	r := new(reading)
+	if err := s.readItem(r, key, Want{To: item.MaxParts}); err != nil {
+		return nil, err
+	}
+	return &r.Record, nil
+}
+
+// View is [Store.Get] for a reader that needs only some parts, and only until
+// use returns. It reads little else from the disk, and allocates nothing. The
+// record has all its parts and its blobs' hashes, but what was not wanted may be empty.
+func (s *Store) View(key item.Key, want Want, use func(*item.Record)) error {
+	r := readings.Get().(*reading)
+	err := s.readItem(r, key, want)
+	if err == nil {
+		use(&r.Record)
+	}
+	if r.taken <= batchSize/2 { // A rare large item gives its memory back.
+		if r.taken > len(r.memory) {
+			r.memory = make([]byte, 2*r.taken)
+		}
+		readings.Put(r)
+	}
+	return err
+}
+
+// A reading is an item and the memory that holds its bytes.
+type reading struct {
+	parsed
+	memory []byte
+	taken  int // may pass the length of memory
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+// take returns size bytes, which may hold anything.
+func (r *reading) take(size int) []byte {
+	if r.taken += size; r.taken > len(r.memory) {
+		return make([]byte, size)
+	}
+	return r.memory[r.taken-size : r.taken : r.taken]
+}
+
+func (s *Store) readItem(r *reading, key item.Key, want Want) error {
+	_, err := view(s, func() (entry, error) {
 		t := s.tableFor(key)
-		e, body, err := t.get(key.Name)
+		r.taken = 0
+		e, err := t.search(key.Name, func(e entry) (bool, error) {
+			h, err := r.read(t, e, want)
+			return h.name == key.Name, t.blame(err, e)
+		})
 		if err != nil {
-			return nil, err
+			return e, err
 		}
-		record, blobs, err := parseItem(key, e.block, body)
-		if err != nil {
-			return nil, t.blame(err, e)
-		}
-		for i, blob := range blobs {
-			if _, blobs[i].Packed, err = s.table(blobTable(blob.Hash)).get(blob.Hash); err != nil {
-				return nil, t.blameBlob(err, e, blob.Hash)
+		r.Key, r.Block = key, e.block
+		from, to := want.within(len(r.Parts))
+		for _, p := range r.Parts[from:to] {
+			for i := range p.Blobs {
+				blob := &p.Blobs[i]
+				if want.Skip != nil && want.Skip(blob.Hash) {
+					continue
+				}
+				if blob.Packed, err = s.table(blobTable(blob.Hash)).get(blob.Hash, r.take); err != nil {
+					return e, t.blameBlob(err, e, blob.Hash)
+				}
 			}
 		}
-		return record, nil
+		return e, nil
 	})
+	return err
+}
+
+func (w Want) within(parts int) (from, to int) { return min(w.From, w.To, parts), min(w.To, parts) }
+
+// read reads and checks the wanted parts of an entry, without their blobs.
+func (r *reading) read(t *table, e entry, want Want) (head, error) {
+	if e.size >= minSplit && (want.From > 0 || want.To < item.MaxParts) {
+		start := r.take(sectorSize)
+		if err := t.readAt(t.dataFile, start, e.off); err != nil {
+			return head{}, err
+		}
+		if listEnd(start[bodyStart:]) > 0 {
+			return r.readSplit(t, e, want, start)
+		}
+	}
+	h, body, err := t.readEntry(e, r.take(e.size))
+	if err == nil {
+		err = r.parse(t.salt, body)
+	}
+	return h, err
+}
+
+// readSplit is read for a split body, given the start of its frame.
+func (r *reading) readSplit(t *table, e entry, want Want, start []byte) (head, error) {
+	h, ok := t.salt.parseHead(start)
+	end := bodyStart + listEnd(start[bodyStart:])
+	if !ok || idOf(h.name) != e.id || h.size != e.size || end > e.size {
+		return head{}, errCorrupt
+	}
+	if end > len(start) {
+		start = r.take(end)
+		if err := t.readAt(t.dataFile, start, e.off); err != nil {
+			return h, err
+		}
+	}
+	if err := r.parseSplit(t.salt, start[bodyStart:end], e.size-bodyStart); err != nil {
+		return h, err
+	}
+	from, to := want.within(len(r.Parts))
+	first, last := r.cuts[from], r.cuts[to]
+	data := r.take(last.off - first.off)
+	if err := t.readAt(t.dataFile, data, e.off+int64(bodyStart+first.off)); err != nil {
+		return h, err
+	}
+	if salt(first.sum.sum(data)) != last.sum {
+		return h, errCorrupt
+	}
+	r.setData(from, to, data)
+	return h, nil
 }
 
 // blameBlob turns a blob that was not found into the damage of the item that needs it.
@@ -53,7 +171,7 @@ func (s *Store) Has(key item.Key) bool {
 // Blob returns a blob of any stored item, or [ErrNotFound].
 func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 	return view(s, func() (item.PackedBlob, error) {
-		_, packed, err := s.table(blobTable(hash)).get(hash)
+		packed, err := s.table(blobTable(hash)).get(hash, new(reading).take)
 		return item.PackedBlob{Hash: hash, Packed: packed}, err
 	})
 }

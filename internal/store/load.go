@@ -12,7 +12,7 @@ func (f *folder) loadTable(id tableID) (*table, error) {
 		return nil, err
 	}
 	t, err := f.scanTable(id, x, false)
-	if d := (*damage)(nil); errors.As(err, &d) {
+	if _, damaged := errors.AsType[*damage](err); damaged {
 		return f.rebuildTable(id)
 	}
 	return t, err

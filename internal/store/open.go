@@ -47,7 +47,6 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err := s.change(s.shrink); err != nil {
 		return nil, fmt.Errorf("shrinking the store to %v: %w", disk.Bytes(quota.Capacity()), err)
 	}
-	_, _ = quota.Probe() // A folder that fails can still be served from.
 	return s, nil
 }
 

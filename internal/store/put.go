@@ -114,7 +114,7 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 	name := frameName{tableOf(it.Key.Kind, s.config.Sharding.Of(it.Key)), it.Key.Name}
 	lacking, err := s.lacks(b, name)
 	if lacking {
-		b.add(name, it.Block, itemSize(it, v.Stub()), func(body []byte) []byte { return appendItem(body, it, v.Stub()) })
+		b.add(name, it.Block, itemSize(it, v.Stub()), func(body []byte) []byte { return s.salt.appendItem(body, it, v.Stub()) })
 	}
 	return err
 }

@@ -60,7 +60,7 @@ func (t table) without(e entry) *table {
 // each calls visit, in order, for the entries with ids from lo to hi
 // inclusive, until it returns false.
 func (t *table) each(lo, hi uint64, visit func(entry) bool) error {
-	var recent []entry
+	recent := make([]entry, 0, 2) // A lookup's stay on the stack.
 	for i := range t.recent {
 		if t.recent[i].id-lo <= hi-lo {
 			recent = append(recent, t.recent[i])
@@ -152,14 +152,14 @@ func (t *table) verify(name [32]byte) (entry, error) {
 	})
 }
 
-// get returns the entry for a name, and its body.
-func (t *table) get(name [32]byte) (e entry, body []byte, err error) {
-	e, err = t.search(name, func(e entry) (ok bool, err error) {
+// get returns the body of a name, in memory from take.
+func (t *table) get(name [32]byte, take func(size int) []byte) (body []byte, err error) {
+	_, err = t.search(name, func(e entry) (ok bool, err error) {
 		var h head
-		h, body, err = t.readBody(e, make([]byte, e.size))
-		return h.name == name, err
+		h, body, err = t.readEntry(e, take(e.size))
+		return h.name == name, t.blame(err, e)
 	})
-	return e, body, err
+	return body, err
 }
 
 func (t *table) readHead(e entry) (head, error) {
@@ -178,17 +178,17 @@ func (t *table) readHead(e entry) (head, error) {
 func (t *table) checkBody(e entry) (head, error) {
 	buffer := borrow(e.size)
 	defer buffer.release()
-	h, _, err := t.readBody(e, buffer.b)
-	return h, err
+	h, _, err := t.readEntry(e, buffer.b)
+	return h, t.blame(err, e)
 }
 
-// readBody reads an entry's frame into b, which has its size.
-func (t *table) readBody(e entry, b []byte) (head, []byte, error) {
+// readEntry reads an entry's frame into b, which has its size.
+func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 	h, body, err := t.readFrame(t.dataFile, b, e.off)
 	if err == nil && idOf(h.name) != e.id {
 		err = errCorrupt
 	}
-	return h, body, t.blame(err, e)
+	return h, body, err
 }
 
 // reindex writes the table's index afresh.

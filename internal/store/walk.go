@@ -44,17 +44,17 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 				packed[h.name] = body
 				return nil
 			}
-			record, blobs, err := parseItem(item.Key{Kind: id.kind(), Name: h.name}, h.block, body)
-			if err != nil || seen[h.name] {
+			p := parsed{Record: item.Record{Key: item.Key{Kind: id.kind(), Name: h.name}, Block: h.block}}
+			if err := p.parse(f.salt, body); err != nil || seen[h.name] {
 				return ignoreCorrupt(err)
 			}
-			for i, blob := range blobs {
-				if blobs[i].Packed = packed[blob.Hash]; blobs[i].Packed == nil {
+			for i, blob := range p.blobs {
+				if p.blobs[i].Packed = packed[blob.Hash]; p.blobs[i].Packed == nil {
 					return nil
 				}
 			}
 			seen[h.name] = true
-			return visit(record)
+			return visit(&p.Record)
 		})
 		if err != nil {
 			return err
