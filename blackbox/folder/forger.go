@@ -1,16 +1,18 @@
 package folder
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // A Forger turns an ordinary peer into a liar. It changes a bit of each item in the peer's folder and corrects
-// the checksum, so the peer serves the result in good faith.
+// the checksums, so the peer serves the result in good faith.
 type Forger struct {
 	dir    string
 	random *rand.Rand
@@ -61,7 +63,7 @@ func (f *Forger) forgeFile(path string) (blocks []uint64, err error) {
 			if n, _ := file.ReadAt(frame, start); n < len(frame) || be.Uint32(head[bodySumAt:]) != salt.sum(frame[headSize:]) {
 				continue
 			}
-			parts, err := partsOf(frame[headSize:])
+			parts, reseal, err := salt.partsOf(frame[headSize:])
 			if err != nil {
 				return nil, err
 			}
@@ -70,6 +72,7 @@ func (f *Forger) forgeFile(path string) (blocks []uint64, err error) {
 			}
 			part := parts[f.random.IntN(len(parts))]
 			part[f.random.IntN(len(part))] ^= 1 << f.random.IntN(8)
+			reseal()
 			be.PutUint32(frame[bodySumAt:], salt.sum(frame[headSize:]))
 			if _, err := file.WriteAt(frame, start); err != nil {
 				return nil, err
@@ -80,9 +83,11 @@ func (f *Forger) forgeFile(path string) (blocks []uint64, err error) {
 	}
 }
 
-// partsOf finds the data of each part that has any in an item's body.
-func partsOf(body []byte) ([][]byte, error) {
-	whole := true
+// partsOf finds the data of each part that has any in an item's body. If that
+// changes, reseal corrects the checksums inside the body.
+func (s salt) partsOf(body []byte) (parts [][]byte, reseal func(), err error) {
+	const listSumAt, listAt = 6, 10
+	all, whole := body, true
 	take := func(size uint64) []byte {
 		whole = whole && size <= uint64(len(body))
 		taken := body[:min(size, uint64(len(body)))]
@@ -94,17 +99,40 @@ func partsOf(body []byte) ([][]byte, error) {
 		take(uint64(max(n, 1)))
 		return value
 	}
+	split := bytes.HasPrefix(body, []byte{0x80, 0})
+	if split {
+		take(listAt)
+	}
 	take(32 * count()) // the blobs' hashes
 	take(count())      // the stub
-	var parts [][]byte
+	var (
+		sizes []uint64
+		sums  [][]byte
+	)
 	for left := count(); left > 0 && whole; left-- {
-		count() // its blobs
-		if data := take(count()); len(data) > 0 {
-			parts = append(parts, data)
+		if count(); split { // its blobs
+			sizes = append(sizes, count())
+			sums = append(sums, take(4))
+		} else {
+			parts = append(parts, take(count()))
 		}
 	}
-	if !whole || len(body) > 0 {
-		return nil, errors.New("an item's body is not as documented")
+	listEnd := len(all) - len(body)
+	for _, size := range sizes {
+		parts = append(parts, take(size))
 	}
-	return parts, nil
+	if !whole || len(body) > 0 {
+		return nil, nil, errors.New("an item's body is not as documented")
+	}
+	reseal = func() {
+		end := listEnd
+		for i, sum := range sums {
+			end += int(sizes[i])
+			binary.BigEndian.PutUint32(sum, s.sum(all[listEnd:end]))
+		}
+		if split {
+			binary.BigEndian.PutUint32(all[listSumAt:], s.sum(all[listAt:listEnd]))
+		}
+	}
+	return slices.DeleteFunc(parts, func(data []byte) bool { return len(data) == 0 }), reseal, nil
 }

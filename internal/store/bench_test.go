@@ -119,7 +119,7 @@ func BenchmarkGet(b *testing.B) {
 			b.ReportAllocs()
 			read, reads := f.disk.read.Load(), f.disk.reads.Load()
 			for i := 0; b.Loop(); i++ {
-				must(b, f.store.View(keys["bundle"][i%1000], Want{To: 2 + i%55, Skip: skip}, func(*item.Record) {}))
+				must(b, f.store.View(keys["bundle"][i%1000], Want{To: 2 + i%55, Skip: skip}, func(*item.Record, []int) {}))
 			}
 			b.ReportMetric(float64(f.disk.read.Load()-read)/1000/float64(b.N), "read-KB/op")
 			b.ReportMetric(float64(f.disk.reads.Load()-reads)/float64(b.N), "reads/op")

@@ -22,10 +22,13 @@ type life struct {
 	confirmed []item.Verified
 }
 
+// lifeDirect stands in for minDirect, so that a life is short.
+const lifeDirect = 10_000
+
 func newLife() *life {
 	m := newMaker(10)
 	direct := func(block uint64) item.Verified {
-		return verified(item.BundleKey(block), block, item.Part{Data: m.data(minDirect / 2), Blobs: []item.Blob{m.popular}})
+		return verified(item.BundleKey(block), block, item.Part{Data: m.data(lifeDirect / 2), Blobs: []item.Blob{m.popular}})
 	}
 	return &life{batches: [][]item.Verified{
 		append(m.blocks(0, 6, 3000, 2), direct(16), direct(24)),
@@ -38,7 +41,7 @@ func (l *life) all() []item.Verified { return slices.Concat(l.batches...) }
 
 // run carries on after errors, as a peer would.
 func (l *life) run(s *Store) {
-	l.confirmed = nil
+	l.confirmed, s.minDirect = nil, lifeDirect
 	put := func(batch []item.Verified) {
 		if s.Put(batch) == nil {
 			l.confirmed = append(l.confirmed, batch...)
@@ -299,7 +302,7 @@ func FuzzFiles(f *testing.F) {
 			_, err := t.blobsOf(e)
 			return err
 		})
-		if err := s.View(v.Item().Key, Want{To: 1}, func(*item.Record) {}); err != nil && !errors.Is(err, ErrNotFound) {
+		if err := s.View(v.Item().Key, Want{To: 1}, func(*item.Record, []int) {}); err != nil && !errors.Is(err, ErrNotFound) {
 			t.Error(err)
 		}
 		if _, err := s.Get(v.Item().Key); err != nil && !errors.Is(err, ErrNotFound) {
@@ -315,7 +318,7 @@ func TestCrashOrFailureAtEveryWriteOfTheJournalsLaps(t *testing.T) {
 		for _, count := range []int{1, forever} {
 			mem := disktest.NewMem()
 			s := open(t, mem, roomy)
-			reached, l.confirmed = failAt(mem, n, count, syscall.EIO), nil
+			reached, l.confirmed, s.minDirect = failAt(mem, n, count, syscall.EIO), nil, lifeDirect
 			for _, batch := range l.batches {
 				for half := range slices.Chunk(batch, len(batch)/2+1) {
 					if s.Put(half) == nil {
@@ -335,7 +338,7 @@ func TestCrashOrFailureAtEveryWriteOfTheJournalsLaps(t *testing.T) {
 
 func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	mem := disktest.NewMem()
-	s, items := open(t, mem, roomy), newMaker(17).blocks(0, 3*minJournal/50_000, 50_000, 0)
+	s, items := open(t, mem, roomy), newMaker(17).blocks(0, 3*minJournal/200_000, 200_000, 3)
 	for batch := range slices.Chunk(items, 4) {
 		must(t, s.Put(batch))
 	}
@@ -344,9 +347,7 @@ func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	}
 	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
 	quiet := open(t, disktest.NewMem(), roomy)
-	for batch := range slices.Chunk(items[:40], 4) {
-		must(t, quiet.Put(batch))
-	}
+	must(t, quiet.Put(items[:40]))
 	for _, emptied := range []bool{false, true} {
 		must(t, quiet.Tidy())
 		if size, _ := quiet.sizeOf(quiet.journalFile); size == 0 != emptied {

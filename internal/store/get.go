@@ -26,6 +26,8 @@ var noTable = &table{}
 type Want struct {
 	// From and To are the first part wanted and the one after the last. They may lie past the end.
 	From, To int
+	// Sized is how many of the first parts the reader wants the sizes of.
+	Sized int
 	// Skip, if not nil, tells the blobs that the reader has already.
 	Skip func(item.BlobHash) bool
 }
@@ -43,11 +45,12 @@ func (s *Store) Get(key item.Key) (*item.Record, error) {
 // View is [Store.Get] for a reader that needs only some parts, and only until
 // use returns. It reads little else from the disk, and allocates nothing. The
 // record has all its parts and its blobs' hashes, but what was not wanted may be empty.
-func (s *Store) View(key item.Key, want Want, use func(*item.Record)) error {
+// A part's size is that of its data, and of its packed blobs that are not skipped.
+func (s *Store) View(key item.Key, want Want, use func(rec *item.Record, sizes []int)) error {
 	r := readings.Get().(*reading)
 	err := s.readItem(r, key, want)
 	if err == nil {
-		use(&r.Record)
+		use(&r.Record, r.sizes)
 	}
 	if r.taken <= batchSize/2 { // A rare large item gives its memory back.
 		if r.taken > len(r.memory) {
@@ -61,6 +64,7 @@ func (s *Store) View(key item.Key, want Want, use func(*item.Record)) error {
 // A reading is an item and the memory that holds its bytes.
 type reading struct {
 	parsed
+	sizes  []int
 	memory []byte
 	taken  int // may pass the length of memory
 }
@@ -87,21 +91,44 @@ func (s *Store) readItem(r *reading, key item.Key, want Want) error {
 			return e, err
 		}
 		r.Key, r.Block = key, e.block
-		from, to := want.within(len(r.Parts))
-		for _, p := range r.Parts[from:to] {
-			for i := range p.Blobs {
-				blob := &p.Blobs[i]
-				if want.Skip != nil && want.Skip(blob.Hash) {
-					continue
-				}
-				if blob.Packed, err = s.table(blobTable(blob.Hash)).get(blob.Hash, r.take); err != nil {
-					return e, t.blameBlob(err, e, blob.Hash)
-				}
-			}
-		}
-		return e, nil
+		return e, s.readBlobs(r, t, e, want)
 	})
 	return err
+}
+
+// readBlobs reads the blobs of the wanted parts, and works out the wanted sizes.
+func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) {
+	from, to := want.within(len(r.Parts))
+	r.sizes = r.sizes[:0]
+	for i, p := range r.Parts {
+		wanted, sized := from <= i && i < to, i < want.Sized
+		if !wanted && !sized {
+			continue
+		}
+		size := r.dataSize(i)
+		for j := range p.Blobs {
+			blob := &p.Blobs[j]
+			if want.Skip != nil && want.Skip(blob.Hash) {
+				continue
+			}
+			if blobs := s.table(blobTable(blob.Hash)); wanted {
+				blob.Packed, err = blobs.get(blob.Hash, r.take)
+				size += len(blob.Packed)
+			} else {
+				// The index alone is asked. Should two blobs share an id, a size is wrong, and no more.
+				var found entry
+				found, err = blobs.search(blob.Hash, func(entry) (bool, error) { return true, nil })
+				size += found.size - bodyStart
+			}
+			if err != nil {
+				return t.blameBlob(err, e, blob.Hash)
+			}
+		}
+		if sized {
+			r.sizes = append(r.sizes, size)
+		}
+	}
+	return nil
 }
 
 func (w Want) within(parts int) (from, to int) { return min(w.From, w.To, parts), min(w.To, parts) }

@@ -43,7 +43,7 @@ func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []b
 // journal. So a frame that a scan finds after any crash is durable, and a
 // second receipt for it needs no fsync.
 //
-// Bundles are too large to be written twice. They go straight to their files
+// Long runs of bundles are not written twice. They go straight to their files
 // with zeros for heads, which no scan takes for frames, and are synced there.
 // Only then does the journal give them their heads.
 //

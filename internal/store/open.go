@@ -20,7 +20,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, quota: quota, config: config, tables: map[tableID]*table{}, stranded: map[item.BlobHash][]location{}}
+	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}, stranded: map[item.BlobHash][]location{}}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()
 	s.journal, err = openJournal(&s.folder)

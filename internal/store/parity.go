@@ -22,11 +22,12 @@ func (s salt) appendParity(frame []byte, off int64, lap uint64) []byte {
 	name, end := [32]byte{parityMark}, off+int64(len(frame))
 	binary.BigEndian.PutUint64(name[8:], uint64(off))
 	binary.BigEndian.PutUint64(name[16:], uint64(len(frame)))
-	padded := append(frame, make([]byte, sectorEnd(end-1)-end)...)
-	return s.appendFrame(padded, name, lap, func(b []byte) []byte {
+	size := len(frame)
+	frame = append(frame, make([]byte, sectorEnd(end-1)-end)...)
+	return s.appendFrame(frame, name, lap, func(b []byte) []byte {
 		start := len(b)
-		b = append(b, make([]byte, min(len(frame), sectorSize))...)
-		fold(b[start:], frame)
+		b = append(b, make([]byte, min(size, sectorSize))...)
+		fold(b[start:], frame[:size])
 		return b
 	})
 }

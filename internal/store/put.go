@@ -15,8 +15,9 @@ import (
 const batchSize = 1 << 20
 
 // minDirect is the least that a batch must add to a file of bundles to be
-// written there directly, at one more fsync. journal/store.md has the trade.
-const minDirect = 64 << 10
+// written there directly. Under it, the fsync that this adds costs more
+// processor time than writing the bytes twice: see journal/write-once.md.
+const minDirect = batchSize / 2
 
 // Put stores items. When it returns nil, each of them has a sound copy that
 // will survive power loss; a copy that was there already is read to make sure.
@@ -79,7 +80,7 @@ type run struct {
 
 // runs returns the batch by table, and a bound on the size of its direct runs.
 // Blobs come first, so a reader never finds a bundle without them.
-func (b *batch) runs() (runs []run, direct int) {
+func (b *batch) runs(minDirect int) (runs []run, direct int) {
 	slices.SortStableFunc(b.frames, func(a, b stagedFrame) int { return cmp.Compare(a.table, b.table) })
 	for rest := b.frames; len(rest) > 0; {
 		n, size := 0, 0
@@ -135,7 +136,7 @@ func (s *Store) commit(b *batch) error {
 	if len(b.frames) == 0 {
 		return nil
 	}
-	runs, direct := b.runs()
+	runs, direct := b.runs(s.minDirect)
 	buffer := borrow(bodyStart + b.size + len(b.frames)*(writeHeadSize+headSize) + maxParitySize)
 	defer buffer.release()
 	var (

@@ -103,6 +103,7 @@ type cut struct {
 func (p *parsed) parse(s salt, body []byte) error {
 	end := listEnd(body)
 	if end == 0 {
+		p.cuts = p.cuts[:0]
 		return p.parseList(body, false)
 	}
 	if end > len(body) {
@@ -149,10 +150,18 @@ func (p *parsed) parseList(list []byte, split bool) error {
 	return nil
 }
 
+// dataSize returns the length of a part's data, which need not have been read.
+func (p *parsed) dataSize(part int) int {
+	if len(p.cuts) == 0 {
+		return len(p.Parts[part].Data)
+	}
+	return p.cuts[part+1].off - p.cuts[part].off
+}
+
 // setData gives a run of a split body's parts their data.
 func (p *parsed) setData(from, to int, data []byte) {
 	for i := from; i < to; i++ {
-		n := p.cuts[i+1].off - p.cuts[i].off
+		n := p.dataSize(i)
 		p.Parts[i].Data, data = data[:n:n], data[n:]
 	}
 }

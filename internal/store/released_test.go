@@ -31,7 +31,7 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 				data, err := disk.ReadFile(files, file)
 				must(t, errors.Join(err, disk.Replace(released, file, data)))
 			}
-			more := newMaker(4).blocks(8, 10, minDirect, 1)
+			more := newMaker(4).blocks(8, 10, minSplit, 1)
 			for n, reached := 0, new(true); *reached; n++ {
 				mem := released.Clone()
 				reached = failAt(mem, n, forever, disktest.ErrPowerLost)
@@ -43,7 +43,7 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 			}
 			s := open(t, released, roomy)
 			for _, v := range items {
-				must(t, s.View(v.Item().Key, Want{To: 1}, func(got *item.Record) {
+				must(t, s.View(v.Item().Key, Want{To: 1}, func(got *item.Record, _ []int) {
 					if !bytes.Equal(got.Parts[0].Data, v.Item().Parts[0].Data) {
 						t.Errorf("%v came back changed", got.Key)
 					}

@@ -46,8 +46,9 @@ type Config struct {
 // they meet damage.
 type Store struct {
 	folder
-	quota  *disk.Quota
-	config Config
+	quota     *disk.Quota
+	config    Config
+	minDirect int // the constant, which tests lower
 
 	// writing is held for every change to files or tables, and guards the
 	// fields that follow it.

@@ -7,10 +7,11 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 )
 
-// The journal begins a lap at a sixteenth of the folder's size, within these bounds.
+// The journal begins a lap at a sixteenth of the folder's size, within these
+// bounds. A lap costs an fsync for each data file, and a start after a crash writes it again.
 const (
 	minJournal = 16 << 20
-	maxJournal = 32 << 20
+	maxJournal = 128 << 20
 )
 
 // write commits bodies and a journal's frame, which make the data files grow by growth bytes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/disk/disktest"
@@ -28,16 +29,25 @@ func TestViewGivesAnyRunOfParts(t *testing.T) {
 	for range 300 {
 		v := items[m.IntN(len(items))]
 		whole := v.Item().Pack(v.Stub(), item.Blob.Pack)
-		want := Want{From: m.IntN(len(whole.Parts) + 2), Skip: skip}
+		want := Want{From: m.IntN(len(whole.Parts) + 2), Sized: m.IntN(len(whole.Parts) + 2), Skip: skip}
 		want.To = want.From + m.IntN(len(whole.Parts))
-		must(t, s.View(whole.Key, want, func(got *item.Record) {
+		must(t, s.View(whole.Key, want, func(got *item.Record, sizes []int) {
 			if got.Key != whole.Key || got.Block != whole.Block || !bytes.Equal(got.Stub, whole.Stub) || len(got.Parts) != len(whole.Parts) {
 				t.Fatalf("%v came back as %v, with %d parts", whole.Key, got.Key, len(got.Parts))
 			}
-			for i := want.From; i < min(want.To, len(whole.Parts)); i++ {
-				if blob := &whole.Parts[i].Blobs[0]; skip(blob.Hash) {
-					blob.Packed = nil
+			var wantSizes []int
+			for i, p := range whole.Parts {
+				if skip(p.Blobs[0].Hash) {
+					p.Blobs[0].Packed = nil
 				}
+				if i < want.Sized {
+					wantSizes = append(wantSizes, len(p.Data)+len(p.Blobs[0].Packed))
+				}
+			}
+			if !slices.Equal(sizes, wantSizes) {
+				t.Fatalf("the sizes of %v are %v, want %v", whole.Key, sizes, wantSizes)
+			}
+			for i := want.From; i < min(want.To, len(whole.Parts)); i++ {
 				if !reflect.DeepEqual(got.Parts[i], whole.Parts[i]) {
 					t.Fatalf("part %d of %v came back changed, in a read from %d to %d", i, whole.Key, want.From, want.To)
 				}
@@ -52,7 +62,7 @@ func TestViewReadsLittleMoreThanItGives(t *testing.T) {
 	must(t, s.Put([]item.Verified{v}))
 	counted.read.Store(0)
 	counted.reads.Store(0)
-	must(t, s.View(v.Item().Key, Want{To: 10, Skip: func(item.BlobHash) bool { return true }}, func(*item.Record) {}))
+	must(t, s.View(v.Item().Key, Want{To: 10, Skip: func(item.BlobHash) bool { return true }}, func(*item.Record, []int) {}))
 	if read, reads := counted.read.Load(), counted.reads.Load(); read > 30_000+sectorSize || reads != 2 {
 		t.Errorf("30,000 bytes took %d, in %d reads", read, reads)
 	}
@@ -67,7 +77,7 @@ func TestViewServesNoDamagedByte(t *testing.T) {
 		mem := sound.Clone()
 		s := open(t, mem, roomy)
 		flip(t, mem, bundles.dataFile, off)
-		err := s.View(whole.Key, Want{From: 2, To: 6}, func(got *item.Record) {
+		err := s.View(whole.Key, Want{From: 2, To: 6}, func(got *item.Record, _ []int) {
 			if got.Block != whole.Block || !bytes.Equal(got.Stub, whole.Stub) || !reflect.DeepEqual(got.Parts[2:6], whole.Parts[2:6]) {
 				t.Fatalf("byte %d was served", off)
 			}
