@@ -85,7 +85,7 @@ func (p *Peer) open(cfg *Config) error {
 	p.store, err = store.Open(quota, store.Config{
 		Sharding: sharding,
 		Network:  cfg.Root.Network(),
-		Reserve:  reserve(cfg.Root, cfg.Capacity),
+		Reserve:  reserve(cfg.Root, quota.Usable()),
 		Distance: func(s item.Shard) uint64 { return sharding.Point(s) ^ uint64(id) },
 	})
 	if err != nil {
