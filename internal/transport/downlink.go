@@ -95,12 +95,14 @@ func (d *downlink) fill(now time.Time) {
 		return
 	}
 	d.filled = now
-	aim := 2 * float64(d.meter.best)
+	aim, growth := 2*float64(d.meter.best), float64(passed)/float64(recoveryTime)
 	if !d.losers[1].IsValid() {
 		aim = max(aim, assumedSpeed)
+	} else if d.pace > d.cutAt {
+		growth /= 8 // it is filling the router's queue
 	}
 	if d.cutAt > 0 {
-		aim = min(aim, float64(d.pace)*math.Exp(min(float64(passed)/float64(recoveryTime), 16)))
+		aim = min(aim, float64(d.pace)*math.Exp(min(growth, 16)))
 	}
 	d.pace = max(d.pace, int(min(aim, float64(d.limit))))
 	d.level = int(min(float64(d.level)+float64(d.pace)*passed.Seconds(), float64(d.depth())))
@@ -265,6 +267,7 @@ func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.loss += float64(pieces) / lossSpan
+	d.settle(&booking{}, pieces*MaxDatagram) // they are pulled again at once
 	t := &d.tally
 	t.repeats += pieces
 	if t.settling || t.repeats*100 <= max(t.sent, 2*tallyPieces)*3 || d.meter.latest <= d.meter.best/2 {
@@ -272,6 +275,7 @@ func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 	}
 	d.fill(now)
 	d.pace = min(max(min(d.pace, d.meter.best)/8*7, d.meter.best/2, leastCeiling), d.pace)
+	d.level = min(d.level, 0) // the router's queue is full
 	if d.cutAt, d.tally = d.meter.best, (tally{start: now, settling: true}); host != d.losers[0] {
 		d.losers = [2]netip.Addr{host, d.losers[0]}
 	}

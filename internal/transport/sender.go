@@ -181,7 +181,11 @@ func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []by
 	if t.class <= Background {
 		t.sentAt = make([]time.Duration, t.total)
 	}
-	if t.class == Client && !resp.NoSpares && s.linkWait(Client) < clientPatience/4 { // on a full link they would cost more time than they save
+	wait := s.linkWait(t.rank)
+	if c.proof == unproved && wait > 0 {
+		t.hello = helloDue // so that its pull comes while it waits, and its whole length counts in the queue
+	}
+	if t.class == Client && !resp.NoSpares && wait < clientPatience/4 { // on a full link they would cost more time than they save
 		t.spares = sparesFor(t.total, c.ask.flags&flagLossy != 0)
 	}
 	c.transfer, c.ask.body = t, nil

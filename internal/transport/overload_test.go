@@ -1,0 +1,212 @@
+package transport_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+func crowdAddr(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 4, byte(i >> 8), byte(i)}), 1)
+}
+
+// slowPeer gives the peer a line of its own.
+type slowPeer struct {
+	netsim.Uniform
+	up netsim.Rate
+}
+
+func (s slowPeer) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
+	access := s.Access
+	if addr == serverAddr {
+		access.Up = s.up
+	}
+	return access
+}
+
+// serveClass sends as many zeros as are asked for, in the caller's class.
+func serveClass(_ context.Context, req transport.Request) transport.Response {
+	return transport.Response{Body: make([]byte, int(req.Body[1])<<16|int(req.Body[2])<<8|int(req.Body[3])), Class: req.Class}
+}
+
+// Every caller is a stranger that pays for a third of its reply, and gives up after two seconds.
+func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
+	const size, up, span = 130_000, 10 * netsim.Mbit, 10 * time.Second
+	for _, load := range []float64{1, 3, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			n := netsim.New(slowPeer{link(100, netsim.Path{Delay: 30 * time.Millisecond, Loss: 0.003}), up}, 1)
+			var handled atomic.Int64
+			start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				handled.Add(1)
+				return serveClass(ctx, req)
+			})}, nil)
+			var mu sync.Mutex
+			var waits []time.Duration
+			read := func(i int) {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				caller, began := start(t, n, crowdAddr(i), transport.Config{}, nil), time.Now()
+				if _, err := caller.Do(ctx, transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 3, Class: transport.Client}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					waits = append(waits, time.Since(began))
+				}
+			}
+			capacity := float64(up) / 8 / size
+			random := rand.New(rand.NewPCG(1, 2))
+			var tasks sync.WaitGroup
+			began, offered := time.Now(), 1
+			for ; time.Since(began) < span; offered++ {
+				i := offered
+				tasks.Go(func() { read(i) })
+				time.Sleep(time.Duration(random.ExpFloat64() / (load * capacity) * float64(time.Second)))
+			}
+			tasks.Wait()
+			useful := float64(len(waits)) / capacity / time.Since(began).Seconds()
+			slices.Sort(waits)
+			served := len(waits)
+			t.Logf("%v times capacity: %.2f of the uplink useful; %d offered, %d handled, %d served; waits %v and %v",
+				load, useful, offered, handled.Load(), served, waits[served/2], waits[served*99/100])
+			if load > 1 && useful < 0.8 || int(handled.Load()) > served*11/10 {
+				t.Fail()
+			}
+			time.Sleep(time.Second)
+			if read(0); len(waits) == served || waits[served] > 300*time.Millisecond {
+				t.Errorf("a second after the load: %v", waits[served:])
+			}
+		})
+	}
+}
+
+func TestClassesShareTheUplinkByRank(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass), UploadLimit: 2_000_000}, nil)
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		var callers []*transport.Endpoint
+		for class := transport.Mirror; class <= transport.LastCopy; class++ {
+			caller := start(t, n, callerAddr(len(callers)), transport.Config{}, nil)
+			callers = append(callers, caller)
+			go func() {
+				for ctx.Err() == nil {
+					_, _ = caller.Do(ctx, transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(1 << 20), Class: class})
+				}
+			}()
+		}
+		<-ctx.Done()
+		var got []uint64
+		for _, caller := range callers {
+			got = append(got, caller.Stats().Received)
+		}
+		if t.Log(got); !slices.IsSorted(got) || got[0] < 10_000 || got[5] < 2*got[4] || got[4] < 2*got[3] {
+			t.Fail()
+		}
+	})
+}
+
+func TestBegunRepliesEndOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, size, speed = 5, 200_000, 1_000_000
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass), UploadLimit: speed}, nil)
+		var tasks sync.WaitGroup
+		began := time.Now()
+		for i := range calls {
+			caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+			tasks.Go(func() {
+				_, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 4, Class: transport.Urgent})
+				if took := time.Since(began); err != nil || took > time.Duration(i+1)*size*time.Second/speed*5/4+50*time.Millisecond {
+					t.Errorf("reply %d ended after %v, with error %v", i, took, err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		tasks.Wait()
+	})
+}
+
+func TestForgedAsksDoNotCrowdOutRealOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 500_000
+		n := netsim.New(link(100, netsim.Path{Delay: roundTrip / 2}), 1)
+		var held atomic.Int64
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if !req.Claim(size, transport.Client) {
+				return transport.Response{NeedProof: true}
+			}
+			held.Add(size)
+			return serveContent(ctx, req)
+		})}, nil)
+		to, ask := transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Class: transport.Client}
+		deaf := netip.MustParsePrefix("127.4.0.0/16")
+		n.Block(func(_, to netip.AddrPort) bool { return deaf.Contains(to.Addr()) }) // as if their addresses were forged
+		for i := range 300 {
+			defer start(t, n, crowdAddr(i), transport.Config{}, nil).Open(t.Context(), to, ask).Close()
+		}
+		time.Sleep(roundTrip)
+		if held.Load() > 6<<20+size {
+			t.Errorf("forged asks hold %d bytes", held.Load())
+		}
+		if _, err := start(t, n, clientAddr, transport.Config{}, nil).Do(t.Context(), to, ask); err != nil {
+			t.Errorf("a new caller among them: %v", err)
+		}
+	})
+}
+
+func TestOneClassLeavesMemoryForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2 << 20
+		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+		release := make(chan struct{})
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if !req.Claim(size, req.Class) {
+				t.Error("a request was handled that had no room")
+			}
+			<-release
+			return serveClass(ctx, req)
+		})}, nil)
+		var streams []*transport.Stream
+		for i, class := range []transport.Class{transport.Client, transport.Client, transport.Client, transport.Client, transport.Urgent} {
+			caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+			caller.Accept(serverAddr, server.Invite(callerAddr(i)))
+			streams = append(streams, caller.Open(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Class: class}))
+			time.Sleep(10 * time.Millisecond)
+		}
+		close(release)
+		for i, want := range []error{nil, nil, nil, transport.ErrBusy, nil} {
+			if _, err := streams[i].Finish(); !errors.Is(err, want) {
+				t.Errorf("call %d: got %v, want %v", i, err, want)
+			}
+		}
+	})
+}
+
+func TestWorkEndsWhenItsAskerGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var worked atomic.Int64
+		_, client, to := pair(t, link(100, netsim.Path{Delay: time.Millisecond}), func(ctx context.Context, _ transport.Request) transport.Response {
+			began := time.Now()
+			<-ctx.Done()
+			worked.Store(int64(time.Since(began)))
+			return transport.Response{}
+		})
+		s := client.Open(t.Context(), to, transport.Ask{Expect: 50_000})
+		time.Sleep(100 * time.Millisecond)
+		s.Close()
+		time.Sleep(10 * time.Millisecond)
+		if got := time.Duration(worked.Load()); got == 0 {
+			t.Error("the handler is still at work")
+		}
+	})
+}
