@@ -68,7 +68,9 @@ func TestFlights(t *testing.T) {
 			{name: "a token, a lasting client", token: true, lasting: true},
 			{name: "a token, no spares", token: true, noSpares: true},
 		} {
-			synctest.Test(t, func(t *testing.T) { fmt.Println("|", l.name, "|", w.name, "|", row(t, l, w), "|") })
+			t.Run(l.name+"/"+w.name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { fmt.Println("|", l.name, "|", w.name, "|", row(t, l, w), "|") })
+			})
 		}
 	}
 }
@@ -109,7 +111,7 @@ func row(t *testing.T, l line, w way) string {
 		if w.probe {
 			do(transport.Ask{})
 		}
-		do(transport.Ask{Body: []byte{1}, Expect: w.expect})
+		do(transport.Ask{Body: []byte{1}, Class: transport.Client, Expect: w.expect})
 		if waits = append(waits, time.Since(began)); !w.lasting || i == *reads-1 {
 			up += client.Stats().Sent
 			client.Close()

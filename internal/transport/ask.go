@@ -8,7 +8,10 @@ import (
 // maxRetries bounds how often a peer may have the caller ask again: for want of room, of proof, and of padding.
 const maxRetries = 3
 
-// The methods here run with s.mu held.
+// echoDelay outlasts a short burst of losses, and is short beside the round trip that a lost ask would cost.
+const echoDelay = 10 * time.Millisecond
+
+// The methods here run with s.mu held, except echo.
 
 func (s *Stream) begin(now time.Time) {
 	s.warm = now.Sub(s.session.heard) < warmPath
@@ -40,9 +43,7 @@ func (s *Stream) plan(now time.Time) {
 		expected = min(pieces(ask.Expect), most)
 	}
 	window, free, lossy := s.e.line.open(&s.booking, expected, now)
-	if lossy {
-		q.flags |= flagLossy
-	}
+	q.flags |= askFlags(lossy) << lossinessShift
 	paid := min(ask.Expect, offset(max(window, shortPieces), MaxReply))
 	if unbounded {
 		window = min(window+free, most)
@@ -60,6 +61,16 @@ func (s *Stream) plan(now time.Time) {
 		s.size, s.unpaid = MaxDatagram, (price(flight)-1)/MaxDatagram
 		s.e.payer.add(s)
 	}
+	if lossy > 0 && s.unpaid == 0 && ask.Class == Client {
+		time.AfterFunc(echoDelay, s.echo)
+	}
+}
+
+// echo sends a copy of the ask, which the peer ignores unless a burst of losses has taken the first.
+func (s *Stream) echo() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sendCopies(1)
 }
 
 func (s *Stream) sendAsk(now time.Time) {

@@ -137,7 +137,7 @@ func (e *Endpoint) start(s *Stream) *Stream {
 
 // forget ends the endpoint's part in a call.
 func (e *Endpoint) forget(s *Stream) {
-	e.line.close(&s.booking)
+	e.line.close(&s.booking, s.window)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	delete(e.streams, s.id)

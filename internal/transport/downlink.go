@@ -15,6 +15,8 @@ const (
 	leastDepth = 16
 	// recoveryTime is the time in which a pace that has been cut grows e-fold, which is 4% in a tallyTime.
 	recoveryTime = 5 * time.Second
+	// lossSpan is the replies over which a burst of losses is forgotten. Where 1% of packets are lost so, one in six meets a burst.
+	lossSpan = 32
 )
 
 // A downlink shares the endpoint's own line among its calls. Replies that all come
@@ -39,8 +41,8 @@ type downlink struct {
 	tally  tally         // of pieces that came, and were lost
 	losers [2]netip.Addr // the last two hosts whose replies overflowed the line
 	cutAt  int           // the speed when they did, or zero
-	// loss is a running mean of the share of pieces that are lost.
-	loss float64
+	// losses is the most pieces that a reply has lately lost to noise. It fades with each reply.
+	losses float64
 }
 
 // A booking is one call's place at a downlink, whose lock guards it.
@@ -138,8 +140,8 @@ func (d *downlink) before(a, b *booking) bool {
 }
 
 // open books what it can of a first flight, and never waits. It also returns the
-// pieces that are free beyond those, and whether the line is worth more spares.
-func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int, lossy bool) {
+// pieces that are free beyond those, and the line's lossiness.
+func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int, _ lossiness) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fill(now)
@@ -148,8 +150,7 @@ func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int,
 		granted = d.grant(b, want, now)
 		free = max(d.level/MaxDatagram, 0)
 	}
-	const lossyShare = 0.006 // twice what the usual number of spares is meant for
-	return granted, free, d.loss > lossyShare
+	return granted, free, lossinessFor(int(d.losses))
 }
 
 // book returns how many of want pieces may be pulled now. If that is not all of
@@ -225,9 +226,16 @@ func (d *downlink) expect(b *booking, bytes int) {
 }
 
 // close gives back what a call has booked. Whatever still comes for it is counted on arrival.
-func (d *downlink) close(b *booking) {
+// Its window, if it has one, tells what the line loses.
+func (d *downlink) close(b *booking, w *window) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if w != nil && len(w.have) >= speedSample && len(w.have) <= coverSize {
+		// Spares would only add to the losses of a line that is full.
+		if d.losses -= d.losses / lossSpan; w.losses <= maxSpares && len(d.waiting) == 0 {
+			d.losses = max(d.losses, float64(w.losses))
+		}
+	}
 	d.leave(b)
 	d.settle(b, 0)
 	d.schedule()
@@ -246,12 +254,8 @@ func (d *downlink) arrived(b *booking, size int, now time.Time) {
 	}
 }
 
-// lossSpan is the number of pieces over which the share that is lost is averaged: some twenty usual replies.
-const lossSpan = 2000
-
 // measure takes a full packet into the samples of the line's speed.
 func (d *downlink) measure(now time.Time) {
-	d.loss -= d.loss / lossSpan
 	if d.tally.sent++; d.tally.sent >= tallyPieces && now.Sub(d.tally.start) >= tallyTime {
 		d.tally = tally{start: now}
 	}
@@ -266,7 +270,6 @@ func (d *downlink) measure(now time.Time) {
 func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.loss += float64(pieces) / lossSpan
 	d.settle(&booking{}, pieces*MaxDatagram) // they are pulled again at once
 	t := &d.tally
 	t.repeats += pieces

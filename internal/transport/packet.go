@@ -64,10 +64,13 @@ const (
 	flagIntro   askFlags = 0x08 // the caller lacks the peer's key, or wants a new token
 	flagPadding askFlags = 0x10 // this copy of the ask only pays for the reply
 	flagLong    askFlags = 0x20 // the caller expects a long reply
-	flagLossy   askFlags = 0x40 // the caller's line loses enough to be worth more spares
 
 	classBits = 0x07
+	// The top two bits are the lossiness.
+	lossinessShift = 6
 )
+
+func (f askFlags) lossiness() lossiness { return lossiness(f >> lossinessShift) }
 
 type askPacket struct {
 	caller [32]byte // X25519

@@ -82,15 +82,23 @@ func (s *Stream) pay() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := min(s.unpaid, paddingTrain)
-	if s.ended || s.window != nil || n == 0 {
+	if n == 0 || !s.sendCopies(n) {
 		return 0
 	}
-	copied := s.request
-	copied.flags |= flagPadding
-	s.e.send(bytes.Repeat(copied.encode(s.id, MaxDatagram), n), s.to.Addr, Background)
 	s.bought += n * amplification
 	if s.unpaid -= n; s.unpaid > 0 {
 		s.e.payer.add(s)
 	}
 	return n * MaxDatagram
+}
+
+// sendCopies sends copies of the ask, and reports false if it is too late for them. The caller holds s.mu.
+func (s *Stream) sendCopies(n int) bool {
+	if s.ended || s.window != nil {
+		return false
+	}
+	copied := s.request
+	copied.flags |= flagPadding
+	s.e.send(bytes.Repeat(copied.encode(s.id, s.size), n), s.to.Addr, Background)
+	return true
 }

@@ -15,14 +15,25 @@ const (
 
 var field reedsolomon.LowLevel
 
-// sparesFor returns how many spares go with a reply: enough for all but one reply in
-// a thousand where 0.3% of packets are lost, and twice that on a lossy line.
-func sparesFor(total int, lossy bool) int {
-	n := 2 + min(total, coverSize)/64
-	if lossy {
-		return 2 * n
-	}
-	return n
+// Lossiness, from 0 to 3, says that a caller's line loses packets in bursts, as a radio's does.
+type lossiness uint8
+
+const (
+	// leastSpares is enough for all but one reply in a thousand, with one more for
+	// each 64 pieces, where 0.3% of packets are lost one at a time.
+	leastSpares = 2
+	// sparesStep is the spares that each step of lossiness adds.
+	sparesStep = 4
+)
+
+// lossinessFor returns the lossiness whose spares make up for so many lost pieces.
+func lossinessFor(losses int) lossiness {
+	return lossiness(min(max(losses-leastSpares+sparesStep-1, 0)/sparesStep, 3))
+}
+
+// sparesFor returns how many spares go with a reply of total pieces.
+func sparesFor(total int, l lossiness) int {
+	return min(leastSpares+min(total, coverSize)/64+int(l)*sparesStep, maxSpares, total)
 }
 
 // firstCovered returns the first piece that a reply's spares cover.

@@ -186,7 +186,7 @@ func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []by
 		t.hello = helloDue // so that its pull comes while it waits, and its whole length counts in the queue
 	}
 	if t.class == Client && !resp.NoSpares && wait < clientPatience/4 { // on a full link they would cost more time than they save
-		t.spares = sparesFor(t.total, c.ask.flags&flagLossy != 0)
+		t.spares = sparesFor(t.total, c.ask.flags.lossiness())
 	}
 	c.transfer, c.ask.body = t, nil
 	c.credit -= introOverhead // for the hello

@@ -48,7 +48,7 @@ type server struct {
 	mu        sync.Mutex // guards what follows, and every call and transfer
 	calls     map[transferID]*call
 	validator validator
-	// paid has the latest calls whose padding may still be on its way, and must not start them again.
+	// paid has the latest calls whose padding or echo may still be on its way, and must not start them again.
 	paid                      *recent.Map[transferID, struct{}]
 	noted                     *recent.Map[noted, struct{}]
 	handling, replies, memory pool
@@ -106,7 +106,7 @@ func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id
 
 // ask queues a new request, or turns it away before it has cost anything.
 func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []byte {
-	if size == MaxDatagram {
+	if size == MaxDatagram || ask.flags.lossiness() > 0 {
 		if _, seen := s.paid.Get(id); seen && ask.flags&flagPadding != 0 {
 			return nil
 		}
