@@ -1,13 +1,16 @@
 package workloads
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -18,11 +21,12 @@ import (
 )
 
 var (
-	pattern = flag.String("workload", "small/*", "folders to simulate: a pattern, absolute or relative to workloads/")
-	seeds   = flag.Int("seeds", 1, "how many seeds to run, counting up from the first")
-	seed    = flag.Uint64("seed", 0, "the first seed, in place of each scenario's")
-	tick    = flag.Duration("tick", time.Millisecond, "packets arrive on whole ticks: a longer one is faster, and adds to every delay")
-	out     = flag.String("out", "", "keep each run's history, report and log below this folder")
+	pattern    = flag.String("workload", "small/*", "folders to simulate: a pattern, absolute or relative to workloads/")
+	seeds      = flag.Int("seeds", 1, "how many seeds to run, counting up from the first")
+	seed       = flag.Uint64("seed", 0, "the first seed, in place of each scenario's")
+	tick       = flag.Duration("tick", time.Millisecond, "packets arrive on whole ticks: a longer one is faster, and adds to every delay")
+	repeatable = flag.Bool("repeatable", false, "seed the keys and nonces too, and run one at a time: for ./simulate, which does the rest")
+	out        = flag.String("out", "", "keep each run's history, report and log below this folder")
 )
 
 // TestSimulate runs workloads on a simulated clock, network and disk.
@@ -36,7 +40,11 @@ func TestSimulate(t *testing.T) {
 			w.Seed += i
 			name := fmt.Sprintf("%s-seed-%d", filepath.Base(dir), w.Seed)
 			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+				if *repeatable {
+					cryptotest.SetGlobalRandom(t, w.Seed)
+				} else {
+					t.Parallel()
+				}
 				results := filepath.Join(*out, name)
 				if *out == "" {
 					results = t.TempDir()
@@ -72,5 +80,23 @@ func requireSound(t *testing.T, r *report.Report) {
 	t.Log("\n" + summary.String())
 	if len(r.Broken)+len(r.Missed) > 0 {
 		t.Errorf("seed %d: %d promises broken, %d targets missed", r.Seed, len(r.Broken), len(r.Missed))
+	}
+}
+
+func TestASeedGivesTheSameRun(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "repeatable.test")
+	goTool(t, "run", "./simulate", "-o", binary, "-repeatable")
+	var histories [2][]byte
+	for i := range histories {
+		results := t.TempDir()
+		cmd := exec.CommandContext(t.Context(), binary, "-test.run=^TestSimulate$", "-repeatable", "-workload=small/processes", "-seed=14", "-out", results)
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		histories[i] = readFile(t, filepath.Join(results, "processes-seed-14", lab.HistoryFile))
+	}
+	if !bytes.Equal(histories[0], histories[1]) {
+		t.Error("two runs of one seed have different histories")
 	}
 }

@@ -90,6 +90,7 @@ type labGenerateCmd struct {
 	HeadStart     time.Duration      `group:"Network" help:"For a simulation: peers start with full tables and disks, and run for this long before the traffic."`
 	Mobile        float64            `group:"Network" help:"Share of clients on mobile lines."`
 	ClientAge     time.Duration      `group:"Network" help:"How long each client has run before the traffic."`
+	Settle        time.Duration      `group:"Network" default:"1m" help:"The longest wait for repair before the sweep."`
 	Tight         bool               `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
 
 	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor" help:"One of ${enum}."`
@@ -125,6 +126,7 @@ func (c *labGenerateCmd) scenario() (workload.Scenario, error) {
 	s.Warmup = workload.Seconds(c.Duration.Seconds() / 6)
 	s.ChurnShape, s.MobileClients, s.ClientAge = workload.Shape(c.ChurnShape), c.Mobile, workload.Seconds(c.ClientAge.Seconds())
 	s.HeadStart, s.LoadSettle = c.HeadStart > 0, workload.Seconds(c.HeadStart.Seconds())
+	s.Settle = workload.Seconds(c.Settle.Seconds())
 	if c.As != "" {
 		s.Dishonest = workload.Shares{c.As: c.Dishonest}
 	}
