@@ -1,5 +1,5 @@
 // Command stockdht prints the latency of a trace on Tracewell beside that on
-// go-libp2p-kad-dht, with as many peers, at the same addresses of one wan
+// go-libp2p-kad-dht, by its usual client and by its full-table one, with as many peers, at the same addresses of one wan
 // model. It keeps each side's samples, and plots all that it has kept.
 //
 //	go run . -peers 1000
@@ -27,14 +27,14 @@ var (
 	out   = flag.String("out", "results", "the folder for samples")
 	plot  = flag.String("plot", "../../docs/images/latency.svg", "where the plot goes")
 	large = flag.Int("large", 2000, "with more peers, the stock side takes the real clock and a quiet machine, and Tracewell too starts with full tables and disks")
-	sides = flag.String("sides", "tracewell,stock", "the sides to run now; earlier samples stand in for the rest")
+	sides = flag.String("sides", "tracewell,stock,fullrt", "the sides to run now; earlier samples stand in for the rest")
 
 	blocks   = flag.Uint64("blocks", 500, "tracewell: blocks stored")
 	clients  = flag.Int("clients", 3000, "tracewell: clients")
 	rate     = flag.Float64("rate", 400, "tracewell: requests a second")
 	duration = flag.Duration("duration", 30*time.Second, "tracewell: how long requests are sent")
 
-	traces = flag.Int("traces", 600, "stock: traces, each by a new client")
+	traces = flag.Int("traces", 3000, "stock: traces, each by a new client")
 )
 
 // sideVariable names the side that a child process runs. Each has a process of
@@ -48,15 +48,15 @@ func main() {
 	switch side := os.Getenv(sideVariable); side {
 	case tracewellSide:
 		simkit.Main(func(t *testing.T) { simkit.Simulate(t, runTracewell).save() })
-	case stockSide:
+	case stockSide, fullSide:
 		if *peers > *large {
-			runStock(false)
+			runStock(side, false)
 		}
-		simkit.Main(func(t *testing.T) { simkit.Simulate(t, func() (any, error) { runStock(true); return nil, nil }) })
+		simkit.Main(func(t *testing.T) { simkit.Simulate(t, func() (any, error) { runStock(side, true); return nil, nil }) })
 	case "":
 		compare()
 	default:
-		log.Fatalf("there is no side %q: use %s or %s", side, tracewellSide, stockSide)
+		log.Fatalf("there is no side %q: use %s, %s or %s", side, tracewellSide, stockSide, fullSide)
 	}
 }
 
@@ -66,18 +66,21 @@ func compare() {
 		child.Env, child.Stdout, child.Stderr = append(os.Environ(), sideVariable+"="+side), os.Stderr, os.Stderr
 		check(child.Run())
 	}
-	var pairs []pair
+	var sizes []comparison
 	for _, path := range must(filepath.Glob(filepath.Join(*out, "*-"+tracewellSide+".json"))) {
-		ours := must(load(path))
-		if theirs, err := load(samplesPath(stockSide, ours.Peers)); err == nil {
-			pairs = append(pairs, pair{ours, theirs})
+		c := comparison{ours: must(load(path))}
+		for _, side := range []string{fullSide, stockSide} {
+			if theirs, err := load(samplesPath(side, c.ours.Peers)); err == nil {
+				c.others = append(c.others, theirs)
+				fmt.Println(pair{c.ours, theirs})
+			}
+		}
+		if len(c.others) > 0 {
+			sizes = append(sizes, c)
 		}
 	}
-	for _, p := range pairs {
-		fmt.Println(p)
-	}
-	if len(pairs) > 0 {
-		check(os.WriteFile(*plot, draw(pairs), 0o644))
+	if len(sizes) > 0 {
+		check(os.WriteFile(*plot, draw(sizes), 0o644))
 	}
 }
 

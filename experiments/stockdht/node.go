@@ -28,10 +28,11 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 
 	"github.com/larchain/tracewell/experiments/simkit"
+	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-const namespace = "blob"
+const prefix, namespace = "/stock", "blob"
 
 // A node is a libp2p host with QUIC and the DHT, at their defaults.
 type node struct {
@@ -40,7 +41,8 @@ type node struct {
 	addr    peer.AddrInfo
 	point   uint64 // the first 64 bits of its place in the XOR space
 	values  *records.ValueStore
-	fault   fault
+	options []dht.Option
+	fault   workload.Behaviour
 	stalled sync.Map // the keys that it takes requests for, and never answers
 }
 
@@ -61,7 +63,7 @@ func newNode(conn transport.Conn, random *rand.Rand, mode dht.ModeOpt) *node {
 	store, validator := dssync.MutexWrap(ds.NewMapDatastore()), hashValidator{lax: mode == dht.ModeServer}
 	n.values = records.NewValueStore(store, validator, time.Hour)
 	options := []dht.Option{
-		dht.Mode(mode), dht.ProtocolPrefix("/stock"), dht.DisableAutoRefresh(), dht.BootstrapPeers(),
+		dht.Mode(mode), dht.ProtocolPrefix(prefix), dht.DisableAutoRefresh(), dht.BootstrapPeers(),
 		dht.ValueDatastore(store), dht.NamespacedValidator(namespace, validator), dht.OnRequestHook(n.stall),
 	}
 	if mode == dht.ModeClient {
@@ -71,7 +73,7 @@ func newNode(conn transport.Conn, random *rand.Rand, mode dht.ModeOpt) *node {
 		check(donor.Close())
 		options = append(options, dht.WithCustomMessageSender(func(host.Host, []protocol.ID) pb.MessageSenderWithDisconnect { return sender }))
 	}
-	n.dht = must(dht.New(n.Host, options...))
+	n.dht, n.options = must(dht.New(n.Host, options...)), options
 	n.addr = peer.AddrInfo{ID: n.ID(), Addrs: n.Network().ListenAddresses()}
 	n.point = binary.BigEndian.Uint64(kb.ConvertPeerID(n.ID()))
 	return n
@@ -87,9 +89,9 @@ func (n *node) stall(_ context.Context, _ network.Stream, request *pb.Message) {
 	}
 }
 
-// routingState returns the size of the identities and addresses in the node's table.
-func (n *node) routingState() (size int) {
-	for _, id := range n.dht.RoutingTable().ListPeers() {
+// routingState returns the size of the identities and addresses in a table.
+func (n *node) routingState(table []peer.ID) (size int) {
+	for _, id := range table {
 		size += len(id)
 		for _, addr := range n.Peerstore().Addrs(id) {
 			size += len(addr.Bytes())

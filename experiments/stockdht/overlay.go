@@ -21,30 +21,18 @@ import (
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/netsim"
 )
 
 const bucketSize = 20
-
-// A fault is how a server fails.
-type fault int
-
-const (
-	none fault = iota
-	junk
-	stalls
-	// dies falls silent toward a client as its trace starts.
-	dies
-)
-
-// faults is dealt out to the servers in turn: a fifth of them get one.
-var faults = [20]fault{junk, stalls, stalls, dies}
 
 // An overlay is a DHT whose tables start converged.
 type overlay struct {
 	plan    *plan.Plan
 	network *netsim.Network
 	servers []*node // by point
+	// doomed has the hosts that leave in Tracewell's run. They fall silent toward a client as its trace starts.
 	doomed  map[netip.AddrPort]bool
 	tracing sync.Map // the addresses of the clients whose traces have started
 }
@@ -71,8 +59,12 @@ func newOverlay(p *plan.Plan) *overlay {
 		o.servers[i] = newNode(must(o.network.Listen(p.Cast[i].Addr, netsim.Peer)), p.Random("server", i), dht.ModeServer)
 	})
 	for i, n := range o.servers {
-		n.fault = faults[i%len(faults)]
-		o.doomed[p.Cast[i].Addr] = n.fault == dies
+		n.fault = p.Cast[i].Behaviour
+	}
+	for _, step := range p.Steps {
+		if step.Do == plan.Leave {
+			o.doomed[p.Cast[step.Peers[0]].Addr] = true
+		}
 	}
 	o.network.Block(func(from, to netip.AddrPort) bool { return o.cut(from, to) || o.cut(to, from) })
 	slices.SortFunc(o.servers, func(a, b *node) int { return cmp.Compare(a.point, b.point) })
@@ -129,10 +121,12 @@ func (o *overlay) place(random *rand.Rand, size int) string {
 	for _, h := range o.holders(key) {
 		held := value
 		switch h.fault {
-		case stalls:
+		case workload.Deny, workload.Forget:
+			continue
+		case workload.Stall, workload.Drip:
 			h.stalled.Store(key, true)
 			continue
-		case junk:
+		case workload.Junk:
 			held = bytes.Clone(value)
 			held[random.IntN(size)] ^= 1
 		}

@@ -24,19 +24,22 @@ func xOf(ms int) float64 { return left + width*min(float64(ms)/longestMS, 1) }
 // yOf stretches the tail: each further nine gets as much room as the first.
 func yOf(share float64) float64 { return top + height*(1+math.Log10(1-share)/nines) }
 
-// draw plots both sides' distributions, in a panel for each size.
-func draw(pairs []pair) []byte {
+// draw plots all sides' distributions, in a panel for each size.
+func draw(sizes []comparison) []byte {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" viewBox="0 0 %[1]d %[2]d" font-family="sans-serif" font-size="12">
 <title>The wait for a trace by hash, on Tracewell and on the stock DHT</title>
 <rect width="100%%" height="100%%" fill="white"/>
-`, panelWidth*len(pairs), panelHeight)
-	for i, p := range pairs {
+`, panelWidth*len(sizes), panelHeight)
+	for i, p := range sizes {
 		fmt.Fprintf(&b, "<g transform=\"translate(%d)\">\n", i*panelWidth)
 		text(&b, left, top-16, `font-size="14" font-weight="bold"`, fmt.Sprintf("%d peers, 20%% faulty, wan", p.ours.Peers))
 		axes(&b)
 		curve(&b, p.ours.Warm, "Tracewell", "#0b62a4", 0)
-		curve(&b, p.theirs.Warm, "stock DHT", "#b5480f", 1)
+		for i, other := range p.others {
+			look := map[string][2]string{stockSide: {"DHT, iterative", "#b5480f"}, fullSide: {"DHT, full table", "#3d7a2a"}}[other.Side]
+			curve(&b, other.Warm, look[0], look[1], float64(i+1))
+		}
 		b.WriteString("</g>\n")
 	}
 	b.WriteString("</svg>\n")
@@ -75,6 +78,6 @@ func curve(b *bytes.Buffer, sorted []int, name, colour string, place float64) {
 	p50, p99 := simkit.Percentile(sorted, 0.5), simkit.Percentile(sorted, 0.99)
 	fmt.Fprintf(b, "<g fill=\"%s\"><circle cx=\"%.1f\" cy=\"%.1f\" r=\"3.5\"/><circle cx=\"%.1f\" cy=\"%.1f\" r=\"3.5\"/>\n",
 		colour, xOf(p50), yOf(0.5), xOf(p99), yOf(0.99))
-	text(b, left+width-4, top+height-24+16*place, `text-anchor="end"`, fmt.Sprintf("%s: p50 %d, p99 %d", name, p50, p99))
+	text(b, left+width-4, top+height-40+16*place, `text-anchor="end"`, fmt.Sprintf("%s: p50 %d, p99 %d", name, p50, p99))
 	b.WriteString("</g>\n")
 }

@@ -15,6 +15,7 @@ import (
 const (
 	tracewellSide = "tracewell"
 	stockSide     = "stock"
+	fullSide      = "fullrt"
 	// failed is the latency of a request that got no answer.
 	failed = math.MaxInt32
 )
@@ -49,7 +50,13 @@ func load(path string) (s samples, err error) {
 	return s, json.Unmarshal(text, &s)
 }
 
-// A pair is both sides at one size.
+// A comparison is all sides at one size.
+type comparison struct {
+	ours   samples
+	others []samples
+}
+
+// A pair is Tracewell and one other side.
 type pair struct{ ours, theirs samples }
 
 func (p pair) String() string {
@@ -57,7 +64,7 @@ func (p pair) String() string {
 	row := func(name string, cells ...any) {
 		fmt.Fprintf(&b, "%-28s%12v%12v%8v\n", append([]any{name}, cells...)...)
 	}
-	row(fmt.Sprint(p.ours.Peers, " peers"), "Tracewell", "stock DHT", "ratio")
+	row(fmt.Sprint(p.ours.Peers, " peers"), "Tracewell", p.theirs.Side, "ratio")
 	row("warm requests", len(p.ours.Warm), len(p.theirs.Warm), "")
 	for _, percent := range []float64{50, 95, 99} {
 		ours, theirs := simkit.Percentile(p.ours.Warm, percent/100), simkit.Percentile(p.theirs.Warm, percent/100)

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log"
+	"maps"
 	"math"
 	"net/netip"
 	"os"
@@ -15,9 +17,10 @@ import (
 
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/routing"
+	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/larchain/tracewell/internal/lab/plan"
-	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/netsim"
 )
 
@@ -33,16 +36,17 @@ const (
 )
 
 // runStock measures the DHT and then ends the process, which is much quicker than closing every server.
-func runStock(simulated bool) {
-	o := newOverlay(plan.Make(&workload.Workload{Scenario: scenario()}))
-	s := samples{Side: stockSide, Peers: *peers, Seed: *seed, Warm: make([]int, *traces)}
+func runStock(side string, simulated bool) {
+	manet.Private4 = nil // the plan's addresses stand for public ones, which are all that fullrt keeps
+	o := newOverlay(plan.Make(must(traffic())))
+	s := samples{Side: side, Peers: *peers, Seed: *seed, Warm: make([]int, *traces)}
 	var late netsim.Lateness
 	for first := 0; first < *traces; first += batchSize {
 		log.Printf("stock DHT: %d of %d traces", first, *traces)
 		batch := make([]*client, min(batchSize, *traces-first))
 		each(len(batch), len(batch), func(i int) {
 			time.Sleep(time.Duration(i) * stagger / 2)
-			batch[i] = o.newClient(first + i)
+			batch[i] = o.newClient(first+i, side)
 		})
 		late.Add(o.undisturbed(simulated, func() {
 			each(len(batch), len(batch), func(i int) {
@@ -61,7 +65,10 @@ func runStock(simulated bool) {
 		clock = fmt.Sprintf("the real clock, with half of the packets under %v late and 99%% under %v", late.Within(0.5), late.Within(0.99))
 	}
 	s.Method = "items as DHT values, on " + clock + "; tables start converged and values in place; no code is fetched; " +
-		"idle servers, no churn; 5% junk, 10% stall, 5% die; each client is connected to all of its table but the holders"
+		"idle servers; the same peers lie and die as on Tracewell's side, but none misroutes; " + map[string]string{
+		stockSide: "each client is connected to all of its table but the holders",
+		fullSide:  "each client is fullrt after a free crawl, has no connections, and asks the 8 holders",
+	}[side]
 	s.save()
 	os.Exit(0)
 }
@@ -85,13 +92,17 @@ func (o *overlay) undisturbed(simulated bool, work func()) netsim.Lateness {
 // A client is a warm node, and the keys of one trace.
 type client struct {
 	*node
+	finder interface {
+		routing.ValueStore
+		io.Closer
+	}
 	at    netip.AddrPort
 	conn  *netsim.Conn
 	state int
 	keys  []string // the locator's first
 }
 
-func (o *overlay) newClient(n int) *client {
+func (o *overlay) newClient(n int, side string) *client {
 	random := o.plan.Random("client", n)
 	c := &client{at: plan.ClientAddr(n)}
 	c.conn = must(o.network.Listen(c.at, netsim.Client))
@@ -105,6 +116,12 @@ func (o *overlay) newClient(n int) *client {
 			holders = append(holders, h.addr.ID)
 		}
 	}
+	if side == fullSide {
+		full := o.newFullRT(c.node)
+		c.finder, c.state = full, c.routingState(slices.Collect(maps.Values(full.Stat())))
+		return c
+	}
+	c.finder = c.dht
 	o.fillTable(c.node, random)
 	table := c.dht.RoutingTable().ListPeers()
 	each(len(table), 32, func(i int) {
@@ -113,7 +130,7 @@ func (o *overlay) newClient(n int) *client {
 		}
 	})
 	time.Sleep(2 * time.Second) // for libp2p's identify
-	c.state = c.routingState()
+	c.state = c.routingState(table)
 	return c
 }
 
@@ -143,13 +160,13 @@ func (c *client) trace() int {
 func (c *client) search(ctx context.Context, key string) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	values, err := c.dht.SearchValue(ctx, key)
+	values, err := c.finder.SearchValue(ctx, key)
 	return err == nil && keyOf(<-values) == key
 }
 
 // close tells the servers first, so that they do not keep the connections. Errors no longer matter.
 func (c *client) close() {
-	_ = c.dht.Close()
+	_, _ = c.finder.Close(), c.dht.Close()
 	for _, id := range c.Network().Peers() {
 		_ = c.Network().ClosePeer(id)
 	}

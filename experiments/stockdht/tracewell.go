@@ -25,7 +25,7 @@ const (
 	loadSettle = 5 * time.Second
 )
 
-// scenario is the network of both sides. The stock side takes only its addresses.
+// scenario is the network of both sides. The stock side takes its addresses, liars and deaths.
 func scenario() workload.Scenario {
 	s := workload.DefaultScenario()
 	s.Seed, s.Peers, s.Blocks, s.Network = *seed, *peers, *blocks, workload.WAN
@@ -35,9 +35,13 @@ func scenario() workload.Scenario {
 	return s
 }
 
+func traffic() (*workload.Workload, error) {
+	return generate.Workload(scenario(), generate.Traffic{Variant: generate.Reference, Clients: *clients, Rate: *rate, Duration: *duration})
+}
+
 // runTracewell runs the lab's simulation: a bridge stores the blocks, and every answer is checked.
 func runTracewell() (samples, error) {
-	w, err := generate.Workload(scenario(), generate.Traffic{Variant: generate.Reference, Clients: *clients, Rate: *rate, Duration: *duration})
+	w, err := traffic()
 	if err != nil {
 		return samples{}, err
 	}
