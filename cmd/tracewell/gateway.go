@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/larchain/tracewell/internal/gateway"
 	"github.com/larchain/tracewell/internal/host"
@@ -15,14 +16,18 @@ func init() {
 }
 
 type gatewayCmd struct {
-	Client      clientFlags `embed:""`
-	Listen      string      `default:"127.0.0.1:8545" placeholder:"HOST:PORT" help:"Where to listen (default: ${default})."`
-	AllowHost   []string    `placeholder:"NAME" help:"Also answer to this host name, or to any with '*'."`
-	AllowOrigin []string    `placeholder:"URL" help:"Let web pages from this origin call, or from any with '*'."`
-	Names       nameFlags   `embed:""`
+	Client      clientFlags   `embed:""`
+	Listen      string        `default:"127.0.0.1:8545" placeholder:"HOST:PORT" help:"Where to listen (default: ${default})."`
+	AllowHost   []string      `placeholder:"NAME" help:"Also answer to this host name, or to any with '*'."`
+	AllowOrigin []string      `placeholder:"URL" help:"Let web pages from this origin call, or from any with '*'."`
+	Timeout     time.Duration `default:"7.5s" help:"Refuse a request whose answer cannot begin in this time."`
+	Names       nameFlags     `embed:""`
 }
 
 func (c *gatewayCmd) Validate() error {
+	if c.Timeout <= 0 {
+		return errors.New("--timeout must be above zero")
+	}
 	return errors.Join(host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost), checkOrigins(c.AllowOrigin))
 }
 
@@ -42,6 +47,7 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("http://%v\n", l.Addr())
 	return gateway.Serve(ctx, l, gateway.New(gateway.Config{
-		Backend: query.Cached(client), Root: against, Names: names, Hosts: c.AllowHost, Origins: c.AllowOrigin,
+		Backend: query.Cached(client), Budget: gateway.ProcessBudget(), Timeout: c.Timeout,
+		Root: against, Names: names, Hosts: c.AllowHost, Origins: c.AllowOrigin,
 	}))
 }

@@ -3,24 +3,20 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/query"
 )
 
-// withRefusals gives a method's refusals, and its stream's, their JSON-RPC form.
-func withRefusals(method jsonrpc.Method) jsonrpc.Method {
-	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		result, err := method(ctx, p)
-		if stream, ok := result.(jsonrpc.Stream); ok {
-			result = jsonrpc.Stream(func(ctx context.Context, w io.Writer) error { return rpcError(stream(ctx, w)) })
-		}
-		return result, rpcError(err)
-	}
-}
-
+// rpcError gives refusals their JSON-RPC form.
 func rpcError(err error) error {
+	switch {
+	case errors.Is(err, budget.ErrBusy), errors.Is(err, budget.ErrSlow):
+		err = query.Refuse(query.Unavailable, "%v", err)
+	case errors.Is(err, budget.ErrTooLarge):
+		err = query.Refuse(query.TooLarge, "%v", err)
+	}
 	refusal, refused := errors.AsType[*query.Refusal](err)
 	switch {
 	case !refused:

@@ -3,20 +3,29 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
+	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/larchain/tracewell/internal/abi"
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/query"
 	"github.com/larchain/tracewell/internal/view"
 )
 
 const (
-	// Timeout is how long the backend has for one HTTP request. A refusal must
-	// arrive within 8 s, since viem gives up at 10.
-	Timeout = 7500 * time.Millisecond
+	// DefaultTimeout lets a refusal arrive within 8 s, since viem gives up at 10.
+	DefaultTimeout = 7500 * time.Millisecond
+	// requestMemory is what requests share. One may have half, which holds the largest legal block.
+	requestMemory = 208 << 20
+	// heapLimit adds the cache, the connections, and room for garbage. The
+	// collector can fall behind it by a quarter, which is still under 512 MB.
+	heapLimit = 320 << 20
 	// batchWindow is how many blocks one request fetches at once.
 	batchWindow = 16
 )
@@ -24,6 +33,10 @@ const (
 // Config says what a gateway serves, and to whom.
 type Config struct {
 	Backend query.Backend
+	// Timeout is how long an HTTP request has to begin its answers. Zero is [DefaultTimeout].
+	Timeout time.Duration
+	// Budget is what requests share. Nil is every core, and a gateway's memory.
+	Budget *budget.Budget
 	// Root describes what the backend verifies against, for the page's verdict.
 	// It is empty for a backend that holds the chain itself.
 	Root string
@@ -39,6 +52,18 @@ type Config struct {
 	Origins []string
 }
 
+// ProcessBudget returns the budget of a process that is a gateway and nothing else, and tunes Go's runtime to it.
+func ProcessBudget() *budget.Budget {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapLimit)
+	}
+	// While every thread computes, the runtime looks for packets only each 10 ms, and a
+	// fetch would pay that at each step. So it gets one thread more than the budget can use.
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(cores + 1)
+	return budget.New(cores, requestMemory)
+}
+
 // New returns a handler that answers JSON-RPC to POST, and the page to GET.
 func New(c Config) http.Handler {
 	if c.Names.ABI == nil {
@@ -47,17 +72,20 @@ func New(c Config) http.Handler {
 	a := api{c.Backend, c.Root, c.Names}
 	methods := jsonrpc.Methods{}
 	for _, set := range []jsonrpc.Methods{unprovable(), a.readMethods(), a.traceMethods(), a.pageMethods()} {
-		for name, method := range set {
-			methods[name] = withRefusals(method)
-		}
+		maps.Copy(methods, set)
 	}
 	window := batchWindow
 	if len(c.Methods) > 0 {
 		maps.Copy(methods, c.Methods)
 		window = 1
 	}
+	if c.Budget == nil {
+		c.Budget = budget.New(runtime.GOMAXPROCS(0), requestMemory)
+	}
 	mux := http.NewServeMux()
-	mux.Handle("POST /", jsonrpc.NewServer(methods, Timeout, window))
+	mux.Handle("POST /", &jsonrpc.Server{
+		Methods: methods, Budget: c.Budget, Timeout: cmp.Or(c.Timeout, DefaultTimeout), Window: window, Describe: rpcError,
+	})
 	mux.Handle("GET /", page())
 	return guard{mux, c.Hosts, c.Origins}
 }

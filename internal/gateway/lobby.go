@@ -12,14 +12,14 @@ import (
 
 const (
 	maxConnections = 1024
-	// leastStay is how long a connection has to send a request, however many others wait.
+	// leastStay is how long a connection has to send a request or to read, however many others wait.
 	leastStay = time.Second
 )
 
 // A lobby bounds a server's connections, and so the memory of their buffers,
 // headers and short bodies. When it is full, a newcomer takes the place of the
-// connection that has owed a request for longest, so idle and slow callers keep
-// nobody out. One whose request has arrived is never closed.
+// connection that has kept the server waiting for longest, to send or to read. So
+// idle and slow callers keep nobody out, and one that waits for the server is never closed.
 type lobby struct {
 	stop <-chan struct{}
 
@@ -30,7 +30,7 @@ type lobby struct {
 type guest struct {
 	conn   net.Conn
 	cancel context.CancelFunc // ends its request
-	owing  time.Time          // since when it has owed a request; zero while one is answered
+	owing  time.Time          // since when the server has waited for it; zero while the server works
 }
 
 type guestKey struct{}
@@ -93,22 +93,37 @@ func (l *lobby) note(c net.Conn, state http.ConnState) {
 	}
 }
 
-// watch notes when each request to h has arrived whole.
+// watch notes when each request to h has arrived whole, and when its answer is waiting to be read.
 func (l *lobby) watch(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		g := r.Context().Value(guestKey{}).(*guest)
-		arrived := func() {
+		owes := func(since time.Time) (before time.Time) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			g.owing = time.Time{}
+			before, g.owing = g.owing, since
+			return before
 		}
+		arrived := func() { owes(time.Time{}) }
 		if r.ContentLength == 0 {
 			arrived()
 		}
 		watched := *r
 		watched.Body = watchedBody{r.Body, arrived}
-		h.ServeHTTP(w, &watched)
+		h.ServeHTTP(watchedWriter{w, owes}, &watched)
+		owes(time.Now()) // the server has yet to send what it has buffered
 	})
+}
+
+type watchedWriter struct {
+	http.ResponseWriter
+	owes func(since time.Time) (before time.Time)
+}
+
+func (w watchedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	defer w.owes(w.owes(time.Now()))
+	return w.ResponseWriter.Write(p)
 }
 
 type watchedBody struct {

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/pipeline"
 	"github.com/larchain/tracewell/internal/query"
@@ -19,18 +21,31 @@ const (
 )
 
 // anyOf is one value or a list of them. Empty, or with a null in it, it matches everything.
-type anyOf[T comparable] []*T
+type anyOf[T comparable] struct {
+	values map[T]bool
+	null   bool
+}
 
 func (a *anyOf[T]) UnmarshalJSON(text []byte) error {
 	if text[0] == '"' {
 		text = slices.Concat([]byte("["), text, []byte("]"))
 	}
-	return json.Unmarshal(text, (*[]*T)(a))
+	var values []*T
+	err := json.Unmarshal(text, &values)
+	for _, v := range values {
+		switch {
+		case v == nil:
+			a.null = true
+		case a.values == nil:
+			a.values = map[T]bool{*v: true}
+		default:
+			a.values[*v] = true
+		}
+	}
+	return err
 }
 
-func (a anyOf[T]) matches(v T) bool {
-	return len(a) == 0 || slices.ContainsFunc(a, func(want *T) bool { return want == nil || *want == v })
-}
+func (a anyOf[T]) matches(v T) bool { return a.values == nil || a.null || a.values[v] }
 
 type logFilter struct {
 	BlockHash *hash          `json:"blockHash"`
@@ -45,7 +60,7 @@ func (f *logFilter) check() error {
 	switch {
 	case f.BlockHash != nil && (f.From != nil || f.To != nil):
 		return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 0: give either blockHash or a range of blocks")
-	case slices.Contains(f.Address, nil):
+	case f.Address.null:
 		return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 0: an address is null")
 	}
 	return nil
@@ -99,27 +114,49 @@ func (a api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	type found struct {
 		block *query.Block
+		task  *budget.Task // that pins it
 		err   error
 	}
-	replay := func(ctx context.Context, number uint64) found {
-		b, err := a.backend.Replay(ctx, number, query.AllTransactions)
-		return found{b, err}
+	replay := func(ctx context.Context, number uint64) (f found) {
+		ctx, f.task = budget.Fork(ctx)
+		f.block, f.err = a.backend.Replay(ctx, number, query.AllTransactions)
+		return f
 	}
-	logs := []logShape{}
+	var logs []logShape
+	task := budget.From(ctx)
 	for f := range pipeline.Map(ctx, slices.Values(numbers), batchWindow, replay) {
 		if errors.Is(f.err, query.ErrUnknown) {
 			break // past the end of the chain
-		} else if f.err != nil {
+		} else if f.err == nil {
+			f.err = task.Run(0, func() error { return filter.collect(task, f.block, &logs) })
+		}
+		if f.task.End(); f.err != nil {
 			return nil, f.err
 		}
-		for _, l := range slices.Concat(each(f.block, logsOf)...) {
-			if filter.matches(l) {
-				logs = append(logs, l)
-			}
+	}
+	return list(slices.Values(logs)), nil
+}
+
+// collect appends copies of a block's matching logs, which the task pays for.
+func (f *logFilter) collect(task *budget.Task, b *query.Block, logs *[]logShape) error {
+	const logSize, logWork = 512, 16
+	for p := range each(b, func(p place) place { return p }) {
+		if err := task.Tick(logWork*len(p.x.Receipt.Logs), 0); err != nil {
+			return err
 		}
-		if len(logs) > maxLogs {
-			return nil, query.Refuse(query.TooLarge, "more than %d logs match; ask for fewer blocks", maxLogs)
+		for l := range logsOf(p) {
+			if !f.matches(l) {
+				continue
+			}
+			if len(*logs) == maxLogs {
+				return query.Refuse(query.TooLarge, "more than %d logs match; ask for fewer blocks", maxLogs)
+			}
+			if err := task.Take(logSize + len(l.Data)); err != nil {
+				return err
+			}
+			l.Data = bytes.Clone(l.Data)
+			*logs = append(*logs, l)
 		}
 	}
-	return logs, nil
+	return nil
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"io"
 	"net/http"
 	"path"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/query"
 	"github.com/larchain/tracewell/internal/view"
 )
@@ -48,7 +51,10 @@ func (a api) find(ctx context.Context, p jsonrpc.Params, more ...any) (*query.Re
 	return result, err
 }
 
-// An explanation has either one transaction in full, or a block's in brief.
+// maxExplained bounds the call tree that the page is sent: about 10,000 calls, and 20 MB of JSON at most.
+const maxExplained = 4 << 20
+
+// An explanation has either one transaction in full, or is followed by a block's "summaries".
 type explanation struct {
 	Root        string             `json:"root"`
 	Labels      map[address]string `json:"labels"`
@@ -57,7 +63,6 @@ type explanation struct {
 	Time        uint64             `json:"time"`
 	TxCount     int                `json:"txCount"`
 	Transaction *view.Transaction  `json:"transaction,omitempty"`
-	Summaries   []view.Summary     `json:"summaries,omitempty"`
 }
 
 func (a api) explain(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -67,15 +72,27 @@ func (a api) explain(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	h := r.Block.Header
 	e := explanation{Root: a.root, Labels: a.names.Labels, Number: h.Number, Hash: h.Hash(), Time: h.Time, TxCount: h.TxCount}
-	if r.Index != query.WholeBlock {
-		e.Transaction, err = view.Explain(r.Block.Executions[r.Index], a.names)
-		return e, query.RefuseLarge(err)
+	if r.Index == query.WholeBlock {
+		return withList(e, "summaries", list(mapped(r.Executions(), func(x *vm.Execution) summary {
+			return summary{view.Summarize(x, a.names), len(x.Tx.Input)}
+		}))), nil
 	}
-	for _, x := range r.Executions() {
-		e.Summaries = append(e.Summaries, view.Summarize(x, a.names))
-	}
-	return e, nil
+	return jsonrpc.Stream(func(ctx context.Context, w io.Writer) error {
+		return budget.From(ctx).Run(r.Work(), func() (err error) {
+			if e.Transaction, err = view.Explain(ctx, r.Block.Executions[r.Index], a.names, maxExplained); err != nil {
+				return query.RefuseLarge(err)
+			}
+			return jsonrpc.Encode(ctx, w, e)
+		})
+	}), nil
 }
+
+type summary struct {
+	view.Summary
+	input int
+}
+
+func (s summary) size() int { return 2 * s.input } // it is held decoded
 
 func (a api) steps(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var (
@@ -89,7 +106,12 @@ func (a api) steps(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if r.Index == query.WholeBlock || skip < 0 {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "steps need a transaction, a call's path and a count from 0")
 	}
-	return view.Steps(r.Block.Executions[r.Index], call, skip)
+	var page view.Page
+	err = budget.From(ctx).Run(r.Work(), func() (err error) {
+		page, err = view.Steps(ctx, r.Block.Executions[r.Index], call, skip)
+		return err
+	})
+	return page, err
 }
 
 // evidence gives the file in base64.
@@ -100,6 +122,11 @@ func (a api) evidence(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	if r.Block.Evidence == nil {
 		return nil, query.Refuse(query.Unsupported, "this node answers from its own state; ask a gateway for evidence")
+	}
+	// The file is held twice while it grows, and its base64 three times while that does.
+	const copies = 2 + 3*4/3
+	if err := budget.From(ctx).Take(copies * r.Block.Size); err != nil {
+		return nil, err
 	}
 	return r.Block.Evidence(r.Index)
 }

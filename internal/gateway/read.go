@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/larchain/tracewell/internal/jsonrpc"
@@ -79,9 +80,9 @@ func (a api) block(ctx context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	if full {
-		return blockOf(b, each(b, transactionOf)), nil
+		return blockOf(b, list(each(b, transactionOf))), nil
 	}
-	return blockOf(b, append([]larchain.Hash{}, b.TxHashes...)), nil
+	return blockOf(b, list(slices.Values(b.TxHashes))), nil
 }
 
 func (a api) transactionCount(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -105,7 +106,7 @@ func (a api) blockReceipts(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return each(b, receiptOf), nil
+	return list(each(b, receiptOf)), nil
 }
 
 func (a api) transactionAt(ctx context.Context, p jsonrpc.Params) (any, error) {

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 )
 
@@ -42,7 +43,10 @@ func (s *site) Accept() (net.Conn, error) {
 	}
 }
 
-// withSite serves two methods: "now", and "slow", which takes 3 s.
+// siteMemory has room for four of the longest bodies.
+const siteMemory = 280 << 20
+
+// withSite serves three methods: "now", "slow", which takes 3 s, and "long", whose answer is.
 func withSite(t *testing.T, test func(*testing.T, *site)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -53,7 +57,10 @@ func withSite(t *testing.T, test func(*testing.T, *site)) {
 				return true, nil
 			}
 		}
-		h := jsonrpc.NewServer(jsonrpc.Methods{"now": after(0), "slow": after(3 * time.Second)}, Timeout, 1)
+		h := New(Config{Budget: budget.New(2, siteMemory), Methods: jsonrpc.Methods{
+			"now": after(0), "slow": after(3 * time.Second),
+			"long": func(context.Context, jsonrpc.Params) (any, error) { return strings.Repeat("x", 10_000), nil },
+		}})
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() { ended <- Serve(ctx, s, h) }()
@@ -81,7 +88,9 @@ func (s *site) send(text string) <-chan int {
 		}
 		s.open.Add(1)
 		defer s.open.Add(-1)
-		s.callers.Go(func() {
+		var sending sync.WaitGroup
+		defer sending.Wait() // as many clients do, before they look at an answer
+		sending.Go(func() {
 			for rest := text; rest != ""; {
 				n, err := io.WriteString(near, rest[:min(len(rest), 4096)])
 				if s.taken.Add(int64(n)); err != nil {
@@ -90,7 +99,9 @@ func (s *site) send(text string) <-chan int {
 				rest = rest[n:]
 			}
 		})
-		if response, err := http.ReadResponse(bufio.NewReader(near), nil); err == nil {
+		if strings.Contains(text, `"long"`) {
+			<-s.closed // it never reads
+		} else if response, err := http.ReadResponse(bufio.NewReader(near), nil); err == nil {
 			defer response.Body.Close()
 			if _, err := io.Copy(io.Discard, response.Body); err == nil {
 				status <- response.StatusCode
@@ -130,12 +141,12 @@ func TestLongBodiesShareBoundedRoom(t *testing.T) {
 			for range senders {
 				stalled = append(stalled, s.send(unfinished(long)))
 			}
-			time.Sleep(time.Second)
+			time.Sleep(400 * time.Millisecond) // later, those that have stalled are refused, and read to their end
 			if taken := s.taken.Load(); taken > 20<<20+senders*(40<<10) {
 				t.Errorf("the server has read %d bytes", taken)
 			}
 			s.expect(t, posting("now", 32<<10, chunked), http.StatusOK, 0)
-			s.expect(t, long, http.StatusOK, Timeout)
+			s.expect(t, long, http.StatusOK, DefaultTimeout)
 			for _, status := range stalled {
 				if got := <-status; got != http.StatusRequestTimeout && got != http.StatusServiceUnavailable {
 					t.Fatalf("a stalled sender got status %d", got)
@@ -177,7 +188,7 @@ func TestRefusedBodiesAreReadToTheirEnd(t *testing.T) {
 				s.send(long)
 			}
 			synctest.Wait()
-			s.expect(t, long, http.StatusServiceUnavailable, Timeout)
+			s.expect(t, long, http.StatusServiceUnavailable, DefaultTimeout)
 			synctest.Wait()
 			if unread := int64(len(tooLong)+(ahead+1)*len(long)) - s.taken.Load(); unread != 0 {
 				t.Errorf("%d bytes were left unread", unread)
@@ -213,6 +224,16 @@ func TestSlowCallersGiveUpTheirConnections(t *testing.T) {
 	}
 }
 
+func TestCallersWhoDoNotReadGiveUpTheirConnections(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		for range maxConnections + 100 {
+			s.send(posting("long", 100, false))
+		}
+		synctest.Wait()
+		s.expect(t, posting("now", 100, false), http.StatusOK, leastStay)
+	})
+}
+
 func TestABurstPastTheConnectionLimitIsAnswered(t *testing.T) {
 	withSite(t, func(t *testing.T, s *site) {
 		var answers []<-chan int
@@ -224,6 +245,14 @@ func TestABurstPastTheConnectionLimitIsAnswered(t *testing.T) {
 				t.Fatalf("status %d", got)
 			}
 		}
+	})
+}
+
+func TestAShortBodyWithAHugeLengthIsAnswered(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		const format = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n{}"
+		s.expect(t, fmt.Sprintf(format, 1<<40), http.StatusRequestEntityTooLarge, 0)
+		s.expect(t, fmt.Sprintf(format, 1<<20), http.StatusRequestTimeout, DefaultTimeout)
 	})
 }
 

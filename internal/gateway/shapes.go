@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"iter"
+
+	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/query"
@@ -15,30 +18,30 @@ type (
 	quantity = larchain.Quantity
 )
 
-type blockShape[Tx any] struct {
-	Number       quantity       `json:"number"`
-	Hash         hash           `json:"hash"`
-	ParentHash   hash           `json:"parentHash"`
-	Timestamp    quantity       `json:"timestamp"`
-	GasLimit     quantity       `json:"gasLimit"`
-	GasUsed      quantity       `json:"gasUsed"`
-	StateRoot    hash           `json:"stateRoot"`
-	TxRoot       hash           `json:"transactionsRoot"`
-	ReceiptRoot  hash           `json:"receiptsRoot"`
-	Miner        address        `json:"miner"`
-	Difficulty   quantity       `json:"difficulty"`
-	ExtraData    larchain.Bytes `json:"extraData"`
-	Uncles       [0]hash        `json:"uncles"`
-	Transactions []Tx           `json:"transactions"`
+// A blockShape lacks its transactions.
+type blockShape struct {
+	Number      quantity       `json:"number"`
+	Hash        hash           `json:"hash"`
+	ParentHash  hash           `json:"parentHash"`
+	Timestamp   quantity       `json:"timestamp"`
+	GasLimit    quantity       `json:"gasLimit"`
+	GasUsed     quantity       `json:"gasUsed"`
+	StateRoot   hash           `json:"stateRoot"`
+	TxRoot      hash           `json:"transactionsRoot"`
+	ReceiptRoot hash           `json:"receiptsRoot"`
+	Miner       address        `json:"miner"`
+	Difficulty  quantity       `json:"difficulty"`
+	ExtraData   larchain.Bytes `json:"extraData"`
+	Uncles      [0]hash        `json:"uncles"`
 }
 
-func blockOf[Tx any](b *query.Block, txs []Tx) blockShape[Tx] {
+func blockOf(b *query.Block, txs jsonrpc.Stream) jsonrpc.Stream {
 	h := b.Header
-	return blockShape[Tx]{
+	return withList(blockShape{
 		Number: quantity(h.Number), Hash: h.Hash(), ParentHash: h.ParentHash, Timestamp: quantity(h.Time),
 		GasLimit: larchain.MaxBlockGas, GasUsed: quantity(h.GasUsed),
-		StateRoot: h.StateRoot, TxRoot: h.TxRoot, ReceiptRoot: h.ReceiptRoot, Transactions: txs,
-	}
+		StateRoot: h.StateRoot, TxRoot: h.TxRoot, ReceiptRoot: h.ReceiptRoot,
+	}, "transactions", txs)
 }
 
 // where has the fields that say where a transaction is.
@@ -48,8 +51,7 @@ type where struct {
 	Index       quantity `json:"transactionIndex"`
 }
 
-// A place is a transaction that was run. No shape keeps one, since an execution
-// holds on to all the code that it used.
+// A place is a transaction that was run.
 type place struct {
 	where
 	txHash hash
@@ -60,13 +62,9 @@ func placeIn(b *query.Block, index int) place {
 	return place{where{b.Header.Hash(), quantity(b.Header.Number), quantity(index)}, b.TxHashes[index], b.Executions[index]}
 }
 
-// each returns the shape of every transaction of a block that was run whole.
-func each[T any](b *query.Block, shape func(place) T) []T {
-	shapes := make([]T, len(b.Executions))
-	for i := range shapes {
-		shapes[i] = shape(placeIn(b, i))
-	}
-	return shapes
+// each yields the shape of every transaction of a block that was run whole.
+func each[T any](b *query.Block, shape func(place) T) iter.Seq[T] {
+	return mapped(b.Executions, func(x *vm.Execution) T { return shape(placeIn(b, x.Index)) })
 }
 
 type transactionShape struct {
@@ -86,6 +84,8 @@ type transactionShape struct {
 	S        quantity       `json:"s"`
 }
 
+func (t transactionShape) size() int { return len(t.Input) }
+
 func transactionOf(p place) transactionShape {
 	tx := p.x.Tx
 	return transactionShape{
@@ -94,6 +94,7 @@ func transactionOf(p place) transactionShape {
 	}
 }
 
+// A receiptShape lacks its logs.
 type receiptShape struct {
 	where
 	TxHash            hash           `json:"transactionHash"`
@@ -105,16 +106,15 @@ type receiptShape struct {
 	CumulativeGasUsed quantity       `json:"cumulativeGasUsed"`
 	EffectiveGasPrice quantity       `json:"effectiveGasPrice"`
 	Type              quantity       `json:"type"`
-	Logs              []logShape     `json:"logs"`
 	LogsBloom         larchain.Bytes `json:"logsBloom"`
 }
 
-func receiptOf(p place) receiptShape {
+func receiptOf(p place) jsonrpc.Stream {
 	tx, receipt := p.x.Tx, p.x.Receipt
 	r := receiptShape{
 		where: p.where, TxHash: p.txHash, From: tx.From, To: tx.To,
 		GasUsed: quantity(receipt.GasUsed), CumulativeGasUsed: quantity(p.x.CumulativeGas),
-		Logs: logsOf(p), LogsBloom: bloom(receipt.Logs),
+		LogsBloom: bloom(receipt.Logs),
 	}
 	if !receipt.Failed {
 		r.Status = 1
@@ -122,7 +122,7 @@ func receiptOf(p place) receiptShape {
 	if tx.To == nil {
 		r.ContractAddress = new(vm.CreateAddress(tx.From, tx.Nonce))
 	}
-	return r
+	return withList(r, "logs", list(logsOf(p)))
 }
 
 // bloom returns Ethereum's 2,048-bit filter of the logs' addresses and topics.
@@ -154,13 +154,17 @@ type logShape struct {
 	Removed  bool           `json:"removed"`
 }
 
-func logsOf(p place) []logShape {
-	logs := make([]logShape, len(p.x.Receipt.Logs))
-	for i, l := range p.x.Receipt.Logs {
-		logs[i] = logShape{
-			where: p.where, TxHash: p.txHash, LogIndex: quantity(p.x.FirstLog + i),
-			Address: l.Address, Topics: append([]hash{}, l.Topics...), Data: l.Data,
+func (l logShape) size() int { return len(l.Data) }
+
+func logsOf(p place) iter.Seq[logShape] {
+	return func(yield func(logShape) bool) {
+		for i, l := range p.x.Receipt.Logs {
+			if !yield(logShape{
+				where: p.where, TxHash: p.txHash, LogIndex: quantity(p.x.FirstLog + i),
+				Address: l.Address, Topics: append([]hash{}, l.Topics...), Data: l.Data,
+			}) {
+				return
+			}
 		}
 	}
-	return logs
 }

@@ -1,77 +1,94 @@
 package jsonrpc
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"strconv"
 	"time"
+
+	"github.com/larchain/tracewell/internal/budget"
 )
 
 const (
-	// A body of up to smallBody bytes never waits for room, so nobody can keep it out.
-	smallBody = 32 << 10
-	// bodyRoom bounds all longer bodies together, from when they pass smallBody until they are answered.
-	bodyRoom = 4 * maxBodySize
+	// firstRead is read before a body's announced length is believed.
+	firstRead = 32 << 10
+	// bodyCopies bounds all that is made of a body: itself, a batch's entries, their
+	// params and arguments, and those decoded, where "[]," becomes 16 bytes.
+	bodyCopies = 4 + 6
 )
 
-var (
-	errTooLong = fmt.Errorf("a request may have at most %d bytes", maxBodySize)
-	errNoRoom  = fmt.Errorf("too many requests of over %d bytes are in progress; try again, or send shorter ones", smallBody)
-)
+var errTooLong = fmt.Errorf("a request may have at most %d bytes", maxBodySize)
 
-// readBody returns a request's body, and how much of s.room it has taken. The
-// caller releases that, even after an error.
+// readBody returns a request's body, which must arrive by ctx's deadline, and which ctx's task pays for.
 //
-// A long body takes all that it may need in one step, so no two wait for each
-// other. It must arrive by ctx's deadline, which is before that of any behind it.
-func (s *Server) readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) (body []byte, taken int64, err error) {
+// A long body takes all that it may need in one step, so that no two wait for each other half done.
+func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if r.ContentLength > maxBodySize {
-		return nil, 0, errTooLong
+		return nil, errTooLong
 	}
-	if body, err = io.ReadAll(io.LimitReader(r.Body, smallBody+1)); err != nil || len(body) <= smallBody {
-		return body, 0, err
-	}
-	most := r.ContentLength
+	// A writer without deadlines, such as a test's recorder, has no sender to wait for.
+	conn, task := http.NewResponseController(w), budget.From(ctx)
+	deadline, _ := ctx.Deadline()
+	_ = conn.SetReadDeadline(deadline)
+	hangUp := func() { _ = conn.SetReadDeadline(time.Now()) }
+
+	most := int(r.ContentLength)
 	if most < 0 {
 		most = maxBodySize
 	}
-	if s.room.Acquire(ctx, most) != nil {
-		return nil, 0, errNoRoom
+	var body []byte
+	for taken := 0; len(body) <= most; {
+		if len(body) == taken {
+			more, copies := most+1-taken, bodyCopies // one byte more shows that a body is too long
+			if taken == 0 && more > firstRead {
+				more, copies = firstRead, 1
+			}
+			if err := task.Take(copies * more); err != nil {
+				return nil, err
+			}
+			body, taken = slices.Grow(body, more), taken+more
+		}
+		err := task.AwaitCaller(hangUp, func() error {
+			n, err := r.Body.Read(body[len(body):taken])
+			body = body[:len(body)+n]
+			return err
+		})
+		if errors.Is(err, io.EOF) && len(body) <= most {
+			_ = conn.SetReadDeadline(time.Time{}) // passing it would end a response that is being streamed
+			return body, nil
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
 	}
-	// A writer without deadlines, such as a test's recorder, has no sender to wait for.
-	conn := http.NewResponseController(w)
-	deadline, _ := ctx.Deadline()
-	_ = conn.SetReadDeadline(deadline)
-	body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r.Body), most+1))
-	size := int64(len(body))
-	switch {
-	case err != nil:
-		return nil, most, err
-	case size > most:
-		return nil, most, errTooLong
-	}
-	_ = conn.SetReadDeadline(time.Time{}) // passing it would end a response that is being streamed
-	s.room.Release(most - size)
-	return body, size, nil
+	return nil, errTooLong
 }
 
-// refuseBody answers a request whose body was not kept. It discards the rest first,
-// until the read deadline: a caller that is still sending would get a reset, and no answer.
-func refuseBody(w http.ResponseWriter, r *http.Request, err error) {
-	_, _ = io.Copy(io.Discard, r.Body)
+// refuseBody answers a request whose body was not kept. Then it discards the rest for a
+// while: a caller that is still sending would get a reset, and never read the answer.
+func refuseBody(w http.ResponseWriter, r *http.Request, err error, linger time.Duration) {
 	status := http.StatusBadRequest
 	switch {
 	case errors.Is(err, errTooLong):
 		status = http.StatusRequestEntityTooLarge
-	case errors.Is(err, errNoRoom):
+	case errors.Is(err, budget.ErrBusy):
 		status = http.StatusServiceUnavailable
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		status = http.StatusRequestTimeout
+		status, err = http.StatusRequestTimeout, errors.New("its body did not arrive in time")
 	}
+	text, conn := fmt.Sprintf("reading the request: %v\n", err), http.NewResponseController(w)
+	_ = conn.EnableFullDuplex()
+	_ = conn.SetReadDeadline(time.Now().Add(linger))
+	_ = conn.SetWriteDeadline(time.Now().Add(linger))
 	w.Header().Set("Connection", "close")
-	http.Error(w, fmt.Sprintf("reading the request: %v", err), status)
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, text)
+	_ = conn.Flush()
+	_, _ = io.Copy(io.Discard, r.Body)
 }

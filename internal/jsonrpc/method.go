@@ -20,7 +20,7 @@ type Methods map[string]Method
 // A Stream is a result that writes its own JSON. If it fails early, the caller
 // gets the error. If it fails after much was sent, the connection is broken,
 // so that no client takes a part for the whole. Its context has no deadline,
-// and ends when the caller hangs up.
+// and ends when the caller hangs up, but carries the call's task.
 type Stream func(ctx context.Context, w io.Writer) error
 
 // Error codes, as go-ethereum uses them.

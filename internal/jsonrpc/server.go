@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/pipeline"
 )
 
@@ -21,128 +20,171 @@ const (
 	maxBatchResponse = 25_000_000
 )
 
-// maxRequests bounds the HTTP requests in progress. Others wait their turn.
-const maxRequests = 256
+const (
+	// maxArguments is more than any method takes.
+	maxArguments = 16
+	// requestSize is for a request's goroutines, its connection's buffers, and sendSize of its response.
+	requestSize = 2 * sendSize
+)
 
-// A Server is an [http.Handler] for JSON-RPC.
+// A Server is an [http.Handler] for JSON-RPC. Each call is a [budget.Task], which its context carries.
 type Server struct {
-	methods Methods
-	timeout time.Duration
-	window  int
-	turns   chan struct{}
-	room    *semaphore.Weighted // of bodyRoom bytes
+	Methods Methods
+	Budget  *budget.Budget
+	// Timeout is how long the methods of one HTTP request have, between them, to begin their answers.
+	Timeout time.Duration
+	// Window is how many entries of a batch run at once.
+	Window int
+	// Describe, if it is set, gives errors their JSON-RPC form.
+	Describe func(error) error
 }
 
-// NewServer returns a server that gives the methods of one HTTP request timeout
-// between them, and runs up to window entries of a batch at once.
-func NewServer(methods Methods, timeout time.Duration, window int) *Server {
-	return &Server{methods, timeout, window, make(chan struct{}, maxRequests), semaphore.NewWeighted(bodyRoom)}
+// A call is one request, or why it is none.
+type call struct {
+	Version string          `json:"jsonrpc"`
+	ID      json.RawMessage `json:"id"` // nil for a notification, which gets no answer
+	Method  string          `json:"method"`
+	Params  json.RawMessage `json:"params"`
+
+	arguments Params
+	err       error
 }
 
-// An outcome is the answer to one request, not yet written.
+func invalid(code int, message string) call {
+	return call{ID: null, err: &Error{Code: code, Message: message}}
+}
+
+// An outcome is the answer to one call, not yet written.
 type outcome struct {
-	id     json.RawMessage // nil for a notification, which gets no answer
+	id     json.RawMessage
+	task   *budget.Task
 	result any
 	err    error
 }
 
-func failure(code int, message string) outcome {
-	return outcome{id: null, err: &Error{Code: code, Message: message}}
-}
-
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), s.timeout)
+	deadline := time.Now().Add(s.Timeout)
+	open, task := s.Budget.Start(r.Context(), deadline)
+	defer task.End()
+	ctx, cancel := context.WithDeadline(open, deadline)
 	defer cancel()
-	body, taken, err := s.readBody(ctx, w, r)
-	defer s.room.Release(taken)
+
+	calls, batch, err := readCalls(ctx, w, r)
 	if err != nil {
-		refuseBody(w, r, err)
+		task.End()
+		refuseBody(w, r, err, s.Timeout)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	out := &response{ctx: r.Context(), w: w}
-
-	select {
-	case s.turns <- struct{}{}:
-		defer func() { <-s.turns }()
-	case <-ctx.Done():
-		// The methods still run, to fail at once in their own words.
+	w.Header().Add("Vary", "Accept-Encoding")
+	out := &response{
+		ctx: open, batch: batch, describe: s.describe,
+		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
 	}
-	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
-	switch {
-	case !json.Valid(body):
-		out.add(failure(CodeParse, "parse error"))
-	case body[0] == '[':
-		s.serveBatch(ctx, out, body)
-	default:
-		out.add(s.call(ctx, body))
+	if batch {
+		for o := range pipeline.Map(ctx, slices.Values(calls), s.Window, s.call) {
+			if out.size() > maxBatchResponse {
+				o.err = Errorf(CodeResponseTooLarge, "response too large")
+			}
+			out.add(o)
+		}
+	} else {
+		out.add(s.call(ctx, calls[0]))
 	}
 	out.close()
 }
 
-func (s *Server) serveBatch(ctx context.Context, out *response, body []byte) {
-	batch, err := splitBatch(body)
+func (s *Server) describe(err error) error {
+	if s.Describe == nil {
+		return err
+	}
+	return s.Describe(err)
+}
+
+func readCalls(ctx context.Context, w http.ResponseWriter, r *http.Request) (calls []call, batch bool, err error) {
+	task := budget.From(ctx)
+	body, err := readBody(ctx, w, r)
+	if err == nil {
+		err = task.Take(requestSize)
+	}
+	if err == nil {
+		err = task.Run(len(body), func() error {
+			calls, batch = parse(body)
+			return nil
+		})
+	}
+	return calls, batch, err
+}
+
+// parse returns at least one call.
+func parse(body []byte) (calls []call, batch bool) {
+	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
+	if !json.Valid(body) {
+		return []call{invalid(CodeParse, "parse error")}, false
+	}
+	if body[0] != '[' {
+		return []call{parseCall(body)}, false
+	}
+	entries, err := split(body, maxBatch)
 	if err != nil {
-		out.add(failure(CodeInvalidRequest, err.Error()))
-		return
+		return []call{invalid(CodeInvalidRequest, "batch too large")}, false
+	} else if len(entries) == 0 {
+		return []call{invalid(CodeInvalidRequest, "empty batch")}, false
 	}
-	out.batch = true
-	answer := func(_ context.Context, raw json.RawMessage) outcome { return s.call(ctx, raw) }
-	for o := range pipeline.Map(out.ctx, slices.Values(batch), s.window, answer) {
-		if out.size() > maxBatchResponse {
-			o.err = Errorf(CodeResponseTooLarge, "response too large")
-		}
-		out.add(o)
+	for _, entry := range entries {
+		calls = append(calls, parseCall(entry))
 	}
+	return calls, true
 }
 
-// splitBatch returns the elements of a valid JSON array.
-func splitBatch(body []byte) ([]json.RawMessage, error) {
-	dec := json.NewDecoder(bytes.NewReader(body))
-	if _, err := dec.Token(); err != nil {
-		return nil, err
-	}
-	var batch []json.RawMessage
-	for dec.More() {
-		if len(batch) == maxBatch {
-			return nil, errors.New("batch too large")
+var errTooMany = errors.New("too many elements")
+
+// split returns the elements of a valid JSON array, if it has at most limit.
+func split(array []byte, limit int) (elements []json.RawMessage, err error) {
+	dec := json.NewDecoder(bytes.NewReader(array))
+	for _, err = dec.Token(); err == nil && dec.More(); {
+		if len(elements) == limit {
+			return nil, errTooMany
 		}
-		var raw json.RawMessage
-		if err := dec.Decode(&raw); err != nil {
-			return nil, err
-		}
-		batch = append(batch, raw)
+		elements = append(elements, nil)
+		err = dec.Decode(&elements[len(elements)-1])
 	}
-	if len(batch) == 0 {
-		return nil, errors.New("empty batch")
-	}
-	return batch, nil
+	return elements, err
 }
 
-func (s *Server) call(ctx context.Context, raw json.RawMessage) outcome {
-	var req struct {
-		Version string          `json:"jsonrpc"`
-		ID      json.RawMessage `json:"id"`
-		Method  string          `json:"method"`
-		Params  json.RawMessage `json:"params"`
+func parseCall(raw []byte) (c call) {
+	err := json.Unmarshal(raw, &c)
+	if c.ID != nil && bytes.ContainsAny(c.ID[:1], "[{tf") {
+		c.ID, err = nil, errors.ErrUnsupported
 	}
-	err := json.Unmarshal(raw, &req)
-	validID := req.ID == nil || !bytes.ContainsAny(req.ID[:1], "[{tf")
-	if err != nil || req.Version != "2.0" || req.Method == "" || !validID {
-		o := failure(CodeInvalidRequest, "invalid request")
-		if validID && req.ID != nil {
-			o.id = req.ID
+	if err != nil || c.Version != "2.0" || c.Method == "" {
+		if c.err = Errorf(CodeInvalidRequest, "invalid request"); c.ID == nil {
+			c.ID = null
 		}
-		return o
+	} else if c.Params != nil && !bytes.Equal(c.Params, null) {
+		c.arguments, c.err = parseArguments(c.Params)
 	}
-	o := outcome{id: req.ID}
-	var params Params
-	if method := s.methods[req.Method]; method == nil {
-		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", req.Method)
-	} else if req.Params != nil && json.Unmarshal(req.Params, &params) != nil {
-		o.err = Errorf(CodeInvalidParams, "non-array args")
-	} else {
-		o.result, o.err = method(ctx, params)
+	return c
+}
+
+func parseArguments(params json.RawMessage) (Params, error) {
+	if params[0] != '[' {
+		return nil, Errorf(CodeInvalidParams, "non-array args")
+	}
+	arguments, err := split(params, maxArguments)
+	if err != nil {
+		return nil, Errorf(CodeInvalidParams, "too many arguments")
+	}
+	return arguments, nil
+}
+
+func (s *Server) call(ctx context.Context, c call) outcome {
+	ctx, task := budget.Fork(ctx)
+	o := outcome{id: c.ID, task: task, err: c.err}
+	if method := s.Methods[c.Method]; o.err == nil && method == nil {
+		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", c.Method)
+	} else if o.err == nil {
+		o.result, o.err = method(ctx, c.arguments)
 	}
 	return o
 }

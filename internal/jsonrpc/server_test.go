@@ -2,20 +2,24 @@ package jsonrpc
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchain/tracewell/internal/budget"
 )
 
 func testServer() *Server {
-	return NewServer(Methods{
+	return &Server{Budget: budget.New(2, 256<<20), Timeout: 8 * time.Second, Window: 4, Methods: Methods{
 		"add": func(_ context.Context, p Params) (any, error) {
 			a, b := 0, 10
 			err := p.Read(1, &a, &b)
@@ -42,7 +46,7 @@ func testServer() *Server {
 				return err
 			}), err
 		},
-	}, 8*time.Second, 4)
+	}}
 }
 
 func post(body string) *httptest.ResponseRecorder {
@@ -123,6 +127,44 @@ func TestRequestIsBounded(t *testing.T) {
 	}
 }
 
+func TestLongParamsCostLittleMemory(t *testing.T) {
+	body := request("add", "["+strings.Repeat("0,", maxBodySize/2-100)+"0]")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	got := post(body).Body.String()
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 4*maxBodySize || !strings.Contains(got, "too many arguments") {
+		t.Errorf("allocated %d bytes for %s", allocated, got)
+	}
+}
+
+func TestLongAnswersAreCompressedIfTheCallerAllows(t *testing.T) {
+	for _, c := range []struct {
+		accept, body string
+		compressed   bool
+	}{
+		{"gzip", request("stream", "[2]"), true},
+		{"br, GZIP;q=0.5", request("stream", "[3000]"), true},
+		{"gzip", batchOf(100, request("stream", "[1]")), true},
+		{"gzip", request("stream", "[1]"), false},
+		{"gzip; q=0.0", request("stream", "[2]"), false},
+		{"deflate", request("stream", "[2]"), false},
+	} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(c.body))
+		r.Header.Set("Accept-Encoding", c.accept)
+		testServer().ServeHTTP(w, r)
+		var body io.Reader = w.Body
+		if (w.Header().Get("Content-Encoding") == "gzip") != c.compressed {
+			t.Fatalf("%s: the header is %v", c.accept, w.Header())
+		} else if c.compressed {
+			body, _ = gzip.NewReader(body)
+		}
+		if got, err := io.ReadAll(body); err != nil || string(got) != post(c.body).Body.String() {
+			t.Errorf("%s: %d other bytes, and %v", c.accept, len(got), err)
+		}
+	}
+}
+
 func TestStreamThatFailsLateBreaksTheConnection(t *testing.T) {
 	server := httptest.NewServer(testServer())
 	defer server.Close()
@@ -142,8 +184,8 @@ func FuzzServer(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body string) {
 		server := testServer()
-		delete(server.methods, "wait")
-		delete(server.methods, "stream")
+		delete(server.Methods, "wait")
+		delete(server.Methods, "stream")
 		w := httptest.NewRecorder()
 		server.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
 		if w.Body.Len() > 0 && w.Code == http.StatusOK && !json.Valid(w.Body.Bytes()) {

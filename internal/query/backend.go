@@ -55,3 +55,12 @@ type Block struct {
 	// [WholeBlock]. It is nil if the backend did not work from proofs.
 	Evidence func(index int) ([]byte, error)
 }
+
+// memory returns about the bytes that the block keeps alive.
+func (b *Block) memory() int {
+	bytes := b.Size + b.Size/8 // code has a bit for each byte
+	for _, x := range b.Executions {
+		bytes += x.Size()
+	}
+	return bytes
+}

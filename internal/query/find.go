@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -77,26 +78,67 @@ func (r *Result) Executions() []*vm.Execution {
 	return r.Block.Executions[r.Index : r.Index+1]
 }
 
+// Work returns the work of running the result's transactions once, as a [budget.Task] counts it.
+func (r *Result) Work() (work int) {
+	for _, x := range r.Executions() {
+		work += x.Work
+	}
+	return work
+}
+
 // WriteTrace streams the JSON that debug_traceTransaction gives, or for a whole
-// block debug_traceBlockByNumber. A refusal comes before any output. In a
-// block, a transaction whose trace is refused has an error in its entry.
+// block debug_traceBlockByNumber. [tracer.ErrTimeout] comes before any output.
 func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
+	return budget.From(ctx).Run(r.Work(), func() error {
+		// Output cannot be taken back, and a slow reader is not the tracer's fault. So a
+		// trace that has a timeout is made once against the clock, and again if it is long.
+		if untimed := t.Untimed(); untimed != t {
+			var trial shortBuffer
+			if err := budget.From(ctx).Take(shortTrace); err != nil {
+				return err
+			}
+			if err := r.writeTrace(ctx, &trial, t); err != nil {
+				return err
+			}
+			if !trial.overflowed {
+				_, err := w.Write(trial.text)
+				return err
+			}
+			t = untimed
+		}
+		return r.writeTrace(ctx, w, t)
+	})
+}
+
+// shortTrace holds the call trees of nearly every block.
+const shortTrace = 256 << 10
+
+// A shortBuffer keeps what is written to it, unless that passes shortTrace.
+type shortBuffer struct {
+	text       []byte
+	overflowed bool
+}
+
+func (b *shortBuffer) Write(p []byte) (int, error) {
+	if b.overflowed = b.overflowed || len(b.text)+len(p) > shortTrace; !b.overflowed {
+		b.text = append(b.text, p...)
+	}
+	return len(p), nil
+}
+
+func (r *Result) writeTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
 	blockHash := r.Block.Header.Hash()
 	if r.Index != WholeBlock {
-		return RefuseLarge(t.Write(ctx, w, blockHash, r.Block.Executions[r.Index]))
+		return t.Write(ctx, w, blockHash, r.Block.Executions[r.Index])
 	}
 	if _, err := io.WriteString(w, "["); err != nil {
 		return err
 	}
 	for i, x := range r.Block.Executions {
-		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v"`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
+		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v","result":`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
 			return err
 		}
-		err := RefuseLarge(t.Write(ctx, Prefixed(w, `,"result":`), blockHash, x))
-		if errors.Is(err, TooLarge) {
-			_, err = fmt.Fprintf(w, `,"error":%q`, err.Error())
-		}
-		if err != nil {
+		if err := t.Write(ctx, w, blockHash, x); err != nil {
 			return err
 		}
 		if _, err := io.WriteString(w, "}"); err != nil {
@@ -110,13 +152,13 @@ func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) 
 // RefuseLarge turns a tracer's complaint about size into a refusal.
 func RefuseLarge(err error) error {
 	if errors.Is(err, tracer.ErrTooLarge) {
-		return Refuse(TooLarge, "%v", err)
+		return Refuse(TooLarge, "%v; the JSON of callTracer has no limit", err)
 	}
 	return err
 }
 
 // Prefixed returns a writer that sends prefix to w only if something follows it,
-// so that a trace which is refused leaves nothing behind.
+// so that a trace which times out leaves nothing behind.
 func Prefixed(w io.Writer, prefix string) io.Writer { return &prefixWriter{w, prefix} }
 
 type prefixWriter struct {

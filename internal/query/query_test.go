@@ -55,7 +55,7 @@ func FuzzParseTarget(f *testing.F) {
 	})
 }
 
-// A slowBackend takes a second to replay any block, of 50 transactions and 1 MB.
+// A slowBackend takes a second to replay any block, of 50 transactions and an eighth of the cache.
 type slowBackend struct {
 	Backend
 	mu    sync.Mutex
@@ -71,7 +71,7 @@ func (s *slowBackend) Replay(ctx context.Context, number uint64, txs int) (*Bloc
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	b := &Block{TxHashes: make([]larchain.Hash, 50), Executions: make([]*vm.Execution, min(txs, 50)), Size: 1 << 20}
+	b := &Block{TxHashes: make([]larchain.Hash, 50), Executions: slices.Repeat([]*vm.Execution{{Tx: new(larchain.Transaction)}}, min(txs, 50)), Size: cacheBytes / 10}
 	for i := range b.TxHashes {
 		b.TxHashes[i] = larchain.Hash{byte(number), byte(i)}
 	}

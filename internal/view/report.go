@@ -8,9 +8,11 @@ package view
 
 import (
 	"bytes"
+	"context"
 	"strconv"
 
 	"github.com/larchain/tracewell/internal/abi"
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -100,10 +102,15 @@ type Log struct {
 }
 
 // Explain runs a transaction again and describes it. It fails with
-// [tracer.ErrTooLarge] if the call tree is.
-func Explain(x *vm.Execution, names Names) (*Transaction, error) {
-	root, err := tracer.Calls(x)
+// [tracer.ErrTooLarge] if the call tree is over limit bytes, or if ctx's budget refuses it.
+func Explain(ctx context.Context, x *vm.Execution, names Names, limit int) (*Transaction, error) {
+	root, size, err := tracer.CallsWithin(ctx, x, limit)
 	if err != nil {
+		return nil, err
+	}
+	// Each byte is also decoded to up to three characters, and its JSON has both, twice over while that grows.
+	const growth = 1 + 3 + 2*(2+3)
+	if err := budget.From(ctx).Take(growth * (size + x.Size())); err != nil {
 		return nil, err
 	}
 	return &Transaction{Summarize(x, names), describe(root, "0", false, names.ABI), changes(x)}, nil

@@ -1,11 +1,14 @@
 package view
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
@@ -38,7 +41,7 @@ type Page struct {
 var errPageDone = errors.New("page is done")
 
 // Steps returns the steps of the call at a [Call.Path], but for the first skip.
-func Steps(x *vm.Execution, path string, skip int) (Page, error) {
+func Steps(ctx context.Context, x *vm.Execution, path string, skip int) (Page, error) {
 	var want []int
 	for index := range strings.SplitSeq(path, ".") {
 		i, err := strconv.Atoi(index)
@@ -54,6 +57,7 @@ func Steps(x *vm.Execution, path string, skip int) (Page, error) {
 		inside bool
 	)
 	err := x.Rerun(vm.Hooks{
+		Tick: budget.From(ctx).Tick,
 		Enter: func(*vm.Call) error {
 			at, next = append(at, next), 0
 			inside = slices.Equal(at, want)
@@ -82,7 +86,7 @@ func Steps(x *vm.Execution, path string, skip int) (Page, error) {
 		},
 	})
 	if !errors.Is(err, errPageDone) {
-		return Page{}, errNoCall
+		return Page{}, cmp.Or(err, errNoCall)
 	}
 	return page, nil
 }

@@ -172,16 +172,16 @@ func TestStepsArePagedByCall(t *testing.T) {
 		skip, steps int
 		more        bool
 	}{{"0.0", 0, 9, false}, {"0.0.0", 0, pageSize, true}, {"0.1", pageSize, 2, false}, {"0", 1000, 0, false}} {
-		page, err := Steps(x, want.path, want.skip)
+		page, err := Steps(t.Context(), x, want.path, want.skip)
 		if err != nil || len(page.Steps) != want.steps || page.More != want.more {
 			t.Errorf("%+v: got %d steps, more %v, error %v", want, len(page.Steps), page.More, err)
 		}
 	}
-	if page, _ := Steps(x, "0.1", 6); !slices.Equal(page.Steps[0].Stack, []string{"0x5", "0x4", "0x3", "0x2"}) || page.Steps[0].Below != 2 {
+	if page, _ := Steps(t.Context(), x, "0.1", 6); !slices.Equal(page.Steps[0].Stack, []string{"0x5", "0x4", "0x3", "0x2"}) || page.Steps[0].Below != 2 {
 		t.Errorf("step 6 is %+v", page.Steps[0])
 	}
 	for _, path := range []string{"", "1", "0.2", "0.x"} {
-		if _, err := Steps(x, path, 0); err == nil {
+		if _, err := Steps(t.Context(), x, path, 0); err == nil {
 			t.Errorf("path %q has steps", path)
 		}
 	}

@@ -64,9 +64,13 @@ func (s snapshot) try(tx *larchain.Transaction) (*vm.Execution, error) {
 		return nil, x.Err
 	}
 	const codeReverted = 3
-	failure := &jsonrpc.Error{Code: codeReverted, Message: x.Err.Error(), Data: larchain.Bytes(x.Output)}
-	if frame, err := tracer.Calls(x); err == nil && frame.RevertReason != "" {
-		failure.Message += ": " + frame.RevertReason
+	output, err := x.Output(vm.Hooks{})
+	if err != nil {
+		return nil, err
+	}
+	failure := &jsonrpc.Error{Code: codeReverted, Message: x.Err.Error(), Data: larchain.Bytes(output)}
+	if reason := tracer.RevertReason(output); reason != "" {
+		failure.Message += ": " + reason
 	}
 	return nil, failure
 }

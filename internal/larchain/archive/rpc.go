@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/view"
 )
 
@@ -129,7 +130,8 @@ func outputOf(s snapshot, tx *larchain.Transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return larchain.Bytes(x.Output), nil
+	output, err := x.Output(vm.Hooks{})
+	return larchain.Bytes(output), err
 }
 
 func gasFor(s snapshot, tx *larchain.Transaction) (any, error) {

@@ -19,17 +19,21 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
-// A Verifier checks Larchain's bundles and locators. It has no state.
+// A Verifier checks Larchain's bundles and locators.
 type Verifier struct {
 	// NoTraces is for a peer or a bridge. Its checks are the same, but keep no
 	// executions, which are most of the garbage that a check leaves.
 	NoTraces bool
+	// Task, if not nil, pays for the cores and the memory of the checks. If it
+	// is refused, a check fails with its error, which blames no sender.
+	Task *budget.Task
 }
 
 // Open implements [item.Verifier].

@@ -51,8 +51,8 @@ func Replayed(check item.Check) (Block, bool) {
 }
 
 type bundleCheck struct {
-	head     *head
-	noTraces bool
+	head *head
+	Verifier
 	verified Block
 	// replay has run exactly the verified parts. It is nil before the first,
 	// after the last, after [Replayed], and after a wrong part has spoiled it.
@@ -70,7 +70,7 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 			return nil, err
 		}
 	}
-	return &bundleCheck{head: h, noTraces: v.NoTraces, verified: Block{
+	return &bundleCheck{head: h, Verifier: v, verified: Block{
 		header:   h.header,
 		txHashes: h.txHashes,
 		parts:    append(make([]item.Part, 0, 1+count), part),
@@ -81,8 +81,21 @@ func (c *bundleCheck) Parts() int { return 1 + len(c.head.txHashes) }
 
 func (c *bundleCheck) Feed(part item.Part) error {
 	index := len(c.verified.parts) - 1
-	x, err := c.run(index, part)
+	var x *vm.Execution
+	err := c.Task.Run(0, func() (err error) {
+		// The tape's reader keeps about twice what it has read.
+		if err := c.Task.Take(item.Size([]item.Part{part}) + 2*len(part.Data)); err != nil {
+			return err
+		}
+		if x, err = c.run(index, part); x != nil && err == nil {
+			err = c.Task.Take(x.Size())
+		}
+		return err
+	})
 	if err != nil {
+		if refused := c.Task.Err(); refused != nil {
+			return refused
+		}
 		return fmt.Errorf("block %d, transaction %d: %w", c.head.header.Number, index, blame(err))
 	}
 	if x != nil {
@@ -100,14 +113,16 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 	if r == nil {
 		// Wrong parts are rare and get their sender banned, so it is cheaper to
 		// start again after one than to keep a way back after every part.
-		r = newReplay(c.head)
+		if r = newReplay(c.head); c.Task != nil {
+			r.block.Tick = c.Task.Tick
+		}
 		for i, good := range c.verified.parts[1:] {
 			if _, err := r.run(i, good, false); err != nil {
 				return nil, err
 			}
 		}
 	}
-	x, err := r.run(index, part, !c.noTraces)
+	x, err := r.run(index, part, !c.NoTraces)
 	switch {
 	case err != nil:
 		return nil, err

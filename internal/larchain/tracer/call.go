@@ -11,15 +11,28 @@ type callTracer struct {
 	WithLog     bool `json:"withLog"`
 }
 
-func (t *callTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) error {
-	top, err := collect(x, t.OnlyTopCall)
-	if err != nil {
-		return err
+func (t *callTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	var open []*Frame
+	closeTo := func(depth int) {
+		for ; len(open) > depth; open = open[:len(open)-1] {
+			t.endFrame(w, open[len(open)-1])
+		}
 	}
-	return t.writeFrame(w, top)
+	for f := range frames(w, x, t.OnlyTopCall) {
+		if closeTo(f.depth); f.depth > 0 {
+			w.comma()
+		}
+		if beginFrame(w, f); w.spill() != nil {
+			return
+		}
+		f.Input, f.Output, f.RevertReason = nil, nil, "" // it may outlive its page
+		open = append(open, f)
+	}
+	closeTo(0)
 }
 
-func (t *callTracer) writeFrame(w *writer, f *Frame) error {
+// beginFrame writes all that comes before a frame's calls.
+func beginFrame(w *writer, f *Frame) {
 	w.hex(`{"from":`, f.From[:])
 	w.quantity(`,"gas":`, f.Gas)
 	w.quantity(`,"gasUsed":`, f.GasUsed)
@@ -36,30 +49,26 @@ func (t *callTracer) writeFrame(w *writer, f *Frame) error {
 	if f.RevertReason != "" {
 		w.text(`,"revertReason":`, f.RevertReason)
 	}
-	if len(f.Calls) > 0 {
+	if f.calls > 0 {
 		w.raw(`,"calls":[`)
-		for _, child := range f.Calls {
-			w.comma()
-			if err := t.writeFrame(w, child); err != nil {
-				return err
-			}
-		}
+	}
+}
+
+func (t *callTracer) endFrame(w *writer, f *Frame) {
+	if f.calls > 0 {
 		w.raw("]")
 	}
 	if t.WithLog && len(f.Logs) > 0 {
-		if err := writeLogs(w, f.Logs); err != nil {
-			return err
-		}
+		writeLogs(w, f.Logs)
 	}
 	if f.Value != nil {
 		w.word(`,"value":`, f.Value)
 	}
 	w.name(`,"type":`, f.Type.String())
 	w.raw("}")
-	return w.spill()
 }
 
-func writeLogs(w *writer, logs []Log) error {
+func writeLogs(w *writer, logs []Log) {
 	w.raw(`,"logs":[`)
 	for _, l := range logs {
 		w.comma()
@@ -69,10 +78,9 @@ func writeLogs(w *writer, logs []Log) error {
 		w.quantity(`,"index":`, uint64(l.Index))
 		w.quantity(`,"position":`, uint64(l.Position))
 		w.raw("}")
-		if err := w.spill(); err != nil {
-			return err
+		if w.spill() != nil {
+			return
 		}
 	}
 	w.raw("]")
-	return nil
 }

@@ -15,20 +15,27 @@ type flatCallTracer struct {
 	ConvertParityErrors bool `json:"convertParityErrors"`
 }
 
-func (t *flatCallTracer) trace(w *writer, blockHash larchain.Hash, x *vm.Execution) error {
-	top, err := Calls(x)
-	if err != nil {
-		return err
-	}
+func (t *flatCallTracer) trace(w *writer, blockHash larchain.Hash, x *vm.Execution) {
+	w.raw("[")
+	t.writeFrames(w, blockHash, x)
+	w.raw("]")
+}
+
+func (t *flatCallTracer) writeFrames(w *writer, blockHash larchain.Hash, x *vm.Execution) {
 	txHash := x.Tx.Hash()
-	var visit func(f *Frame, path []int) error
-	visit = func(f *Frame, path []int) error {
+	var path []int
+	for f := range frames(w, x, false) {
+		if f.depth > len(path) {
+			path = append(path, 0)
+		} else if path = path[:f.depth]; f.depth > 0 {
+			path[f.depth-1]++
+		}
 		w.comma()
 		kind := writeAction(w, f)
 		w.hex(`,"blockHash":`, blockHash[:])
 		w.number(`,"blockNumber":`, x.Number)
 		t.writeOutcome(w, f)
-		w.number(`,"subtraces":`, uint64(len(f.Calls)))
+		w.number(`,"subtraces":`, uint64(f.calls))
 		w.raw(`,"traceAddress":[`)
 		for _, i := range path {
 			w.comma()
@@ -38,16 +45,10 @@ func (t *flatCallTracer) trace(w *writer, blockHash larchain.Hash, x *vm.Executi
 		w.number(`,"transactionPosition":`, uint64(x.Index))
 		w.name(`,"type":`, kind)
 		w.raw("}")
-		err := w.spill()
-		for i := 0; i < len(f.Calls) && err == nil; i++ {
-			err = visit(f.Calls[i], append(path, i))
+		if w.spill() != nil {
+			return
 		}
-		return err
 	}
-	w.raw("[")
-	err = visit(top, nil)
-	w.raw("]")
-	return err
 }
 
 // writeAction opens a frame's object, and returns its Parity type.

@@ -23,21 +23,19 @@ type touched struct {
 	slots []*vm.SlotAccess
 }
 
-func (t *prestateTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) error {
+func (t *prestateTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 	accounts := t.gather(x)
 	if !t.DiffMode {
-		return writeSide(w, "", accounts, t.writeBefore)
+		writeSide(w, "", accounts, t.writeBefore)
+		return
 	}
 	// Like geth, list as changed an account that is absent on both sides.
 	accounts = slices.DeleteFunc(accounts, func(a touched) bool {
 		return a.Before == a.After && len(a.slots) == 0 && a.After != larchain.Account{}
 	})
-	if err := writeSide(w, `{"post":`, accounts, t.writeAfter); err != nil {
-		return err
-	}
-	err := writeSide(w, `,"pre":`, accounts, t.writeBefore)
+	writeSide(w, `{"post":`, accounts, t.writeAfter)
+	writeSide(w, `,"pre":`, accounts, t.writeBefore)
 	w.raw("}")
-	return err
 }
 
 // gather sorts what x touched, as geth's JSON has it.
@@ -59,17 +57,16 @@ func (t *prestateTracer) gather(x *vm.Execution) []touched {
 	return accounts
 }
 
-func writeSide(w *writer, before string, accounts []touched, write func(*writer, touched)) error {
+func writeSide(w *writer, before string, accounts []touched, write func(*writer, touched)) {
 	w.raw(before)
 	w.raw("{")
 	for _, a := range accounts {
 		write(w, a)
-		if err := w.spill(); err != nil {
-			return err
+		if w.spill() != nil {
+			return
 		}
 	}
 	w.raw("}")
-	return nil
 }
 
 func (t *prestateTracer) writeBefore(w *writer, a touched) {
@@ -135,6 +132,7 @@ func (t *prestateTracer) writeStorage(w *writer, slots []*vm.SlotAccess, side fu
 		}
 		w.hex("", s.Slot[:])
 		w.hex(":", value[:])
+		_ = w.spill() // reported after the account
 	}
 	if open {
 		w.raw("}")

@@ -26,8 +26,8 @@ var panics = map[uint256.Int]string{
 	{0x51}: "uninitialized function",
 }
 
-// revertReason returns the text of an Error or a Panic, and otherwise nothing.
-func revertReason(output []byte) string {
+// RevertReason returns the text of an Error or a Panic, and otherwise nothing.
+func RevertReason(output []byte) string {
 	if args, ok := bytes.CutPrefix(output, []byte(errorSelector)); ok {
 		offset, ok := sizeAt(args, 0, len(args))
 		if !ok {

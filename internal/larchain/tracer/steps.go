@@ -3,10 +3,8 @@ package tracer
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/holiman/uint256"
 
@@ -21,38 +19,29 @@ type structLogger struct {
 	EnableReturnData bool `json:"enableReturnData"`
 	DisableStack     bool `json:"disableStack"`
 	DisableStorage   bool `json:"disableStorage"`
-	// Steps end once they have taken more than Limit bytes, or Timeout has
-	// passed. Zero is no bound.
-	Limit   uint32   `json:"limit"`
-	Timeout duration `json:"timeout"`
-}
-
-type duration time.Duration
-
-func (d *duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
-	if err != nil || parsed <= 0 {
-		return fmt.Errorf(`timeout %.40q is not a time such as "10s"`, text)
-	}
-	*d = duration(parsed)
-	return nil
+	// Steps end once they have taken more than Limit bytes. Zero is no bound.
+	Limit uint32 `json:"limit"`
 }
 
 var errCut = errors.New("steps cut short")
 
-func (t *structLogger) trace(w *writer, _ larchain.Hash, x *vm.Execution) error {
+func (t *structLogger) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	output, err := x.Output(vm.Hooks{Tick: w.tick})
+	if w.fail(err) != nil {
+		return
+	}
 	w.number(`{"gas":`, x.Receipt.GasUsed)
 	if x.Receipt.Failed {
 		w.raw(`,"failed":true`)
 	} else {
 		w.raw(`,"failed":false`)
 	}
-	w.hex(`,"returnValue":`, x.Output)
+	w.hex(`,"returnValue":`, output)
 	w.raw(`,"structLogs":[`)
 	storage := map[larchain.Address]seenSlots{}
-	began, size := time.Now(), int64(0)
-	err := x.Rerun(vm.Hooks{Step: func(s *vm.Step) error {
-		if t.Limit != 0 && size > int64(t.Limit) || t.Timeout != 0 && time.Since(began) > time.Duration(t.Timeout) {
+	size := int64(0)
+	err = x.Rerun(vm.Hooks{Tick: w.tick, Step: func(s *vm.Step) error {
+		if t.Limit != 0 && size > int64(t.Limit) {
 			return errCut
 		}
 		w.comma()
@@ -63,10 +52,9 @@ func (t *structLogger) trace(w *writer, _ larchain.Hash, x *vm.Execution) error 
 	}})
 	if errors.Is(err, errCut) {
 		w.raw(`],"truncated":true}`)
-		return nil
+	} else if w.fail(err) == nil {
+		w.raw("]}")
 	}
-	w.raw("]}")
-	return err
 }
 
 func (t *structLogger) writeStep(w *writer, s *vm.Step, storage map[larchain.Address]seenSlots) {
@@ -95,6 +83,7 @@ func (t *structLogger) writeStep(w *writer, s *vm.Step, storage map[larchain.Add
 	}
 	if !t.DisableStorage && s.Err == nil && (s.Op == vm.SLOAD || s.Op == vm.SSTORE) {
 		seen := storage[s.Address].with(s.Stack[len(s.Stack)-1].Bytes32(), s.Word)
+		w.kept += cap(seen) - cap(storage[s.Address])
 		storage[s.Address] = seen
 		w.raw(`,"storage":{`)
 		w.buf = append(w.buf, seen[1:]...)

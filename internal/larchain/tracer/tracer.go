@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -22,14 +23,41 @@ var Names = []string{"callTracer", "prestateTracer", "structLogger", "flatCallTr
 var (
 	// ErrUnknown marks a name that is not in [Names].
 	ErrUnknown = errors.New("unknown tracer")
-	// ErrTooLarge marks a call tree that would take over 128 MiB to hold.
-	ErrTooLarge = errors.New("call tree is too large")
+	// ErrTooLarge marks a call tree that is too large to hold. Its JSON can still be written.
+	ErrTooLarge = errors.New("call tree is too large to hold")
+	// ErrTimeout marks a trace that took longer than its "timeout" option allows. The text is geth's.
+	ErrTimeout = errors.New("execution timeout")
 )
 
 // A Tracer is one of the tracers with its options. It is safe for concurrent use.
 type Tracer struct {
 	name   string
 	format format
+	common
+}
+
+// common holds the options that every tracer has.
+type common struct {
+	Timeout duration `json:"timeout"`
+}
+
+type duration time.Duration
+
+func (d *duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil || parsed <= 0 {
+		return fmt.Errorf(`timeout %.40q is not a time such as "10s"`, text)
+	}
+	*d = duration(parsed)
+	return nil
+}
+
+// Untimed returns the tracer without its timeout, which is t itself if it has none.
+func (t *Tracer) Untimed() *Tracer {
+	if t.Timeout == 0 {
+		return t
+	}
+	return &Tracer{name: t.name, format: t.format}
 }
 
 // Name returns one of [Names].
@@ -62,8 +90,8 @@ func (t *Tracer) Omits(xs []*vm.Execution) []string {
 
 // A format is a tracer's options, as JSON fills them.
 type format interface {
-	// trace writes nothing if it fails with ErrTooLarge.
-	trace(w *writer, blockHash larchain.Hash, x *vm.Execution) error
+	// trace leaves any failure in w.
+	trace(w *writer, blockHash larchain.Hash, x *vm.Execution)
 }
 
 // New returns the named tracer, or the struct logger for an empty name. Config
@@ -88,17 +116,18 @@ func New(name string, config json.RawMessage) (*Tracer, error) {
 	default:
 		return nil, fmt.Errorf("%w %.40q: there are %s", ErrUnknown, name, strings.Join(Names, ", "))
 	}
-	if err := parseOptions(config, f); err != nil {
+	t := &Tracer{name: name, format: f}
+	if err := cmp.Or(parseOptions(config, f), parseOptions(config, &t.common)); err != nil {
 		return nil, err
 	}
 	if p, ok := f.(*prestateTracer); ok && p.DiffMode && p.IncludeEmpty {
 		return nil, errors.New("cannot use diffMode with includeEmpty")
 	}
-	return &Tracer{name, f}, nil
+	return t, nil
 }
 
 // FromRPC returns the tracer that the last parameter of geth's debug_trace
-// methods asks for. The struct logger's options may stand beside "tracer", as
+// methods asks for. The timeout and the struct logger's options may stand beside "tracer", as
 // geth has them, or in "tracerConfig" like those of the others.
 func FromRPC(options json.RawMessage) (*Tracer, error) {
 	var o struct {
@@ -113,11 +142,9 @@ func FromRPC(options json.RawMessage) (*Tracer, error) {
 		return nil, err
 	}
 	if logger, ok := t.format.(*structLogger); ok {
-		if err := parseOptions(options, logger); err != nil {
-			return nil, err
-		}
+		err = parseOptions(options, logger)
 	}
-	return t, nil
+	return t, cmp.Or(err, parseOptions(options, &t.common))
 }
 
 func parseOptions(text json.RawMessage, into any) error {
@@ -138,12 +165,13 @@ func parseOptions(text json.RawMessage, into any) error {
 }
 
 // Write streams the trace of x to dst as one JSON value, without a newline.
-// It fails with [ErrTooLarge] before any output; otherwise only if dst fails or
-// ctx ends, which leaves the JSON unfinished.
+// It fails, and leaves the JSON unfinished, only if dst fails, ctx ends, ctx's
+// budget refuses it, or with [ErrTimeout].
 func (t *Tracer) Write(ctx context.Context, dst io.Writer, blockHash larchain.Hash, x *vm.Execution) error {
 	w := newWriter(ctx, dst)
-	if err := t.format.trace(w, blockHash, x); err != nil {
-		return err
+	if t.Timeout != 0 {
+		w.deadline = time.Now().Add(time.Duration(t.Timeout))
 	}
+	t.format.trace(w, blockHash, x)
 	return w.flush()
 }

@@ -5,12 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -121,16 +122,61 @@ func TestCallsKeepsOnlyLogsThatStand(t *testing.T) {
 	}
 }
 
-func TestHugeCallTreeIsRefusedBeforeAnyOutput(t *testing.T) {
+func TestHugeCallTreeStreams(t *testing.T) {
 	x := execute(t, repeat(200, asm(0, 0, 1<<20, 0, vmtest.Address(9), 0, vm.STATICCALL, vm.POP)))
-	for options, want := range map[string]error{
-		`{"tracer":"callTracer"}`:                                     ErrTooLarge,
-		`{"tracer":"flatCallTracer"}`:                                 ErrTooLarge,
-		`{"tracer":"callTracer","tracerConfig":{"onlyTopCall":true}}`: nil,
-	} {
+	if _, err := Calls(x); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("holding the tree gives %v", err)
+	}
+	for _, name := range []string{"callTracer", "flatCallTracer"} {
+		// The budget refuses a task that holds over half of it.
+		ctx, task := budget.New(1, 16<<20).Start(t.Context(), time.Now().Add(time.Hour))
+		total := 0
+		err := task.Run(x.Work, func() error {
+			return write(ctx, writerFunc(func(b []byte) error { total += len(b); return nil }), `{"tracer":"`+name+`"}`, x)
+		})
+		if task.End(); err != nil || total < 400<<20 {
+			t.Errorf("%s wrote %d bytes: %v", name, total, err)
+		}
+	}
+}
+
+func TestPagesOfAnySizeGiveTheSameFrames(t *testing.T) {
+	noTick := func(int, int) error { return nil }
+	for seed := range uint64(60) {
+		before, txs := vmtest.Random(seed)
+		block := vm.NewBlock(vm.Env{}, before)
+		for _, tx := range txs {
+			x, err := block.Apply(tx)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var want []*Frame
+			for _, limit := range []int{MaxTreeSize, 1, 700, 2000} {
+				var got []*Frame
+				for more := true; more && len(got) < 20; {
+					p := &page{first: len(got), limit: limit}
+					if err := p.fill(x, noTick); err != nil || p.size > limit && len(p.frames) > 1 {
+						t.Fatalf("seed %d: a page of %d frames and %d bytes: %v", seed, len(p.frames), p.size, err)
+					}
+					got, more = append(got, p.frames...), p.full
+				}
+				if got = got[:min(len(got), 20)]; want == nil {
+					want = got
+				} else if !reflect.DeepEqual(got, want) {
+					t.Fatalf("seed %d: pages of %d bytes give other frames", seed, limit)
+				}
+			}
+		}
+	}
+}
+
+func TestLongTextIsCutBetweenCharacters(t *testing.T) {
+	for _, unit := range []string{"é", "€", "𝄞", "\x80", "a𝄞\x80\x80<", "\xf0\x9d"} {
 		var got strings.Builder
-		if err := write(t.Context(), &got, options, x); !errors.Is(err, want) || (got.Len() == 0) != (want != nil) {
-			t.Errorf("%s wrote %d bytes and gave %v", options, got.Len(), err)
+		text, w := strings.Repeat(unit, chunk), newWriter(t.Context(), &got)
+		w.text("", text)
+		if want, _ := json.Marshal(text); w.flush() != nil || got.String() != string(want) {
+			t.Errorf("%q repeated is written wrongly", unit)
 		}
 	}
 }
@@ -166,18 +212,15 @@ func TestStepsStopWhenTheReaderHasGone(t *testing.T) {
 	}
 }
 
-func TestTimeoutSaysThatStepsWereCut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var got []byte
-		err := write(t.Context(), writerFunc(func(b []byte) error {
-			got = append(got, b...)
-			time.Sleep(time.Second)
-			return nil
-		}), `{"timeout":"2500ms"}`, storageReads(t))
-		if err != nil || !json.Valid(got) || !strings.HasSuffix(string(got), `}],"truncated":true}`) {
-			t.Errorf("trace ends %s: %v", got[max(0, len(got)-100):], err)
+func TestTimeoutIsAnErrorForEveryTracer(t *testing.T) {
+	x := storageReads(t)
+	for _, name := range Names {
+		for _, options := range []string{`"timeout":"1ns"`, `"tracerConfig":{"timeout":"1ns"}`} {
+			if err := write(t.Context(), io.Discard, `{"tracer":"`+name+`",`+options+`}`, x); !errors.Is(err, ErrTimeout) {
+				t.Errorf("%s with %s gives %v", name, options, err)
+			}
 		}
-	})
+	}
 }
 
 func BenchmarkStepsOfStorageReads(b *testing.B) {

@@ -1,15 +1,19 @@
 package tracer
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
 	"io"
 	"math/bits"
 	"strconv"
+	"time"
+	"unicode/utf8"
 
 	"github.com/holiman/uint256"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
@@ -20,25 +24,42 @@ const chunk = 32 << 10
 // its value. After a failure, output is dropped and flush reports why.
 type writer struct {
 	ctx      context.Context
+	task     *budget.Task
+	deadline time.Time // zero for none
 	dst      io.Writer
 	buf      []byte
+	kept     int // the bytes that the tracer holds besides
 	sent     int64
 	lastSent byte
 	err      error
 }
 
 func newWriter(ctx context.Context, dst io.Writer) *writer {
-	return &writer{ctx: ctx, dst: dst, buf: make([]byte, 0, 4<<10)}
+	return &writer{ctx: ctx, task: budget.From(ctx), dst: dst, buf: make([]byte, 0, 4<<10)}
 }
 
 // size returns the number of bytes written so far.
 func (w *writer) size() int64 { return w.sent + int64(len(w.buf)) }
 
-func (w *writer) flush() error {
+// fail ends the output, if err is not nil, and returns the first failure.
+func (w *writer) fail(err error) error {
 	if w.err == nil {
-		w.err = w.ctx.Err()
+		w.err = err
 	}
-	if w.err == nil && len(w.buf) > 0 {
+	return w.err
+}
+
+// tick is a [vm.Hooks.Tick] that ends a trace which is late or no longer wanted.
+func (w *writer) tick(work, bytes int) error {
+	if !w.deadline.IsZero() && time.Now().After(w.deadline) {
+		return w.fail(ErrTimeout)
+	}
+	return w.fail(cmp.Or(w.ctx.Err(), w.task.Tick(work, bytes+w.kept+cap(w.buf))))
+}
+
+func (w *writer) flush() error {
+	const bytesPerWork = 4 // a byte takes 2 ns to make and send
+	if w.err == nil && w.tick(len(w.buf)/bytesPerWork, 0) == nil && len(w.buf) > 0 {
 		w.lastSent = w.buf[len(w.buf)-1]
 		_, w.err = w.dst.Write(w.buf)
 	}
@@ -123,6 +144,15 @@ func (w *writer) name(before, v string) {
 
 // text writes any string, with control characters and HTML's escaped.
 func (w *writer) text(before, v string) {
-	quoted, _ := json.Marshal(v) // a string cannot fail
-	w.buf = append(append(w.buf, before...), quoted...)
+	w.buf = append(append(w.buf, before...), '"')
+	for v != "" {
+		n := min(len(v), chunk/len(`\u0000`))
+		for past := 1; n < len(v) && past < utf8.UTFMax && !utf8.RuneStart(v[n]); past++ {
+			n++
+		}
+		quoted, _ := json.Marshal(v[:n]) // a string cannot fail
+		w.buf, v = append(w.buf, quoted[1:len(quoted)-1]...), v[n:]
+		_ = w.spill() // the next flush reports it
+	}
+	w.buf = append(w.buf, '"')
 }

@@ -41,11 +41,15 @@ type Env struct {
 
 // A Block applies transactions in order, and keeps their writes to itself.
 type Block struct {
+	// Tick, if it is set, is each transaction's [Hooks.Tick].
+	Tick func(work, bytes int) error
+
 	env      Env
 	state    *state
 	count    int
 	logs     int
 	gasUsed  uint64
+	work     int // of the last transaction
 	deployed []*Code
 }
 
@@ -62,7 +66,7 @@ func (b *Block) Release() {
 // Apply runs the block's next transaction. One that reverts or runs out of gas
 // is no error: its receipt says so.
 //
-// An error wraps the Reader's, [ErrInvalidTransaction] or [ErrBlockFull]. The
+// An error wraps the Reader's or Tick's, [ErrInvalidTransaction] or [ErrBlockFull]. The
 // block is then as it was before the call, and will ask again for what it read.
 func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
 	x := &Execution{Env: b.env, Index: b.count, Tx: tx, FirstLog: b.logs}
@@ -70,7 +74,7 @@ func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
 	if err != nil {
 		return nil, err
 	}
-	x.Output, x.Err, x.CumulativeGas = result.Output, result.Err, b.gasUsed
+	x.Work, x.Err, x.CumulativeGas = b.work, result.Err, b.gasUsed
 	x.Receipt = receipt(result, cloneLogs(b.state.logs))
 	x.Accounts, x.Slots = b.state.accesses()
 	return x, nil
@@ -91,11 +95,12 @@ func receipt(r Result, logs []larchain.Log) larchain.Receipt {
 	return larchain.Receipt{Failed: r.Err != nil, GasUsed: r.GasUsed, Logs: logs}
 }
 
+// run returns a result without its output.
 func (b *Block) run(tx *larchain.Transaction) (Result, error) {
 	if b.count == larchain.MaxTransactions {
 		return Result{}, fmt.Errorf("%w: it has %d transactions", ErrBlockFull, b.count)
 	}
-	m := newMachine(b.env, b.state, Hooks{})
+	m := newMachine(b.env, b.state, Hooks{Tick: b.Tick})
 	defer m.release()
 	before := b.state.begin()
 	b.state.addWeight(larchain.TransactionWeight + len(tx.Input))
@@ -107,13 +112,14 @@ func (b *Block) run(tx *larchain.Transaction) (Result, error) {
 		b.state.abandon(before)
 		return Result{}, err
 	}
+	b.work = m.work
 	for _, a := range b.state.touchedAccounts {
 		if a.code != a.codeBefore {
 			b.deployed = append(b.deployed, a.code)
 		}
 	}
 	b.count, b.logs, b.gasUsed = b.count+1, b.logs+len(b.state.logs), b.gasUsed+result.GasUsed
-	return result, nil
+	return Result{GasUsed: result.GasUsed, Err: result.Err}, nil
 }
 
 // GasUsed returns the gas that the block's transactions have used.

@@ -186,8 +186,33 @@ func checkRerun(t *testing.T, x *vm.Execution) {
 			return nil
 		},
 	})
-	if err != nil || last.GasUsed != x.Receipt.GasUsed || !bytes.Equal(last.Output, x.Output) || fmt.Sprint(last.Err) != fmt.Sprint(x.Err) {
-		t.Fatalf("rerun gave %+v, %v; the first run %x, %d, %v", last, err, x.Output, x.Receipt.GasUsed, x.Err)
+	output, _ := x.Output(vm.Hooks{})
+	if err != nil || last.GasUsed != x.Receipt.GasUsed || !bytes.Equal(last.Output, output) || fmt.Sprint(last.Err) != fmt.Sprint(x.Err) {
+		t.Fatalf("rerun gave %+v, %v; the first run %x, %d, %v", last, err, output, x.Receipt.GasUsed, x.Err)
+	}
+}
+
+func TestTicksComeOftenAndCanEndARun(t *testing.T) {
+	const mostWork = 1 << 18
+	for name, body := range map[string][]byte{
+		"arithmetic": vmtest.Asm(3, vm.POP), "hashing": vmtest.Asm(4096, 0, vm.KECCAK256, vm.POP), "transient storage": vmtest.Asm(1, vm.GAS, vm.TSTORE),
+	} {
+		tx := &larchain.Transaction{Gas: 5_000_000, Input: vmtest.Asm(vm.JUMPDEST, body, 0, vm.JUMP)}
+		block, total, held := vm.NewBlock(vm.Env{}, vm.NewMemoryState()), 0, 0
+		block.Tick = func(work, bytes int) error {
+			if total, held = total+work, bytes; work > mostWork {
+				t.Errorf("%s: %d work between ticks", name, work)
+			}
+			return nil
+		}
+		x, err := block.Apply(tx)
+		if err != nil || x.Receipt.GasUsed != tx.Gas || total != x.Work || total < 4_900_000 || (held > 10e6) != (name == "transient storage") {
+			t.Fatalf("%s: %+v, %v, after %d work in %d bytes", name, x, err, total, held)
+		}
+		ticks, stop := 0, errors.New("stop")
+		if err := x.Rerun(vm.Hooks{Tick: func(int, int) error { ticks++; return stop }}); !errors.Is(err, stop) || ticks != 1 {
+			t.Errorf("%s: %v after %d ticks", name, err, ticks)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"bytes"
+
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -14,8 +16,8 @@ type Execution struct {
 	Index   int
 	Tx      *larchain.Transaction
 	Receipt larchain.Receipt
-	// Output is what the outermost call returned or reverted with.
-	Output []byte
+	// Work is what a run reports to [Hooks.Tick] in all.
+	Work int
 	// Err is why the outermost call failed, or nil.
 	Err error
 	// CumulativeGas counts the block's transactions up to and with this one.
@@ -47,7 +49,16 @@ type SlotAccess struct {
 
 // Rerun runs the transaction again for hooks to watch. It fails only with an
 // error that a hook returns.
-func (x *Execution) Rerun(hooks Hooks) error {
+func (x *Execution) Rerun(hooks Hooks) error { return x.rerun(hooks, nil) }
+
+// Output runs the transaction again, as [Execution.Rerun] does, for what its outermost call returned
+// or reverted with. That is not kept, since a block's outputs can come to 500 MB.
+func (x *Execution) Output(hooks Hooks) (output []byte, err error) {
+	err = x.rerun(hooks, &output)
+	return output, err
+}
+
+func (x *Execution) rerun(hooks Hooks, output *[]byte) error {
 	s := newState(nil)
 	defer s.release()
 	for _, a := range x.Accounts {
@@ -59,7 +70,10 @@ func (x *Execution) Rerun(hooks Hooks) error {
 	s.begin()
 	m := newMachine(x.Env, s, hooks)
 	defer m.release()
-	_, err := m.transact(x.Tx)
+	result, err := m.transact(x.Tx)
+	if output != nil {
+		*output = bytes.Clone(result.Output)
+	}
 	return err
 }
 
@@ -71,11 +85,14 @@ type Hooks struct {
 	Enter func(*Call) error
 	Exit  func(*Result) error
 	// Log sees each log, which a failure may yet undo.
-	Log func(larchain.Log)
+	Log func(larchain.Log) error
 	// Step comes before each instruction runs.
 	Step func(*Step) error
 	// Fault repeats a step that was paid for and then failed or reverted.
 	Fault func(*Step) error
+	// Tick comes about once a millisecond, and at the end. It is told the work since
+	// the last tick, in units of about one gas of hashing, and the bytes that the run holds.
+	Tick func(work, bytes int) error
 }
 
 // A Call is a call or a creation about to start.

@@ -22,12 +22,21 @@ func (m *machine) run(ctx *context, gas uint64) Result {
 	}
 	f := m.frames[m.depth]
 	f.context, f.pc, f.gas, f.height, f.memory, f.returnData = *ctx, 0, gas, 0, f.memory[:0], nil
-	m.depth++
+	if m.depth++; m.depth > m.deepest {
+		m.deepest, m.work = m.depth, m.work+frameWork
+	}
 	var r Result
 	for r.Err == nil {
-		if m.hooks.Step == nil && !f.runPlain(f.code.bytes) {
-			r.Err = errOutOfGas
-			break
+		if m.hooks.Step == nil {
+			had := f.gas
+			paid := f.runPlain(f.code.bytes)
+			if m.work += int(had - f.gas); !paid {
+				r.Err = errOutOfGas
+				break
+			}
+		}
+		if m.work-m.ticked >= tickWork {
+			m.tick()
 		}
 		r.Output, r.Err = m.step(f)
 	}
@@ -55,6 +64,7 @@ func (m *machine) step(f *frame) (output []byte, err error) {
 		return nil, err
 	}
 	f.gas -= q.gas
+	m.count(f, op, &q)
 	f.grow(q.memory)
 	if plainKind[op] != kindNone {
 		err = f.stepPlain(op)

@@ -18,7 +18,7 @@ func (m *machine) opLog(f *frame, topics int) error {
 	}
 	s.logs = append(s.logs, larchain.Log{Address: f.self.address, Topics: last(s.topics, topics), Data: last(s.logData, len(data))})
 	if m.hooks.Log != nil {
-		m.hooks.Log(cloneLogs(last(s.logs, 1))[0])
+		s.abort(m.hooks.Log(s.logs[len(s.logs)-1]))
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ type machine struct {
 	// frames has one reusable frame for each depth reached so far.
 	frames []*frame
 	depth  int
+	meter
 	// What hooks are shown lives here, so that showing it allocates nothing.
 	shownCall   Call
 	shownResult Result
@@ -114,11 +115,11 @@ func (m *machine) transact(tx *larchain.Transaction) (Result, error) {
 	return result, err
 }
 
-// start makes the outermost call.
+// start makes the outermost call. Its output is valid until the machine is released.
 func (m *machine) start(call *Call, sender *account) (Result, error) {
 	m.origin = call.From
 	result := m.enter(call, &context{self: sender})
-	result.Output = bytes.Clone(result.Output)
+	m.tick()
 	return result, m.state.err
 }
 
@@ -134,5 +135,7 @@ func Run(code, input []byte, hooks Hooks) (Result, error) {
 	s.begin()
 	m := newMachine(Env{}, s, hooks)
 	defer m.release()
-	return m.start(&call, s.warmAccount(call.From))
+	result, err := m.start(&call, s.warmAccount(call.From))
+	result.Output = bytes.Clone(result.Output)
+	return result, err
 }

@@ -90,10 +90,11 @@ func (f *frame) stepPlain(op Op) error {
 	return nil
 }
 
-// runPlain runs instructions until one is not plain or would fail. That one is
+// runPlain runs instructions until one is not plain or would fail, or a tick is due. That one is
 // left untouched. It reports false if the frame ran out of gas before it.
 func (f *frame) runPlain(code []byte) bool {
-	pc, gas, height := uint(f.pc), int64(f.gas), uint(f.height)
+	aside := max(int64(f.gas)-tickWork, 0)
+	pc, gas, height := uint(f.pc), int64(f.gas)-aside, uint(f.height)
 	// An index below the stack wraps round, so one test covers both of its ends.
 	stack := &f.stack
 	// This is for an index that is checked already, or not used.
@@ -214,6 +215,7 @@ loop:
 		}
 		pc, gas = pc+1, gas-plainGas[op]
 	}
+	gas += aside
 	f.pc, f.gas, f.height = int(pc), uint64(max(gas, 0)), int(height)
 	return gas >= 0
 }

@@ -1,0 +1,119 @@
+// Package budget shares a server's cores and memory among its requests.
+//
+// One principle covers both: the smaller demand goes first. A core goes to the
+// task with the least work, which takes it from a heavier one at that one's next
+// [Task.Tick]. A task gets memory only if several times its own size stays free.
+// So however many heavy requests there are, they wait for each other, and not
+// the light ones for them. A task that cannot finish by its deadline is refused
+// as soon as that is known.
+//
+// journal/gateway-budget.md has the measurements and the other designs.
+package budget
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// The reasons for which a task is refused.
+var (
+	ErrBusy     = errors.New("this server is busy with other requests")
+	ErrSlow     = errors.New("the request takes more work than fits in this server's timeout")
+	ErrTooLarge = errors.New("the request needs more memory than this server gives to one")
+)
+
+// review is how often waiting tasks are looked at again while nothing ends.
+// It adds to the delay of a refusal, and of dropping a caller that has paused.
+const review = 100 * time.Millisecond
+
+// A Budget is safe for concurrent use. Its lock guards its tasks too.
+type Budget struct {
+	mu     sync.Mutex
+	serial uint64
+	timer  *time.Timer // set while a review is due
+	cores
+	memory
+}
+
+// New returns a budget of so many cores and bytes.
+func New(coreCount, bytes int) *Budget {
+	return &Budget{
+		cores:  cores{count: coreCount, running: map[*Task]bool{}},
+		memory: memory{size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}},
+	}
+}
+
+// Start returns a task for one request, and a context that carries it. The caller must end the task.
+func (b *Budget) Start(ctx context.Context, deadline time.Time) (context.Context, *Task) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.start(ctx, ctx, deadline)
+}
+
+func (b *Budget) start(ctx, caller context.Context, deadline time.Time) (context.Context, *Task) {
+	b.serial++
+	t := &Task{budget: b, caller: caller, deadline: deadline, serial: b.serial, started: time.Now()}
+	return With(ctx, t), t
+}
+
+// A waiter is a task's wait for a core, or for bytes of memory.
+type waiter struct {
+	task  *Task
+	bytes int
+	done  chan struct{} // closed when it is granted, or the task has failed
+}
+
+// wait needs b.mu, and lets go of it meanwhile.
+func (b *Budget) wait(queue *[]*waiter, t *Task, bytes int) error {
+	w := &waiter{t, bytes, make(chan struct{})}
+	*queue = append(*queue, w)
+	b.settle()
+	b.mu.Unlock()
+	select {
+	case <-w.done:
+		b.mu.Lock()
+	case <-t.caller.Done():
+		b.mu.Lock()
+		t.fail(context.Cause(t.caller))
+		b.settle()
+	}
+	return t.err
+}
+
+// settle grants what can be granted, and refuses what is hopeless. It needs b.mu.
+func (b *Budget) settle() {
+	if len(b.hungry)+len(b.runnable) == 0 {
+		return
+	}
+	now := time.Now()
+	b.memory.settle(now)
+	b.cores.settle(now)
+	if len(b.hungry)+len(b.runnable) > 0 && b.timer == nil {
+		b.timer = time.AfterFunc(review, func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.timer = nil
+			b.settle()
+		})
+	}
+}
+
+// sift removes from a queue, in order, the waiters that are granted or whose task has failed, and wakes them.
+func sift(queue *[]*waiter, now time.Time, grant func(*waiter) bool) {
+	kept := (*queue)[:0]
+	for _, w := range *queue {
+		switch {
+		case w.task.err != nil || grant(w):
+		case w.task.lateAt(now):
+			w.task.fail(ErrBusy)
+		default:
+			kept = append(kept, w)
+			continue
+		}
+		close(w.done)
+	}
+	clear((*queue)[len(kept):])
+	*queue = kept
+}

@@ -1,0 +1,227 @@
+package budget
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	timeout = 7500 * time.Millisecond
+	mb      = 1 << 20
+)
+
+// request runs f as a task, and returns how long that took.
+func request(ctx context.Context, b *Budget, f func(*Task) error) (time.Duration, error) {
+	start := time.Now()
+	_, task := b.Start(ctx, start.Add(timeout))
+	defer task.End()
+	err := f(task)
+	return time.Since(start), err
+}
+
+// compute keeps a core for some milliseconds, of which it announces so many.
+func compute(ms, announced, scratch int) func(*Task) error {
+	return func(t *Task) error {
+		return t.Run(announced*lightWork, func() (err error) {
+			for i := 0; i < ms && err == nil; i++ {
+				time.Sleep(time.Millisecond)
+				err = t.Tick(lightWork, scratch)
+			}
+			return err
+		})
+	}
+}
+
+// A crowd counts the outcomes of many equal requests.
+type crowd struct {
+	sync.WaitGroup
+	mu      sync.Mutex
+	count   map[error]int
+	slowest map[error]time.Duration
+}
+
+func startCrowd(t *testing.T, b *Budget, n int, f func(*Task) error) *crowd {
+	c := &crowd{count: map[error]int{}, slowest: map[error]time.Duration{}}
+	for range n {
+		c.Go(func() {
+			took, err := request(t.Context(), b, f)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.count[err], c.slowest[err] = c.count[err]+1, max(c.slowest[err], took)
+		})
+	}
+	return c
+}
+
+func checkIdle(t *testing.T, b *Budget) {
+	t.Helper()
+	time.Sleep(review)
+	if b.free != b.size || len(b.running)+len(b.runnable)+len(b.hungry)+len(b.pins)+len(b.onCaller) > 0 || b.dropped != nil {
+		t.Errorf("an idle budget has %+v and %+v", b.cores, b.memory)
+	}
+}
+
+func TestHeavyTasksWaitOnlyForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 100*mb)
+		heavy := startCrowd(t, b, 256, compute(400, 400, mb))
+		for range 20 {
+			time.Sleep(300 * time.Millisecond)
+			if took, err := request(t.Context(), b, compute(2, 0, mb)); err != nil || took > 4*time.Millisecond {
+				t.Errorf("a light task took %v: %v", took, err)
+			}
+		}
+		heavy.Wait()
+		// Two cores have time for 36. Most of the others hear so as soon as the pace is known.
+		if heavy.count[nil] < 35 || heavy.count[nil]+heavy.count[ErrBusy]+heavy.count[ErrSlow] != 256 || heavy.slowest[ErrBusy] > timeout+review {
+			t.Errorf("outcomes %v, at worst after %v", heavy.count, heavy.slowest)
+		}
+		checkIdle(t, b)
+	})
+}
+
+func TestHopelessTasksAreRefusedEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 100*mb)
+		heavy := startCrowd(t, b, 256, compute(400, 400, 0))
+		time.Sleep(2 * review)
+		synctest.Wait()
+		if heavy.mu.Lock(); heavy.count[ErrBusy] < 256-38 {
+			t.Errorf("outcomes so far: %v", heavy.count)
+		}
+		heavy.mu.Unlock()
+		heavy.Wait()
+	})
+}
+
+func TestATaskThatHidesItsWorkLosesItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, mb)
+		hidden := startCrowd(t, b, 10, compute(500, 0, 0))
+		time.Sleep(time.Second)
+		if took, err := request(t.Context(), b, compute(20, 20, 0)); err != nil || took > 22*time.Millisecond {
+			t.Errorf("took %v: %v", took, err)
+		}
+		if hidden.Wait(); hidden.count[nil] != 10 {
+			t.Errorf("outcomes %v", hidden.count)
+		}
+	})
+}
+
+func TestOnlyAnAnswerThatHasBegunMayPassItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, mb)
+		if took, err := request(t.Context(), b, compute(9000, 0, 0)); !errors.Is(err, ErrSlow) || took > timeout+time.Millisecond {
+			t.Errorf("took %v: %v", took, err)
+		}
+		if _, err := request(t.Context(), b, func(t *Task) error { t.Commit(); return compute(9000, 0, 0)(t) }); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestTasksThatGrowTogetherDoNotDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 200*mb)
+		growing := startCrowd(t, b, 200, func(t *Task) (err error) {
+			for i := 0; i < 30 && err == nil; i++ {
+				time.Sleep(time.Millisecond)
+				err = t.Reserve(mb)
+			}
+			return err
+		})
+		time.Sleep(20 * time.Millisecond)
+		if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(mb / 2) }); err != nil || took > 0 {
+			t.Errorf("a small task took %v: %v", took, err)
+		}
+		if growing.Wait(); growing.count[nil] < 4 || growing.slowest[ErrBusy] > time.Second {
+			t.Errorf("outcomes %v, at worst after %v", growing.count, growing.slowest)
+		}
+		if _, err := request(t.Context(), b, func(t *Task) error { return t.Take(100*mb + 1) }); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("over half of the budget: %v", err)
+		}
+		checkIdle(t, b)
+	})
+}
+
+// pause holds memory, and waits for a caller who reads nothing for a time.
+func pause(bytes int, length time.Duration) func(*Task) error {
+	return func(t *Task) error {
+		if err := t.Take(bytes); err != nil {
+			return err
+		}
+		t.Commit()
+		hungUp := make(chan struct{})
+		return t.Run(0, func() error {
+			return t.AwaitCaller(func() { close(hungUp) }, func() error {
+				select {
+				case <-hungUp:
+				case <-time.After(length):
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestPausedCallersAreDroppedOnlyForThoseWhoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 100*mb)
+		paused := startCrowd(t, b, 92, pause(mb, time.Minute)) // all that fit
+		time.Sleep(time.Second)
+		if took, err := request(t.Context(), b, compute(1, 0, 2*mb)); err != nil || took > time.Millisecond {
+			t.Errorf("took %v: %v", took, err)
+		}
+		if paused.Wait(); paused.count[ErrBusy] != 10 || paused.count[nil] != 82 {
+			t.Errorf("outcomes %v", paused.count)
+		}
+		checkIdle(t, b)
+	})
+}
+
+func TestPinnedMemoryIsCountedOnce(t *testing.T) {
+	b := New(1, 100*mb)
+	ctx, parent := b.Start(t.Context(), time.Time{})
+	_, first := Fork(ctx)
+	_, second := Fork(ctx)
+	first.Pin("block", 40*mb)
+	second.Pin("block", 40*mb)
+	if first.End(); b.free != 60*mb {
+		t.Errorf("%d bytes are free", b.free)
+	}
+	if parent.End(); b.free != b.size || second.Take(1) == nil {
+		t.Errorf("%d bytes are free, and the fork has %v", b.free, second.Err())
+	}
+}
+
+func TestNoMixOfTasksPassesTheBudgetOrLeaks(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			b, random := New(3, 64*mb), rand.New(rand.NewPCG(seed, 0))
+			var callers sync.WaitGroup
+			for range 150 {
+				size, ms := 1<<random.IntN(26), 1<<random.IntN(9)
+				f := []func(*Task) error{compute(ms, ms, size), compute(ms, 0, size), pause(size, time.Duration(ms)*10*time.Millisecond)}[random.IntN(3)]
+				ctx, hangUp := context.WithTimeout(t.Context(), time.Duration(random.IntN(20_000))*time.Millisecond)
+				callers.Go(func() {
+					defer hangUp()
+					if took, _ := request(ctx, b, f); took > timeout+3*time.Second {
+						t.Errorf("seed %d: a task took %v", seed, took)
+					}
+				})
+				time.Sleep(time.Duration(random.IntN(10)) * time.Millisecond)
+				if b.mu.Lock(); b.free < 0 || len(b.running) > b.count {
+					t.Errorf("seed %d: %d bytes are free, and %d tasks run", seed, b.free, len(b.running))
+				}
+				b.mu.Unlock()
+			}
+			callers.Wait()
+			checkIdle(t, b)
+		})
+	}
+}

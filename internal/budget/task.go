@@ -1,0 +1,326 @@
+package budget
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A Task is a request, or a part of one, with its share of a [Budget]. One
+// goroutine at a time calls its methods, but for those that say otherwise.
+// Once one has failed, all fail with the same error.
+//
+// A nil *Task has no limits, so code that is given none needs no special case.
+type Task struct {
+	budget   *Budget
+	caller   context.Context // ends when nobody wants the answer any more
+	deadline time.Time       // zero once the answer has begun
+	serial   uint64
+	started  time.Time
+	parent   *Task
+	children map[*Task]bool
+	err      error
+
+	expected, worked int
+	ticked           time.Time
+	ran, waited      time.Duration
+
+	held    int
+	scratch int // the part of held that ends with Run
+	pins    map[any]bool
+	pinned  int
+
+	pausedAt time.Time
+	hangUp   func()
+}
+
+type taskKey struct{}
+
+var errEnded = errors.New("the request has ended")
+
+// With returns a context that carries a task.
+func With(ctx context.Context, t *Task) context.Context { return context.WithValue(ctx, taskKey{}, t) }
+
+// From returns the task that a context carries, or nil.
+func From(ctx context.Context) *Task {
+	t, _ := ctx.Value(taskKey{}).(*Task)
+	return t
+}
+
+// Fork returns a task for a part of the work of ctx's task, and a context that
+// carries it. It ends with that task at the latest. Any goroutine may fork.
+func Fork(ctx context.Context) (context.Context, *Task) {
+	parent := From(ctx)
+	if parent == nil {
+		return ctx, nil
+	}
+	defer parent.lock()()
+	ctx, t := parent.budget.start(ctx, parent.caller, parent.deadline)
+	if t.parent, t.err = parent, parent.err; parent.children == nil {
+		parent.children = map[*Task]bool{}
+	}
+	parent.children[t] = true
+	return ctx, t
+}
+
+func (t *Task) lock() (unlock func()) {
+	t.budget.mu.Lock()
+	return t.budget.mu.Unlock
+}
+
+func (t *Task) fail(err error) {
+	if t.err == nil {
+		t.err = err
+	}
+}
+
+func (t *Task) lateAt(when time.Time) bool { return !t.deadline.IsZero() && !when.Before(t.deadline) }
+
+// End gives back all that the task and its forks hold.
+func (t *Task) End() {
+	if t != nil {
+		defer t.lock()()
+		t.end()
+		t.budget.settle()
+	}
+}
+
+func (t *Task) end() {
+	t.fail(errEnded)
+	for child := range t.children {
+		child.end()
+	}
+	if t.parent != nil {
+		delete(t.parent.children, t)
+	}
+	t.budget.release(t)
+}
+
+// Err returns the error with which the task has failed, or nil. Any goroutine may call it.
+func (t *Task) Err() error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	return t.err
+}
+
+// Blame says why the task ran out of time, if the budget is why: it was refused, or
+// it spent most of its life working or waiting its turn. Any goroutine may call it.
+func (t *Task) Blame() error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	switch {
+	case errors.Is(t.err, ErrBusy) || errors.Is(t.err, ErrSlow) || errors.Is(t.err, ErrTooLarge):
+		return t.err
+	case t.waiting() || 2*(t.ran+t.waited) > time.Since(t.started):
+		return t.lateness()
+	}
+	return nil
+}
+
+func (t *Task) waiting() bool {
+	for _, w := range t.budget.hungry {
+		if w.task == t {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Task) lateness() error {
+	if t.ran > t.waited {
+		return ErrSlow
+	}
+	return ErrBusy
+}
+
+// Commit lifts the deadline: part of the answer has been sent, so a refusal can no longer take its place.
+func (t *Task) Commit() {
+	if t != nil {
+		defer t.lock()()
+		t.deadline = time.Time{}
+	}
+}
+
+// Run calls f once the task has a core, or at once if it has one. Work is what f is expected to
+// report to [Task.Tick], or zero if that is unknown. F may wait only in this task's methods.
+func (t *Task) Run(work int, f func() error) error {
+	if t == nil {
+		return f()
+	}
+	b := t.budget
+	b.mu.Lock()
+	if b.running[t] {
+		b.mu.Unlock()
+		return f()
+	}
+	t.expected = t.worked + work
+	err := t.resume()
+	b.mu.Unlock()
+	defer func() {
+		defer t.lock()()
+		b.free, t.held, t.scratch = b.free+t.scratch, t.held-t.scratch, 0
+		t.pause()
+	}()
+	if err != nil {
+		return err
+	}
+	return f()
+}
+
+// resume waits for a core. It needs the lock.
+func (t *Task) resume() error {
+	if b := t.budget; t.err == nil && len(b.running) < b.count {
+		b.running[t] = true
+	} else if t.await(&b.runnable, 0) != nil {
+		return t.err
+	}
+	t.ticked = time.Now()
+	return nil
+}
+
+// pause gives up the core, and reports whether the task had one. It needs the lock.
+func (t *Task) pause() bool {
+	had := t.budget.running[t]
+	delete(t.budget.running, t)
+	t.budget.settle()
+	return had
+}
+
+func (t *Task) await(queue *[]*waiter, bytes int) error {
+	began := time.Now()
+	err := t.budget.wait(queue, t, bytes)
+	t.waited += time.Since(began)
+	return err
+}
+
+// Tick reports work done within [Task.Run] since the last tick, which should be
+// about a millisecond at most, and the bytes of scratch memory that it now uses.
+// It waits while lighter tasks run.
+func (t *Task) Tick(work, scratch int) error {
+	if t == nil {
+		return nil
+	}
+	b, now := t.budget, time.Now()
+	defer t.lock()()
+	if !b.running[t] {
+		return t.err
+	}
+	b.record(t, work, now)
+	if t.caller.Err() != nil {
+		t.fail(context.Cause(t.caller))
+	} else if t.lateAt(now) && t.rank() > 0 {
+		t.fail(t.lateness())
+	}
+	if more := scratch - t.scratch; more > 0 && t.take(more) == nil {
+		t.scratch = scratch
+	}
+	if t.err == nil && b.outranked(t) {
+		t.pause()
+		return t.resume()
+	}
+	return t.err
+}
+
+// Take waits until the task may hold so many more bytes, until it ends or gives them back.
+func (t *Task) Take(bytes int) error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	return t.take(bytes)
+}
+
+func (t *Task) take(bytes int) error {
+	if t.grow(bytes) {
+		return t.err
+	}
+	hadCore := t.pause()
+	if t.await(&t.budget.hungry, bytes) != nil || !hadCore {
+		return t.err
+	}
+	return t.resume()
+}
+
+// grow reports whether a demand for memory is settled at once, by a grant or by the task's failure.
+func (t *Task) grow(bytes int) bool {
+	if t.held+bytes > t.budget.most() {
+		t.fail(ErrTooLarge)
+	}
+	return t.err != nil || t.budget.grant(t, bytes)
+}
+
+// Reserve is [Task.Take] for any goroutine that is not within [Task.Run].
+func (t *Task) Reserve(bytes int) error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	if t.grow(bytes) {
+		return t.err
+	}
+	return t.await(&t.budget.hungry, bytes)
+}
+
+// TryTake is [Task.Take] for memory that the task can do without. It never waits. Any goroutine may call it.
+func (t *Task) TryTake(bytes int) bool {
+	if t == nil {
+		return true
+	}
+	defer t.lock()()
+	return t.err == nil && t.budget.grant(t, bytes)
+}
+
+// Give returns bytes that the task has taken.
+func (t *Task) Give(bytes int) {
+	if t != nil {
+		defer t.lock()()
+		bytes = min(bytes, t.held) // none, if the task has been ended
+		t.budget.free, t.held = t.budget.free+bytes, t.held-bytes
+		t.budget.settle()
+	}
+}
+
+// Pin counts memory that exists already, and that the task keeps alive until it
+// ends. All tasks that pin the same key pay for it once between them.
+func (t *Task) Pin(key any, bytes int) {
+	if t == nil {
+		return
+	}
+	defer t.lock()()
+	if t.err != nil || t.pins[key] {
+		return
+	}
+	b := t.budget
+	if b.pins[key] == nil {
+		b.pins[key], b.free = &pin{bytes: bytes}, b.free-bytes
+	}
+	if b.pins[key].users++; t.pins == nil {
+		t.pins = map[any]bool{}
+	}
+	t.pins[key], t.pinned = true, t.pinned+bytes
+}
+
+// AwaitCaller runs io, which waits for the caller to send or to read, without a core. If the
+// caller pauses while others need memory, hangUp is called, and must end io without blocking.
+func (t *Task) AwaitCaller(hangUp func(), io func() error) error {
+	if t == nil {
+		return io()
+	}
+	b := t.budget
+	b.mu.Lock()
+	t.pausedAt, t.hangUp, b.onCaller[t] = time.Now(), hangUp, true
+	hadCore := t.pause()
+	b.mu.Unlock()
+	err := io()
+	defer t.lock()()
+	if delete(b.onCaller, t); b.dropped == t {
+		return t.err
+	} else if err != nil || !hadCore {
+		return err
+	}
+	return t.resume()
+}
