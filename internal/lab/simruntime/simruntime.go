@@ -96,4 +96,3 @@ func Overlay(ctx context.Context, dir string, repeatable bool) (string, error) {
 	path := filepath.Join(dir, "overlay.json")
 	return path, os.WriteFile(path, text, 0o644)
 }
-
