@@ -66,7 +66,8 @@ func ReadFile(fsys FS, name string) ([]byte, error) {
 const TempSuffix = ".tmp"
 
 // Replace gives a file new contents, durably. After a crash the file is whole:
-// either the old one or the new. Both take room until Replace returns.
+// either the old one or the new. Both take room until Replace returns. It fails in
+// a folder that a restart would not find.
 func Replace(fsys FS, name string, data []byte) error {
 	return ReplaceWith(fsys, name, func(w *Writer) error {
 		_, err := w.Write(data)
@@ -115,7 +116,11 @@ func (w *Writer) replace(name string, fill func(*Writer) error) error {
 	if err := w.fsys.Rename(w.name, name); err != nil {
 		return err
 	}
-	return w.fsys.SyncDir()
+	if err := w.fsys.SyncDir(); err != nil {
+		return err
+	}
+	_, err := w.fsys.Probe()
+	return err
 }
 
 // IgnoreMissing returns err, unless it says that a file does not exist.

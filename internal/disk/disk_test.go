@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -128,6 +129,16 @@ func TestReplaceIsAtomicAndDurable(t *testing.T) {
 				t.Fatalf("crash at %d, seed %d: the file has %d bytes, %v", crashAt, seed, len(got), err)
 			}
 		}
+	}
+}
+
+func TestReplaceFailsInAFolderThatWasSwapped(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "folder")
+	dir := openDir(t, path)
+	must(t, errors.Join(os.Rename(path, path+".old"), os.Mkdir(path, 0o700)))
+	err := disk.Replace(dir, "a", []byte("one"))
+	if strays, _ := os.ReadDir(path); !errors.Is(err, disk.ErrDetached) || len(strays) > 0 {
+		t.Errorf("Replace = %v, and left %v in the new folder", err, strays)
 	}
 }
 

@@ -111,7 +111,12 @@ func parseJournal(text []byte, want journalHead) (version int, events []event, e
 	}
 	tip := uint64(Depth)
 	// What follows the last newline was never synced, so nobody was told of it.
-	for i, line := range lines[1 : len(lines)-1] {
+	// Nor was a last line with zeros, which stand for a page that did not reach the disk.
+	lines = lines[1 : len(lines)-1]
+	if last := len(lines) - 1; last >= 0 && bytes.IndexByte(lines[last], 0) >= 0 {
+		lines = lines[:last]
+	}
+	for i, line := range lines {
 		var e event
 		if json.Unmarshal(line, &e) != nil || e.Tip < tip || e.start() < tip || e.Tip > 2*MaxBlocks || e.Sent != nil && e.Reorg != 0 {
 			return 0, nil, fmt.Errorf("line %d of %s is damaged", i+2, journalFile)
@@ -131,7 +136,11 @@ func (j *journal) append(e event) error {
 		return err
 	}
 	j.size += int64(len(line))
-	return j.dir.Sync(journalFile)
+	if err := j.dir.Sync(journalFile); err != nil {
+		return err
+	}
+	_, err := j.dir.Probe()
+	return err
 }
 
 func appendLine(text []byte, v any) []byte {

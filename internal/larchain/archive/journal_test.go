@@ -67,11 +67,25 @@ func TestARestartOfAnUntouchedChainKeepsItsLength(t *testing.T) {
 }
 
 func TestATornLastLineIsDropped(t *testing.T) {
-	first, c := saved(t)
-	editJournal(t, c, func(text []byte) []byte { return text[:len(text)-9] })
-	second := open(t, c)
-	if check(t, second.Mine(1)); tipHash(second) != tipHash(first) {
-		t.Errorf("the tip is %d, want %d again", second.Tip(), first.Tip())
+	for name, tear := range map[string]func([]byte) []byte{
+		"its end":    func(text []byte) []byte { return text[:len(text)-9] },
+		"its middle": func(text []byte) []byte { clear(text[len(text)-20 : len(text)-9]); return text },
+	} {
+		first, c := saved(t)
+		editJournal(t, c, tear)
+		second := open(t, c)
+		if check(t, second.Mine(1)); tipHash(second) != tipHash(first) {
+			t.Errorf("without %s, the tip is %d, want %d again", name, second.Tip(), first.Tip())
+		}
+	}
+}
+
+func TestAChainStopsWhenItsFolderIsDetached(t *testing.T) {
+	_, c := saved(t)
+	a := open(t, c)
+	check(t, os.RemoveAll(c.Dir))
+	if err := a.Mine(1); !errors.Is(err, disk.ErrDetached) {
+		t.Errorf("Mine = %v", err)
 	}
 }
 
