@@ -88,12 +88,13 @@ type labGenerateCmd struct {
 	Churn         float64            `group:"Network" default:"1" help:"Share of hosts that leave in an hour."`
 	ChurnShape    float64            `group:"Network" default:"1" help:"The Weibull shape of hosts' lifetimes."`
 	HeadStart     time.Duration      `group:"Network" help:"For a simulation: peers start with full tables and disks, and run for this long before the traffic."`
+	Uplink        float64            `group:"Network" placeholder:"MBIT" help:"Have every peer send at this many Mbit/s."`
 	Mobile        float64            `group:"Network" help:"Share of clients on mobile lines."`
 	ClientAge     time.Duration      `group:"Network" help:"How long each client has run before the traffic."`
 	Settle        time.Duration      `group:"Network" default:"1m" help:"The longest wait for repair before the sweep."`
 	Tight         bool               `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
 
-	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor" help:"One of ${enum}."`
+	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor,overload" help:"One of ${enum}."`
 	Clients     int           `group:"Traffic" default:"10000" help:"Light clients."`
 	Rate        float64       `group:"Traffic" default:"500" help:"Requests a second, from all clients together."`
 	Duration    time.Duration `group:"Traffic" default:"3m" help:"How long requests are sent. The first sixth is the warm-up."`
@@ -126,7 +127,7 @@ func (c *labGenerateCmd) scenario() (workload.Scenario, error) {
 	s.Warmup = workload.Seconds(c.Duration.Seconds() / 6)
 	s.ChurnShape, s.MobileClients, s.ClientAge = workload.Shape(c.ChurnShape), c.Mobile, workload.Seconds(c.ClientAge.Seconds())
 	s.HeadStart, s.LoadSettle = c.HeadStart > 0, workload.Seconds(c.HeadStart.Seconds())
-	s.Settle = workload.Seconds(c.Settle.Seconds())
+	s.Settle, s.UplinkMbit = workload.Seconds(c.Settle.Seconds()), c.Uplink
 	if c.As != "" {
 		s.Dishonest = workload.Shares{c.As: c.Dishonest}
 	}

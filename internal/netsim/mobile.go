@@ -26,7 +26,7 @@ func (m Mobile) AccessOf(addr netip.AddrPort, role Role) Access {
 	if !m.Has(addr) {
 		return m.Model.AccessOf(addr, role)
 	}
-	return Access{Up: 5 * Mbit, Down: 15 * Mbit, Queue: wanQueue, Fading: 0.01}
+	return Access{Up: 5 * Mbit, Down: 15 * Mbit, Queue: WANQueue, Fading: 0.01}
 }
 
 // Between implements [Model]. A mobile line's fading stands in for the path's loss.

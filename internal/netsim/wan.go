@@ -49,8 +49,8 @@ type Site struct {
 	Extra time.Duration
 }
 
-// wanQueue is how much traffic waits for a line.
-const wanQueue = 100 * time.Millisecond
+// WANQueue is how much traffic waits for a line.
+const WANQueue = 100 * time.Millisecond
 
 // WAN is the world-wide network of volunteers' lines that docs/workloads.md describes.
 type WAN struct{ Seed uint64 }
@@ -69,10 +69,10 @@ func (w WAN) SiteOf(addr netip.AddrPort) Site {
 // AccessOf implements [Model].
 func (w WAN) AccessOf(addr netip.AddrPort, role Role) Access {
 	if role == Client {
-		return Access{Up: 10 * Mbit, Down: 50 * Mbit, Queue: wanQueue}
+		return Access{Up: 10 * Mbit, Down: 50 * Mbit, Queue: WANQueue}
 	}
 	up := peerUploads[hashAddr(^w.Seed, addr)%uint64(len(peerUploads))]
-	return Access{Up: up, Down: 100 * Mbit, Queue: wanQueue}
+	return Access{Up: up, Down: 100 * Mbit, Queue: WANQueue}
 }
 
 // Between implements [Model].

@@ -26,7 +26,16 @@ const (
 	Hot Variant = "hot"
 	// Auditor adds a client that reads whole blocks in order.
 	Auditor Variant = "auditor"
+	// Overload takes the rate for the network's capacity, and offers [OverloadSteps] of it.
+	Overload Variant = "overload"
 )
+
+// OverloadSteps are multiples of the rate, which share the time after the warm-up equally.
+// The last shows the recovery, and the warm-up has the same rate.
+var OverloadSteps = [...]float64{0.1, 0.3, 0.6, 1, 1.5, 3, 10, 0.3}
+
+// ThreefoldStep is the index of 3 in OverloadSteps.
+const ThreefoldStep = 5
 
 // Traffic says what clients ask for.
 type Traffic struct {
@@ -57,6 +66,7 @@ func Workload(s workload.Scenario, t Traffic) (*workload.Workload, error) {
 		halfway := workload.Seconds(t.Duration.Seconds() / 2)
 		s.Events = append(slices.Clip(s.Events), workload.Event{At: halfway, Do: workload.Kill, Share: 0.2})
 	}
+	s.Overloaded = s.Overloaded || t.Variant == Overload
 	if err := errors.Join(s.Validate(), t.validate()); err != nil {
 		return nil, err
 	}
@@ -65,7 +75,7 @@ func Workload(s workload.Scenario, t Traffic) (*workload.Workload, error) {
 	hot := workload.Request{Block: blocks.draw(random), Tx: new(0.5), By: workload.ByHash, Tracer: workload.CallTracer}
 
 	w := &workload.Workload{Scenario: s}
-	for at := random.ExpFloat64() / t.Rate; at < t.Duration.Seconds(); at += random.ExpFloat64() / t.Rate {
+	for at := random.ExpFloat64() / t.rateAt(0, s); at < t.Duration.Seconds(); at += random.ExpFloat64() / t.rateAt(at, s) {
 		r := ordinary(blocks.draw(random), random)
 		switch {
 		case t.Variant == Hot && at >= float64(s.Warmup) && random.Float64() < 0.5:
@@ -86,6 +96,17 @@ func Workload(s workload.Scenario, t Traffic) (*workload.Workload, error) {
 		slices.SortStableFunc(w.Requests, func(a, b workload.Request) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	}
 	return w, nil
+}
+
+func (t Traffic) rateAt(seconds float64, s workload.Scenario) float64 {
+	if t.Variant != Overload {
+		return t.Rate
+	}
+	step := len(OverloadSteps) - 1
+	if warmup := float64(s.Warmup); seconds >= warmup {
+		step = int((seconds - warmup) / (t.Duration.Seconds() - warmup) * float64(len(OverloadSteps)))
+	}
+	return t.Rate * OverloadSteps[step]
 }
 
 func (t Traffic) validate() error {

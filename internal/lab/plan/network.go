@@ -9,20 +9,40 @@ import (
 
 // Links is the part of a scenario that decides its lines and paths.
 type Links struct {
-	Seed          uint64
-	Network       workload.Network
-	MobileClients float64
+	Seed                      uint64
+	Network                   workload.Network
+	MobileClients, UplinkMbit float64
 }
 
 // LinksOf returns a scenario's links.
-func LinksOf(s *workload.Scenario) Links { return Links{s.Seed, s.Network, s.MobileClients} }
+func LinksOf(s *workload.Scenario) Links {
+	return Links{s.Seed, s.Network, s.MobileClients, s.UplinkMbit}
+}
 
 // Model returns the model of the links. With no Network it adds nothing.
 func (l Links) Model() netsim.Model {
+	model := l.fixed()
 	if l.MobileClients > 0 {
-		return l.mobile()
+		model = l.mobile()
 	}
-	return l.fixed()
+	if l.UplinkMbit > 0 {
+		model = sameUplinks{model, netsim.Rate(l.UplinkMbit * float64(netsim.Mbit))}
+	}
+	return model
+}
+
+// sameUplinks has every peer send at one rate.
+type sameUplinks struct {
+	netsim.Model
+	rate netsim.Rate
+}
+
+func (m sameUplinks) AccessOf(addr netip.AddrPort, role netsim.Role) netsim.Access {
+	access := m.Model.AccessOf(addr, role)
+	if role == netsim.Peer {
+		access.Up, access.Queue = m.rate, netsim.WANQueue
+	}
+	return access
 }
 
 func (l Links) fixed() netsim.Model {

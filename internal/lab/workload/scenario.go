@@ -43,6 +43,7 @@ type Scenario struct {
 	CapacityMB      []float64 `json:"capacity_mb"` // least and most
 	ShardBits       uint8     `json:"shard_bits,omitempty"`
 	Network         Network   `json:"network"`
+	UplinkMbit      float64   `json:"uplink_mbit,omitempty"` // 0: as the network has it
 	MobileClients   float64   `json:"mobile_clients,omitempty"`
 	Unreachable     float64   `json:"unreachable,omitempty"`
 	FirstPacket     Seconds   `json:"first_packet_s,omitempty"`
@@ -101,6 +102,7 @@ func (s *Scenario) Validate() error {
 	p.between("block_interval_ms", s.BlockIntervalMS, 0, maxSeconds)
 	p.between("churn_per_hour", s.ChurnPerHour, 0, 1000)
 	p.between("churn_shape", float64(s.ChurnShape), 0.3, 10)
+	p.require(s.UplinkMbit == 0 || s.UplinkMbit >= 0.01 && s.UplinkMbit <= 1e5, "uplink_mbit is %v, and must be from 0.01 to 100000", s.UplinkMbit)
 	p.between("mobile_clients", s.MobileClients, 0, 1)
 	p.between("unreachable", s.Unreachable, 0, 1)
 	p.between("client_age_s", float64(s.ClientAge), 0, 24*3600)
