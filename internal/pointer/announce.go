@@ -18,6 +18,8 @@ const (
 	checkEvery = 3 * time.Second
 	// callsAtOnce bounds the calls of one check. Each is a new flow for a home router to track.
 	callsAtOnce = 96
+	// planRest is the pause after a plan, for each of its keepers. Planning takes a hundredth of that.
+	planRest = 2 * time.Millisecond
 )
 
 // A Holder is a peer that may have shards to announce.
@@ -49,17 +51,20 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 	defer calls.Wait()
 	storeVersion, held := h.Store.Version(), h.Store.Shards()
 	var tableVersion uint64
+	var rested time.Time
 	for beat.Sleep(ctx, beat.Align(checkEvery)) == nil {
-		before := held
-		if v := h.Store.Version(); v != storeVersion {
-			storeVersion, held = v, h.Store.Shards()
-		}
-		if v := h.Table.Version(); v != tableVersion || !slices.Equal(before, held) {
-			tableVersion = v
-			p := planFor(h.Table, h.Sharding, far(h.Table, h.ID, h.Sharding, held))
-			mu.Lock()
-			s.follow(p)
-			mu.Unlock()
+		if time.Now().After(rested) {
+			before := held
+			if v := h.Store.Version(); v != storeVersion {
+				storeVersion, held = v, h.Store.Shards()
+			}
+			if v := h.Table.Version(); v != tableVersion || !slices.Equal(before, held) {
+				p := planFor(h.Table, h.Sharding, far(h.Table, h.ID, h.Sharding, held))
+				tableVersion, rested = v, time.Now().Add(time.Duration(len(p))*planRest)
+				mu.Lock()
+				s.follow(p)
+				mu.Unlock()
+			}
 		}
 		mu.Lock()
 		due := s.next(time.Now(), callsAtOnce)

@@ -10,7 +10,7 @@ import (
 const (
 	// renewal is how soon a keeper that has restarted learns of a pointer again.
 	renewal = 5 * time.Minute
-	// renewalSpacing stretches that for a holder with thousands of keepers, to 10 calls a second.
+	// renewalSpacing stretches that for a holder with thousands of keepers, to about 11 calls a second.
 	renewalSpacing = 100 * time.Millisecond
 	// A pointer lasts for so many renewals, so that it survives an outage of two.
 	renewalsToLive = 3

@@ -35,7 +35,8 @@ type Actor struct {
 	config   Config
 	sharding item.Sharding
 	lying    atomic.Bool
-	puller   *puller // of a peer that clogs
+	puller   *puller  // of a peer that clogs
+	boaster  *boaster // of a peer that misroutes
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -57,6 +58,9 @@ func Infect(p *peer.Config, c Config) *Actor {
 		p.Conn = newDripConn(p.Conn, func(netip.AddrPort) bool { return a.lying.Load() })
 	case workload.Sly:
 		p.Conn = newDripConn(p.Conn, a.isLured)
+	case workload.Misroute:
+		a.boaster = newBoaster(p.Conn, p.Key, a.sharding)
+		p.Conn = a.boaster.shared
 	case workload.Clog:
 		a.puller = newPuller(a, p.Conn)
 		p.Conn = a.puller.shared
@@ -92,8 +96,12 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 		if a.config.Behaviour == workload.Sly {
 			resp.Introduce.To = a.inPlaceOf(resp.Introduce.To)
 		}
-		if resp.Body != nil {
-			resp.Body = distort(ctx, exchange{honest, req, resp})
+		if resp.Body == nil {
+			return resp
+		}
+		x := exchange{honest, req, resp}
+		if resp.Body = a.hints(x); resp.Body == nil {
+			resp.Body = distort(ctx, x)
 		}
 		return resp
 	})

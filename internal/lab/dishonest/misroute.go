@@ -12,6 +12,7 @@ import (
 
 // misroute replaces the contacts in every reply that has some.
 func (a *Actor) misroute(_ context.Context, x exchange) []byte {
+	a.boaster.meet(x)
 	reply := x.resp.Body
 	if nearest, err := wire.DecodeNearest(x.req.Body); err == nil {
 		truth, _ := wire.DecodeContacts(reply)
