@@ -80,19 +80,18 @@ func hidden(t *testing.T, n *peertest.Network, holder transport.Contact) (count 
 
 var growth = flag.Int("growth", 10, "how many times larger the network becomes; 30 takes 90 s of CPU")
 
-// Eight peers hold everything. Within a minute the network grows by peers that have no
-// room, a fifth of which lie, and then all but one of the eight leave.
+// Eight peers hold everything. Within a minute the network grows by peers that take no
+// data, a fifth of which lie, and then all but one of the eight leave.
 func TestALastHolderIsFoundAfterGrowth(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const first = 8
 		grown := first * *growth
 		var announced atomic.Int64
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: first, Blocks: 32, BundleSize: 100_000, Configure: func(node *peertest.Node, cfg *peer.Config) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: first, Blocks: 32, Configure: func(node *peertest.Node, cfg *peer.Config) {
 			if node.Index < first {
 				return
 			}
-			cfg.Capacity = 4_400_000 // about the least that a store takes for itself
 			if countAnnouncements(cfg, &announced); node.Index%5 == 0 {
 				behaviour := []workload.Behaviour{workload.Misroute, workload.Deny}[node.Index%2]
 				dishonest.Infect(cfg, dishonest.Config{
@@ -101,7 +100,8 @@ func TestALastHolderIsFoundAfterGrowth(t *testing.T) {
 			}
 		}})
 		for range grown - first {
-			n.Join()
+			newcomer := n.Join().Peer
+			go func() { _ = newcomer.Retire(t.Context()) }() // to be as good as full
 			time.Sleep(time.Minute / time.Duration(grown))
 		}
 		last := n.Nodes[0]
@@ -130,9 +130,8 @@ func TestALastHolderIsFoundAfterGrowth(t *testing.T) {
 			distance := func(k item.Key) uint64 { return n.Sharding.Point(n.Sharding.Of(k)) ^ uint64(last.Contact.ID) }
 			return cmp.Compare(distance(a), distance(b))
 		})
-		if holders, err := taker.Holders(t.Context(), farthest); err != nil || !slices.Contains(holders, last.Contact) {
+		if holders, err := taker.Holders(t.Context(), farthest); err != nil || !slices.Equal(holders, []transport.Contact{last.Contact}) {
 			t.Errorf("status finds %v for %v: %v", holders, farthest, err)
 		}
 	})
 }
-
