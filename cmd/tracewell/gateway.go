@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/gateway"
@@ -41,6 +42,11 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer closeClient(client)
+	var joining sync.WaitGroup
+	defer joining.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	joining.Go(func() { client.Join(ctx) })
 	l, err := listenHTTP(ctx, c.Listen, "other machines can use this gateway, and they have to trust it")
 	if err != nil {
 		return err

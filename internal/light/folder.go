@@ -3,8 +3,10 @@ package light
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 // The files of a state folder. Each carries a checksum or signatures, and one
@@ -60,9 +63,22 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	}
 	// No ban for wrong data is taken to another network: the honest peers of one
 	// would look like liars to a client of the other.
-	c.folder = &folder{own: subfolder(stateDir, root.Marshal()), chain: subfolder(stateDir, []byte(root.Network()))}
+	c.folder = &folder{
+		own: subfolder(stateDir, root.Marshal()), chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
+	}
 	c.folder.load(c.fetcher)
 	return c, nil
+}
+
+// Join learns and saves the addresses of some peers, before any request needs
+// them. A client that runs for long can then lose its bootstrap peers at any time.
+func (c *Client) Join(ctx context.Context) {
+	const peers = 32
+	if c.folder != nil {
+		table := c.fetcher.Table()
+		table.Merge(wire.Slice{}, routing.Lookup(ctx, c.fetcher, table, c.folder.bootstrap, mathrand.Uint64(), peers))
+		c.keep()
+	}
 }
 
 // keep saves what a request has taught, so that it survives a process that is killed.
@@ -77,6 +93,7 @@ type folder struct {
 	// own is for one root file, and chain for all those of its network.
 	own, chain dir
 	codeSound  bool // as loaded
+	bootstrap  []string
 
 	mu          sync.Mutex // held while saving, and for the rest
 	bansVersion uint64     // as saved
