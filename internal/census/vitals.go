@@ -75,7 +75,7 @@ func (r *Reporter) Serve(context.Context, transport.Request) transport.Response 
 func (t *Taker) vitalsOf(ctx context.Context, c transport.Contact) *Vitals {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: []byte{byte(TypeVitals)}, Limit: 1})
+	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: []byte{byte(TypeVitals)}, Class: transport.Urgent, Limit: 1})
 	if err != nil {
 		return nil
 	}

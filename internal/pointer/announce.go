@@ -84,6 +84,6 @@ func (h Holder) tell(ctx context.Context, caller routing.Caller, c call) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	a := Announcement{Holder: h.ID, Port: h.Port, Lifetime: c.lifetime, Shards: c.shards}
-	_, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Limit: 1})
+	_, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Class: transport.Urgent, Limit: 1})
 	return err
 }

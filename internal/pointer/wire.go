@@ -85,6 +85,7 @@ func (q Lookup) Ask() transport.Ask {
 	b := binary.AppendUvarint([]byte{byte(TypeLookup)}, uint64(q.Shard))
 	return transport.Ask{
 		Body:   appendFlag(b, q.All),
+		Class:  transport.Client,
 		Expect: replyOverhead + longestContact*FirstHolders,
 		Limit:  replyOverhead + longestContact*q.Limit(),
 	}
