@@ -35,9 +35,9 @@ const (
 	pollEvery = 500 * time.Millisecond
 	// firstContact is how long a source that has never answered is waited for.
 	firstContact = 10 * time.Second
-	// tipDepth is the most blocks, missed while the bridge was down, that
-	// still go before the backfill.
-	tipDepth = 1024
+	// tipDepth is how many of the newest blocks go before the backfill: a few
+	// seconds of a slow line, so that they do not hold up the next one.
+	tipDepth = 32
 )
 
 // Config sets up a [Bridge].
@@ -45,6 +45,9 @@ type Config struct {
 	Root *history.Root
 	// Conn is the bridge's socket. The bridge closes it, even if Open fails.
 	Conn transport.Conn
+	// Stranger, if not nil, is a second socket, which peers never call. Spot checks
+	// come from it, so a router that admits only answers fails them. The bridge closes it too.
+	Stranger transport.Conn
 	// FS is the folder for receipts, progress and history.
 	FS     disk.FS
 	Source Source
@@ -74,6 +77,8 @@ type Bridge struct {
 	syncer   *logsync.Syncer
 	sender   *admit.Sender
 	endpoint *transport.Endpoint
+	stranger *transport.Endpoint
+	backlog  *backlog
 	placer   *placer
 	packer   *packer
 	warner   warner
@@ -89,7 +94,7 @@ func Open(cfg Config) (*Bridge, error) {
 	if cfg.OnStored == nil {
 		cfg.OnStored = func(uint64) {}
 	}
-	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
 	var err error
 	if cfg.To != 0 && cfg.To < cfg.From {
 		err = fmt.Errorf("the last block, %d, is before the first, %d", cfg.To, cfg.From)
@@ -97,6 +102,9 @@ func Open(cfg Config) (*Bridge, error) {
 		b.journal, err = openJournal(&b.cfg)
 	}
 	if err != nil {
+		if cfg.Stranger != nil {
+			err = errors.Join(err, cfg.Stranger.Close())
+		}
 		return nil, errors.Join(err, cfg.Conn.Close())
 	}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
@@ -119,6 +127,10 @@ func (b *Bridge) Run(ctx context.Context) error {
 	mux.Handle(b.sender, admit.SenderTypes...)
 	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, Sessions: peersRemembered})
 	defer b.endpoint.Close()
+	if b.stranger = b.endpoint; b.cfg.Stranger != nil {
+		b.stranger = transport.New(b.cfg.Stranger, transport.Config{})
+		defer b.stranger.Close()
+	}
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
@@ -144,19 +156,19 @@ func (b *Bridge) Run(ctx context.Context) error {
 		if err := b.meetSource(ctx); err != nil {
 			return err
 		}
-		done, final := b.Progress(), b.log.Size()-1
-		tip := max(final+1, b.cfg.From)
-		if done.Final != 0 {
-			tip = max(done.Final+1, final+1-min(final, tipDepth), b.cfg.From)
+		settled, tip := b.Progress().Settled, b.log.Size()
+		if b.cfg.To != 0 {
+			// What is final already is all backfill, so that it goes in few, large batches.
+			b.backlog.add(settled.lacking(b.cfg.From, b.last()))
+		} else {
+			tip = 0
+			start(b.republish) // the many bridges of a backfill would each audit every peer
 		}
 		start(b.followSource)
 		b.survey(ctx)
 		start(b.followPeers)
-		start(func(ctx context.Context) error { return b.followTip(ctx, tip, done.Settled) })
-		if b.cfg.To == 0 { // the many bridges of a backfill would each audit every peer
-			start(b.republish)
-		}
-		return newLane(b, backfill).publish(ctx, done.Settled.lacking(b.cfg.From, min(tip-1, b.last())), everything)
+		start(b.backfill)
+		return b.followTip(ctx, max(tip, b.cfg.From), settled)
 	})
 	if err := tasks.Wait(); err != nil || b.journal.finished() {
 		return err
@@ -167,11 +179,14 @@ func (b *Bridge) Run(ctx context.Context) error {
 // last returns the newest block that is final and in the bridge's range.
 func (b *Bridge) last() uint64 { return min(b.log.Size()-1, cmp.Or(b.cfg.To, math.MaxUint64)) }
 
-// followTip publishes the blocks from next on, as they become final.
+// followTip publishes the blocks from next on, as they become final. If it has
+// fallen behind, it takes only the newest, and leaves the rest to the backfill.
 func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) error {
 	for l := newLane(b, urgent); ; {
 		grown, last := b.log.Grown(), b.last()
-		if err := l.publish(ctx, settled.lacking(next, last), everything); err != nil {
+		tip := max(next, last+1-min(last, tipDepth))
+		b.backlog.add(settled.lacking(next, tip-1))
+		if err := l.publish(ctx, settled.lacking(tip, last).all, everything); err != nil {
 			return err
 		}
 		next = max(next, last+1)
@@ -179,6 +194,20 @@ func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) err
 		case <-grown:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// backfill publishes the backlog, newest first.
+func (b *Bridge) backfill(ctx context.Context) error {
+	for l := newLane(b, backfill); ; {
+		select {
+		case <-b.backlog.added:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := l.publish(ctx, b.backlog.drain, everything); err != nil {
+			return err
 		}
 	}
 }

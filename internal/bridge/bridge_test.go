@@ -132,25 +132,13 @@ func TestLiarsAloneStoreNothingWhileHonestPeersAreFull(t *testing.T) {
 	})
 }
 
-// The bridge cannot tell this from one honest peer among liars, so it waits. It must not wait for that peer.
-func TestOneFullPeerDelaysStoringOnlyUntilAnotherPassesItsSpotCheck(t *testing.T) {
-	var unreadable atomic.Bool
-	unreadable.Store(true)
+func TestOneFullPeerDoesNotDelayStoringWhileNoPeerPassesItsSpotCheck(t *testing.T) {
 	onOffer := func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{statusFull}}, peer == 0
 	}
-	simulate(t, layout{peers: 9, blocks: 10, onOffer: onOffer, unreadable: unreadable.Load}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 10})
-		if err := r.wait(2 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
-			t.Fatalf("with no spot check passed: %v, and %d blocks stored", err, len(r.stored()))
-		}
-		unreadable.Store(false)
-		began := time.Now()
-		if err := r.wait(10 * time.Minute); err != nil {
-			t.Fatal(err)
-		}
-		t.Logf("stored after %v", time.Since(began))
-		n.wantHosts("honest copies", n.copies(), n.all(), bridge.Quorum)
+	simulate(t, layout{peers: 9, blocks: 10, onOffer: onOffer, unreadable: func() bool { return true }}, func(_ *testing.T, n *network) {
+		n.load(20 * time.Second)
+		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies)
 	})
 }
 

@@ -4,101 +4,74 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/audit"
-	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-const (
-	offerTimeout = time.Minute
-	// A peer that is too busy for new blocks is asked again a few times, since the next nearest is a worse home.
-	busyPause = 150 * time.Millisecond
-	busyTries = 3
-)
-
-// A verdict is the result of a spot check.
-type verdict uint8
-
-const (
-	unchecked verdict = iota
-	passed
-	// unanswered may be an honest peer's bad moment, and so may tooSlow, which is
-	// an answer that takes too long. refuted is an answer that is not the item.
-	unanswered
-	tooSlow
-	refuted
-)
-
-// A delivery is what came of offering a batch.
-type delivery struct {
-	admit.Result
-	took    time.Duration // until the answer
-	verdict verdict
-	// ofBundle says that the verdict is on a bundle. A locator shows nothing of a peer's speed.
-	ofBundle bool
-	err      error
+// deliver makes an offer, records its receipt, and makes the spot check that it calls for.
+func (p *placer) deliver(ctx context.Context, o *offer) outcome {
+	offering, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	result, err := p.sender.Offer(offering, p.endpoint, o.peer.Contact, o.batch)
+	out := outcome{offer: o, held: result.Held, poor: result.Poor}
+	switch {
+	case err == nil:
+	case errors.Is(err, admit.ErrBusy), errors.Is(err, transport.ErrBusy):
+		out.answer = tooBusy
+	case errors.Is(err, admit.ErrFull):
+		out.answer = noRoom
+	case offering.Err() != nil:
+		out.answer = stalled
+	case errors.Is(err, transport.ErrTimeout), errors.Is(err, admit.ErrUnreachable):
+		out.answer = silent
+	default:
+		out.answer = failed
+	}
+	if len(result.Receipt.Keys) > 0 {
+		p.journal.record(ctx, entry{receipt: &result.Receipt})
+	}
+	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && send(ctx, p.answered, o) {
+		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
+	}
+	return out
 }
 
-func (d delivery) busy() bool {
-	return errors.Is(d.err, admit.ErrBusy) || errors.Is(d.err, transport.ErrBusy)
-}
-
-// sample returns one of the records that the peer has signed for, or nil. If
-// asked to, it takes a bundle where there is one.
-func (d delivery) sample(batch admit.Batch, bundle bool) *item.Record {
-	var held, bundles []admit.Lot
-	for i, yes := range d.Held {
-		if lot := batch.Lots[i]; yes {
-			if held = append(held, lot); lot.Records[0].Key.Kind == item.Bundle {
-				bundles = append(bundles, lot)
-			}
+// sample returns one of the records that a peer has signed for, a bundle if there is one, or nil.
+func sample(batch admit.Batch, held []bool) *item.Record {
+	var best []*item.Record
+	for _, i := range rand.Perm(len(held)) {
+		if records := batch.Lots[i].Records; held[i] && (best == nil || proofFor(records[0].Key) > proofFor(best[0].Key)) {
+			best = records
 		}
 	}
-	if bundle && len(bundles) > 0 {
-		held = bundles
-	}
-	if len(held) == 0 {
+	if best == nil {
 		return nil
 	}
-	records := held[rand.IntN(len(held))].Records
-	return records[rand.IntN(len(records))]
+	return best[rand.IntN(len(best))]
 }
 
-// deliver offers a batch, and records the receipt.
-func (b *Bridge) deliver(ctx context.Context, to transport.Contact, batch admit.Batch) (d delivery) {
-	offering, cancel := context.WithTimeout(ctx, offerTimeout)
-	defer cancel()
-	began := time.Now()
-	for try := 1; ; try++ {
-		d.Result, d.err = b.sender.Offer(offering, b.endpoint, to, batch)
-		if !d.busy() || !batch.Urgent || try == busyTries || beat.Sleep(offering, time.Duration(try)*busyPause+rand.N(busyPause)) != nil {
-			break
-		}
-	}
-	d.took = time.Since(began)
-	if receipt := d.Receipt; len(receipt.Keys) > 0 {
-		b.journal.record(ctx, entry{receipt: &receipt})
-	}
-	return d
-}
-
-// check makes a spot check of a record that a peer has signed for.
+// check reads some of a record back as a stranger would: from a socket, and
+// under a key, that the peer has never called.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
 	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
-		return unchecked
+		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
+		return unreachable
 	}
-	switch err := spot.Check(ctx, b.endpoint, from); {
+	switch err := spot.Check(ctx, b.stranger, from); {
 	case err == nil:
 		return passed
-	case errors.Is(err, audit.ErrTooSlow):
-		return tooSlow
 	case errors.Is(err, audit.ErrRefuted):
 		return refuted
 	}
-	return unanswered
+	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(0))
+	defer cancel()
+	if _, _, err := routing.AskNearest(ctx, b.stranger, from, 0, 1); err != nil {
+		return unreachable
+	}
+	return withheld
 }

@@ -39,7 +39,7 @@ func TestRangesActAsASet(t *testing.T) {
 			}
 		}
 		set = slices.DeleteFunc(set, func(b uint64) bool { return b < first || b > last })
-		if !ranges.valid() || ranges.Count(first, last) != uint64(len(set)) || !slices.Equal(slices.Collect(ranges.lacking(first, last)), lacking) {
+		if !ranges.valid() || ranges.Count(first, last) != uint64(len(set)) || !slices.Equal(slices.Collect(ranges.lacking(first, last).all), lacking) {
 			t.Fatalf("%v from %d to %d is not %v", ranges, first, last, set)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -24,20 +23,8 @@ const (
 	// lane has room for two.
 	wavePerPeer      = 320 << 10
 	minWave, maxWave = 16 << 20, 640 << 20
-	// fanOutPerPeer is how many locators a wave needs for each peer before
-	// it is worth more calls to have peers pass them on.
-	fanOutPerPeer = 16
 	// maxLot bounds the locators in one lot.
 	maxLot = admit.MaxKeys / 8
-)
-
-// A priority says whose work goes first.
-type priority int
-
-const (
-	urgent priority = iota
-	backfill
-	priorities // their number
 )
 
 // A lane reads blocks from the source, and hands them to the placer as lots. It
@@ -62,7 +49,7 @@ func everything(item.Key) bool { return true }
 
 // publish returns once the placer has been given the wanted items of the blocks.
 func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func(item.Key) bool) error {
-	w := newWave()
+	w := l.newWave(l.priority)
 	load := func(ctx context.Context, number uint64) loaded {
 		records, err := l.load(ctx, number, wanted)
 		return loaded{number, records, err}
@@ -71,71 +58,66 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		if next.err != nil {
 			return next.err
 		}
-		b := &block{number: next.number, unstored: len(next.records), unsettled: len(next.records)}
+		number := next.number
+		block := newGroup(len(next.records), l.memory,
+			func() { l.journal.record(ctx, entry{stored: number}) },
+			func() { l.journal.record(ctx, entry{settled: number}) })
 		for _, rec := range next.records {
 			weight := l.weigh(rec)
 			if err := l.memory.Acquire(ctx, weight); err != nil {
 				return err
 			}
-			w.add(l.sharding.Of(rec.Key), rec, b, weight)
+			w.add(rec, ticket{block, weight})
 		}
 		if w.weight >= maxWave {
 			if err := l.send(ctx, w); err != nil {
 				return err
 			}
-			w = newWave()
+			w = l.newWave(l.priority)
 		}
 	}
 	return l.send(ctx, w)
 }
 
 // weigh returns an item's share of a lane's memory, which is larger in a small network.
-func (l *lane) weigh(rec *item.Record) int64 {
-	size := min(max(wavePerPeer*int64(l.table.Len()), minWave), maxWave)
+func (b *Bridge) weigh(rec *item.Record) int64 {
+	size := min(max(wavePerPeer*int64(b.table.Len()), minWave), maxWave)
 	return min(int64(admit.Size(rec))*maxWave/size, maxWave/2)
 }
 
 // A wave gathers items into lots: each bundle alone, and locators by shard.
 type wave struct {
-	bundles, locators []*lot
-	filling           map[item.Shard]*lot
-	count             int // of locators
-	weight            int64
+	sharding item.Sharding
+	priority priority
+	lots     []*lot
+	filling  map[item.Shard]*lot
+	weight   int64
 }
 
-func newWave() wave { return wave{filling: map[item.Shard]*lot{}} }
+func (b *Bridge) newWave(p priority) *wave {
+	return &wave{sharding: b.sharding, priority: p, filling: map[item.Shard]*lot{}}
+}
 
-func (w *wave) add(shard item.Shard, rec *item.Record, b *block, weight int64) {
-	t := w.filling[shard]
-	switch {
-	case rec.Key.Kind == item.Bundle:
-		t = &lot{}
-		w.bundles = append(w.bundles, t)
-	case t == nil || len(t.records) == maxLot:
-		t = &lot{}
-		w.filling[shard], w.locators = t, append(w.locators, t)
-		fallthrough
-	default:
-		w.count++
+func (w *wave) add(rec *item.Record, t ticket) {
+	shard, size := w.sharding.Of(rec.Key), admit.Size(rec)
+	l := w.filling[shard]
+	if rec.Key.Kind == item.Bundle || l == nil || len(l.records) == maxLot {
+		l = &lot{point: w.sharding.Point(shard), priority: w.priority}
+		if w.lots = append(w.lots, l); rec.Key.Kind == item.Locator {
+			w.filling[shard] = l
+		}
 	}
-	t.records, t.blocks, t.size = append(t.records, rec), append(t.blocks, b), t.size+admit.Size(rec)
-	t.weight, w.weight = t.weight+weight, w.weight+weight
+	if size > admit.BatchBytes { // it would hold up the blocks after it
+		l.priority = backfill
+	}
+	l.records, l.tickets, l.size = append(l.records, rec), append(l.tickets, t), l.size+size
+	w.weight += t.weight
 }
 
 // send hands a wave to the placer.
-func (l *lane) send(ctx context.Context, w wave) error {
-	manyLocators := w.count >= fanOutPerPeer*l.table.Len()
-	for _, t := range slices.Concat(w.bundles, w.locators) {
-		key := t.records[0].Key
-		t.priority, t.memory, t.point = l.priority, l.memory, l.sharding.Point(l.sharding.Of(key))
-		t.fanOut = key.Kind == item.Bundle || manyLocators
-	}
-	select {
-	case l.placer.arrivals <- arrival{l.priority, w.bundles, w.locators}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+func (l *lane) send(ctx context.Context, w *wave) error {
+	send(ctx, l.placer.arrivals, w.lots)
+	return ctx.Err()
 }
 
 // load reads a block from the source, and verifies and packs its wanted items.

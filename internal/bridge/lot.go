@@ -1,47 +1,42 @@
 package bridge
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
 )
 
-// A block counts its items that are not yet stored, and not yet settled.
-type block struct {
-	number              uint64
-	unstored, unsettled int
-}
+// A priority says whose work goes first.
+type priority int
+
+const (
+	urgent priority = iota
+	backfill
+	priorities // their number
+)
 
 // A lot is items of one shard that are placed together: a bundle, or some
-// locators. Once a lane has sent it, only the placer touches it.
+// locators. Once it has been sent to the placer, only that touches it.
 type lot struct {
 	records  []*item.Record
-	blocks   []*block // of each record
+	tickets  []ticket // of each record
 	size     int
 	point    uint64
 	priority priority
-	// fanOut says to send the lot to one peer, from which the others get it.
-	fanOut bool
-	// weight is what the lot has taken of its lane's memory.
-	weight int64
-	memory *semaphore.Weighted
 
 	placings        []placing
 	stored, settled bool
-	// spread says that it has been queued for the peers within its radius.
-	spread bool
-	// hurried is when stand-ins were last sought for peers that are overdue.
-	hurried time.Time
-	// short is when it ran out of peers to try.
-	short time.Time
-	// parked is set while it is on the placer's list of lots to try again.
+	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
+	short  time.Time
 	parked bool
+	// lenient says that it has had to turn to suspects.
+	lenient bool
 }
+
+// fansOut reports whether the lot is sent to one peer, from which the others get
+// it. A new block's locators are too small to be worth the wait.
+func (l *lot) fansOut() bool { return l.priority == backfill || l.records[0].Key.Kind == item.Bundle }
 
 // A placing is where a lot stands with one peer.
 type placing struct {
@@ -49,52 +44,66 @@ type placing struct {
 	stage stage
 }
 
-// Stages are bits, so that a set of them is one too.
 type stage uint8
 
 const (
-	// expected is queued or on offer, at a peer that is likely to take it.
-	expected stage = 1 << iota
-	// unlikely is the same at a peer that is late, or has been failing.
-	unlikely
-	// sound has a receipt, from a peer that has shown that it keeps things.
+	// untried has no placing.
+	untried stage = iota
+	// queued and dropped are in the peer's queue, but only the first is still to be offered.
+	queued
+	dropped
+	offered
+	// sound has a receipt from a peer that has given such an item back to a stranger.
 	sound
-	// doubtful has a receipt from a peer that has failed to show that.
+	// doubtful has a receipt from a suspect.
 	doubtful
 	// declined was not taken.
 	declined
-	// noRoom was in an offer that the peer was too full for.
-	noRoom
 )
 
-// hosts returns the distinct hosts at which the lot is in any of the stages.
-func (t *lot) hosts(stages stage) []netip.Prefix {
-	var hosts []netip.Prefix
-	for _, p := range t.placings {
-		if p.stage&stages != 0 && !slices.Contains(hosts, p.peer.host) {
-			hosts = append(hosts, p.peer.host)
+// find returns the index of the placing with an identity, at any address, or -1.
+// So one peer cannot count as several hosts.
+func (l *lot) find(p *peer) int {
+	return slices.IndexFunc(l.placings, func(at placing) bool { return at.peer.ID == p.ID })
+}
+
+func (l *lot) stage(p *peer) stage {
+	if i := l.find(p); i >= 0 {
+		return l.placings[i].stage
+	}
+	return untried
+}
+
+func (l *lot) move(p *peer, s stage) {
+	switch i := l.find(p); {
+	case i < 0 && s != untried:
+		l.placings = append(l.placings, placing{p, s})
+	case i >= 0 && s != untried:
+		l.placings[i].stage = s
+	case i >= 0:
+		l.placings = slices.Delete(l.placings, i, i+1)
+	}
+}
+
+// A hostSet is a few distinct hosts.
+type hostSet []*host
+
+func (s hostSet) has(p *peer) bool { return slices.Contains(s, p.host) }
+
+func (s hostSet) with(p *peer) hostSet {
+	if s.has(p) {
+		return s
+	}
+	return append(s, p.host)
+}
+
+// hosts counts the distinct hosts at which the lot is in any of the stages.
+func (l *lot) hosts(stages ...stage) int {
+	set := make(hostSet, 0, 2*item.Copies)
+	for _, at := range l.placings {
+		if slices.Contains(stages, at.stage) {
+			set = set.with(at.peer)
 		}
 	}
-	return hosts
-}
-
-// tried reports whether the lot has a placing with an identity, at any address.
-// So one peer cannot count as several hosts.
-func (t *lot) tried(id transport.ID) bool {
-	return slices.ContainsFunc(t.placings, func(p placing) bool { return p.peer.ID == id })
-}
-
-// forget lets the peers in any of the stages be tried again, and reports whether there were any.
-func (t *lot) forget(stages stage) bool {
-	before := len(t.placings)
-	t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.stage&stages != 0 })
-	return len(t.placings) < before
-}
-
-// move sets the stage at a peer. Zero forgets the peer, so that it may be tried again.
-func (t *lot) move(to *peer, s stage) {
-	t.placings = slices.DeleteFunc(t.placings, func(p placing) bool { return p.peer == to })
-	if s != 0 {
-		t.placings = append(t.placings, placing{to, s})
-	}
+	return len(set)
 }

@@ -50,6 +50,8 @@ type layout struct {
 	// behaviours is that of the last peers; the rest are honest.
 	behaviours []workload.Behaviour
 	capacity   func(peer int) int64
+	// configure, if not nil, may change a peer's configuration.
+	configure func(peer int, cfg *peer.Config)
 	// onOffer, if not nil, may answer an offer in a peer's place.
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 	// unreadable, if not nil, says whether all peers break off reads just now.
@@ -120,6 +122,9 @@ func (n *network) startPeer(i int) {
 	}
 	if n.capacity != nil {
 		cfg.Capacity = n.capacity(i)
+	}
+	if n.configure != nil {
+		n.configure(i, &cfg)
 	}
 	actor := dishonest.Infect(&cfg, dishonest.Config{
 		Behaviour: n.behaviour(i), Seed: uint64(i),
@@ -237,6 +242,7 @@ func (n *network) bridge(cfg bridge.Config) *run {
 	r := &run{done: make(chan error, 1), receipts: hostsByKey{}, storedAt: map[uint64]time.Time{}}
 	r.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 0, byte(n.bridges)}), 7000)
 	r.conn = must(n.sim.Listen(r.addr, netsim.Peer))
+	cfg.Stranger = must(n.sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 1, byte(n.bridges)}), 7000), netsim.Peer))
 	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, bundle.Verifier{}
 	if cfg.FS == nil {
 		cfg.FS = disktest.NewMem()

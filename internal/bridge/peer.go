@@ -4,88 +4,101 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
-	// A peer that fails is left alone for a time that doubles with each
-	// strike, up to maxRest; or to maxDoubtedRest if it signs for items that it
-	// does not give back.
-	firstRest      = 500 * time.Millisecond
-	maxRest        = 10 * time.Second
-	maxDoubtedRest = 5 * time.Minute
-	// A source that fails another peer owes poorEach, which time pays off. While
-	// it owes over poorLimit it is not named, so one bad moment does not count.
-	poorEach  = 5 * time.Second
-	poorLimit = 10 * time.Second
-	// forgetAfter is how long the record of an unused peer is kept.
-	forgetAfter = 20 * time.Minute
+	// A peer is left alone for a time that doubles with each failure in a row,
+	// up to longestPause; or to longestRest, if its failures cost more than a refusal does.
+	firstRest   = 250 * time.Millisecond
+	longestRest = 5 * time.Minute
+	// A source that fails another peer owes poorEach, which time pays off. It is not
+	// named while it owes for over two, so one bad moment or one liar's word does not count.
+	poorEach = 5 * time.Second
 )
 
-// A peer is what the placer knows of one peer. Only the placer touches it.
+// A host is the machine, or the IPv6 network, that some peers share.
+type host struct {
+	prefix netip.Prefix
+	window window
+	// waiting are its peers that found the window full.
+	waiting []*peer
+}
+
+// A standing is what a peer's last offers showed. Only a working peer is counted
+// on. The others are offered one lot as a trial whenever they have rested.
+type standing uint8
+
+const (
+	// working takes what it is offered, though perhaps not at once.
+	working standing = iota
+	// full had no room.
+	full
+	// down did not answer, stalled, stayed busy, or could not be called by a stranger.
+	down
+	// suspect answers strangers and signs, but did not give back what it signed for.
+	suspect
+)
+
+// A proof is the most that a peer has given back to a stranger since it last
+// failed to. A locator is too small to show up one that drips.
+type proof uint8
+
+const (
+	noProof proof = iota
+	locatorProof
+	bundleProof
+)
+
+func proofFor(key item.Key) proof {
+	if key.Kind == item.Bundle {
+		return bundleProof
+	}
+	return locatorProof
+}
+
+// A peer is what the planner knows of one peer.
 type peer struct {
 	transport.Contact
-	host netip.Prefix
-	used time.Time
+	host *host
+
+	standing standing
+	proof    proof
+	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
+	strikes, doubts int
+	restUntil       time.Time
+	owesUntil       time.Time
 
 	queues [priorities][]*lot
 	open   [priorities]int  // offers
-	listed [priorities]bool // on the placer's ready list
+	listed [priorities]bool // as ready, or as waiting at its host
 	late   int              // open offers that have outlasted patience
-
-	// excused says that its last offer got no answer, and was not held against it.
-	excused bool
-	// waitsSince is when its crowded host first held an offer back, or zero if one has been taken since.
-	waitsSince time.Time
-	// lulled says that it has waited in a lull, which a peer does only once.
-	lulled bool
-	// full says that it had no room for its last offer, or declined some of it.
-	full bool
-
-	strikes   int // failures in a row
-	restUntil time.Time
-	owesUntil time.Time
-	// vetted says that its last spot check passed; doubted that it failed, and
-	// that the peer has gone on signing since.
-	vetted, doubted bool
-	// onBundle is the verdict of its last spot check of a bundle.
-	onBundle verdict
+	// behind is since when it has had work that it or its host would not take, or zero.
+	behind time.Time
+	// overdue says that this has outlasted patience.
+	overdue bool
 }
 
-func (p *peer) strike(now time.Time) {
-	limit := maxRest
-	if p.doubted {
-		limit = maxDoubtedRest
-	}
-	p.restUntil = now.Add(min(firstRest<<min(p.strikes, 16), limit))
-	p.strikes++
-}
-
-// reliable reports whether the peer is likely to take a lot soon, and keep it.
-func (p *peer) reliable() bool { return p.strikes == 0 && p.late == 0 }
-
-func (p *peer) overdue(now time.Time) bool {
-	return !p.waitsSince.IsZero() && now.Sub(p.waitsSince) >= overdue
-}
+// prompt reports whether the peer is likely to sign soon.
+func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p.overdue }
 
 func (p *peer) idle() bool {
 	return p.open == [priorities]int{} && len(p.queues[urgent])+len(p.queues[backfill]) == 0
 }
 
-// dueTrial reports whether a peer that has failed should get one lot to try.
-func (p *peer) dueTrial(now time.Time) bool { return p.idle() && !now.Before(p.restUntil) }
+// mayRecover reports whether a peer that has failed is worth a short wait, if there is no other.
+func (p *peer) mayRecover() bool { return p.standing != working && p.strikes <= 2 }
 
-// owesBundle reports whether a backfill believes the peer again only once it has sent a bundle in time.
-func (p *peer) owesBundle(pr priority) bool { return pr == backfill && p.onBundle == tooSlow }
-
-// mayRecover reports whether an unreliable peer is worth a wait, if there is no other.
-func (p *peer) mayRecover() bool { return p.strikes <= 2 }
+func (p *peer) rest(now time.Time, failures int, longest time.Duration) {
+	p.restUntil = now.Add(min(firstRest<<min(failures, 16), longest))
+}
 
 // letDown notes another peer's word that this one failed it as a source.
 func (p *peer) letDown(now time.Time) {
-	p.owesUntil = now.Add(min(max(p.owesUntil.Sub(now), 0)+poorEach, 4*poorLimit))
+	p.owesUntil = now.Add(min(max(p.owesUntil.Sub(now), 0)+poorEach, 8*poorEach))
 }
 
 func (p *peer) goodSource(now time.Time) bool {
-	return p.strikes == 0 && p.owesUntil.Sub(now) <= poorLimit
+	return p.standing == working && p.owesUntil.Sub(now) <= 2*poorEach
 }

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"iter"
 	"slices"
 	"sort"
 )
@@ -35,13 +34,18 @@ func (r *Ranges) add(block uint64) bool {
 	if r.Has(block) {
 		return false
 	}
-	i := r.search(block - 1)
-	run, end := [2]uint64{block, block}, i
-	for ; end < len(*r) && (*r)[end][0] <= block+1; end++ {
+	r.addRun(block, block)
+	return true
+}
+
+// addRun puts the blocks from first to last in the set.
+func (r *Ranges) addRun(first, last uint64) {
+	i := r.search(first - 1)
+	run, end := [2]uint64{first, last}, i
+	for ; end < len(*r) && (*r)[end][0] <= last+1; end++ {
 		run = [2]uint64{min(run[0], (*r)[end][0]), max(run[1], (*r)[end][1])}
 	}
 	*r = slices.Replace(*r, i, end, run)
-	return true
 }
 
 // all yields the blocks in the set, in order.
@@ -55,15 +59,18 @@ func (r Ranges) all(yield func(uint64) bool) {
 	}
 }
 
-// lacking yields those of the blocks from first to last that are not in the set.
-func (r Ranges) lacking(first, last uint64) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for block := first; block <= last; block++ {
-			if !r.Has(block) && !yield(block) {
-				return
-			}
+// lacking returns those of the blocks from first to last that are not in the set.
+func (r Ranges) lacking(first, last uint64) (gaps Ranges) {
+	for _, run := range r[r.search(first):] {
+		if first < run[0] && first <= last {
+			gaps = append(gaps, [2]uint64{first, min(run[0]-1, last)})
 		}
+		first = run[1] + 1
 	}
+	if first <= last {
+		gaps = append(gaps, [2]uint64{first, last})
+	}
+	return gaps
 }
 
 // valid reports whether the runs are in their one form.

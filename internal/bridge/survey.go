@@ -42,13 +42,14 @@ func (b *Bridge) survey(ctx context.Context) {
 		})
 	}
 	copies.Wait()
+	b.placer.meet()
 }
 
 // askAround asks peers what a slice holds, until one bears out the others.
 func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Slice) (t tally) {
 	var (
 		calls   sync.WaitGroup
-		answers = make(chan answer, maxWitnesses)
+		answers = make(chan testimony, maxWitnesses)
 		asked   []transport.Contact
 		open    int
 		enough  bool
@@ -65,7 +66,7 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 		asked, open = append(asked, peers[i]), open+1
 		calls.Go(func() {
 			contacts, err := routing.AskSlice(ctx, b.endpoint, peers[i], s)
-			answers <- answer{contacts, s.Contains(peers[i].ID), err}
+			answers <- testimony{contacts, s.Contains(peers[i].ID), err}
 		})
 		return true
 	}
@@ -103,8 +104,8 @@ func (b *Bridge) askAround(ctx context.Context, guides *routing.Table, s wire.Sl
 	return t
 }
 
-// An answer is one peer's list of a slice.
-type answer struct {
+// A testimony is one peer's list of a slice.
+type testimony struct {
 	contacts []transport.Contact
 	member   bool // of that slice
 	err      error
@@ -112,7 +113,7 @@ type answer struct {
 
 // A tally counts the answers that name each contact.
 type tally struct {
-	answers []answer
+	answers []testimony
 	longest int
 	named   map[transport.Contact]int
 }
@@ -120,7 +121,7 @@ type tally struct {
 // add counts an answer, and reports whether there are enough: all but a hundredth
 // of the longest is borne out, or more would only let shared errors through.
 // Answers that are mostly not borne out do not count toward that.
-func (t *tally) add(a answer) bool {
+func (t *tally) add(a testimony) bool {
 	distinct := map[transport.Contact]int{}
 	for _, c := range a.contacts {
 		distinct[c] = 1

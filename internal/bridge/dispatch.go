@@ -1,0 +1,187 @@
+package bridge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/item"
+)
+
+const (
+	// Each priority may have maxOffers open: a new block has something for about as many peers.
+	maxOffers = 256
+	// offersPerPeer lets a peer fetch one batch while it syncs another.
+	offersPerPeer = 2
+	// An offer is late after lateFactor times the usual time, and at least
+	// minPatience, in which a peer can give up on a source and fall back. Others
+	// then stand in, but its receipt still counts. It is given up after stallFactor times as long.
+	minPatience = 4 * time.Second
+	lateFactor  = 4
+	stallFactor = 5
+	// slowLine, in bytes a second, is about the slowest that volunteers are expected to have.
+	slowLine = 1 << 20
+	// checkOneIn is how often a receipt is spot-checked once its peer has passed.
+	checkOneIn = 16
+)
+
+// An offer is one batch on its way to one peer.
+type offer struct {
+	peer     *peer
+	priority priority
+	lots     []*lot
+	batch    admit.Batch
+	// check, if not noProof, is what a spot check of the receipt should show.
+	check proof
+
+	began   time.Time
+	due     time.Time
+	timeout time.Duration
+	late    bool
+	// load is zero once the offer no longer keeps others from being opened.
+	load load
+}
+
+// A load is what some open offers take up.
+type load struct {
+	offers int
+	// direct counts the bytes that the bridge has to send itself.
+	direct int
+	// slots counts places in hosts' windows.
+	slots int
+}
+
+func (pl *planner) patience() time.Duration { return max(minPatience, lateFactor*pl.usual) }
+
+func (pl *planner) list(p *peer, pr priority) {
+	if !p.listed[pr] && len(p.queues[pr]) > 0 {
+		p.listed[pr], pl.ready[pr] = true, append(pl.ready[pr], p)
+	}
+}
+
+// take returns the actions that are due. It opens offers to the peers that have
+// waited longest, while the backfill has under so many bytes to send itself.
+// Lots pile up at a peer meanwhile, so the busier it is, the larger its batches are.
+func (pl *planner) take(uplink int) actions {
+	for pr := range priorities {
+		for load := &pl.loads[pr]; len(pl.ready[pr]) > 0 && load.offers < maxOffers && (pr == urgent || load.direct < uplink); {
+			p := pl.ready[pr][0]
+			pl.ready[pr], p.listed[pr] = pl.ready[pr][1:], false
+			p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(l *lot) bool {
+				gone := l.settled || l.stage(p) == dropped
+				if gone {
+					l.move(p, untried)
+				}
+				return gone
+			})
+			if len(p.queues[pr]) > 0 && pl.mayOffer(p, pr) {
+				pl.open(p, pr)
+			}
+		}
+	}
+	out := pl.out
+	pl.out = actions{}
+	return out
+}
+
+// mayOffer reports whether it is a peer's turn. If not, whatever it waits for lists it again.
+func (pl *planner) mayOffer(p *peer, pr priority) bool {
+	switch w := &p.host.window; {
+	case p.open[pr] >= offersPerPeer, p.open[pr] > 0 && (p.proof == noProof || p.late > 0):
+		return false
+	case p.standing == working && pl.now.Before(p.restUntil):
+	case pr == urgent, w.hasRoom(pl.now):
+		return true
+	case !w.paused():
+		p.listed[pr], p.host.waiting = true, append(p.host.waiting, p)
+		return false
+	}
+	pl.fallBehind(p)
+	return false
+}
+
+// open offers a peer as much of its queue as is ready and fits a batch.
+func (pl *planner) open(p *peer, pr priority) {
+	var (
+		o          = &offer{peer: p, priority: pr, began: pl.now, batch: admit.Batch{Urgent: pr == urgent}}
+		sources    []*peer
+		size, keys int
+		more       bool // will be ready soon
+	)
+	for _, l := range p.queues[pr] {
+		source, wait := pl.source(l, sources)
+		if more = more || wait; wait {
+			continue
+		}
+		if keys += len(l.records); len(o.lots) > 0 && (keys > admit.MaxKeys || size+l.size > admit.BatchBytes || len(sources) == admit.MaxSources) {
+			more = false
+			break
+		}
+		next := admit.Lot{Records: l.records}
+		if source == nil {
+			o.load.direct += l.size
+		} else if next.Source = source.Contact; !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+		size, o.check = size+l.size, max(o.check, proofFor(l.records[0].Key))
+		o.lots, o.batch.Lots = append(o.lots, l), append(o.batch.Lots, next)
+	}
+	if len(o.lots) == 0 || more && pr == backfill && size < admit.BatchBytes/2 {
+		return
+	}
+	for _, l := range o.lots {
+		l.move(p, offered)
+	}
+	p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(l *lot) bool { return l.stage(p) == offered })
+	if o.check <= p.proof && pl.random.IntN(checkOneIn) > 0 || p.standing == suspect && pl.now.Before(p.restUntil) {
+		o.check = noProof
+	}
+	patience := pl.patience() + time.Duration(size)*time.Second/slowLine
+	o.due, o.timeout = pl.now.Add(patience), stallFactor*patience
+	if o.load.offers = 1; pr == backfill {
+		o.load.slots, p.host.window.last = 1, pl.now
+	}
+	p.open[pr]++
+	pl.book(o, +1)
+	pl.offers, pl.out.offers = append(pl.offers, o), append(pl.out.offers, o)
+	pl.list(p, pr)
+}
+
+// source picks a holder from which another peer can get a lot. With none, the
+// bridge sends the lot, unless it is worth waiting for a peer that is fetching it.
+//
+// A load ends when the slowest host has done its share, of which passing items on
+// is the only part that others can take. So a host's chance follows its window.
+// For locators, a source that the batch names already saves a call.
+func (pl *planner) source(l *lot, named []*peer) (best *peer, wait bool) {
+	var least float64
+	for _, at := range l.placings {
+		switch p := at.peer; {
+		case !l.fansOut():
+			return nil, false
+		case at.stage == offered:
+			wait = wait || p.prompt()
+		case at.stage != sound || !p.goodSource(pl.now):
+		case l.records[0].Key.Kind == item.Locator && slices.Contains(named, p):
+			return p, false
+		default:
+			if draw := pl.random.ExpFloat64() / p.host.window.size; best == nil || draw < least {
+				best, least = p, draw
+			}
+		}
+	}
+	return best, wait && best == nil
+}
+
+func (pl *planner) book(o *offer, times int) {
+	pl.loads[o.priority].offers += times * o.load.offers
+	pl.loads[o.priority].direct += times * o.load.direct
+	o.peer.host.window.open += times * o.load.slots
+}
+
+// unload makes room for other offers, once one is answered or late.
+func (pl *planner) unload(o *offer) {
+	pl.book(o, -1)
+	h := o.peer.host
+	o.load, pl.ready[backfill], h.waiting = load{}, append(pl.ready[backfill], h.waiting...), nil
+}

@@ -1,0 +1,202 @@
+package bridge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// longestWait is how long a peer may stay too busy before its lots go to others.
+// Shorter waits passed hosts that were merely slow: see journal/write-path.md.
+const longestWait = 3 * time.Minute
+
+// An answer is how a peer met an offer.
+type answer uint8
+
+const (
+	signed answer = iota
+	tooBusy
+	noRoom
+	// silent gave no answer, or could not fetch the batch.
+	silent
+	// stalled kept the offer open for as long as it was let.
+	stalled
+	// failed is any other refusal, or a false receipt.
+	failed
+)
+
+// A verdict is the result of a spot check.
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	passed
+	// unreachable did not answer a stranger at all.
+	unreachable
+	// withheld answers a stranger, but did not send the item in time. That may be an honest peer's bad moment.
+	withheld
+	// refuted sent other bytes, or said "not here".
+	refuted
+)
+
+// An outcome is how an offer ended.
+type outcome struct {
+	*offer
+	answer answer
+	// held says for each lot whether the receipt covers it.
+	held []bool
+	// poor lists the sources that the peer says failed it.
+	poor    []transport.Contact
+	verdict verdict
+	// shown is what the spot check would have proved.
+	shown proof
+}
+
+// answered notes a receipt whose spot check has yet to end. That is one round trip, where an offer is several.
+func (pl *planner) answered(o *offer, now time.Time) {
+	pl.now, o.due = now, now.Add(pl.patience()/lateFactor)
+	pl.taken(o)
+}
+
+// taken lets a host have more offers once it has signed.
+func (pl *planner) taken(o *offer) {
+	if o.load.slots > 0 {
+		o.peer.host.window.taken()
+	}
+	// A late answer counts for no more than patience, so that a few slow peers
+	// cannot stretch it, and a network that is slow all over still does.
+	pl.usual += (min(pl.now.Sub(o.began), pl.patience()) - pl.usual) / 32
+	pl.unload(o)
+}
+
+// conclude takes the end of an offer.
+func (pl *planner) conclude(o outcome, now time.Time) {
+	p := o.peer
+	if pl.now = now; o.answer == signed && o.verdict == unchecked {
+		pl.taken(o.offer)
+	}
+	pl.unload(o.offer)
+	pl.offers = slices.DeleteFunc(pl.offers, func(open *offer) bool { return open == o.offer })
+	was, wasPrompt := p.standing, p.prompt()
+	if p.open[o.priority]--; o.late {
+		p.late--
+	}
+	pl.judge(o)
+	for _, c := range o.poor {
+		if source := pl.peers[c]; source != nil {
+			source.letDown(now)
+		}
+	}
+	var again []*lot
+	for i, l := range o.lots {
+		switch {
+		case o.answer != signed && p.standing == working:
+			again = append(again, l)
+			l.move(p, queued)
+		case o.answer == noRoom, o.answer == signed && !o.held[i]:
+			l.move(p, declined)
+		case o.answer == signed && p.standing == suspect:
+			l.move(p, doubtful)
+		case o.answer == signed && p.proof >= proofFor(l.records[0].Key):
+			l.move(p, sound)
+		default:
+			l.move(p, untried)
+		}
+	}
+	p.queues[o.priority] = slices.Insert(p.queues[o.priority], 0, again...)
+	for _, l := range o.lots {
+		pl.plan(l)
+	}
+	if p.standing != was || p.prompt() != wasPrompt {
+		pl.replan(p)
+	}
+	pl.list(p, o.priority)
+}
+
+// judge moves a peer to the standing that an outcome shows.
+func (pl *planner) judge(o outcome) {
+	p := o.peer
+	switch {
+	case o.answer == tooBusy, o.answer == silent && p.strikes == 0:
+		p.host.window.refused(pl.now)
+		pl.strike(p, p.standing, longestPause)
+		pl.fallBehind(p)
+	case o.answer == stalled:
+		pl.strike(p, down, longestRest)
+		p.restUntil = p.restUntil.Add(o.timeout)
+	case o.answer == silent, o.answer == failed:
+		pl.strike(p, down, longestPause)
+	case o.answer == noRoom, !slices.Contains(o.held, true):
+		pl.strike(p, full, longestPause)
+	case o.verdict == unreachable:
+		p.proof = noProof
+		pl.strike(p, down, longestRest)
+	case o.verdict == withheld, o.verdict == refuted:
+		p.standing, p.proof, p.doubts, p.strikes = suspect, noProof, p.doubts+1, p.strikes+1
+		if p.rest(pl.now, p.doubts, longestRest); o.verdict == refuted {
+			p.restUntil = pl.now.Add(longestRest)
+		}
+	case o.verdict == passed, p.proof != noProof:
+		if o.verdict == passed {
+			p.proof = max(p.proof, o.shown)
+		}
+		if p.proof == bundleProof {
+			p.doubts = 0
+		}
+		p.standing, p.strikes, p.restUntil, p.behind, p.overdue = working, 0, time.Time{}, time.Time{}, false
+	}
+}
+
+func (pl *planner) strike(p *peer, s standing, longest time.Duration) {
+	p.rest(pl.now, p.strikes, longest)
+	p.standing, p.strikes = s, p.strikes+1
+}
+
+// fallBehind has ticks watch a peer whose work has to wait.
+func (pl *planner) fallBehind(p *peer) {
+	if p.behind.IsZero() {
+		if p.behind = pl.now; !slices.Contains(pl.behind, p) {
+			pl.behind = append(pl.behind, p)
+		}
+	}
+}
+
+func (pl *planner) markLate() {
+	for _, o := range pl.offers {
+		if o.late || pl.now.Before(o.due) {
+			continue
+		}
+		if o.load.slots > 0 {
+			o.peer.host.window.late()
+		}
+		o.late = true
+		o.peer.late++
+		pl.unload(o)
+		pl.replan(o.peer)
+	}
+}
+
+// markOverdue gives the peers that are behind another turn, in random order since a paused host has only one to give.
+func (pl *planner) markOverdue() {
+	pl.behind = slices.DeleteFunc(pl.behind, func(p *peer) bool {
+		if p.idle() {
+			p.behind, p.overdue = time.Time{}, false
+		}
+		return p.behind.IsZero()
+	})
+	pl.shuffle(pl.behind)
+	for _, p := range pl.behind {
+		switch waited := pl.now.Sub(p.behind); {
+		case waited >= longestWait && p.standing == working:
+			p.standing = down
+			pl.replan(p)
+		case waited >= pl.patience() && !p.overdue:
+			p.overdue = true
+			pl.replan(p)
+		}
+		for pr := range priorities {
+			pl.list(p, pr)
+		}
+	}
+}

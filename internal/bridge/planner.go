@@ -1,0 +1,272 @@
+package bridge
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// grace is how long a lot that has run out of peers waits for one that may
+	// recover, which is two trials or more, and how soon it goes back to those that declined it.
+	grace = 10 * time.Second
+	// retrySteps bounds the peers that one tick looks at for such lots: a few milliseconds' work.
+	retrySteps = 1 << 16
+)
+
+// A planner decides which peers are offered which lots, and counts their
+// receipts. It does no I/O and reads no clock: the same events give the same
+// actions. Its events are meet, add, answered, conclude and tick, and after any
+// of them its owner takes the actions.
+//
+// A lot is stored only with receipts from [Quorum] distinct hosts and identities.
+// Until it is settled it is queued at a working peer, on offer, or parked.
+type planner struct {
+	rule   history.HostRule
+	random *rand.Rand
+	now    time.Time
+
+	directory *directory
+	listing   []*peer // of the directory's contacts
+	peers     map[transport.Contact]*peer
+	hosts     map[netip.Prefix]*host
+
+	ready  [priorities][]*peer // may have lots to offer
+	behind []*peer
+	offers []*offer // that are open
+	loads  [priorities]load
+	// usual is a running mean of the time that an offer takes.
+	usual  time.Duration
+	parked []*lot
+
+	out actions
+}
+
+// Actions are what a planner wants done.
+type actions struct {
+	offers          []*offer
+	stored, settled []*lot
+}
+
+func newPlanner(rule history.HostRule, random *rand.Rand) *planner {
+	return &planner{
+		rule: rule, random: random, directory: &directory{},
+		peers: map[transport.Contact]*peer{}, hosts: map[netip.Prefix]*host{},
+	}
+}
+
+// meet takes a new list of the peers. It forgets those that have left, unless
+// they are still in use or have a rest to serve.
+func (pl *planner) meet(d *directory, now time.Time) {
+	before, hostsBefore := pl.peers, pl.hosts
+	pl.directory, pl.listing = d, make([]*peer, len(d.contacts))
+	pl.peers, pl.hosts = maps.Clone(before), map[netip.Prefix]*host{}
+	maps.DeleteFunc(pl.peers, func(_ transport.Contact, p *peer) bool { return p.idle() && now.After(p.restUntil) })
+	for i, c := range d.contacts {
+		p := before[c]
+		if p == nil {
+			prefix := pl.rule.Of(c.Addr.Addr())
+			if hostsBefore[prefix] == nil {
+				hostsBefore[prefix] = &host{prefix: prefix, window: window{size: firstWindow}}
+			}
+			p = &peer{Contact: c, host: hostsBefore[prefix]}
+		}
+		pl.listing[i], pl.peers[c] = p, p
+	}
+	for _, p := range pl.peers {
+		pl.hosts[p.host.prefix] = p.host
+	}
+}
+
+// add takes new lots. Their peers take turns in random order, so that bridges do not call on the same ones together.
+func (pl *planner) add(lots []*lot, now time.Time) {
+	pl.now = now
+	before := len(pl.ready[backfill])
+	for _, l := range lots {
+		pl.plan(l)
+	}
+	pl.shuffle(pl.ready[backfill][before:])
+}
+
+func (pl *planner) shuffle(peers []*peer) {
+	pl.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+}
+
+// busy reports whether the planner needs ticks.
+func (pl *planner) busy() bool { return len(pl.offers)+len(pl.behind)+len(pl.parked) > 0 }
+
+// tick notes the passing of time.
+func (pl *planner) tick(now time.Time) {
+	pl.now = now
+	pl.markLate()
+	pl.markOverdue()
+	n := min(len(pl.parked), 1+retrySteps/max(len(pl.listing), 1))
+	lots := pl.parked[:n:n]
+	pl.parked = pl.parked[n:]
+	for _, l := range lots {
+		if !l.stored && now.Sub(l.short) >= 2*grace {
+			// Duties change, and a suspect may pass a spot check by now.
+			l.placings = slices.DeleteFunc(l.placings, func(at placing) bool {
+				return at.stage == declined || at.stage == doubtful && !l.lenient
+			})
+			l.short = now.Add(-grace)
+		}
+		l.parked = false
+		pl.plan(l)
+	}
+}
+
+// A prospect is the hosts that a lot has or is promised.
+type prospect struct {
+	// soon have signed or are about to, and eventually has the slow ones too.
+	soon, eventually hostSet
+	// awaited says that some have yet to sign, and hope that a peer which failed may recover.
+	awaited, hope bool
+	full          hostSet // that were passed for having no room, up to a quorum
+}
+
+// count adds a peer that has yet to sign. A backfill waits for a slow one, since
+// going past it would leave a hole in a shard, which costs repair more than a whole shard does.
+func (s *prospect) count(l *lot, p *peer) {
+	switch {
+	case p.prompt(), l.lenient && p.standing == suspect && p.late == 0:
+		s.soon = s.soon.with(p)
+		fallthrough
+	case p.standing == working && l.priority == backfill:
+		s.eventually, s.awaited = s.eventually.with(p), true
+	default:
+		s.hope = s.hope || p.standing == working || p.mayRecover()
+	}
+}
+
+// plan works out afresh where a lot should be queued, and whether it is stored or settled.
+func (pl *planner) plan(l *lot) {
+	if l.settled {
+		return
+	}
+	var room [2][2 * item.Copies]*host
+	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
+	for i, at := range l.placings {
+		switch {
+		case at.stage == sound, at.stage == doubtful && l.lenient:
+			s.soon, s.eventually = s.soon.with(at.peer), s.eventually.with(at.peer)
+		case at.stage == offered:
+			s.count(l, at.peer)
+		case at.stage == queued:
+			l.placings[i].stage = dropped
+			pl.list(at.peer, l.priority)
+		}
+	}
+	pl.choose(l, &s)
+	holders := l.hosts(sound)
+	if holders >= Quorum {
+		pl.store(l)
+	}
+	switch {
+	case s.awaited:
+	case holders >= item.Copies:
+		pl.settle(l)
+	default:
+		pl.makeDo(l, &s)
+	}
+}
+
+// choose queues a lot for the first hosts in the directory's order that will
+// take it, however far that leads. Slow hosts delay only its settling: it goes
+// to as many more as make a quorum without them. It also goes to all within its
+// radius, since a few identities that were ground to be nearest look like chance.
+func (pl *planner) choose(l *lot, s *prospect) {
+	radius, members := routing.Radius(pl.directory.size, item.Copies), 0
+	for i := range pl.directory.order(l.point) {
+		p, crowded := pl.listing[i], pl.directory.crowded[i]
+		if crowded {
+			members++
+		}
+		inside := uint64(p.ID)^l.point <= radius && (!crowded || members <= crowdPlaces)
+		place, hurry := len(s.eventually) < item.Copies, len(s.soon) < Quorum
+		if !inside && !place && !hurry {
+			return
+		}
+		if p.standing == full && len(s.full) < Quorum {
+			s.full = s.full.with(p)
+		}
+		at := l.find(p)
+		if at >= 0 && (l.placings[at].stage != dropped || l.placings[at].peer != p) {
+			continue
+		}
+		if !inside && (!place || s.eventually.has(p)) && (!hurry || s.soon.has(p) || !p.prompt()) {
+			continue
+		}
+		if s.count(l, p); !pl.worthOffering(l, p, at >= 0) {
+			continue
+		}
+		if l.move(p, queued); at < 0 {
+			p.queues[l.priority] = append(p.queues[l.priority], l)
+		}
+		pl.list(p, l.priority)
+	}
+}
+
+// worthOffering reports whether a peer is counted on, or due a trial.
+func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
+	if p.standing == working {
+		return p.prompt() || l.priority == backfill
+	}
+	return l.lenient && p.standing == suspect || !pl.now.Before(p.restUntil) && (inQueue || p.idle())
+}
+
+// makeDo deals with a lot that has under eight sound copies, and no working peer left.
+//
+// Short of a quorum, it turns to suspects: a stranger can reach them, and they
+// have signed. But liars are sent little, so theirs are the last disks to fill.
+// So it waits if they would be its only holders, while enough others merely lack room.
+func (pl *planner) makeDo(l *lot, s *prospect) {
+	if l.short.IsZero() {
+		l.short = pl.now
+	}
+	if !s.hope || pl.now.Sub(l.short) >= grace {
+		holders := l.hosts(sound)
+		lenient := holders < Quorum && (holders > 0 || len(s.full) < Quorum)
+		switch {
+		case holders >= Quorum, lenient && l.lenient && l.hosts(sound, doubtful) >= Quorum:
+			pl.store(l)
+			pl.settle(l)
+			return
+		case lenient != l.lenient:
+			l.lenient = lenient
+			pl.plan(l)
+			return
+		}
+	}
+	if !l.parked {
+		l.parked, pl.parked = true, append(pl.parked, l)
+	}
+}
+
+func (pl *planner) store(l *lot) {
+	if !l.stored {
+		l.stored, pl.out.stored = true, append(pl.out.stored, l)
+	}
+}
+
+func (pl *planner) settle(l *lot) { l.settled, pl.out.settled = true, append(pl.out.settled, l) }
+
+// replan plans again all that depends on a peer.
+func (pl *planner) replan(p *peer) {
+	lots := slices.Concat(p.queues[:]...)
+	for _, o := range pl.offers {
+		if o.peer == p {
+			lots = append(lots, o.lots...)
+		}
+	}
+	for _, l := range lots {
+		pl.plan(l)
+	}
+}

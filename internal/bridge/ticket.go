@@ -1,0 +1,42 @@
+package bridge
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// A group is items that count only together, such as a block's. It is safe for concurrent use.
+type group struct {
+	unstored, unsettled atomic.Int32
+	// onStored and onSettled are each called once, in that order.
+	onStored, onSettled func()
+	// memory is taken by the weights of its unsettled items.
+	memory *semaphore.Weighted
+}
+
+func newGroup(items int, memory *semaphore.Weighted, onStored, onSettled func()) *group {
+	g := &group{onStored: onStored, onSettled: onSettled, memory: memory}
+	g.unstored.Store(int32(items))
+	g.unsettled.Store(int32(items))
+	return g
+}
+
+// A ticket is one item's place in its group. Whoever has the item calls stored, and later settled.
+type ticket struct {
+	group  *group
+	weight int64
+}
+
+func (t ticket) stored() {
+	if t.group.unstored.Add(-1) == 0 {
+		t.group.onStored()
+	}
+}
+
+func (t ticket) settled() {
+	t.group.memory.Release(t.weight)
+	if t.group.unsettled.Add(-1) == 0 {
+		t.group.onSettled()
+	}
+}
