@@ -61,6 +61,9 @@ func (b *backlog) take() (uint64, bool) {
 
 // drain takes and yields blocks until there are none.
 func (b *backlog) drain(yield func(uint64) bool) {
-	for block, ok := b.take(); ok && yield(block); block, ok = b.take() {
+	for {
+		if block, ok := b.take(); !ok || !yield(block) {
+			return
+		}
 	}
 }

@@ -109,7 +109,7 @@ func (pl *planner) open(p *peer, pr priority) {
 		more       bool // will be ready soon
 	)
 	for _, l := range p.queues[pr] {
-		source, wait := pl.source(l, sources)
+		source, wait := pl.source(l, p, sources)
 		if more = more || wait; wait {
 			continue
 		}
@@ -147,20 +147,24 @@ func (pl *planner) open(p *peer, pr priority) {
 	pl.list(p, pr)
 }
 
-// source picks a holder from which another peer can get a lot. With none, the
-// bridge sends the lot, unless it is worth waiting for a peer that is fetching it.
+// source picks a holder from which a peer can get a lot. With none, the bridge
+// sends the lot, unless it is worth waiting for another peer that is fetching it.
+// Each of those that is late lets one more be sent, and a crowd holds up only itself.
 //
 // A load ends when the slowest host has done its share, of which passing items on
 // is the only part that others can take. So a host's chance follows its window.
 // For locators, a source that the batch names already saves a call.
-func (pl *planner) source(l *lot, named []*peer) (best *peer, wait bool) {
-	var least float64
+func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait bool) {
+	least, fetching := 0.0, 0
 	for _, at := range l.placings {
 		switch p := at.peer; {
 		case !l.fansOut():
 			return nil, false
-		case at.stage == offered:
-			wait = wait || p.prompt()
+		case at.stage == offered && l.crowded(p) && !l.crowded(to):
+		case at.stage == offered && p.prompt():
+			fetching++
+		case at.stage == offered && p.late > 0:
+			fetching--
 		case at.stage != sound || !p.goodSource(pl.now):
 		case l.records[0].Key.Kind == item.Locator && slices.Contains(named, p):
 			return p, false
@@ -170,7 +174,7 @@ func (pl *planner) source(l *lot, named []*peer) (best *peer, wait bool) {
 			}
 		}
 	}
-	return best, wait && best == nil
+	return best, fetching > 0 && best == nil
 }
 
 func (pl *planner) book(o *offer, times int) {

@@ -30,8 +30,28 @@ type lot struct {
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
 	short  time.Time
 	parked bool
-	// lenient says that it has had to turn to suspects.
-	lenient bool
+	region region
+	reach  reach
+}
+
+// A reach says whose receipts count for a lot. It widens only for want of a quorum.
+type reach uint8
+
+const (
+	// outsiders are the working peers that are in no crowd.
+	outsiders reach = iota
+	crowdsToo
+	suspectsToo
+)
+
+// crowded reports whether a peer's copy does not count, since one owner may have all the peers round it.
+func (l *lot) crowded(p *peer) bool {
+	return l.reach == outsiders && l.region.crowds.Has(uint64(p.ID)^l.point)
+}
+
+// counts reports whether a placing has a receipt that counts.
+func (l *lot) counts(at placing) bool {
+	return at.stage == sound && !l.crowded(at.peer) || at.stage == doubtful && l.reach == suspectsToo
 }
 
 // fansOut reports whether the lot is sent to one peer, from which the others get
@@ -97,13 +117,15 @@ func (s hostSet) with(p *peer) hostSet {
 	return append(s, p.host)
 }
 
-// hosts counts the distinct hosts at which the lot is in any of the stages.
-func (l *lot) hosts(stages ...stage) int {
+// hosts counts the distinct hosts of the placings that pass a test.
+func (l *lot) hosts(test func(placing) bool) int {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
-		if slices.Contains(stages, at.stage) {
+		if test(at) {
 			set = set.with(at.peer)
 		}
 	}
 	return len(set)
 }
+
+func (at placing) isSound() bool { return at.stage == sound }

@@ -35,7 +35,7 @@ func newPlacer(b *Bridge) *placer {
 		Bridge: b, surveyed: make(chan struct{}, 1), arrivals: make(chan []*lot),
 		answered: make(chan *offer), outcomes: make(chan outcome, maxOffers),
 	}
-	p.directory.Store(&directory{})
+	p.directory.Store(newDirectory(nil, 0))
 	return p
 }
 
@@ -81,7 +81,7 @@ func (p *placer) run(ctx context.Context) error {
 			couriers.Go(func() { send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
 		for _, l := range do.stored {
-			if l.hosts(sound) < Quorum {
+			if l.hosts(placing.isSound) < Quorum {
 				p.warner.warn("too few peers give back what they sign for; counting the receipts of others", "item", l.records[0].Key)
 			}
 			for _, t := range l.tickets {
@@ -104,7 +104,7 @@ func (p *placer) report(pl *planner) {
 	for _, l := range pl.parked[:min(len(pl.parked), maxOffers)] {
 		if !l.stored && pl.now.Sub(l.short) > grace {
 			p.warner.warn("waiting for more peers to take an item", "item", l.records[0].Key,
-				"hosts", l.hosts(sound, doubtful), "needed", Quorum, "peers_known", len(pl.listing))
+				"hosts", l.hosts(l.counts), "needed", Quorum, "peers_known", len(pl.listing))
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -57,7 +57,7 @@ type actions struct {
 
 func newPlanner(rule history.HostRule, random *rand.Rand) *planner {
 	return &planner{
-		rule: rule, random: random, directory: &directory{},
+		rule: rule, random: random, directory: newDirectory(nil, 0),
 		peers: map[transport.Contact]*peer{}, hosts: map[netip.Prefix]*host{},
 	}
 }
@@ -113,12 +113,12 @@ func (pl *planner) tick(now time.Time) {
 	for _, l := range lots {
 		if !l.stored && now.Sub(l.short) >= 2*grace {
 			// Duties change, and a suspect may pass a spot check by now.
-			l.placings = slices.DeleteFunc(l.placings, func(at placing) bool {
-				return at.stage == declined || at.stage == doubtful && !l.lenient
-			})
+			l.placings = slices.DeleteFunc(l.placings, func(at placing) bool { return at.stage == declined || at.stage == doubtful })
 			l.short = now.Add(-grace)
 		}
-		l.parked = false
+		if l.parked = false; !l.stored {
+			l.reach = outsiders // better peers may be back
+		}
 		pl.plan(l)
 	}
 }
@@ -136,7 +136,9 @@ type prospect struct {
 // going past it would leave a hole in a shard, which costs repair more than a whole shard does.
 func (s *prospect) count(l *lot, p *peer) {
 	switch {
-	case p.prompt(), l.lenient && p.standing == suspect && p.late == 0:
+	case l.crowded(p):
+		s.awaited = s.awaited || p.prompt()
+	case p.prompt(), l.reach == suspectsToo && p.standing == suspect && p.late == 0:
 		s.soon = s.soon.with(p)
 		fallthrough
 	case p.standing == working && l.priority == backfill:
@@ -151,11 +153,14 @@ func (pl *planner) plan(l *lot) {
 	if l.settled {
 		return
 	}
+	if l.region.of != pl.directory {
+		l.region = pl.directory.region(l.point, nearShells)
+	}
 	var room [2][2 * item.Copies]*host
 	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
 	for i, at := range l.placings {
 		switch {
-		case at.stage == sound, at.stage == doubtful && l.lenient:
+		case l.counts(at):
 			s.soon, s.eventually = s.soon.with(at.peer), s.eventually.with(at.peer)
 		case at.stage == offered:
 			s.count(l, at.peer)
@@ -164,9 +169,13 @@ func (pl *planner) plan(l *lot) {
 			pl.list(at.peer, l.priority)
 		}
 	}
-	pl.choose(l, &s)
-	holders := l.hosts(sound)
-	if holders >= Quorum {
+	if !pl.choose(l, &s) {
+		l.region = pl.directory.region(l.point, math.MaxUint64)
+		pl.plan(l)
+		return
+	}
+	holders := l.hosts(l.counts)
+	if holders >= Quorum && (l.reach < suspectsToo || !s.awaited) {
 		pl.store(l)
 	}
 	switch {
@@ -178,30 +187,31 @@ func (pl *planner) plan(l *lot) {
 	}
 }
 
-// choose queues a lot for the first hosts in the directory's order that will
-// take it, however far that leads. Slow hosts delay only its settling: it goes
-// to as many more as make a quorum without them. It also goes to all within its
-// radius, since a few identities that were ground to be nearest look like chance.
-func (pl *planner) choose(l *lot, s *prospect) {
-	radius, members := routing.Radius(pl.directory.size, item.Copies), 0
-	for i := range pl.directory.order(l.point) {
-		p, crowded := pl.listing[i], pl.directory.crowded[i]
-		if crowded {
-			members++
-		}
-		inside := uint64(p.ID)^l.point <= radius && (!crowded || members <= crowdPlaces)
+// choose queues a lot for the nearest hosts that will take it and count, however
+// far that leads. Slow hosts delay only its settling: it goes to as many more as
+// make a quorum without them. It also goes to those within its radius, since a
+// few identities that were ground to be nearest look like chance.
+//
+// It reports false if it has come to the horizon of the lot's region.
+func (pl *planner) choose(l *lot, s *prospect) bool {
+	for i, distance := range pl.directory.nearest(l.point) {
+		p := pl.listing[i]
 		place, hurry := len(s.eventually) < item.Copies, len(s.soon) < Quorum
-		if !inside && !place && !hurry {
-			return
-		}
-		if p.standing == full && len(s.full) < Quorum {
+		switch {
+		case distance > pl.directory.radius && !place && !hurry:
+			return true
+		case distance > l.region.horizon:
+			return false
+		case p.standing == full && len(s.full) < Quorum:
 			s.full = s.full.with(p)
 		}
-		at := l.find(p)
-		if at >= 0 && (l.placings[at].stage != dropped || l.placings[at].peer != p) {
+		inside := l.region.inner <= distance && distance <= pl.directory.radius
+		needed := !l.crowded(p) && (place && !s.eventually.has(p) || hurry && !s.soon.has(p) && p.prompt())
+		if !inside && !needed {
 			continue
 		}
-		if !inside && (!place || s.eventually.has(p)) && (!hurry || s.soon.has(p) || !p.prompt()) {
+		at := l.find(p)
+		if at >= 0 && l.placings[at] != (placing{p, dropped}) {
 			continue
 		}
 		if s.count(l, p); !pl.worthOffering(l, p, at >= 0) {
@@ -212,6 +222,7 @@ func (pl *planner) choose(l *lot, s *prospect) {
 		}
 		pl.list(p, l.priority)
 	}
+	return true
 }
 
 // worthOffering reports whether a peer is counted on, or due a trial.
@@ -219,28 +230,29 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 	if p.standing == working {
 		return p.prompt() || l.priority == backfill
 	}
-	return l.lenient && p.standing == suspect || !pl.now.Before(p.restUntil) && (inQueue || p.idle())
+	return l.reach == suspectsToo && p.standing == suspect || !pl.now.Before(p.restUntil) && (inQueue || p.idle())
 }
 
-// makeDo deals with a lot that has under eight sound copies, and no working peer left.
+// makeDo deals with a lot that has under eight copies that count, and no working peer left.
 //
-// Short of a quorum, it turns to suspects: a stranger can reach them, and they
-// have signed. But liars are sent little, so theirs are the last disks to fill.
-// So it waits if they would be its only holders, while enough others merely lack room.
+// Short of a quorum, it turns to crowds, and at last to suspects: a stranger can reach
+// those, and they have signed. But liars are sent little, so theirs are the last disks to
+// fill. So it waits if they would be its only holders, while enough others merely lack room.
 func (pl *planner) makeDo(l *lot, s *prospect) {
 	if l.short.IsZero() {
 		l.short = pl.now
 	}
 	if !s.hope || pl.now.Sub(l.short) >= grace {
-		holders := l.hosts(sound)
-		lenient := holders < Quorum && (holders > 0 || len(s.full) < Quorum)
-		switch {
-		case holders >= Quorum, lenient && l.lenient && l.hosts(sound, doubtful) >= Quorum:
-			pl.store(l)
+		if l.stored {
 			pl.settle(l)
 			return
-		case lenient != l.lenient:
-			l.lenient = lenient
+		}
+		widest := suspectsToo
+		if len(s.full) >= Quorum && l.hosts(placing.isSound) == 0 {
+			widest = crowdsToo
+		}
+		if wider := min(l.reach+1, widest); wider != l.reach {
+			l.reach = wider
 			pl.plan(l)
 			return
 		}

@@ -87,7 +87,7 @@ func keyNear(point uint64, bits, nth int) ed25519.PrivateKey {
 	}
 }
 
-func TestACrowdGetsFewCopiesAndDelaysNothing(t *testing.T) {
+func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 	const honest, crowd = 40, 20
 	sharding := item.Sharding(6)
 	point := sharding.Point(sharding.Of(item.BundleKey(1)))
@@ -118,7 +118,7 @@ func TestACrowdGetsFewCopiesAndDelaysNothing(t *testing.T) {
 						delete(hosts, n.addr(i).Addr())
 					}
 				}
-				n.wantHosts("receipts from outside the crowd", r.receipts, n.all(), item.Copies-2)
+				n.wantHosts("receipts from outside the crowd", r.receipts, n.all(), item.Copies)
 			})
 		})
 	}
