@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -82,7 +81,7 @@ func (w *world) listen(key ed25519.PrivateKey, h transport.Handler, wrap wrapper
 		Key: key,
 		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			resp := h.Serve(ctx, req)
-			if wrap != nil && resp.Body != nil && wire.Type(req.Body[0]) == TypePull {
+			if wrap != nil && resp.Body != nil && slices.Contains([]wire.Type{TypePull, TypeCollect}, wire.Type(req.Body[0])) {
 				return wrap(ctx, req, resp)
 			}
 			return resp
@@ -164,7 +163,7 @@ func TestReceiptSurvivesPowerLoss(t *testing.T) {
 func TestReceiptBindsSignerChainAndKeys(t *testing.T) {
 	simulate(t, func(w *world) {
 		r := must(w.sender(nil).offer(w.holder(nil, nil), Lot{Records: w.all})).Receipt
-		if again := must(DecodeReceipt(r.Append(nil))); !again.Valid(w.root.ChainID) {
+		if again := must(DecodeReceipt(r.Append(nil), ReceiptVersion)); !again.Valid(w.root.ChainID) {
 			t.Error("the receipt does not read back")
 		}
 		fewer, other := r, r
@@ -176,6 +175,25 @@ func TestReceiptBindsSignerChainAndKeys(t *testing.T) {
 		impostor := w.holder(func(c *Config) { c.Key = historytest.Attesters(1)[0] }, nil)
 		if _, err := w.sender(nil).offer(impostor, Lot{Records: w.all}); !errors.Is(err, ErrBadReceipt) {
 			t.Errorf("another's signature: %v", err)
+		}
+	})
+}
+
+func TestABatchIsServedOnlyAFewTimesAndOnlyForItsTicket(t *testing.T) {
+	simulate(t, func(w *world) {
+		s, rec := w.sender(nil), w.bundles[bundletest.Tour]
+		o, _, done := s.open(s.endpoint, netip.MustParseAddrPort("10.0.0.1:7"), Batch{Lots: []Lot{{Records: []*item.Record{rec}}}})
+		defer done()
+		collect := func(with ticket) int {
+			body := append(with.request(TypeCollect), pull{keys: []item.Key{rec.Key}}.encode()[1:]...)
+			return len(s.Serve(t.Context(), transport.Request{Proved: true, Body: body}).Body)
+		}
+		sent := 0
+		for range 100 {
+			sent += collect(o.ticket)
+		}
+		if collect(ticket{}) > 0 || sent == 0 || sent > 2*servings*Size(rec) {
+			t.Errorf("%d bytes were sent of an item of %d", sent, Size(rec))
 		}
 	})
 }
@@ -214,12 +232,11 @@ func TestAnOfferToAStrangerTakesThreeRoundTrips(t *testing.T) {
 func TestAFalseInvitationEarnsNoReceipt(t *testing.T) {
 	simulate(t, func(w *world) {
 		h, s, other := w.holder(nil, nil), w.sender(nil), w.sender(nil)
-		m, size := Batch{Lots: []Lot{{Records: w.all}}}.manifest()
-		id, invitation := sha256.Sum256(m.encode()), s.endpoint.Invite(h.Addr)
-		s.count(id, codec.AppendBytes(nil, m.encode()), Batch{Lots: []Lot{{Records: w.all}}}, +1)
+		o, m, done := s.open(s.endpoint, h.Addr, Batch{Lots: []Lot{{Records: w.all}}})
+		defer done()
 		theirs := other.endpoint.Invite(h.Addr)
-		copy(invitation[:len(transport.PublicKey{})], theirs[:])
-		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: offer{id, size, invitation}.encode(), Slow: true}))
+		copy(o.invitation[:len(transport.PublicKey{})], theirs[:])
+		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: o.encode(TypeOffer), Slow: true}))
 		if _, err := decodeAnswer(reply.Body, m); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("in another's name: %v", err)
 		}
@@ -374,6 +391,33 @@ func TestNoReceiptFromADiskThatFails(t *testing.T) {
 	}
 }
 
+// cramped is a store with room for one write.
+type cramped struct {
+	Store
+	written bool
+}
+
+func (c *cramped) Put(items []item.Verified) error {
+	if c.written && len(items) > 0 {
+		return disk.ErrFull
+	}
+	c.written = true
+	return c.Store.Put(items)
+}
+
+func TestAPeerThatFillsUpSignsForWhatDidFit(t *testing.T) {
+	simulate(t, func(w *world) {
+		h := w.holder(func(c *Config) { c.Verifier, c.Store = anything{}, &cramped{Store: c.Store} }, nil)
+		lots := make([]Lot, 3)
+		for i := range lots {
+			lots[i].Records = []*item.Record{{Key: item.LocatorKey([32]byte{byte(i)}), Block: 1, Stub: w.bundles[1].Stub, Parts: []item.PackedPart{{Data: make([]byte, flushBytes)}}}}
+		}
+		if result := must(w.sender(nil).offer(h, lots...)); !slices.Equal(result.Held, []bool{true, false, false}) {
+			t.Errorf("held %v", result.Held)
+		}
+	})
+}
+
 // anything is a chain on which every item of one part is valid.
 type anything struct{}
 
@@ -405,10 +449,10 @@ func FuzzMessages(f *testing.F) {
 	keys := []item.Key{item.BundleKey(300), item.LocatorKey([32]byte{1})}
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1}, {keys[1], 0}}}
 	f.Add(m.encode())
-	f.Add(offer{size: 9}.encode())
+	f.Add(offer{size: 9}.encode(TypeOffer))
 	f.Add(pull{[]item.BlobHash{{1}}, keys}.encode())
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
-	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
+	f.Add(Receipt{Holder: source, Keys: keys, leaves: 2}.Cutter().Cut(keys[1:]).Append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		same := func(again []byte, want []byte) {
 			if !bytes.Equal(again, want) {
@@ -418,14 +462,17 @@ func FuzzMessages(f *testing.F) {
 		if got, err := decodeManifest(message, transport.Contact{}); err == nil {
 			same(must(decodeManifest(got.encode(), transport.Contact{})).encode(), got.encode())
 		}
-		if r, err := DecodeReceipt(message); err == nil {
-			same(must(DecodeReceipt(r.Append(nil))).Append(nil), r.Append(nil))
+		if r, err := DecodeReceipt(message, ReceiptVersion); err == nil {
+			same(must(DecodeReceipt(r.Append(nil), ReceiptVersion)).Append(nil), r.Append(nil))
+			if r.Valid(1) {
+				t.Fatalf("a receipt that nobody signed: %x", message)
+			}
 		}
 		if a, err := decodeAnswer(message, m); err == nil {
 			same(a.encode(), message)
 		}
 		if o, err := decodeOffer(codec.NewReader(message)); err == nil {
-			same(o.encode()[1:], message)
+			same(o.encode(TypeOffer)[1:], message)
 		}
 		if p, err := decodePull(codec.NewReader(message)); err == nil {
 			same(p.encode()[1:], message)

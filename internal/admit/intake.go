@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -15,9 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/logsync"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -29,6 +32,10 @@ const (
 	flushBytes = pullBytes
 	// parallelChecks is how many items all batches together replay at once.
 	parallelChecks = 2
+	// blobCache bytes hold the contracts that make up most of the code in bundles.
+	blobCache = 384 << 10
+	// prefaceTimeout bounds the fetching of the manifest and of history.
+	prefaceTimeout = 20 * time.Second
 
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
 	// of patience. The sender gets more of it, since there is no other after it.
@@ -39,10 +46,64 @@ const (
 
 var errWithheld = errors.New("the items were not sent")
 
-// An intake pulls, verifies and stores what a peer lacks of one batch.
+// A puller is what all of one node's intakes share, which bounds their memory.
+type puller struct {
+	log      *history.Log
+	verifier item.Verifier
+	// knows reports whether a sender may direct the node to a source.
+	knows func(transport.Contact) bool
+
+	large    chan struct{}    // a lock, held to pull a reply past pullBytes
+	storing  chan struct{}    // a lock, taken before large is let go, and held until that reply's item is stored
+	spare    chan struct{}    // has a value for each pull beyond its batch's first
+	checking chan struct{}    // has a value for each item that is being verified
+	blobs    *fetch.BlobCache // that pulls name
+}
+
+func newPuller(log *history.Log, verifier item.Verifier, knows func(transport.Contact) bool) *puller {
+	return &puller{
+		log: log, verifier: verifier, knows: knows, large: make(chan struct{}, 1), storing: make(chan struct{}, 1),
+		spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks), blobs: fetch.NewBlobCache(blobCache),
+	}
+}
+
+// begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
+func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.AddrPort, o offer, put func([]item.Verified) error) (*intake, []entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
+	defer cancel()
+	sender := transport.Contact{Addr: from}
+	e.Accept(from, o.invitation)
+	if p.log.Size() < o.size {
+		if err := logsync.Pull(ctx, e, sender, p.log); err != nil {
+			return nil, nil, blame(err)
+		}
+	}
+	var reply transport.Reply
+	if err := whileBusy(ctx, senderPatience, func() (err error) {
+		reply, err = e.Do(ctx, sender, transport.Ask{Body: o.ticket.request(TypeManifest), Limit: maxManifest + maxEnclosed})
+		return err
+	}); err != nil {
+		return nil, nil, blame(err)
+	}
+	r := codec.NewReader(reply.Body)
+	m, err := decodeManifest(r.Bytes(), sender)
+	if err != nil {
+		return nil, nil, blame(err)
+	}
+	return &intake{
+		puller: p, endpoint: e, ticket: o.ticket, sources: m.sources, enclosed: r.Take(r.Len()), put: put, poor: newBitmap(len(m.sources)),
+	}, m.entries, nil
+}
+
+// An intake pulls and verifies what a node lacks of one batch.
 type intake struct {
-	*Server
-	sources []transport.Contact
+	*puller
+	endpoint *transport.Endpoint
+	ticket   ticket
+	sources  []transport.Contact
+	enclosed []byte // the items that came with the manifest
+	// put stores items, or returns one of the refusals. It is called last with those that are left, if any.
+	put func([]item.Verified) error
 
 	mu       sync.Mutex
 	poor     bitmap // the sources that have failed
@@ -52,12 +113,12 @@ type intake struct {
 
 // unwrap gathers the lacking items that came with the manifest, and returns the
 // rest. If one is wrong, the pull of it finds out who is to blame.
-func (in *intake) unwrap(enclosed []byte, lacking []entry) []entry {
+func (in *intake) unwrap(lacking []entry) []entry {
 	wanted := make(map[item.Key]bool, len(lacking))
 	for _, e := range lacking {
 		wanted[e.key] = true
 	}
-	for reader := wire.NewItemReader(bufio.NewReader(bytes.NewReader(enclosed)), nil); ; {
+	for reader := wire.NewItemReader(bufio.NewReader(bytes.NewReader(in.enclosed)), nil); ; {
 		it, stub, err := reader.Next()
 		if err != nil {
 			break
@@ -77,7 +138,7 @@ func (in *intake) unwrap(enclosed []byte, lacking []entry) []entry {
 // had before. Every error matches one of the refusals.
 func (in *intake) run(ctx context.Context, lacking []entry) error {
 	bySource := make([][]item.Key, len(in.sources))
-	for _, e := range lacking {
+	for _, e := range in.unwrap(lacking) {
 		bySource[e.source] = append(bySource[e.source], e.key)
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
@@ -99,7 +160,7 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 	if err := pulls.Wait(); err != nil {
 		return err
 	}
-	return diskRefusal(in.cfg.Store.Put(in.gathered))
+	return in.put(in.gathered)
 }
 
 // fetch gets items from a named peer for as long as that goes well, and the
@@ -115,7 +176,7 @@ func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error 
 			long  bool
 		)
 		err := whileBusy(ctx, patience, func() (err error) {
-			items, long, err = in.pull(ctx, in.sources[source], keys, patience)
+			items, long, err = in.pull(ctx, source, keys, patience)
 			return err
 		})
 		switch {
@@ -140,14 +201,14 @@ func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error 
 func (in *intake) usable(source int) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return source > 0 && !in.poor.has(source) && in.cfg.Table.Has(in.sources[source])
+	return source > 0 && !in.poor.has(source) && in.knows(in.sources[source])
 }
 
 // pull returns the verified items of the first keys, at least one unless it
 // also returns an error. If they came in a long reply, the caller holds in.storing.
 // So however slow the disk, one long item waits for it and one is pulled.
-func (in *intake) pull(ctx context.Context, from transport.Contact, keys []item.Key, patience time.Duration) (items []item.Verified, long bool, err error) {
-	if items, err = in.read(ctx, from, keys, pullBytes, patience); !errors.Is(err, transport.ErrTooLong) {
+func (in *intake) pull(ctx context.Context, source int, keys []item.Key, patience time.Duration) (items []item.Verified, long bool, err error) {
+	if items, err = in.read(ctx, source, keys, pullBytes, patience); !errors.Is(err, transport.ErrTooLong) {
 		return items, false, err
 	}
 	select {
@@ -156,19 +217,23 @@ func (in *intake) pull(ctx context.Context, from transport.Contact, keys []item.
 	case <-ctx.Done():
 		return nil, false, ctx.Err()
 	}
-	if items, err = in.read(ctx, from, keys[:1], transport.MaxReply, patience); err != nil {
+	if items, err = in.read(ctx, source, keys[:1], transport.MaxReply, patience); err != nil {
 		return nil, false, err
 	}
 	in.storing <- struct{}{}
 	return items, true, nil
 }
 
-func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
+func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
 	p, have := pull{keys: keys}, in.blobs.Best(roomForBlobs(keys))
 	for _, blob := range have {
 		p.have = append(p.have, blob.Hash())
 	}
-	stream := in.endpoint.Load().Open(ctx, from, transport.Ask{Body: p.encode(), Limit: limit})
+	request := p.encode()
+	if source == 0 {
+		request = append(in.ticket.request(TypeCollect), request[1:]...)
+	}
+	stream := in.endpoint.Open(ctx, in.sources[source], transport.Ask{Body: request, Limit: limit})
 	defer stream.Close()
 	defer closeIfSlow(stream, patience)()
 	reader := wire.NewItemReader(bufio.NewReader(stream), have)
@@ -197,13 +262,13 @@ func (in *intake) read(ctx context.Context, from transport.Contact, keys []item.
 }
 
 func (in *intake) verify(key item.Key, it item.Item, stub history.Stub) (item.Verified, error) {
-	header, err := in.cfg.Log.Check(it.Block, stub)
+	header, err := in.log.Check(it.Block, stub)
 	if err != nil {
 		return item.Verified{}, err
 	}
 	in.checking <- struct{}{}
 	defer func() { <-in.checking }()
-	return item.Verify(in.cfg.Verifier, key, header, it.Parts)
+	return item.Verify(in.verifier, key, header, it.Parts)
 }
 
 // closeIfSlow closes a stream that stalls or drips, until stop is called.
@@ -246,17 +311,17 @@ func (in *intake) keep(items []item.Verified) error {
 	if flush == nil {
 		return nil
 	}
-	return diskRefusal(in.cfg.Store.Put(flush))
+	return in.put(flush)
 }
 
-func diskRefusal(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, disk.ErrFull):
-		return fmt.Errorf("%w: %w", ErrFull, err)
+// blame turns a failure to fetch from a sender into a refusal.
+func blame(err error) error {
+	for _, junk := range []error{item.ErrInvalid, item.ErrUnsupported, history.ErrInvalid, history.ErrConflict, codec.ErrMalformed} {
+		if errors.Is(err, junk) {
+			return fmt.Errorf("%w: %w", ErrRejected, err)
+		}
 	}
-	return fmt.Errorf("%w: %w", ErrFailing, err)
+	return fmt.Errorf("%w: %w", ErrUnreachable, err)
 }
 
 // whileBusy repeats a call to a node that has no room for the reply yet.

@@ -2,12 +2,12 @@ package admit
 
 import (
 	"context"
-	"crypto/sha256"
+	"crypto/rand"
 	"errors"
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -17,7 +17,7 @@ import (
 )
 
 // SenderTypes lists the requests that a [Sender] serves.
-var SenderTypes = []wire.Type{TypeManifest, TypePull}
+var SenderTypes = []wire.Type{TypeManifest, TypeCollect}
 
 // ErrBadReceipt means that a peer's signature does not cover what it claims to hold.
 var ErrBadReceipt = errors.New("peer's receipt is not valid")
@@ -39,15 +39,12 @@ type Lot struct {
 
 // A Result is a peer's answer to a batch.
 type Result struct {
-	// Receipt is valid, and may cover nothing.
+	// Receipt is valid, unless it has no keys.
 	Receipt Receipt
 	// Held says for each lot whether the receipt covers all of it.
 	Held []bool
 	// Poor lists the sources that the peer says failed it.
 	Poor []transport.Contact
-	// Reaction is how soon after the offer the peer asked for the manifest, which
-	// takes it no work. So it shows the queues on the way. It is zero if unknown.
-	Reaction time.Duration
 }
 
 // A Sender offers batches, and serves each for as long as its offer is open.
@@ -57,55 +54,62 @@ type Sender struct {
 	chainID uint64
 	log     *history.Log
 
-	mu        sync.Mutex
-	manifests map[batchID]onOffer[[]byte]
-	records   map[item.Key]onOffer[*item.Record]
-	reactions map[offerTo]time.Time // of open offers; zero until the peer has reacted
+	mu      sync.Mutex
+	batches map[ticket]*openBatch
 }
 
-type offerTo struct {
-	id   batchID
-	peer netip.AddrPort
-}
+// servings is how many times over a batch may be fetched. A reply can be lost,
+// or be refused as too long, and then be asked for again. More would be abuse.
+const servings = 4
 
-// An onOffer is something that open offers refer to.
-type onOffer[T any] struct {
-	value  T
-	offers int
-	urgent bool
-}
-
-// count adds to the offers that refer to the value under key, and drops it at none.
-func count[K comparable, T any](m map[K]onOffer[T], key K, value T, urgent bool, change int) {
-	old := m[key]
-	if old.offers+change == 0 {
-		delete(m, key)
-	} else {
-		m[key] = onOffer[T]{value, old.offers + change, old.urgent || urgent}
-	}
+// An openBatch is what one ticket fetches.
+type openBatch struct {
+	preface []byte // the manifest, and the items that come with it
+	records map[item.Key]*item.Record
+	class   transport.Class
+	credit  atomic.Int64 // the bytes that may still be sent
 }
 
 // NewSender returns a sender that completes short stubs from log.
 func NewSender(chainID uint64, log *history.Log) *Sender {
-	return &Sender{
-		chainID: chainID, log: log, manifests: map[batchID]onOffer[[]byte]{},
-		records: map[item.Key]onOffer[*item.Record]{}, reactions: map[offerTo]time.Time{},
+	return &Sender{chainID: chainID, log: log, batches: map[ticket]*openBatch{}}
+}
+
+// open serves a batch until done is called, and returns an offer of it.
+func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o offer, m manifest, done func()) {
+	m, o.size = batch.manifest()
+	o.invitation = e.Invite(to)
+	_, _ = rand.Read(o.ticket[:]) // it never fails
+	b := &openBatch{
+		preface: append(codec.AppendBytes(nil, m.encode()), s.enclosure(batch)...),
+		records: make(map[item.Key]*item.Record, len(m.entries)),
+	}
+	if batch.Urgent {
+		b.class = transport.Urgent
+	}
+	size := len(b.preface)
+	for _, lot := range batch.Lots {
+		for _, rec := range lot.Records {
+			b.records[rec.Key], size = rec, size+Size(rec)
+		}
+	}
+	b.credit.Store(servings * int64(size))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batches[o.ticket] = b
+	return o, m, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.batches, o.ticket)
 	}
 }
 
 // Offer has a peer store a batch, and waits for its receipt for as long as ctx
 // lasts. A refusal is [ErrBusy], [ErrFull], [ErrUnreachable], [ErrRejected] or [ErrFailing].
 func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
-	m, size := batch.manifest()
-	encoded := m.encode()
-	o := offer{sha256.Sum256(encoded), size, e.Invite(to.Addr)}
-	preface := append(codec.AppendBytes(nil, encoded), s.enclosure(batch)...)
-	s.count(o.id, preface, batch, +1)
-	defer s.count(o.id, preface, batch, -1)
-
-	stop := s.timeReaction(offerTo{o.id, to.Addr})
-	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(), Limit: maxAnswer, Slow: true})
-	reaction := stop()
+	o, m, done := s.open(e, to.Addr, batch)
+	defer done()
+	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Limit: maxAnswer, Slow: true})
 	if err != nil {
 		return Result{}, err
 	}
@@ -113,7 +117,7 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Receipt: Receipt{Holder: reply.From, Signer: reply.Key, Signature: a.signature}, Reaction: reaction}
+	result := Result{Receipt: Receipt{Holder: reply.From, Signer: reply.Key, Signature: a.signature}}
 	next := 0
 	for _, lot := range batch.Lots {
 		before := len(result.Receipt.Keys)
@@ -130,7 +134,7 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 			result.Poor = append(result.Poor, source)
 		}
 	}
-	if !result.Receipt.Valid(s.chainID) {
+	if result.Receipt.leaves = len(result.Receipt.Keys); result.Receipt.leaves > 0 && !result.Receipt.Valid(s.chainID) {
 		return Result{}, ErrBadReceipt
 	}
 	return result, nil
@@ -160,19 +164,6 @@ func (s *Sender) stub(rec *item.Record) history.Stub {
 	return rec.Stub
 }
 
-func (s *Sender) timeReaction(o offerTo) (stop func() time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.reactions[o] = time.Time{}
-	offered := time.Now()
-	return func() time.Duration {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		defer delete(s.reactions, o)
-		return max(0, s.reactions[o].Sub(offered))
-	}
-}
-
 // manifest also returns the size of history that the batch needs.
 func (b Batch) manifest() (m manifest, size uint64) {
 	m.sources = []transport.Contact{{}}
@@ -188,58 +179,33 @@ func (b Batch) manifest() (m manifest, size uint64) {
 	return m, size
 }
 
-func (s *Sender) count(id batchID, manifest []byte, batch Batch, change int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	count(s.manifests, id, manifest, batch.Urgent, change)
-	for _, lot := range batch.Lots {
-		for _, rec := range lot.Records {
-			count(s.records, rec.Key, rec, batch.Urgent, change)
-		}
-	}
-}
-
 // Serve implements [transport.Handler].
 func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Response {
-	r := codec.NewReader(req.Body)
-	switch wire.Type(r.Byte()) {
-	case TypeManifest:
-		if id := r.Hash(); r.Finish() == nil {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			if at, open := s.reactions[offerTo{id, req.From}]; open && at.IsZero() {
-				s.reactions[offerTo{id, req.From}] = time.Now()
-			}
-			resp := transport.Response{Body: s.manifests[id].value}
-			if s.manifests[id].urgent {
-				resp.Class = transport.Urgent
-			}
-			return resp
-		}
-	case TypePull:
-		if !req.Proved {
-			return transport.Response{NeedProof: true}
-		}
-		if p, err := decodePull(r); err == nil {
-			return s.servePull(p)
-		}
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
 	}
-	return transport.Response{}
-}
-
-func (s *Sender) servePull(p pull) (resp transport.Response) {
-	body := encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
-		s.mu.Lock()
-		on := s.records[key]
-		s.mu.Unlock()
-		if on.urgent {
-			resp.Class = transport.Urgent
+	r := codec.NewReader(req.Body)
+	kind, t := wire.Type(r.Byte()), ticket{}
+	r.Fill(t[:])
+	s.mu.Lock()
+	b := s.batches[t]
+	s.mu.Unlock()
+	if b == nil || b.credit.Load() <= 0 {
+		return transport.Response{}
+	}
+	body := b.preface
+	if kind == TypeCollect {
+		p, err := decodePull(r)
+		if err != nil {
+			return transport.Response{}
 		}
-		if on.value == nil {
+		body = encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
+			if rec := b.records[key]; rec != nil {
+				return rec, s.stub(rec)
+			}
 			return nil, nil
-		}
-		return on.value, s.stub(on.value)
-	})
-	resp.Body = body
-	return resp
+		})
+	}
+	b.credit.Add(-int64(len(body)))
+	return transport.Response{Body: body, Class: b.class}
 }

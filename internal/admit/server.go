@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,10 +14,9 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/logsync"
 	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -33,14 +31,10 @@ const (
 	// parallelReplies is how many pulls are answered from the disk at once. The
 	// rest wait their turn, and hold nothing meanwhile.
 	parallelReplies = 3
-	// blobCache bytes hold the contracts that make up most of the code in bundles.
-	blobCache = 384 << 10
 	// shunFor is how long a sender is told "busy" after it has sent junk.
 	shunFor = 30 * time.Second
 	// fullFor is how long a peer that ran out of room refuses without trying.
 	fullFor = 5 * time.Second
-	// prefaceTimeout bounds the fetching of the manifest and of history.
-	prefaceTimeout = 20 * time.Second
 )
 
 // Types lists the requests that a [Server] serves.
@@ -67,7 +61,7 @@ type Config struct {
 	Table *routing.Table
 	// Takes reports whether the peer should hold a shard.
 	Takes func(item.Shard) bool
-	// Logger, if not nil, is told of junk and of failed writes.
+	// Logger, if not nil, is told of junk.
 	Logger *slog.Logger
 }
 
@@ -76,12 +70,8 @@ type Config struct {
 type Server struct {
 	cfg      Config
 	endpoint atomic.Pointer[transport.Endpoint]
-	large    chan struct{}    // a lock, held to pull a reply past pullBytes
-	storing  chan struct{}    // a lock, taken before large is let go, and held until that reply's item is stored
-	spare    chan struct{}    // has a value for each pull beyond its batch's first
-	blobs    *fetch.BlobCache // that pulls name
-	checking chan struct{}    // has a value for each item that is being verified
-	replying chan struct{}    // has a value for each reply to a pull that is being made
+	puller   *puller
+	replying chan struct{} // has a value for each reply to a pull that is being made
 
 	mu        sync.Mutex
 	inHand    map[netip.Prefix]int // batches, by the sender's host
@@ -94,9 +84,8 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
-		cfg: cfg, large: make(chan struct{}, 1), storing: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls),
-		checking: make(chan struct{}, parallelChecks), replying: make(chan struct{}, parallelReplies),
-		blobs: fetch.NewBlobCache(blobCache), inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
+		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
+		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
 
@@ -146,20 +135,25 @@ func (s *Server) held(key item.Key) (*item.Record, history.Stub) {
 	return rec, stub
 }
 
+func (s *Server) has(key item.Key) bool {
+	rec, _ := s.held(key)
+	return rec != nil
+}
+
 func (s *Server) answer(ctx context.Context, from netip.AddrPort, o offer) []byte {
 	var a answer
 	err := ErrBusy
 	if s.enter(from) {
-		a, err = s.take(ctx, transport.Contact{Addr: from}, o)
+		a, err = s.take(ctx, from, o)
 		s.leave(from, err)
 	}
 	switch {
 	case err == nil:
 		return a.encode()
-	case errors.Is(err, ErrRejected), errors.Is(err, ErrFailing):
+	case errors.Is(err, ErrRejected):
 		s.cfg.Logger.Warn("refused a batch", "from", from, "err", err)
 	}
-	return []byte{byte(slices.IndexFunc(refusals[:], func(refusal error) bool { return errors.Is(err, refusal) }))}
+	return encodeRefusal(err)
 }
 
 func (s *Server) enter(from netip.AddrPort) bool {
@@ -186,12 +180,19 @@ func (s *Server) leave(from netip.AddrPort, outcome error) {
 	if s.inHand[host]--; s.inHand[host] == 0 {
 		delete(s.inHand, host)
 	}
-	switch now := time.Now(); {
-	case errors.Is(outcome, ErrRejected):
-		s.shunned.Put(from, now.Add(shunFor))
-	case errors.Is(outcome, ErrFull) && now.After(s.fullUntil):
-		s.fullUntil = now.Add(fullFor)
+	if errors.Is(outcome, ErrRejected) {
+		s.shunned.Put(from, time.Now().Add(shunFor))
 	}
+}
+
+// noteFull returns err, and remembers if it is for lack of room.
+func (s *Server) noteFull(err error) error {
+	if errors.Is(err, ErrFull) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.fullUntil = time.Now().Add(fullFor)
+	}
+	return err
 }
 
 func (s *Server) full() bool {
@@ -201,86 +202,67 @@ func (s *Server) full() bool {
 }
 
 // take does all that an offer asks. Every error matches one of the refusals.
-func (s *Server) take(ctx context.Context, sender transport.Contact, o offer) (answer, error) {
-	m, enclosed, err := s.preface(ctx, sender, o)
+func (s *Server) take(ctx context.Context, from netip.AddrPort, o offer) (answer, error) {
+	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), from, o, func(items []item.Verified) error {
+		return diskRefusal(s.cfg.Store.Put(items))
+	})
 	if err != nil {
-		return answer{}, blame(err)
+		return answer{}, err
 	}
 	var (
-		a        = answer{held: newBitmap(len(m.entries))}
-		keys     []item.Key
 		lacking  []entry
-		seen     = make(map[item.Key]bool, len(m.entries))
+		held     = make(map[item.Key]bool, len(entries))
 		takes    = map[item.Shard]bool{}
 		sharding = item.Sharding(s.cfg.Root.ShardBits)
 	)
-	for i, e := range m.entries {
+	for _, e := range entries {
 		shard := sharding.Of(e.key)
 		if _, asked := takes[shard]; !asked {
 			takes[shard] = s.cfg.Takes(shard)
 		}
-		if !takes[shard] {
-			continue
-		}
-		a.held.set(i)
-		keys = append(keys, e.key)
-		if seen[e.key] {
-			continue
-		}
-		seen[e.key] = true
-		if rec, _ := s.held(e.key); rec == nil {
-			if s.full() {
-				return answer{}, ErrFull
+		if takes[shard] && !held[e.key] {
+			if held[e.key] = true; !s.has(e.key) {
+				lacking = append(lacking, e)
 			}
-			lacking = append(lacking, e)
 		}
 	}
-	in := &intake{Server: s, sources: m.sources, poor: newBitmap(len(m.sources))}
-	if err := in.run(ctx, in.unwrap(enclosed, lacking)); err != nil {
+	if err = ErrFull; len(lacking) == 0 || !s.full() {
+		err = s.noteFull(in.run(ctx, slices.Clone(lacking)))
+	}
+	if errors.Is(err, ErrFull) { // what did fit has been paid for, and earns its receipt
+		for _, e := range lacking {
+			if !s.has(e.key) {
+				delete(held, e.key)
+			}
+		}
+		if len(held) > 0 {
+			err = in.put(nil)
+		}
+	}
+	if err != nil {
 		return answer{}, err
+	}
+	a, keys := answer{held: newBitmap(len(entries))}, make([]item.Key, 0, len(held))
+	for i, e := range entries {
+		if held[e.key] {
+			a.held.set(i)
+			keys = append(keys, e.key)
+		}
 	}
 	// Without its history the peer could not prove the items after a power loss.
 	if err := s.cfg.Log.Sync(); err != nil {
 		return answer{}, diskRefusal(err)
 	}
-	a.poor, a.signature = in.poor, [ed25519.SignatureSize]byte(ed25519.Sign(s.cfg.Key, statement(s.cfg.Root.ChainID, keys)))
+	a.poor, a.signature = in.poor, [ed25519.SignatureSize]byte(ed25519.Sign(s.cfg.Key, statement(s.cfg.Root.ChainID, len(keys), newTree(keys).root())))
 	return a, nil
 }
 
-// preface fetches the history that a batch needs, its manifest, and the items that come with that.
-func (s *Server) preface(ctx context.Context, sender transport.Contact, o offer) (m manifest, enclosed []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
-	defer cancel()
-	e := s.endpoint.Load()
-	e.Accept(sender.Addr, o.invitation)
-	if s.cfg.Log.Size() < o.size {
-		if err := logsync.Pull(ctx, e, sender, s.cfg.Log); err != nil {
-			return m, nil, err
-		}
+func diskRefusal(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, disk.ErrFull):
+		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
-	var reply transport.Reply
-	err = whileBusy(ctx, senderPatience, func() (err error) {
-		reply, err = e.Do(ctx, sender, transport.Ask{Body: append([]byte{byte(TypeManifest)}, o.id[:]...), Key: o.invitation.Key(), Limit: maxManifest + maxEnclosed})
-		return err
-	})
-	if err != nil {
-		return m, nil, err
-	}
-	r := codec.NewReader(reply.Body)
-	encoded := r.Bytes()
-	if sha256.Sum256(encoded) != o.id {
-		return m, nil, fmt.Errorf("%w: not the manifest that was offered", codec.ErrMalformed)
-	}
-	m, err = decodeManifest(encoded, sender)
-	return m, r.Take(r.Len()), err
-}
-
-// blame turns a failure to fetch from a sender into a refusal.
-func blame(err error) error {
-	for _, junk := range []error{item.ErrInvalid, item.ErrUnsupported, history.ErrInvalid, history.ErrConflict, codec.ErrMalformed} {
-		if errors.Is(err, junk) {
-			return fmt.Errorf("%w: %w", ErrRejected, err)
-		}
-	}
-	return fmt.Errorf("%w: %w", ErrUnreachable, err)
+	return fmt.Errorf("%w: %w", ErrFailing, err)
 }

@@ -8,7 +8,6 @@ package admit
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -25,8 +24,14 @@ const (
 	TypeOffer wire.Type = 0x28
 	// TypeManifest asks a sender what is in a batch that it has offered, and for its first locators.
 	TypeManifest wire.Type = 0x29
-	// TypePull asks a sender or a peer for whole items.
+	// TypePull asks a peer for whole items.
 	TypePull wire.Type = 0x2a
+	// TypeCollect asks a sender for whole items of a batch that it has offered.
+	TypeCollect wire.Type = 0x2b
+	// TypeHandOver asks another bridge to place a batch, and is answered with receipts.
+	TypeHandOver wire.Type = 0x2c
+	// TypeFarewell tells another bridge that no more will be handed over.
+	TypeFarewell wire.Type = 0x2d
 )
 
 // Limits on a batch.
@@ -66,23 +71,33 @@ var (
 // refusals lists the answers to an offer by their first byte. Zero is a receipt.
 var refusals = [...]error{1: ErrBusy, 2: ErrFull, 3: ErrUnreachable, 4: ErrRejected, 5: ErrFailing}
 
-// A batchID is the SHA-256 of a manifest.
-type batchID [sha256.Size]byte
+// encodeRefusal returns the status for an error that matches one of the refusals, or for nil.
+func encodeRefusal(err error) []byte {
+	return []byte{byte(slices.IndexFunc(refusals[:], func(refusal error) bool { return errors.Is(err, refusal) }))}
+}
+
+func readRefusal(r *codec.Reader) error { return refusals[r.Int(len(refusals)-1)] }
+
+// A ticket is drawn for one offer, and lets its holder fetch that batch.
+type ticket [16]byte
 
 type offer struct {
-	id batchID
+	ticket ticket
 	// size is the least size of history that covers the batch.
 	size uint64
 	// invitation is for the peer's calls to the sender.
 	invitation transport.Invitation
 }
 
-func (o offer) encode() []byte {
-	return append(binary.AppendUvarint(append([]byte{byte(TypeOffer)}, o.id[:]...), o.size), o.invitation[:]...)
+func (o offer) encode(as wire.Type) []byte {
+	return append(binary.AppendUvarint(o.ticket.request(as), o.size), o.invitation[:]...)
 }
 
-func decodeOffer(r *codec.Reader) (offer, error) {
-	o := offer{id: r.Hash(), size: r.Uvarint()}
+func (t ticket) request(as wire.Type) []byte { return append([]byte{byte(as)}, t[:]...) }
+
+func decodeOffer(r *codec.Reader) (o offer, err error) {
+	r.Fill(o.ticket[:])
+	o.size = r.Uvarint()
 	r.Fill(o.invitation[:])
 	return o, r.Finish()
 }
@@ -137,7 +152,7 @@ func roomForBlobs(keys []item.Key) int {
 	if !slices.ContainsFunc(keys, func(key item.Key) bool { return key.Kind == item.Bundle }) {
 		return 0
 	}
-	return min(maxHave, (transport.MaxRequest-len(pull{keys: keys}.encode()))/len(item.BlobHash{}))
+	return min(maxHave, (transport.MaxRequest-len(pull{keys: keys}.encode())-len(ticket{}))/len(item.BlobHash{}))
 }
 
 func (p pull) encode() []byte {
@@ -173,7 +188,7 @@ func (a answer) encode() []byte {
 
 func decodeAnswer(reply []byte, m manifest) (answer, error) {
 	r := codec.NewReader(reply)
-	if refusal := refusals[r.Int(len(refusals)-1)]; refusal != nil {
+	if refusal := readRefusal(r); refusal != nil {
 		return answer{}, refusal
 	}
 	var a answer

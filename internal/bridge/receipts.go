@@ -10,12 +10,11 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 )
 
-// Receipts are kept in numbered files: a version byte, and then each receipt
+// Receipts are kept in numbered files: their version as a byte, and then each receipt
 // after its length. A bridge starts a new file each time that it runs, so a
 // write torn by a crash is only ever at the end of one.
 const (
 	receiptsName     = "receipts.%d"
-	receiptsVersion  = 1
 	receiptsFileSize = 32 << 20
 	// receiptsKept bounds all the files together. The oldest go first.
 	receiptsKept = 1 << 30
@@ -55,8 +54,8 @@ func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) error
 			return err
 		}
 		r := codec.NewReader(data)
-		for known := r.Byte() == receiptsVersion; known && r.Len() > 0; {
-			if receipt, err := admit.DecodeReceipt(r.Bytes()); err == nil && receipt.Valid(chainID) {
+		for version := r.Byte(); r.Len() > 0; {
+			if receipt, err := admit.DecodeReceipt(r.Bytes(), version); err == nil && receipt.Valid(chainID) {
 				visit(receipt)
 			}
 		}
@@ -81,7 +80,7 @@ func (l *receiptLog) write(receipts []admit.Receipt) error {
 		if err := l.rotate(); err != nil {
 			return err
 		}
-		data = append(data, receiptsVersion)
+		data = append(data, admit.ReceiptVersion)
 	}
 	for _, r := range receipts {
 		one = r.Append(one[:0])
