@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,10 @@ type Config struct {
 	// From and To are the first and last block to publish. From is at least 1.
 	// If To is zero, the bridge follows the chain for as long as it runs.
 	From, To uint64
+	// Partners, if there are several, are the addresses of all the bridges that
+	// share a backfill, in the same order for each. Self is this one's place among them.
+	Partners []netip.AddrPort
+	Self     int
 
 	// OnReceipt and OnStored, if not nil, are told of each receipt and each
 	// newly stored block once it is durable here. Calls do not overlap, and a
@@ -82,6 +87,9 @@ type Bridge struct {
 	placer   *placer
 	packer   *packer
 	warner   warner
+	// These are nil without partners.
+	shuffler *shuffler
+	depot    *depot
 }
 
 // Open reads the bridge's folder. The caller must then call Run.
@@ -98,6 +106,8 @@ func Open(cfg Config) (*Bridge, error) {
 	var err error
 	if cfg.To != 0 && cfg.To < cfg.From {
 		err = fmt.Errorf("the last block, %d, is before the first, %d", cfg.To, cfg.From)
+	} else if len(cfg.Partners) > 0 && (cfg.To == 0 || cfg.Self < 0 || cfg.Self >= len(cfg.Partners)) {
+		err = errors.New("a bridge with partners needs a last block, and a place among them")
 	} else {
 		b.journal, err = openJournal(&b.cfg)
 	}
@@ -111,22 +121,33 @@ func Open(cfg Config) (*Bridge, error) {
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
-	b.placer = newPlacer(b)
+	if b.placer = newPlacer(b); len(cfg.Partners) > 1 {
+		b.shuffler, b.depot = newShuffler(b), newDepot(b)
+	}
 	return b, nil
 }
 
 // Progress returns what the bridge has durably achieved. It is safe at any time.
 func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
 
-// Run publishes until the range is settled, and returns nil; or until ctx ends,
-// and returns its error. It fails if the source is not of the root file's
+// Run publishes until the range is settled and no partner needs it, and returns
+// nil; or until ctx ends, and returns its error unless the range is settled. It fails if the source is not of the root file's
 // chain, or the folder cannot be written. Anything else it waits out.
 func (b *Bridge) Run(ctx context.Context) error {
 	var mux wire.Mux
 	mux.Handle(b.syncer, logsync.Types...)
 	mux.Handle(b.sender, admit.SenderTypes...)
+	ready := make(chan struct{})
+	if b.depot != nil {
+		mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			<-ready
+			return b.depot.Serve(ctx, req)
+		}), admit.TypeHandOver, admit.TypeFarewell)
+		defer b.shuffler.tasks.Wait()
+	}
 	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, Sessions: peersRemembered})
 	defer b.endpoint.Close()
+	close(ready)
 	if b.stranger = b.endpoint; b.cfg.Stranger != nil {
 		b.stranger = transport.New(b.cfg.Stranger, transport.Config{})
 		defer b.stranger.Close()
@@ -143,9 +164,18 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return nil
 		})
 	}
+	tasks.Go(func() error { return b.journal.run(running) })
 	tasks.Go(func() error {
 		defer stop()
-		return b.journal.run(running)
+		select {
+		case <-b.journal.complete:
+			if b.depot != nil {
+				b.shuffler.farewell(running)
+				b.depot.drain(running)
+			}
+		case <-running.Done():
+		}
+		return nil
 	})
 	tasks.Go(func() error {
 		b.syncer.Run(running, b.endpoint)
@@ -168,6 +198,9 @@ func (b *Bridge) Run(ctx context.Context) error {
 		b.survey(ctx)
 		start(b.followPeers)
 		start(b.backfill)
+		if b.depot != nil {
+			start(b.depot.run)
+		}
 		return b.followTip(ctx, max(tip, b.cfg.From), settled)
 	})
 	if err := tasks.Wait(); err != nil || b.journal.finished() {

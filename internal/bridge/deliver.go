@@ -32,12 +32,33 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		out.answer = failed
 	}
 	if len(result.Receipt.Keys) > 0 {
-		p.journal.record(ctx, entry{receipt: &result.Receipt})
+		out.receipt = p.keep(ctx, o, result.Receipt)
 	}
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && send(ctx, p.answered, o) {
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
 	}
 	return out
+}
+
+// keep records a receipt, without the items that partners answer for. If there are partners, it returns the whole.
+func (p *placer) keep(ctx context.Context, o *offer, receipt admit.Receipt) *admit.Cutter {
+	var batch *admit.Cutter
+	if p.depot != nil {
+		var own []item.Key
+		for _, l := range o.lots {
+			for i, t := range l.tickets {
+				if t.group.receipts == nil {
+					own = append(own, l.records[i].Key)
+				}
+			}
+		}
+		batch = receipt.Cutter()
+		receipt = batch.Cut(own)
+	}
+	if len(receipt.Keys) > 0 {
+		p.journal.record(ctx, entry{receipt: &receipt})
+	}
+	return batch
 }
 
 // sample returns one of the records that a peer has signed for, a bundle if there is one, or nil.

@@ -28,9 +28,16 @@ type directory struct {
 
 // newDirectory takes the size that the network has without its crowds.
 func newDirectory(contacts []transport.Contact, size int) *directory {
-	slices.SortFunc(contacts, func(a, b transport.Contact) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(contacts, byID)
 	return &directory{contacts, placement.Radius(size, item.Copies)}
 }
+
+func (d *directory) has(c transport.Contact) bool {
+	i, found := slices.BinarySearchFunc(d.contacts, c, byID)
+	return found && d.contacts[i] == c
+}
+
+func byID(a, b transport.Contact) int { return cmp.Compare(a.ID, b.ID) }
 
 // nearest yields the index and distance of every contact, nearest to point first. It sorts nothing.
 func (d *directory) nearest(point uint64) iter.Seq2[int, uint64] {

@@ -19,6 +19,8 @@ const (
 	minPatience = 4 * time.Second
 	lateFactor  = 4
 	stallFactor = 5
+	// usualSamples is how many offers the usual time is a mean of.
+	usualSamples = 32
 	// slowLine, in bytes a second, is about the slowest that volunteers are expected to have.
 	slowLine = 1 << 20
 	// checkOneIn is how often a receipt is spot-checked once its peer has passed.
@@ -64,9 +66,15 @@ func (pl *planner) list(p *peer, pr priority) {
 // Lots pile up at a peer meanwhile, so the busier it is, the larger its batches are.
 func (pl *planner) take(uplink int) actions {
 	for pr := range priorities {
-		for load := &pl.loads[pr]; len(pl.ready[pr]) > 0 && load.offers < maxOffers && (pr == urgent || load.direct < uplink); {
-			p := pl.ready[pr][0]
-			pl.ready[pr], p.listed[pr] = pl.ready[pr][1:], false
+		for load := &pl.loads[pr]; load.offers < maxOffers; {
+			line, mayFeed := &pl.ready[pr], pr == urgent || load.direct < uplink
+			if pr == backfill && mayFeed && len(pl.unfed) > 0 {
+				line = &pl.unfed
+			} else if len(*line) == 0 {
+				break
+			}
+			p := (*line)[0]
+			*line, p.listed[pr] = (*line)[1:], false
 			p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(l *lot) bool {
 				gone := l.settled || l.stage(p) == dropped
 				if gone {
@@ -75,7 +83,7 @@ func (pl *planner) take(uplink int) actions {
 				return gone
 			})
 			if len(p.queues[pr]) > 0 && pl.mayOffer(p, pr) {
-				pl.open(p, pr)
+				pl.open(p, pr, mayFeed)
 			}
 		}
 	}
@@ -100,8 +108,9 @@ func (pl *planner) mayOffer(p *peer, pr priority) bool {
 	return false
 }
 
-// open offers a peer as much of its queue as is ready and fits a batch.
-func (pl *planner) open(p *peer, pr priority) {
+// open offers a peer as much of its queue as is ready and fits a batch. If the
+// bridge would have to send some itself, and may not, the peer waits for the uplink.
+func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 	var (
 		o          = &offer{peer: p, priority: pr, began: pl.now, batch: admit.Batch{Urgent: pr == urgent}}
 		sources    []*peer
@@ -129,6 +138,10 @@ func (pl *planner) open(p *peer, pr priority) {
 	if len(o.lots) == 0 || more && pr == backfill && size < admit.BatchBytes/2 {
 		return
 	}
+	if o.load.direct > 0 && !mayFeed {
+		p.listed[pr], pl.unfed = true, append(pl.unfed, p)
+		return
+	}
 	for _, l := range o.lots {
 		l.move(p, offered)
 	}
@@ -149,7 +162,8 @@ func (pl *planner) open(p *peer, pr priority) {
 
 // source picks a holder from which a peer can get a lot. With none, the bridge
 // sends the lot, unless it is worth waiting for another peer that is fetching it.
-// Each of those that is late lets one more be sent, and a crowd holds up only itself.
+// Each of those that is late lets one more be sent. A crowd holds up only itself, and
+// a peer that has failed goes last.
 //
 // A load ends when the slowest host has done its share, of which passing items on
 // is the only part that others can take. So a host's chance follows its window.
@@ -161,7 +175,7 @@ func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait boo
 		case !l.fansOut():
 			return nil, false
 		case at.stage == offered && l.crowded(p) && !l.crowded(to):
-		case at.stage == offered && p.prompt():
+		case p.prompt() && (at.stage == offered || at.stage == queued && to.standing != working):
 			fetching++
 		case at.stage == offered && p.late > 0:
 			fetching--

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type journal struct {
 	receipts receiptLog
 	entries  chan entry
 	durable  atomic.Pointer[Progress]
+	// complete is closed once the bridge's whole range is settled.
+	complete chan struct{}
 }
 
 func openJournal(cfg *Config) (*journal, error) {
@@ -52,7 +55,7 @@ func openJournal(cfg *Config) (*journal, error) {
 	case p.Network != network:
 		return nil, fmt.Errorf("the folder is for %q, and the root file for %q; give this network a folder of its own", p.Network, network)
 	}
-	j := &journal{cfg: cfg, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries)}
+	j := &journal{cfg: cfg, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries), complete: make(chan struct{})}
 	j.durable.Store(&p)
 	return j, nil
 }
@@ -64,13 +67,16 @@ func (j *journal) record(ctx context.Context, e entry) {
 	}
 }
 
-// run writes entries until ctx ends or the bridge's whole range is settled.
+// run writes entries until ctx ends.
 func (j *journal) run(ctx context.Context) error {
 	var (
 		waiting []entry
 		due     <-chan time.Time
 	)
-	for ctx.Err() == nil && !j.finished() {
+	for complete := sync.OnceFunc(func() { close(j.complete) }); ctx.Err() == nil; {
+		if j.finished() {
+			complete()
+		}
 		select {
 		case e := <-j.entries:
 			if waiting = append(waiting, e); len(waiting) == 1 {

@@ -79,10 +79,12 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 	return l.send(ctx, w)
 }
 
+// waveSize returns the bytes of a full wave.
+func (b *Bridge) waveSize() int { return min(max(wavePerPeer*b.table.Len(), minWave), maxWave) }
+
 // weigh returns an item's share of a lane's memory, which is larger in a small network.
 func (b *Bridge) weigh(rec *item.Record) int64 {
-	size := min(max(wavePerPeer*int64(b.table.Len()), minWave), maxWave)
-	return min(int64(admit.Size(rec))*maxWave/size, maxWave/2)
+	return min(int64(admit.Size(rec))*maxWave/int64(b.waveSize()), maxWave/2)
 }
 
 // A wave gathers items into lots: each bundle alone, and locators by shard.
@@ -91,6 +93,7 @@ type wave struct {
 	priority priority
 	lots     []*lot
 	filling  map[item.Shard]*lot
+	size     int
 	weight   int64
 }
 
@@ -111,12 +114,16 @@ func (w *wave) add(rec *item.Record, t ticket) {
 		l.priority = backfill
 	}
 	l.records, l.tickets, l.size = append(l.records, rec), append(l.tickets, t), l.size+size
-	w.weight += t.weight
+	w.size, w.weight = w.size+size, w.weight+t.weight
 }
 
-// send hands a wave to the placer.
+// send hands a wave to the placer, or shares it with the partners.
 func (l *lane) send(ctx context.Context, w *wave) error {
-	send(ctx, l.placer.arrivals, w.lots)
+	if l.shuffler != nil && l.priority == backfill {
+		l.shuffler.deal(ctx, w.lots)
+	} else {
+		send(ctx, l.placer.arrivals, w.lots)
+	}
 	return ctx.Err()
 }
 

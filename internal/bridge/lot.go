@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/item"
 )
 
@@ -62,6 +63,8 @@ func (l *lot) fansOut() bool { return l.priority == backfill || l.records[0].Key
 type placing struct {
 	peer  *peer
 	stage stage
+	// batch has the peer's receipt, once it has signed.
+	batch *admit.Cutter
 }
 
 type stage uint8
@@ -97,12 +100,17 @@ func (l *lot) stage(p *peer) stage {
 func (l *lot) move(p *peer, s stage) {
 	switch i := l.find(p); {
 	case i < 0 && s != untried:
-		l.placings = append(l.placings, placing{p, s})
+		l.placings = append(l.placings, placing{peer: p, stage: s})
 	case i >= 0 && s != untried:
 		l.placings[i].stage = s
 	case i >= 0:
 		l.placings = slices.Delete(l.placings, i, i+1)
 	}
+}
+
+func (l *lot) sign(p *peer, s stage, batch *admit.Cutter) {
+	l.move(p, s)
+	l.placings[l.find(p)].batch = batch
 }
 
 // A hostSet is a few distinct hosts.
@@ -126,6 +134,17 @@ func (l *lot) hosts(test func(placing) bool) int {
 		}
 	}
 	return len(set)
+}
+
+// quorum returns the receipts that make the lot stored.
+func (l *lot) quorum() (batches []*admit.Cutter) {
+	var set hostSet
+	for _, at := range l.placings {
+		if l.counts(at) && !set.has(at.peer) && len(set) < Quorum {
+			set, batches = set.with(at.peer), append(batches, at.batch)
+		}
+	}
+	return batches
 }
 
 func (at placing) isSound() bool { return at.stage == sound }

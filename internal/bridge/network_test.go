@@ -236,11 +236,16 @@ type run struct {
 	storedAt map[uint64]time.Time
 }
 
+// bridgeAddr returns the address of the nth bridge that a network starts, from 1.
+func bridgeAddr(n int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 0, byte(n)}), 7000)
+}
+
 // bridge starts one, with the rest of cfg filled in.
 func (n *network) bridge(cfg bridge.Config) *run {
 	n.bridges++
 	r := &run{done: make(chan error, 1), receipts: hostsByKey{}, storedAt: map[uint64]time.Time{}}
-	r.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 0, byte(n.bridges)}), 7000)
+	r.addr = bridgeAddr(n.bridges)
 	r.conn = must(n.sim.Listen(r.addr, netsim.Peer))
 	cfg.Stranger = must(n.sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 1, byte(n.bridges)}), 7000), netsim.Peer))
 	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, bundle.Verifier{}

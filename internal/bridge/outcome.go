@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -43,7 +44,8 @@ const (
 // An outcome is how an offer ended.
 type outcome struct {
 	*offer
-	answer answer
+	answer  answer
+	receipt *admit.Cutter
 	// held says for each lot whether the receipt covers it.
 	held []bool
 	// poor lists the sources that the peer says failed it.
@@ -66,7 +68,8 @@ func (pl *planner) taken(o *offer) {
 	}
 	// A late answer counts for no more than patience, so that a few slow peers
 	// cannot stretch it, and a network that is slow all over still does.
-	pl.usual += (min(pl.now.Sub(o.began), pl.patience()) - pl.usual) / 32
+	pl.samples = min(pl.samples+1, usualSamples)
+	pl.usual += (min(pl.now.Sub(o.began), pl.patience()) - pl.usual) / time.Duration(pl.samples)
 	pl.unload(o)
 }
 
@@ -97,9 +100,9 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 		case o.answer == noRoom, o.answer == signed && !o.held[i]:
 			l.move(p, declined)
 		case o.answer == signed && p.standing == suspect:
-			l.move(p, doubtful)
+			l.sign(p, doubtful, o.receipt)
 		case o.answer == signed && p.proof >= proofFor(l.records[0].Key):
-			l.move(p, sound)
+			l.sign(p, sound, o.receipt)
 		default:
 			l.move(p, untried)
 		}
@@ -127,8 +130,6 @@ func (pl *planner) judge(o outcome) {
 		p.restUntil = p.restUntil.Add(o.timeout)
 	case o.answer == silent, o.answer == failed:
 		pl.strike(p, down, longestPause)
-	case o.answer == noRoom, !slices.Contains(o.held, true):
-		pl.strike(p, full, longestPause)
 	case o.verdict == unreachable:
 		p.proof = noProof
 		pl.strike(p, down, longestRest)
@@ -137,14 +138,21 @@ func (pl *planner) judge(o outcome) {
 		if p.rest(pl.now, p.doubts, longestRest); o.verdict == refuted {
 			p.restUntil = pl.now.Add(longestRest)
 		}
-	case o.verdict == passed, p.proof != noProof:
+	default:
 		if o.verdict == passed {
 			p.proof = max(p.proof, o.shown)
 		}
 		if p.proof == bundleProof {
 			p.doubts = 0
 		}
-		p.standing, p.strikes, p.restUntil, p.behind, p.overdue = working, 0, time.Time{}, time.Time{}, false
+		if p.standing == suspect && p.proof == noProof {
+			break
+		}
+		if p.behind, p.overdue = (time.Time{}), false; o.answer == noRoom || slices.Contains(o.held, false) {
+			pl.strike(p, full, longestPause)
+		} else {
+			p.standing, p.strikes, p.restUntil = working, 0, time.Time{}
+		}
 	}
 }
 

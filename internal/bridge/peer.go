@@ -33,7 +33,7 @@ type standing uint8
 const (
 	// working takes what it is offered, though perhaps not at once.
 	working standing = iota
-	// full had no room.
+	// full had no room for some of it. It is still offered the shards of its radius, for which it may have kept some.
 	full
 	// down did not answer, stalled, stayed busy, or could not be called by a stranger.
 	down
@@ -72,7 +72,7 @@ type peer struct {
 
 	queues [priorities][]*lot
 	open   [priorities]int  // offers
-	listed [priorities]bool // as ready, or as waiting at its host
+	listed [priorities]bool // as ready, as unfed, or as waiting at its host
 	late   int              // open offers that have outlasted patience
 	// behind is since when it has had work that it or its host would not take, or zero.
 	behind time.Time

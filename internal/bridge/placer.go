@@ -76,7 +76,7 @@ func (p *placer) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		speed, _ := p.endpoint.Load()
-		do := pl.take(max(int(float64(speed)*uplinkQueue.Seconds()), admit.BatchBytes))
+		do := pl.take(max(int(float64(speed)*uplinkQueue.Seconds()), offersPerPeer*admit.BatchBytes))
 		for _, o := range do.offers {
 			couriers.Go(func() { send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
@@ -84,7 +84,13 @@ func (p *placer) run(ctx context.Context) error {
 			if l.hosts(placing.isSound) < Quorum {
 				p.warner.warn("too few peers give back what they sign for; counting the receipts of others", "item", l.records[0].Key)
 			}
-			for _, t := range l.tickets {
+			quorum := l.quorum()
+			for i, t := range l.tickets {
+				if receipts := t.group.receipts; receipts != nil {
+					for _, batch := range quorum {
+						receipts[batch] = append(receipts[batch], l.records[i].Key)
+					}
+				}
 				t.stored()
 			}
 		}

@@ -39,12 +39,14 @@ type planner struct {
 	hosts     map[netip.Prefix]*host
 
 	ready  [priorities][]*peer // may have lots to offer
+	unfed  []*peer             // wait for the bridge's uplink
 	behind []*peer
 	offers []*offer // that are open
 	loads  [priorities]load
 	// usual is a running mean of the time that an offer takes.
-	usual  time.Duration
-	parked []*lot
+	usual   time.Duration
+	samples int
+	parked  []*lot
 
 	out actions
 }
@@ -211,10 +213,10 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 			continue
 		}
 		at := l.find(p)
-		if at >= 0 && l.placings[at] != (placing{p, dropped}) {
+		if at >= 0 && l.placings[at] != (placing{peer: p, stage: dropped}) {
 			continue
 		}
-		if s.count(l, p); !pl.worthOffering(l, p, at >= 0) {
+		if s.count(l, p); !pl.worthOffering(l, p, at >= 0) && (!inside || p.standing != full) {
 			continue
 		}
 		if l.move(p, queued); at < 0 {

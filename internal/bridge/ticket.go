@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/item"
 )
 
 // A group is items that count only together, such as a block's. It is safe for concurrent use.
@@ -13,6 +16,9 @@ type group struct {
 	onStored, onSettled func()
 	// memory is taken by the weights of its unsettled items.
 	memory *semaphore.Weighted
+	// receipts is nil unless the items are a partner's. The placer then notes
+	// in it which batches store each, before it calls stored.
+	receipts map[*admit.Cutter][]item.Key
 }
 
 func newGroup(items int, memory *semaphore.Weighted, onStored, onSettled func()) *group {

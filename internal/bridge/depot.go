@@ -1,0 +1,179 @@
+package bridge
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// gatherFor is how long the first items of an owner's wave wait for others, unless it fills.
+const gatherFor = 3 * time.Second
+
+// A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
+// them into waves for the placer, and answers each with its receipts.
+type depot struct {
+	*Bridge
+	receiver *admit.Receiver
+	arrivals chan []*lot
+	// memory is taken by the bytes of partners' unsettled items.
+	memory *semaphore.Weighted
+	change chan struct{} // is signalled when a partner's call ends
+
+	mu sync.Mutex
+	// busy says for each other partner whether it has yet to say farewell.
+	busy  map[netip.AddrPort]bool
+	calls int // that are open
+	heard time.Time
+}
+
+func newDepot(b *Bridge) *depot {
+	d := &depot{
+		Bridge: b, receiver: admit.NewReceiver(b.log, b.cfg.Verifier), arrivals: make(chan []*lot),
+		memory: semaphore.NewWeighted(maxWave), change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
+	}
+	for i, partner := range b.cfg.Partners {
+		if i != b.cfg.Self {
+			d.busy[partner] = true
+		}
+	}
+	return d
+}
+
+// gather has lots placed with the next wave.
+func (d *depot) gather(ctx context.Context, lots []*lot) {
+	if len(lots) > 0 {
+		send(ctx, d.arrivals, lots)
+	}
+}
+
+func (d *depot) run(ctx context.Context) error {
+	var due <-chan time.Time
+	for w := d.newWave(backfill); ; {
+		select {
+		case lots := <-d.arrivals:
+			for _, l := range lots {
+				for i, rec := range l.records {
+					w.add(rec, l.tickets[i])
+				}
+			}
+			if due == nil {
+				due = time.After(gatherFor)
+			}
+			if w.size < max(minWave, d.waveSize()/len(d.cfg.Partners)) {
+				continue
+			}
+		case <-due:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		send(ctx, d.placer.arrivals, w.lots)
+		w, due = d.newWave(backfill), nil
+	}
+}
+
+// Serve implements [transport.Handler], for partners alone.
+func (d *depot) Serve(ctx context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	farewell := wire.Type(req.Body[0]) == admit.TypeFarewell
+	if !d.enter(req.From, farewell) {
+		return transport.Response{}
+	}
+	defer d.leave()
+	if farewell {
+		return transport.Response{Body: []byte{}}
+	}
+	if d.memory.Acquire(ctx, admit.BatchBytes) != nil {
+		return transport.Response{}
+	}
+	room := int64(admit.BatchBytes)
+	defer func() { d.memory.Release(room) }()
+	return d.receiver.Serve(ctx, d.endpoint, req, func(items []item.Verified) ([]admit.Receipt, error) {
+		return d.place(ctx, items, &room)
+	})
+}
+
+// place returns the receipts for a parcel once it is stored. What it takes of room is released as the items settle.
+func (d *depot) place(ctx context.Context, items []item.Verified, room *int64) (receipts []admit.Receipt, err error) {
+	if len(items) == 0 {
+		return nil, nil
+	}
+	stored, w := make(chan struct{}), d.newWave(backfill)
+	parcel := newGroup(len(items), d.memory, func() { close(stored) }, func() {})
+	parcel.receipts = map[*admit.Cutter][]item.Key{}
+	for _, v := range items {
+		rec := v.Item().Pack(v.Stub(), d.packer.pack)
+		weight := min(int64(admit.Size(rec)), *room)
+		w.add(rec, ticket{parcel, weight})
+		*room -= weight
+	}
+	if !send(ctx, d.arrivals, w.lots) {
+		*room += w.weight
+		return nil, ctx.Err()
+	}
+	d.memory.Release(*room)
+	*room = 0
+	select {
+	case <-stored:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for batch, keys := range parcel.receipts {
+		receipts = append(receipts, batch.Cut(keys))
+	}
+	return receipts, nil
+}
+
+func (d *depot) enter(from netip.AddrPort, farewell bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, partner := d.busy[from]
+	if partner {
+		d.busy[from], d.calls = !farewell, d.calls+1
+	}
+	return partner
+}
+
+func (d *depot) leave() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.calls, d.heard = d.calls-1, time.Now()
+	beat.Signal(d.change)
+}
+
+// needed returns how much longer to wait for partners, if nothing more is heard.
+func (d *depot) needed() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.calls > 0 {
+		return partnerPatience
+	}
+	for _, busy := range d.busy {
+		if busy {
+			return partnerPatience - time.Since(d.heard)
+		}
+	}
+	return 0
+}
+
+// drain returns once every partner has said farewell or fallen silent, and their items are settled.
+func (d *depot) drain(ctx context.Context) {
+	for wait := d.needed(); wait > 0 && ctx.Err() == nil; wait = d.needed() {
+		select {
+		case <-d.change:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	_ = d.memory.Acquire(ctx, maxWave) // it fails only once ctx has ended
+}

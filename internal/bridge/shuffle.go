@@ -1,0 +1,196 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// openParcels is how many parcels a bridge has out at once, and so about how many
+	// an owner has in hand. At half a megabyte each, they fill a batch for each of its peers.
+	openParcels = 48
+	// partnerPatience is how long a partner may take to start, or to store a parcel.
+	partnerPatience = 3 * time.Minute
+)
+
+// A shuffler shares a backfill with other bridges. Alone, each would have a sliver
+// for every peer. So each owns an equal part of the key space, and is handed
+// the others' items for it. Its batches are then large, and go to few peers.
+//
+// An owner is not trusted. Its receipts are checked, and whatever they do not
+// cover is placed by the bridge that read it.
+type shuffler struct {
+	*Bridge
+	started time.Time
+	slots   chan struct{} // has a value for each parcel that is out
+	failed  []atomic.Bool // partners that are handed nothing more
+	tasks   sync.WaitGroup
+}
+
+func newShuffler(b *Bridge) *shuffler {
+	return &shuffler{Bridge: b, started: time.Now(), slots: make(chan struct{}, openParcels), failed: make([]atomic.Bool, len(b.cfg.Partners))}
+}
+
+// A parcel is lots for one owner that fit a batch.
+type parcel struct {
+	owner      int
+	lots       []*lot
+	size, keys int
+}
+
+// deal hands a wave's lots to their owners. It does not wait for them.
+func (s *shuffler) deal(ctx context.Context, lots []*lot) {
+	var (
+		parcels []*parcel
+		own     []*lot
+		filling = map[int]*parcel{}
+	)
+	for _, l := range lots {
+		owner, _ := bits.Mul64(l.point, uint64(len(s.cfg.Partners)))
+		if int(owner) == s.cfg.Self || l.size > admit.BatchBytes {
+			own = append(own, l)
+			continue
+		}
+		p := filling[int(owner)]
+		if p == nil || p.size+l.size > admit.BatchBytes || p.keys+len(l.records) > admit.MaxKeys {
+			p = &parcel{owner: int(owner)}
+			filling[p.owner], parcels = p, append(parcels, p)
+		}
+		p.lots, p.size, p.keys = append(p.lots, l), p.size+l.size, p.keys+len(l.records)
+	}
+	rand.Shuffle(len(parcels), func(i, j int) { parcels[i], parcels[j] = parcels[j], parcels[i] })
+	s.tasks.Go(func() {
+		s.depot.gather(ctx, own)
+		for _, p := range parcels {
+			if send(ctx, s.slots, struct{}{}) {
+				s.tasks.Go(func() {
+					left := s.handOver(ctx, p)
+					<-s.slots
+					s.depot.gather(ctx, left)
+				})
+			}
+		}
+	})
+}
+
+// handOver has a parcel stored by its owner, and returns the lots that are not.
+// The owner goes on to eight copies by itself, so the rest count as settled.
+func (s *shuffler) handOver(ctx context.Context, p *parcel) (left []*lot) {
+	receipts, err := s.ask(ctx, p)
+	var stored []*lot
+	if err == nil {
+		stored, left, err = s.audit(ctx, p.lots, receipts)
+	}
+	if err != nil {
+		if ctx.Err() == nil && !s.failed[p.owner].Swap(true) {
+			s.warner.warn("placing a partner's share without it", "partner", s.cfg.Partners[p.owner], "err", err)
+		}
+		return p.lots
+	}
+	for i := range receipts {
+		s.journal.record(ctx, entry{receipt: &receipts[i]})
+	}
+	for _, l := range stored {
+		for _, t := range l.tickets {
+			t.stored()
+			t.settled()
+		}
+	}
+	return left
+}
+
+var errPartnerFailed = errors.New("it has failed before")
+
+// ask sends a parcel, and again while the owner may be starting or is busy.
+func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) {
+	var records []*item.Record
+	for _, l := range p.lots {
+		records = append(records, l.records...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, partnerPatience)
+	defer cancel()
+	for tries := 1; !s.failed[p.owner].Load(); tries++ {
+		receipts, err := s.sender.HandOver(ctx, s.endpoint, s.cfg.Partners[p.owner], records)
+		again := errors.Is(err, transport.ErrBusy) || tries == 1 || time.Since(s.started) < partnerPatience
+		if err == nil || errors.Is(err, admit.ErrRejected) || !again || beat.Sleep(ctx, time.Second) != nil {
+			return receipts, err
+		}
+	}
+	return nil, errPartnerFailed
+}
+
+var errUnread = errors.New("a peer whose receipt it showed does not give the item back")
+
+// audit sorts lots by whether receipts make them stored. A signer counts only if
+// this bridge might have chosen it, and one of those is given a spot check.
+func (s *shuffler) audit(ctx context.Context, lots []*lot, receipts []admit.Receipt) (stored, left []*lot, err error) {
+	d, signers := s.placer.directory.Load(), map[item.Key][]transport.Contact{}
+	for _, r := range receipts {
+		if d.has(r.Holder) {
+			for _, key := range r.Keys {
+				signers[key] = append(signers[key], r.Holder)
+			}
+		}
+	}
+	var (
+		rec     *item.Record
+		holders map[netip.Prefix]transport.Contact
+	)
+	for _, i := range rand.Perm(len(lots)) {
+		l, region := lots[i], d.region(lots[i].point, nearShells)
+		if slices.ContainsFunc(l.records, func(r *item.Record) bool {
+			hosts := map[netip.Prefix]transport.Contact{}
+			for _, c := range signers[r.Key] {
+				if distance := uint64(c.ID) ^ l.point; distance <= region.horizon && !region.crowds.Has(distance) {
+					hosts[s.table.Host(c)] = c
+				}
+			}
+			if rec == nil && len(hosts) >= Quorum {
+				rec, holders = r, hosts
+			}
+			return len(hosts) < Quorum
+		}) {
+			left = append(left, l)
+		} else {
+			stored = append(stored, l)
+		}
+	}
+	if rec == nil {
+		return nil, lots, nil
+	}
+	// One peer's bad moment must not condemn its owner, so a second has the last word.
+	order := slices.Collect(maps.Values(holders))
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	if s.check(ctx, order[0], rec) != passed && s.check(ctx, order[1], rec) != passed {
+		return nil, nil, errUnread
+	}
+	return stored, left, nil
+}
+
+// farewell tells the partners that this bridge will hand over no more.
+func (s *shuffler) farewell(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i, partner := range s.cfg.Partners {
+		if i != s.cfg.Self && !s.failed[i].Load() && send(ctx, s.slots, struct{}{}) {
+			calls.Go(func() {
+				defer func() { <-s.slots }()
+				// A partner that misses this only waits longer before it exits.
+				_, _ = s.endpoint.Do(ctx, transport.Contact{Addr: partner}, transport.Ask{Body: []byte{byte(admit.TypeFarewell)}})
+			})
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package bridge_test
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/history/historydisk"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// share starts the first bridges of some partners, with equal ranges.
+func (n *network) share(started, partners int) (runs []*run) {
+	var addrs []netip.AddrPort
+	for i := range partners {
+		addrs = append(addrs, bridgeAddr(i+1))
+	}
+	for i := range started {
+		from, to := uint64(i*n.blocks/started+1), uint64((i+1)*n.blocks/started)
+		runs = append(runs, n.bridge(bridge.Config{From: from, To: to, Partners: addrs, Self: i}))
+	}
+	return runs
+}
+
+func (n *network) await(runs []*run, within time.Duration) {
+	n.tb.Helper()
+	giveUp := time.Now().Add(within)
+	for _, r := range runs {
+		if err := r.wait(time.Until(giveUp)); err != nil {
+			n.tb.Fatal(err)
+		}
+	}
+}
+
+// Alone, each of these bridges would make an offer to nearly every peer.
+func TestPartnersMakeFewOffersAndKeepTheirOwnReceipts(t *testing.T) {
+	const peers, partners = 60, 20
+	var offers atomic.Int64
+	simulate(t, layout{
+		peers: peers, perHost: 3, blocks: 6 * partners, shardBits: 9,
+		behaviours: slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Junk, workload.Deny}, 2),
+		onOffer: func(context.Context, int) (transport.Response, bool) {
+			offers.Add(1)
+			return transport.Response{}, false
+		},
+	}, func(t *testing.T, n *network) {
+		n.await(n.share(partners, partners), time.Minute)
+		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies)
+		if t.Logf("%d offers", offers.Load()); offers.Load() > peers*partners/2 {
+			t.Fail()
+		}
+	})
+}
+
+func TestAnAbsentPartnerOnlyDelays(t *testing.T) {
+	simulate(t, layout{peers: 12, blocks: 10}, func(_ *testing.T, n *network) {
+		n.await(n.share(2, 3), 7*time.Minute)
+		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
+	})
+}
+
+func TestALyingPartnerOnlyDelays(t *testing.T) {
+	const honest = 12
+	forgetful := slices.Repeat([]workload.Behaviour{workload.Forget}, bridge.Quorum)
+	for name, signers := range map[string][]int{
+		"no receipts":            nil,
+		"too few":                {0, 1, 2, 3},
+		"the same again":         {0, 0, 0, 1, 1, 1},
+		"from peers that forget": {honest, honest + 1, honest + 2, honest + 3, honest + 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{peers: honest + len(forgetful), blocks: 6, behaviours: forgetful}, func(t *testing.T, n *network) {
+				parcels := n.lyingOwner(bridgeAddr(2), signers)
+				r := n.share(1, 2)[0]
+				for block := range uint64(n.blocks) {
+					r.until(t, block+1, 30*time.Second)
+				}
+				n.wantHosts("honest copies", n.copies(), n.all(), bridge.Quorum)
+				if parcels.Load() == 0 {
+					t.Error("the liar was handed nothing")
+				}
+			})
+		})
+	}
+}
+
+// lyingOwner answers handovers with the true receipts of some peers, and counts them.
+func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomic.Int32) {
+	var (
+		log      = historydisk.Open(n.root, disktest.NewMem())
+		receiver = admit.NewReceiver(log, bundle.Verifier{})
+		sender   = admit.NewSender(n.root.ChainID, log)
+		mux      wire.Mux
+		endpoint atomic.Pointer[transport.Endpoint]
+	)
+	parcels = new(atomic.Int32)
+	mux.Handle(sender, admit.SenderTypes...)
+	mux.Handle(logsync.New(logsync.Config{Log: log}), logsync.Types...)
+	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+		if !req.Proved {
+			return transport.Response{NeedProof: true}
+		}
+		resp := receiver.Serve(ctx, endpoint.Load(), req, func(items []item.Verified) (receipts []admit.Receipt, err error) {
+			parcels.Add(1)
+			var lot admit.Lot
+			for _, v := range items {
+				lot.Records = append(lot.Records, v.Item().Pack(v.Stub(), item.Blob.Pack))
+			}
+			for _, i := range signers {
+				result, err := sender.Offer(ctx, endpoint.Load(), n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}})
+				if err != nil {
+					n.tb.Error(err)
+				}
+				receipts = append(receipts, result.Receipt)
+			}
+			return receipts, nil
+		})
+		resp.Body = codec.AppendBytes(resp.Body, []byte("not a receipt"))
+		return resp
+	}), admit.TypeHandOver)
+	endpoint.Store(transport.New(must(n.sim.Listen(addr, netsim.Peer)), transport.Config{Handler: &mux}))
+	n.tb.Cleanup(func() { endpoint.Load().Close() })
+	return parcels
+}
