@@ -20,7 +20,7 @@ const maxReceipts = 5 * MaxKeys * 600
 func (s *Sender) HandOver(ctx context.Context, e *transport.Endpoint, to netip.AddrPort, records []*item.Record) ([]Receipt, error) {
 	o, _, done := s.open(e, to, Batch{Lots: []Lot{{Records: records}}})
 	defer done()
-	reply, err := e.Do(ctx, transport.Contact{Addr: to}, transport.Ask{Body: o.encode(TypeHandOver), Limit: maxReceipts, Slow: true})
+	reply, err := e.Do(ctx, transport.Contact{Addr: to}, transport.Ask{Body: o.encode(TypeHandOver), Class: transport.Backfill, Limit: maxReceipts, Slow: true})
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (r *Receiver) Serve(ctx context.Context, e *transport.Endpoint, req transpo
 		size     int
 		receipts []Receipt
 	)
-	in, entries, err := r.puller.begin(ctx, e, req.From, o, func(more []item.Verified) error {
+	in, entries, err := r.puller.begin(ctx, e, req, o, func(more []item.Verified) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, v := range more {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -68,11 +67,11 @@ func newPuller(log *history.Log, verifier item.Verifier, knows func(transport.Co
 }
 
 // begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
-func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.AddrPort, o offer, put func([]item.Verified) error) (*intake, []entry, error) {
+func (p *puller) begin(ctx context.Context, e *transport.Endpoint, req transport.Request, o offer, put func([]item.Verified) error) (*intake, []entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
 	defer cancel()
-	sender := transport.Contact{Addr: from}
-	e.Accept(from, o.invitation)
+	sender, class := transport.Contact{Addr: req.From}, classOf(req)
+	e.Accept(req.From, o.invitation)
 	if p.log.Size() < o.size {
 		if err := logsync.Pull(ctx, e, sender, p.log); err != nil {
 			return nil, nil, blame(err)
@@ -80,7 +79,9 @@ func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.Ad
 	}
 	var reply transport.Reply
 	if err := whileBusy(ctx, senderPatience, func() (err error) {
-		reply, err = e.Do(ctx, sender, transport.Ask{Body: o.ticket.request(TypeManifest), Limit: maxManifest + maxEnclosed})
+		reply, err = e.Do(ctx, sender, transport.Ask{
+			Body: o.ticket.request(TypeManifest), Class: class, Key: o.invitation.Key(), Limit: maxManifest + maxEnclosed,
+		})
 		return err
 	}); err != nil {
 		return nil, nil, blame(err)
@@ -91,7 +92,7 @@ func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.Ad
 		return nil, nil, blame(err)
 	}
 	return &intake{
-		puller: p, endpoint: e, ticket: o.ticket, sources: m.sources, enclosed: r.Take(r.Len()), put: put, poor: newBitmap(len(m.sources)),
+		puller: p, endpoint: e, class: class, ticket: o.ticket, sources: m.sources, enclosed: r.Take(r.Len()), put: put, poor: newBitmap(len(m.sources)),
 	}, m.entries, nil
 }
 
@@ -99,6 +100,7 @@ func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.Ad
 type intake struct {
 	*puller
 	endpoint *transport.Endpoint
+	class    transport.Class
 	ticket   ticket
 	sources  []transport.Contact
 	enclosed []byte // the items that came with the manifest
@@ -233,7 +235,7 @@ func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit i
 	if source == 0 {
 		request = append(in.ticket.request(TypeCollect), request[1:]...)
 	}
-	stream := in.endpoint.Open(ctx, in.sources[source], transport.Ask{Body: request, Limit: limit})
+	stream := in.endpoint.Open(ctx, in.sources[source], transport.Ask{Body: request, Class: in.class, Limit: limit})
 	defer stream.Close()
 	defer closeIfSlow(stream, patience)()
 	reader := wire.NewItemReader(bufio.NewReader(stream), have)
@@ -283,9 +285,9 @@ func closeIfSlow(stream *transport.Stream, patience time.Duration) (stop func())
 	timer = time.AfterFunc(patience, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		if now := stream.Progress().Received; now-before < leastProgress {
+		if now := stream.Progress(); now.Received-before < leastProgress && !now.Paused {
 			stream.Close()
-		} else if before = now; timer != nil {
+		} else if before = now.Received; timer != nil {
 			timer.Reset(patience)
 		}
 	})

@@ -26,8 +26,15 @@ var ErrBadReceipt = errors.New("peer's receipt is not valid")
 // from at most [MaxSources] sources.
 type Batch struct {
 	Lots []Lot
-	// Urgent puts the batch's items before others on the sender's link.
+	// Urgent puts the batch's items before others on every link and in every queue.
 	Urgent bool
+}
+
+func (b Batch) class() transport.Class {
+	if b.Urgent {
+		return transport.Urgent
+	}
+	return transport.Backfill
 }
 
 // A Lot is some records, and where the peer should get them.
@@ -83,9 +90,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 	b := &openBatch{
 		preface: append(codec.AppendBytes(nil, m.encode()), s.enclosure(batch)...),
 		records: make(map[item.Key]*item.Record, len(m.entries)),
-	}
-	if batch.Urgent {
-		b.class = transport.Urgent
+		class:   batch.class(),
 	}
 	size := len(b.preface)
 	for _, lot := range batch.Lots {
@@ -109,7 +114,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
 	o, m, done := s.open(e, to.Addr, batch)
 	defer done()
-	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Limit: maxAnswer, Slow: true})
+	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Class: batch.class(), Limit: maxAnswer, Slow: true})
 	if err != nil {
 		return Result{}, err
 	}

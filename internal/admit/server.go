@@ -101,22 +101,22 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	switch wire.Type(r.Byte()) {
 	case TypeOffer:
 		if o, err := decodeOffer(r); err == nil {
-			return transport.Response{Body: s.answer(ctx, req.From, o), Class: transport.Urgent}
+			return transport.Response{Body: s.answer(ctx, req, o), Class: transport.Urgent}
 		}
 	case TypePull:
 		if p, err := decodePull(r); err == nil {
-			return s.handOn(ctx, p)
+			return s.handOn(ctx, p, classOf(req))
 		}
 	}
 	return transport.Response{}
 }
 
 // handOn answers another peer's pull, unless that peer gives up before its turn.
-func (s *Server) handOn(ctx context.Context, p pull) transport.Response {
+func (s *Server) handOn(ctx context.Context, p pull, class transport.Class) transport.Response {
 	select {
 	case s.replying <- struct{}{}:
 		defer func() { <-s.replying }()
-		return transport.Response{Body: encodeItems(p, s.held)}
+		return transport.Response{Body: encodeItems(p, s.held), Class: class}
 	case <-ctx.Done():
 		return transport.Response{}
 	}
@@ -140,11 +140,11 @@ func (s *Server) has(key item.Key) bool {
 	return rec != nil
 }
 
-func (s *Server) answer(ctx context.Context, from netip.AddrPort, o offer) []byte {
+func (s *Server) answer(ctx context.Context, req transport.Request, o offer) []byte {
 	var a answer
-	err := ErrBusy
+	from, err := req.From, ErrBusy
 	if s.enter(from) {
-		a, err = s.take(ctx, from, o)
+		a, err = s.take(ctx, req, o)
 		s.leave(from, err)
 	}
 	switch {
@@ -202,8 +202,8 @@ func (s *Server) full() bool {
 }
 
 // take does all that an offer asks. Every error matches one of the refusals.
-func (s *Server) take(ctx context.Context, from netip.AddrPort, o offer) (answer, error) {
-	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), from, o, func(items []item.Verified) error {
+func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answer, error) {
+	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), req, o, func(items []item.Verified) error {
 		return diskRefusal(s.cfg.Store.Put(items))
 	})
 	if err != nil {

@@ -78,6 +78,11 @@ func encodeRefusal(err error) []byte {
 
 func readRefusal(r *codec.Reader) error { return refusals[r.Int(len(refusals)-1)] }
 
+// classOf returns the rank of a write's work: that of a new block or of an old one, whatever else its caller claims.
+func classOf(req transport.Request) transport.Class {
+	return Batch{Urgent: req.Class >= transport.Urgent}.class()
+}
+
 // A ticket is drawn for one offer, and lets its holder fetch that batch.
 type ticket [16]byte
 

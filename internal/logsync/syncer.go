@@ -54,6 +54,8 @@ type Config struct {
 type Syncer struct {
 	cfg  Config
 	wake chan struct{}
+	// unsaved says that the last save failed. Only Run touches it.
+	unsaved bool
 
 	mu      sync.Mutex
 	hints   []hint
@@ -157,10 +159,13 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 	}
 }
 
+// save logs only the first of a run of failures, since a dead disk fails for every block.
 func (s *Syncer) save() {
-	if err := s.cfg.Log.Sync(); err != nil {
+	err := s.cfg.Log.Sync()
+	if err != nil && !s.unsaved {
 		s.cfg.Logger.Warn("cannot save history", "err", err)
 	}
+	s.unsaved = err != nil
 }
 
 func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
