@@ -6,16 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/addressbook"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/metrics"
 	"github.com/larchain/tracewell/internal/progress"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/textfile"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -27,14 +34,65 @@ type bridgeCmd struct {
 	Source string  `required:"" type:"path" placeholder:"URL" help:"The archive node to read blocks from, or a file from \"larchain index\"."`
 	From   uint64  `default:"1" placeholder:"N" help:"The first block to publish."`
 	To     *uint64 `placeholder:"N" help:"The last block to publish, after which the bridge exits. Without it, the bridge follows the chain."`
-	Listen string  `default:":0" placeholder:"HOST:PORT" help:"The UDP address from which peers fetch. Only peers that the bridge has called will call it."`
+	Listen string  `placeholder:"HOST:PORT" help:"The UDP address from which peers and partners fetch. The default is any port, or this bridge's in --partners."`
+	HTTP   string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
+
+	Partners string `and:"partners" type:"path" placeholder:"FILE" help:"A list of all the bridges that share a backfill, as one HOST:PORT a line. They pool their blocks, which saves the peers much work."`
+	Self     *int   `and:"partners" placeholder:"N" help:"This bridge's place in --partners, from 0."`
+
+	Entries bootstrapFlag `embed:""`
 }
 
 func (c *bridgeCmd) Validate() error {
 	if first := max(c.From, 1); c.To != nil && *c.To < first {
 		return fmt.Errorf("--to %d is before the first block, %d", *c.To, first)
 	}
-	return host.CheckAddress("--listen", c.Listen)
+	if c.Partners != "" && c.To == nil {
+		return errors.New("--partners needs --to: each bridge reads a range of its own")
+	}
+	return errors.Join(host.CheckAddress("--listen", cmp.Or(c.Listen, ":0")), host.CheckAddress("--http", cmp.Or(c.HTTP, ":0")))
+}
+
+// readPartners fills in a bridge's partners, if it has any.
+func (c *bridgeCmd) readPartners(ctx context.Context, cfg *bridge.Config) error {
+	if c.Partners == "" {
+		return nil
+	}
+	text, err := textfile.Read(c.Partners, maxListFile)
+	if err != nil {
+		return err
+	}
+	for entry := range strings.FieldsSeq(string(text)) {
+		if err := host.CheckRemote(c.Partners+" has", entry); err != nil {
+			return err
+		}
+		switch found := routing.Resolve(ctx, []string{entry}); {
+		case len(found) == 0:
+			return fmt.Errorf("%s has %q, whose address cannot be found", c.Partners, entry)
+		case slices.Contains(cfg.Partners, found[0].Addr):
+			return fmt.Errorf("%s has %v twice", c.Partners, found[0].Addr)
+		default:
+			cfg.Partners = append(cfg.Partners, found[0].Addr)
+		}
+	}
+	if cfg.Self = *c.Self; cfg.Self < 0 || cfg.Self >= len(cfg.Partners) {
+		return fmt.Errorf("--self %d: %s lists %d bridges, which count from 0", cfg.Self, c.Partners, len(cfg.Partners))
+	}
+	c.Listen = cmp.Or(c.Listen, fmt.Sprintf(":%d", cfg.Partners[cfg.Self].Port()))
+	return nil
+}
+
+// listen opens a bridge's two sockets.
+func (c *bridgeCmd) listen(ctx context.Context, cfg *bridge.Config) (err error) {
+	addr := strings.TrimSpace(cmp.Or(c.Listen, ":0"))
+	if cfg.Conn, err = host.ListenUDP(ctx, "--listen", addr, cfg.Logger); err != nil {
+		return err
+	}
+	name, _, _ := net.SplitHostPort(addr)
+	if cfg.Stranger, err = transport.Listen(net.JoinHostPort(name, "0")); err != nil {
+		return errors.Join(err, cfg.Conn.Close())
+	}
+	return nil
 }
 
 // isURL reports whether a source has a scheme or a port. A mistyped file's
@@ -45,21 +103,24 @@ func isURL(source string) bool {
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
-	root, err := bundle.LoadRoot(c.Root)
+	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
 		return err
-	}
-	if len(root.Bootstrap) == 0 {
-		return fmt.Errorf("%s lists no bootstrap address, so no peer can be found", c.Root)
 	}
 	folder, err := disk.Open(c.Data)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
+	if len(root.Bootstrap)+len(addressbook.Load(folder)) == 0 {
+		return fmt.Errorf("%s lists no bootstrap address, so no peer can be found; name one with --bootstrap", c.Root)
+	}
 	cfg := bridge.Config{
 		Root: root, FS: folder, Verifier: bundle.Verifier{NoTraces: true},
-		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Logger: slog.Default(),
+		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Version: version(), Logger: slog.Default(),
+	}
+	if err := c.readPartners(ctx, &cfg); err != nil {
+		return err
 	}
 	if !isURL(c.Source) {
 		index, err := archive.LoadIndex(c.Source)
@@ -77,16 +138,35 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		defer remote.Close()
 		cfg.Source = remote
 	}
-	if cfg.Conn, err = transport.Listen(strings.TrimSpace(c.Listen)); err != nil {
+	var monitor net.Listener
+	if c.HTTP != "" {
+		if monitor, err = host.ListenTCP(ctx, "--http", c.HTTP, cfg.Logger); err != nil {
+			return err
+		}
+		defer monitor.Close()
+	}
+	if err := c.listen(ctx, &cfg); err != nil {
 		return err
 	}
-	return runBridge(ctx, cfg)
+	return runBridge(ctx, cfg, monitor)
 }
 
-func runBridge(ctx context.Context, cfg bridge.Config) error {
+// runBridge runs a bridge to its end, and shows its status on monitor unless that is nil.
+func runBridge(ctx context.Context, cfg bridge.Config, monitor net.Listener) error {
 	b, err := bridge.Open(cfg)
 	if err != nil {
 		return err
+	}
+	if monitor != nil {
+		var server sync.WaitGroup
+		defer server.Wait()
+		serving, stop := context.WithCancel(ctx)
+		defer stop()
+		server.Go(func() {
+			if err := metrics.Serve(serving, monitor, metrics.Handler(b.Status)); err != nil {
+				cfg.Logger.Error("--http has stopped", "err", err)
+			}
+		})
 	}
 	done := make(chan error, 1)
 	go func() { done <- b.Run(ctx) }()
@@ -132,6 +212,8 @@ func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
 			bar.Stop()
 			if cfg.To == 0 {
 				cfg.Logger.Info("following the chain", "from", last+1)
+			} else if len(cfg.Partners) > 1 {
+				cfg.Logger.Info("staying for as long as partners have blocks to hand over")
 			}
 			return <-done
 		}

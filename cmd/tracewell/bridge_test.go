@@ -20,7 +20,8 @@ import (
 )
 
 // TestBridgeScripts runs each script beside five empty peers. Their root file is
-// root.json, and $SOURCE is an archive of 12 blocks, at $ADDRESS.
+// root.json, and $SOURCE is an archive of 12 blocks, at $ADDRESS. The first is at
+// $PEER, and partners.txt lists the free addresses $PARTNER0 and $PARTNER1.
 func TestBridgeScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers})
 }
@@ -41,6 +42,19 @@ func startEmptyPeers(env *testscript.Env) error {
 	if err := os.WriteFile(filepath.Join(env.WorkDir, "lonely.json"), root.Marshal(), 0o600); err != nil {
 		return err
 	}
+	var partners string
+	for i := range 2 {
+		free, err := transport.Listen(fmt.Sprintf("127.0.1.%d:0", 1+i))
+		if err != nil {
+			return err
+		}
+		env.Setenv(fmt.Sprint("PARTNER", i), free.LocalAddr().String())
+		partners += fmt.Sprintf(" %s\r\n\r\n", free.LocalAddr())
+		free.Close()
+	}
+	if err := os.WriteFile(filepath.Join(env.WorkDir, "partners.txt"), []byte(partners), 0o600); err != nil {
+		return err
+	}
 	for i := range 5 {
 		conn, err := transport.Listen(fmt.Sprintf("127.0.0.%d:0", 2+i))
 		if err != nil {
@@ -48,6 +62,7 @@ func startEmptyPeers(env *testscript.Env) error {
 		}
 		if i == 0 {
 			root.Bootstrap = []string{conn.LocalAddr().String()}
+			env.Setenv("PEER", root.Bootstrap[0])
 		}
 		p, err := peer.Start(peer.Config{Root: root, Conn: conn, FS: disktest.NewMem(), Capacity: 1 << 30, Verifier: bundle.Verifier{}})
 		if err != nil {

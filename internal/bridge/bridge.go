@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/addressbook"
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
@@ -49,7 +50,7 @@ type Config struct {
 	// Stranger, if not nil, is a second socket, which peers never call. Spot checks
 	// come from it, so a router that admits only answers fails them. The bridge closes it too.
 	Stranger transport.Conn
-	// FS is the folder for receipts, progress and history.
+	// FS is the folder for receipts, progress, history and addresses.
 	FS     disk.FS
 	Source Source
 	// Verifier checks the source's items before any peer is offered them.
@@ -67,6 +68,8 @@ type Config struct {
 	// block comes after its receipts.
 	OnReceipt func(admit.Receipt)
 	OnStored  func(block uint64)
+	// Version is the program's, for [Status].
+	Version string
 	// Logger, if not nil, is told what an operator should know.
 	Logger *slog.Logger
 }
@@ -87,6 +90,7 @@ type Bridge struct {
 	placer   *placer
 	packer   *packer
 	warner   warner
+	vitals   *vitals
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -103,13 +107,16 @@ func Open(cfg Config) (*Bridge, error) {
 		cfg.OnStored = func(uint64) {}
 	}
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	now := time.Now()
+	b.vitals = &vitals{finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	var err error
-	if cfg.To != 0 && cfg.To < cfg.From {
+	switch {
+	case cfg.To != 0 && cfg.To < cfg.From:
 		err = fmt.Errorf("the last block, %d, is before the first, %d", cfg.To, cfg.From)
-	} else if len(cfg.Partners) > 0 && (cfg.To == 0 || cfg.Self < 0 || cfg.Self >= len(cfg.Partners)) {
+	case len(cfg.Partners) > 0 && (cfg.To == 0 || cfg.Self < 0 || cfg.Self >= len(cfg.Partners)):
 		err = errors.New("a bridge with partners needs a last block, and a place among them")
-	} else {
-		b.journal, err = openJournal(&b.cfg)
+	default:
+		b.journal, err = openJournal(&b.cfg, b.vitals)
 	}
 	if err != nil {
 		if cfg.Stranger != nil {
@@ -181,6 +188,10 @@ func (b *Bridge) Run(ctx context.Context) error {
 		b.syncer.Run(running, b.endpoint)
 		return nil
 	})
+	tasks.Go(func() error {
+		addressbook.Keep(running, b.cfg.FS, b.addresses, b.cfg.Logger)
+		return nil
+	})
 	start(b.placer.run)
 	start(func(ctx context.Context) error {
 		if err := b.meetSource(ctx); err != nil {
@@ -195,7 +206,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			start(b.republish) // the many bridges of a backfill would each audit every peer
 		}
 		start(b.followSource)
-		b.survey(ctx)
+		b.survey(ctx, addressbook.Load(b.cfg.FS))
 		start(b.followPeers)
 		start(b.backfill)
 		if b.depot != nil {

@@ -31,6 +31,7 @@ type entry struct {
 // reports them. So no crash leaves a block counted without its receipts.
 type journal struct {
 	cfg      *Config
+	vitals   *vitals
 	receipts receiptLog
 	entries  chan entry
 	durable  atomic.Pointer[Progress]
@@ -38,7 +39,7 @@ type journal struct {
 	complete chan struct{}
 }
 
-func openJournal(cfg *Config) (*journal, error) {
+func openJournal(cfg *Config, v *vitals) (*journal, error) {
 	text, err := disk.ReadFile(cfg.FS, progressFile)
 	var p Progress
 	if err == nil {
@@ -55,7 +56,7 @@ func openJournal(cfg *Config) (*journal, error) {
 	case p.Network != network:
 		return nil, fmt.Errorf("the folder is for %q, and the root file for %q; give this network a folder of its own", p.Network, network)
 	}
-	j := &journal{cfg: cfg, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries), complete: make(chan struct{})}
+	j := &journal{cfg: cfg, vitals: v, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries), complete: make(chan struct{})}
 	j.durable.Store(&p)
 	return j, nil
 }
@@ -120,6 +121,7 @@ func (j *journal) flush(entries []entry) error {
 	if err := j.receipts.write(receipts); err != nil {
 		return err
 	}
+	j.vitals.update(func(v *vitals) { v.receipts += uint64(len(receipts)) })
 	for _, r := range receipts {
 		j.cfg.OnReceipt(r)
 	}
@@ -133,7 +135,18 @@ func (j *journal) flush(entries []entry) error {
 	if err != nil {
 		return err
 	}
-	j.durable.Store(&p)
+	j.vitals.update(func(v *vitals) {
+		before, now := j.durable.Swap(&p), time.Now()
+		if _, waiting := before.count(j.cfg); waiting == 0 {
+			v.waitingSince = now
+		}
+		if p.Final > before.Final {
+			v.finalAt = now
+		}
+		if len(stored) > 0 {
+			v.storedAt = now
+		}
+	})
 	for _, block := range stored {
 		j.cfg.OnStored(block)
 	}

@@ -29,10 +29,10 @@ type lot struct {
 	placings        []placing
 	stored, settled bool
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
-	short  time.Time
-	parked bool
-	region region
-	reach  reach
+	short           time.Time
+	parked, starved bool
+	region          region
+	reach           reach
 }
 
 // A reach says whose receipts count for a lot. It widens only for want of a quorum.

@@ -71,7 +71,7 @@ func (p *placer) run(ctx context.Context) error {
 		case <-tick:
 			tick = nil
 			pl.tick(time.Now())
-			p.report(pl)
+			p.report(pl.shortage())
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -106,13 +106,10 @@ func (p *placer) run(ctx context.Context) error {
 }
 
 // report says why storing has stopped, if it has.
-func (p *placer) report(pl *planner) {
-	for _, l := range pl.parked[:min(len(pl.parked), maxOffers)] {
-		if !l.stored && pl.now.Sub(l.short) > grace {
-			p.warner.warn("waiting for more peers to take an item", "item", l.records[0].Key,
-				"hosts", l.hosts(l.counts), "needed", Quorum, "peers_known", len(pl.listing))
-			return
-		}
+func (p *placer) report(stuck shortage) {
+	p.vitals.update(func(v *vitals) { v.stuck = stuck })
+	if stuck.state != "" {
+		p.warner.warn("waiting for more peers to take an item", "why", stuck.advice)
 	}
 }
 

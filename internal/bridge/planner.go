@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -46,6 +47,8 @@ type planner struct {
 	// usual is a running mean of the time that an offer takes.
 	usual   time.Duration
 	samples int
+	// starved are the lots that grace has not been enough for. Those that are stored are dropped in time.
+	starved []*lot
 	parked  []*lot
 
 	out actions
@@ -102,7 +105,9 @@ func (pl *planner) shuffle(peers []*peer) {
 }
 
 // busy reports whether the planner needs ticks.
-func (pl *planner) busy() bool { return len(pl.offers)+len(pl.behind)+len(pl.parked) > 0 }
+func (pl *planner) busy() bool {
+	return len(pl.offers)+len(pl.behind)+len(pl.parked)+len(pl.starved) > 0
+}
 
 // tick notes the passing of time.
 func (pl *planner) tick(now time.Time) {
@@ -116,13 +121,42 @@ func (pl *planner) tick(now time.Time) {
 		if !l.stored && now.Sub(l.short) >= 2*grace {
 			// Duties change, and a suspect may pass a spot check by now.
 			l.placings = slices.DeleteFunc(l.placings, func(at placing) bool { return at.stage == declined || at.stage == doubtful })
-			l.short = now.Add(-grace)
+			if l.short = now.Add(-grace); !l.starved {
+				l.starved, pl.starved = true, append(pl.starved, l)
+			}
 		}
 		if l.parked = false; !l.stored {
 			l.reach = outsiders // better peers may be back
 		}
 		pl.plan(l)
 	}
+}
+
+// A shortage is why a lot cannot be stored. The zero one is none.
+type shortage struct {
+	state  State
+	advice string
+}
+
+// shortage looks at the lots that have long been out of peers. One is enough to tell why.
+func (pl *planner) shortage() shortage {
+	pl.starved = slices.DeleteFunc(pl.starved, func(l *lot) bool { return l.stored })
+	if len(pl.starved) == 0 {
+		return shortage{}
+	}
+	l, noRoom := pl.starved[0], 0
+	for _, p := range pl.listing {
+		if p.standing == full {
+			noRoom++
+		}
+	}
+	signed := l.hosts(l.counts)
+	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, and %d have no room",
+		l.records[0].Key, signed, Quorum, len(pl.listing), noRoom)
+	if signed+noRoom >= Quorum {
+		return shortage{NoRoom, advice}
+	}
+	return shortage{NoPeers, advice}
 }
 
 // A prospect is the hosts that a lot has or is promised.

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,6 +32,13 @@ type Progress struct {
 func (p Progress) clone() Progress {
 	p.Stored, p.Settled = append(Ranges{}, p.Stored...), append(Ranges{}, p.Settled...)
 	return p
+}
+
+// count returns how many blocks of a bridge's range are stored, and how many are final but not stored.
+func (p Progress) count(cfg *Config) (stored, waiting uint64) {
+	last := min(p.Final, cmp.Or(cfg.To, p.Final))
+	stored = p.Stored.Count(cfg.From, last)
+	return stored, max(last+1, cfg.From) - cfg.From - stored
 }
 
 func (p Progress) equal(q Progress) bool {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -15,71 +16,115 @@ const (
 	// A census audits every peer, so a larger network gets one less often.
 	censusEvery   = 45 * time.Second
 	censusPerPeer = 100 * time.Millisecond
+	// recountAfter lets the writes that were under way during one census end before the next.
+	recountAfter = 10 * time.Second
 	// rescanAfter is how soon a shard's locators may be sought again. Finding
 	// them means reading every block, and a census can be wrong about them.
 	rescanAfter = time.Hour
 )
 
+// A loss is what a census did not find, of all that the bridge had settled before it.
+type loss struct {
+	blocks []uint64
+	shards []item.Shard // that lack locators
+}
+
+func (l loss) empty() bool { return len(l.blocks)+len(l.shards) == 0 }
+
+// A watch takes a bridge's censuses.
+type watch struct {
+	*Bridge
+	expected  int // peers
+	rescanned map[item.Shard]time.Time
+}
+
 // republish looks now and then for blocks and locator shards with no copy left,
-// among those that this bridge has settled, and publishes them again.
+// and publishes them again. A census is not one moment, and writes and repairs go on
+// during it. So only what two in a row have missed counts as lost.
 func (b *Bridge) republish(ctx context.Context) error {
-	taker := census.New(b.cfg.Root, b.endpoint, b.cfg.Verifier)
-	defer taker.Close()
-	var (
-		l         = newLane(b, backfill)
-		rescanned = map[item.Shard]time.Time{}
-		expected  int // peers
-	)
-	for {
-		expected = max(expected, b.table.Len())
-		if err := beat.Sleep(ctx, censusEvery+time.Duration(expected)*censusPerPeer); err != nil {
+	w := watch{Bridge: b, rescanned: map[item.Shard]time.Time{}}
+	for l := newLane(b, backfill); ; {
+		w.expected = max(w.expected, b.table.Len())
+		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
 			return err
 		}
-		settled := b.Progress().Settled
-		c, err := taker.Take(ctx)
-		if err != nil || c.Peers < expected/2 {
-			// From the small side of a partition nearly everything looks lost.
-			// If the others are really gone, that is believed a few rounds later.
-			expected -= expected / 4
+		first := w.look(ctx)
+		if first.empty() || beat.Sleep(ctx, recountAfter) != nil {
 			continue
 		}
-		expected = c.Peers
-		lost := lostBlocks(c, settled)
-		maps.DeleteFunc(rescanned, func(_ item.Shard, at time.Time) bool { return time.Since(at) > rescanAfter })
-		shards := map[item.Shard]bool{}
-		for _, shard := range c.LostLocators {
-			if _, lately := rescanned[shard]; !lately && !c.Loading {
-				shards[shard], rescanned[shard] = true, time.Now()
-			}
-		}
-		if len(lost)+len(shards) == 0 {
+		second := w.look(ctx)
+		lost := loss{common(first.blocks, second.blocks), common(first.shards, second.shards)}
+		if lost.empty() {
 			continue
 		}
-		b.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost), "locator_shards", len(shards))
-		if err := l.publish(ctx, slices.Values(lost), everything); err != nil {
+		b.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost.blocks), "locator_shards", len(lost.shards))
+		b.vitals.update(func(v *vitals) { v.lost += uint64(len(lost.blocks)) })
+		if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil {
 			return err
 		}
-		if len(shards) == 0 {
+		if len(lost.shards) == 0 {
 			continue
 		}
-		if err := l.publish(ctx, settled.all, func(key item.Key) bool {
-			return key.Kind == item.Locator && shards[b.sharding.Of(key)]
+		for _, shard := range lost.shards {
+			w.rescanned[shard] = time.Now()
+		}
+		if err := l.publish(ctx, b.Progress().Settled.all, func(key item.Key) bool {
+			_, found := slices.BinarySearch(lost.shards, b.sharding.Of(key))
+			return key.Kind == item.Locator && found
 		}); err != nil {
 			return err
 		}
 	}
 }
 
-// lostBlocks returns the settled blocks of which a census found no copy.
-func lostBlocks(c *census.Census, settled Ranges) (lost []uint64) {
+// common returns what two rising lists share.
+func common[T cmp.Ordered](a, b []T) []T {
+	return slices.DeleteFunc(a, func(x T) bool {
+		_, found := slices.BinarySearch(b, x)
+		return !found
+	})
+}
+
+// look takes a census, through peers that the bridge knows as well as the root file's.
+func (w *watch) look(ctx context.Context) (l loss) {
+	root := *w.cfg.Root
+	root.Bootstrap = slices.Clip(root.Bootstrap)
+	for _, c := range w.addresses() {
+		root.Bootstrap = append(root.Bootstrap, c.Addr.String())
+	}
+	taker := census.New(&root, w.stranger, w.cfg.Verifier)
+	defer taker.Close()
+	settled := w.Progress().Settled
+	c, err := taker.Take(ctx)
+	if err != nil || c.Peers < w.expected/2 {
+		// From the small side of a partition nearly everything looks lost.
+		// If the others are really gone, that is believed a few rounds later.
+		w.expected -= w.expected / 4
+		return loss{}
+	}
+	w.expected = c.Peers
 	var gaps Ranges
 	for _, span := range c.Lost {
 		gaps = append(gaps, [2]uint64{span.First, span.Last})
 	}
 	for block := range settled.all {
-		if c.Stored == nil || block < c.Stored.First || block > c.Stored.Last || gaps.Has(block) {
-			lost = append(lost, block)
+		if block <= c.Newest && (c.Stored == nil || block < c.Stored.First || block > c.Stored.Last || gaps.Has(block)) {
+			l.blocks = append(l.blocks, block)
 		}
 	}
-	return lost
+	// While many blocks are on their way, some shards are far behind others.
+	arriving := settled.lacking(w.cfg.From, c.Newest)
+	if c.Loading || arriving.Count(1, c.Newest) > tipDepth {
+		return l
+	}
+	maps.DeleteFunc(w.rescanned, func(_ item.Shard, at time.Time) bool { return time.Since(at) > rescanAfter })
+	l.shards = slices.DeleteFunc(c.LostLocators, func(shard item.Shard) bool {
+		for block := range arriving.all { // a census takes a shard that lacks a block for one that has lost locators
+			if w.sharding.Of(item.BundleKey(block)) == shard {
+				return true
+			}
+		}
+		return !w.rescanned[shard].IsZero()
+	})
+	return l
 }

@@ -27,6 +27,8 @@ func (f fatal) Unwrap() error { return f.error }
 
 // persist repeats a call to the source until it works, fails for good, or ctx ends.
 func (b *Bridge) persist(ctx context.Context, what string, call func(context.Context) error) error {
+	var failure *sourceFailure
+	defer b.vitals.update(func(v *vitals) { delete(v.failing, failure) })
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
 		attempt, cancel := context.WithTimeout(ctx, sourceTimeout)
 		err := call(attempt)
@@ -38,6 +40,10 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 			return fmt.Errorf("the source does not have the chain that the root file names: %w", err)
 		case errors.As(err, &fatal{}):
 			return fmt.Errorf("cannot %s: %w", what, err)
+		}
+		if failure == nil {
+			failure = &sourceFailure{time.Now(), err}
+			b.vitals.update(func(v *vitals) { v.failing[failure] = struct{}{} })
 		}
 		b.warner.warn("waiting for the source", "to", what, "err", err)
 		if err := beat.Sleep(ctx, pause); err != nil {

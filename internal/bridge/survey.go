@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/addressbook"
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
@@ -26,23 +28,37 @@ const (
 
 // survey refreshes the table. It is more careful than a client's: a wave is
 // planned all at once, so a peer that is missed gets none of it, and each name
-// that a liar invents costs two timeouts.
-func (b *Bridge) survey(ctx context.Context) {
+// that a liar invents costs two timeouts. It reports whether any peer answered.
+//
+// The saved peers are only asked the way. Were they in the table, they would be offered every shard.
+func (b *Bridge) survey(ctx context.Context, saved []transport.Contact) bool {
 	guides := routing.NewTable(0, b.cfg.Root.Hosts) // unlike the bridge's table, it has hearsay
-	guides.Merge(wire.Slice{}, b.table.In(wire.Slice{}))
-	guides.Merge(wire.Slice{}, routing.Lookup(ctx, b.endpoint, b.table, b.cfg.Root.Bootstrap, rand.Uint64(), 32))
-	var copies sync.WaitGroup
+	guides.Merge(wire.Slice{}, append(b.table.In(wire.Slice{}), saved...))
+	guides.Merge(wire.Slice{}, routing.Lookup(ctx, b.endpoint, guides, b.cfg.Root.Bootstrap, rand.Uint64(), 32))
+	var (
+		copies   sync.WaitGroup
+		answered atomic.Bool
+	)
 	for i := range uint64(1 << routing.SurveyBits) {
 		copies.Go(func() {
 			s := wire.SliceOf(i<<(64-routing.SurveyBits), routing.SurveyBits)
 			if t := b.askAround(ctx, guides, s); len(t.answers) > 0 {
 				b.table.Replace(s, t.believed())
 				guides.Replace(s, t.believed())
+				answered.Store(true)
 			}
 		})
 	}
 	copies.Wait()
 	b.placer.meet()
+	return answered.Load()
+}
+
+// addresses returns peers to rejoin through, from all over the table.
+func (b *Bridge) addresses() []transport.Contact {
+	contacts := b.table.In(wire.Slice{})
+	rand.Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
+	return contacts[:min(len(contacts), addressbook.Size)]
 }
 
 // askAround asks peers what a slice holds, until one bears out the others.
@@ -162,7 +178,7 @@ func (t *tally) believed() []transport.Contact {
 // followPeers keeps the table fresh, at a pace that keeps the traffic for it
 // under 10 KB/s.
 func (b *Bridge) followPeers(ctx context.Context) error {
-	for {
+	for answered := b.table.Len() > 0; ; {
 		pause := 5*time.Second + time.Duration(b.table.Len())*4*time.Millisecond
 		if b.table.Len() < item.Copies {
 			pause = time.Second
@@ -170,6 +186,10 @@ func (b *Bridge) followPeers(ctx context.Context) error {
 		if err := beat.Sleep(ctx, pause); err != nil {
 			return err
 		}
-		b.survey(ctx)
+		var saved []transport.Contact
+		if !answered {
+			saved = addressbook.Load(b.cfg.FS)
+		}
+		answered = b.survey(ctx, saved)
 	}
 }

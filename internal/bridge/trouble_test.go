@@ -6,8 +6,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -156,4 +159,46 @@ func TestReceiptsOfPeersThatNoStrangerCanReadDoNotCount(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestARestartedBridgeRejoinsWithoutTheBootstrapPeers(t *testing.T) {
+	simulate(t, layout{peers: 12, blocks: 5}, func(t *testing.T, n *network) {
+		folder := disktest.NewMem()
+		r := n.bridge(bridge.Config{FS: folder})
+		time.Sleep(5 * time.Second)
+		folder = folder.PowerLoss(nil)
+		r.stop()
+		n.stopPeer(0)
+		n.stopPeer(1)
+		if err := n.archive.Mine(1); err != nil {
+			t.Fatal(err)
+		}
+		n.bridge(bridge.Config{FS: folder}).until(t, 6, 30*time.Second)
+	})
+}
+
+func TestABurstIsNotTakenForLostData(t *testing.T) {
+	simulate(t, layout{peers: 12, blocks: 10, model: slow}, func(t *testing.T, n *network) {
+		var log lockedBuffer
+		r := n.bridge(bridge.Config{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+		time.Sleep(40 * time.Second) // the first census is about to begin
+		if err := n.archive.Mine(300); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		if r.stop(); strings.Contains(log.String(), "lost data") || len(r.stored()) != 310 {
+			t.Errorf("%d blocks are stored, and the bridge said:\n%s", len(r.stored()), log.String())
+		}
+	})
+}
+
+type lockedBuffer struct {
+	sync.Mutex
+	strings.Builder
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.Lock()
+	defer b.Unlock()
+	return b.Builder.Write(p)
 }

@@ -1,0 +1,121 @@
+package bridge
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/metrics"
+)
+
+const (
+	// staleAfter is the time within which a final block must be traceable.
+	staleAfter = 30 * time.Minute
+	// sourceGrace lets an archive node restart without an alert.
+	sourceGrace = 30 * time.Second
+)
+
+// A State says whether a bridge is storing blocks, and if not, why.
+type State string
+
+// Only the first two are healthy.
+const (
+	// UpToDate has stored every final block of its range.
+	UpToDate State = "up_to_date"
+	// Storing has blocks left to store.
+	Storing State = "storing"
+	// NoSource cannot read from its archive node.
+	NoSource State = "no_source"
+	// NoRoom has found too few hosts with room.
+	NoRoom State = "no_room"
+	// NoPeers has found too few hosts that answer.
+	NoPeers State = "no_peers"
+	// Stale has seen no new block, or has stored none of those that wait, for half an hour.
+	Stale State = "stale"
+)
+
+var states = []State{UpToDate, Storing, NoSource, NoRoom, NoPeers, Stale}
+
+// Status is how a bridge stands.
+type Status struct {
+	Version string `json:"version"`
+	State   State  `json:"state"`
+	// Advice says what is wrong, if anything is.
+	Advice string `json:"advice,omitempty"`
+
+	Final     uint64 `json:"final_block" gauge:"The newest block that the attesters have signed."`
+	FinalAge  int64  `json:"final_age_seconds" gauge:"How long ago that block came, or the bridge started."`
+	Stored    uint64 `json:"stored_blocks" gauge:"Blocks of its range with receipts from five hosts."`
+	Waiting   uint64 `json:"waiting_blocks" gauge:"Final blocks of its range that are not stored."`
+	StoredAge int64  `json:"stored_age_seconds" gauge:"How long ago a block was stored, or the bridge started."`
+	Peers     int    `json:"peers" gauge:"Peers that it knows of."`
+	Receipts  uint64 `json:"receipts" counter:"Receipts that it has saved."`
+	Lost      uint64 `json:"lost_blocks" counter:"Blocks that it has published again, since no copy was left."`
+}
+
+// Health implements [metrics.Status].
+func (s Status) Health() (string, bool) {
+	return fmt.Sprintf("%s: %s", s.State, cmp.Or(s.Advice, "all is well")), s.Advice == ""
+}
+
+// WriteMetrics implements [metrics.Status].
+func (s Status) WriteMetrics(w io.Writer) {
+	metrics.Family(w, "bridge_info", "gauge", "Always 1, with the program's version.")
+	fmt.Fprintf(w, "tracewell_bridge_info{version=%q} 1\n", s.Version)
+	metrics.States(w, "bridge_state", "1 for the state that the bridge is in.", states, s.State)
+	metrics.Fields(w, "bridge_", s)
+}
+
+// Vitals are what a bridge's parts tell its [Status].
+type vitals struct {
+	mu sync.Mutex
+	// finalAt is when the newest block came, and storedAt when one was stored.
+	// waitingSince is when a block last came while none was waiting.
+	finalAt, storedAt, waitingSince time.Time
+	receipts, lost                  uint64
+	// failing holds the first error of each call to the source that is being repeated.
+	failing map[*sourceFailure]struct{}
+	stuck   shortage
+}
+
+type sourceFailure struct {
+	since time.Time
+	err   error
+}
+
+func (v *vitals) update(change func(*vitals)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	change(v)
+}
+
+// Status returns how the bridge stands. It is safe at any time.
+func (b *Bridge) Status() Status {
+	p, v := b.journal.durable.Load(), b.vitals
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	s := Status{
+		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost,
+		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
+	}
+	s.Stored, s.Waiting = p.count(&b.cfg)
+	for f := range v.failing {
+		if time.Since(f.since) >= sourceGrace {
+			s.State, s.Advice = NoSource, fmt.Sprintf("the archive node fails: %.300q", f.err.Error())
+			return s
+		}
+	}
+	switch {
+	case v.stuck.state != "":
+		s.State, s.Advice = v.stuck.state, v.stuck.advice
+	case s.Waiting > 0 && min(time.Since(v.storedAt), time.Since(v.waitingSince)) >= staleAfter:
+		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and none was stored in %v", s.Waiting, staleAfter)
+	case (b.cfg.To == 0 || p.Final < b.cfg.To) && time.Since(v.finalAt) >= staleAfter:
+		s.State, s.Advice = Stale, fmt.Sprintf("the archive node has had no new final block in %v; check it and the attesters", staleAfter)
+	case s.Waiting == 0 && p.Final > 0:
+		s.State = UpToDate
+	}
+	return s
+}

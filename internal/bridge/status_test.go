@@ -1,0 +1,71 @@
+package bridge_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/metrics"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A switched source can be turned off.
+type switched struct {
+	bridge.Source
+	off *atomic.Bool
+}
+
+func (s switched) Checkpoint(ctx context.Context) ([]byte, error) {
+	if s.off.Load() {
+		return nil, errors.New("connection refused")
+	}
+	return s.Source.Checkpoint(ctx)
+}
+
+func TestHealthSaysWhyStoringHasStopped(t *testing.T) {
+	var full, off atomic.Bool
+	simulate(t, layout{peers: 6, blocks: 3, onOffer: func(context.Context, int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{statusFull}}, full.Load()
+	}}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{Source: switched{n.archive, &off}, Version: "v1.2.3"})
+		get := func(path string) *httptest.ResponseRecorder {
+			w := httptest.NewRecorder()
+			metrics.Handler(r.Status).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+			return w
+		}
+		want := func(state bridge.State, after time.Duration, blocks int) {
+			t.Helper()
+			if err := n.archive.Mine(blocks); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(after)
+			if w := get("/health"); !strings.HasPrefix(w.Body.String(), string(state)) || (w.Code == http.StatusOK) != (state == bridge.UpToDate) {
+				t.Fatalf("want %s, got %d %s", state, w.Code, w.Body)
+			}
+		}
+		want(bridge.UpToDate, 5*time.Second, 1)
+		full.Store(true)
+		want(bridge.NoRoom, 40*time.Second, 1)
+		full.Store(false)
+		want(bridge.UpToDate, 40*time.Second, 1)
+		off.Store(true)
+		want(bridge.NoSource, 40*time.Second, 1)
+		off.Store(false)
+		want(bridge.UpToDate, 5*time.Second, 1)
+		want(bridge.Stale, 31*time.Minute, 0)
+		n.stopPeer(4)
+		n.stopPeer(5)
+		want(bridge.NoPeers, time.Minute, 1)
+		for _, line := range []string{`info{version="v1.2.3"} 1`, `state{state="no_peers"} 1`, "stored_blocks 8", "waiting_blocks 1"} {
+			if text := get("/metrics").Body.String(); !strings.Contains(text, "\ntracewell_bridge_"+line+"\n") {
+				t.Errorf("the metrics lack %s:\n%s", line, text)
+			}
+		}
+	})
+}
