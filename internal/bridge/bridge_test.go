@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -394,4 +396,21 @@ func BenchmarkLoad(b *testing.B) {
 			}
 		})
 	}
+}
+
+// The first release wrote this folder, after it had stored two blocks.
+func TestAReleasedFolderOpensWhole(t *testing.T) {
+	simulate(t, layout{peers: 5, blocks: 2}, func(t *testing.T, n *network) {
+		folder := disktest.NewMem()
+		for _, path := range must(filepath.Glob("testdata/v1/*")) {
+			if err := disk.Replace(folder, filepath.Base(path), must(os.ReadFile(path))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r := n.bridge(bridge.Config{FS: folder, To: 3})
+		if err := errors.Join(n.archive.Mine(1), r.wait(10*time.Second)); err != nil || len(r.stored()) != 1 {
+			t.Fatalf("it stored %v: %v", r.stored(), err)
+		}
+		n.wantHosts("saved receipts", n.savedReceipts(folder), bridge.Ranges{{1, 3}}, bridge.Quorum)
+	})
 }

@@ -189,6 +189,9 @@ func (pl *planner) markLate() {
 func (pl *planner) markOverdue() {
 	pl.behind = slices.DeleteFunc(pl.behind, func(p *peer) bool {
 		if p.idle() {
+			if p.overdue && p.strikes > 0 && p.standing == working { // its lots have gone to others
+				p.standing = down
+			}
 			p.behind, p.overdue = time.Time{}, false
 		}
 		return p.behind.IsZero()

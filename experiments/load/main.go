@@ -1,0 +1,207 @@
+// Command load times one machine's share of the full-size backfill, on real
+// processes and a real disk. It needs only the standard library and Linux, so
+// it can time any build of the program:
+//
+//	go run ./load -program OLD -bridges 333
+//	go run ./load -program NEW -bridges 32 -shuffle
+//
+// At full size a bridge has 2,000 blocks for 20,000 peers. With 60 peers that
+// is 6 blocks, so 333 bridges with fresh keys make as many offers as one machine
+// gets. Bridges that shuffle have 2 blocks for each of 1,000 partners, and 32 of
+// 64 blocks each make as many handovers. No one shape has both proportions.
+//
+// The archive node's work is the same either way, and is shown apart.
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+var (
+	program = flag.String("program", "tracewell", "the build to time")
+	parent  = flag.String("dir", "", "where to put about 4 GB of data for a while")
+	network = flag.String("net", "127.77", "the first two bytes of the loopback addresses to use")
+	peers   = flag.Int("peers", 60, "each on a host of its own")
+	blocks  = flag.Int("blocks", 1998, "in all")
+	bridges = flag.Int("bridges", 333, "with equal ranges")
+	atOnce  = flag.Int("at-once", 8, "bridges that run together, unless they shuffle")
+	shuffle = flag.Bool("shuffle", false, "make the bridges partners")
+)
+
+func main() {
+	flag.Parse()
+	dir, err := os.MkdirTemp(*parent, "load")
+	if err == nil {
+		r := &run{dir: dir}
+		err = r.measure()
+		for _, p := range r.servers {
+			_ = p.Process.Kill() // it may have ended
+			_ = p.Wait()
+		}
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+type run struct {
+	dir     string
+	source  string
+	servers []*exec.Cmd // the archive node, and then the peers
+}
+
+func (r *run) command(args ...any) *exec.Cmd {
+	cmd := exec.Command(*program)
+	for _, arg := range args {
+		cmd.Args = append(cmd.Args, fmt.Sprint(arg))
+	}
+	cmd.Dir = r.dir
+	return cmd
+}
+
+func (r *run) serve(cmd *exec.Cmd) error {
+	err := cmd.Start()
+	if err == nil {
+		r.servers = append(r.servers, cmd)
+	}
+	return err
+}
+
+func address(base, i int) string { return fmt.Sprintf("%s.%d.%d:7847", *network, base+i/250, 1+i%250) }
+func peerAddr(i int) string      { return address(0, i) }
+func bridgeAddr(i int) string    { return address(100, i) }
+
+func (r *run) start() error {
+	// Eight shard bits give each peer about as many shards as at full size.
+	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
+		"--root-out", "root.json", "--shard-bits", 8, "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
+	out, err := node.StdoutPipe()
+	if err = errors.Join(err, r.serve(node)); err != nil {
+		return err
+	}
+	if r.source, err = bufio.NewReader(out).ReadString('\n'); err != nil {
+		return fmt.Errorf("the archive node did not start: %w", err)
+	}
+	for i := range *peers {
+		if err := r.serve(r.command("peer", "--root", "root.json", "--data", fmt.Sprint("peer", i), "--listen", peerAddr(i), "--http", peerAddr(i))); err != nil {
+			return err
+		}
+	}
+	for giveUp := time.Now().Add(5 * time.Minute); time.Now().Before(giveUp); time.Sleep(time.Second) {
+		if r.sum("peers") == float64(*peers*(*peers-1)) {
+			return nil
+		}
+	}
+	return errors.New("the peers did not find each other")
+}
+
+// sum adds up a field of the peers' statuses.
+func (r *run) sum(field string) (total float64) {
+	for i := range *peers {
+		if resp, err := http.Get("http://" + peerAddr(i) + "/status"); err == nil {
+			var status map[string]any
+			_ = json.NewDecoder(resp.Body).Decode(&status) // a peer that is starting counts for nothing
+			resp.Body.Close()
+			value, _ := status[field].(float64)
+			total += value
+		}
+	}
+	return total
+}
+
+// usage returns the CPU-seconds of some processes, and the bytes that they have had written to disk.
+func usage(processes []*exec.Cmd) (cpu, written float64) {
+	for _, p := range processes {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Process.Pid))
+		_, after, _ := strings.Cut(string(stat), ") ")
+		const user, system, ticks = 11, 12, 100
+		for _, field := range strings.Fields(after)[user : system+1] {
+			n, _ := strconv.ParseFloat(field, 64)
+			cpu += n / ticks
+		}
+		io, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", p.Process.Pid))
+		_, after, _ = strings.Cut(string(io), "\nwrite_bytes: ")
+		var n float64
+		_, _ = fmt.Sscan(after, &n) // some kernels do not count it
+		written += n
+	}
+	return cpu, written
+}
+
+// publish runs all the bridges, and returns their CPU-seconds.
+func (r *run) publish() (cpu float64, err error) {
+	var (
+		running sync.WaitGroup
+		mu      sync.Mutex
+		slots   = make(chan struct{}, *atOnce)
+		list    strings.Builder
+	)
+	if *shuffle {
+		slots = make(chan struct{}, *bridges)
+	}
+	for i := range *bridges {
+		fmt.Fprintln(&list, bridgeAddr(i))
+	}
+	err = os.WriteFile(filepath.Join(r.dir, "partners.txt"), []byte(list.String()), 0o600)
+	for i := range *bridges {
+		args := []any{
+			"bridge", "--root", "root.json", "--data", fmt.Sprint("bridge", i), "--source", strings.TrimSpace(r.source),
+			"--listen", bridgeAddr(i), "--from", i**blocks / *bridges + 1, "--to", (i + 1) * *blocks / *bridges,
+		}
+		if *shuffle {
+			args = append(args, "--partners", "partners.txt", "--self", i)
+		}
+		slots <- struct{}{}
+		running.Go(func() {
+			cmd := r.command(args...)
+			out, failure := cmd.CombinedOutput()
+			<-slots
+			mu.Lock()
+			defer mu.Unlock()
+			if failure != nil {
+				err = errors.Join(err, fmt.Errorf("bridge %d: %w: %s", i, failure, out))
+				return
+			}
+			if cpu += (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds(); strings.Contains(string(out), "WARN") {
+				log.Printf("bridge %d: %s", i, out)
+			}
+		})
+	}
+	running.Wait()
+	return cpu, err
+}
+
+func (r *run) measure() error {
+	if err := r.start(); err != nil {
+		return err
+	}
+	archiveBefore, _ := usage(r.servers[:1])
+	peersBefore, writtenBefore := usage(r.servers[1:])
+	began := time.Now()
+	bridgeCPU, err := r.publish()
+	if err != nil {
+		return err
+	}
+	took := time.Since(began)
+	archiveCPU, _ := usage(r.servers[:1])
+	peerCPU, written := usage(r.servers[1:])
+	fmt.Printf("%.2f copies of each bundle; peers received %.2f GB, and wrote %.2f GB\n",
+		r.sum("bundles")/float64(*blocks), r.sum("received_bytes")/1e9, (written-writtenBefore)/1e9)
+	fmt.Printf("CPU-seconds: peers %.1f, bridges %.1f, archive node %.1f\n", peerCPU-peersBefore, bridgeCPU, archiveCPU-archiveBefore)
+	fmt.Printf("%.1f s; %.1f CPU-seconds of peers and bridges\n", took.Seconds(), peerCPU-peersBefore+bridgeCPU)
+	return nil
+}

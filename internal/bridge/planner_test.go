@@ -1,0 +1,197 @@
+package bridge
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A conduct is how a modelled peer ends every offer.
+type conduct struct {
+	answer  answer
+	verdict verdict
+	// takes is how long that takes at least. A staller takes for as long as it is let.
+	takes time.Duration
+}
+
+var (
+	honestly    = conduct{signed, passed, 100 * time.Millisecond}
+	misconducts = []conduct{
+		{tooBusy, unchecked, 0}, {noRoom, unchecked, 0}, {silent, unchecked, 5 * time.Second}, {stalled, unchecked, 0}, {failed, unchecked, 0},
+		{signed, unreachable, 10 * time.Second}, {signed, withheld, 5 * time.Second}, {signed, refuted, 0},
+	}
+)
+
+// A model drives a planner with no network.
+type model struct {
+	random   *rand.Rand
+	conducts map[transport.ID]conduct
+	contacts []transport.Contact
+	lots     []*lot
+}
+
+func newModel(seed uint64) *model {
+	return &model{random: rand.New(rand.NewPCG(seed, 0)), conducts: map[transport.ID]conduct{}}
+}
+
+func (m *model) addPeer(id uint64, host int, c conduct) {
+	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)}), uint16(len(m.contacts)+1))
+	m.contacts, m.conducts[transport.ID(id)] = append(m.contacts, transport.Contact{ID: transport.ID(id), Addr: addr}), c
+}
+
+func (m *model) addLot(point uint64, pr priority) {
+	key, size := item.LocatorKey([32]byte{}), 500
+	if m.random.IntN(2) == 0 {
+		key, size = item.BundleKey(1), 200_000
+	}
+	m.lots = append(m.lots, &lot{records: []*item.Record{{Key: key}}, size: size, point: point, priority: pr})
+}
+
+// A modelRun is how long a model's lots took, and a digest of all that the planner did.
+type modelRun struct {
+	stored, settled time.Duration
+	offers          int
+	digest          uint64
+}
+
+// run places the lots among peers of which size are in no crowd. Every lot must be stored on honest hosts outside any.
+func (m *model) run(t *testing.T, size int) (r modelRun) {
+	type ending struct {
+		at time.Time
+		outcome
+	}
+	var (
+		began    = time.Unix(1e9, 0)
+		now      = began
+		pl       = newPlanner(history.ByAddress, rand.New(rand.NewPCG(m.random.Uint64(), 1)))
+		endings  []ending
+		trace    = fnv.New64()
+		nextTick = now.Add(tickEvery)
+	)
+	pl.meet(newDirectory(m.contacts, size), now)
+	pl.add(m.lots, now)
+	for left := len(m.lots); left > 0; {
+		do := pl.take(4 << 20)
+		for _, o := range do.offers {
+			c := m.conducts[o.peer.ID]
+			e := ending{now.Add(c.takes + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))), outcome{offer: o, answer: c.answer}}
+			if c.answer == stalled {
+				e.at = now.Add(o.timeout)
+			} else if c.answer == signed {
+				if e.held = slices.Repeat([]bool{true}, len(o.lots)); o.check != noProof {
+					e.verdict, e.shown = c.verdict, o.check
+				}
+			}
+			endings, r.offers = append(endings, e), r.offers+1
+			fmt.Fprintln(trace, now, o.peer.ID, len(o.lots))
+		}
+		for _, l := range do.stored {
+			r.stored = now.Sub(began)
+			if honest := l.hosts(func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] == honestly }); honest < Quorum || l.reach != outsiders {
+				t.Fatalf("a lot was stored on %d honest hosts, with a reach of %d", honest, l.reach)
+			}
+		}
+		if left -= len(do.settled); len(do.settled) > 0 {
+			r.settled = now.Sub(began)
+		}
+		if now.Sub(began) > time.Hour || left > 0 && !pl.busy() {
+			t.Fatalf("after %v, %d lots are not settled", now.Sub(began), left)
+		}
+		slices.SortStableFunc(endings, func(a, b ending) int { return cmp.Compare(a.at.UnixNano(), b.at.UnixNano()) })
+		if len(endings) > 0 && endings[0].at.Before(nextTick) {
+			now = endings[0].at
+			pl.conclude(endings[0].outcome, now)
+			endings = endings[1:]
+		} else {
+			now, nextTick = nextTick, nextTick.Add(tickEvery)
+			pl.tick(now)
+		}
+	}
+	r.digest = trace.Sum64()
+	return r
+}
+
+func TestThePlannerStoresAllAmongEveryFaultAndReplaysExactly(t *testing.T) {
+	for seed := range uint64(40) {
+		run := func() modelRun {
+			m := newModel(seed)
+			peers, perHost := 40+m.random.IntN(100), 1+m.random.IntN(3)
+			for i := range peers {
+				c := honestly
+				if m.random.IntN(3) == 0 {
+					c = misconducts[m.random.IntN(len(misconducts))]
+				}
+				m.addPeer(m.random.Uint64(), i/perHost, c)
+			}
+			for range 100 {
+				m.addLot(m.random.Uint64(), priority(m.random.IntN(int(priorities))))
+			}
+			return m.run(t, peers)
+		}
+		if first, second := run(), run(); first != second || first.stored > time.Minute {
+			t.Errorf("seed %d ran as %+v, and then as %+v", seed, first, second)
+		}
+	}
+}
+
+func TestThreeHundredIdentitiesRoundAKeyHardlyDelayStoring(t *testing.T) {
+	const peers, point = 200, 0x1234 << 48
+	for _, c := range append(slices.Clip(misconducts), honestly) {
+		for _, bits := range []int{5, 20} { // all over the radius, and on the point
+			for pr := range priorities {
+				m := newModel(1)
+				for i := range peers {
+					m.addPeer(m.random.Uint64(), i, honestly)
+				}
+				for i := range 300 {
+					m.addPeer(point^m.random.Uint64()>>bits, peers+i, c)
+				}
+				m.addLot(point, pr)
+				if r := m.run(t, peers); r.stored > 2*time.Second {
+					t.Errorf("a crowd that shares %d bits and acts as %+v: %+v", bits, c, r)
+				}
+			}
+		}
+	}
+}
+
+func TestFiveHostsWithRoomAreFoundAmongThousands(t *testing.T) {
+	const peers = 2000
+	m := newModel(1)
+	for i := range peers {
+		c := conduct{answer: noRoom}
+		if i < Quorum {
+			c = honestly
+		}
+		m.addPeer(m.random.Uint64(), i, c)
+	}
+	for range 50 { // as many as a block has
+		m.addLot(m.random.Uint64(), urgent)
+	}
+	if r := m.run(t, peers); r.stored > time.Minute {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestTheBacklogGivesNewerStretchesFirstAndEachBlockOnce(t *testing.T) {
+	b := newBacklog()
+	b.add(Ranges{{1, 5000}})
+	first, _ := b.take()
+	b.add(Ranges{{5001, 5003}, {5010, 5010}})
+	got := slices.Collect(b.drain)
+	if first != 5001-tipDepth || got[0] != 5010 || slices.Index(got, 5001) > 2*tipDepth || slices.Index(got, 1) < 5000-maxStretch {
+		t.Errorf("after %d came %v...", first, got[:2*tipDepth])
+	}
+	if got = slices.Sorted(slices.Values(append(got, first))); !slices.Equal(got, slices.Collect(Ranges{{1, 5003}, {5010, 5010}}.all)) {
+		t.Errorf("%d blocks were given", len(got))
+	}
+}
