@@ -163,7 +163,7 @@ func TestReceiptSurvivesPowerLoss(t *testing.T) {
 func TestReceiptBindsSignerChainAndKeys(t *testing.T) {
 	simulate(t, func(w *world) {
 		r := must(w.sender(nil).offer(w.holder(nil, nil), Lot{Records: w.all})).Receipt
-		if again := must(DecodeReceipt(r.Append(nil), ReceiptVersion)); !again.Valid(w.root.ChainID) {
+		if again := must(DecodeReceipt(r.Append(nil), Flat)); !again.Valid(w.root.ChainID) {
 			t.Error("the receipt does not read back")
 		}
 		fewer, other := r, r
@@ -449,9 +449,10 @@ func FuzzMessages(f *testing.F) {
 	keys := []item.Key{item.BundleKey(300), item.LocatorKey([32]byte{1})}
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1}, {keys[1], 0}}}
 	f.Add(m.encode())
-	f.Add(offer{size: 9}.encode(TypeOffer))
+	f.Add(offer{form: Flat, size: 9}.encode(TypeOffer))
 	f.Add(pull{[]item.BlobHash{{1}}, keys}.encode())
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
+	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
 	f.Add(Receipt{Holder: source, Keys: keys, leaves: 2}.Cutter().Cut(keys[1:]).Append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		same := func(again []byte, want []byte) {
@@ -462,10 +463,12 @@ func FuzzMessages(f *testing.F) {
 		if got, err := decodeManifest(message, transport.Contact{}); err == nil {
 			same(must(decodeManifest(got.encode(), transport.Contact{})).encode(), got.encode())
 		}
-		if r, err := DecodeReceipt(message, ReceiptVersion); err == nil {
-			same(must(DecodeReceipt(r.Append(nil), ReceiptVersion)).Append(nil), r.Append(nil))
-			if r.Valid(1) {
-				t.Fatalf("a receipt that nobody signed: %x", message)
+		for _, form := range []Form{Flat, Tree} {
+			if r, err := DecodeReceipt(message, form); err == nil {
+				same(must(DecodeReceipt(r.Append(nil), form)).Append(nil), r.Append(nil))
+				if r.Valid(1) {
+					t.Fatalf("a receipt that nobody signed: %x", message)
+				}
 			}
 		}
 		if a, err := decodeAnswer(message, m); err == nil {

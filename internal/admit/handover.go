@@ -30,7 +30,7 @@ func (s *Sender) HandOver(ctx context.Context, e *transport.Endpoint, to netip.A
 	}
 	var receipts []Receipt
 	for r.Len() > 0 {
-		if receipt, err := DecodeReceipt(r.Bytes(), ReceiptVersion); err == nil && receipt.Valid(s.chainID) {
+		if receipt, err := DecodeReceipt(r.Bytes(), Tree); err == nil && receipt.Valid(s.chainID) {
 			receipts = append(receipts, receipt)
 		}
 	}

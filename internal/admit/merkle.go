@@ -43,14 +43,6 @@ func newTree(keys []item.Key) tree {
 	return t
 }
 
-// root returns zeros for a tree of no keys.
-func (t tree) root() hash {
-	if top := t[len(t)-1]; len(top) > 0 {
-		return top[0]
-	}
-	return hash{}
-}
-
 // A node is a hash, and its place in its level.
 type node struct {
 	place int

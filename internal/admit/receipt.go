@@ -13,12 +13,18 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// ReceiptVersion is that of the receipts that peers sign now.
-const ReceiptVersion = 2
+// A Form is the version of a receipt.
+type Form byte
+
+const (
+	// Flat signs one hash of all the keys.
+	Flat Form = 1
+	// Tree signs the root of a Merkle tree of them, so the receipt can be cut down to some, and still be checked.
+	Tree Form = 2
+)
 
 // A Receipt is a peer's signed word that it has verified some items and
-// written them durably. The peer signs the root of a Merkle tree of their keys,
-// so a receipt can be cut down to some of them, and still be checked.
+// written them durably.
 type Receipt struct {
 	// Holder is where the peer answered. The signature does not cover its address.
 	Holder    transport.Contact
@@ -26,7 +32,7 @@ type Receipt struct {
 	Keys      []item.Key
 	Signature [ed25519.SignatureSize]byte
 
-	// leaves counts the tree's keys. It is zero in a receipt of version 1, which has no tree.
+	// leaves counts the tree's keys. It is zero in a [Flat] receipt.
 	leaves int
 	// places are those of Keys among the leaves, rising. If it is nil, Keys are all of them.
 	places []int
@@ -41,19 +47,28 @@ func appendKeys(b []byte, keys []item.Key) []byte {
 	return b
 }
 
-// statement returns what a peer signs.
-func statement(chainID uint64, leaves int, root hash) []byte {
-	return fmt.Appendf(nil, "tracewell receipt 2\n%d\n%d\n%x\n", chainID, leaves, root)
+// newReceipt returns a whole receipt, without a signer.
+func newReceipt(form Form, keys []item.Key) Receipt {
+	if form == Tree {
+		return Receipt{Keys: keys, leaves: len(keys)}
+	}
+	return Receipt{Keys: keys}
+}
+
+// statement returns what the peer signs, or nil if the receipt's parts do not fit together.
+func (r Receipt) statement(chainID uint64) []byte {
+	if r.leaves == 0 {
+		return fmt.Appendf(nil, "tracewell receipt 1\n%d\n%x\n", chainID, sha256.Sum256(appendKeys(nil, r.Keys)))
+	}
+	if root, ok := r.root(); ok {
+		return fmt.Appendf(nil, "tracewell receipt 2\n%d\n%d\n%x\n", chainID, r.leaves, root)
+	}
+	return nil
 }
 
 // Valid reports whether the holder signed for the receipt's keys, on this chain.
 func (r Receipt) Valid(chainID uint64) bool {
-	var text []byte
-	if r.leaves == 0 {
-		text = fmt.Appendf(nil, "tracewell receipt 1\n%d\n%x\n", chainID, sha256.Sum256(appendKeys(nil, r.Keys)))
-	} else if root, ok := r.root(); ok {
-		text = statement(chainID, r.leaves, root)
-	}
+	text := r.statement(chainID)
 	return text != nil && r.Holder.ID == r.Signer.ID() && ed25519.Verify(r.Signer[:], text, r.Signature[:])
 }
 
@@ -82,12 +97,14 @@ func (r Receipt) root() (hash, bool) {
 	return root, used == len(r.siblings) && r.place(len(r.Keys)-1) < r.leaves
 }
 
-// Append appends the receipt in the form of [ReceiptVersion], for [DecodeReceipt].
+// Append appends the receipt, for [DecodeReceipt].
 func (r Receipt) Append(b []byte) []byte {
 	b = wire.AppendContacts(b, []transport.Contact{r.Holder})
 	b = append(append(b, r.Signer[:]...), r.Signature[:]...)
 	b = appendKeys(binary.AppendUvarint(b, uint64(len(r.Keys))), r.Keys)
-	b = binary.AppendUvarint(b, uint64(max(r.leaves, len(r.Keys))))
+	if r.leaves > 0 {
+		b = binary.AppendUvarint(b, uint64(r.leaves))
+	}
 	for i, next := 0, 0; i < len(r.Keys) && len(r.Keys) < r.leaves; i++ {
 		b, next = binary.AppendUvarint(b, uint64(r.place(i)-next)), r.place(i)+1
 	}
@@ -97,8 +114,8 @@ func (r Receipt) Append(b []byte) []byte {
 	return b
 }
 
-// DecodeReceipt reads a receipt of version 1 or 2, without checking its signature.
-func DecodeReceipt(b []byte, version byte) (Receipt, error) {
+// DecodeReceipt reads a receipt, without checking its signature.
+func DecodeReceipt(b []byte, form Form) (Receipt, error) {
 	in := codec.NewReader(b)
 	var r Receipt
 	if holder := wire.ReadContacts(in, nil); len(holder) == 1 {
@@ -111,11 +128,11 @@ func DecodeReceipt(b []byte, version byte) (Receipt, error) {
 	for range in.Int(MaxKeys) {
 		r.Keys = append(r.Keys, wire.ReadKey(in))
 	}
-	switch version {
-	case 1:
-	case ReceiptVersion:
-		if r.leaves = in.Int(MaxKeys); r.leaves < len(r.Keys) {
-			in.Fail("more keys than leaves")
+	switch form {
+	case Flat:
+	case Tree:
+		if r.leaves = in.Int(MaxKeys); r.leaves < max(len(r.Keys), 1) {
+			in.Fail("too few leaves")
 		}
 		for i, next := 0, 0; i < len(r.Keys) && len(r.Keys) < r.leaves; i++ {
 			r.places = append(r.places, next+in.Int(MaxKeys))
@@ -137,7 +154,7 @@ type Cutter struct {
 	places map[item.Key]int
 }
 
-// Cutter prepares a receipt that came from [Sender.Offer] to be cut many times.
+// Cutter prepares a [Tree] receipt that came from [Sender.Offer] to be cut many times.
 func (r Receipt) Cutter() *Cutter {
 	c := &Cutter{r, newTree(r.Keys), make(map[item.Key]int, len(r.Keys))}
 	for i, key := range r.Keys {

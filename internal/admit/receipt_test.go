@@ -21,15 +21,15 @@ func TestACutReceiptProvesItsKeysAndNoOthers(t *testing.T) {
 		for i := range whole.leaves {
 			whole.Keys = append(whole.Keys, item.BundleKey(uint64(i)))
 		}
-		copy(whole.Signature[:], ed25519.Sign(key, statement(1, whole.leaves, newTree(whole.Keys).root())))
+		copy(whole.Signature[:], ed25519.Sign(key, whole.statement(1)))
 		wanted := rapid.SliceOfNDistinct(rapid.SampledFrom(whole.Keys), 1, -1, rapid.ID).Draw(t, "wanted")
 		encoded := whole.Cutter().Cut(append(wanted, item.BundleKey(999))).Append(nil)
-		cut := must(DecodeReceipt(encoded, ReceiptVersion))
+		cut := must(DecodeReceipt(encoded, Tree))
 		if !whole.Valid(1) || !cut.Valid(1) || len(cut.Keys) != len(wanted) {
 			t.Fatalf("%d keys were cut to %+v", len(wanted), cut)
 		}
 		encoded[rapid.IntRange(0, len(encoded)-1).Draw(t, "byte")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
-		if r, err := DecodeReceipt(encoded, ReceiptVersion); err == nil && r.Valid(1) && !slices.Equal(r.Keys, cut.Keys) {
+		if r, err := DecodeReceipt(encoded, Tree); err == nil && r.Valid(1) && !slices.Equal(r.Keys, cut.Keys) {
 			t.Fatalf("a changed receipt proves %v", r.Keys)
 		}
 	})

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,6 +29,8 @@ type Batch struct {
 	Lots []Lot
 	// Urgent puts the batch's items before others on every link and in every queue.
 	Urgent bool
+	// Form is that of the receipt to ask for. Zero means [Flat].
+	Form Form
 }
 
 func (b Batch) class() transport.Class {
@@ -46,7 +49,7 @@ type Lot struct {
 
 // A Result is a peer's answer to a batch.
 type Result struct {
-	// Receipt is valid, unless it has no keys.
+	// Receipt is valid, and may cover nothing.
 	Receipt Receipt
 	// Held says for each lot whether the receipt covers all of it.
 	Held []bool
@@ -85,7 +88,7 @@ func NewSender(chainID uint64, log *history.Log) *Sender {
 // open serves a batch until done is called, and returns an offer of it.
 func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o offer, m manifest, done func()) {
 	m, o.size = batch.manifest()
-	o.invitation = e.Invite(to)
+	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
 	b := &openBatch{
 		preface: append(codec.AppendBytes(nil, m.encode()), s.enclosure(batch)...),
@@ -122,24 +125,29 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Receipt: Receipt{Holder: reply.From, Signer: reply.Key, Signature: a.signature}}
-	next := 0
+	var (
+		result Result
+		keys   []item.Key
+		next   int
+	)
 	for _, lot := range batch.Lots {
-		before := len(result.Receipt.Keys)
+		before := len(keys)
 		for _, rec := range lot.Records {
 			if a.held.has(next) {
-				result.Receipt.Keys = append(result.Receipt.Keys, rec.Key)
+				keys = append(keys, rec.Key)
 			}
 			next++
 		}
-		result.Held = append(result.Held, len(result.Receipt.Keys)-before == len(lot.Records))
+		result.Held = append(result.Held, len(keys)-before == len(lot.Records))
 	}
+	result.Receipt = newReceipt(o.form, keys)
+	result.Receipt.Holder, result.Receipt.Signer, result.Receipt.Signature = reply.From, reply.Key, a.signature
 	for i, source := range m.sources {
 		if i > 0 && a.poor.has(i) {
 			result.Poor = append(result.Poor, source)
 		}
 	}
-	if result.Receipt.leaves = len(result.Receipt.Keys); result.Receipt.leaves > 0 && !result.Receipt.Valid(s.chainID) {
+	if !result.Receipt.Valid(s.chainID) {
 		return Result{}, ErrBadReceipt
 	}
 	return result, nil

@@ -88,6 +88,7 @@ type ticket [16]byte
 
 type offer struct {
 	ticket ticket
+	form   Form // of the receipt
 	// size is the least size of history that covers the batch.
 	size uint64
 	// invitation is for the peer's calls to the sender.
@@ -95,13 +96,16 @@ type offer struct {
 }
 
 func (o offer) encode(as wire.Type) []byte {
-	return append(binary.AppendUvarint(o.ticket.request(as), o.size), o.invitation[:]...)
+	return append(binary.AppendUvarint(append(o.ticket.request(as), byte(o.form)), o.size), o.invitation[:]...)
 }
 
 func (t ticket) request(as wire.Type) []byte { return append([]byte{byte(as)}, t[:]...) }
 
 func decodeOffer(r *codec.Reader) (o offer, err error) {
 	r.Fill(o.ticket[:])
+	if o.form = Form(r.Byte()); o.form != Flat && o.form != Tree {
+		r.Fail("unknown form of receipt")
+	}
 	o.size = r.Uvarint()
 	r.Fill(o.invitation[:])
 	return o, r.Finish()

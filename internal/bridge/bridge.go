@@ -74,6 +74,14 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// form returns that of the bridge's receipts. Only partners need to cut them.
+func (c *Config) form() admit.Form {
+	if len(c.Partners) > 1 {
+		return admit.Tree
+	}
+	return admit.Flat
+}
+
 // A Bridge publishes one range of blocks. Any number may run at once, on the
 // same blocks or others.
 type Bridge struct {

@@ -16,6 +16,7 @@ import (
 func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	offering, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
+	o.batch.Form = p.cfg.form()
 	result, err := p.sender.Offer(offering, p.endpoint, o.peer.Contact, o.batch)
 	out := outcome{offer: o, held: result.Held, poor: result.Poor}
 	switch {

@@ -76,7 +76,7 @@ func FuzzFolder(f *testing.F) {
 	unsigned := admit.Receipt{Keys: []item.Key{item.BundleKey(1)}}
 	copy(unsigned.Signer[:], ed25519.NewKeyFromSeed(make([]byte, 32))[32:])
 	unsigned.Holder.ID = unsigned.Signer.ID()
-	f.Add(codec.AppendBytes([]byte{admit.ReceiptVersion}, unsigned.Append(nil)))
+	f.Add(codec.AppendBytes([]byte{byte(admit.Flat)}, unsigned.Append(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := parseProgress(data); err == nil {
 			p.Stored.add(4)

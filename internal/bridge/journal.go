@@ -56,7 +56,7 @@ func openJournal(cfg *Config, v *vitals) (*journal, error) {
 	case p.Network != network:
 		return nil, fmt.Errorf("the folder is for %q, and the root file for %q; give this network a folder of its own", p.Network, network)
 	}
-	j := &journal{cfg: cfg, vitals: v, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries), complete: make(chan struct{})}
+	j := &journal{cfg: cfg, vitals: v, receipts: receiptLog{fsys: cfg.FS, form: cfg.form()}, entries: make(chan entry, maxEntries), complete: make(chan struct{})}
 	j.durable.Store(&p)
 	return j, nil
 }

@@ -84,9 +84,10 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		for _, o := range do.offers {
 			c := m.conducts[o.peer.ID]
 			e := ending{now.Add(c.takes + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))), outcome{offer: o, answer: c.answer}}
-			if c.answer == stalled {
+			switch c.answer {
+			case stalled:
 				e.at = now.Add(o.timeout)
-			} else if c.answer == signed {
+			case signed:
 				if e.held = slices.Repeat([]bool{true}, len(o.lots)); o.check != noProof {
 					e.verdict, e.shown = c.verdict, o.check
 				}

@@ -10,7 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/disk"
 )
 
-// Receipts are kept in numbered files: their version as a byte, and then each receipt
+// Receipts are kept in numbered files: their form as a byte, and then each receipt
 // after its length. A bridge starts a new file each time that it runs, so a
 // write torn by a crash is only ever at the end of one.
 const (
@@ -54,8 +54,8 @@ func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) error
 			return err
 		}
 		r := codec.NewReader(data)
-		for version := r.Byte(); r.Len() > 0; {
-			if receipt, err := admit.DecodeReceipt(r.Bytes(), version); err == nil && receipt.Valid(chainID) {
+		for form := admit.Form(r.Byte()); r.Len() > 0; {
+			if receipt, err := admit.DecodeReceipt(r.Bytes(), form); err == nil && receipt.Valid(chainID) {
 				visit(receipt)
 			}
 		}
@@ -66,6 +66,7 @@ func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) error
 // A receiptLog appends to the newest file.
 type receiptLog struct {
 	fsys disk.FS
+	form admit.Form
 	file receiptFile // of size zero before the first write
 }
 
@@ -80,7 +81,7 @@ func (l *receiptLog) write(receipts []admit.Receipt) error {
 		if err := l.rotate(); err != nil {
 			return err
 		}
-		data = append(data, admit.ReceiptVersion)
+		data = append(data, byte(l.form))
 	}
 	for _, r := range receipts {
 		one = r.Append(one[:0])

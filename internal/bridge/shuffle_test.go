@@ -120,7 +120,7 @@ func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomi
 				lot.Records = append(lot.Records, v.Item().Pack(v.Stub(), item.Blob.Pack))
 			}
 			for _, i := range signers {
-				result, err := sender.Offer(ctx, endpoint.Load(), n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}})
+				result, err := sender.Offer(ctx, endpoint.Load(), n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}, Form: admit.Tree})
 				if err != nil {
 					n.tb.Error(err)
 				}
