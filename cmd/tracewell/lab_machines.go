@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/merge"
+	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
@@ -49,10 +50,12 @@ type labMachineCmd struct {
 	Self      int            `required:"" placeholder:"N" help:"This machine's place in that list, from 0."`
 	Data      string         `required:"" type:"path" placeholder:"DIR" help:"The folder for the peers' data and this machine's history."`
 	FirstPort uint16         `default:"7000" placeholder:"N" help:"The first of the UDP ports that each machine uses."`
+	AwaitLoad bool           `help:"Start the bridge only at the time that \"lab start --load\" gives, so that all start together."`
+	Profiles  string         `type:"path" placeholder:"DIR" help:"Write CPU profiles of the load and the traffic into this folder."`
 }
 
 func (c *labMachineCmd) Run(ctx context.Context) (err error) {
-	m := lab.Machine{Self: c.Self, FirstPort: c.FirstPort, Dir: c.Data}
+	m := lab.Machine{Self: c.Self, FirstPort: c.FirstPort, Dir: c.Data, AwaitLoad: c.AwaitLoad, Profiles: c.Profiles}
 	if m.Workload, m.Index, err = c.Shared.load(); err != nil {
 		return err
 	}
@@ -83,9 +86,15 @@ func readMachines(ctx context.Context, path string) (addrs []netip.Addr, err err
 type labStartCmd struct {
 	At   time.Time `arg:"" name:"time" help:"The same for every machine, such as 2027-01-05T14:30:00Z."`
 	Data string    `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may be running already."`
+	Load bool      `help:"Set when the bridges begin, and not the traffic."`
 }
 
-func (c *labStartCmd) Run() error { return merge.SetStart(c.Data, c.At) }
+func (c *labStartCmd) Run() error {
+	if c.Load {
+		return merge.SetLoad(c.Data, c.At)
+	}
+	return merge.SetStart(c.Data, c.At)
+}
 
 type labReferenceCmd struct {
 	Shared       sharedRunFlags `embed:""`
@@ -111,11 +120,23 @@ func (c *labReferenceCmd) Run(ctx context.Context) error {
 }
 
 type labCollectCmd struct {
-	Data string `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may still be running."`
-	Out  string `type:"path" placeholder:"DIR" help:"The folder to write the record into. Without it, only a line is printed."`
+	Data    string           `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may still be running."`
+	Out     string           `type:"path" placeholder:"DIR" help:"The folder to write the record into. Without it, only a line is printed."`
+	Await   record.Milestone `placeholder:"MILESTONE" help:"First wait until the machine is ready, published, running, settling or swept."`
+	Timeout time.Duration    `default:"1h" help:"The longest that --await waits. The record is written all the same."`
 }
 
-func (c *labCollectCmd) Run() error {
+func (c *labCollectCmd) Run(ctx context.Context) error {
+	var err error
+	if c.Await != "" {
+		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+		err = merge.Await(ctx, c.Data, c.Await)
+	}
+	return errors.Join(err, c.collect())
+}
+
+func (c *labCollectCmd) collect() error {
 	r, err := merge.Collect(c.Data)
 	if err != nil {
 		return err

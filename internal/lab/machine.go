@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,10 @@ type Machine struct {
 	// Dir keeps the peers' data and the machine's history. On the folder of an
 	// earlier start, the machine carries on. The traffic waits for [merge.SetStart] on it.
 	Dir string
+	// AwaitLoad has the bridge wait for [merge.SetLoad] on Dir, so that all start together.
+	AwaitLoad bool
+	// Profiles, if not empty, is a folder for CPU profiles of this process and of the peers.
+	Profiles string
 	// Command starts a process that calls [world.ServeChild].
 	Command []string
 }
@@ -56,6 +61,11 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if part.Spread, err = part.Plan.Spread(len(m.Addrs)); err != nil {
 		return err
 	}
+	if m.AwaitLoad {
+		part.Load = func() (time.Time, error) { return merge.Load(m.Dir) }
+	}
+	part.Lines, part.IDs = len(m.Workload.Requests), part.Plan.Keep(part.Spread, m.Self)
+	m.Workload = part.Plan.Workload // which lets the other machines' requests be freed
 	machines, err := world.NewMachines(part.Spread, m.Addrs, m.FirstPort)
 	if err != nil {
 		return err
@@ -65,6 +75,10 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer folder.Close()
+	if err := merge.MarkEnd(m.Dir, nil); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, merge.MarkEnd(m.Dir, err)) }()
 	self := record.Machine{Index: m.Self, Of: len(m.Addrs), Zero: time.Now().UnixMilli()}
 	earlier, err := merge.Collect(m.Dir)
 	if err != nil {
@@ -91,6 +105,18 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	history := record.NewWriterAt(file, record.Run{Scenario: m.Workload.Scenario}, time.UnixMilli(self.Zero))
 	history.Add(record.Entry{Machine: &self})
 
+	var reaching sync.Mutex
+	part.Reached = func(milestone record.Milestone) {
+		reaching.Lock()
+		defer reaching.Unlock()
+		err := errors.Join(history.Flush(), merge.Mark(m.Dir, milestone))
+		if m.Profiles != "" {
+			err = errors.Join(err, place.Profile(m.Profiles, profiled[milestone]))
+		}
+		if err != nil {
+			log.Error("noting a milestone", "error", err)
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	ended := make(chan struct{})
 	group.Go(func() error {
@@ -100,6 +126,9 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	group.Go(func() error { return keepDurable(history, file, ended) })
 	return group.Wait()
 }
+
+// profiled names the CPU profile that begins at a milestone. Each ends at the next milestone.
+var profiled = map[record.Milestone]string{record.Publishing: "load", record.Running: "traffic"}
 
 // keepDurable bounds what a power loss takes from a history.
 func keepDurable(history *record.Writer, file *os.File, ended <-chan struct{}) error {

@@ -58,28 +58,23 @@ func runMachines(t *testing.T) merge.Input {
 		t.Fatal(err)
 	}
 	in.Reference = must(reference.Decode(&file, in.Workload))
-	start := time.Now().Add(10 * time.Second)
 	m := lab.Machine{
-		Workload: in.Workload, Index: index, FirstPort: 7000,
+		Workload: in.Workload, Index: index, FirstPort: 7000, AwaitLoad: true,
 		Command: []string{must(os.Executable()), asPeer},
 	}
 	for i := range byte(4) { // the process's id keeps two of these tests apart
 		m.Addrs = append(m.Addrs, netip.AddrFrom4([4]byte{127, 250 + i, byte(os.Getpid() >> 8), byte(os.Getpid())}))
 	}
-	doomed, cancel := context.WithDeadline(t.Context(), start.Add(time.Second))
+	doomed, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	lives := [][]context.Context{{t.Context()}, {t.Context()}, {doomed, t.Context()}, {doomed}}
 	in.Records = make([]*merge.Record, len(lives))
+	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
 	var machines sync.WaitGroup
+	defer machines.Wait()
 	for i := range lives {
 		m := m
-		m.Self, m.Dir = i, t.TempDir()
-		machines.Go(func() {
-			time.Sleep(time.Second) // it is told while it runs
-			if err := merge.SetStart(m.Dir, start); err != nil {
-				t.Error(err)
-			}
-		})
+		m.Self, m.Dir = i, dirs[i]
 		machines.Go(func() {
 			for _, ctx := range lives[i] {
 				if err := m.Run(ctx, quiet); err != nil && ctx != doomed {
@@ -89,7 +84,27 @@ func runMachines(t *testing.T) merge.Input {
 			in.Records[i] = must(merge.Collect(m.Dir))
 		})
 	}
-	machines.Wait()
+	onAll := func(do func(dir string) error) {
+		for _, dir := range dirs {
+			if err := do(dir); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	onAll(func(dir string) error { return merge.Await(t.Context(), dir, record.Ready) })
+	onAll(func(dir string) error { return merge.SetLoad(dir, time.Now()) })
+	onAll(func(dir string) error { return merge.Await(t.Context(), dir, record.Published) })
+	interim := in
+	interim.Records = nil
+	for _, dir := range dirs {
+		interim.Records = append(interim.Records, must(merge.Collect(dir)))
+	}
+	if r, figures, err := lab.Merge(interim, t.TempDir()); err != nil || r.StoredBlocks != 40 || len(r.Broken) == 0 || !(figures.BackfillS > 0) {
+		t.Errorf("a merge after the load gave %+v, %+v, %v", r, figures, err)
+	}
+	start := time.Now().Add(4 * time.Second)
+	onAll(func(dir string) error { return merge.SetStart(dir, start) })
+	time.AfterFunc(time.Until(start)+time.Second, cancel)
 	return in
 }
 
@@ -158,6 +173,13 @@ func TestMachines(t *testing.T) {
 		}
 	})); r.LostBlocks != 40 || r.LostLocators != 40 {
 		t.Errorf("with empty disks, %d blocks and the locators of %d are lost", r.LostBlocks, r.LostLocators)
+	}
+	if r, _ := merged(eachEntry(func(e record.Entry) {
+		if e.Holdings != nil {
+			clear(e.Holdings.Prints)
+		}
+	})); r.LostBlocks != 40 || r.ForeignItems == 0 {
+		t.Errorf("with false bundles on every disk, %d blocks are lost and %d items foreign", r.LostBlocks, r.ForeignItems)
 	}
 	in.Records = slices.DeleteFunc(in.Records, func(r *merge.Record) bool { return r.Machine.Index == 1 })
 	if r, _ := merged(func(*merge.Record) {}); r.MissingMachines != 1 || len(r.Broken) == 0 {

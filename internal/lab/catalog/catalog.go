@@ -19,7 +19,10 @@ type entry struct {
 	first, next int // its parts' digests
 }
 
-type span struct{ first, next ID }
+type span struct {
+	first, next ID
+	print       Print
+}
 
 // A Catalog holds a digest of each part of each item. It is safe for
 // concurrent use. Its tables hold no pointers, so they cost the collector nothing.
@@ -47,12 +50,13 @@ func (c *Catalog) Add(block uint64, items []item.Item) {
 			digests = append(digests, c.digest(part))
 		}
 	}
+	bundle := PrintOf(items[0].Parts)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, known := c.blocks[block]; known {
 		return
 	}
-	c.blocks[block] = span{ID(len(c.entries)), ID(len(c.entries) + len(items))}
+	c.blocks[block] = span{ID(len(c.entries)), ID(len(c.entries) + len(items)), bundle}
 	first := len(c.digests)
 	for _, it := range items {
 		c.ids[it.Key] = ID(len(c.entries))
@@ -82,6 +86,13 @@ func (c *Catalog) Block(block uint64) (first, next ID) {
 	defer c.mu.RUnlock()
 	s := c.blocks[block]
 	return s.first, s.next
+}
+
+// Print returns the print of a block's bundle.
+func (c *Catalog) Print(block uint64) Print {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.blocks[block].print
 }
 
 // lookup returns the block and digests of an item. An unknown one has no digests.

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
@@ -20,8 +21,9 @@ type copies struct {
 	sharding item.Sharding
 	hosts    []map[int]holding // by shard
 
-	expected []int // locators, by shard
-	whole    []int // hosts with all of a shard's locators; nil until it is needed
+	prints   map[uint64]catalog.Print // of the stored blocks
+	expected []int                    // locators, by shard
+	whole    []int                    // hosts with all of a shard's locators; nil until it is needed
 }
 
 // A holding is what one host has of one shard.
@@ -34,15 +36,36 @@ func newCopies(w *workload.Workload) *copies {
 	sharding := item.Sharding(w.Sharding())
 	return &copies{
 		sharding: sharding, hosts: make([]map[int]holding, sharding.Count()),
-		expected: make([]int, sharding.Count()),
+		prints: map[uint64]catalog.Print{}, expected: make([]int, sharding.Count()),
 	}
 }
 
-func (c *copies) add(peer *record.Holdings) error {
+// differ reports whether some bundles of a shard are not those that the bridges read.
+// If one of them never counted as stored, there is nothing to compare with.
+func (c *copies) differ(shard item.Shard, bundles []byte, held catalog.Print) bool {
+	var want catalog.Print
+	for n := range uint64(8 * len(bundles)) {
+		if bundles[n/8]>>(n%8)&1 == 0 {
+			continue
+		}
+		p, stored := c.prints[c.sharding.FirstBlock(shard)+n<<c.sharding]
+		if !stored {
+			return false
+		}
+		want = want.Plus(p)
+	}
+	return want != held
+}
+
+// add returns the shards in which the peer has a false bundle. None of their bundles counts.
+func (c *copies) add(peer *record.Holdings) (spoiled []item.Shard, _ error) {
 	for i, shard := range peer.Shards {
 		bundles, err := hex.DecodeString(peer.Bundles[i])
 		if err != nil || uint32(shard) >= c.sharding.Count() {
-			return fmt.Errorf("it has a shard %d with the bundles %q", shard, peer.Bundles[i])
+			return nil, fmt.Errorf("it has a shard %d with the bundles %q", shard, peer.Bundles[i])
+		}
+		if c.differ(shard, bundles, peer.Prints[i]) {
+			spoiled, bundles = append(spoiled, shard), nil
 		}
 		if c.hosts[shard] == nil {
 			c.hosts[shard] = map[int]holding{}
@@ -56,7 +79,7 @@ func (c *copies) add(peer *record.Holdings) error {
 		}
 		c.hosts[shard][peer.Host] = holding{max(h.locators, peer.Locators[i]), bundles}
 	}
-	return nil
+	return spoiled, nil
 }
 
 // expect notes the shards of a stored block's locators.

@@ -3,7 +3,6 @@ package merge
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -11,11 +10,8 @@ import (
 	"github.com/larchain/tracewell/internal/lab/record"
 )
 
-// A machine's folder has a history for each of its lives, and the time at which the traffic begins.
-const (
-	lifePattern = "life-*.jsonl"
-	startFile   = "start"
-)
+// A machine's folder has a history for each of its lives.
+const lifePattern = "life-*.jsonl"
 
 // NewLife creates the history of a machine's next start. Each start has its
 // own, so that a line torn by a crash ends a file.
@@ -27,38 +23,6 @@ func NewLife(dir string) (*os.File, error) {
 	return os.Create(filepath.Join(dir, fmt.Sprintf("life-%04d.jsonl", len(lives))))
 }
 
-// SetStart durably tells a machine, running or not, when the traffic begins. That is decided once.
-func SetStart(dir string, start time.Time) error {
-	if earlier, err := Start(dir); err != nil || earlier.Equal(start) {
-		return err
-	} else if !earlier.IsZero() {
-		return fmt.Errorf("the traffic was already set to begin at %s", earlier.Format(time.RFC3339))
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(dir, startFile)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(start.Format(time.RFC3339Nano))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), filepath.Join(dir, startFile))
-}
-
-// Start returns what [SetStart] was given, or the zero time.
-func Start(dir string) (time.Time, error) {
-	text, err := os.ReadFile(filepath.Join(dir, startFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return time.Time{}, nil
-	} else if err != nil {
-		return time.Time{}, err
-	}
-	return time.Parse(time.RFC3339Nano, string(text))
-}
-
 // Collect reads a machine's folder, whether the machine runs, has finished or has crashed.
 func Collect(dir string) (*Record, error) {
 	lives, globErr := filepath.Glob(filepath.Join(dir, lifePattern))
@@ -68,7 +32,7 @@ func Collect(dir string) (*Record, error) {
 	}
 	r := &Record{Version: record.Version, Started: !start.IsZero()}
 	if !r.Started {
-		start = time.Now()
+		start = time.Now().Truncate(time.Second) // so that tables of whole seconds can be shifted
 	}
 	for _, path := range lives {
 		if err := r.addLife(path, start); err != nil {

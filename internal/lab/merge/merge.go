@@ -86,9 +86,16 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 
 // latest returns the fullest record of each machine, in order.
 func latest(records []*Record) ([]*Record, error) {
-	records = slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return !r.Started })
 	if len(records) == 0 {
-		return nil, errors.New("there is no record of a machine that was given a start time")
+		return nil, errors.New("there is no record of any machine")
+	}
+	if slices.ContainsFunc(records, func(r *Record) bool { return r.Started }) {
+		records = slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return !r.Started })
+	} else { // the traffic has no time yet, so the latest record's stands in
+		zero := slices.MaxFunc(records, func(a, b *Record) int { return cmp.Compare(a.Machine.Zero, b.Machine.Zero) }).Machine.Zero
+		for _, r := range records {
+			r.rebase(zero)
+		}
 	}
 	for _, r := range records {
 		if first := records[0].Machine; r.Machine.Of != first.Of || r.Machine.Zero != first.Zero {
@@ -150,6 +157,7 @@ func (m *merger) takeStored(r *Record) error {
 		if stored.Block > m.Workload.Blocks {
 			return fmt.Errorf("it has block %d", stored.Block)
 		}
+		m.copies.prints[stored.Block] = stored.Print
 		m.storedAt[stored.Block] = min(m.storedAt[stored.Block], at)
 		m.out.Copy(record.Entry{At: at, Stored: &stored})
 	}
@@ -183,8 +191,12 @@ func (m *merger) take(r *Record) error {
 				m.out.Copy(record.Entry{At: e.At, Invalid: &record.Invalid{Contact: s.Contact, Item: s.Key().String(), Detected: s.Detected}})
 			}
 		case e.Holdings != nil:
-			if err := m.copies.add(e.Holdings); err != nil {
+			spoiled, err := m.copies.add(e.Holdings)
+			if err != nil {
 				return err
+			}
+			for _, shard := range spoiled {
+				m.out.Copy(record.Entry{At: e.At, Foreign: &record.Foreign{Peer: e.Holdings.Peer, Item: fmt.Sprint("a bundle of shard ", shard)}})
 			}
 		case e.Phase != nil, e.Pulse != nil, e.Watched != nil, e.Fault != nil && e.Fault.Do != record.Crash:
 		default:

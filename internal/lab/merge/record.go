@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
@@ -26,18 +27,24 @@ type Record struct {
 	// Receipts counts the bridge's, and Signed the items in them.
 	Receipts int `json:"receipts"`
 	Signed   int `json:"signed"`
+	// Refused counts the refusals of requests that have an answer.
+	Refused int `json:"refused"`
 	// Entries has the entries that are in neither table, in order.
 	Entries []record.Entry `json:"entries"`
-	// Answers has the workload's requests that were answered, and Digests their digests.
+	// Answers has the workload's requests, and Digests the digests of those that were answered.
 	Answers [answerColumns][]int64 `json:"answers"`
 	Digests []byte                 `json:"digests"`
+	// Reasons has each reason for a refusal, and Details the words of its first.
+	Reasons []string `json:"reasons"`
+	Details []string `json:"details"`
 	// Stored has the blocks that the bridge counted as stored.
 	Stored [storedColumns][]int64 `json:"stored"`
 }
 
 // The columns of the tables. Those marked "step" hold the difference from the row above.
 const (
-	answerID = iota // step
+	answerID      = iota // step
+	answerRefusal        // 0, or 1 more than an index into Reasons
 	answerFirst
 	answerRepeat
 	answerKB
@@ -53,6 +60,7 @@ const (
 	storedBlock  = iota // step
 	storedSecond        // step
 	storedHosts
+	storedPrint
 	storedColumns
 )
 
@@ -74,23 +82,37 @@ func (r *Record) add(e record.Entry) {
 	case e.Receipt != nil:
 		r.Receipts, r.Signed = r.Receipts+1, r.Signed+e.Receipt.Items
 	case e.Stored != nil:
-		addRow(r.Stored[:], int64(e.Stored.Block), int64(math.Ceil(float64(e.At)/1000)), int64(e.Stored.Hosts))
-	case e.Request != nil && e.Request.Digest != "" && !e.Request.Probe:
+		addRow(r.Stored[:], int64(e.Stored.Block), int64(math.Ceil(float64(e.At)/1000)), int64(e.Stored.Hosts), int64(e.Stored.Print))
+	case e.Request != nil && !e.Request.Probe:
 		q := e.Request
 		row := []int64{
-			int64(q.ID), flag(q.First), flag(q.Repeat), int64(q.Spent.Bytes+500) / 1000, int64(q.Spent.Asked),
+			int64(q.ID), r.refusal(q), flag(q.First), flag(q.Repeat), int64(q.Spent.Bytes+500) / 1000, int64(q.Spent.Asked),
 			int64(q.Cost.Peers), int64(q.Cost.SentBytes+costUnit/2) / costUnit, int64(q.Cost.ArrivedBytes+costUnit/2) / costUnit,
 		}
 		for _, spent := range spentTimes(&q.Spent) {
 			row = append(row, int64(math.Round(float64(*spent/tick))))
 		}
 		addRow(r.Answers[:], row...)
-		digest, _ := hex.DecodeString(q.Digest) // a damaged one is a wrong answer
-		r.Digests = append(r.Digests, append(digest, make([]byte, digestBytes)...)[:digestBytes]...)
+		if q.Digest != "" {
+			digest, _ := hex.DecodeString(q.Digest) // a damaged one is a wrong answer
+			r.Digests = append(r.Digests, append(digest, make([]byte, digestBytes)...)[:digestBytes]...)
+		} else if q.By != workload.ByUnknown {
+			r.Refused++
+		}
 	default:
 		e.At = record.MS(math.Round(float64(e.At)))
 		r.Entries = append(r.Entries, e)
 	}
+}
+
+func (r *Record) refusal(q *record.Request) int64 {
+	if q.Digest != "" {
+		return 0
+	}
+	if !slices.Contains(r.Reasons, q.Refusal) {
+		r.Reasons, r.Details = append(r.Reasons, q.Refusal), append(r.Details, q.Detail)
+	}
+	return int64(1 + slices.Index(r.Reasons, q.Refusal))
 }
 
 func addRow(table [][]int64, row ...int64) {
@@ -118,43 +140,57 @@ func (r *Record) FirstUnstored(from uint64) uint64 {
 	return from
 }
 
+// rebase has the record's times count from another moment, a whole number of seconds away.
+func (r *Record) rebase(zero int64) {
+	shift := r.Machine.Zero - zero
+	for i := range r.Entries {
+		r.Entries[i].At += record.MS(shift)
+	}
+	if seconds := r.Stored[storedSecond]; len(seconds) > 0 {
+		seconds[0] += shift / 1000
+	}
+	r.Machine.Zero = zero
+}
+
 // Summary says how the machine stands, in about twenty characters.
 func (r *Record) Summary() string {
-	state, pulse, refused := record.Joining, record.Pulse{}, 0
+	state, pulse := record.Joining, record.Pulse{}
 	for _, e := range r.Entries {
 		switch {
-		case e.Milestone != nil && (state != record.Running || *e.Milestone == record.Swept):
+		case e.Milestone != nil && (state != record.Running || *e.Milestone == record.Settling || *e.Milestone == record.Swept):
 			state = *e.Milestone
 		case e.Pulse != nil:
 			pulse = *e.Pulse
-		case e.Request != nil && e.Request.Digest == "" && e.Request.By != workload.ByUnknown:
-			refused++
 		}
 	}
 	switch state {
-	case record.Joining, record.Joined:
+	case record.Joining, record.Joined, record.Ready:
 		return fmt.Sprintf("%s %d", state, pulse.Known/int64(max(pulse.Serving, 1)))
 	case record.Publishing:
 		return fmt.Sprintf("load %dk %d %dk", r.Signed/1000, len(r.Stored[storedBlock]), pulse.Items/1000)
 	case record.Published:
 		return fmt.Sprintf("done %dk", pulse.Items/1000)
 	}
-	return fmt.Sprintf("%s %d/%d %dk", state, len(r.Answers[answerID]), refused, pulse.Items/1000)
+	return fmt.Sprintf("%s %d/%d %dk", state, len(r.Digests)/digestBytes, r.Refused, pulse.Items/1000)
 }
 
 // answers yields the table of answers, with all but the plan's fields filled in.
 func (r *Record) answers(yield func(*record.Request) bool) {
-	var id int
+	id, digests := 0, r.Digests
 	for i, step := range r.Answers[answerID] {
 		id += int(step)
 		q := &record.Request{
 			ID: id, First: r.Answers[answerFirst][i] != 0, Repeat: r.Answers[answerRepeat][i] != 0,
-			Digest: hex.EncodeToString(r.Digests[i*digestBytes:][:digestBytes]),
-			Spent:  record.Spent{Bytes: int(r.Answers[answerKB][i]) * 1000, Asked: int(r.Answers[answerAsked][i])},
+			Spent: record.Spent{Bytes: int(r.Answers[answerKB][i]) * 1000, Asked: int(r.Answers[answerAsked][i])},
 			Cost: record.Cost{
 				Peers:     int(r.Answers[answerPeers][i]),
 				SentBytes: int(r.Answers[answerSentCost][i]) * costUnit, ArrivedBytes: int(r.Answers[answerArrivedCost][i]) * costUnit,
 			},
+		}
+		if n := r.Answers[answerRefusal][i]; n > 0 {
+			q.Refusal = r.Reasons[n-1]
+		} else {
+			q.Digest, digests = hex.EncodeToString(digests[:digestBytes]), digests[digestBytes:]
 		}
 		for column, spent := range spentTimes(&q.Spent) {
 			*spent = record.MS(r.Answers[answerSpent+column][i]) * tick
@@ -170,7 +206,7 @@ func (r *Record) stored(yield func(record.MS, record.Stored) bool) {
 	var block, second int64
 	for i, hosts := range r.Stored[storedHosts] {
 		block, second = block+r.Stored[storedBlock][i], second+r.Stored[storedSecond][i]
-		if !yield(record.MS(1000*second), record.Stored{Block: uint64(block), Hosts: int(hosts)}) {
+		if !yield(record.MS(1000*second), record.Stored{Block: uint64(block), Hosts: int(hosts), Print: catalog.Print(r.Stored[storedPrint][i])}) {
 			return
 		}
 	}
@@ -201,11 +237,15 @@ func Decode(in io.Reader) (*Record, error) {
 	ragged := func(table [][]int64) bool {
 		return slices.ContainsFunc(table, func(column []int64) bool { return len(column) != len(table[0]) })
 	}
-	if ragged(r.Answers[:]) || ragged(r.Stored[:]) || len(r.Digests) != digestBytes*len(r.Answers[answerID]) ||
+	var answered, unexplained int
+	for _, n := range r.Answers[answerRefusal] {
+		answered, unexplained = answered+int(flag(n == 0)), unexplained+int(flag(n < 0 || n > int64(len(r.Reasons))))
+	}
+	if ragged(r.Answers[:]) || ragged(r.Stored[:]) || len(r.Digests) != digestBytes*answered || unexplained > 0 ||
 		r.Machine.Index < 0 || r.Machine.Index >= r.Machine.Of ||
 		slices.ContainsFunc(r.Entries, func(e record.Entry) bool {
 			h := e.Holdings
-			return h != nil && (len(h.Locators) != len(h.Shards) || len(h.Bundles) != len(h.Shards))
+			return h != nil && (len(h.Locators) != len(h.Shards) || len(h.Bundles) != len(h.Shards) || len(h.Prints) != len(h.Shards))
 		}) {
 		return nil, errors.New("the record is damaged")
 	}

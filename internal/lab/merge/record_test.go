@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +44,35 @@ func TestCollectSurvivesTornHistories(t *testing.T) {
 	}
 }
 
+func TestRefusalsTakeLittleRoom(t *testing.T) {
+	const refusals = 10_000
+	r := &Record{Version: record.Version, Machine: record.Machine{Of: 1}}
+	for i := range refusals {
+		r.add(record.Entry{Request: &record.Request{ID: 1, Refusal: "unavailable", Detail: fmt.Sprint("peer ", i*7919, " is busy")}})
+	}
+	var file bytes.Buffer
+	if err := r.Encode(&file); err != nil || file.Len() > refusals/2 {
+		t.Fatalf("they take %d bytes: %v", file.Len(), err)
+	}
+	r, err := Decode(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if all := slices.Collect(r.answers); len(all) != refusals || all[refusals-1].Refusal != "unavailable" {
+		t.Errorf("%d of them came back", len(all))
+	}
+}
+
+func TestAwaitEndsAtAMilestoneOrAFailure(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(Mark(dir, record.Ready), MarkEnd(dir, errors.New("no disk")), Await(t.Context(), dir, record.Ready)); err != nil {
+		t.Fatal(err)
+	}
+	if err := Await(t.Context(), dir, record.Published); err == nil || !strings.Contains(err.Error(), "no disk") {
+		t.Errorf("the wait for a machine that has failed gave %v", err)
+	}
+}
+
 func TestTheStartIsSetOnceAndTimesCountFromIt(t *testing.T) {
 	dir, zero := t.TempDir(), time.UnixMilli(1e12)
 	file, err := NewLife(dir)
@@ -49,7 +81,7 @@ func TestTheStartIsSetOnceAndTimesCountFromIt(t *testing.T) {
 	}
 	w := record.NewWriterAt(file, record.Run{}, zero)
 	w.Copy(record.Entry{Machine: &record.Machine{Of: 1, Zero: zero.UnixMilli()}})
-	w.Copy(record.Entry{At: 62_000, Request: &record.Request{Due: 61_000}})
+	w.Copy(record.Entry{At: 62_000, Request: &record.Request{Probe: true, Due: 61_000}})
 	if err := errors.Join(w.Flush(), file.Close(), SetStart(dir, zero.Add(time.Minute)), SetStart(dir, zero.Add(time.Minute))); err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +113,7 @@ func TestRepairIsTimedFromTheDeathOfAMachine(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(`{"version":1,"machine":{"of":1},"stored":[[1],[2],[5]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"]}}]}`)
+	f.Add(`{"version":2,"machine":{"of":1},"stored":[[1],[2],[5],[0]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"],"prints":[0]}}]}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var file bytes.Buffer
 		packed, _ := gzip.NewWriterLevel(&file, gzip.NoCompression)

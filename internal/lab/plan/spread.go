@@ -152,3 +152,16 @@ func (s *Spread) Address(machine, socket int) (netip.AddrPort, bool) {
 	}
 	return peerAddr(s.Hosts[machine][peer/s.PeersPerHost], peer%s.PeersPerHost), true
 }
+
+// Keep drops the requests that a machine does not send, and returns the IDs of the others.
+// The last stays in any case, since the workload's end follows from it.
+func (p *Plan) Keep(s *Spread, machine int) (ids []int) {
+	own := &workload.Workload{Scenario: p.Scenario}
+	for i, r := range p.Requests {
+		if s.HomeOfClient(r.Client) == machine || i == len(p.Requests)-1 {
+			own.Requests, ids = append(own.Requests, r), append(ids, i+1)
+		}
+	}
+	p.Workload = own
+	return ids
+}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/netsim"
 )
@@ -167,6 +168,8 @@ type Stored struct {
 	Block uint64 `json:"block"`
 	// Hosts is the fewest distinct hosts that had signed for any of its items.
 	Hosts int `json:"hosts"`
+	// Print is that of the bundle, as the bridge read it from the archive.
+	Print catalog.Print `json:"print,omitempty"`
 }
 
 // A Fault is something that the lab did to the network.

@@ -1,6 +1,9 @@
 package record
 
-import "github.com/larchain/tracewell/internal/item"
+import (
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/catalog"
+)
 
 // The entries in this file come from one of several machines that share a run.
 // It has no archive of the whole chain, so it notes what it sees, to be judged
@@ -21,11 +24,18 @@ type Milestone string
 const (
 	Joining    Milestone = "joining"    // its peers have started
 	Joined     Milestone = "joined"     // they know nearly all the others
+	Ready      Milestone = "ready"      // it has built its range of blocks too
 	Publishing Milestone = "publishing" // its bridge has started
 	Published  Milestone = "published"  // its bridge has ended, with every block settled
 	Running    Milestone = "running"    // its traffic has begun
+	Settling   Milestone = "settling"   // its traffic has ended
 	Swept      Milestone = "swept"      // it has read all of its disks
 )
+
+// Milestones lists them in order.
+func Milestones() []Milestone {
+	return []Milestone{Joining, Joined, Ready, Publishing, Published, Running, Settling, Swept}
+}
 
 // A Pulse is how a machine stands. Items and Known sum up its serving peers.
 type Pulse struct {
@@ -71,14 +81,17 @@ func (s *Suspect) Key() item.Key {
 	return item.LocatorKey(hash)
 }
 
-// Holdings is the items on one honest peer's disk that passed verification at
-// the sweep. Its lists have an element for each shard.
+// Holdings is the items on one honest peer's disk at the sweep. Every header and
+// locator was verified, and a sample of the bundles replayed. Its lists have an element for each shard.
 type Holdings struct {
+	Peer     int          `json:"peer"`
 	Host     int          `json:"host"`
 	Shards   []item.Shard `json:"shards"`
 	Locators []int        `json:"locators"`
 	// Bundles has bit n%8 of byte n/8 set for the shard's nth block, in hex.
 	Bundles []string `json:"bundles"`
+	// Prints has the print of those bundles together.
+	Prints []catalog.Print `json:"prints"`
 }
 
 // Missing is a machine that gave a merge no record of its sweep, although it was not destroyed.

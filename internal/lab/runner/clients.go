@@ -22,8 +22,9 @@ import (
 type clients struct {
 	run    *run
 	sends  func(workload.Request) bool
-	users  map[int]*user // only the goroutine that sends uses the map
-	probes atomic.Int64  // new clients made by the lab itself
+	id     func(line int) int // of one of the plan's requests
+	users  map[int]*user      // only the goroutine that sends uses the map
+	probes atomic.Int64       // new clients made by the lab itself
 
 	mu       sync.Mutex
 	lastID   int
@@ -40,7 +41,7 @@ type Answer struct {
 
 func newClients(r *run) *clients {
 	return &clients{
-		run: r, sends: func(workload.Request) bool { return true }, users: map[int]*user{},
+		run: r, sends: func(workload.Request) bool { return true }, id: func(line int) int { return line + 1 }, users: map[int]*user{},
 		lastID: len(r.plan.Requests), answered: map[uint64][]Answer{},
 	}
 }

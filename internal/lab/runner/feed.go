@@ -152,7 +152,7 @@ func (f *feed) onStored(block uint64) {
 		}
 		delete(f.signers, id)
 	}
-	f.run.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: hosts}})
+	f.run.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: hosts, Print: f.run.truth.Print(block)}})
 }
 
 func (f *feed) isStored(block uint64) bool {

@@ -32,9 +32,16 @@ type Share struct {
 	Plan    *plan.Plan
 	Spread  *plan.Spread
 	Machine int
-	Index   *archive.Index
+	// The plan has only the machine's own requests. IDs has theirs, and Lines counts the whole workload's.
+	IDs   []int
+	Lines int
+	Index *archive.Index
 	// Start returns when the traffic begins, or the zero time while that is not decided.
 	Start func() (time.Time, error)
+	// Load, if not nil, does likewise for the bridge, which otherwise starts as soon as the machine is ready.
+	Load func() (time.Time, error)
+	// Reached is told of each milestone.
+	Reached func(record.Milestone)
 	// From is the first block of its range that no earlier life counted as
 	// stored. Those before it are not offered again, so a loss of them would show.
 	From uint64
@@ -73,6 +80,7 @@ func RunShare(ctx context.Context, part Share, place world.World, out *record.Wr
 	r.feed = newFeed(r)
 	r.feed.newest = r.plan.Blocks
 	r.clients = newClients(r)
+	r.clients.id = func(line int) int { return part.IDs[line] }
 	defer r.clients.close()
 	r.watching, r.unwatch = context.WithCancel(ctx)
 	defer r.stopWatching()
@@ -91,7 +99,13 @@ func RunShare(ctx context.Context, part Share, place world.World, out *record.Wr
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if r.feed.source != nil {
+	s.reach(record.Ready)
+	if r.feed.source == nil {
+		s.Reached(record.Published)
+	} else {
+		if err := s.awaitLoad(ctx); err != nil {
+			return err
+		}
 		s.reach(record.Publishing)
 		if err := r.feed.start(); err != nil {
 			return err
@@ -184,6 +198,31 @@ func (s *share) catchUp() []int {
 func (s *share) reach(m record.Milestone) {
 	s.log.Info(string(m))
 	s.history.Add(record.Entry{Milestone: &m})
+	s.Reached(m)
+}
+
+// awaitLoad returns when the bridges are to start.
+func (s *share) awaitLoad(ctx context.Context) error {
+	if s.Load == nil {
+		return nil
+	}
+	at, err := await(ctx, s.Load)
+	if err != nil {
+		return err
+	}
+	return beat.Sleep(ctx, time.Until(at))
+}
+
+// await waits until a time has been decided.
+func await(ctx context.Context, decided func() (time.Time, error)) (time.Time, error) {
+	for {
+		if at, err := decided(); err != nil || !at.IsZero() {
+			return at, err
+		}
+		if err := beat.Sleep(ctx, poll); err != nil {
+			return time.Time{}, err
+		}
+	}
 }
 
 // prepare does the long computing before the load.
@@ -263,13 +302,8 @@ func (s *share) learnHashes(ctx context.Context) error {
 
 // traffic waits to be told when to begin, and returns when the sweep is due.
 func (s *share) traffic(ctx context.Context) (err error) {
-	for s.start.IsZero() {
-		if err := beat.Sleep(ctx, poll); err != nil {
-			return err
-		}
-		if s.start, err = s.Start(); err != nil {
-			return err
-		}
+	if s.start, err = await(ctx, s.Start); err != nil {
+		return err
 	}
 	s.clients.sends = s.sends(s.elapsed())
 	const lead = 2 * time.Second
@@ -284,6 +318,7 @@ func (s *share) traffic(ctx context.Context) (err error) {
 	if err := s.driveTraffic(ctx); err != nil {
 		return err
 	}
+	s.reach(record.Settling)
 	return beat.Sleep(ctx, SweepAt(s.Plan.Workload)-s.elapsed())
 }
 

@@ -55,7 +55,7 @@ func (cs *clients) send(ctx context.Context) error {
 	if len(cs.users) == 0 { // none has aged
 		cs.enrol(0)
 	}
-	return cs.sendLines(ctx, cs.run.start, cs.run.plan.Requests, func(i int) *record.Request { return &record.Request{ID: i + 1} })
+	return cs.sendLines(ctx, cs.run.start, cs.run.plan.Requests, func(i int) *record.Request { return &record.Request{ID: cs.id(i)} })
 }
 
 // age has every client run for client_age_s. Each asks for blocks that are

@@ -29,6 +29,8 @@ type (
 		Weather *Weather `json:",omitempty"`
 		// Flush hands unsynced writes to the system, ahead of a plain kill.
 		Flush bool `json:",omitempty"`
+		// Profile restarts the CPU profile, with this prefix for its file.
+		Profile *string `json:",omitempty"`
 	}
 	reply struct {
 		node.Status
@@ -67,6 +69,7 @@ func ServeChild(in io.Reader, out io.Writer, log *slog.Logger) error {
 	}
 	defer n.Close()
 
+	var cpu profile
 	obey := func(o order) (r reply) {
 		status, err := n.Do(o.Command)
 		if r.Status = status; o.Measure {
@@ -74,6 +77,9 @@ func ServeChild(in io.Reader, out io.Writer, log *slog.Logger) error {
 		}
 		if o.Weather != nil {
 			o.Weather.apply(network)
+		}
+		if o.Profile != nil {
+			err = errors.Join(err, cpu.restart(*o.Profile))
 		}
 		if o.Flush {
 			err = errors.Join(err, flush())

@@ -43,6 +43,7 @@ type Real struct {
 	layout  site
 	lock    *net.UDPConn
 	network *netsim.Network
+	profile profile
 
 	// changing is held for reading while a child starts, so that none misses a change of weather.
 	changing sync.RWMutex
