@@ -20,6 +20,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/retirement"
 	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 func init() { register("peer", "Store a share of the chain, and serve it to others.", &peerCmd{}) }
@@ -88,7 +89,9 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{NoTraces: true}, Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers,
 	}
-	if config.Advertise, err = host.ParseAdvertised(c.Advertise, conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()); err != nil {
+	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }
+	if config.Advertise, err = host.ParseAdvertised(c.Advertise, bound.Port()); err != nil {
 		return err
 	}
 	if err := adjust(&config); err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/routing"
 )
 
 // A State sums a peer up in one word.
@@ -31,8 +32,6 @@ var states = []State{Joining, Serving, Unreachable, DiskFailing, Retiring}
 const (
 	sampleEvery = 5 * time.Second
 	maxSamples  = int(10 * time.Minute / sampleEvery)
-	// patience covers three rounds of pings, so loss alone raises no alarm.
-	patience = 35 * time.Second
 	// remindEvery is how often a lasting problem is logged again.
 	remindEvery = time.Hour
 )
@@ -45,8 +44,6 @@ type Monitor struct {
 
 	mu      sync.Mutex
 	traffic []Sample
-	// heardSince is when the present run of samples with a neighbour began.
-	heardSince time.Time
 }
 
 // New returns a monitor of the peer that has these stats, and advertises this
@@ -69,25 +66,29 @@ func (m *Monitor) Status() Status {
 func (m *Monitor) judge(s peer.Stats) (State, string) {
 	switch {
 	case s.Store.WriteError != "":
-		return DiskFailing, fmt.Sprintf("the disk refuses writes (%s). The peer serves what it has, and takes nothing new until that ends.", s.Store.WriteError)
-	case s.Neighbours == 0:
-		return Joining, "no other peer answers. Check the network, and that the root file's bootstrap addresses are current. The peer keeps trying."
-	case s.Repair.Retiring:
+		return DiskFailing, fmt.Sprintf("the data folder is failing (%s). The peer serves what it can still read, and takes nothing new until that ends.", s.Store.WriteError)
+	case s.Repair.Retiring && s.Neighbours > 0:
 		return Retiring, "the peer is handing its data over, and stops when that is done."
-	case time.Since(s.Reached) <= patience && s.LogSize > 0:
-		return Serving, ""
-	case time.Since(s.Reached) <= patience:
+	case s.Reach == routing.Unreachable && m.advertise.IsValid():
+		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, the address in --advertise, so it serves nobody and is given no data. "+
+			"Check that address, and that UDP sent there arrives at this machine's --listen port.", m.advertise)
+	case s.Reach == routing.Unreachable:
+		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, so it serves nobody and is given no data. Open UDP port %d in the "+
+			"firewall and forward it on the router. If the outside address is another, pass --advertise.", s.Outside.Addr(), s.Contact.Addr.Port())
+	case time.Now().Before(s.CheckAt):
+		return Joining, "others could not reach this peer when it last ran. It checks again when the router has forgotten that run, in about two minutes."
+	case s.Reach == routing.Unchecked && s.Outside.IsValid():
+		return Joining, "the peer has found others, and is checking whether strangers can reach it."
+	case s.Neighbours == 0 || s.Reach == routing.Unchecked:
+		return Joining, alone
+	case s.LogSize == 0:
 		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
-	case m.heardSince.IsZero() || time.Since(m.heardSince) <= patience:
-		return Joining, "the peer has found others, and is waiting for them to call back."
-	case m.advertise.IsValid():
-		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, the address in --advertise, so it serves nobody. "+
-			"Check that address, and that UDP sent there arrives at port %d here.", m.advertise, s.Contact.Addr.Port())
 	default:
-		return Unreachable, fmt.Sprintf("others cannot reach this peer, so it serves nobody. Open UDP port %d in the firewall and forward it "+
-			"on the router. If the outside address differs from the one that its packets come from, pass --advertise.", s.Contact.Addr.Port())
+		return Serving, ""
 	}
 }
+
+const alone = "no other peer answers. Check the network, and that the root file's bootstrap addresses are current, or pass --bootstrap. The peer keeps trying."
 
 // Run samples the peer, and logs each change of its state, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
@@ -104,7 +105,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		stats, seconds := m.stats(), time.Since(lastAt).Seconds()
-		m.sample(stats, Sample{
+		m.sample(Sample{
 			Sent:     uint64(float64(stats.Transport.Sent-last.Sent) / seconds),
 			Received: uint64(float64(stats.Transport.Received-last.Received) / seconds),
 		})
@@ -118,22 +119,17 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-func (m *Monitor) sample(stats peer.Stats, speed Sample) {
+func (m *Monitor) sample(speed Sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.traffic = append(slices.Delete(m.traffic, 0, len(m.traffic)/maxSamples), speed)
-	if stats.Neighbours == 0 {
-		m.heardSince = time.Time{}
-	} else if m.heardSince.IsZero() {
-		m.heardSince = time.Now()
-	}
 }
 
 func (m *Monitor) log(s Status) {
 	switch {
 	case s.State == Serving:
-		m.logger.Info("serving: others can reach this peer", "peers", s.Peers, "newest_block", s.NewestBlock)
-	case s.State == Retiring, s.State == Joining && s.Neighbours > 0:
+		m.logger.Info("serving: others can reach this peer", "at", s.Addr, "peers", s.Peers, "newest_block", s.NewestBlock)
+	case s.State == Retiring, s.State == Joining && s.Advice != alone:
 		m.logger.Info(s.Advice)
 	default:
 		m.logger.Warn(s.Advice)

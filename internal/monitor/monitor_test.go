@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/monitor"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/routing"
 )
 
 func get(m *monitor.Monitor, path string) *httptest.ResponseRecorder {
@@ -27,18 +28,14 @@ func get(m *monitor.Monitor, path string) *httptest.ResponseRecorder {
 func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
-			mu      sync.Mutex
-			stats   peer.Stats
-			reached bool
-			log     bytes.Buffer
+			mu    sync.Mutex
+			stats peer.Stats
+			log   bytes.Buffer
 		)
 		stats.Contact.Addr, stats.Started = netip.MustParseAddrPort("127.0.0.1:7847"), time.Now()
 		m := monitor.New(func() peer.Stats {
 			mu.Lock()
 			defer mu.Unlock()
-			if reached {
-				stats.Reached = time.Now()
-			}
 			stats.Transport.Sent = 1000 * uint64(time.Since(stats.Started).Seconds())
 			return stats
 		}, netip.AddrPort{}, slog.New(slog.NewTextHandler(&log, nil)))
@@ -54,13 +51,14 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			logged        string
 		}{
 			{func() {}, 20 * time.Minute, monitor.Joining, 200, 503, "WARN.*no other peer answers"},
-			{func() { stats.Neighbours, stats.LogSize = 3, 10 }, 20 * time.Second, monitor.Joining, 200, 503, "INFO.*call back"},
-			{func() {}, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
+			{func() { stats.Outside, stats.LogSize = stats.Contact.Addr, 10 }, 20 * time.Second, monitor.Joining, 200, 503, "INFO.*checking whether"},
+			{func() { stats.Reach = routing.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
 			{func() {}, time.Hour, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
-			{func() { reached = true }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
-			{func() { reached = false }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
+			{func() { stats.Reach, stats.Neighbours = routing.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Reach = routing.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
-			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*refuses writes .no space"},
+			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},
+			{func() { stats.Store.WriteError = "the folder is gone" }, 50 * time.Minute, monitor.DiskFailing, 503, 503, ""},
 		} {
 			mu.Lock()
 			step.change()
@@ -71,7 +69,7 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			if state != step.state || health != step.health || ready != step.ready {
 				t.Errorf("state %s, health %d, ready %d; want %+v", state, health, ready, step)
 			}
-			if !regexp.MustCompile("^.*" + step.logged + ".*\n$").Match(log.Bytes()) {
+			if step.logged == "" && log.Len() > 0 || step.logged != "" && !regexp.MustCompile("^.*"+step.logged+".*\n$").Match(log.Bytes()) {
 				t.Errorf("logged %q, want one line of %q", &log, step.logged)
 			}
 			log.Reset()

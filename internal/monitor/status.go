@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -23,6 +25,8 @@ type Status struct {
 	Advice string `json:"advice"`
 	Uptime int64  `json:"uptime_seconds" gauge:"Time since the peer started."`
 
+	// Reachable is 1 or 0, so that it can be a metric.
+	Reachable   int    `json:"reachable" gauge:"1 if strangers can reach this peer."`
 	Peers       int    `json:"peers" gauge:"Other peers in the routing table."`
 	Neighbours  int    `json:"neighbours" gauge:"Neighbours that answered their last ping."`
 	NewestBlock uint64 `json:"newest_block" gauge:"Newest block of the accepted checkpoint."`
@@ -69,8 +73,9 @@ type Sample struct {
 
 func describe(s peer.Stats) Status {
 	return Status{
-		ID: s.Contact.ID, Addr: s.Contact.Addr, Uptime: int64(time.Since(s.Started).Seconds()),
-		Peers: s.Peers, Neighbours: s.Neighbours, NewestBlock: max(s.LogSize, 1) - 1,
+		ID: s.Contact.ID, Addr: cmp.Or(s.Outside, s.Contact.Addr), Uptime: int64(time.Since(s.Started).Seconds()),
+		Reachable: map[routing.Reach]int{routing.Reachable: 1}[s.Reach],
+		Peers:     s.Peers, Neighbours: s.Neighbours, NewestBlock: max(s.LogSize, 1) - 1,
 
 		Capacity: s.Store.Capacity, Used: s.Store.Used, Free: s.Store.Free, Damaged: s.Store.Damaged,
 		Bundles: s.Store.Bundles.Count, BundleBytes: s.Store.Bundles.Bytes,

@@ -33,6 +33,11 @@ type Config struct {
 	Known []transport.Contact
 	// Advertise is where others reach the peer, if not where its packets come from.
 	Advertise netip.AddrPort
+	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
+	MappedPort func() uint16
+	// NewSocket, if not nil, opens a socket like Conn on another port, from which
+	// the peer dials others who want to know whether they can be reached.
+	NewSocket func() (transport.Conn, error)
 	// UploadLimit and DownloadLimit cap traffic, in bytes a second. Zero is no cap.
 	UploadLimit, DownloadLimit int64
 	// MaxTransfers caps the requests that are answered at once. Zero is the transport's default.

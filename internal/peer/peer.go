@@ -34,7 +34,9 @@ import (
 // A Peer is one running peer. It is safe for concurrent use.
 type Peer struct {
 	contact transport.Contact
+	bound   netip.AddrPort // the socket's address
 	started time.Time
+	checkAt time.Time
 	logger  *slog.Logger
 	folder  disk.FS
 
@@ -76,6 +78,7 @@ func (p *Peer) open(cfg *Config) error {
 		}
 	}
 	id := transport.PublicKey(cfg.Key.Public().(ed25519.PublicKey)).ID()
+	p.bound = addr
 	p.contact = transport.Contact{ID: id, Addr: cmp.Or(cfg.Advertise, addr)}
 	quota, err := disk.NewQuota(cfg.FS, cfg.Capacity)
 	if err != nil {
@@ -91,7 +94,7 @@ func (p *Peer) open(cfg *Config) error {
 	if err != nil {
 		return err
 	}
-	p.folder = quota
+	p.folder, p.checkAt = quota, filteredUntil(quota)
 	p.log = historydisk.Open(cfg.Root, quota)
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
 	p.table.Merge(wire.Slice{}, cfg.Known)
@@ -109,23 +112,33 @@ func reserve(root *history.Root, capacity int64) int64 {
 func (p *Peer) run(cfg Config) {
 	// The services need the endpoint, which takes requests as soon as it exists.
 	var handler atomic.Pointer[transport.Handler]
+	sent := routing.NewSentLog()
 	p.endpoint = transport.New(cfg.Conn, transport.Config{
+		OnSend:        sent.Record,
 		Key:           cfg.Key,
 		UploadLimit:   int(cfg.UploadLimit),
 		DownloadLimit: int(cfg.DownloadLimit),
 		MaxTransfers:  cfg.MaxTransfers,
 		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			if h := handler.Load(); h != nil {
+				p.member.CalledBy(req.From)
 				return (*h).Serve(ctx, req)
 			}
 			return transport.Response{}
 		}),
 	})
 	p.member = routing.NewMember(routing.MemberConfig{
-		Table:     p.table,
-		Bootstrap: cfg.Root.Bootstrap,
-		Advertise: cfg.Advertise,
-		Status:    func() []byte { return p.desk.Status() },
+		Table:         p.table,
+		Bootstrap:     cfg.Root.Bootstrap,
+		Known:         addressbook.Load(p.folder),
+		Sent:          sent,
+		Local:         localAddrs(p.bound.Addr()),
+		Port:          p.bound.Port(),
+		Advertise:     cfg.Advertise,
+		MappedPort:    cfg.MappedPort,
+		NewSocket:     cfg.NewSocket,
+		FilteredUntil: p.checkAt,
+		Status:        func() []byte { return p.desk.Status() },
 	})
 	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log})
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
@@ -151,7 +164,7 @@ func (p *Peer) run(cfg Config) {
 	vitals := census.NewReporter(p.log, p.store.Free)
 	mux.Handle(vitals, census.TypeVitals)
 	mux.Handle(syncer, logsync.Types...)
-	mux.Handle(writes, admit.Types...)
+	mux.Handle(p.ifReachable(writes), admit.Types...)
 	mux.Handle(p.desk, repair.Types...)
 	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint.Load, p.desk), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
 	var h transport.Handler = mux
@@ -162,9 +175,7 @@ func (p *Peer) run(cfg Config) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
-	known := addressbook.Load(p.folder)
-	p.table.Merge(wire.Slice{}, known)
-	p.member.Suggest(known...)
+	p.tasks.Go(func() { p.noteReach(ctx) })
 	p.tasks.Go(func() { p.member.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { repairer.Run(ctx) })

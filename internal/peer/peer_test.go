@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 )
 
@@ -23,7 +24,7 @@ func TestAPeerRejoinsWhenTheBootstrapPeersAreGone(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		for _, node := range rest {
 			stats := node.Peer.Stats()
-			if stats.Neighbours != len(rest)-1 || stats.LogSize != n.Chain.Size() || stats.Reached.IsZero() || stats.Contact != node.Contact {
+			if stats.Neighbours != len(rest)-1 || stats.LogSize != n.Chain.Size() || stats.Reach != routing.Reachable || stats.Contact != node.Contact {
 				t.Errorf("peer %d: %+v", node.Index, stats)
 			}
 		}

@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/larchain/tracewell/internal/repair"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
 )
@@ -12,8 +14,11 @@ import (
 type Stats struct {
 	Contact transport.Contact
 	Started time.Time
-	// Reached is when another peer last said that it can reach this one, or zero.
-	Reached time.Time
+	// Reach says whether strangers can call the peer at Outside, the address that it last tried.
+	Reach   routing.Reach
+	Outside netip.AddrPort
+	// CheckAt is the earliest that it checks, if it was unreachable when it last ran.
+	CheckAt time.Time
 	// Peers counts those in the table, and Neighbours those that answer its pings.
 	Peers, Neighbours int
 	// LogSize is the number of blocks that it can prove, or 0 until it has caught up.
@@ -31,7 +36,9 @@ func (p *Peer) Stats() Stats {
 	return Stats{
 		Contact:    p.contact,
 		Started:    p.started,
-		Reached:    p.member.Reached(),
+		Reach:      p.member.Reach(),
+		Outside:    p.member.Addr(),
+		CheckAt:    p.checkAt,
 		Peers:      p.table.Len(),
 		Neighbours: len(p.member.Neighbours()),
 		LogSize:    p.log.Size(),

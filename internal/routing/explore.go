@@ -47,6 +47,12 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		if beat.Sleep(ctx, beat.Align(wait/2+rand.N(wait))) != nil {
 			return
 		}
+		// An unreachable peer has little use for its table, and must leave its router time to forget.
+		for m.Reach() == Unreachable && wait == round && time.Since(lookedUp) < 3*RouterMemory {
+			if beat.Sleep(ctx, beat.Align(time.Second)) != nil {
+				return
+			}
+		}
 		m.mu.Lock()
 		news := m.news
 		m.news = 0

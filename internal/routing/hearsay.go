@@ -48,6 +48,16 @@ type Caller interface {
 	Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error)
 }
 
+// askPing pings a peer. from is the sender, if it asks to be known.
+func askPing(ctx context.Context, c Caller, to, from transport.Contact) (transport.PublicKey, wire.Pong, error) {
+	reply, err := c.Do(ctx, to, transport.Ask{Body: wire.Ping{To: to.Addr, From: from}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
+	if err != nil {
+		return transport.PublicKey{}, wire.Pong{}, err
+	}
+	pong, err := wire.DecodePong(reply.Body)
+	return reply.Key, pong, err
+}
+
 // AskNearest asks a peer for n peers round a point, as [Table.Around] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
 	n = min(n, wire.MaxNearest)
@@ -64,7 +74,11 @@ func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(append(contacts, from), func(c transport.Contact) bool { return !s.Contains(c.ID) }), nil
+	// A member names itself, at the address that it vouches for, which may not be the one that was called.
+	if !slices.ContainsFunc(contacts, func(c transport.Contact) bool { return c.ID == from.ID }) {
+		contacts = append(contacts, from)
+	}
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !s.Contains(c.ID) }), nil
 }
 
 // AskWithin asks a peer for all the peers no further than radius from point,

@@ -3,9 +3,14 @@ package routing
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/recent"
@@ -18,13 +23,27 @@ type MemberConfig struct {
 	Table *Table
 	// Bootstrap holds the root file's entries.
 	Bootstrap []string
-	// Advertise is where others reach this peer, if not where its packets come from.
+	// Known is other peers to join through.
+	Known []transport.Contact
+	// Sent must be told of all that the peer's endpoint sends.
+	Sent *SentLog
+	// Local is the machine's IP addresses on which the peer listens, at Port.
+	Local []netip.Addr
+	Port  uint16
+	// Advertise is where others reach this peer, if it is not to find that out.
 	Advertise netip.AddrPort
+	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
+	MappedPort func() uint16
+	// NewSocket, if not nil, opens a socket on another port, from which to dial a peer that asks.
+	NewSocket func() (transport.Conn, error)
+	// FilteredUntil is when a router will have forgotten whom the peer called
+	// before it was restarted, if it was unreachable then. It is silent until that time.
+	FilteredUntil time.Time
 	// Status returns what to say in answer to a ping: at most wire.MaxStatus bytes.
 	Status func() []byte
 }
 
-// A Neighbour is a peer that has answered its latest ping.
+// A Neighbour is a peer that has answered its latest ping, and said that strangers reach it at that address.
 type Neighbour struct {
 	transport.Contact
 	Key transport.PublicKey
@@ -42,18 +61,23 @@ type Member struct {
 	table   *Table
 	changed chan struct{}
 	wake    chan struct{}
+	checker *checker
+	dials   *rate.Limiter
+	caller  atomic.Pointer[Caller] // set by Run
 
 	mu       sync.Mutex
 	live     map[transport.ID]*live
 	watched  []transport.Contact
-	toVerify []transport.Contact        // heard of, and worth a ping
-	pinging  map[transport.Contact]bool // queued or in flight
-	called   map[transport.Contact]bool // those of them that have pinged this peer meanwhile
+	heirs    map[transport.Contact]transport.Contact // by the peer that is being pinged because they have its ID
+	guests   map[transport.Contact]Neighbour
+	callers  *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
+	toVerify []transport.Contact                       // heard of, and worth a ping
+	pinging  map[transport.Contact]bool                // queued or in flight
+	called   map[transport.Contact]bool                // those of them that have pinged this peer meanwhile
 	silent   *recent.Map[transport.Contact, silence]
 	lost     []transport.Contact // answered once and then failed, oldest first
 	news     int                 // unknown peers that answered since the last round
 	lostAt   time.Time
-	reached  time.Time
 	alarms   [2]time.Time  // the last two, oldest first
 	pingTime time.Duration // a running mean
 }
@@ -67,11 +91,14 @@ type live struct {
 }
 
 // Types lists the requests that a [Member] serves.
-var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice}
+var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
 
 // NewMember returns a member that has not yet joined.
 func NewMember(cfg MemberConfig) *Member {
-	return &Member{
+	if cfg.Sent == nil {
+		cfg.Sent = NewSentLog()
+	}
+	m := &Member{
 		cfg:     cfg,
 		table:   cfg.Table,
 		changed: make(chan struct{}, 1),
@@ -80,7 +107,13 @@ func NewMember(cfg MemberConfig) *Member {
 		pinging: map[transport.Contact]bool{},
 		called:  map[transport.Contact]bool{},
 		silent:  newSilent(),
+		heirs:   map[transport.Contact]transport.Contact{},
+		guests:  map[transport.Contact]Neighbour{},
+		callers: recent.New[transport.Contact, time.Time](callersKept),
+		dials:   rate.NewLimiter(dialsASecond, dialBurst),
 	}
+	m.checker = newChecker(cfg, m.announce)
+	return m
 }
 
 // Neighbours returns the live peers among the nearest and the watched, nearest
@@ -98,7 +131,8 @@ func (m *Member) Neighbours() []Neighbour {
 	return neighbours
 }
 
-// Changed signals one receiver after a peer near this one has come, gone or changed its status.
+// Changed signals one receiver after a peer near this one has come, gone or
+// changed its status, or [Member.Reach] has changed.
 func (m *Member) Changed() <-chan struct{} { return m.changed }
 
 // Suggest has peers pinged soon, unless they are known to be alive. Those that answer join the table.
@@ -108,11 +142,48 @@ func (m *Member) Suggest(contacts ...transport.Contact) {
 	m.suggest(contacts, false)
 }
 
-// Reached returns when a peer last said that it can reach this one.
-func (m *Member) Reached() time.Time {
+// Guests returns the watched peers that answer this one, though strangers cannot
+// reach them. Their copies can be read from here, and must not be counted.
+func (m *Member) Guests() []Neighbour {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.reached
+	return slices.Collect(maps.Values(m.guests))
+}
+
+// Reach returns whether strangers can call this peer. Unless they can, it is in no table.
+func (m *Member) Reach() Reach {
+	_, reach := m.checker.state()
+	return reach
+}
+
+// Checked is closed once [Member.Reach] is no longer [Unchecked].
+func (m *Member) Checked() <-chan struct{} { return m.checker.decided }
+
+// Addr returns the address to which [Member.Reach] applies, if one has been tried.
+func (m *Member) Addr() netip.AddrPort {
+	addr, _ := m.checker.state()
+	return addr
+}
+
+// CalledBy must be told where each request comes from, before it is answered.
+func (m *Member) CalledBy(from netip.AddrPort) { m.checker.calledBy(from) }
+
+// self returns this peer's contact, or the zero one unless strangers can reach it.
+func (m *Member) self() transport.Contact {
+	if addr, reach := m.checker.state(); reach == Reachable {
+		return transport.Contact{ID: m.table.self, Addr: addr}
+	}
+	return transport.Contact{}
+}
+
+// announce pings the live peers, who then ping back and learn of this one's new reach or address.
+func (m *Member) announce() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.live {
+		m.queue(l.Contact)
+	}
+	beat.Signal(m.changed)
 }
 
 const maxToVerify = 512
@@ -143,9 +214,19 @@ func (m *Member) isLive(c transport.Contact) bool {
 }
 
 // Serve implements [transport.Handler].
-func (m *Member) Serve(_ context.Context, req transport.Request) transport.Response {
-	if ping, err := wire.DecodePing(req.Body); err == nil {
-		return m.pong(req, ping.From)
+func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Response {
+	if q, err := wire.DecodePing(req.Body); err == nil {
+		return m.pong(req, q)
+	}
+	if q, err := wire.DecodeObserve(req.Body); err == nil {
+		return m.observe(req, q)
+	}
+	if q, err := wire.DecodeDialBack(req.Body); err == nil {
+		return m.dialBack(ctx, req, q)
+	}
+	if number, err := wire.DecodeDial(req.Body); err == nil {
+		m.checker.dialed(number, req.From)
+		return transport.Response{}
 	}
 	var contacts []transport.Contact
 	if q, err := wire.DecodeNearest(req.Body); err == nil {
@@ -155,16 +236,17 @@ func (m *Member) Serve(_ context.Context, req transport.Request) transport.Respo
 			return transport.Response{NeedProof: true}
 		}
 		contacts = m.table.In(s)
+		if self := m.self(); self.ID != 0 && s.Contains(self.ID) {
+			contacts = append(contacts, self)
+		}
 	} else {
 		return transport.Response{}
 	}
 	return transport.Response{Body: wire.AppendContacts(nil, contacts), Class: transport.Urgent}
 }
 
-func (m *Member) pong(req transport.Request, from transport.Contact) transport.Response {
-	if !from.Addr.IsValid() {
-		from.Addr = req.From
-	}
+func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
+	from := q.From
 	m.mu.Lock()
 	known := m.isLive(from)
 	if !known && req.Proved {
@@ -177,7 +259,7 @@ func (m *Member) pong(req transport.Request, from transport.Contact) transport.R
 	if !known && !req.Proved && from.ID != 0 {
 		return transport.Response{NeedProof: true} // or a forged source would draw our pings
 	}
-	pong := wire.Pong{Known: known}
+	pong := wire.Pong{Reach: m.checker.vouch(q.To)}
 	if m.cfg.Status != nil {
 		pong.Status = m.cfg.Status()
 	}
@@ -188,16 +270,12 @@ func (m *Member) pong(req transport.Request, from transport.Contact) transport.R
 func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	call, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	from := transport.Contact{ID: m.table.self, Addr: m.cfg.Advertise}
 	start := time.Now()
 	if m.expects(to) {
 		defer time.AfterFunc(overdue, m.alarm).Stop()
 	}
-	reply, err := c.Do(call, to, transport.Ask{Body: wire.Ping{From: from}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
-	var pong wire.Pong
-	if err == nil {
-		pong, err = wire.DecodePong(reply.Body)
-	}
+	key, pong, err := askPing(call, c, to, m.self())
+	answer := Neighbour{Contact: to, Key: key, Status: pong.Status, Since: time.Now()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	called := m.called[to]
@@ -210,10 +288,20 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 			beat.Signal(m.changed)
 		}
 	}
+	if !busy(err) {
+		m.host(answer, err == nil && pong.Reach != Reachable)
+	}
 	switch {
-	case err == nil:
+	case err == nil && pong.Reach == Reachable:
 		m.timePing(to, time.Since(start))
-		m.answered(Neighbour{Contact: to, Key: reply.Key, Status: pong.Status, Since: time.Now()}, pong.Known)
+		m.answered(answer)
+	case err == nil && pong.Reach != Unchecked:
+		m.drop(to)
+	case err == nil:
+		// It is starting, and will call when it has a verdict. That call may have overtaken this answer.
+		if m.failed(to); called {
+			m.queue(to)
+		}
 	case ctx.Err() != nil, busy(err):
 	case time.Since(start) > pingTimeout+time.Second: // it was this process that stood still
 	case !m.excuse(to):
@@ -222,12 +310,17 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 			m.queue(to)
 		}
 	}
+	// The heir takes the place if this peer has gone.
+	if heir, ok := m.heirs[to]; ok && !m.isLive(to) {
+		m.queue(heir)
+	}
+	delete(m.heirs, to)
 }
 
-func (m *Member) answered(n Neighbour, knowsUs bool) {
+func (m *Member) answered(n Neighbour) {
 	now := n.Since
-	if knowsUs {
-		m.reached = now
+	if m.usurps(n) {
+		return
 	}
 	if m.isLive(n.Contact) {
 		l := m.live[n.ID]
@@ -243,5 +336,43 @@ func (m *Member) answered(n Neighbour, knowsUs bool) {
 		m.news++
 	}
 	m.found(n.Contact)
+	beat.Signal(m.changed)
+}
+
+// usurps reports whether another peer may have the same ID. An ID is only 64
+// bits of a key's hash, so a rich attacker can match one. The peer that had it
+// first keeps its place for as long as it answers, and is pinged to see whether it does.
+func (m *Member) usurps(n Neighbour) bool {
+	old, known := m.table.get(n.ID)
+	if l := m.live[n.ID]; l != nil {
+		return l.Key != n.Key && m.challenge(l.Contact, n.Contact)
+	}
+	if !known || old == n.Contact {
+		return false
+	}
+	if s, silent := m.silent.Get(old); silent {
+		return s.heard && s.key != n.Key
+	}
+	return m.challenge(old, n.Contact)
+}
+
+func (m *Member) challenge(old, heir transport.Contact) bool {
+	if m.queue(old) {
+		m.heirs[old] = heir
+	}
+	return true
+}
+
+// host records whether a peer is a guest.
+func (m *Member) host(n Neighbour, guest bool) {
+	old, was := m.guests[n.Contact]
+	switch guest = guest && slices.Contains(m.watched, n.Contact); {
+	case guest && was && bytes.Equal(old.Status, n.Status), !guest && !was:
+		return
+	case guest:
+		m.guests[n.Contact] = n
+	default:
+		delete(m.guests, n.Contact)
+	}
 	beat.Signal(m.changed)
 }

@@ -109,20 +109,40 @@ func contactOf(i int) transport.Contact {
 func join(t *testing.T, n *netsim.Network, i int) *node { return joinAs(t, n, i, workload.Honest) }
 
 func joinAs(t *testing.T, n *netsim.Network, i int, behaviour workload.Behaviour) *node {
-	conn, err := n.Listen(addr(i), netsim.Peer)
+	return start(t, listen(t, n, addr(i)), i, behaviour, nil)
+}
+
+func listen(t *testing.T, n *netsim.Network, at netip.AddrPort) *netsim.Conn {
+	conn, err := n.Listen(at, netsim.Peer)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return conn
+}
+
+// start runs node i on a socket, after configure, if not nil, has seen its configuration.
+func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviour, configure func(*routing.MemberConfig)) *node {
 	p := &node{Contact: contactOf(i)}
 	p.table = routing.NewTable(p.ID, history.ByAddress)
-	p.member = routing.NewMember(routing.MemberConfig{Table: p.table, Bootstrap: []string{addr(0).String(), addr(1).String(), addr(2).String(), addr(3).String()}})
+	cfg := routing.MemberConfig{
+		Table: p.table, Bootstrap: []string{addr(0).String(), addr(1).String(), addr(2).String(), addr(3).String()},
+		Sent: routing.NewSentLog(), Local: []netip.Addr{p.Addr.Addr()}, Port: p.Addr.Port(),
+	}
+	if configure != nil {
+		configure(&cfg)
+	}
+	p.member = routing.NewMember(cfg)
 	conduct := peer.Config{Root: &history.Root{}}
 	dishonest.Infect(&conduct, dishonest.Config{
 		Behaviour: behaviour, Seed: uint64(i),
 		Accomplices: func() []transport.Contact { return nil },
 		Dead:        func(d uint16) netip.AddrPort { return addr(1<<16 + int(d)) },
 	}).SetLying(true)
-	p.ep = transport.New(conn, transport.Config{Key: keyOf(i), Handler: conduct.Wrap(p.member)})
+	serve := transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+		p.member.CalledBy(req.From)
+		return p.member.Serve(ctx, req)
+	})
+	p.ep = transport.New(conn, transport.Config{Key: keyOf(i), Handler: conduct.Wrap(serve), OnSend: cfg.Sent.Record})
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() { p.member.Run(ctx, p.ep) })
@@ -282,12 +302,12 @@ func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
 		n := netsim.New(netsim.LAN(), 1)
 		early := join(t, n, 9)
 		time.Sleep(10 * time.Minute)
-		if !early.member.Reached().IsZero() {
+		if early.member.Reach() != routing.Unchecked {
 			t.Error("reached, with nobody there")
 		}
 		boot := join(t, n, 0)
 		time.Sleep(90 * time.Second)
-		if !boot.table.Has(early.Contact) || early.member.Reached().IsZero() {
+		if !boot.table.Has(early.Contact) || early.member.Reach() != routing.Reachable {
 			t.Error("the early peer did not join")
 		}
 	})

@@ -24,6 +24,7 @@ type silence struct {
 	first, last time.Time
 	// heard says that the peer lived until then, and final that it has been dropped.
 	heard, final bool
+	key          transport.PublicKey // if heard
 }
 
 func newSilent() *recent.Map[transport.Contact, silence] {
@@ -54,10 +55,27 @@ func (m *Member) givenUp(c transport.Contact) bool {
 	return s.final && time.Since(s.last) < silentFor
 }
 
+// drop forgets a peer that has itself said that it is not to be found at an address.
+func (m *Member) drop(c transport.Contact) {
+	s, again := m.silent.Get(c)
+	if s.last, s.final = time.Now(), true; !again {
+		s.first = s.last
+		beat.Signal(m.changed)
+	}
+	m.silent.Put(c, s)
+	m.table.Remove(c)
+	if m.isLive(c) {
+		delete(m.live, c.ID)
+	}
+	m.lost = slices.DeleteFunc(m.lost, func(l transport.Contact) bool { return l == c })
+}
+
 func (m *Member) failed(c transport.Contact) {
 	s, again := m.silent.Get(c)
 	if s.last = time.Now(); !again {
-		s.first, s.heard = s.last, m.isLive(c)
+		if s.first, s.heard = s.last, m.isLive(c); s.heard {
+			s.key = m.live[c.ID].Key
+		}
 		beat.Signal(m.changed)
 	}
 	// One that never answered is probably a liar's invention, unless neighbours are falling silent too.

@@ -119,7 +119,24 @@ func (t *Table) In(s wire.Slice) []transport.Contact {
 
 // Has reports whether the table holds a contact.
 func (t *Table) Has(c transport.Contact) bool {
-	return slices.Contains(t.In(wire.SliceOf(uint64(c.ID), 64)), c)
+	held, ok := t.get(c.ID)
+	return ok && held == c
+}
+
+func (t *Table) get(id transport.ID) (transport.Contact, bool) {
+	if found := t.In(wire.SliceOf(uint64(id), 64)); len(found) > 0 {
+		return found[0], true
+	}
+	return transport.Contact{}, false
+}
+
+// otherHosts counts the hosts in the table, with a crowd's counted as few.
+func (t *Table) otherHosts() int {
+	hosts := map[netip.Prefix]bool{}
+	for _, c := range t.In(wire.Slice{}) {
+		hosts[hostOf(c)] = true
+	}
+	return min(len(hosts), t.Size()-1)
 }
 
 // Random returns a contact drawn at random, if there is any.
@@ -142,10 +159,17 @@ func (t *Table) Sample(n int) []transport.Contact {
 	return sample
 }
 
-// Add records a contact that has answered a call, in place of any other
-// address for its identity.
+// Add records a contact that has answered a call, in place of any other address
+// for its identity. If its host has no place left, it takes another's.
 func (t *Table) Add(c transport.Contact) {
-	t.Replace(wire.SliceOf(uint64(c.ID), 64), []transport.Contact{c})
+	others := 0
+	t.update(wire.SliceOf(uint64(c.ID), 64), []transport.Contact{c}, func(old transport.Contact) bool {
+		if old.ID != c.ID && t.Host(old) == t.Host(c) {
+			others++
+			return others == perHost
+		}
+		return old.ID == c.ID
+	})
 }
 
 // Remove forgets a contact.

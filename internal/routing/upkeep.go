@@ -46,7 +46,10 @@ func (m *Member) homeAmong(near []transport.Contact) wire.Slice {
 
 // closeWatch returns the peers that are pinged every round, nearest first.
 func (m *Member) closeWatch() []transport.Contact {
-	contacts := m.table.Nearest(uint64(m.table.self), nearest)
+	var contacts []transport.Contact
+	if m.Reach() == Reachable {
+		contacts = m.table.Nearest(uint64(m.table.self), nearest)
+	}
 	m.mu.Lock()
 	contacts = append(contacts, m.watched...)
 	m.mu.Unlock()
@@ -59,7 +62,18 @@ func (m *Member) closeWatch() []transport.Contact {
 func (m *Member) Run(ctx context.Context, c Caller) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { m.explore(ctx, c) })
+	m.caller.Store(&c)
+	tasks.Go(func() { m.checker.run(ctx, c, m.recentCallers) })
+	tasks.Go(func() {
+		// Exploring calls many peers, and would leave none to be the strangers of the check.
+		select {
+		case <-ctx.Done():
+		case <-m.Checked():
+			m.table.Merge(wire.Slice{}, m.cfg.Known)
+			m.Suggest(m.cfg.Known...)
+			m.explore(ctx, c)
+		}
+	})
 	slots := make(chan struct{}, maxVerifying)
 	timer := time.NewTimer(beat.Align(rand.N(round / roundParts)))
 	defer timer.Stop()
@@ -104,12 +118,14 @@ func (m *Member) takeSuggested(verifying int) []transport.Contact {
 func (m *Member) due(part int) []transport.Contact {
 	contacts := m.closeWatch()
 	var home []transport.Contact
+	member := m.Reach() == Reachable
 	if part == 0 {
 		home = m.table.In(m.home())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if contacts = m.inPart(slices.DeleteFunc(contacts, m.givenUp), part); part == 0 {
+	gone := func(c transport.Contact) bool { return m.givenUp(c) && !slices.Contains(m.watched, c) }
+	if contacts = m.inPart(slices.DeleteFunc(contacts, gone), part); part == 0 && member {
 		maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
 		contacts = append(contacts, m.others(home)...)
 	}

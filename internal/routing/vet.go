@@ -39,8 +39,8 @@ func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts
 	for _, i := range rand.Perm(len(unknown))[:sampled] {
 		calls.Go(func() {
 			// A ping that names no sender is not returned.
-			_, err := c.Do(ctx, unknown[i], transport.Ask{Body: wire.Ping{}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
-			answers <- err == nil || busy(err)
+			_, pong, err := askPing(ctx, c, unknown[i], transport.Contact{})
+			answers <- err == nil && pong.Reach == Reachable || busy(err)
 		})
 	}
 	alive := 0

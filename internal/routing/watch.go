@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,8 +33,12 @@ func (m *Member) Watch(contacts []transport.Contact) {
 		if m.isLive(c) && !slices.Contains(m.watched, c) && !m.recheck(c) {
 			beat.Signal(m.changed)
 		}
+		if m.givenUp(c) && !slices.Contains(m.watched, c) {
+			m.queue(c) // it may be a guest
+		}
 	}
 	m.watched = contacts
+	maps.DeleteFunc(m.guests, func(c transport.Contact, _ Neighbour) bool { return !slices.Contains(contacts, c) })
 	m.suggest(m.watched, false)
 }
 

@@ -82,14 +82,14 @@ func TestAPeerThatCallsWhileItsPingFailsIsNotGivenUp(t *testing.T) {
 			if time.Now().Before(upAt) {
 				<-ctx.Done()
 			}
-			return transport.Response{Body: wire.Pong{}.Encode()}
+			return transport.Response{Body: wire.Pong{Reach: wire.Reachable}.Encode()}
 		}
 		ep := transport.New(conn, transport.Config{Key: keyOf(4), Handler: transport.HandlerFunc(pong)})
 		defer ep.Close()
 
 		member.member.Suggest(stranger)
 		time.Sleep(time.Until(upAt))
-		ping := wire.Ping{From: transport.Contact{ID: stranger.ID}}
+		ping := wire.Ping{From: stranger}
 		if _, err := ep.Do(t.Context(), member.Contact, transport.Ask{Body: ping.Encode(), Limit: 1}); err != nil {
 			t.Fatal(err)
 		}

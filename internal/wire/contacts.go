@@ -53,3 +53,33 @@ func DecodeContacts(reply []byte) ([]transport.Contact, error) {
 	contacts := ReadContacts(r, nil)
 	return contacts, r.Finish()
 }
+
+// appendAddr appends one address, which may be the zero one: the length of its
+// IP address, and unless that is 0, the IP address and the port.
+func appendAddr(b []byte, addr netip.AddrPort) []byte {
+	if b = codec.AppendBytes(b, addr.Addr().AsSlice()); !addr.IsValid() {
+		return b
+	}
+	return binary.BigEndian.AppendUint16(b, addr.Port())
+}
+
+func readAddr(r *codec.Reader) netip.AddrPort {
+	raw := r.Bytes()
+	ip, ok := netip.AddrFromSlice(raw)
+	if !ok {
+		if len(raw) > 0 {
+			r.Fail("not an IP address")
+		}
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(ip.Unmap(), r.Uint16())
+}
+
+// appendContact appends one contact, which may be the zero one.
+func appendContact(b []byte, c transport.Contact) []byte {
+	return appendAddr(binary.BigEndian.AppendUint64(b, uint64(c.ID)), c.Addr)
+}
+
+func readContact(r *codec.Reader) transport.Contact {
+	return transport.Contact{ID: transport.ID(r.Uint64()), Addr: readAddr(r)}
+}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"net/netip"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/transport"
@@ -21,55 +22,51 @@ const MaxStatus = 64
 
 // A Ping asks whether a peer is alive.
 type Ping struct {
-	// From, if its ID is not zero, asks to be known as a peer. Without an
-	// address, it is at the one that the ping came from.
+	// To is the address that was called. The reply is bound to the request, so
+	// a peer that vouches for it cannot be made to vouch for a forwarder's.
+	To netip.AddrPort
+	// From, if its ID is not zero, asks to be known as a peer.
 	From transport.Contact
 }
 
 // Encode returns the request.
-func (p Ping) Encode() []byte {
-	b := binary.BigEndian.AppendUint64([]byte{byte(TypePing)}, uint64(p.From.ID))
-	if p.From.Addr.IsValid() {
-		b = AppendContacts(b, []transport.Contact{p.From})
-	}
-	return b
-}
+func (p Ping) Encode() []byte { return appendContact(appendAddr([]byte{byte(TypePing)}, p.To), p.From) }
 
 // DecodePing reads a request.
 func DecodePing(body []byte) (Ping, error) {
 	r := OpenRequest(body, TypePing)
-	p := Ping{transport.Contact{ID: transport.ID(r.Uint64())}}
-	if r.Len() > 0 {
-		if from := ReadContacts(r, nil); len(from) == 1 && from[0].ID == p.From.ID {
-			p.From = from[0]
-		} else {
-			r.Fail("not the sender's address")
-		}
-	}
-	return p, r.Finish()
+	return Ping{To: readAddr(r), From: readContact(r)}, r.Finish()
 }
+
+// A Reach says whether strangers can call a peer at an address.
+type Reach uint8
+
+const (
+	// Unchecked means that the peer has yet to find out.
+	Unchecked Reach = iota
+	// Reachable means that they can.
+	Reachable
+	// Unreachable means that a router or firewall keeps them out.
+	Unreachable
+	// Elsewhere means that the address is not the peer's own.
+	Elsewhere
+)
 
 // A Pong answers a [Ping].
 type Pong struct {
-	// Known is true if the peer has reached the pinger at its address.
-	Known bool
+	// Reach is the peer's word on the address that was called.
+	Reach Reach
 	// Status is for the layers above routing.
 	Status []byte
 }
 
 // Encode returns the reply.
-func (p Pong) Encode() []byte {
-	b := make([]byte, 1, 1+len(p.Status))
-	if p.Known {
-		b[0] = 1
-	}
-	return append(b, p.Status...)
-}
+func (p Pong) Encode() []byte { return append([]byte{byte(p.Reach)}, p.Status...) }
 
 // DecodePong reads a reply.
 func DecodePong(reply []byte) (Pong, error) {
 	r := codec.NewReader(reply)
-	return Pong{Known: r.Int(1) == 1, Status: r.Take(min(r.Len(), MaxStatus))}, r.Finish()
+	return Pong{Reach: Reach(r.Int(int(Elsewhere))), Status: r.Take(min(r.Len(), MaxStatus))}, r.Finish()
 }
 
 // MaxNearest is the most contacts that a [Nearest] can ask for.

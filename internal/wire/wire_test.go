@@ -60,8 +60,12 @@ func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Ticket: 7})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
 	same(t, wire.DecodeAnswer, answer)
-	same(t, wire.DecodePing, wire.Ping{From: contacts[1]})
-	same(t, wire.DecodePong, wire.Pong{Known: true, Status: []byte{1}})
+	same(t, wire.DecodePing, wire.Ping{To: contacts[0].Addr, From: contacts[1]})
+	same(t, wire.DecodeObserve, wire.Observe{From: 7})
+	same(t, wire.DecodeObservation, wire.Observation{Addr: contacts[1].Addr, Dialers: contacts})
+	same(t, wire.DecodeDialBack, wire.DialBack{Dial: 1, Addr: contacts[0].Addr, Dialer: contacts[1], Relay: 2})
+	same(t, wire.DecodeDial, wire.Dial(3))
+	same(t, wire.DecodePong, wire.Pong{Reach: wire.Unreachable, Status: []byte{1}})
 	same(t, wire.DecodeNearest, wire.Nearest{Point: 5, Count: 200})
 	same(t, wire.DecodeSlice, wire.SliceOf(^uint64(0), 9))
 }
@@ -145,7 +149,7 @@ func TestStubsDoNotGrowThroughABatch(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
+	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.DialBack{Addr: contacts[0].Addr}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -153,6 +157,10 @@ func FuzzMessages(f *testing.F) {
 		roundTrip(t, wire.DecodeAnswer, b)
 		roundTrip(t, wire.DecodePing, b)
 		roundTrip(t, wire.DecodePong, b)
+		roundTrip(t, wire.DecodeObserve, b)
+		roundTrip(t, wire.DecodeObservation, b)
+		roundTrip(t, wire.DecodeDialBack, b)
+		roundTrip(t, wire.DecodeDial, b)
 		roundTrip(t, wire.DecodeNearest, b)
 		roundTrip(t, wire.DecodeSlice, b)
 		_, _ = wire.DecodeContacts(b)

@@ -26,6 +26,10 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 		}
 		return wire.AppendContacts(nil, named)
 	}
+	if x.kind() == wire.TypeObserve {
+		// Every misrouter names the same false address, so that their votes add up.
+		return wire.Observation{Addr: a.config.Dead(0), Dialers: a.around(uint64(a.intN(math.MaxInt))<<1, wire.MaxDialers)}.Encode()
+	}
 	if read, err := wire.DecodeRead(x.req.Body); err == nil {
 		if answer, err := wire.DecodeAnswer(reply); err == nil {
 			answer.Contacts = a.around(a.sharding.Point(a.sharding.Of(read.Key)), len(answer.Contacts))

@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+const (
+	// unreachableFile exists while the peer is unreachable. It holds a time, as in RFC
+	// 3339, by which the peer will have rewritten it, in noteEvery, or have stopped.
+	unreachableFile = "unreachable"
+	noteEvery       = 20 * time.Second
+)
+
+// localAddrs returns the machine's addresses at which a socket takes packets.
+func localAddrs(bound netip.Addr) []netip.Addr {
+	if !bound.IsUnspecified() {
+		return []netip.Addr{bound.Unmap()}
+	}
+	var local []netip.Addr
+	addrs, _ := net.InterfaceAddrs() // without them, the peer goes by what others see
+	for _, a := range addrs {
+		if prefix, err := netip.ParsePrefix(a.String()); err == nil {
+			local = append(local, prefix.Addr())
+		}
+	}
+	return local
+}
+
+// ifReachable resets every request unless strangers can reach the peer: a
+// receipt for a copy that nobody can read would be a lie.
+func (p *Peer) ifReachable(h transport.Handler) transport.Handler {
+	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+		select {
+		case <-p.member.Checked():
+		case <-ctx.Done():
+		case <-time.After(5 * time.Second): // a check takes about two
+		}
+		if p.member.Reach() != routing.Reachable {
+			return transport.Response{}
+		}
+		return h.Serve(ctx, req)
+	})
+}
+
+// filteredUntil returns when the router will have forgotten the peer's last
+// run, if that ended unreachable. Until then old partners would pass for strangers.
+func filteredUntil(folder disk.FS) time.Time {
+	var stopped time.Time
+	if text, err := disk.ReadFile(folder, unreachableFile); err != nil || stopped.UnmarshalText(text) != nil {
+		return time.Time{}
+	}
+	return time.Now().Add(min(time.Until(stopped), 0) + routing.RouterMemory)
+}
+
+// noteReach keeps unreachableFile up to date, until ctx ends. A folder that
+// takes no writes is reported by the store.
+func (p *Peer) noteReach(ctx context.Context) {
+	select {
+	case <-p.member.Checked():
+	case <-ctx.Done():
+		return
+	}
+	for noted := true; ; {
+		if p.member.Reach() == routing.Unreachable {
+			noted = true
+			_ = disk.Replace(p.folder, unreachableFile, []byte(time.Now().Add(noteEvery).UTC().Format(time.RFC3339)))
+		} else if noted {
+			noted = disk.IgnoreMissing(p.folder.Remove(unreachableFile)) != nil
+		}
+		if beat.Sleep(ctx, beat.Align(noteEvery)) != nil {
+			return
+		}
+	}
+}
