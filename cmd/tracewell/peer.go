@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/monitor"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/portmap"
 	"github.com/larchain/tracewell/internal/retirement"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
@@ -32,6 +33,7 @@ type peerCmd struct {
 	Capacity      disk.Bytes     `default:"5GB" help:"Most that the folder may ever hold."`
 	Listen        string         `default:":7847" help:"UDP address to listen on, as HOST:PORT. With no host, all of IPv4 and IPv6."`
 	Advertise     string         `placeholder:"IP[:PORT]" help:"Where others reach this peer, if not at the address that its packets come from."`
+	PortMapping   bool           `default:"true" negatable:"" env:"TRACEWELL_PORT_MAPPING" help:"Behind a home router, ask it to forward the port, by NAT-PMP or UPnP. On by default."`
 	UploadLimit   host.Bandwidth `placeholder:"SPEED" help:"Most that the peer sends, such as 10Mbit/s or 2MB/s. No limit by default."`
 	DownloadLimit host.Bandwidth `placeholder:"SPEED" help:"Most that the peer fetches. No limit by default."`
 	MaxTransfers  int            `default:"256" help:"Most requests that are answered at once."`
@@ -93,6 +95,9 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }
 	if config.Advertise, err = host.ParseAdvertised(c.Advertise, bound.Port()); err != nil {
 		return err
+	}
+	if c.PortMapping && !config.Advertise.IsValid() && !bound.Addr().IsLoopback() {
+		config.Forward = &portmap.Mapping{Port: bound.Port(), Router: portmap.DefaultRouter, Logger: logger}
 	}
 	if err := adjust(&config); err != nil {
 		return err

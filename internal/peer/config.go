@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"log/slog"
 	"net/netip"
@@ -33,8 +34,9 @@ type Config struct {
 	Known []transport.Contact
 	// Advertise is where others reach the peer, if not where its packets come from.
 	Advertise netip.AddrPort
-	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
-	MappedPort func() uint16
+	// Forward, if not nil, is kept once others have seen the peer at an address on
+	// the internet that is not its machine's, and so that of a router.
+	Forward Forward
 	// NewSocket, if not nil, opens a socket like Conn on another port, from which
 	// the peer dials others who want to know whether they can be reached.
 	NewSocket func() (transport.Conn, error)
@@ -49,4 +51,12 @@ type Config struct {
 	Wrap func(transport.Handler) transport.Handler
 	// Logger, if not nil, is told what an operator should know.
 	Logger *slog.Logger
+}
+
+// A Forward is a router's forwarding of the peer's port.
+type Forward interface {
+	// Keep asks for it, and gives it back when ctx ends.
+	Keep(ctx context.Context)
+	// Outside returns the port on the router, or zero.
+	Outside() uint16
 }

@@ -127,6 +127,10 @@ func (p *Peer) run(cfg Config) {
 			return transport.Response{}
 		}),
 	})
+	var mappedPort func() uint16
+	if cfg.Forward != nil {
+		mappedPort = cfg.Forward.Outside
+	}
 	p.member = routing.NewMember(routing.MemberConfig{
 		Table:         p.table,
 		Bootstrap:     cfg.Root.Bootstrap,
@@ -135,7 +139,7 @@ func (p *Peer) run(cfg Config) {
 		Local:         localAddrs(p.bound.Addr()),
 		Port:          p.bound.Port(),
 		Advertise:     cfg.Advertise,
-		MappedPort:    cfg.MappedPort,
+		MappedPort:    mappedPort,
 		NewSocket:     cfg.NewSocket,
 		FilteredUntil: p.checkAt,
 		Status:        func() []byte { return p.desk.Status() },
@@ -176,6 +180,9 @@ func (p *Peer) run(cfg Config) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
 	p.tasks.Go(func() { p.noteReach(ctx) })
+	if cfg.Forward != nil {
+		p.tasks.Go(func() { p.forward(ctx, cfg.Forward) })
+	}
 	p.tasks.Go(func() { p.member.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { repairer.Run(ctx) })

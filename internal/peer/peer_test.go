@@ -1,17 +1,23 @@
 package peer_test
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/disk/disktest"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 func TestAPeerRejoinsWhenTheBootstrapPeersAreGone(t *testing.T) {
@@ -42,6 +48,91 @@ func TestAFolderOfAnotherNetworkIsRefused(t *testing.T) {
 		}
 		if _, _, err := conn.ReadFromUDPAddrPort(nil); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("the socket is left open: %v", err)
+		}
+	})
+}
+
+// asked is a [peer.Forward] that notes whether it is kept.
+type asked struct{ atomic.Bool }
+
+func (a *asked) Outside() uint16 { return 0 }
+
+func (a *asked) Keep(ctx context.Context) {
+	a.Store(true)
+	<-ctx.Done()
+}
+
+// translated is a socket whose owner sees a private address, and others its own.
+type translated struct{ transport.Conn }
+
+func (translated) LocalAddr() net.Addr { return &net.UDPAddr{IP: net.IPv4(192, 168, 0, 2), Port: 1000} }
+
+func TestOnlyAPeerBehindARouterOnTheInternetAsksItToForward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 3, Peers: 5, Blocks: 2})
+		for _, c := range []struct {
+			outside          string // in the simulated network
+			translated, want bool
+		}{{"10.3.0.1:1000", true, false}, {"1.2.3.4:1000", false, false}, {"1.2.4.4:1000", true, true}} {
+			conn, err := n.Sim.Listen(netip.MustParseAddrPort(c.outside), netsim.Peer)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var forward asked
+			cfg := peer.Config{Root: n.Root, Conn: conn, FS: disktest.NewMem(), Capacity: 1 << 30, Verifier: n.Chain, Forward: &forward}
+			if c.translated {
+				cfg.Conn = translated{conn}
+			}
+			p, err := peer.Start(cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(30 * time.Second)
+			if stats := p.Stats(); forward.Load() != c.want || stats.Outside.String() != c.outside || stats.Reach != routing.Reachable {
+				t.Errorf("%+v: asked %v, and is at %v with reach %d", c, forward.Load(), stats.Outside, stats.Reach)
+			}
+			if err := p.Close(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// The router outlasts the peer, so after a restart it still admits all whom the peer had called.
+func TestAPeerBehindARouterTakesNothingEvenAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const public = 10
+		n := peertest.New(t, peertest.Options{Seed: 4, Peers: public + 1, Blocks: 16, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if node.Index == public {
+				cfg.Conn.(*netsim.Conn).BehindRouter()
+			}
+		}})
+		hidden := n.Nodes[public]
+		time.Sleep(time.Minute)
+		if stats := hidden.Peer.Stats(); stats.Reach != routing.Unreachable || stats.Store.Bundles.Count > 0 {
+			t.Fatalf("its reach is %d, and it has %d bundles", stats.Reach, stats.Store.Bundles.Count)
+		}
+		n.Kill(hidden)
+		conn, err := n.Sim.Listen(hidden.Contact.Addr, netsim.Peer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.BehindRouter()
+		for _, node := range n.Live() {
+			_, _ = conn.WriteToUDPAddrPort([]byte{0}, node.Contact.Addr)
+		}
+		p, err := peer.Start(peer.Config{Root: n.Root, Conn: conn, FS: hidden.Disk, Capacity: 1 << 30, Verifier: n.Chain})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Close()
+		for range 200 {
+			if time.Sleep(time.Second); p.Stats().Reach == routing.Reachable {
+				t.Fatal("it took an old partner for a stranger")
+			}
+		}
+		if reach := p.Stats().Reach; reach != routing.Unreachable {
+			t.Errorf("its reach is %d", reach)
 		}
 	})
 }

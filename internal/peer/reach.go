@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -76,6 +77,18 @@ func (p *Peer) noteReach(ctx context.Context) {
 			noted = disk.IgnoreMissing(p.folder.Remove(unreachableFile)) != nil
 		}
 		if beat.Sleep(ctx, beat.Align(noteEvery)) != nil {
+			return
+		}
+	}
+}
+
+// forward waits until the peer proves to be behind a router, and then keeps its port forwarded.
+func (p *Peer) forward(ctx context.Context, f Forward) {
+	for beat.Sleep(ctx, beat.Align(time.Second)) == nil {
+		ip := p.member.Addr().Addr()
+		if ip.Is4() && transport.IsPublic(ip) && !slices.Contains(localAddrs(p.bound.Addr()), ip) {
+			f.Keep(ctx)
+		} else if ip.IsValid() && beat.Sleep(ctx, beat.Align(time.Minute)) != nil {
 			return
 		}
 	}
