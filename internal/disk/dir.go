@@ -161,6 +161,7 @@ func (d *Dir) openFile(name string, flag int) (*handle, error) {
 	if h.self, err = f.Stat(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
+	h.adviseRandom()
 	h.users.Store(2)
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -29,6 +29,10 @@ func (h *handle) readCached(p []byte, off int64) int {
 	return 0
 }
 
+// adviseRandom turns off the kernel's reading ahead. It takes the two reads of
+// a bundle for the start of a stream, and fetches five times what is wanted.
+func (h *handle) adviseRandom() { _ = unix.Fadvise(int(h.fd), 0, 0, unix.FADV_RANDOM) }
+
 // syncData makes the file's bytes and length durable. It leaves out the time of
 // the last change, which would cost a commit of the file system's own journal.
 func (h *handle) syncData() error {

@@ -6,3 +6,5 @@ package disk
 func (*handle) readCached([]byte, int64) int { return 0 }
 
 func (h *handle) syncData() error { return h.Sync() }
+
+func (*handle) adviseRandom() {}

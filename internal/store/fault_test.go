@@ -357,3 +357,19 @@ func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	must(t, errors.Join(s.journal.rewind(), s.Drop(0, 2, 4)))
 	holdsExactly(t, open(t, mem.PowerLoss(nil), roomy), outside(items, 0, 2, 4))
 }
+
+func TestACrashWhileDamageIsReplacedLeavesOneCopy(t *testing.T) {
+	sound, items := disktest.NewMem(), newMaker(28).blocks(0, 1, 1000, 0)
+	s := open(t, sound, roomy)
+	must(t, errors.Join(s.Put(items), indexAll(s), s.Close()))
+	flip(t, sound, s.table(tableOf(item.Bundle, 0)).dataFile, 500)
+	for n, reached := 0, new(true); *reached; n++ {
+		mem := sound.Clone()
+		s := open(t, mem, roomy)
+		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
+		_ = s.Put(items)
+		if count := open(t, mem.Clone(), roomy).Stats().Bundles.Count; count > 1 {
+			t.Fatalf("after a crash at write %d the store claims %d bundles", n, count)
+		}
+	}
+}

@@ -19,6 +19,8 @@ type entry struct {
 	size  int
 }
 
+func (e entry) end() int64 { return e.off + int64(e.size) }
+
 func idOf(name [32]byte) uint64 {
 	return binary.BigEndian.Uint64(name[:]) ^ binary.BigEndian.Uint64(name[24:])
 }

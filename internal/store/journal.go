@@ -271,13 +271,14 @@ func (j *journal) rewind() error {
 	return err
 }
 
-// parallelSyncs lets a file system serve several fsyncs with one flush.
-const parallelSyncs = 8
+// parallelCalls lets a file system serve several fsyncs with one flush, and a
+// disk put its seeks in order.
+const parallelCalls = 8
 
 // syncTables makes data files durable, names included.
 func (j *journal) syncTables(ids []tableID) error {
 	var syncs errgroup.Group
-	syncs.SetLimit(parallelSyncs)
+	syncs.SetLimit(parallelCalls)
 	for _, id := range ids {
 		syncs.Go(func() error { return disk.IgnoreMissing(j.fs.Sync(j.file(id, "data"))) })
 	}

@@ -95,8 +95,8 @@ func BenchmarkLargeFolder(b *testing.B) {
 		}
 		return items
 	}
+	last := min(*largeBlocks/2, 8000)
 	if stored == 0 {
-		last := min(*largeBlocks/2, 8000)
 		stored = *largeBlocks - last
 		for shard := range 256 {
 			var items []item.Verified
@@ -105,7 +105,10 @@ func BenchmarkLargeFolder(b *testing.B) {
 			}
 			must(b, f.store.Put(items))
 		}
-		measure("last-blocks", int(last), func(b *testing.B) {
+	}
+	if stored < *largeBlocks {
+		f.maker = newMaker(byte(stored / 1000)) // so that a folder can be grown further
+		measure("last-blocks", int(*largeBlocks-stored), func(b *testing.B) {
 			for ; stored < *largeBlocks; stored += 4 {
 				must(b, f.store.Put(slices.Concat(block(stored, -1), block(stored+1, -1), block(stored+2, -1), block(stored+3, -1))))
 			}
@@ -133,6 +136,12 @@ func BenchmarkLargeFolder(b *testing.B) {
 	measure("miss", reads, func(*testing.B) {
 		for range reads {
 			f.store.Has(item.LocatorKey([32]byte(f.data(32))))
+		}
+	})
+	measure("whole", reads, func(b *testing.B) {
+		for range reads {
+			_, err := f.store.Get(item.BundleKey(f.Uint64N(stored)))
+			must(b, err)
 		}
 	})
 	measure("tidy", 1, func(b *testing.B) { must(b, f.store.Tidy()) })

@@ -57,21 +57,12 @@ func (f *folder) scanTable(id tableID, x index, thorough bool) (*table, error) {
 	t.unread = x.unread || unread
 	slices.SortFunc(found, byID)
 
-	// Of two frames with one name, the earlier was damaged and fetched again.
+	// Of two frames with one name, the earlier was damaged and fetched again. It
+	// is not in the index, since a stale one is written before its file grows.
 	latest := found[:0]
 	for i, e := range found {
-		if slices.ContainsFunc(sharingID(found[i:]), func(later entry) bool { return t.sameName(e, later) }) {
-			continue
-		}
-		latest = append(latest, e)
-		err := t.eachIndexed(e.id, e.id, func(old entry) bool {
-			if t.sameName(old, e) {
-				t = t.without(old)
-			}
-			return true
-		})
-		if err != nil {
-			return nil, err
+		if !slices.ContainsFunc(sharingID(found[i:]), func(later entry) bool { return t.sameName(e, later) }) {
+			latest = append(latest, e)
 		}
 	}
 	return t.with(latest, t.end), nil

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/item"
 )
@@ -36,13 +38,20 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 			return nil, err
 		}
 	}
+	var loads errgroup.Group
+	loads.SetLimit(parallelCalls)
 	for _, id := range ids {
-		t, err := s.loadTable(id)
-		if err != nil {
-			return nil, err
-		}
-		s.publish(t)
-		s.version.Add(t.total.Digest)
+		loads.Go(func() error {
+			t, err := s.loadTable(id)
+			if err == nil {
+				s.publish(t)
+				s.version.Add(t.total.Digest)
+			}
+			return err
+		})
+	}
+	if err := loads.Wait(); err != nil {
+		return nil, err
 	}
 	if err := s.change(s.shrink); err != nil {
 		return nil, fmt.Errorf("shrinking the store to %v: %w", disk.Bytes(quota.Capacity()), err)

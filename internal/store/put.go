@@ -137,6 +137,14 @@ func (s *Store) commit(b *batch) error {
 		return nil
 	}
 	runs, direct := b.runs(s.minDirect)
+	for _, r := range runs {
+		// A frame may replace one that was forgotten. No restart must find both.
+		if id := r.frames[0].table; s.table(id).stale {
+			if err := s.reindex(id); err != nil {
+				return err
+			}
+		}
+	}
 	buffer := borrow(bodyStart + b.size + len(b.frames)*(writeHeadSize+headSize) + maxParitySize)
 	defer buffer.release()
 	var (

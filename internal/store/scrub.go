@@ -2,16 +2,16 @@ package store
 
 import (
 	"cmp"
-	"math"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
 )
 
-// A scrubCursor is the first entry that the present pass has yet to check.
+// A scrubCursor is the first byte that the present pass has yet to check.
 type scrubCursor struct {
 	table tableID
 	begun bool // on this table
-	id    uint64
+	off   int64
 }
 
 // Scrub checks about budget bytes of the store, going on from where the last
@@ -46,17 +46,55 @@ func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error)
 		}
 	}
 	return view(s, func() (finished bool, err error) {
-		t, finished := s.table(id), true
-		indexErr := t.each(s.scrubbed.id, math.MaxUint64, func(e entry) bool {
-			if s.scrubbed.id, finished = e.id, *budget > 0; finished {
-				if err = s.check(t, e); err == nil {
-					*budget -= int64(e.size)
-				}
+		t, end := s.table(id), s.scrubbed.off+max(*budget, 0)
+		// Entries are checked in the order in which they lie, so that a disk need not seek.
+		var entries []entry
+		err = t.eachIn(All, func(e entry) {
+			if s.scrubbed.off <= e.off && e.off < end {
+				entries = append(entries, e)
 			}
-			return finished && err == nil
 		})
-		return finished, cmp.Or(err, indexErr)
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.off, b.off) })
+		for err == nil && len(entries) > 0 {
+			entries, err = s.scrubSpan(t, entries, budget)
+		}
+		if err != nil {
+			return false, err
+		}
+		*budget -= max(min(end, t.end)-s.scrubbed.off, 0)
+		s.scrubbed.off = max(s.scrubbed.off, end)
+		return s.scrubbed.off >= t.end, nil
 	})
+}
+
+// spanSize is long enough that a read's cost is that of its bytes.
+const spanSize = 128 << 10
+
+// scrubSpan checks the first entries with one read, and returns the rest. For
+// a bundle it also makes sure that the blobs, which a pass checks first, are still listed.
+func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, error) {
+	start, n := entries[0].off, 1
+	for n < len(entries) && entries[n].end()-start <= spanSize {
+		n++
+	}
+	span := borrow(int(entries[n-1].end() - start))
+	defer span.release()
+	readErr := s.fs.ReadAt(t.dataFile, span.b, start)
+	for _, e := range entries[:n] {
+		h, _, err := s.salt.parseFrame(span.b[e.off-start:][:e.size])
+		if readErr != nil || err != nil || idOf(h.name) != e.id {
+			_, err = t.checkBody(e) // finds out which entry is at fault, and how
+		}
+		if err == nil && t.id.kind() == item.Bundle {
+			err = s.checkBlobs(t, e)
+		}
+		if err != nil {
+			return nil, err
+		}
+		*budget -= e.end() - s.scrubbed.off
+		s.scrubbed.off = e.end()
+	}
+	return entries[n:], nil
 }
 
 // lookAgain lists the frames of a table that were unreadable and no longer are.
@@ -70,15 +108,6 @@ func (s *Store) lookAgain(id tableID) error {
 		}
 		return s.rebuild(id)
 	})
-}
-
-// check reads an entry. For a bundle it also makes sure that the blobs, which
-// a pass checks first, are still listed.
-func (s *Store) check(t *table, e entry) error {
-	if _, err := t.checkBody(e); err != nil || t.id.kind() != item.Bundle {
-		return err
-	}
-	return s.checkBlobs(t, e)
 }
 
 func (s *Store) checkBlobs(t *table, e entry) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/item"
 )
 
 // The journal begins a lap at a sixteenth of the folder's size, within these
@@ -68,11 +69,28 @@ func (s *Store) settle() error {
 	return s.journal.settle(func(id tableID) int64 { return s.table(id).end })
 }
 
-// Bounds on the entries that are held in memory, and found by a scan at Open.
+// Entries that no index covers are held in memory, and found by a scan at Open.
 const (
-	maxRecent         = 16 << 10
+	// maxRecentPerTable bounds a lookup, which searches them in a line.
 	maxRecentPerTable = 2 << 10
+	// All tables may have a backlog of minBacklog, which takes 1 MB, or of one in
+	// backlogShare entries. An index is rewritten whole, so under a fixed bound
+	// the bytes written for each item would grow with the store.
+	minBacklog   = 32 << 10
+	backlogShare = 64
+	// bundleBacklog is what a bundle counts for. Open reads a sector for each,
+	// and a sector holds about this many locators.
+	bundleBacklog = 16
 )
+
+func (t *table) backlog() int {
+	if t.id.kind() == item.Bundle {
+		return bundleBacklog * len(t.recent)
+	}
+	return len(t.recent)
+}
+
+func (t *table) indexDue() bool { return t.stale || len(t.recent) > maxRecentPerTable }
 
 // writeIndexes writes the indexes that are stale or far behind. Since an index
 // can be rebuilt, a failure costs nothing but memory until the next attempt.
@@ -81,25 +99,31 @@ func (s *Store) writeIndexes() {
 		return
 	}
 	s.mu.RLock()
-	recent, due := 0, false
+	backlog, entries, due := 0, 0, false
 	for _, t := range s.tables {
-		recent += len(t.recent)
-		due = due || t.stale || len(t.recent) > maxRecentPerTable
+		backlog, entries, due = backlog+t.backlog(), entries+t.total.Count, due || t.indexDue()
 	}
 	s.mu.RUnlock()
-	if !due && recent <= maxRecent {
+	limit := max(minBacklog, entries/backlogShare)
+	if !due && backlog <= limit {
 		return
 	}
 	tables := s.allTables()
-	slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(len(b.recent), len(a.recent)) })
+	slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(b.backlog(), a.backlog()) })
 	for _, t := range tables {
-		if t.stale || len(t.recent) > maxRecentPerTable || recent > maxRecent {
-			next, err := mending(s, func() (*table, error) { return s.table(t.id).reindex() })
-			if err != nil {
+		if t.indexDue() || backlog > limit {
+			if s.reindex(t.id) != nil {
 				return
 			}
-			s.publish(next)
-			recent -= len(t.recent)
+			backlog -= t.backlog()
 		}
 	}
+}
+
+func (s *Store) reindex(id tableID) error {
+	next, err := mending(s, func() (*table, error) { return s.table(id).reindex() })
+	if err == nil {
+		s.publish(next)
+	}
+	return err
 }
