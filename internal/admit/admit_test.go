@@ -412,7 +412,7 @@ func TestAPeerThatFillsUpSignsForWhatDidFit(t *testing.T) {
 		for i := range lots {
 			lots[i].Records = []*item.Record{{Key: item.LocatorKey([32]byte{byte(i)}), Block: 1, Stub: w.bundles[1].Stub, Parts: []item.PackedPart{{Data: make([]byte, flushBytes)}}}}
 		}
-		if result := must(w.sender(nil).offer(h, lots...)); !slices.Equal(result.Held, []bool{true, false, false}) {
+		if result := must(w.sender(nil).offer(h, lots...)); len(result.Receipt.Keys) != 1 || !h.store.Has(result.Receipt.Keys[0]) {
 			t.Errorf("held %v", result.Held)
 		}
 	})
@@ -447,7 +447,7 @@ func TestBatchAtItsLimits(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	source := transport.Contact{ID: 7, Addr: netip.MustParseAddrPort("10.0.0.1:7")}
 	keys := []item.Key{item.BundleKey(300), item.LocatorKey([32]byte{1})}
-	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1}, {keys[1], 0}}}
+	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1, true}, {keys[1], 0, false}}}
 	f.Add(m.encode())
 	f.Add(offer{form: Flat, size: 9}.encode(TypeOffer))
 	f.Add(pull{[]item.BlobHash{{1}}, keys}.encode())

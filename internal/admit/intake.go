@@ -52,8 +52,7 @@ type puller struct {
 	// knows reports whether a sender may direct the node to a source.
 	knows func(transport.Contact) bool
 
-	large    chan struct{}    // a lock, held to pull a reply past pullBytes
-	storing  chan struct{}    // a lock, taken before large is let go, and held until that reply's item is stored
+	large    chan struct{}    // a lock, held from pulling a reply past pullBytes until its item is stored
 	spare    chan struct{}    // has a value for each pull beyond its batch's first
 	checking chan struct{}    // has a value for each item that is being verified
 	blobs    *fetch.BlobCache // that pulls name
@@ -61,7 +60,7 @@ type puller struct {
 
 func newPuller(log *history.Log, verifier item.Verifier, knows func(transport.Contact) bool) *puller {
 	return &puller{
-		log: log, verifier: verifier, knows: knows, large: make(chan struct{}, 1), storing: make(chan struct{}, 1),
+		log: log, verifier: verifier, knows: knows, large: make(chan struct{}, 1),
 		spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks), blobs: fetch.NewBlobCache(blobCache),
 	}
 }
@@ -136,28 +135,33 @@ func (in *intake) unwrap(lacking []entry) []entry {
 	return slices.DeleteFunc(lacking, func(e entry) bool { return !wanted[e.key] })
 }
 
-// run returns once every entry's item is durable, and so is all that the peer
-// had before. Every error matches one of the refusals.
+// run returns once every entry's item has been put. Every error matches one of the refusals.
 func (in *intake) run(ctx context.Context, lacking []entry) error {
-	bySource := make([][]item.Key, len(in.sources))
+	// Each long item is a pull of its own, and the others go together by source.
+	bySource, chunks := make([][]entry, len(in.sources)), [][]entry(nil)
 	for _, e := range in.unwrap(lacking) {
-		bySource[e.source] = append(bySource[e.source], e.key)
+		if e.long {
+			chunks = append(chunks, []entry{e})
+		} else {
+			bySource[e.source] = append(bySource[e.source], e)
+		}
+	}
+	for _, entries := range bySource {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(entries, pullKeys))
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
 	own := make(chan struct{}, 1)
-	for source, keys := range bySource {
-		for chunk := range slices.Chunk(keys, pullKeys) {
-			place := own
-			select {
-			case own <- struct{}{}:
-			case in.spare <- struct{}{}:
-				place = in.spare
-			}
-			pulls.Go(func() error {
-				defer func() { <-place }()
-				return in.fetch(ctx, source, chunk)
-			})
+	for _, chunk := range chunks {
+		place := own
+		select {
+		case own <- struct{}{}:
+		case in.spare <- struct{}{}:
+			place = in.spare
 		}
+		pulls.Go(func() error {
+			defer func() { <-place }()
+			return in.fetch(ctx, chunk)
+		})
 	}
 	if err := pulls.Wait(); err != nil {
 		return err
@@ -167,18 +171,28 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 
 // fetch gets items from a named peer for as long as that goes well, and the
 // rest from the sender.
-func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error {
+func (in *intake) fetch(ctx context.Context, entries []entry) error {
+	source, limit, keys := entries[0].source, pullBytes, make([]item.Key, len(entries))
+	for i, e := range entries {
+		keys[i] = e.key
+	}
+	if entries[0].long {
+		select {
+		case in.large <- struct{}{}:
+			defer func() { <-in.large }()
+		case <-ctx.Done():
+			return blame(ctx.Err())
+		}
+		limit = transport.MaxReply
+	}
 	for len(keys) > 0 {
 		patience := peerPatience
 		if !in.usable(source) {
 			source, patience = 0, senderPatience
 		}
-		var (
-			items []item.Verified
-			long  bool
-		)
+		var items []item.Verified
 		err := whileBusy(ctx, patience, func() (err error) {
-			items, long, err = in.pull(ctx, source, keys, patience)
+			items, err = in.read(ctx, source, keys, limit, patience)
 			return err
 		})
 		switch {
@@ -189,13 +203,10 @@ func (in *intake) fetch(ctx context.Context, source int, keys []item.Key) error 
 			in.poor.set(source)
 			in.mu.Unlock()
 		}
-		if err = in.keep(items); long {
-			<-in.storing
-		}
-		if err != nil {
+		keys = keys[len(items):]
+		if err := in.keep(items); err != nil {
 			return err
 		}
-		keys = keys[len(items):]
 	}
 	return nil
 }
@@ -206,26 +217,7 @@ func (in *intake) usable(source int) bool {
 	return source > 0 && !in.poor.has(source) && in.knows(in.sources[source])
 }
 
-// pull returns the verified items of the first keys, at least one unless it
-// also returns an error. If they came in a long reply, the caller holds in.storing.
-// So however slow the disk, one long item waits for it and one is pulled.
-func (in *intake) pull(ctx context.Context, source int, keys []item.Key, patience time.Duration) (items []item.Verified, long bool, err error) {
-	if items, err = in.read(ctx, source, keys, pullBytes, patience); !errors.Is(err, transport.ErrTooLong) {
-		return items, false, err
-	}
-	select {
-	case in.large <- struct{}{}:
-		defer func() { <-in.large }()
-	case <-ctx.Done():
-		return nil, false, ctx.Err()
-	}
-	if items, err = in.read(ctx, source, keys[:1], transport.MaxReply, patience); err != nil {
-		return nil, false, err
-	}
-	in.storing <- struct{}{}
-	return items, true, nil
-}
-
+// read returns the verified items of the first keys, at least one unless it also returns an error.
 func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
 	p, have := pull{keys: keys}, in.blobs.Best(roomForBlobs(keys))
 	for _, blob := range have {

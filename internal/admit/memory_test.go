@@ -92,7 +92,7 @@ func TestLongItemsDoNotPileUpBehindAStuckDisk(t *testing.T) {
 				pulled++
 			}
 		}
-		if pulled != 2 {
+		if pulled != 1 {
 			t.Errorf("the peer has %d long items in hand", pulled)
 		}
 		close(awake)

@@ -186,7 +186,7 @@ func (b Batch) manifest() (m manifest, size uint64) {
 			source, m.sources = len(m.sources), append(m.sources, lot.Source)
 		}
 		for _, rec := range lot.Records {
-			m.entries, size = append(m.entries, entry{rec.Key, source}), max(size, rec.Block+1)
+			m.entries, size = append(m.entries, entry{rec.Key, source, Size(rec) > pullBytes}), max(size, rec.Block+1)
 		}
 	}
 	return m, size

@@ -116,7 +116,12 @@ func (s *Server) handOn(ctx context.Context, p pull, class transport.Class) tran
 	select {
 	case s.replying <- struct{}{}:
 		defer func() { <-s.replying }()
-		return transport.Response{Body: encodeItems(p, s.held), Class: class}
+		return transport.Response{Class: class, Body: encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
+			if rec, stub := s.held(key); rec != nil && Size(rec) <= BatchBytes {
+				return rec, stub
+			}
+			return nil, nil
+		})}
 	case <-ctx.Done():
 		return transport.Response{}
 	}

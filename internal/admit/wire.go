@@ -40,10 +40,11 @@ const (
 	MaxKeys = 4096
 	// MaxSources bounds the peers that it names to pull from.
 	MaxSources = 64
-	// BatchBytes is the [Size] up to which a sender fills a batch.
+	// BatchBytes is the [Size] up to which a sender fills a batch. A larger item goes
+	// alone, and only from the sender: a peer has no memory to spare for passing it on.
 	BatchBytes = 2 << 20
 
-	maxManifest = MaxKeys*(1+32+1) + MaxSources*28 + 16
+	maxManifest = MaxKeys*(1+32+2) + MaxSources*28 + 16
 	// maxEnclosed bounds the locators that come with a manifest.
 	maxEnclosed = 128 << 10
 	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
@@ -121,6 +122,8 @@ type manifest struct {
 type entry struct {
 	key    item.Key
 	source int
+	// long says that the item may not fit an ordinary reply to a pull.
+	long bool
 }
 
 func (m manifest) encode() []byte {
@@ -129,7 +132,11 @@ func (m manifest) encode() []byte {
 		b = wire.AppendContacts(b, m.sources[i:i+1])
 	}
 	for _, e := range m.entries {
-		b = binary.AppendUvarint(wire.AppendKey(b, e.key), uint64(e.source))
+		code := 2 * uint64(e.source)
+		if e.long {
+			code++
+		}
+		b = binary.AppendUvarint(wire.AppendKey(b, e.key), code)
 	}
 	return b
 }
@@ -143,7 +150,8 @@ func decodeManifest(b []byte, sender transport.Contact) (manifest, error) {
 		}
 	}
 	for r.Len() > 0 {
-		if m.entries = append(m.entries, entry{wire.ReadKey(r), r.Int(len(m.sources) - 1)}); len(m.entries) > MaxKeys {
+		key, code := wire.ReadKey(r), r.Int(2*len(m.sources)-1)
+		if m.entries = append(m.entries, entry{key, code / 2, code%2 == 1}); len(m.entries) > MaxKeys {
 			r.Fail("too many keys")
 		}
 	}

@@ -55,7 +55,10 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		return loaded{number, records, err}
 	}
 	for next := range pipeline.Map(ctx, blocks, min(2*runtime.GOMAXPROCS(0), 32), load) {
-		if next.err != nil {
+		if errors.Is(next.err, errBulky) {
+			l.backlog.add(Ranges{{next.number, next.number}})
+			continue
+		} else if next.err != nil {
 			return next.err
 		}
 		number := next.number
@@ -110,9 +113,6 @@ func (w *wave) add(rec *item.Record, t ticket) {
 			w.filling[shard] = l
 		}
 	}
-	if size > admit.BatchBytes { // it would hold up the blocks after it
-		l.priority = backfill
-	}
 	l.records, l.tickets, l.size = append(l.records, rec), append(l.tickets, t), l.size+size
 	w.size, w.weight = w.size+size, w.weight+t.weight
 }
@@ -127,20 +127,23 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 	return ctx.Err()
 }
 
+// errBulky is for a new block that is left to the backfill, since it would hold up those after it.
+var errBulky = errors.New("the block is larger than a batch")
+
 // load reads a block from the source, and verifies and packs its wanted items.
-func (b *Bridge) load(ctx context.Context, number uint64, wanted func(item.Key) bool) (records []*item.Record, err error) {
+func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bool) (records []*item.Record, err error) {
 	var (
 		header history.Proven
 		items  []item.Item
 	)
-	if err := b.persist(ctx, fmt.Sprintf("read block %d", number), func(ctx context.Context) (err error) {
-		if err = b.log.Fill(ctx, b.cfg.Source, number/history.EpochSize); err != nil {
+	if err := l.persist(ctx, fmt.Sprintf("read block %d", number), func(ctx context.Context) (err error) {
+		if err = l.log.Fill(ctx, l.cfg.Source, number/history.EpochSize); err != nil {
 			return err
 		}
-		if header, err = b.log.Header(number); err != nil {
+		if header, err = l.log.Header(number); err != nil {
 			return err
 		}
-		items, err = b.cfg.Source.Items(ctx, number)
+		items, err = l.cfg.Source.Items(ctx, number)
 		return err
 	}); err != nil {
 		return nil, err
@@ -148,18 +151,21 @@ func (b *Bridge) load(ctx context.Context, number uint64, wanted func(item.Key) 
 	if len(items) == 0 || len(items) > 1+item.MaxParts || items[0].Key != item.BundleKey(number) {
 		return nil, fmt.Errorf("the source's block %d is not a bundle and its locators", number)
 	}
+	if l.priority == urgent && item.Size(items[0].Parts) > admit.BatchBytes {
+		return nil, errBulky
+	}
 	stub := header.Stub()
 	for _, it := range items {
 		if !wanted(it.Key) {
 			continue
 		}
-		v, err := item.Verify(b.cfg.Verifier, it.Key, header, it.Parts)
+		v, err := item.Verify(l.cfg.Verifier, it.Key, header, it.Parts)
 		if errors.Is(err, item.ErrUnsupported) {
 			return nil, fmt.Errorf("block %d needs a newer version of this program: %w", number, err)
 		} else if err != nil {
 			return nil, fmt.Errorf("the source gave a wrong %v: %w", it.Key, err)
 		}
-		records = append(records, v.Item().Pack(stub, b.packer.pack))
+		records = append(records, v.Item().Pack(stub, l.packer.pack))
 	}
 	return records, nil
 }

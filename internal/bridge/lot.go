@@ -57,7 +57,9 @@ func (l *lot) counts(at placing) bool {
 
 // fansOut reports whether the lot is sent to one peer, from which the others get
 // it. A new block's locators are too small to be worth the wait.
-func (l *lot) fansOut() bool { return l.priority == backfill || l.records[0].Key.Kind == item.Bundle }
+func (l *lot) fansOut() bool {
+	return l.size <= admit.BatchBytes && (l.priority == backfill || l.records[0].Key.Kind == item.Bundle)
+}
 
 // A placing is where a lot stands with one peer.
 type placing struct {

@@ -76,7 +76,7 @@ func (p *placer) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		speed, _ := p.endpoint.Load()
-		do := pl.take(max(int(float64(speed)*uplinkQueue.Seconds()), offersPerPeer*admit.BatchBytes))
+		do := pl.take(min(max(int(float64(speed)*uplinkQueue.Seconds()), offersPerPeer*admit.BatchBytes), 2*minWave))
 		for _, o := range do.offers {
 			couriers.Go(func() { send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}

@@ -13,8 +13,10 @@ import (
 	"time"
 )
 
-// ContentType is that of Prometheus's text format.
-const ContentType = "text/plain; version=0.0.4; charset=utf-8"
+const (
+	plainText      = "text/plain; charset=utf-8"
+	prometheusText = "text/plain; version=0.0.4; charset=utf-8"
+)
 
 // Family writes the lines that introduce a metric. Every name gets the prefix "tracewell_".
 func Family(w io.Writer, name, kind, help string) {
@@ -64,15 +66,20 @@ func Handler[S Status](status func() S) *http.ServeMux {
 	handle("/status", "application/json", func(w http.ResponseWriter, s S) {
 		_ = json.NewEncoder(w).Encode(s) // Only a reader that has left makes it fail.
 	})
-	handle("/metrics", ContentType, func(w http.ResponseWriter, s S) { s.WriteMetrics(w) })
-	handle("/health", "text/plain; charset=utf-8", func(w http.ResponseWriter, s S) {
+	handle("/metrics", prometheusText, func(w http.ResponseWriter, s S) { s.WriteMetrics(w) })
+	handle("/health", plainText, func(w http.ResponseWriter, s S) {
 		line, well := s.Health()
-		if !well {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		fmt.Fprintln(w, line)
+		Check(w, line, well)
 	})
 	return mux
+}
+
+// Check answers a health check with one line.
+func Check(w http.ResponseWriter, line string, well bool) {
+	if w.Header().Set("Content-Type", plainText); !well {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	fmt.Fprintln(w, line)
 }
 
 // Serve answers HTTP on listener, which it closes, until ctx ends.
