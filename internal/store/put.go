@@ -35,11 +35,9 @@ func (s *Store) Put(items []item.Verified) error {
 				return err
 			}
 			if b.size >= batchSize || i == len(items)-1 {
-				if err := s.commit(&b); err != nil {
+				if err := s.flush(&b); err != nil {
 					return err
 				}
-				clear(b.staged)
-				b.frames, b.size = b.frames[:0], 0
 			}
 		}
 		// Writes to a folder that has been unmounted or deleted succeed as ever.
@@ -110,6 +108,12 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 				packed := blob.Pack().Packed
 				b.add(name, 0, len(packed), func(body []byte) []byte { return append(body, packed...) })
 			}
+			// One bundle may bring 12 MB of code. If it then fails, the next sweep frees that.
+			if b.size >= 2*batchSize {
+				if err := s.flush(b); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	name := frameName{tableOf(it.Key.Kind, s.config.Sharding.Of(it.Key)), it.Key.Name}
@@ -130,6 +134,14 @@ func (s *Store) lacks(b *batch, n frameName) (bool, error) {
 		return true, nil
 	}
 	return false, err
+}
+
+// flush commits a batch, and empties it.
+func (s *Store) flush(b *batch) error {
+	err := s.commit(b)
+	clear(b.staged)
+	b.frames, b.size = b.frames[:0], 0
+	return err
 }
 
 func (s *Store) commit(b *batch) error {
