@@ -44,7 +44,8 @@ All from simulated time. `TestALastHolderIsFoundAfterGrowth` grows 8 peers withi
 | 10-fold | 0 | 0 | 1,524 |
 | 30-fold (`-growth 30`) | 0 | 0 | 2,618 |
 
-A healthy network of 48 peers sent none. A holder of all 65,536 shards made 3,371 calls in its first hour among 240 peers, and
+A healthy network of 48 peers sent none at first. Once placement passed over crowds it sent 267, from holders that really were far: one
+of its 32 shards had copies out to the 23rd nearest peer, where chance had put many together. A holder of all 65,536 shards made 3,371 calls in its first hour among 240 peers, and
 44,502 among 20,000.
 
 ## Wrong guesses

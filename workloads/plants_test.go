@@ -38,13 +38,13 @@ var plants = []plant{
 		unless("larchain/bundle/replay.go", "receipt != r.head.receiptHashes[index]"),
 	}, "answers differed"},
 	{"receipt-before-fsync", "small/blackout", []edit{
-		{"store/journal.go", "err = j.fs.Sync(j.journalFile())", "if !PLANTED { err = j.fs.Sync(j.journalFile()) }"},
+		{"store/journal.go", "err = j.fs.Sync(j.journalFile)", "if !PLANTED { err = j.fs.Sync(j.journalFile) }"},
 	}, "no sound honest copy"},
 	{"repair-off", "small/attrition", []edit{
 		{"peer/peer.go", "repairer.Run(ctx)", "if !PLANTED { repairer.Run(ctx) }"},
 	}, "no sound honest copy"},
 	{"no-ban", "small/junk", []edit{
-		{"fetch/bans.go", "b.ids.Put(id, entry)", "if PLANTED { return }; b.ids.Put(id, entry)"},
+		{"fetch/bans.go", "b.ids.Put(id, list)", "if PLANTED { return }; b.ids.Put(id, list)"},
 	}, "a peer that the client had dropped"},
 }
 

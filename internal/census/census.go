@@ -66,7 +66,7 @@ func (s Span) String() string {
 // passed an audit count in it.
 type Census struct {
 	// Peers counts those that answered, Hosts their hosts, and Failing those
-	// that did not prove what they claim.
+	// that did not prove what they claim, or that strangers cannot reach.
 	Peers   int `json:"peers"`
 	Hosts   int `json:"hosts"`
 	Failing int `json:"failing_peers"`
@@ -175,6 +175,9 @@ func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, e
 func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) member {
 	const headAndOnePart = 2
 	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
+	if t.disowns(ctx, c) {
+		return m
+	}
 	for range 2 {
 		summary, err := m.remote.Summary(ctx, holdings.SummaryRequest{Below: size})
 		if err == nil {
@@ -190,4 +193,17 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 		m.vitals = t.vitalsOf(ctx, c)
 	}
 	return m
+}
+
+// disowns reports whether a peer says that strangers cannot reach it at the address
+// where it has just answered. Its router may know this machine, if a peer runs here too.
+func (t *Taker) disowns(ctx context.Context, c transport.Contact) bool {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: wire.Ping{To: c.Addr}.Encode(), Class: transport.Urgent, Limit: 1})
+	if err != nil {
+		return false // the audit will tell
+	}
+	pong, err := wire.DecodePong(reply.Body)
+	return err == nil && (pong.Reach == wire.Unreachable || pong.Reach == wire.Elsewhere)
 }

@@ -34,8 +34,10 @@ func observe(t *testing.T, test func(*testing.T, *peertest.Network, *census.Take
 	})
 }
 
-func newTaker(t *testing.T, n *peertest.Network) *census.Taker {
-	endpoint := transport.New(n.Socket(), transport.Config{})
+func newTaker(t *testing.T, n *peertest.Network) *census.Taker { return takerOn(t, n, n.Socket()) }
+
+func takerOn(t *testing.T, n *peertest.Network, conn transport.Conn) *census.Taker {
+	endpoint := transport.New(conn, transport.Config{})
 	taker := census.New(n.Root, endpoint, n.Chain)
 	t.Cleanup(func() {
 		taker.Close()
@@ -132,9 +134,16 @@ func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
 			n.Kill(node)
 			n.Start(node)
 		}
-		time.Sleep(10 * time.Second)
-		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
-			t.Errorf("census: %s", text)
+		time.Sleep(5 * time.Minute)
+		// Their routers admit whatever comes from a public peer's machine.
+		beside, err := n.Sim.Listen(netip.AddrPortFrom(n.Nodes[0].Contact.Addr.Addr(), 9), netsim.Client)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for where, conn := range map[string]*netsim.Conn{"elsewhere": n.Socket(), "beside a peer": beside} {
+			if c, text := take(t, takerOn(t, n, conn)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
+				t.Errorf("a census from %s: %s", where, text)
+			}
 		}
 	})
 }

@@ -91,7 +91,9 @@ func TestCheckFailsOnAFullNetwork(t *testing.T) {
 		n.Chain.Grow(60)
 		defer follow(t, n, 5)()
 		time.Sleep(time.Minute)
-		if got := kinds(t, taker, limits); !slices.Contains(got, "stale") || !slices.Contains(got, "full") {
+		// The blocks that did not fit are stale, or if a newer one has been stored, lost.
+		got := kinds(t, taker, limits)
+		if !slices.Contains(got, "full") || !slices.Contains(got, "stale") && !slices.Contains(got, "lost") {
 			t.Errorf("the problems are %v", got)
 		}
 	})

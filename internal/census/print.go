@@ -12,7 +12,7 @@ func (c *Census) Print(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(t, "Peers\t%d on %d hosts", c.Peers, c.Hosts)
 	if c.Failing > 0 {
-		fmt.Fprintf(t, "; %d failed an audit, and their copies are not counted", c.Failing)
+		fmt.Fprintf(t, "; %d failed an audit or are unreachable, and their copies are not counted", c.Failing)
 	}
 	fmt.Fprintf(t, "\nHosts with room\t%d", c.HostsWithRoom)
 	if c.full() {

@@ -189,8 +189,16 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { p.tend(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
-	holder := pointer.Holder{ID: p.contact.ID, Port: cfg.Advertise.Port(), Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: p.store}
+	holder := pointer.Holder{ID: p.contact.ID, Port: p.reachablePort, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: p.store}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
+}
+
+// reachablePort returns the port at which strangers can call the peer, or zero.
+func (p *Peer) reachablePort() uint16 {
+	if p.member.Reach() != routing.Reachable {
+		return 0
+	}
+	return p.member.Addr().Port()
 }
 
 // Contact returns the peer's identity, and the address that it advertises or listens on.

@@ -25,8 +25,8 @@ const (
 // A Holder is a peer that may have shards to announce.
 type Holder struct {
 	ID transport.ID
-	// Port is the one that it advertises, if any.
-	Port     uint16
+	// Port returns where strangers can reach it, or zero while they cannot.
+	Port     func() uint16
 	Sharding item.Sharding
 	Table    *routing.Table
 	Store    Store
@@ -41,7 +41,7 @@ type Store interface {
 }
 
 // Announce keeps pointers to the holder's far shards alive, until ctx ends.
-// While it has none, it sends nothing.
+// While it has none, or strangers cannot reach it, it sends nothing.
 func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 	var (
 		calls sync.WaitGroup
@@ -52,6 +52,7 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 	storeVersion, held := h.Store.Version(), h.Store.Shards()
 	var tableVersion uint64
 	var rested time.Time
+	var port uint16
 	for beat.Sleep(ctx, beat.Align(checkEvery)) == nil {
 		if time.Now().After(rested) {
 			before := held
@@ -66,12 +67,20 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 				mu.Unlock()
 			}
 		}
+		listening := h.Port()
+		if listening == 0 {
+			continue
+		}
 		mu.Lock()
+		if listening != port {
+			port = listening
+			s.startOver()
+		}
 		due := s.next(time.Now(), callsAtOnce)
 		mu.Unlock()
 		for _, c := range due {
 			calls.Go(func() {
-				err := h.tell(ctx, caller, c)
+				err := h.tell(ctx, caller, c, listening)
 				mu.Lock()
 				defer mu.Unlock()
 				s.ended(c, err == nil, time.Now())
@@ -80,10 +89,10 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 	}
 }
 
-func (h Holder) tell(ctx context.Context, caller routing.Caller, c call) error {
+func (h Holder) tell(ctx context.Context, caller routing.Caller, c call, port uint16) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	a := Announcement{Holder: h.ID, Port: h.Port, Lifetime: c.lifetime, Shards: c.shards}
+	a := Announcement{Holder: h.ID, Port: port, Lifetime: c.lifetime, Shards: c.shards}
 	_, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Class: transport.Urgent, Limit: 1})
 	return err
 }

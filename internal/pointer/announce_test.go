@@ -25,6 +25,7 @@ type stage struct {
 	version uint64
 	keepers map[transport.Contact]*Keeper
 	cutOff  bool
+	hidden  bool
 	calls   int
 	bytes   int
 }
@@ -32,8 +33,17 @@ type stage struct {
 func newStage(t *testing.T, peers int, shards []item.Shard) *stage {
 	all := somePeers(rand.New(rand.NewPCG(1, 4)), peers, 1)
 	s := &stage{self: all[0], table: tableOf(all[0].ID, all), shards: shards, keepers: map[transport.Contact]*Keeper{}}
-	go Holder{ID: s.self.ID, Sharding: sharding, Table: s.table, Store: s}.Announce(t.Context(), s)
+	go Holder{ID: s.self.ID, Port: s.port, Sharding: sharding, Table: s.table, Store: s}.Announce(t.Context(), s)
 	return s
+}
+
+func (s *stage) port() uint16 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hidden {
+		return 0
+	}
+	return s.self.Addr.Port()
 }
 
 func (s *stage) Shards() []item.Shard {
@@ -94,6 +104,9 @@ func TestPointersFollowTheStoreAndOutlastFaults(t *testing.T) {
 			{"gaining a shard", checkEvery + time.Second, func() { s.shards = []item.Shard{shard} }, true},
 			{"a day", 24 * time.Hour, func() {}, true},
 			{"a restart of every keeper", renewal + checkEvery, func() { clear(s.keepers) }, true},
+			{"a new port", checkEvery + time.Second, func() { s.self.Addr = address(0, 9) }, true},
+			{"an hour behind a router", time.Hour, func() { s.hidden = true }, false},
+			{"a forwarded port", checkEvery + time.Second, func() { s.hidden = false }, true},
 			{"a short outage", renewal, func() { s.cutOff = true }, true},
 			{"a long outage", time.Hour, func() {}, false},
 			{"its end", renewal + checkEvery, func() { s.cutOff = false }, true},

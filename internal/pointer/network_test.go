@@ -24,27 +24,46 @@ import (
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-// countAnnouncements counts those that a peer takes from others than liars.
-func countAnnouncements(cfg *peer.Config, count *atomic.Int64) {
+// onAnnouncement tells of those that a peer takes from others than liars.
+func onAnnouncement(cfg *peer.Config, tell func(pointer.Announcement)) {
 	cfg.Wrap = func(h transport.Handler) transport.Handler {
 		return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			if a, err := pointer.DecodeAnnouncement(req.Body); err == nil && req.Proved && a.Lifetime < pointer.MaxLifetime {
-				count.Add(1)
+				tell(a)
 			}
 			return h.Serve(ctx, req)
 		})
 	}
 }
 
-func TestAHealthyNetworkAnnouncesNothing(t *testing.T) {
+// Even a healthy network has a few far holders, where peers lie so densely by chance that they are taken for a crowd.
+func TestOnlyFarHoldersAnnounce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var announced atomic.Int64
-		peertest.New(t, peertest.Options{Seed: 1, Peers: 48, Configure: func(_ *peertest.Node, cfg *peer.Config) {
-			countAnnouncements(cfg, &announced)
+		const peers, near = 48, 12
+		var announced sync.Map
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: peers, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			onAnnouncement(cfg, func(a pointer.Announcement) { announced.Store(a.Holder, true) })
 		}})
-		if time.Sleep(2 * time.Minute); announced.Load() > 0 {
-			t.Errorf("%d announcements", announced.Load())
+		far := map[*peertest.Node]bool{}
+		for range 60 {
+			for block := range uint64(n.Sharding.Count()) { // one in each shard
+				key := item.BundleKey(1 + block)
+				for _, node := range n.Nearest(key)[near:] {
+					if node.Peer.Has(key) && uint64(node.Contact.ID)^n.Sharding.Point(n.Sharding.Of(key)) > routing.Radius(peers, near) {
+						far[node] = true
+					}
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		for _, node := range n.Nodes {
+			if _, spoke := announced.Load(node.Contact.ID); spoke && !far[node] {
+				t.Errorf("peer %d has announced, and is near to all its shards", node.Index)
+			}
+		}
+		if len(far) > peers/2 {
+			t.Errorf("%d peers are far, so the test shows little", len(far))
 		}
 	})
 }
@@ -92,7 +111,7 @@ func TestALastHolderIsFoundAfterGrowth(t *testing.T) {
 			if node.Index < first {
 				return
 			}
-			if countAnnouncements(cfg, &announced); node.Index%5 == 0 {
+			if onAnnouncement(cfg, func(pointer.Announcement) { announced.Add(1) }); node.Index%5 == 0 {
 				behaviour := []workload.Behaviour{workload.Misroute, workload.Deny}[node.Index%2]
 				dishonest.Infect(cfg, dishonest.Config{
 					Behaviour: behaviour, Accomplices: func() []transport.Contact { return nil }, Dead: plan.DeadAddr,

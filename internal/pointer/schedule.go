@@ -51,6 +51,13 @@ func (s *schedule) follow(p plan) {
 	s.keepers = keepers
 }
 
+// startOver makes news of everything, as if no keeper had been told.
+func (s *schedule) startOver() {
+	for _, d := range s.keepers {
+		d.sent, d.backoff = nil, 0
+	}
+}
+
 func (s *schedule) period() time.Duration {
 	return min(max(renewal, time.Duration(len(s.keepers))*renewalSpacing), MaxLifetime/renewalsToLive)
 }
