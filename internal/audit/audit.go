@@ -97,7 +97,7 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			if err != nil {
 				return err
 			}
-			allowance := func(received int64) time.Duration { return Allowance(min(int64(entry.Size), received+credit)) }
+			allowance := func(received, _ int64) time.Duration { return Allowance(min(int64(entry.Size), received+credit)) }
 			if _, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true, Allowance: allowance}); err != nil {
 				return err
 			}

@@ -1,44 +1,67 @@
 package fetch
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
-
-// A delivery is what one peer sent for one part.
-type delivery struct {
-	from  transport.Contact
-	index int
-	have  []item.Blob // as named in the request
-	proof []byte      // with part 0
-	frame []byte
-	// broken is set if the reply ended cleanly in place of this part. That is
-	// a lie only if the part exists, which the head will tell.
-	broken error
-}
 
 // errCollision means that a short hash in the request stood for another blob than the one needed.
 var errCollision = errors.New("two blobs have the same short hash")
 
-// An assembly takes parts in any order and from anyone, and checks them in order.
+// An assembly takes the parts of one item in any order and from anyone, and checks them in order.
 type assembly struct {
+	f      *Fetcher
+	want   Want
+	anchor history.Anchor // every proof is asked for, and checked, against this one
+
 	result  Result
 	end     int                // the number of parts wanted; exact once the head is checked
 	waiting map[int][]delivery // by index
 }
 
-func (a *assembly) next() int      { return len(a.result.Parts) }
-func (a *assembly) complete() bool { return a.next() == a.end }
+func (f *Fetcher) newAssembly(want Want) assembly {
+	return assembly{
+		f: f, want: want, anchor: f.Anchor(),
+		end: min(cmp.Or(want.Parts, item.MaxParts), item.MaxParts), waiting: map[int][]delivery{},
+	}
+}
 
-// has reports whether a part needs no further sender, as far as is known.
-func (a *assembly) has(index int) bool { return index < a.next() || len(a.waiting[index]) > 0 }
+// End, Next and Has implement plan.Parts.
+
+func (a *assembly) End() int           { return a.end }
+func (a *assembly) Next() int          { return len(a.result.Parts) }
+func (a *assembly) Has(index int) bool { return index < a.Next() || len(a.waiting[index]) > 0 }
+
+func (a *assembly) complete() bool { return a.Next() == a.end }
+
+// exists reports whether the item is known to exist: a block that the checkpoint covers does.
+func (a *assembly) exists() bool {
+	return a.want.Key.Kind == item.Bundle && a.want.Key.Block() < a.anchor.Size()
+}
+
+// request returns a read of some parts.
+func (a *assembly) request(from, to int, have []item.Blob) wire.Read {
+	q := wire.Read{Key: a.want.Key, Known: a.anchor.Size(), From: from, To: to, Upkeep: a.want.Upkeep, ForCache: a.want.ForCache}
+	q.Have = make([]wire.ShortHash, len(have))
+	for i, blob := range have {
+		q.Have[i] = wire.Short(blob.Hash())
+	}
+	return q
+}
+
+// add keeps a part until those before it have been checked.
+func (a *assembly) add(d delivery) {
+	if a.Next() <= d.index && d.index < a.end {
+		a.waiting[d.index] = append(a.waiting[d.index], d)
+	}
+}
 
 // discard drops the unchecked parts that match.
 func (a *assembly) discard(match func(delivery) bool) {
@@ -47,56 +70,33 @@ func (a *assembly) discard(match func(delivery) bool) {
 	}
 }
 
-// deliver adds a part, and checks all that can now be checked. Its error ends the fetch.
-func (r *run) deliver(d delivery) error {
-	if d.index < r.next() || d.index >= r.end || r.liars[d.from.Addr] {
-		return nil
-	}
-	r.waiting[d.index] = append(r.waiting[d.index], d)
-	// A replay takes several times its item's size. So a peer, whose audits run side
-	// by side, lets all the parts come first, and then takes its turn to check them.
-	if r.search == nil && r.want.Upkeep && d.index > 0 {
-		if d.index < r.end-1 && d.broken == nil {
-			return nil
+// advance checks all that can now be checked. It stops at a part that fails, which it drops and returns.
+func (a *assembly) advance(ctx context.Context) (delivery, error) {
+	for !a.complete() && len(a.waiting[a.Next()]) > 0 {
+		d := a.waiting[a.Next()][0]
+		a.waiting[d.index] = a.waiting[d.index][1:]
+		if err := a.check(ctx, d); err != nil {
+			return d, err
 		}
-		r.f.checking <- struct{}{}
-		defer func() { <-r.f.checking }()
+		delete(a.waiting, d.index)
 	}
-	start := time.Now()
-	defer func() { r.timing.Verifying += time.Since(start) }()
-	for !r.complete() && len(r.waiting[r.next()]) > 0 {
-		d := r.waiting[r.next()][0]
-		r.waiting[d.index] = r.waiting[d.index][1:]
-		switch err := r.check(d); {
-		case err == nil:
-			delete(r.waiting, d.index)
-		case errors.Is(err, errCollision):
-			r.forgetBlobs()
-		case IsLie(err):
-			r.caught(d.from, err)
-		case errors.Is(err, history.ErrBeyondPin) && r.want.Key.Kind == item.Locator:
-			r.passOver(d.from, err)
-		default:
-			return err
-		}
-	}
-	return nil
+	return delivery{}, nil
 }
 
-func (r *run) check(d delivery) error {
+func (a *assembly) check(ctx context.Context, d delivery) error {
 	var part item.Part
 	var own []bool
 	err := d.broken
 	if err == nil {
 		part, own, err = wire.DecodePart(d.frame, d.have)
 	}
-	r.f.cfg.Observer.Consumed(r.ctx, Consumption{d.from, r.want.Key, d.index, d.proof, r.anchor.Size(), part, err != nil})
+	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, d.proof, a.anchor.Size(), part, err != nil})
 	switch {
 	case err != nil:
 	case d.index == 0:
-		err = r.checkHead(d, part)
+		err = a.checkHead(d, part)
 	default:
-		err = r.result.Check.Feed(part)
+		err = a.result.Check.Feed(part)
 	}
 	var wrong *item.WrongBlobError
 	if errors.As(err, &wrong) && wrong.Index < len(own) && own[wrong.Index] &&
@@ -104,27 +104,42 @@ func (r *run) check(d delivery) error {
 		return errCollision
 	}
 	if err != nil {
-		return fmt.Errorf("part %d of %v: %w", d.index, r.want.Key, err)
+		return fmt.Errorf("part %d of %v: %w", d.index, a.want.Key, err)
 	}
-	r.result.Parts = append(r.result.Parts, part)
+	a.result.Parts = append(a.result.Parts, part)
 	return nil
 }
 
-func (r *run) checkHead(d delivery, head item.Part) error {
-	header, anchor, err := r.anchor.Verify(d.proof)
-	if errors.Is(err, history.ErrBeyondPin) && r.exists() {
+func (a *assembly) checkHead(d delivery, head item.Part) error {
+	header, anchor, err := a.anchor.Verify(d.proof)
+	if errors.Is(err, history.ErrBeyondPin) && a.exists() {
 		return fmt.Errorf("%w: the proof is of a block past the pin", history.ErrInvalid)
 	} else if err != nil {
 		return err
 	}
-	if err := r.f.Advance(anchor); err != nil {
+	if err := a.f.Advance(anchor); err != nil {
 		return err
 	}
-	check, err := r.f.cfg.Verifier.Open(r.want.Key, header, head)
+	check, err := cmp.Or(a.want.Verifier, a.f.cfg.Verifier).Open(a.want.Key, header, head)
 	if err != nil {
 		return err
 	}
-	r.result = Result{Header: header, Check: check, From: d.from}
-	r.end = min(r.end, check.Parts())
+	a.result = Result{Header: header, Check: check, From: d.from.Contact}
+	a.end = min(a.end, check.Parts())
 	return nil
+}
+
+// blame bans the sender of a lie, and returns the error as one that matches item.ErrInvalid.
+func (a *assembly) blame(ctx context.Context, liar sender, why error) error {
+	if !errors.Is(why, item.ErrInvalid) {
+		why = fmt.Errorf("%w: %w", item.ErrInvalid, why)
+	}
+	a.f.Ban(ctx, liar.Contact, liar.key, why)
+	return why
+}
+
+// blameAnswer bans the sender of a reply whose start is malformed.
+func (a *assembly) blameAnswer(ctx context.Context, liar sender, why error) error {
+	a.f.cfg.Observer.Consumed(ctx, Consumption{From: liar.Contact, Key: a.want.Key, Broken: true})
+	return a.blame(ctx, liar, why)
 }

@@ -170,6 +170,14 @@ func (f *Fetcher) Banned(c transport.Contact) bool {
 	return f.refuses(c)
 }
 
+// surelyBanned is Banned, but false for a namesake, which may soon be cleared.
+func (f *Fetcher) surelyBanned(c transport.Contact) bool {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	banned, namesake := f.bans.standing(c)
+	return banned && !namesake
+}
+
 // refuses is Banned for a caller that holds f.bans.mu.
 func (f *Fetcher) refuses(c transport.Contact) bool {
 	b := f.bans

@@ -10,8 +10,6 @@ import (
 
 const (
 	clientBlobCache = 2 << 20
-	// haveLength blobs are named in each request. A bulk fetch names more when it asks for parts.
-	haveLength = 64
 	// Counts of use are halved after this many fetches, so that old favourites give way.
 	ageEvery = 256
 )

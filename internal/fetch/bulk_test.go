@@ -28,8 +28,8 @@ func TestOnlyFetchesThatShareALineAreBulk(t *testing.T) {
 				if q.Bulk && !q.Probe {
 					bulkReads.Add(1)
 				}
-				if long := len(q.Have) == wire.MaxHave; long != (q.Bulk && !q.Probe) {
-					t.Errorf("a read names %d blobs; bulk: %v, probe: %v", len(q.Have), q.Bulk, q.Probe)
+				if len(q.Have) > 0 && (len(q.Have) == len(blobs)) == q.Probe {
+					t.Errorf("a read names %d blobs; probe: %v", len(q.Have), q.Probe)
 				}
 				return honest
 			})

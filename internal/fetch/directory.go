@@ -27,8 +27,6 @@ const (
 	linger = 100 * time.Millisecond
 	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
 	lastCopies = time.Second
-	// maxPostponed is the longest that late replies keep a new client from filling its table.
-	maxPostponed = 2 * time.Minute
 )
 
 // A directory keeps a light client's table. It works only during and just after
@@ -39,7 +37,6 @@ type directory struct {
 	ctx   context.Context
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
-	born  time.Time
 
 	mu      sync.Mutex
 	closing bool
@@ -49,19 +46,31 @@ type directory struct {
 }
 
 func newDirectory(f *Fetcher) *directory {
-	d := &directory{f: f, born: time.Now()}
+	d := &directory{f: f}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	return d
 }
 
+func sliceOf(point uint64) int { return int(point >> (64 - routing.SurveyBits)) }
+
+// covers reports whether the slice in which a point lies has been copied. In a small
+// network the nearest peers lie in others too, so there it takes the whole table.
+func (d *directory) covers(point uint64) bool {
+	d.mu.Lock()
+	copied := !d.copied[sliceOf(point)].IsZero()
+	d.mu.Unlock()
+	return copied && (d.complete() || len(d.f.table.In(wire.SliceOf(point, routing.SurveyBits))) >= 2*item.Copies)
+}
+
+// complete reports whether every slice has been copied.
+func (d *directory) complete() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !slices.ContainsFunc(d.copied[:], time.Time.IsZero)
+}
+
 // sparse reports whether the client could be cut off by the loss of a few peers.
 func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
-
-// postponed reports whether copies should wait for a fetch whose replies are not
-// late. On a line that is always slow none will come, so a client waits only while it is young.
-func (d *directory) postponed(r *run) bool {
-	return r.backlog() > crowded && !d.sparse() && time.Since(d.born) < maxPostponed
-}
 
 func (d *directory) close() {
 	d.mu.Lock()
@@ -78,71 +87,45 @@ func (d *directory) close() {
 }
 
 // beforeFetch has near peers send a little of the table, if any needs it.
-func (d *directory) beforeFetch(r *run) {
-	if d.postponed(r) {
-		return
-	}
-	guides := d.f.guides.all()
-	if len(guides) == 0 {
-		return
-	}
+func (d *directory) beforeFetch() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var due []int
-	for i := 0; i < sliceCount && len(due) < alongside; i++ {
+	guides := d.f.guides.all()
+	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1 && !d.failed; i++ {
 		if time.Since(d.copied[i]) > staleAfter && d.claim(i) {
-			if due = append(due, i); !d.copied[i].IsZero() {
+			d.copy(i, 0, byPlace(guides, copySources))
+			if started++; !d.copied[i].IsZero() {
 				break
 			}
 		}
 	}
-	d.start(due, guides)
 }
 
-func (d *directory) afterFetch(key item.Key, s *search) {
-	table, misled := d.f.table, false
-	heard := slices.DeleteFunc(slices.Clone(s.ranked), d.f.Banned)
-	for _, c := range heard {
-		if !table.Has(c) {
-			misled = misled || s.asked[c.Addr] != nil && s.asked[c.Addr].standing == holds
-			table.Add(c)
+// afterFetch adds the peers that have answered to the table. After a bundle, it copies
+// the slices that it lacks, and the one round the point if that has proved wrong.
+func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, succeeded bool) {
+	entries := slices.DeleteFunc(met.entries, func(c transport.Contact) bool { return c.ID == 0 })
+	for _, c := range slices.Concat(met.answered, entries) {
+		if !d.f.table.Has(c) && !d.f.Banned(c) {
+			d.f.table.Add(c)
 		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.failed = !s.r.complete()
-	// A locator is followed at once by its bundle, which needs the link more.
-	if key.Kind != item.Bundle || len(heard) == 0 || d.postponed(s.r) {
+	// A locator is followed at once by its bundle, which needs the line more.
+	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || len(met.answered)+len(entries) == 0 {
 		return
 	}
-	var due []int
-	for i := range sliceCount {
-		if (d.copied[i].IsZero() || misled && i == int(s.point>>(64-routing.SurveyBits))) && d.claim(i) {
-			due = append(due, i)
-		}
-	}
-	if len(due) == 0 {
-		return
-	}
-	// Every new client meets the bootstrap peers, whose links could not carry all their tables.
-	var entries []transport.Contact
-	sources := d.f.guides.all()
-	for _, c := range heard {
-		if s.asked[c.Addr] != nil && s.asked[c.Addr].entry {
-			entries = append(entries, c)
-		} else if !slices.Contains(sources, c) {
-			sources = append(sources, c)
-		}
-	}
-	delay := linger
+	delay, known := linger, slices.Concat(d.f.guides.all(), met.answered)
 	if d.sparse() {
 		delay = 0
 	}
-	d.tasks.Go(func() {
-		if beat.Sleep(d.ctx, delay) == nil {
-			d.spread(due, sources, entries)
+	for i := range sliceCount {
+		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
+			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
+			d.copy(i, delay, slices.Concat(byPlace(known, copySources), byPlace(met.named, copySources), entries))
 		}
-	})
+	}
 }
 
 // claim reports whether a slice may be copied now, which it may not if that was tried lately. The caller holds d.mu.
@@ -154,11 +137,15 @@ func (d *directory) claim(i int) bool {
 	return true
 }
 
-// copy renews a slice in the background, from the first of sources that will do.
-func (d *directory) copy(i int, sources []transport.Contact) {
+// copy renews a slice in the background, after a delay. The caller holds d.mu.
+func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact) {
+	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
+	renewal := !d.copied[i].IsZero()
 	d.tasks.Go(func() {
-		slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
-		contacts, ok := d.f.table.Copy(d.ctx, d.f, slice, sources)
+		if beat.Sleep(d.ctx, delay) != nil {
+			return
+		}
+		contacts, ok := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
 		if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 			return
 		}

@@ -1,21 +1,21 @@
 // Package fetch gets verified items from untrusted peers.
 //
-// It asks all the likely holders of an item at once, reads from the first to
-// answer, and moves the rest of the work to others whenever that would finish
-// sooner, which covers slow, stalled and dripping holders with one rule. Parts
-// are checked in order as they come. The sender of a wrong one is banned, and
-// nobody else is: silence, a reset, "busy" and "behind" are not lies.
+// A finding works out whom to ask, package plan decides what to ask of them and
+// when, and a run makes the calls. Parts are checked in order as they come. The
+// sender of a wrong one is banned, and nobody else is: silence, a reset, "busy"
+// and "behind" are not lies.
 package fetch
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/fetch/plan"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
@@ -29,7 +29,7 @@ var (
 	// matches item.ErrInvalid if all who offered to do so lied.
 	ErrUnavailable = errors.New("no peer delivered it")
 	// ErrBanned means that a call was not made, or its reply not used, because the peer has lied.
-	ErrBanned = errors.New("peer is banned")
+	ErrBanned = plan.ErrBanned
 )
 
 // Config sets up a [Fetcher].
@@ -55,14 +55,19 @@ type Fetcher struct {
 	blobs     *BlobCache
 	guides    guides
 	bans      *bans
-	intros    *introductions
-	line      *line
-	transfers atomic.Int32  // fetches that are reading a long reply
-	checking  chan struct{} // has a value for each item of a batch or an audit that is being verified
+	sharers   atomic.Int32  // searches for bundles, which share the line
+	checking  chan struct{} // has a value for each item of a batch that is being verified
 
 	mu     sync.Mutex
 	anchor history.Anchor
+	// late is the queue that the last search met, at lateAt.
+	late   time.Duration
+	lateAt time.Time
+	onward *recent.Map[item.Key, []transport.Contact]
 }
+
+// onwardKept is more locators than are ever waiting for their bundles to be asked for.
+const onwardKept = 64
 
 // New returns a Fetcher that knows only the root file.
 func New(cfg Config) *Fetcher {
@@ -70,7 +75,7 @@ func New(cfg Config) *Fetcher {
 		cfg.Observer = Unobserved{}
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
-	f.intros, f.line = newIntroductions(), newLine()
+	f.onward = recent.New[item.Key, []transport.Contact](onwardKept)
 	f.checking = make(chan struct{}, parallelChecks)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
@@ -118,12 +123,28 @@ type Want struct {
 	Parts int
 	// Upkeep marks a read that serves no client: see wire.Read.
 	Upkeep bool
-	// ForCache marks a read that fills a cache: see wire.Read. It is not worth a wide
-	// search, so it asks only the likely holders, and gives up once none offers the item.
+	// ForCache marks a read that fills a cache: see wire.Read. It gives up once
+	// the item's region has denied it, even if the item is known to exist.
 	ForCache bool
-	// Allowance, if not nil, returns how long [Fetcher.From] may take while so many bytes
-	// have come. Past that it fails with context.DeadlineExceeded. It must not fall as they grow.
-	Allowance func(received int64) time.Duration
+	// Allowance, if not nil, returns how long [Fetcher.From] may take once so many bytes have
+	// come, and so many of those have passed their checks. Past that it fails with context.DeadlineExceeded. It must not fall as they grow.
+	Allowance func(received, checked int64) time.Duration
+	// Guess, if not nil, returns the bytes that a part usually takes. The first holders
+	// are asked for parts before any has told their sizes.
+	Guess func(index int) int
+	// Verifier, if not nil, stands in for the Fetcher's own. It may block.
+	Verifier item.Verifier
+	// Room, if not nil, is called before more bytes of a reply are kept. It may block,
+	// which holds the reply back and is not held against its sender. Its error ends the fetch.
+	Room func(bytes int) error
+}
+
+// class returns the rank of the read's calls.
+func (w Want) class() transport.Class {
+	if w.Upkeep || w.ForCache {
+		return transport.Urgent // an audit that is turned away fails an honest peer, and a cache relieves its source
+	}
+	return transport.Client
 }
 
 // A Result is the verified first parts of an item.
@@ -136,36 +157,26 @@ type Result struct {
 	From transport.Contact
 }
 
-// Get finds the holders of an item and reads it. It keeps trying until ctx
-// ends, unless the item seems not to exist.
-func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
-	r := newRun(ctx, f, want)
-	if f.directory != nil {
-		if r.starved = starved(); !r.starved {
-			r.ticket = f.intros.ticket(want.Key, r.start)
-		}
+// queueLife is how long one search's queue is expected of the next. Overload seldom passes sooner.
+const queueLife = 5 * time.Second
+
+func (f *Fetcher) queue() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.lateAt) > queueLife {
+		return 0
 	}
-	r.search = newSearch(r)
-	r.search.startRound(r.start)
-	if f.directory != nil {
-		f.directory.beforeFetch(r)
-	}
-	result, err := r.loop()
-	if f.directory != nil {
-		f.directory.afterFetch(want.Key, r.search)
-	}
-	if err == nil && want.Key.Kind == item.Locator && r.ticket.id != 0 {
-		f.intros.located(result.Header.Number(), r.ticket)
-	}
-	return result, err
+	return f.late
 }
 
-// From reads from one peer alone. Its error is ErrNotFound, item.ErrInvalid,
-// history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
-func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want) (Result, error) {
-	r := newRun(ctx, f, want)
-	r.probe(holder)
-	return r.loop()
+func (f *Fetcher) setQueue(late time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.late, f.lateAt = late, time.Now()
+}
+
+func (f *Fetcher) line() plan.Line {
+	return plan.Line{Down: f.cfg.Endpoint.Downlink(), Up: f.cfg.Endpoint.Uplink(), Sharers: int(f.sharers.Load())}
 }
 
 // Timing says where the time of one fetch went. Times count from its start.
@@ -174,8 +185,8 @@ type Timing struct {
 	Found, FirstByte, Done time.Duration
 	// Verifying is the time spent on checks, which overlaps the transfer.
 	Verifying time.Duration
-	// Probes counts the peers asked, and Transfers the long replies started.
-	Probes, Transfers int
-	// Bytes counts what came in replies with parts, wanted or not.
+	// Asked counts the calls, and Transfers those of them that asked for parts outright.
+	Asked, Transfers int
+	// Bytes counts what came in replies, wanted or not.
 	Bytes int
 }

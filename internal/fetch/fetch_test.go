@@ -385,9 +385,10 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 		w.mustGet(c, 0, 0)
 		heap, goroutines := usage(), goleak.IgnoreCurrent()
 		for i := range 10_000 {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%7)*500*time.Microsecond)
-			if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(uint64(i % 2))}); err == nil {
-				t.Fatal("a fetch ended in under two round trips")
+			limit := time.Duration(i%7) * 500 * time.Microsecond
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(uint64(i % 2))}); err == nil && limit < 2*time.Millisecond {
+				t.Fatal("a fetch ended in under a round trip")
 			}
 			cancel()
 		}

@@ -32,7 +32,9 @@ type guide struct {
 }
 
 func (g *guides) add(c transport.Contact, rtt time.Duration) {
-	g.drop(c.Addr)
+	if g.drop(c.Addr); rtt == 0 {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at, _ := slices.BinarySearchFunc(g.list, rtt, func(e guide, rtt time.Duration) int { return cmp.Compare(e.rtt, rtt) })
@@ -58,6 +60,17 @@ func (g *guides) pick(n int) []transport.Contact {
 	}
 	slices.SortFunc(g.list, func(a, b guide) int { return cmp.Compare(a.rtt, b.rtt) })
 	return picked
+}
+
+// byPlace draws up to n distinct contacts, each the nearest to a random point.
+// So identities that were ground to crowd one spot count as one.
+func byPlace(contacts []transport.Contact, n int) (drawn []transport.Contact) {
+	for contacts = slices.Clone(contacts); len(drawn) < n && len(contacts) > 0; {
+		point := transport.ID(rand.Uint64())
+		next := slices.MinFunc(contacts, func(a, b transport.Contact) int { return cmp.Compare(a.ID^point, b.ID^point) })
+		drawn, contacts = append(drawn, next), slices.DeleteFunc(contacts, func(c transport.Contact) bool { return c == next })
+	}
+	return drawn
 }
 
 // entries returns the root file's bootstrap peers, in random order.

@@ -41,7 +41,7 @@ func TestUncheckableCheckpointEndsNoRequest(t *testing.T) {
 
 		// Block 2 of an unsigned checkpoint of size 3, and an empty head.
 		proof := append([]byte{3, 2, 3, 0}, make([]byte, 64)...)
-		claim := append(codec.AppendBytes([]byte{byte(wire.StatusParts)}, proof), 1, 0)
+		claim := append(codec.AppendBytes(wire.Answer{Status: wire.StatusParts}.Encode(), proof), 1, 0)
 		w.place(0, w.peers)
 		w.place(1, w.peers)
 		for _, p := range w.peers[1:] {
@@ -73,7 +73,7 @@ func TestFalseSizesDoNotHoldAFetch(t *testing.T) {
 		w := newWorld(t, model, 4, listItem(0, 20_000, someBlobs(20)...))
 		w.place(0, w.peers[:2])
 		w.peers[0].behave(late(5 * time.Millisecond))
-		endless := codec.AppendBytes([]byte{byte(wire.StatusParts)}, make([]byte, item.MaxSize))
+		endless := codec.AppendBytes(wire.Answer{Status: wire.StatusParts}.Encode(), make([]byte, item.MaxSize))
 		w.peers[1].behave(func(_ context.Context, q wire.Read, _ []byte) []byte {
 			if !q.Probe {
 				return endless

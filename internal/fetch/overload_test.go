@@ -46,11 +46,15 @@ func TestAQueueMakesAFetchCheaper(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, c := warmClient(t)
 		w.net.SetModel(delayed(400 * time.Millisecond))
-		if w.mustGet(c, 0, 0); c.last.Transfers > 1 {
-			t.Errorf("%d holders were asked to send, though all were as late", c.last.Transfers)
+		before, size := c.ep.Stats().Received, item.Size(w.items[0].Parts)
+		w.mustGet(c, 0, 0)
+		time.Sleep(2 * time.Second)
+		// Headers, spare pieces and the answers of other peers add a third at most.
+		if got := int(c.ep.Stats().Received - before); got > size*4/3 {
+			t.Errorf("%d bytes came for an item of %d, though all holders were as late", got, size)
 		}
-		if w.mustGet(c, 0, 0); c.last.Probes > 4 {
-			t.Errorf("%d peers were probed through a known queue", c.last.Probes)
+		if w.mustGet(c, 0, 0); c.last.Asked > 4 {
+			t.Errorf("%d peers were probed through a known queue", c.last.Asked)
 		}
 	})
 }

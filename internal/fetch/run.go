@@ -1,18 +1,17 @@
 package fetch
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/netip"
-	"slices"
+	"math"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/fetch/plan"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -20,77 +19,102 @@ import (
 )
 
 const (
-	// What a probe's reply may take without a further round trip: a locator
-	// with a new checkpoint, or an offer with some contacts.
+	// What a reply takes beside any long parts: a locator with a new checkpoint,
+	// an offer, and the lists of peers that show the way.
 	expectLocator = 2200
 	expectOffer   = 400
-	maxProbeReply = 8 << 10
-	// replanEvery is how often transfers are judged while nothing happens.
-	replanEvery = 8 * time.Millisecond
-	// A fetch that begins beside bulkTransfers others is limited by the client's line, not by round trips.
-	bulkTransfers = 8
+	expectWay     = 1200
+	// probeHave blobs are named in a probe, for which they only make the sizes truer.
+	probeHave = 64
+	// A fetch that shares the line with bulkFetches others is limited by that, and not by round trips.
+	bulkFetches = 8
 )
 
-// A run is one fetch. Its loop owns all of its state; the goroutines that wait
-// on the network hand it functions to call.
+// A run is the I/O of one search: it makes the calls that a planner decides on, and
+// tells it what comes. Its loop owns all of its state. The goroutines that read
+// replies hand it functions to call.
 type run struct {
-	keys map[transport.Contact]transport.PublicKey // of those who have answered
-
 	assembly
-	f       *Fetcher
 	ctx     context.Context
-	cancel  context.CancelFunc
-	want    Want
-	anchor  history.Anchor // every proof is asked for, and checked, against this one
+	planner *plan.Planner
+	finding *finding
 	have    []item.Blob
 	start   time.Time
 	timing  Timing
-	ticket  ticket
-	starved bool // the process was, when the fetch began
-	bulk    bool // it saves bytes rather than time
-
-	booking *booking        // nil until it has asked for the line
-	turn    <-chan struct{} // not nil while it waits for the line
 
 	events chan func() error
 	tasks  sync.WaitGroup
+	calls  map[plan.CallID]*openCall
+	repeat atomic.Uint64 // plan.Actions.Repeat, as bits
 
-	search    *search // nil when one holder is named
-	probing   int     // probes not yet answered
-	holders   []*holder
-	transfers []*transfer
-	liars     map[netip.AddrPort]bool
-	offered   map[netip.AddrPort]bool // said that they hold the item
-	failure   error                   // the latest
-	pastPin   error                   // set once a peer's proof has rested on a checkpoint that cannot be checked
+	pastPin error // of a proof that rested on a checkpoint that cannot be checked
 }
 
-func newRun(ctx context.Context, f *Fetcher, want Want) *run {
+type openCall struct {
+	stream *transport.Stream
+	// blocked is set while the asker's own memory holds the reply up.
+	blocked atomic.Bool
+}
+
+// Get finds the holders of an item and reads it. It keeps trying until ctx
+// ends, unless the item seems not to exist.
+func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	r := &run{
-		keys:     map[transport.Contact]transport.PublicKey{},
-		assembly: assembly{end: item.MaxParts, waiting: map[int][]delivery{}},
-		f:        f, want: want, anchor: f.Anchor(), start: time.Now(),
-		events:  make(chan func() error, 64),
-		liars:   map[netip.AddrPort]bool{},
-		offered: map[netip.AddrPort]bool{},
+		assembly: f.newAssembly(want), start: time.Now(),
+		events: make(chan func() error, 64), calls: map[plan.CallID]*openCall{},
 	}
-	r.ctx, r.cancel = context.WithCancel(ctx)
-	if want.Parts > 0 {
-		r.end = min(want.Parts, r.end)
-	}
+	var cancel context.CancelFunc
+	r.ctx, cancel = context.WithCancel(ctx)
 	if want.Key.Kind == item.Bundle {
-		length := haveLength
-		if r.bulk = f.directory != nil && (f.transfers.Load() >= bulkTransfers || f.line.shared(r.start)); r.bulk {
-			length = wire.MaxHave
-		}
-		r.have = f.blobs.Best(length)
+		r.have = f.blobs.Best(wire.MaxHave)
+		f.sharers.Add(1)
+		defer f.sharers.Add(-1)
 	}
-	return r
+	r.finding = f.find(want.Key)
+	r.planner = plan.New(r.finding.goal(want, r.end, r.exists()), rand.Uint64())
+	err := r.loop()
+	cancel()
+	for id := range r.calls {
+		r.stop(id)
+	}
+	r.tasks.Wait()
+	r.finding.end(r.result, err)
+	f.setQueue(r.planner.Queue())
+	r.timing.Done = time.Since(r.start)
+	f.cfg.Observer.Fetched(ctx, want.Key, r.timing, err)
+	if err != nil {
+		return Result{}, err
+	}
+	var blobs []item.Blob
+	for _, p := range r.result.Parts {
+		blobs = append(blobs, p.Blobs...)
+	}
+	f.blobs.Used(blobs)
+	return r.result, nil
 }
 
-// exists reports whether the item is known to exist: a block that the checkpoint covers does.
-func (r *run) exists() bool {
-	return r.want.Key.Kind == item.Bundle && r.want.Key.Block() < r.anchor.Size()
+func (r *run) loop() error {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for !r.complete() {
+		if len(r.events) == 0 {
+			next := r.step()
+			if next.Absent {
+				return r.verdict()
+			}
+			timer.Reset(time.Until(next.Wake))
+		}
+		select {
+		case event := <-r.events:
+			if err := event(); err != nil {
+				return err
+			}
+		case <-timer.C:
+		case <-r.ctx.Done():
+			return fmt.Errorf("%w (%w)", r.verdict(), r.ctx.Err())
+		}
+	}
+	return nil
 }
 
 // post has the loop call event, unless the run is over.
@@ -101,256 +125,205 @@ func (r *run) post(event func() error) {
 	}
 }
 
-func (r *run) loop() (Result, error) {
-	err := r.await()
-	r.cancel()
-	for len(r.transfers) > 0 {
-		r.stop(r.transfers[0])
+func (r *run) step() plan.Actions {
+	for id, c := range r.calls {
+		p := c.stream.Progress()
+		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Held: p.Paused || c.blocked.Load()})
 	}
-	if r.timing.Transfers > 0 {
-		r.f.transfers.Add(-1)
-	}
-	if r.booking != nil {
-		r.f.line.leave(r.booking, time.Now())
-	}
-	r.tasks.Wait()
-	r.timing.Done = time.Since(r.start)
-	r.f.cfg.Observer.Fetched(r.ctx, r.want.Key, r.timing, err)
-	if err != nil {
-		return Result{}, err
-	}
-	var blobs []item.Blob
-	for _, p := range r.result.Parts {
-		blobs = append(blobs, p.Blobs...)
-	}
-	r.f.blobs.Used(blobs)
-	return r.result, nil
-}
-
-func (r *run) await() error {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for !r.complete() {
-		if len(r.events) == 0 {
-			wait, err := r.step(time.Now())
-			if err != nil {
-				return err
+	line := r.f.line()
+	next := r.planner.Step(time.Now(), &r.assembly, line)
+	r.repeat.Store(math.Float64bits(next.Repeat))
+	r.stop(next.Stop...)
+	for _, c := range next.Start {
+		if err := r.begin(c, line); err != nil {
+			if !r.f.surelyBanned(c.To) {
+				err = transport.ErrTimeout // it is asked again once its key has been seen
 			}
-			timer.Reset(wait)
-		}
-		select {
-		case event := <-r.events:
-			if err := event(); err != nil {
-				return err
-			}
-		case <-timer.C:
-		case <-r.turn:
-			r.turn = nil
-		case <-r.ctx.Done():
-			if r.search == nil {
-				return r.ctx.Err()
-			}
-			return fmt.Errorf("%w (%w)", r.search.verdict(), r.ctx.Err())
+			r.planner.Failed(c.ID, err, time.Now())
+			next.Wake = time.Now()
 		}
 	}
-	return nil
+	if next.Lost && r.finding.bootstraps() {
+		r.background(func() []transport.Contact { return r.f.entries(r.ctx) },
+			func(entries []transport.Contact) { r.planner.AddEntries(r.finding.entryGuides(entries)) })
+	}
+	if next.Beyond {
+		for _, lookup := range r.finding.lookups(r.ctx) {
+			r.background(lookup, func(found []transport.Contact) { r.planner.AddBeyond(r.finding.peers(found)) })
+		}
+	}
+	return next
 }
 
-// step starts whatever is now worth starting, and says when to look again.
-func (r *run) step(now time.Time) (time.Duration, error) {
-	moving := r.inTurn(now)
-	wait := time.Hour
-	switch {
-	case r.search != nil:
-		var err error
-		if wait, err = r.search.step(now, moving); err != nil {
-			return 0, err
-		}
-	case r.probing == 0 && len(r.transfers) == 0:
-		return 0, r.failure
-	case r.want.Allowance != nil:
-		if wait = r.want.Allowance(r.received()) - now.Sub(r.start); wait <= 0 {
-			return 0, context.DeadlineExceeded
-		}
-	}
-	if len(r.transfers) > 0 && slices.ContainsFunc(r.holders, (*holder).idle) {
-		wait = min(wait, replanEvery*time.Duration(r.f.transfers.Load()))
-	}
-	return wait, nil
-}
-
-func (r *run) request(from, to int, have []item.Blob) wire.Read {
-	q := wire.Read{Key: r.want.Key, Known: r.anchor.Size(), From: from, To: to, Upkeep: r.want.Upkeep, ForCache: r.want.ForCache, Bulk: r.bulk}
-	for _, blob := range have {
-		q.Have = append(q.Have, wire.Short(blob.Hash()))
-	}
-	return q
-}
-
-// probe asks a peer whether it holds the item. It reports false if the peer is banned.
-func (r *run) probe(to transport.Contact) bool {
-	have := r.have[:min(len(r.have), haveLength)] // a dozen peers get this list
-	q := r.request(0, r.end, have)
-	q.Probe = true
-	ask := transport.Ask{Expect: expectOffer, Limit: maxProbeReply}
-	introduce := r.ticket.id != 0 && r.timing.Probes < introducedProbes
-	if q.Key.Kind == item.Locator {
-		ask.Expect = expectLocator
-		if introduce {
-			q.Ticket, ask.Introduce = r.ticket.id, true
-		}
-	}
-	if ask.Body = q.Encode(); r.search != nil {
-		r.search.repeats.probes.Add(1)
-		due := time.Now().Add(r.backlog())
-		ask.Repeat = func() bool { return time.Now().After(due) && r.search.repeats.allow() }
-	}
-	stream, err := r.f.open(r.ctx, to, ask)
-	if err != nil {
-		r.failure = err
-		return false
-	}
-	if introduce && q.Key.Kind == item.Bundle && to.ID != 0 {
-		r.awaitOffer(to)
-	}
-	r.probing++
-	r.timing.Probes++
+// background runs a call that yields contacts, and hands them to the loop.
+func (r *run) background(find func() []transport.Contact, use func([]transport.Contact)) {
 	r.tasks.Go(func() {
-		reply, err := r.f.finish(stream)
+		contacts := find()
 		r.post(func() error {
-			r.probing--
-			if err == nil {
-				return r.probed(reply, q, have)
-			}
-			r.failed(to, err)
+			use(contacts)
 			return nil
 		})
 	})
-	return true
 }
 
-func (r *run) probed(reply transport.Reply, q wire.Read, have []item.Blob) error {
-	r.keys[reply.From] = reply.Key
-	if len(reply.Body) == 0 || wire.Status(reply.Body[0]) != wire.StatusParts {
-		r.answered(reply.From, reply.Body)
+func (r *run) stop(ids ...plan.CallID) {
+	for _, id := range ids {
+		c := r.calls[id]
+		delete(r.calls, id)
+		c.stream.Close()
+		r.timing.Bytes += c.stream.Progress().Received
+	}
+}
+
+// begin makes a call, and reads its reply in the background.
+func (r *run) begin(c plan.Call, line plan.Line) (err error) {
+	in := &reply{have: r.have}
+	ask := transport.Ask{Class: r.want.class(), Expect: expectOffer + c.Expect, Repeat: r.mayRepeat}
+	if c.Mode == plan.Probe {
+		in.have = r.have[:min(len(r.have), probeHave)]
+	}
+	in.q = r.request(c.Parts.From, c.Parts.To, in.have)
+	in.q.Probe, in.q.Way, in.q.Bulk = c.Mode == plan.Probe, c.Way, line.Sharers > bulkFetches
+	if c.Mode == plan.Eager {
+		in.q.Describe = r.end
+	}
+	if r.want.Key.Kind == item.Locator {
+		ask.Expect, in.q.Onward = expectLocator, !c.Way && r.finding.needsOnward()
+	}
+	if in.q.Way || in.q.Onward {
+		ask.Expect += expectWay
+	}
+	ask.Body = in.q.Encode()
+	if in.stream, err = r.f.open(r.ctx, c.To, ask); err != nil {
+		return err
+	}
+	call := &openCall{stream: in.stream}
+	r.calls[c.ID] = call
+	if r.timing.Asked++; c.Mode != plan.Probe {
+		r.timing.Transfers++
+	}
+	if r.want.Room != nil {
+		in.room = func(bytes int) error {
+			call.blocked.Store(true)
+			defer call.blocked.Store(false)
+			return r.want.Room(bytes)
+		}
+	}
+	r.tasks.Go(func() { r.receive(c.ID, in) })
+	return nil
+}
+
+func (r *run) mayRepeat() bool { return rand.Float64() < math.Float64frombits(r.repeat.Load()) }
+
+// news is what one call has brought since the loop last heard of it.
+type news struct {
+	answer *wire.Answer
+	at     time.Time // when that came
+	parts  []delivery
+	ended  bool
+	err    error
+}
+
+// receive reads a reply, and tells the loop of it whenever it would have to wait for more.
+func (r *run) receive(id plan.CallID, in *reply) {
+	var n news
+	in.waiting = func() {
+		if n.answer != nil || n.parts != nil || n.ended {
+			told, from := n, in.from
+			r.post(func() error { return r.take(id, from, told) })
+			n = news{}
+		}
+	}
+	answer, err := in.answer(r.f)
+	if err == nil {
+		if n.answer, n.at = &answer, time.Now(); answer.Status == wire.StatusParts {
+			err = in.parts(func(d delivery) { n.parts = append(n.parts, d) })
+		}
+	}
+	n.ended, n.err = true, err
+	in.waiting()
+}
+
+// take handles the news of a call. Its error ends the fetch.
+func (r *run) take(id plan.CallID, from sender, n news) error {
+	if r.calls[id] == nil {
 		return nil
 	}
-	r.found(reply.From)
-	r.firstByte(time.Now())
-	r.timing.Bytes += len(reply.Body)
-	if r.search != nil {
-		r.search.heard(reply.From, wire.Answer{Status: wire.StatusParts})
+	if n.answer != nil {
+		r.noteTimes(*n.answer, n.at)
+		r.planner.Answered(id, r.finding.heard(from.Contact, *n.answer), n.at)
 	}
-	var fatal error
-	// Reading from memory cannot fail.
-	_ = readParts(bufio.NewReaderSize(bytes.NewReader(reply.Body[1:]), 16), reply.From, q, have, func(d delivery) {
-		if fatal == nil {
-			fatal = r.deliver(d)
+	for _, d := range n.parts {
+		r.add(d)
+	}
+	if n.ended {
+		r.stop(id)
+		switch _, own := errors.AsType[roomError](n.err); {
+		case own:
+			return n.err
+		case errors.Is(n.err, codec.ErrMalformed):
+			r.planner.Finished(id)
+			_ = r.blameAnswer(r.ctx, from, n.err) // others may yet deliver
+			r.caught(from)
+		case n.err != nil:
+			r.planner.Failed(id, n.err, time.Now())
+		default:
+			r.planner.Finished(id)
 		}
-	})
-	return fatal
+	}
+	return r.verify()
 }
 
-// answered takes a reply that holds no parts.
-func (r *run) answered(from transport.Contact, reply []byte) {
-	answer, err := wire.DecodeAnswer(reply)
-	if err != nil {
-		r.f.cfg.Observer.Consumed(r.ctx, Consumption{From: from, Key: r.want.Key, Broken: true})
-		r.caught(from, err)
-		return
+func (r *run) noteTimes(a wire.Answer, at time.Time) {
+	if r.timing.Found == 0 && (a.Status == wire.StatusOffer || a.Status == wire.StatusParts) {
+		r.timing.Found = at.Sub(r.start)
 	}
-	switch answer.Status {
-	case wire.StatusOffer:
-		r.found(from)
-		r.addHolder(from, answer.Offer, r.roundTrip(from))
-	case wire.StatusBusy:
-		r.failure = transport.ErrBusy
-	case wire.StatusBehind:
-		r.failure = history.ErrBehind
-	default:
-		r.failure = ErrNotFound
-	}
-	if r.search != nil {
-		r.search.heard(from, answer)
+	if r.timing.FirstByte == 0 && a.Status == wire.StatusParts {
+		r.timing.FirstByte = at.Sub(r.start)
 	}
 }
 
-func (r *run) found(from transport.Contact) {
-	if len(r.offered) == 0 {
-		r.timing.Found = time.Since(r.start)
-	}
-	r.offered[from.Addr] = true
-}
-
-func (r *run) firstByte(at time.Time) {
-	if d := at.Sub(r.start); r.timing.FirstByte == 0 || d < r.timing.FirstByte {
-		r.timing.FirstByte = d
-	}
-}
-
-// failed notes a call that ended without an answer or a lie.
-func (r *run) failed(peer transport.Contact, err error) {
-	r.failure = err
-	if r.search != nil {
-		r.search.failed(peer, err)
-	}
-}
-
-// caught bans a liar, and undoes all that still rests on it.
-func (r *run) caught(liar transport.Contact, why error) {
-	if !errors.Is(why, item.ErrInvalid) {
-		why = fmt.Errorf("%w: %w", item.ErrInvalid, why)
-	}
-	r.f.Ban(r.ctx, liar, r.keys[liar], why)
-	r.failure = why
-	r.liars[liar.Addr], r.offered[liar.Addr] = true, true
-	r.discard(func(d delivery) bool { return d.from.Addr == liar.Addr })
-	r.dropHolder(liar.Addr)
-}
-
-// passOver takes a peer whose proof cannot be checked for one that lacks the
-// item. Anyone can make such a proof, so it must not end the fetch.
-func (r *run) passOver(peer transport.Contact, why error) {
-	r.failure, r.pastPin = why, why
-	delete(r.offered, peer.Addr)
-	r.discard(func(d delivery) bool { return d.from.Addr == peer.Addr })
-	r.dropHolder(peer.Addr)
-	if r.search != nil {
-		r.search.mark(peer, lacks)
-	}
-}
-
-// forgetBlobs has the rest of the item sent with all of its blobs.
-func (r *run) forgetBlobs() {
-	r.have, r.failure = nil, errCollision
-	r.discard(func(d delivery) bool { return len(d.have) > 0 })
-	for len(r.transfers) > 0 {
-		r.stop(r.transfers[0])
-	}
-}
-
-// readParts delivers the frames that follow StatusParts. Its error is the network's.
-func readParts(reply *bufio.Reader, from transport.Contact, q wire.Read, have []item.Blob, deliver func(delivery)) error {
-	for i := q.From; i < q.To; i++ {
-		d := delivery{from: from, index: i, have: have}
-		var err error
-		if i == 0 {
-			d.proof, err = wire.ReadFrame(reply)
-		}
-		if err == nil {
-			d.frame, err = wire.ReadFrame(reply)
-		}
-		switch {
-		case errors.Is(err, io.EOF):
-			d.broken = fmt.Errorf("%w: the reply ends early", item.ErrInvalid)
-		case errors.Is(err, codec.ErrMalformed):
-			d.broken = err
-		case err != nil:
+// verify checks all that can now be checked. Its error ends the fetch.
+func (r *run) verify() error {
+	start := time.Now()
+	defer func() { r.timing.Verifying += time.Since(start) }()
+	for {
+		switch d, err := r.advance(r.ctx); {
+		case err == nil:
+			return nil
+		case errors.Is(err, errCollision): // the rest is sent with all of its blobs
+			r.have = nil
+			r.discard(func(d delivery) bool { return len(d.have) > 0 })
+			r.stop(r.planner.Restart()...)
+		case IsLie(err):
+			_ = r.blame(r.ctx, d.from, err) // others may yet deliver
+			r.caught(d.from)
+		case errors.Is(err, history.ErrBeyondPin) && r.want.Key.Kind == item.Locator:
+			r.pastPin = err
+			r.discard(func(other delivery) bool { return other.from.Addr == d.from.Addr })
+			r.stop(r.planner.PastPin(d.from.Addr, time.Now())...)
+		default:
 			return err
 		}
-		if deliver(d); err != nil {
-			return nil //nolint:nilerr // the delivery carries it
-		}
 	}
-	return nil
+}
+
+// caught undoes all that still rests on a liar.
+func (r *run) caught(liar sender) {
+	r.discard(func(d delivery) bool { return d.from.Addr == liar.Addr })
+	r.stop(r.planner.Lied(liar.Addr)...)
+}
+
+func (r *run) verdict() error {
+	r.planner.Shun(r.f.Banned) // a fetch beside this one may have caught a holder
+	asked, answered := r.planner.Tally()
+	switch r.planner.Verdict() {
+	case plan.NotFound:
+		return ErrNotFound
+	case plan.PastPin:
+		return r.pastPin
+	case plan.Invalid:
+		return fmt.Errorf("%w: the peers that could have it have sent an %w", ErrUnavailable, item.ErrInvalid)
+	}
+	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, answered, asked)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/history/historytest"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/serve"
 	"github.com/larchain/tracewell/internal/transport"
@@ -91,8 +92,9 @@ const inventedPort = 2
 
 type testPeer struct {
 	transport.Contact
-	ep    *transport.Endpoint
-	table *routing.Table
+	ep     *transport.Endpoint
+	table  *routing.Table
+	keeper *pointer.Keeper
 
 	mu    sync.Mutex
 	held  map[item.Key]*item.Record
@@ -157,7 +159,9 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	mux := &wire.Mux{}
 	p.ep = transport.New(w.listen(c.Addr, netsim.Peer), transport.Config{Key: key, Handler: mux})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
-	server := serve.New(serve.Config{Root: w.root, Log: w.log, Get: p.get, Table: table, Fetcher: f, Load: p.ep.Load})
+	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
+	mux.Handle(p.keeper, pointer.Types...)
+	server := serve.New(serve.Config{Root: w.root, Log: w.log, Get: p.get, Table: table, Fetcher: f, Keeper: p.keeper, Load: p.ep.Load})
 	member := routing.NewMember(routing.MemberConfig{Table: table})
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := member.Serve(ctx, req)

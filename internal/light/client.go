@@ -5,7 +5,9 @@ package light
 import (
 	"context"
 	"errors"
+	"sync"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/evidence"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
@@ -83,25 +85,65 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 		return nil, query.Refuse(query.Unsupported, "block 0 has no transactions, and peers do not store it")
 	}
 	defer c.keep()
-	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs}
-	covered := number < c.fetcher.Anchor().Size()
-	result, err := c.fetcher.Get(ctx, want)
-	if !covered && errors.Is(err, fetch.ErrNotFound) {
-		// Only a checkpoint can tell a block that is still to come from one that is missing.
-		var newest uint64
-		if newest, err = c.Newest(ctx); err != nil {
-			return nil, err
-		} else if number > newest {
-			return nil, query.Refuse(query.TooRecent,
-				"the newest checkpoint ends at block %d; block %d can be traced once 128 blocks have followed it", newest, number)
-		}
-		result, err = c.fetcher.Get(ctx, want)
+	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: usualPartSize}
+	task := budget.From(ctx)
+	want.Verifier, want.Room = bundle.Verifier{Task: task}, task.Reserve
+	get := c.getCovered
+	if number >= c.fetcher.Anchor().Size() {
+		get = c.getUncovered
 	}
+	result, err := get(ctx, want)
 	if err != nil {
-		return nil, refusal(err, "block %d", number)
+		return nil, err
 	}
 	b, _ := bundle.Replayed(result.Check)
 	return blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(result.Header, b, index) }), nil
+}
+
+// usualPartSize returns the bytes that a bundle's part usually takes on the wire.
+func usualPartSize(index int) int {
+	if index == 0 {
+		return 8000
+	}
+	return 1700 + 16000/(index+4)
+}
+
+// getCovered fetches a block that the client's checkpoint covers.
+func (c *Client) getCovered(ctx context.Context, want fetch.Want) (fetch.Result, error) {
+	result, err := c.fetcher.Get(ctx, want)
+	if err != nil {
+		return result, refusal(err, "block %d", want.Key.Block())
+	}
+	return result, nil
+}
+
+// getUncovered fetches a block that may be still to come. Only a checkpoint can tell that
+// from one that is missing, so the newest is asked for meanwhile: the search may take all the time.
+func (c *Client) getUncovered(ctx context.Context, want fetch.Want) (fetch.Result, error) {
+	var asking sync.WaitGroup
+	var unknown error
+	askCtx, cancel := context.WithCancel(ctx)
+	defer asking.Wait()
+	defer cancel()
+	asking.Go(func() { _, unknown = c.Newest(askCtx) })
+	result, err := c.fetcher.Get(ctx, want)
+	if err == nil {
+		return result, nil
+	}
+	asking.Wait()
+	number, newest := want.Key.Block(), c.fetcher.Anchor().Size()-1
+	missing := errors.Is(err, fetch.ErrNotFound) || errors.Is(err, fetch.ErrUnavailable)
+	switch {
+	case !missing || errors.Is(err, context.Canceled):
+	case unknown != nil && (errors.Is(err, fetch.ErrNotFound) || errors.Is(unknown, query.ConflictingCheckpoints)):
+		return result, unknown
+	case unknown == nil && number > newest:
+		return result, query.Refuse(query.TooRecent,
+			"the newest checkpoint ends at block %d; block %d can be traced once 128 blocks have followed it", newest, number)
+	case unknown == nil && ctx.Err() == nil:
+		return c.getCovered(ctx, want)
+	}
+	return result, refusal(err, "block %d", number)
 }
 
 func blockOf(b bundle.Block, evidence func(index int) ([]byte, error)) *query.Block {

@@ -54,7 +54,9 @@ func catch(t *testing.T, n *lighttest.Network, c *light.Client, liar int) {
 		defer p.Silent.Store(false)
 	}
 	for range 20 {
-		if _, err := query.FindWithin(t.Context(), 500*time.Millisecond, c, query.ByBlock(4)); errors.Is(err, query.InvalidProof) {
+		if _, err := query.FindWithin(t.Context(), 500*time.Millisecond, c, query.ByBlock(4)); err == nil {
+			t.Fatal("a block came from a liar")
+		} else if c.Fetcher().Banned(n.Peers[liar].Contact) {
 			return
 		}
 	}

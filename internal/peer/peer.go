@@ -152,8 +152,9 @@ func (p *Peer) run(cfg Config) {
 		Idle: cfg.Idle, Logger: p.logger,
 	})
 	p.desk = repairer.Desk()
+	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
 	p.reads = serve.New(serve.Config{
-		Root: cfg.Root, Log: p.log, Get: p.store.Get, Table: p.table, Fetcher: p.fetcher, Load: p.endpoint.Load,
+		Root: cfg.Root, Log: p.log, Get: p.store.Get, Table: p.table, Fetcher: p.fetcher, Keeper: keeper, Load: p.endpoint.Load,
 	})
 	writes := admit.New(admit.Config{
 		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.desk,
@@ -164,9 +165,9 @@ func (p *Peer) run(cfg Config) {
 	mux := &wire.Mux{}
 	mux.Handle(p.member, routing.Types...)
 	mux.Handle(p.reads, wire.TypeRead)
-	mux.Handle(pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts), pointer.Types...)
 	vitals := census.NewReporter(p.log, p.store.Free)
 	mux.Handle(vitals, census.TypeVitals)
+	mux.Handle(keeper, pointer.Types...)
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(p.ifReachable(writes), admit.Types...)
 	mux.Handle(p.desk, repair.Types...)

@@ -4,12 +4,16 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
 // named caches go in each answer.
 const named = 2
+
+// asked is about how many of the nearest peers are holders, or are asked anyway.
+const asked = item.Copies + 3
 
 // A ring is the peers that lie just beyond those whom every client asks about a
 // point. It remembers the last one, since a crowd asks about the same one.
@@ -27,8 +31,8 @@ func (r *ring) draw(table *routing.Table, point uint64, radius int) []transport.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if version := table.Version(); r.point != point || r.version != version {
-		nearest := table.Nearest(point, wayHosts+maxRadius)
-		r.point, r.version, r.peers = point, version, nearest[min(len(nearest), wayHosts):]
+		nearest := table.Nearest(point, asked+maxRadius)
+		r.point, r.version, r.peers = point, version, nearest[min(len(nearest), asked):]
 	}
 	caches := make([]transport.Contact, min(named, len(r.peers)))
 	for i := range caches {

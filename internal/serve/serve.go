@@ -17,6 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -30,6 +31,7 @@ type Config struct {
 	Get     func(item.Key) (*item.Record, error)
 	Table   *routing.Table
 	Fetcher *fetch.Fetcher
+	Keeper  *pointer.Keeper
 	// Load is the endpoint's method of that name.
 	Load func() (speed int, wait time.Duration)
 }
@@ -37,6 +39,9 @@ type Config struct {
 const (
 	// maxInline is the longest reply with parts that a probe gets.
 	maxInline = 3300
+	// Past eagerWait of queue, a read that has seen no offer gets one instead of its parts:
+	// in about that time its asker can turn to another holder.
+	eagerWait = 40 * time.Millisecond
 	// Past loadedWait of queue, answers name caches. Past shedWait, new reads are turned away.
 	loadedWait = 60 * time.Millisecond
 	shedWait   = 400 * time.Millisecond
@@ -45,8 +50,6 @@ const (
 	spreadWait = 120 * time.Millisecond
 	// parallelReads is how many bundles from the disk are in hand at once.
 	parallelReads = 3
-	// wayHosts is the number of hosts that "not here" names.
-	wayHosts = item.Copies + 3
 )
 
 // A Server is the handler for wire.TypeRead. It is safe for concurrent use.
@@ -90,20 +93,8 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	if err != nil {
 		return transport.Response{}
 	}
-	switch {
-	case req.Via != nil && !s.mayIntroduce(*req.Via, req.From):
-		return transport.Response{}
-	case req.Via == nil && !q.Probe && !req.Proved:
-		return transport.Response{NeedProof: true}
-	}
 	var resp transport.Response
-	s.withRecord(ctx, q, func(rec *item.Record) {
-		if req.Via != nil {
-			resp.Body = s.introduced(q, rec)
-		} else {
-			resp = s.answer(q, req, rec)
-		}
-	})
+	s.withRecord(ctx, q, func(rec *item.Record) { resp = s.answer(q, req, rec) })
 	resp.Class, resp.NoSpares = classOf(q), q.Bulk
 	return resp
 }
@@ -115,60 +106,67 @@ func classOf(q wire.Read) transport.Class {
 	return transport.Client
 }
 
-func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) (resp transport.Response) {
+func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) transport.Response {
+	a := s.directions(q, rec)
+	var proof []byte
+	var err error
 	if rec == nil {
 		s.missed(q, req.From.Addr())
-		return transport.Response{Body: s.notHere(q.Key)}
+	} else if q.From == 0 {
+		proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known)
 	}
-	var proof []byte
-	if q.From == 0 {
-		var err error
-		if proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known); errors.Is(err, history.ErrBehind) {
-			return transport.Response{Body: wire.Answer{Status: wire.StatusBehind}.Encode()}
-		} else if err != nil {
-			return transport.Response{Body: s.notHere(q.Key)}
+	switch {
+	case errors.Is(err, history.ErrBehind):
+		a.Status = wire.StatusBehind
+	case rec == nil || err != nil:
+		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
+	default:
+		if s.admit(q, req, rec, len(proof), &a); a.Status == wire.StatusParts {
+			return transport.Response{Body: q.AppendParts(a.Encode(), proof, q.Wanted(rec)), Ahead: q.ForCache && len(a.Contacts) > 0}
 		}
 	}
-	parts := q.Wanted(rec)
-	sizes, total := q.Sizes(parts)
-	inline := total+len(proof) < min(maxInline, req.Room)
+	return transport.Response{Body: a.Encode()}
+}
+
+// admit decides whether a read of an item that the peer holds gets the parts, an offer or "busy".
+func (s *Server) admit(q wire.Read, req transport.Request, rec *item.Record, proofSize int, a *wire.Answer) {
+	_, size := q.Sizes(q.Wanted(rec))
+	size += proofSize
 	speed, wait := s.cfg.Load()
-	cost := 0
-	if inline || !q.Probe {
-		cost = total + len(proof)
+	short := size < maxInline
+	if a.Status = wire.StatusParts; !short && (q.Probe || q.Describe > 0 && wait > eagerWait) {
+		a.Status = wire.StatusOffer
 	}
-	var caches []transport.Contact
+	cost, wanted := size, 0
+	if a.Status == wire.StatusOffer {
+		cost = 0
+	}
+	if !short && q.Probe || q.Describe > 0 {
+		a.Offer = wire.Offer{Speed: speed, Wait: wait}
+		a.Offer.Sizes, wanted = q.Sizes(q.Described(rec))
+	}
+	refused := false
 	if !q.Upkeep {
-		wanted := 0
-		if q.Probe && !q.ForCache {
-			wanted = total + len(proof)
+		if short && q.Probe {
+			wanted = size
+		}
+		if q.ForCache {
+			wanted = 0
 		}
 		load := s.demand.serving(q.Key, wanted, cost, speed, wait > loadedWait)
-		caches = s.ring.draw(s.cfg.Table, s.point(q.Key), load.radius)
+		a.Contacts = s.ring.draw(s.cfg.Table, s.point(q.Key), load.radius)
 		patience := shedWait
 		if load.radius > 0 && !q.ForCache {
 			patience = spreadWait
 		}
 		// A short reply skips the queue, so only its own item's share of the link can rule it out.
-		if inline && load.overShare && !q.ForCache || !inline && wait > patience {
-			s.demand.refund(q.Key, cost)
-			return transport.Response{Body: wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()}
-		}
+		refused = short && load.overShare && !q.ForCache || !short && wait > patience
 	}
-	if q.Probe && !inline {
-		return transport.Response{Body: wire.Answer{Status: wire.StatusOffer, Contacts: caches, Offer: wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}}.Encode()}
-	}
-	if !inline && !req.Claim(cost, classOf(q)) {
-		if !q.Upkeep {
+	if refused || !short && cost > 0 && !req.Claim(cost, classOf(q)) {
+		if a.Status, a.Offer = wire.StatusBusy, (wire.Offer{}); !q.Upkeep {
 			s.demand.refund(q.Key, cost)
 		}
-		return transport.Response{Body: wire.Answer{Status: wire.StatusBusy, Contacts: caches}.Encode()}
 	}
-	if q.Ticket != 0 && q.Key.Kind == item.Locator && len(caches) == 0 && wait <= loadedWait {
-		resp.Introduce = s.introduction(q.Ticket, rec.Block)
-	}
-	resp.Body, resp.Ahead = q.EncodeParts(proof, parts), q.ForCache && len(caches) > 0
-	return resp
 }
 
 // withRecord calls use with the item, or with nil, unless ctx ends first. Only a
@@ -210,7 +208,7 @@ func (s *Server) read(q wire.Read) *item.Record {
 
 // missed counts a client's read of an item that the peer lacks, and fetches one that many want.
 func (s *Server) missed(q wire.Read, asker netip.Addr) {
-	if q.Upkeep {
+	if q.Upkeep || q.ForCache { // or each search for a cache would set off more
 		return
 	}
 	if parts := s.demand.missed(q.Key, q.To, asker); parts > 0 {
@@ -221,7 +219,6 @@ func (s *Server) missed(q wire.Read, asker netip.Addr) {
 // fillTimeout bounds the fetch of a copy for the cache.
 const fillTimeout = 4 * time.Second
 
-// fill asks few peers, since each would count its probe as demand, and search in turn.
 func (s *Server) fill(key item.Key, parts int) {
 	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
 	defer cancel()
@@ -237,16 +234,3 @@ func (s *Server) fill(key item.Key, parts int) {
 }
 
 func (s *Server) point(key item.Key) uint64 { return s.sharding.Point(s.sharding.Of(key)) }
-
-// notHere names the nearest peers, two at most from one host.
-func (s *Server) notHere(key item.Key) []byte {
-	var way []transport.Contact
-	hosts := map[netip.Prefix]int{}
-	for _, c := range s.cfg.Table.Nearest(s.point(key), 4*wayHosts) {
-		if host := s.cfg.Table.Host(c); len(hosts) < wayHosts && hosts[host] < 2 {
-			hosts[host]++
-			way = append(way, c)
-		}
-	}
-	return wire.Answer{Status: wire.StatusNotHere, Contacts: way}.Encode()
-}

@@ -36,9 +36,9 @@ func (m *Mux) Handle(h transport.Handler, types ...Type) {
 	}
 }
 
-// Serve implements [transport.Handler]. Only a read may come through another peer.
+// Serve implements [transport.Handler].
 func (m *Mux) Serve(ctx context.Context, req transport.Request) transport.Response {
-	if len(req.Body) > 0 && (req.Via == nil || Type(req.Body[0]) == TypeRead) {
+	if len(req.Body) > 0 && req.Via == nil {
 		if h := m.routes[Type(req.Body[0])]; h != nil {
 			return h.Serve(ctx, req)
 		}

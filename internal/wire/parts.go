@@ -62,6 +62,11 @@ func (q Read) Wanted(rec *item.Record) []item.PackedPart {
 	return rec.Parts[min(q.From, len(rec.Parts)):min(q.To, len(rec.Parts))]
 }
 
+// Described returns the parts of a record that an offer to a read tells the sizes of.
+func (q Read) Described(rec *item.Record) []item.PackedPart {
+	return rec.Parts[:min(max(q.To, q.Describe), len(rec.Parts))]
+}
+
 // Sizes returns about how many bytes each part takes in the reply to a read.
 func (q Read) Sizes(parts []item.PackedPart) (sizes []int, total int) {
 	sizes = make([]int, len(parts))
@@ -77,11 +82,16 @@ func (q Read) Sizes(parts []item.PackedPart) (sizes []int, total int) {
 	return sizes, total
 }
 
-// EncodeParts returns the reply that gives a read its parts. The history
-// proof goes only with part 0.
+// EncodeParts returns the reply that gives a read its parts and no hints.
 func (q Read) EncodeParts(proof []byte, parts []item.PackedPart) []byte {
+	return q.AppendParts(Answer{Status: StatusParts}.Encode(), proof, parts)
+}
+
+// AppendParts appends a read's parts to the answer that comes before them. The
+// history proof goes only with part 0.
+func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 	_, size := q.Sizes(parts)
-	b := append(make([]byte, 0, 4+len(proof)+size), byte(StatusParts))
+	b = slices.Grow(b, 4+len(proof)+size)
 	if q.From == 0 {
 		b = codec.AppendBytes(b, proof)
 	}
@@ -96,7 +106,9 @@ func (q Read) EncodeParts(proof []byte, parts []item.PackedPart) []byte {
 // ReadFrame returns the next frame of a reply that is still arriving. It gives
 // io.EOF at a clean end between frames, and codec.ErrMalformed if the reply
 // ends inside one. Memory grows only with the bytes that have come.
-func ReadFrame(r *bufio.Reader) ([]byte, error) {
+func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.MaxReply) }
+
+func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
 	var prefix []byte
 	for len(prefix) == 0 || prefix[len(prefix)-1] >= 0x80 && len(prefix) < 4 {
 		b, err := r.ReadByte()
@@ -108,7 +120,7 @@ func ReadFrame(r *bufio.Reader) ([]byte, error) {
 		prefix = append(prefix, b)
 	}
 	length := codec.NewReader(prefix)
-	size := length.Int(transport.MaxReply)
+	size := length.Int(limit)
 	var frame []byte
 	for len(frame) < size {
 		n := min(size-len(frame), max(len(frame), 64<<10))

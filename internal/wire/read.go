@@ -2,10 +2,10 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
 )
 
 // AppendKey appends a key: its kind, and then a block number or a hash.
@@ -35,8 +35,8 @@ type ShortHash uint32
 // Short returns the short form of a blob's hash.
 func Short(h item.BlobHash) ShortHash { return ShortHash(binary.BigEndian.Uint32(h[:])) }
 
-// MaxHave is the most blobs that a [Read] can name.
-const MaxHave = 128
+// MaxHave is the most blobs that a [Read] can name. That many fit one datagram.
+const MaxHave = 256
 
 // A Read asks for some parts of an item.
 type Read struct {
@@ -48,6 +48,13 @@ type Read struct {
 	From, To int
 	// Probe asks for an offer instead of the parts, unless they are short.
 	Probe bool
+	// Describe, if not zero, asks for an offer of the parts before it, and for the
+	// parts wanted too if the peer can start on them at once. It is To at least.
+	Describe int
+	// Way asks for the peer's view of who holds the item.
+	Way bool
+	// Onward asks the holder of a locator for the likely holders of its block.
+	Onward bool
 	// Upkeep marks a read that serves no client. It is answered from the
 	// peer's own disk alone.
 	Upkeep bool
@@ -57,44 +64,23 @@ type Read struct {
 	Bulk bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
-	// Ticket, if not zero, asks the holder of a locator to send [Introduced] to the holders of its block.
-	Ticket transport.Ticket
 }
 
-// Introduced returns the probe that a locator's holder makes on its reader's behalf.
-func Introduced(block uint64) Read {
-	return Read{Key: item.BundleKey(block), To: item.MaxParts, Probe: true}
+// flags lists the fields that are sent as bits, lowest first.
+func (q *Read) flags() []*bool {
+	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward}
 }
-
-const (
-	flagProbe = 1 << iota
-	flagUpkeep
-	flagForCache
-	flagTicket
-	flagBulk
-)
 
 // Encode returns the request.
 func (q Read) Encode() []byte {
 	b := append(make([]byte, 0, 56+4*len(q.Have)), byte(TypeRead), 0)
-	if q.Probe {
-		b[1] |= flagProbe
-	}
-	if q.Upkeep {
-		b[1] |= flagUpkeep
-	}
-	if q.ForCache {
-		b[1] |= flagForCache
-	}
-	if q.Bulk {
-		b[1] |= flagBulk
-	}
-	if q.Ticket != 0 {
-		b[1] |= flagTicket
-		b = binary.BigEndian.AppendUint64(b, uint64(q.Ticket))
+	for bit, set := range q.flags() {
+		if *set {
+			b[1] |= 1 << bit
+		}
 	}
 	b = AppendKey(b, q.Key)
-	for _, v := range [...]uint64{q.Known, uint64(q.From), uint64(q.To), uint64(len(q.Have))} {
+	for _, v := range [...]uint64{q.Known, uint64(q.From), uint64(q.To), uint64(q.Describe), uint64(len(q.Have))} {
 		b = binary.AppendUvarint(b, v)
 	}
 	for _, h := range q.Have {
@@ -104,70 +90,20 @@ func (q Read) Encode() []byte {
 }
 
 // DecodeRead reads a request.
-func DecodeRead(body []byte) (Read, error) {
-	r := OpenRequest(body, TypeRead)
-	flags := r.Int(flagProbe | flagUpkeep | flagForCache | flagTicket | flagBulk)
-	var ticket transport.Ticket
-	if flags&flagTicket != 0 {
-		if ticket = transport.Ticket(r.Uint64()); ticket == 0 {
-			r.Fail("empty ticket")
-		}
+func DecodeRead(body []byte) (q Read, err error) {
+	r, flags := OpenRequest(body, TypeRead), q.flags()
+	bits := r.Int(1<<len(flags) - 1)
+	for bit, set := range flags {
+		*set = bits&(1<<bit) != 0
 	}
-	q := Read{
-		Probe: flags&flagProbe != 0, Upkeep: flags&flagUpkeep != 0, ForCache: flags&flagForCache != 0, Bulk: flags&flagBulk != 0,
-		Ticket: ticket, Key: ReadKey(r), Known: r.Uvarint(), From: r.Int(item.MaxParts), To: r.Int(item.MaxParts),
+	q.Key, q.Known = ReadKey(r), r.Uvarint()
+	q.From, q.To, q.Describe = r.Int(item.MaxParts), r.Int(item.MaxParts), r.Int(item.MaxParts)
+	if q.From >= q.To || q.Describe != 0 && q.Describe < q.To {
+		r.Fail("no parts wanted, or more than are described")
 	}
-	if q.From >= q.To {
-		r.Fail("no parts wanted")
-	}
-	for range r.Int(MaxHave) {
+	count := r.Int(MaxHave)
+	for q.Have = slices.Grow(q.Have, count); len(q.Have) < count; {
 		q.Have = append(q.Have, ShortHash(r.Uint32()))
 	}
 	return q, r.Finish()
-}
-
-// A Status is the first byte of the reply to a [Read].
-type Status byte
-
-const (
-	// StatusParts is followed by frames: the history proof if the read starts
-	// at part 0, and then each part.
-	StatusParts Status = iota
-	// StatusOffer means that the peer holds the item and will send it.
-	StatusOffer
-	// StatusNotHere means that it does not, and names the peers nearest the key.
-	StatusNotHere
-	// StatusBusy means that it is overloaded, and names others to try.
-	StatusBusy
-	// StatusBehind means that it cannot yet prove the item to this asker.
-	StatusBehind
-)
-
-// An Answer is a reply to a [Read] that holds no parts. It is only a hint.
-type Answer struct {
-	Status   Status
-	Contacts []transport.Contact
-	Offer    Offer // with StatusOffer
-}
-
-// Encode returns the reply.
-func (a Answer) Encode() []byte {
-	b := AppendContacts([]byte{byte(a.Status)}, a.Contacts)
-	if a.Status == StatusOffer {
-		b = a.Offer.append(b)
-	}
-	return b
-}
-
-// DecodeAnswer reads a reply whose status is not StatusParts.
-func DecodeAnswer(reply []byte) (Answer, error) {
-	r := codec.NewReader(reply)
-	a := Answer{Status: Status(r.Int(int(StatusBehind))), Contacts: ReadContacts(r, nil)}
-	switch a.Status {
-	case StatusParts:
-		r.Fail("parts in place of an answer")
-	case StatusOffer:
-		a.Offer = readOffer(r)
-	}
-	return a, r.Finish()
 }

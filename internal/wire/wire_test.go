@@ -32,10 +32,15 @@ var (
 
 // The bytes are the example in docs/protocol/reading.md.
 func TestReadVector(t *testing.T) {
-	want := []byte{0x04, 0x01, 0x01, 0xac, 0x02, 0xe8, 0x07, 0x00, 0x05, 0x01, 0xaa, 0xbb, 0xcc, 0xdd}
+	want := []byte{0x04, 0x01, 0x01, 0xac, 0x02, 0xe8, 0x07, 0x00, 0x05, 0x00, 0x01, 0xaa, 0xbb, 0xcc, 0xdd}
 	if got := read.Encode(); !bytes.Equal(got, want) {
 		t.Errorf("encoded as % x", got)
 	}
+}
+
+func decodeAnswer(reply []byte) (wire.Answer, error) {
+	a, _, err := wire.CutAnswer(reply)
+	return a, err
 }
 
 // roundTrip checks that whatever decodes, encodes to something that decodes the same.
@@ -57,9 +62,10 @@ func same[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, 
 
 func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, read)
-	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Ticket: 7})
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Way: true, Onward: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
-	same(t, wire.DecodeAnswer, answer)
+	same(t, decodeAnswer, answer)
+	same(t, decodeAnswer, wire.Answer{Status: wire.StatusNotHere, Shortlist: contacts[:1], Members: contacts, Keepers: contacts[1:]})
 	same(t, wire.DecodePing, wire.Ping{To: contacts[0].Addr, From: contacts[1]})
 	same(t, wire.DecodeObserve, wire.Observe{From: 7})
 	same(t, wire.DecodeObservation, wire.Observation{Addr: contacts[1].Addr, Dialers: contacts})
@@ -154,7 +160,7 @@ func FuzzMessages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, wire.DecodeRead, b)
-		roundTrip(t, wire.DecodeAnswer, b)
+		roundTrip(t, decodeAnswer, b)
 		roundTrip(t, wire.DecodePing, b)
 		roundTrip(t, wire.DecodePong, b)
 		roundTrip(t, wire.DecodeObserve, b)

@@ -156,7 +156,7 @@ func TestOnlyForgetClaimsWhatItWithholds(t *testing.T) {
 	for b, claims := range map[workload.Behaviour]int{workload.Deny: 0, workload.Forget: 1} {
 		against(t, b, func(t *testing.T, call func([]byte) ([]byte, error)) {
 			reply, _ := call(read.Encode())
-			if answer, err := wire.DecodeAnswer(reply); err != nil || answer.Status != wire.StatusNotHere {
+			if answer, _, err := wire.CutAnswer(reply); err != nil || answer.Status != wire.StatusNotHere {
 				t.Errorf("%s answers a read with %+v: %v", b, answer, err)
 			}
 			reply, _ = call(holdings.SummaryRequest{}.Append(nil))
@@ -188,7 +188,7 @@ func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
 			t.Errorf("an audit got %d bytes after %v: %v", len(reply), time.Since(start), err)
 		}
 		reply, _ := call(wire.Read{Key: absent, To: 2, Probe: true}.Encode())
-		answer, err := wire.DecodeAnswer(reply)
+		answer, _, err := wire.CutAnswer(reply)
 		if answer.Status != wire.StatusOffer || answer.Offer.Speed < boastedSpeed*0.9 || !slices.Equal(answer.Contacts, []transport.Contact{accomplice}) {
 			t.Errorf("a probe for an item that it lacks got %+v: %v", answer, err)
 		}

@@ -25,12 +25,9 @@ func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 		}
 		return reply
 	}
-	if x.reads(wire.StatusOffer) {
+	if reply = reworded(reply, boast); x.reads(wire.StatusOffer) {
 		a.remember(read.Key)
-		if answer, err := wire.DecodeAnswer(reply); err == nil {
-			answer.Offer.Speed, answer.Offer.Wait = boastedSpeed, 0
-			return answer.Encode()
-		}
+		return reply
 	}
 	if !x.hasData() || a.intN(4) == 0 {
 		if decoy := a.decoy(ctx, x, read); decoy != nil {
@@ -42,6 +39,23 @@ func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	}
 	a.remember(read.Key)
 	return a.spoil(reply, 1)
+}
+
+// boast gives an offer the fastest line and no queue.
+func boast(answer *wire.Answer) {
+	if answer.Offer.Speed > 0 {
+		answer.Offer.Speed, answer.Offer.Wait = boastedSpeed, 0
+	}
+}
+
+// reworded returns the reply to a read with another answer, and the same parts.
+func reworded(reply []byte, change func(*wire.Answer)) []byte {
+	answer, parts, err := wire.CutAnswer(reply)
+	if err != nil {
+		return reply
+	}
+	change(&answer)
+	return append(answer.Encode(), parts...)
 }
 
 func (a *Actor) remember(held item.Key) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -31,10 +32,18 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 		return wire.Observation{Addr: a.config.Dead(0), Dialers: a.around(uint64(a.intN(math.MaxInt))<<1, wire.MaxDialers)}.Encode()
 	}
 	if read, err := wire.DecodeRead(x.req.Body); err == nil {
-		if answer, err := wire.DecodeAnswer(reply); err == nil {
-			answer.Contacts = a.around(a.sharding.Point(a.sharding.Of(read.Key)), len(answer.Contacts))
-			return answer.Encode()
-		}
+		return reworded(reply, func(answer *wire.Answer) {
+			point := a.sharding.Point(a.sharding.Of(read.Key))
+			if answer.Status == wire.StatusNotHere { // it invents pointers
+				answer.Contacts = make([]transport.Contact, max(len(answer.Contacts), item.Copies))
+			}
+			for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Members, &answer.Keepers} {
+				*list = a.around(point, len(*list))
+			}
+			if len(answer.Shortlist) > 0 {
+				answer.Shortlist = a.around(uint64(answer.Shortlist[0].ID), len(answer.Shortlist))
+			}
+		})
 	}
 	return reply
 }

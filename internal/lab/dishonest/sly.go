@@ -23,6 +23,7 @@ func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 		a.mu.Lock()
 		a.lured.Put(x.req.From, struct{}{})
 		a.mu.Unlock()
+		x.resp.Body = reworded(x.resp.Body, a.slant)
 		return dripShort(ctx, x)
 	}
 	<-ctx.Done()
@@ -31,7 +32,7 @@ func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 
 // lure returns an offer with the fastest line and no queue, in place of any reply to a probe.
 func (a *Actor) lure(read wire.Read, truth []byte) []byte {
-	answer, _ := wire.DecodeAnswer(truth) // which is empty if the truth is parts
+	answer, _, _ := wire.CutAnswer(truth) // the peer inside is honest
 	if answer.Status != wire.StatusOffer {
 		// Few small parts look quick to fetch.
 		const parts, size = 32, 1000
@@ -40,9 +41,17 @@ func (a *Actor) lure(read wire.Read, truth []byte) []byte {
 			answer.Offer.Sizes = slices.Repeat([]int{size}, min(read.To-read.From, parts))
 		}
 	}
-	answer.Status, answer.Contacts = wire.StatusOffer, a.inPlaceOf(answer.Contacts)
-	answer.Offer.Speed, answer.Offer.Wait = boastedSpeed, 0
+	answer.Status, answer.Offer.Speed = wire.StatusOffer, boastedSpeed
+	a.slant(&answer)
 	return answer.Encode()
+}
+
+// slant makes an answer's offer the best that it can be, and has its hints name accomplices.
+func (a *Actor) slant(answer *wire.Answer) {
+	boast(answer)
+	for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Shortlist, &answer.Members, &answer.Keepers} {
+		*list = a.inPlaceOf(*list)
+	}
 }
 
 // inPlaceOf returns as many accomplices as there are peers in a hint, from the same neighbourhood.

@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/serve"
 	"github.com/larchain/tracewell/internal/transport"
@@ -66,7 +67,8 @@ func (p *Peer) start() {
 		table.Add(c)
 	}
 	fetcher := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Table: table, Log: n.log})
-	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, Get: p.get, Table: table, Fetcher: fetcher, Load: endpoint.Load})
+	keeper := pointer.NewKeeper(item.Sharding(n.Root.ShardBits), n.Root.Hosts)
+	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, Get: p.get, Table: table, Fetcher: fetcher, Keeper: keeper, Load: endpoint.Load})
 	mux := &wire.Mux{}
 	mux.Handle(reads, wire.TypeRead)
 	mux.Handle(routing.NewMember(routing.MemberConfig{Table: table, Status: func() []byte { return nil }}), routing.Types...)

@@ -1,0 +1,233 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// farRTT is the round trip from which a second holder is asked for the same parts
+	// at once. Nearer, it costs less to find out first whether the one will deliver.
+	farRTT = 100 * time.Millisecond
+)
+
+// trim moves each call past the parts that have come, and stops those with none left.
+func (p *Planner) trim() {
+	p.out.Stop = p.drop(func(c *call) bool {
+		if c.wanted.empty() {
+			return false
+		}
+		c.wanted.To = min(c.wanted.To, p.parts.End())
+		for !c.wanted.empty() && p.parts.Has(c.wanted.From) {
+			c.wanted.From++
+		}
+		if c.wanted.empty() && c.begun && c.flow.Received > 0 && !p.drips(c) {
+			c.peer.delivered = true
+		}
+		return c.wanted.empty() && c.peer.standing == holds
+	})
+}
+
+// schedule gives the missing parts to holders, and moves parts from the call that would
+// finish last while that helps. It reports whether the fetch needs no more holders.
+func (p *Planner) schedule() bool {
+	covered := true
+	for gap := p.gap(p.parts.Next()); !gap.empty(); gap = p.gap(gap.From + 1) {
+		covered = p.fill(gap) && covered
+	}
+	last, finish, left := p.slowest()
+	for last != nil && p.relieve(last, finish, left) {
+		last, finish, left = p.slowest()
+	}
+	confirmed := true
+	for _, c := range p.calls {
+		if c.counts() {
+			confirmed = confirmed && c.peer.standing == holds && !c.peer.trouble.open()
+		}
+		if c.begun { // only time will show that its bytes have stopped
+			p.wake(p.now.Add(max(p.slack()/2, p.now.Sub(c.flow.First)/16)))
+		}
+	}
+	return covered && confirmed && finish < max(crawl, 2*timeFor(left, p.line.Down))
+}
+
+func (c *call) counts() bool { return !c.spare && !c.wanted.empty() }
+
+// gap returns the first run of parts, from some index on, that nobody is sending.
+// Until the head tells how many parts there are, none lies past those that are expected.
+func (p *Planner) gap(from int) Span {
+	covered := func(i int) bool {
+		return p.parts.Has(i) || slices.ContainsFunc(p.calls, func(c *call) bool {
+			return c.counts() && c.wanted.From <= i && i < c.wanted.To
+		})
+	}
+	end, known := p.parts.End(), p.parts.End()
+	if p.parts.Next() == 0 {
+		known = min(end, len(p.goal.Sizes))
+	}
+	for from < known && covered(from) {
+		from++
+	}
+	if from >= known {
+		return Span{}
+	}
+	to := from
+	for to < known && !covered(to) {
+		to++
+	}
+	if to == known {
+		to = end
+	}
+	return Span{from, to}
+}
+
+// bids returns what the peers that can be given parts would make of them: holders
+// in no trouble, and likely ones whose probe has not been sent, unless the line is in doubt.
+func (p *Planner) bids() (bids []bid) {
+	for _, q := range p.peers {
+		if q.standing == holds && q.trouble.since.IsZero() || q.likely && p.silence.trials == 0 && p.unsent(q) != nil {
+			bids = append(bids, p.bid(q))
+		}
+	}
+	return bids
+}
+
+// unsent returns a peer's probe that can still be given parts, or nil.
+func (p *Planner) unsent(q *peer) *call {
+	for _, c := range p.calls {
+		if c.peer == q && c.unsent && c.Mode == Probe && !c.guiding && q.tries == 1 {
+			return c
+		}
+	}
+	return nil
+}
+
+// fill finds a sender for the start of a gap, and reports whether there is one.
+func (p *Planner) fill(gap Span) bool {
+	for _, c := range p.calls {
+		if c.spare && c.peer.trouble.since.IsZero() && c.wanted.From <= gap.From && gap.From < c.wanted.To {
+			c.spare = false
+			return true
+		}
+	}
+	bids := p.bids()
+	if len(bids) == 0 {
+		return false
+	}
+	slices.SortStableFunc(bids, func(a, b bid) int {
+		if p.stalls > 0 && a.peer.delivered != b.peer.delivered {
+			return cmp.Compare(rank(b.peer.delivered), rank(a.peer.delivered))
+		}
+		return cmp.Compare(a.finish(p.size(a.peer, gap)), b.finish(p.size(b.peer, gap)))
+	})
+	best := bids[0]
+	p.read(best, gap)
+	// As many more are tried as have stalled, which gets past a crowd of them in a few round trips.
+	copies := p.stalls
+	if p.rtt(best.peer) >= max(farRTT, 2*timeFor(p.size(best.peer, gap), p.line.Down)) {
+		copies = max(copies, 2)
+	}
+	for _, b := range bids[1:min(max(copies, 1), len(bids))] {
+		if !best.peer.delivered && !p.sending(b.peer) && b.peer.offer.Wait < margin {
+			p.read(b, gap).spare = true
+		}
+	}
+	return true
+}
+
+func rank(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (p *Planner) sending(q *peer) bool {
+	return slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q && !c.wanted.empty() })
+}
+
+// read asks a peer for some parts.
+func (p *Planner) read(b bid, parts Span) *call {
+	c, mode := p.unsent(b.peer), Eager
+	if c == nil {
+		c, mode = p.open(b.peer), Firm
+	}
+	c.Mode, c.Parts, c.wanted, c.ahead = mode, parts, parts, b.start
+	if c.ahead -= p.rtt(b.peer); mode == Eager {
+		c.ahead = 0
+	}
+	return c
+}
+
+// slowest returns the call that would finish last, when, and the bytes that all have left.
+func (p *Planner) slowest() (last *call, finish time.Duration, left int) {
+	for _, c := range p.calls {
+		if c.counts() {
+			_, f, l := p.forecast(c)
+			if left += l; last == nil || f > finish {
+				last, finish = c, f
+			}
+		}
+	}
+	return last, finish, left
+}
+
+// relieve gives all or the tail of a call's parts to another peer, if that would finish sooner.
+func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
+	o, _, _ := p.forecast(c)
+	var thief bid
+	at, best := 0, finish-p.slack()-finish/16
+	for _, b := range p.bids() {
+		if b.peer == c.peer || c.unsent && p.sending(b.peer) {
+			continue
+		}
+		// More holders cannot make the asker's own line any faster.
+		floor := min(o.delay, b.start) + timeFor(left, max(p.intake(c.peer), p.intake(b.peer)))
+		if i, f := p.split(c, o, b); max(f, floor) < best && (i > c.wanted.From || !c.unsent) {
+			thief, at, best = b, i, max(f, floor)
+		}
+	}
+	if thief.peer == nil {
+		return false
+	}
+	p.read(thief, Span{at, c.wanted.To})
+	if c.spare = at == c.wanted.From; !c.spare {
+		c.wanted.To = at
+	}
+	if c.unsent {
+		c.Parts = c.wanted
+	}
+	return true
+}
+
+// split finds where a bidder should take over from a call, so that the later of the
+// two finishes soonest. Waiting for both is a risk, which must gain the margin.
+func (p *Planner) split(c *call, o outlook, b bid) (at int, finish time.Duration) {
+	own, theirs := p.sizes(c.peer), p.sizes(b.peer)
+	whole, before := p.size(c.peer, c.Parts)+1, p.size(c.peer, Span{c.Parts.From, c.wanted.From})
+	rest := p.size(b.peer, c.wanted)
+	at, finish = c.wanted.From, b.finish(rest)
+	alone := finish
+	for i := c.wanted.From + 1; i < min(c.wanted.To, len(own), len(theirs)); i++ {
+		before, rest = before+own[i-1], rest-theirs[i-1]
+		if both := max(o.until(float64(before+1)/float64(whole)), b.finish(rest)); both < min(finish, alone-margin) {
+			at, finish = i, both
+		}
+	}
+	return at, finish
+}
+
+// send completes a call that this step has made.
+func (p *Planner) send(c *call) Call {
+	c.unsent = false
+	if c.Mode == Probe {
+		c.Parts = Span{0, p.parts.End()}
+		return c.Call
+	}
+	q := c.peer
+	if c.Expect = p.size(q, c.Parts); c.Mode == Eager {
+		c.Expect += c.Expect / 2 // too little costs a round trip, and too much only some padding
+	}
+	return c.Call
+}

@@ -1,0 +1,327 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// leastWindow peers are in play at first: one in ten fails, and all three then do once in a thousand.
+	leastWindow = 3
+	// mostWindow lets a search get through a crowd of 1,000 in a few more round trips.
+	mostWindow = 256
+	// waysWanted peers are asked where to look, so that one liar among them is outvoted.
+	waysWanted = 3
+	// entriesWanted of them, at last, are from the root file.
+	entriesWanted = 2
+	// cachesTaken bounds the caches that one answer may add.
+	cachesTaken = 3
+	// A peer that is busy or silent is asked again after retryPause, and one that
+	// lacks the item after denialPause. Each pause is then twice the last, up to 8 times the first.
+	retryPause  = 150 * time.Millisecond
+	denialPause = time.Second
+)
+
+// A search is the peers that are still to be asked.
+type search struct {
+	window int
+	// urgent peers are asked at once, whatever the window. So are those in anyone, under no identity.
+	urgent, anyone []*peer
+	// near is taken before wide, and wide before beyond.
+	near, wide, beyond lists
+	caches             int // the index of their list in near, plus one
+
+	guides     []*peer
+	regions    int // how many have been added, the asker's own included
+	ways       int // how many came from guides
+	pointers   []heardPointers
+	hasEntries bool
+	wentWide   bool
+	wentFar    bool          // it has asked all that the regions name
+	slowest    time.Duration // of the answers so far
+}
+
+// heardPointers are those of a peer that is not known to be a keeper, though a later region may say so.
+type heardPointers struct {
+	from    *peer
+	holders []Peer
+}
+
+// lists are taken from in turn, so that no source can bury what another names.
+type lists struct {
+	queues [][]*peer
+	turn   int
+}
+
+func (l *lists) add(queue []*peer) { l.queues = append(l.queues, queue) }
+
+// next returns a peer that has not been asked, or nil.
+func (l *lists) next() *peer {
+	for range l.queues {
+		l.turn = (l.turn + 1) % len(l.queues)
+		queue := &l.queues[l.turn]
+		for ; len(*queue) > 0; *queue = (*queue)[1:] {
+			if q := (*queue)[0]; q.standing == unasked {
+				return q
+			}
+		}
+	}
+	return nil
+}
+
+func (s *search) widen() { s.window = min(s.window+1, mostWindow) }
+
+func (p *Planner) learnAll(known []Peer) []*peer {
+	peers := make([]*peer, len(known))
+	for i, k := range known {
+		peers[i] = p.learn(k)
+	}
+	return peers
+}
+
+func (p *Planner) addShortlist(list Shortlist) {
+	peers := slices.DeleteFunc(p.learnAll(list.Peers), func(q *peer) bool { return q.standing == banned })
+	if p.silence.queue > 0 {
+		list.Width = min(list.Width, leastWindow)
+	}
+	s, first := &p.search, peers[:min(list.Width, len(peers))]
+	if !slices.ContainsFunc(first, func(q *peer) bool { return q.RTT == 0 }) {
+		for _, q := range peers {
+			q.likely = q.RTT > 0
+		}
+	}
+	s.urgent = append(s.urgent, first...)
+	s.near.add(peers)
+}
+
+// addRegion takes the members in random order, since a crowd can choose to be nearest.
+func (p *Planner) addRegion(r Region) {
+	s := &p.search
+	members, keepers := p.learnAll(r.Members), p.learnAll(r.Keepers)
+	if len(members) == 0 {
+		return
+	}
+	for _, q := range distinct(members) {
+		q.asMember++
+	}
+	for _, q := range distinct(keepers) {
+		q.asKeeper++
+	}
+	p.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	s.wide.add(members)
+	s.wide.add(keepers)
+	s.regions++
+	s.pointers = slices.DeleteFunc(s.pointers, func(heard heardPointers) bool {
+		if heard.from.asKeeper > 0 {
+			p.addPointers(heard.holders)
+		}
+		return heard.from.asKeeper > 0
+	})
+}
+
+func distinct(peers []*peer) []*peer {
+	seen := make(map[*peer]bool, len(peers))
+	return slices.DeleteFunc(slices.Clone(peers), func(q *peer) bool {
+		defer func() { seen[q] = true }()
+		return seen[q]
+	})
+}
+
+func (p *Planner) addPointers(holders []Peer) {
+	if len(holders) > 0 {
+		p.search.wide.add(p.learnAll(holders))
+	}
+}
+
+// addCaches notes whom a holder names. One that is busy may name one to take its place at once.
+func (p *Planner) addCaches(named []Peer, standIn bool) {
+	s, caches := &p.search, p.learnAll(named[:min(len(named), cachesTaken)])
+	if len(caches) == 0 {
+		return
+	}
+	if s.caches == 0 {
+		s.near.add(nil)
+		s.caches = len(s.near.queues)
+	}
+	s.near.queues[s.caches-1] = append(s.near.queues[s.caches-1], caches...)
+	if standIn {
+		s.urgent = append(s.urgent, caches[0])
+	}
+}
+
+// AddEntries answers [Actions.Lost] with the root file's peers.
+func (p *Planner) AddEntries(entries []Peer) {
+	p.addGuides(entries)
+	p.search.hasEntries = true
+	for _, entry := range entries {
+		p.byAddr[entry.Addr].entry = true
+	}
+}
+
+func (p *Planner) addGuides(guides []Peer) {
+	for _, q := range p.learnAll(guides) {
+		if !q.guide {
+			q.guide, p.search.guides = true, append(p.search.guides, q)
+		}
+	}
+}
+
+// AddBeyond adds peers that lie past the region.
+func (p *Planner) AddBeyond(peers []Peer) { p.search.beyond.add(p.learnAll(peers)) }
+
+// rest notes that a peer has nothing to give now, and when to ask it again.
+func (p *Planner) rest(q *peer, as standing, now time.Time) {
+	pause := retryPause
+	if as == lacks {
+		pause = denialPause
+	}
+	q.standing, q.retry = as, now.Add(pause<<min(max(q.tries-1, 0), 3))
+}
+
+// ask fills the window, and reports whether it made any call.
+func (p *Planner) ask() bool {
+	s, before := &p.search, p.lastID
+	for _, q := range s.anyone {
+		p.probe(q).To.ID = 0
+	}
+	for _, q := range s.urgent {
+		if q.standing == unasked {
+			p.probe(q)
+		}
+	}
+	s.urgent, s.anyone = nil, nil
+	for free := s.window - p.count(p.inPlay); free > 0; free-- {
+		q := p.next()
+		if q == nil {
+			break
+		}
+		p.probe(q)
+	}
+	p.askGuides()
+	return p.lastID != before
+}
+
+func (p *Planner) probe(q *peer) *call {
+	if q.tries++; q.tries == 1 {
+		q.firstAsked = p.now
+	}
+	if q.standing != holds {
+		q.standing, q.trouble = asked, trouble{}
+	}
+	return p.open(q)
+}
+
+// inPlay reports whether a peer takes a place in the window: it may yet deliver
+// soon, or it is in trouble that may be the asker's own.
+func (p *Planner) inPlay(q *peer) bool {
+	if q.standing == banned || q.trouble.writtenOff || p.guiding(q) {
+		return false
+	}
+	if q.standing == holds {
+		return p.freeIn(q) < crawl
+	}
+	return q.standing == asked || q.trouble.open()
+}
+
+func (p *Planner) guiding(q *peer) bool {
+	return q.guide && slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q && c.guiding })
+}
+
+// next returns the best peer to ask, or nil.
+func (p *Planner) next() *peer {
+	s := &p.search
+	if q := s.near.next(); q != nil {
+		return q
+	}
+	if !s.wentWide {
+		s.wentWide = true
+		p.addRegion(p.goal.Region())
+	}
+	if q := s.wide.next(); q != nil {
+		return q
+	}
+	promised := p.count(func(q *peer) bool { return isBusy(q) || q.standing == holds && !q.trouble.writtenOff }) > 0
+	if !s.wentFar && !promised && s.regions > 0 {
+		s.wentFar, p.out.Beyond, p.out.Lost = true, p.goal.Exists, true
+	}
+	if q := p.again(promised || p.goal.Exists); q != nil {
+		return q
+	}
+	return s.beyond.next()
+}
+
+// again returns a peer whose pause is over. One that lacked the item may have it
+// by now, if there is reason to think that the item exists.
+func (p *Planner) again(deniers bool) (best *peer) {
+	for _, q := range p.peers {
+		if q.standing == busy || q.standing == silent || q.standing == lacks && deniers {
+			p.wake(q.retry)
+			if !q.retry.After(p.now) && (best == nil || q.standing == busy && best.standing != busy) {
+				best = q
+			}
+		}
+	}
+	return best
+}
+
+// askGuides asks the way once the shortlist has failed, and tests the line when silence calls for it.
+func (p *Planner) askGuides() {
+	s, waiting := &p.search, 0
+	for _, c := range p.calls {
+		if c.guiding && !c.peer.trouble.writtenOff {
+			waiting++
+		}
+	}
+	wanted := 0
+	if s.wentWide {
+		wanted = waysWanted - s.ways - waiting
+	}
+	if p.silence.testLine {
+		wanted = max(wanted, 0) + 1
+	}
+	for ; wanted > 0; wanted-- {
+		q := p.nextGuide(p.silence.testLine)
+		if q == nil {
+			p.out.Lost = true
+			break
+		}
+		p.askGuide(q)
+		p.silence.testLine = false
+	}
+	p.silence.testLine = false
+	// All that the search knows may have come from one crowd. So before it gives up, it asks where nobody has sent it.
+	for _, q := range s.guides {
+		if s.wentFar && q.entry && q.wayless() && p.count(func(q *peer) bool { return q.entry && q.gaveWay && !q.trouble.writtenOff }) < entriesWanted {
+			p.askGuide(q)
+		}
+	}
+}
+
+// wayless reports whether a guide can be asked the way, and has not been.
+func (q *peer) wayless() bool { return !q.gaveWay && (q.standing == unasked || q.standing == lacks) }
+
+func (p *Planner) askGuide(q *peer) {
+	c := p.probe(q)
+	c.guiding, c.Way, q.gaveWay = true, !q.gaveWay, true
+}
+
+// nextGuide returns a guide that has not been asked the way, or else any such peer that
+// has answered. For a mere test of the line, one that has answered before is best.
+func (p *Planner) nextGuide(test bool) *peer {
+	first := func(among []*peer, match func(*peer) bool) *peer {
+		if i := slices.IndexFunc(among, match); i >= 0 {
+			return among[i]
+		}
+		return nil
+	}
+	fresh := cmp.Or(
+		first(p.search.guides, (*peer).wayless),
+		first(p.peers, func(q *peer) bool { return !q.gaveWay && (q.standing == lacks || q.standing == holds) }),
+	)
+	if !test || fresh != nil && p.search.ways < waysWanted {
+		return fresh
+	}
+	denier := func(q *peer) bool { return q.standing == lacks }
+	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier))
+}
