@@ -14,6 +14,7 @@ const (
 	probeBase   = 10<<24 | 128<<16
 	deadBase    = 10<<24 | 192<<16
 	bridgeBase  = 10<<24 | 200<<16
+	checkerBase = 10<<24 | 220<<16
 )
 
 func address(base uint32, offset, port int) netip.AddrPort {
@@ -35,6 +36,9 @@ func BridgeAddr() netip.AddrPort { return address(serviceBase, 1, 1) }
 
 // RangeBridgeAddr returns the address of one machine's bridge in a [Spread].
 func RangeBridgeAddr(machine int) netip.AddrPort { return address(bridgeBase, machine, 1) }
+
+// CheckerAddr returns the address from which a machine's bridge makes its spot checks. A lone bridge is machine 0's.
+func CheckerAddr(machine int) netip.AddrPort { return address(checkerBase, machine, 1) }
 
 // StrangerAddr returns the address from which the nth forgery comes.
 func StrangerAddr(n int) netip.AddrPort { return address(serviceBase+2, n%(hostBase-serviceBase-2), 1) }

@@ -12,7 +12,7 @@ import (
 )
 
 // A Spread deals a plan's hosts, clients and blocks out to machines. Each
-// machine has a bridge and a probe too. Its sockets are numbered: the bridge,
+// machine has a bridge and a probe too. Its sockets are numbered: the bridge's two,
 // the probe, its clients, and then the peers of each of its hosts in turn.
 type Spread struct {
 	// Hosts lists each machine's hosts, and Homes each host's machine.
@@ -28,6 +28,7 @@ type Spread struct {
 
 const (
 	bridgeSocket = iota
+	checkerSocket
 	probeSocket
 	firstClientSocket
 )
@@ -121,6 +122,8 @@ func (s *Spread) Locate(addr netip.AddrPort) (machine, socket int, ok bool) {
 	ip := addr.Addr().As16()
 	n, machines := int(binary.BigEndian.Uint32(ip[12:])), len(s.Hosts)
 	switch {
+	case n >= checkerBase:
+		machine, socket = n-checkerBase, checkerSocket
 	case n >= bridgeBase:
 		machine, socket = n-bridgeBase, bridgeSocket
 	case n >= probeBase:
@@ -145,6 +148,8 @@ func (s *Spread) Address(machine, socket int) (netip.AddrPort, bool) {
 		return netip.AddrPort{}, false
 	case socket == bridgeSocket:
 		return RangeBridgeAddr(machine), true
+	case socket == checkerSocket:
+		return CheckerAddr(machine), true
 	case socket == probeSocket:
 		return ProbeAddr(machine), true
 	case peer < 0:

@@ -23,10 +23,13 @@ import (
 
 // A feed runs the product's bridge, and counts its receipts again for itself.
 type feed struct {
-	run      *run
-	source   bridge.Source
-	addr     netip.AddrPort
-	from, to uint64 // as in a [bridge.Config]
+	run    *run
+	source bridge.Source
+	addr   netip.AddrPort
+	// These are as in a [bridge.Config].
+	from, to uint64
+	partners []netip.AddrPort
+	self     int
 
 	// One goroutine at a time starts and stops the bridge.
 	disk    *disktest.Mem
@@ -65,9 +68,13 @@ func (f *feed) start() error {
 	if err != nil {
 		return err
 	}
+	stranger, err := r.world.Listen(plan.CheckerAddr(f.self), netsim.Peer)
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
 	b, err := bridge.Open(bridge.Config{
 		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.Verifier{NoTraces: true},
-		From: f.from, To: f.to,
+		Stranger: stranger, From: f.from, To: f.to, Partners: f.partners, Self: f.self,
 		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
 	})
 	if err != nil {
@@ -85,6 +92,7 @@ func (f *feed) start() error {
 	}()
 	f.kill = func() {
 		conn.SetPaused(true)
+		stranger.SetPaused(true)
 		f.disk = f.disk.Clone()
 		cancel()
 		<-f.ended

@@ -231,7 +231,10 @@ func (s *share) prepare(ctx context.Context) (err error) {
 		return fmt.Errorf("finding the hashes to ask for: %w", err)
 	}
 	f := s.feed
-	f.addr, f.from = plan.RangeBridgeAddr(s.Machine), s.From
+	f.addr, f.from, f.self = plan.RangeBridgeAddr(s.Machine), s.From, s.Machine
+	for machine := range s.Spread.Hosts {
+		f.partners = append(f.partners, plan.RangeBridgeAddr(machine))
+	}
 	if _, f.to = s.Spread.Range(s.Machine); f.from <= f.to && s.elapsed() < SweepAt(s.Plan.Workload) {
 		f.source, err = s.Index.Extract(ctx, f.from, f.to)
 		debug.FreeOSMemory() // the peers have better use for it
