@@ -106,6 +106,6 @@ func (f *Fetcher) sample(ctx context.Context, source transport.Contact, slice wi
 	if len(contacts) == sampleSize {
 		o.radius = uint64(contacts[sampleSize-1].ID) ^ o.point
 	}
-	o.contacts = append(contacts, from)
+	o.contacts = slices.Concat(contacts, []transport.Contact{from})
 	return append(opinions, o)
 }

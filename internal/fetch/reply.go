@@ -103,7 +103,7 @@ func (r *reply) parts(deliver func(delivery)) error {
 			return err
 		}
 		if deliver(d); d.broken != nil {
-			break
+			return nil //nolint:nilerr // the delivery carries it
 		}
 	}
 	return nil

@@ -50,7 +50,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q.answered, q.denied = true, a.Status == wire.StatusNotHere
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
 	if a.Status != wire.StatusParts {
-		p.forget(c)
+		p.end(c)
 	}
 	switch {
 	case a.Status == wire.StatusNotHere:
@@ -110,7 +110,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 	if c == nil {
 		return
 	}
-	p.forget(c)
+	p.end(c)
 	switch q := c.peer; {
 	case errors.Is(err, ErrBanned):
 		q.standing = banned
@@ -128,6 +128,13 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 	}
 }
 
+// end forgets a call that has not brought its parts.
+func (p *Planner) end(c *call) {
+	if p.forget(c); c.Mode == Firm && !c.peer.trouble.writtenOff {
+		p.letDowns++
+	}
+}
+
 // ErrBanned is the failure of a call that was not made, or whose reply was not used, because the peer has lied.
 var ErrBanned = errors.New("peer is banned")
 
@@ -136,6 +143,7 @@ func (p *Planner) Lied(addr netip.AddrPort) []CallID {
 	q := p.byAddr[addr]
 	q.standing, q.lied, q.answered, q.denied = banned, true, true, false
 	p.search.widen()
+	p.letDowns++
 	return p.drop(func(c *call) bool { return c.peer == q })
 }
 

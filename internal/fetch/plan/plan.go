@@ -201,10 +201,10 @@ type Planner struct {
 	calls  []*call // the open ones
 	lastID CallID
 
-	search  search
-	silence silence
-	stalls  int  // transfers that were given up
-	pastPin bool // a proof has rested on a checkpoint that cannot be checked
+	search   search
+	silence  silence
+	letDowns int  // offers that were taken up, and not kept
+	pastPin  bool // a proof has rested on a checkpoint that cannot be checked
 
 	// These hold for the present step.
 	now   time.Time

@@ -116,15 +116,15 @@ func (p *Planner) fill(gap Span) bool {
 		return false
 	}
 	slices.SortStableFunc(bids, func(a, b bid) int {
-		if p.stalls > 0 && a.peer.delivered != b.peer.delivered {
+		if p.letDowns > 0 && a.peer.delivered != b.peer.delivered {
 			return cmp.Compare(rank(b.peer.delivered), rank(a.peer.delivered))
 		}
 		return cmp.Compare(a.finish(p.size(a.peer, gap)), b.finish(p.size(b.peer, gap)))
 	})
 	best := bids[0]
 	p.read(best, gap)
-	// As many more are tried as have stalled, which gets past a crowd of them in a few round trips.
-	copies := p.stalls
+	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
+	copies := p.letDowns
 	if p.rtt(best.peer) >= max(farRTT, 2*timeFor(p.size(best.peer, gap), p.line.Down)) {
 		copies = max(copies, 2)
 	}

@@ -132,7 +132,7 @@ func (p *Planner) writeOff(q *peer) {
 		if c.peer == q && !c.wanted.empty() {
 			c.spare = true
 			if q.standing == holds {
-				p.stalls++
+				p.letDowns++
 			}
 		}
 	}
