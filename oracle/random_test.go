@@ -77,3 +77,16 @@ func FuzzRandomPrograms(f *testing.F) {
 	f.Add(uint64(1 << 32))
 	f.Fuzz(func(t *testing.T, seed uint64) { compareRandom(t, seed, map[string]int{}) })
 }
+
+// These are slow in geth, or say little of the VM, so they get fewer programs.
+func TestTheOtherTracers(t *testing.T) {
+	t.Parallel()
+	options := []string{`{"tracer":"muxTracer","tracerConfig":{"4byteTracer":{},"noopTracer":{},"keccak256PreimageTracer":{}}}`}
+	for _, name := range []string{"opcountTracer", "unigramTracer", "bigramTracer", "trigramTracer"} {
+		options = append(options, `{"tracer":"`+name+`"}`)
+	}
+	for seed := range uint64(100) {
+		before, txs := vmtest.Random(seed)
+		runBoth(t, vm.Env{Number: 1, Time: 1}, before, txs).compare(t, options)
+	}
+}

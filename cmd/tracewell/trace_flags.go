@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -84,8 +83,9 @@ func (l *label) UnmarshalText(text []byte) error {
 }
 
 func (f nameFlags) load() (view.Names, error) {
-	names := view.Names{ABI: abi.NewDictionary(), Labels: map[larchain.Address]string{}}
-	if err := names.ABI.Add(ledger.ABI()); err != nil {
+	known, err := ledger.Names()
+	names := view.Names{ABI: known, Labels: map[larchain.Address]string{}}
+	if err != nil {
 		return names, err
 	}
 	for _, path := range f.ABI {
@@ -100,7 +100,7 @@ func (f nameFlags) load() (view.Names, error) {
 }
 
 type outputFlags struct {
-	Tracer       string `placeholder:"NAME" help:"callTracer (default), or in JSON: prestateTracer, structLogger, flatCallTracer, 4byteTracer."`
+	Tracer       string `placeholder:"NAME" help:"callTracer (default), or in JSON: prestateTracer, structLogger, flatCallTracer, 4byteTracer, and others of geth's."`
 	TracerConfig string `placeholder:"JSON" help:"The tracer's options, such as '{\"withLog\":true}'. Implies --json."`
 	JSON         bool   `help:"Print the JSON that the gateway would return."`
 
@@ -121,6 +121,9 @@ func (f outputFlags) prepare() (*output, error) {
 	t, err := tracer.New(name, json.RawMessage(f.TracerConfig))
 	if err != nil {
 		return nil, codedError{err, exitUsage}
+	}
+	for _, option := range t.Ignored(json.RawMessage(f.TracerConfig)) {
+		fmt.Fprintf(os.Stderr, "tracewell: warning: %s has no option %.60q, so that is ignored\n", t.Name(), option)
 	}
 	o := &output{tracer: t, label: strings.Join(strings.Fields(name+" "+f.TracerConfig), "")}
 	if f.JSON || !strings.EqualFold(o.label, "callTracer") {

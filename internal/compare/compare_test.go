@@ -2,6 +2,7 @@ package compare
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -195,6 +196,23 @@ func rejects(t *testing.T, r *query.Result, name, claim string) {
 	t.Helper()
 	if _, err := Parse([]byte(claim)); err == nil && first(t, r, claim) == nil {
 		t.Errorf("%s passes", name)
+	}
+}
+
+func TestOtherTracersMustBeIdentical(t *testing.T) {
+	r, config := sample(t, 0, 1), `{"callTracer":{},"unigramTracer":{}}`
+	text := trace(t, r, "muxTracer", config)
+	for changed, want := range map[string]string{
+		text: "",
+		strings.Replace(text, `"0x7"`, `"0x07"`, 1):        "callTracer, calls[0], calls[0], value",
+		strings.Replace(text, `"POP":1`, `"POP":[1]`, 1):   "unigramTracer, POP",
+		strings.Replace(text, `{`, `{"noopTracer":{},`, 1): "noopTracer",
+	} {
+		claim, _ := Parse([]byte(changed))
+		got, err := claim.Compare(t.Context(), r, newTracer(t, "muxTracer", config))
+		if where := cmp.Or(got.Difference, &Difference{}).Where; err != nil || where != want {
+			t.Errorf("differs at %q, want %q: %v", where, want, err)
+		}
 	}
 }
 

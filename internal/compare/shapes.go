@@ -2,6 +2,8 @@ package compare
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/larchain/tracewell/internal/larchain/tracer"
@@ -20,8 +22,32 @@ func traceRule(t *tracer.Tracer) rule {
 		return steps
 	case "4byteTracer":
 		return keyed(selector, exact(integer))
+	case "prestateTracer":
+		return prestate
 	}
-	return prestate
+	return identical
+}
+
+// identical is the rule for a tracer whose providers are not known to differ in spelling.
+func identical(w *walk, where string, verified, claimed any) *Difference {
+	v, isObject := verified.(object)
+	if c, ok := claimed.(object); isObject && ok {
+		names := slices.AppendSeq(slices.Collect(maps.Keys(v)), maps.Keys(c))
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			if d := identical(w, within(where, show(name)), v[name], c[name]); d != nil {
+				return d
+			}
+		}
+		return nil
+	}
+	_, isList := verified.(list)
+	if _, ok := claimed.(list); isList && ok {
+		return listOf(identical)(w, where, verified, claimed)
+	} else if isList || isObject || verified != claimed {
+		return differ(where, verified, claimed)
+	}
+	return nil
 }
 
 func blockRule(trace rule) rule {

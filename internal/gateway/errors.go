@@ -36,8 +36,7 @@ func rpcError(err error) error {
 func unprovable() jsonrpc.Methods {
 	methods := jsonrpc.Methods{}
 	for _, name := range []string{
-		"eth_call", "eth_estimateGas", "eth_getBalance", "eth_getCode", "eth_getProof", "eth_getStorageAt",
-		"eth_getTransactionCount", "eth_sendRawTransaction", "eth_sendTransaction", "debug_traceCall",
+		"eth_call", "eth_estimateGas", "eth_getProof", "eth_sendRawTransaction", "eth_sendTransaction", "debug_traceCall",
 	} {
 		methods[name] = func(context.Context, jsonrpc.Params) (any, error) {
 			return nil, query.Refuse(query.Unsupported, "%s needs a full node; only past blocks can be verified here", name)

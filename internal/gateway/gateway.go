@@ -69,25 +69,25 @@ func New(c Config) http.Handler {
 	if c.Names.ABI == nil {
 		c.Names.ABI = abi.NewDictionary()
 	}
-	a := api{c.Backend, c.Root, c.Names}
-	methods := jsonrpc.Methods{}
-	for _, set := range []jsonrpc.Methods{unprovable(), a.readMethods(), a.traceMethods(), a.pageMethods()} {
-		maps.Copy(methods, set)
-	}
-	window := batchWindow
-	if len(c.Methods) > 0 {
-		maps.Copy(methods, c.Methods)
-		window = 1
-	}
 	if c.Budget == nil {
 		c.Budget = budget.New(runtime.GOMAXPROCS(0), requestMemory)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("POST /", &jsonrpc.Server{
-		Methods: methods, Budget: c.Budget, Timeout: cmp.Or(c.Timeout, DefaultTimeout), Window: window, Describe: rpcError,
-	})
+	mux.Handle("POST /", c.server(api{c.Backend, c.Root, c.Names, false}))
+	mux.Handle("POST /foundry", c.server(api{c.Backend, c.Root, c.Names, true}))
 	mux.Handle("GET /", page())
 	return guard{mux, c.Hosts, c.Origins}
+}
+
+func (c Config) server(a api) *jsonrpc.Server {
+	s := &jsonrpc.Server{Methods: unprovable(), Budget: c.Budget, Timeout: cmp.Or(c.Timeout, DefaultTimeout), Window: batchWindow, Describe: rpcError}
+	for _, set := range []jsonrpc.Methods{a.readMethods(), a.stateMethods(), a.traceMethods(), a.pageMethods(), c.Methods} {
+		maps.Copy(s.Methods, set)
+	}
+	if len(c.Methods) > 0 {
+		s.Window = 1
+	}
+	return s
 }
 
 // api holds the built-in methods.
@@ -95,4 +95,7 @@ type api struct {
 	backend query.Backend
 	root    string
 	names   view.Names
+	// emptyMiner declares the zero address empty where no witness proves it. Larchain has no miner and shows
+	// that address as one, and Foundry will not run a transaction without reading the miner's account.
+	emptyMiner bool
 }

@@ -25,7 +25,7 @@ import (
 type pair struct {
 	*lighttest.Network
 	light, full http.Handler
-	// fill puts the hashes of block 4 and of its second transaction in place of BLOCK and TX.
+	// fill puts the hashes of block 4 and of its second transaction in place of BLOCK and TX, and the like.
 	fill func(string) string
 }
 
@@ -40,7 +40,9 @@ func withPair(t *testing.T, test func(*testing.T, pair)) {
 		defer client.Close()
 		b, err := n.Archive.Replay(t.Context(), 4, 0)
 		must(t, err)
-		fill := strings.NewReplacer("BLOCK", `"`+b.Header.Hash().String()+`"`, "TX", `"`+b.TxHashes[1].String()+`"`, "UNKNOWN", `"`+larchain.Hash{1}.String()+`"`)
+		first, err := n.Archive.Replay(t.Context(), 1, 0)
+		must(t, err)
+		fill := strings.NewReplacer("BLOCK", `"`+b.Header.Hash().String()+`"`, "TX", `"`+b.TxHashes[1].String()+`"`, "NOBODY", `"`+larchain.Address{1}.String()+`"`, "GENESIS", `"`+first.Header.ParentHash.String()+`"`, "UNKNOWN", `"`+larchain.Hash{1}.String()+`"`)
 		test(t, pair{n, gateway.New(gateway.Config{Backend: query.Cached(client)}), gateway.New(gateway.Config{Backend: n.Archive}), fill.Replace})
 	})
 }
@@ -97,6 +99,7 @@ func TestGatewayEqualsTheArchive(t *testing.T) {
 			`debug_traceTransaction TX,{"tracer":"callTracer","tracerConfig":{"withLog":true}}`,
 			`debug_traceBlockByNumber "0x7",{"tracer":"prestateTracer","tracerConfig":{"diffMode":true}}`,
 			`debug_traceBlockByHash BLOCK,{"tracer":"flatCallTracer"}`,
+			`eth_getBlockByNumber "earliest",true`, `eth_getBlockByHash GENESIS,false`, `trace_block "0x7"`, `trace_transaction TX`,
 			`tracewell_explain TX`, `tracewell_explain "4"`, `tracewell_getSteps "4:1","0",0`,
 		} {
 			got, want := ask(t, p.light, p.fill(call)), ask(t, p.full, p.fill(call))
@@ -112,15 +115,14 @@ func TestGatewayEqualsTheArchive(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		if got := ask(t, p.light, `eth_getBlockByNumber "earliest",true`).String(); got != "unsupported" {
-			t.Errorf("block 0, which bridges do not publish: %s", got)
-		}
 		for _, c := range []struct{ call, light, full string }{
 			{`debug_traceTransaction UNKNOWN`, "not_found", "-32000 transaction not found"},
 			{`debug_traceBlockByHash UNKNOWN`, "not_found", "-32000 block " + larchain.Hash{1}.String() + " not found"},
 			{`debug_traceBlockByNumber "0x1000"`, "too_recent", "-32000 block #4096 not found"},
 			{`eth_getTransactionReceipt UNKNOWN`, "not_found", "null"},
 			{`eth_getBlockByNumber "0x1000",false`, "too_recent", "null"},
+			{`trace_transaction UNKNOWN`, "not_found", "null"},
+			{call: `trace_block "0x0"`, light: "[]"},
 			{`tracewell_explain "4096"`, "too_recent", "not_found"},
 			{call: `eth_getTransactionByBlockNumberAndIndex "0x4","0xffffffffffffffff"`, light: "null"},
 			{call: `debug_traceBlockByNumber "0x0"`, light: "-32000 genesis is not traceable"},

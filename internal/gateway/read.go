@@ -13,11 +13,14 @@ import (
 
 func (a api) readMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"eth_chainId":        constant(larchain.Quantity(larchain.ChainID)),
-		"net_version":        constant(strconv.Itoa(larchain.ChainID)),
-		"web3_clientVersion": constant("Tracewell"),
-		"eth_blockNumber":    a.blockNumber,
-		"eth_getLogs":        a.logs,
+		"eth_chainId":              constant(larchain.Quantity(larchain.ChainID)),
+		"net_version":              constant(strconv.Itoa(larchain.ChainID)),
+		"web3_clientVersion":       constant("Tracewell"),
+		"eth_syncing":              constant(false),
+		"eth_gasPrice":             constant(quantity(0)),
+		"eth_maxPriorityFeePerGas": constant(quantity(0)),
+		"eth_blockNumber":          a.blockNumber,
+		"eth_getLogs":              a.logs,
 
 		"eth_getBlockByNumber":                    orNull(a.block),
 		"eth_getBlockByHash":                      orNull(a.block),
@@ -60,7 +63,13 @@ func (a api) replay(ctx context.Context, tag BlockTag, txs int) (*query.Block, e
 	if err != nil {
 		return nil, err
 	}
-	return a.backend.Replay(ctx, number, txs)
+	b, err := a.backend.Replay(ctx, number, txs)
+	if number == 0 && errors.Is(err, query.Unsupported) {
+		if b, err = a.backend.Replay(ctx, 1, 0); err == nil {
+			b = &query.Block{Header: b.Parent}
+		}
+	}
+	return b, err
 }
 
 func (a api) block(ctx context.Context, p jsonrpc.Params) (any, error) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/larchain/tracewell/internal/jsonrpc"
@@ -9,8 +10,8 @@ import (
 	"github.com/larchain/tracewell/internal/query"
 )
 
-// The results of the reading methods, in go-ethereum's shapes. Fields for what
-// Larchain lacks (mining, fees, signatures) are zero, since ethers requires them.
+// The results of the reading methods, as the schemas of ethereum/execution-apis have them.
+// Fields for what Larchain lacks (mining, fees, signatures) are constants, since clients require them.
 
 type (
 	hash     = larchain.Hash
@@ -33,15 +34,39 @@ type blockShape struct {
 	Difficulty  quantity       `json:"difficulty"`
 	ExtraData   larchain.Bytes `json:"extraData"`
 	Uncles      [0]hash        `json:"uncles"`
+	UnclesHash  hash           `json:"sha3Uncles"`
+	LogsBloom   larchain.Bytes `json:"logsBloom"`
+	MixHash     hash           `json:"mixHash"`
+	Nonce       larchain.Bytes `json:"nonce"`
+	Size        quantity       `json:"size"`
+	BaseFee     quantity       `json:"baseFeePerGas"`
+	// Foundry takes a block that has these for one of Cancun or later.
+	BlobGasUsed   quantity `json:"blobGasUsed"`
+	ExcessBlobGas quantity `json:"excessBlobGas"`
 }
+
+var (
+	// Ethereum's hashes of no uncles and of an empty trie. go-ethereum's client checks a block's lists against them.
+	noUncles  = vm.Keccak([]byte{0xc0})
+	emptyTrie = vm.Keccak([]byte{0x80})
+	// A header has no bloom. One with every bit set makes no client skip a block that has its logs.
+	fullBloom = bytes.Repeat([]byte{0xff}, bloomSize)
+)
+
+const bloomSize = 256
 
 func blockOf(b *query.Block, txs jsonrpc.Stream) jsonrpc.Stream {
 	h := b.Header
-	return withList(blockShape{
+	shape := blockShape{
 		Number: quantity(h.Number), Hash: h.Hash(), ParentHash: h.ParentHash, Timestamp: quantity(h.Time),
 		GasLimit: larchain.MaxBlockGas, GasUsed: quantity(h.GasUsed),
 		StateRoot: h.StateRoot, TxRoot: h.TxRoot, ReceiptRoot: h.ReceiptRoot,
-	}, "transactions", txs)
+		UnclesHash: noUncles, LogsBloom: fullBloom, Nonce: make([]byte, 8),
+	}
+	if h.TxCount == 0 {
+		shape.TxRoot, shape.ReceiptRoot, shape.LogsBloom = emptyTrie, emptyTrie, make([]byte, bloomSize)
+	}
+	return withList(shape, "transactions", txs)
 }
 
 // where has the fields that say where a transaction is.
@@ -69,6 +94,7 @@ func each[T any](b *query.Block, shape func(place) T) iter.Seq[T] {
 
 type transactionShape struct {
 	where
+	Time     quantity       `json:"blockTimestamp"`
 	Hash     hash           `json:"hash"`
 	From     address        `json:"from"`
 	To       *address       `json:"to"`
@@ -89,7 +115,7 @@ func (t transactionShape) size() int { return len(t.Input) }
 func transactionOf(p place) transactionShape {
 	tx := p.x.Tx
 	return transactionShape{
-		where: p.where, Hash: p.txHash, From: tx.From, To: tx.To, Nonce: quantity(tx.Nonce), Gas: quantity(tx.Gas),
+		where: p.where, Time: quantity(p.x.Time), Hash: p.txHash, From: tx.From, To: tx.To, Nonce: quantity(tx.Nonce), Gas: quantity(tx.Gas),
 		Value: tx.Value.Hex(), Input: tx.Input, ChainID: larchain.ChainID,
 	}
 }
@@ -127,7 +153,7 @@ func receiptOf(p place) jsonrpc.Stream {
 
 // bloom returns Ethereum's 2,048-bit filter of the logs' addresses and topics.
 func bloom(logs []larchain.Log) []byte {
-	filter := make([]byte, 256)
+	filter := make([]byte, bloomSize)
 	add := func(entry []byte) {
 		digest := vm.Keccak(entry)
 		for i := 0; i < 6; i += 2 {
@@ -147,6 +173,7 @@ func bloom(logs []larchain.Log) []byte {
 type logShape struct {
 	where
 	TxHash   hash           `json:"transactionHash"`
+	Time     quantity       `json:"blockTimestamp"`
 	LogIndex quantity       `json:"logIndex"`
 	Address  address        `json:"address"`
 	Topics   []hash         `json:"topics"`
@@ -160,7 +187,7 @@ func logsOf(p place) iter.Seq[logShape] {
 	return func(yield func(logShape) bool) {
 		for i, l := range p.x.Receipt.Logs {
 			if !yield(logShape{
-				where: p.where, TxHash: p.txHash, LogIndex: quantity(p.x.FirstLog + i),
+				where: p.where, TxHash: p.txHash, Time: quantity(p.x.Time), LogIndex: quantity(p.x.FirstLog + i),
 				Address: l.Address, Topics: append([]hash{}, l.Topics...), Data: l.Data,
 			}) {
 				return

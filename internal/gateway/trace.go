@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
@@ -18,7 +19,31 @@ func (a api) traceMethods() jsonrpc.Methods {
 		"debug_traceTransaction":   tracing(a.traceableTransaction),
 		"debug_traceBlockByNumber": tracing(a.traceableBlock),
 		"debug_traceBlockByHash":   tracing(a.traceableBlock),
+		"trace_transaction":        orNull(parity(a.transaction)),
+		"trace_block":              orNull(parity(a.wholeBlock)),
 	}
+}
+
+// parity returns a method of Parity's trace module, whose argument is what find takes.
+func parity[T any](find func(context.Context, T) (*query.Result, error)) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var target T
+		if err := p.Read(1, &target); err != nil {
+			return nil, err
+		}
+		r, err := find(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		return jsonrpc.Stream(func(ctx context.Context, w io.Writer) error {
+			return budget.From(ctx).Run(r.Work(), func() error { return tracer.WriteParity(ctx, w, r.Block.Header.Hash(), r.Executions()) })
+		}), nil
+	}
+}
+
+func (a api) wholeBlock(ctx context.Context, tag BlockTag) (*query.Result, error) {
+	b, err := a.replay(ctx, tag, query.AllTransactions)
+	return &query.Result{Block: b, Index: query.WholeBlock}, err
 }
 
 // tracing returns a method whose arguments are what find takes, and a tracer's options.

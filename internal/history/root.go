@@ -95,6 +95,15 @@ func LoadRoot(path string) (*Root, error) {
 	return r, nil
 }
 
+// DecodeRoot is [LoadRoot] for the bytes of such a file.
+func DecodeRoot(file []byte) (*Root, error) {
+	text, err := textfile.Decode(bytes.NewReader(file), "the root file", maxRootFile)
+	if err != nil {
+		return nil, err
+	}
+	return ParseRoot(text)
+}
+
 // ParseRoot reads the text of a root file, and checks the pin's signatures.
 func ParseRoot(text []byte) (*Root, error) {
 	f, err := parseRootJSON(text)

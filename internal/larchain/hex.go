@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strconv"
+
+	"github.com/holiman/uint256"
 )
 
 // An Address names an account. Its text is 0x and 40 hex digits.
@@ -19,6 +21,26 @@ type Bytes []byte
 
 // A Quantity is a number whose text is 0x and hex digits without leading zeros.
 type Quantity uint64
+
+// An Amount is a [Quantity] of 256 bits.
+type Amount uint256.Int
+
+// Word returns the amount's 32 bytes, as a slot's name or value.
+func (a Amount) Word() Hash { return (*uint256.Int)(&a).Bytes32() }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (a Amount) MarshalText() ([]byte, error) { return []byte((*uint256.Int)(&a).Hex()), nil }
+
+// UnmarshalText reads 0x and up to 64 hex digits.
+func (a *Amount) UnmarshalText(text []byte) error {
+	var word Hash
+	digits, prefixed := cutHexPrefix(text)
+	if !prefixed || len(digits) == 0 || word.UnmarshalText(fmt.Appendf(nil, "0x%064s", digits)) != nil {
+		return fmt.Errorf("%.40q is not 0x and a hex number of up to 256 bits", text)
+	}
+	(*uint256.Int)(a).SetBytes32(word[:])
+	return nil
+}
 
 // AppendHex appends 0x and the hex digits of v.
 func AppendHex(b, v []byte) []byte { return hex.AppendEncode(append(b, "0x"...), v) }

@@ -147,5 +147,5 @@ func (c *Client) getUncovered(ctx context.Context, want fetch.Want) (fetch.Resul
 }
 
 func blockOf(b bundle.Block, evidence func(index int) ([]byte, error)) *query.Block {
-	return &query.Block{Header: b.Header(), TxHashes: b.TxHashes(), Executions: b.Executions(), Size: item.Size(b.Parts()), Evidence: evidence}
+	return &query.Block{Header: b.Header(), Parent: b.Parent(), TxHashes: b.TxHashes(), Executions: b.Executions(), Size: item.Size(b.Parts()), Evidence: evidence}
 }

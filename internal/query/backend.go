@@ -22,7 +22,8 @@ type Backend interface {
 	// Locate finds the transaction or the block that has a hash.
 	Locate(ctx context.Context, hash larchain.Hash) (Position, error)
 	// Replay returns a block with at least its first txs transactions run, or
-	// all of them if it has no more. Block 0 has a header and no transactions.
+	// all of them if it has no more. Block 0 has a header and no transactions; a
+	// backend that works from proofs refuses it as [Unsupported].
 	Replay(ctx context.Context, block uint64, txs int) (*Block, error)
 }
 
@@ -45,6 +46,8 @@ type Position struct {
 // A Block is a header and what happened under it. Nobody may change it.
 type Block struct {
 	Header larchain.Header
+	// Parent is the header before it, if the backend works from proofs. Peers do not store block 0, so that is how it is known.
+	Parent larchain.Header
 	// TxHashes has every transaction of the block, run or not.
 	TxHashes []larchain.Hash
 	// Executions has the transactions that were run, from the first on.

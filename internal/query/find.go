@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/budget"
@@ -68,6 +69,22 @@ func (r *Result) String() string {
 		return fmt.Sprintf("block %d (%v)", h.Number, h.Hash())
 	}
 	return fmt.Sprintf("transaction %d:%d (%v)", h.Number, r.Index, r.Block.TxHashes[r.Index])
+}
+
+// Narrow returns the result for a target, if the result is of that target or of the whole block that has it.
+func (r *Result) Narrow(t Target) (*Result, bool) {
+	at, number := t.position, r.Block.Header.Number
+	if t.byHash {
+		if i := slices.Index(r.Block.TxHashes, t.hash); i >= 0 {
+			at = Position{number, i}
+		} else if at = (Position{number, WholeBlock}); t.hash != r.Block.Header.Hash() {
+			return nil, false
+		}
+	}
+	if at.Block != number || at.Index >= len(r.Block.TxHashes) || at.Index != r.Index && r.Index != WholeBlock {
+		return nil, false
+	}
+	return &Result{r.Block, at.Index}, true
 }
 
 // Executions returns the one transaction of the result, or all of its block.

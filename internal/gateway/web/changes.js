@@ -4,6 +4,8 @@ import { address, el, grouped, plural, short, table } from "./dom.js";
 
 const amount = (signed) => el(signed.startsWith("-") ? "span.loss" : "span.gain", grouped(signed));
 
+const nft = (t) => (t.amount.startsWith("-") ? el("span.loss", `lost #${t.id}`) : el("span.gain", `gained #${t.id}`));
+
 const word = (hex) => hex.replace(/^0x0+(?=.)/, "0x");
 
 const arrow = (before, after) => [el("span.quiet", before, " → "), after];
@@ -13,7 +15,7 @@ function lines(c) {
     c.balance && ["balance", amount(c.balance)],
     c.nonce && ["nonce", arrow(c.nonce.before, c.nonce.after)],
     c.codeSize && ["code", `${plural(c.codeSize, "byte")} deployed`],
-    ...(c.tokens ?? []).map((t) => [["token ", address(t.token)], [amount(t.amount), el("span.quiet", " by its events")]]),
+    ...(c.tokens ?? []).map((t) => [[t.id ? "NFT " : "token ", address(t.token)], [t.id ? nft(t) : amount(t.amount), el("span.quiet", " by its events")]]),
     ...(c.storage ?? []).map((s) => [el("span", { title: s.slot }, `slot ${short(word(s.slot))}`), arrow(word(s.before), word(s.after))]),
   ].filter(Boolean);
 }

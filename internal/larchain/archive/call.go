@@ -2,9 +2,6 @@ package archive
 
 import (
 	"errors"
-	"fmt"
-	"math/big"
-	"strings"
 
 	"github.com/holiman/uint256"
 
@@ -21,26 +18,13 @@ type request struct {
 	From        larchain.Address
 	To          *larchain.Address
 	Gas, Nonce  *larchain.Quantity
-	Value       amount
+	Value       larchain.Amount
 	Data, Input larchain.Bytes
-}
-
-// An amount is a 256-bit number whose text is 0x and hex digits.
-type amount struct{ value uint256.Int }
-
-func (a amount) MarshalText() ([]byte, error) { return []byte(a.value.Hex()), nil }
-
-func (a *amount) UnmarshalText(text []byte) error {
-	digits, prefixed := strings.CutPrefix(strings.ToLower(string(text)), "0x")
-	if n, ok := new(big.Int).SetString(digits, 16); !prefixed || !ok || n.Sign() < 0 || a.value.SetFromBig(n) {
-		return fmt.Errorf("%.40q is not 0x and a hex number of up to 256 bits", text)
-	}
-	return nil
 }
 
 // transaction returns the request with the sender's next nonce, and all the gas if it names none.
 func (r request) transaction(s snapshot) (*larchain.Transaction, error) {
-	tx := &larchain.Transaction{From: r.From, To: r.To, Gas: larchain.MaxTransactionGas, Value: r.Value.value, Input: r.Input}
+	tx := &larchain.Transaction{From: r.From, To: r.To, Gas: larchain.MaxTransactionGas, Value: uint256.Int(r.Value), Input: r.Input}
 	if r.Input == nil {
 		tx.Input = r.Data
 	} else if r.Data != nil && string(r.Data) != string(r.Input) {

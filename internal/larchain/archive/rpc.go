@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/gateway"
 	"github.com/larchain/tracewell/internal/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -23,28 +22,25 @@ const maxMined = 2000
 // that a [Remote] reads. Hosts are the names by which the archive may be
 // called, besides localhost and IP addresses.
 func (a *Archive) Handler(hosts ...string) http.Handler {
-	names := abi.NewDictionary()
-	if err := names.Add(ledger.ABI()); err != nil {
+	names, err := ledger.Names()
+	if err != nil {
 		panic(err) // it is part of the program
 	}
-	zero := func(context.Context, jsonrpc.Params) (any, error) { return larchain.Quantity(0), nil }
 	mux := feedHandler(a)
 	mux.Handle("/", gateway.New(gateway.Config{Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
-		"eth_accounts":             func(context.Context, jsonrpc.Params) (any, error) { return a.funded, nil },
-		"eth_gasPrice":             zero,
-		"eth_maxPriorityFeePerGas": zero,
-		"eth_getBalance":           a.accountMethod(balanceOf),
-		"eth_getCode":              a.accountMethod(codeOf),
-		"eth_getTransactionCount":  a.accountMethod(nonceOf),
-		"eth_getStorageAt":         a.getStorageAt,
-		"eth_call":                 a.callMethod(outputOf),
-		"eth_estimateGas":          a.callMethod(gasFor),
-		"eth_sendTransaction":      a.sendTransaction,
-		"larchain_sendBlock":       a.sendBlock,
-		"larchain_mine":            a.controlMethod(maxMined, a.Mine),
-		"larchain_reorg":           a.controlMethod(math.MaxInt32, a.Reorg),
-		"larchain_setInterval":     a.controlMethod(math.MaxInt32, a.setIntervalMillis),
-		"larchain_finalAt":         a.finalAtMillis,
+		"eth_accounts":            func(context.Context, jsonrpc.Params) (any, error) { return a.funded, nil },
+		"eth_getBalance":          a.accountMethod(balanceOf),
+		"eth_getCode":             a.accountMethod(codeOf),
+		"eth_getTransactionCount": a.accountMethod(nonceOf),
+		"eth_getStorageAt":        a.getStorageAt,
+		"eth_call":                a.callMethod(outputOf),
+		"eth_estimateGas":         a.callMethod(gasFor),
+		"eth_sendTransaction":     a.sendTransaction,
+		"larchain_sendBlock":      a.sendBlock,
+		"larchain_mine":           a.controlMethod(maxMined, a.Mine),
+		"larchain_reorg":          a.controlMethod(math.MaxInt32, a.Reorg),
+		"larchain_setInterval":    a.controlMethod(math.MaxInt32, a.setIntervalMillis),
+		"larchain_finalAt":        a.finalAtMillis,
 	}}))
 	return mux
 }
@@ -80,7 +76,7 @@ func (a *Archive) accountMethod(read func(snapshot, larchain.Account) (any, erro
 	}
 }
 
-func balanceOf(_ snapshot, a larchain.Account) (any, error) { return amount{a.Balance}, nil }
+func balanceOf(_ snapshot, a larchain.Account) (any, error) { return larchain.Amount(a.Balance), nil }
 
 func nonceOf(_ snapshot, a larchain.Account) (any, error) { return larchain.Quantity(a.Nonce), nil }
 
@@ -97,13 +93,13 @@ func codeOf(s snapshot, a larchain.Account) (any, error) {
 
 func (a *Archive) getStorageAt(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var address larchain.Address
-	var slot amount
+	var slot larchain.Amount
 	var tag gateway.BlockTag
 	if err := p.Read(2, &address, &slot, &tag); err != nil {
 		return nil, err
 	}
 	return a.inState(ctx, tag, func(s snapshot) (any, error) {
-		return larchain.ParseSlot(s.get(larchain.SlotKey(address, slot.value.Bytes32())))
+		return larchain.ParseSlot(s.get(larchain.SlotKey(address, slot.Word())))
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 // to run. Nobody may change what its methods return.
 type Block struct {
 	header     larchain.Header
+	parent     larchain.Header
 	txHashes   []larchain.Hash
 	executions []*vm.Execution
 	parts      []item.Part
@@ -25,6 +26,9 @@ type Block struct {
 
 // Header returns the block's header.
 func (b Block) Header() larchain.Header { return b.header }
+
+// Parent returns the header before it, or for block 0 the zero header.
+func (b Block) Parent() larchain.Header { return b.parent }
 
 // TxHashes returns the hashes of all the block's transactions, run or not.
 func (b Block) TxHashes() []larchain.Hash { return b.txHashes }
@@ -72,6 +76,7 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 	}
 	return &bundleCheck{head: h, Verifier: v, verified: Block{
 		header:   h.header,
+		parent:   h.parent,
 		txHashes: h.txHashes,
 		parts:    append(make([]item.Part, 0, 1+count), part),
 	}}, nil

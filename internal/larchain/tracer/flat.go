@@ -2,6 +2,8 @@ package tracer
 
 import (
 	"cmp"
+	"context"
+	"io"
 	"strings"
 
 	"github.com/holiman/uint256"
@@ -13,6 +15,19 @@ import (
 // flatCallTracer writes the call tree as Parity's list, parents first.
 type flatCallTracer struct {
 	ConvertParityErrors bool `json:"convertParityErrors"`
+	// netGas leaves a transaction's intrinsic gas out of its outermost frame, as Parity does and geth does not.
+	netGas bool
+}
+
+// WriteParity streams the one list that trace_transaction and trace_block give for transactions. It fails as [Tracer.Write] does.
+func WriteParity(ctx context.Context, dst io.Writer, blockHash larchain.Hash, xs []*vm.Execution) error {
+	w, t := newWriter(ctx, dst), flatCallTracer{ConvertParityErrors: true, netGas: true}
+	w.raw("[")
+	for _, x := range xs {
+		t.writeFrames(w, blockHash, x)
+	}
+	w.raw("]")
+	return w.flush()
 }
 
 func (t *flatCallTracer) trace(w *writer, blockHash larchain.Hash, x *vm.Execution) {
@@ -29,6 +44,10 @@ func (t *flatCallTracer) writeFrames(w *writer, blockHash larchain.Hash, x *vm.E
 			path = append(path, 0)
 		} else if path = path[:f.depth]; f.depth > 0 {
 			path[f.depth-1]++
+		}
+		if t.netGas && f.depth == 0 {
+			intrinsic := vm.IntrinsicGas(x.Tx)
+			f.Gas, f.GasUsed = f.Gas-intrinsic, f.GasUsed-intrinsic
 		}
 		w.comma()
 		kind := writeAction(w, f)

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +20,18 @@ import (
 )
 
 // Names lists the tracers.
-var Names = []string{"callTracer", "prestateTracer", "structLogger", "flatCallTracer", "4byteTracer"}
+var Names = []string{
+	"callTracer", "prestateTracer", "structLogger", "flatCallTracer", "4byteTracer", "muxTracer", "noopTracer",
+	"keccak256PreimageTracer", "opcountTracer", "unigramTracer", "bigramTracer", "trigramTracer",
+}
+
+// canonical returns the one of [Names] that a name means in any case, or else the name.
+func canonical(name string) string {
+	if i := slices.IndexFunc(Names, func(known string) bool { return strings.EqualFold(known, name) }); i >= 0 {
+		return Names[i]
+	}
+	return cmp.Or(name, "structLogger")
+}
 
 var (
 	// ErrUnknown marks a name that is not in [Names].
@@ -75,6 +88,10 @@ func (t *Tracer) Omits(xs []*vm.Execution) []string {
 	case *callTracer:
 		note(f.OnlyTopCall, "inner calls")
 		note(!f.WithLog && slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 }), "logs")
+	case *muxTracer:
+		for _, inner := range f.tracers {
+			omitted = append(omitted, inner.Omits(xs)...)
+		}
 	case *prestateTracer:
 		note(f.DisableCode, "code")
 		note(f.DisableStorage, "storage")
@@ -98,9 +115,7 @@ type format interface {
 // is a JSON object of its options, or empty. As in geth, options that the
 // tracer does not have are ignored.
 func New(name string, config json.RawMessage) (*Tracer, error) {
-	if i := slices.IndexFunc(Names, func(known string) bool { return strings.EqualFold(known, cmp.Or(name, "structLogger")) }); i >= 0 {
-		name = Names[i]
-	}
+	name = canonical(name)
 	var f format
 	switch name {
 	case "callTracer":
@@ -113,6 +128,20 @@ func New(name string, config json.RawMessage) (*Tracer, error) {
 		f = new(flatCallTracer)
 	case "4byteTracer":
 		f = new(fourByteTracer)
+	case "muxTracer":
+		f = new(muxTracer)
+	case "noopTracer":
+		f = new(noopTracer)
+	case "keccak256PreimageTracer":
+		f = new(preimageTracer)
+	case "opcountTracer":
+		f = new(opcountTracer)
+	case "unigramTracer":
+		f = &gramTracer{1}
+	case "bigramTracer":
+		f = &gramTracer{2}
+	case "trigramTracer":
+		f = &gramTracer{3}
 	default:
 		return nil, fmt.Errorf("%w %.40q: there are %s", ErrUnknown, name, strings.Join(Names, ", "))
 	}
@@ -124,6 +153,32 @@ func New(name string, config json.RawMessage) (*Tracer, error) {
 		return nil, errors.New("cannot use diffMode with includeEmpty")
 	}
 	return t, nil
+}
+
+// Ignored returns the names of those options in config that the tracer does not have. New must have accepted config.
+func (t *Tracer) Ignored(config json.RawMessage) (names []string) {
+	var options map[string]json.RawMessage
+	_ = json.Unmarshal(config, &options) // it is an object, or empty
+	if mux, ok := t.format.(*muxTracer); ok {
+		for _, inner := range mux.tracers {
+			for name, config := range options {
+				if canonical(name) == inner.name {
+					names = append(names, inner.Ignored(config)...)
+				}
+			}
+		}
+		return names
+	}
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		known := strings.EqualFold(name, "timeout")
+		for field := range reflect.TypeOf(t.format).Elem().Fields() {
+			known = known || field.IsExported() && strings.EqualFold(name, field.Tag.Get("json"))
+		}
+		if !known {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // FromRPC returns the tracer that the last parameter of geth's debug_trace

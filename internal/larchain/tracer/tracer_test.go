@@ -61,12 +61,14 @@ func TestOptions(t *testing.T) {
 		`{"disableStack":true}`:                  `"depth":1}]}`,
 		`{"tracerConfig":{"disableStack":true}}`: `"depth":1}]}`,
 		`{"tracer":"structLogger","limit":1}`:    `"stack":[]}],"truncated":true}`,
-		`{"tracer":"CALLTRACER","tracerConfig":{"no":1}}`: `"type":"CALL"`,
-		`{"tracer":"callTracer","tracerConfig":null}`:     `"type":"CALL"`,
-		`{"tracer":"calls"}`:                              `unknown tracer "calls": there are callTracer,`,
-		`{"limit":"9"}`:                                   `tracer option limit cannot be a JSON string`,
-		`{"timeout":"soon"}`:                              `timeout "soon" is not a time such as "10s"`,
-		`"callTracer"`:                                    `tracer options must be a JSON object, not a JSON string`,
+		`{"tracer":"CALLTRACER","tracerConfig":{"no":1}}`:                              `"type":"CALL"`,
+		`{"tracer":"callTracer","tracerConfig":null}`:                                  `"type":"CALL"`,
+		`{"tracer":"calls"}`:                                                           `unknown tracer "calls": there are callTracer,`,
+		`{"tracer":"muxTracer","tracerConfig":{"noopTracer":{},"opcountTracer":null}}`: `{"noopTracer":{},"opcountTracer":2}`,
+		`{"tracer":"muxTracer","tracerConfig":{"muxTracer":{}}}`:                       `takes each other tracer once`,
+		`{"limit":"9"}`:      `tracer option limit cannot be a JSON string`,
+		`{"timeout":"soon"}`: `timeout "soon" is not a time such as "10s"`,
+		`"callTracer"`:       `tracer options must be a JSON object, not a JSON string`,
 		`{"tracer":"prestateTracer","tracerConfig":{"diffMode":true,"includeEmpty":true}}`: `cannot use diffMode with includeEmpty`,
 	} {
 		var got strings.Builder
@@ -81,6 +83,7 @@ func TestOptions(t *testing.T) {
 
 func FuzzTracesAreJSON(f *testing.F) {
 	for seed := range uint64(20) {
+		f.Add(seed, `{"tracer":"muxTracer","tracerConfig":{"structLogger":{"limit":900},"callTracer":{},"flatCallTracer":{}}}`)
 		for _, name := range Names {
 			f.Add(seed, `{"tracer":"`+name+`","enableMemory":true,"tracerConfig":{"withLog":true,"diffMode":true}}`)
 		}

@@ -1,0 +1,37 @@
+// Foundry's cast reads blocks through the gateway, and runs transactions again on the state that witnesses prove.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { devnet, rpc, scratch } from "./harness.mjs";
+
+const program = fileURLToPath(new URL("node_modules/.bin/cast", import.meta.url));
+
+// Offline, cast asks nobody else for names and sources.
+const cast = (...args) =>
+  spawnSync(program, args, { cwd: scratch, encoding: "utf8", env: { PATH: process.env.PATH, HOME: scratch, FOUNDRY_OFFLINE: "true", NO_COLOR: "1" } });
+
+test("cast block reads blocks, from block 0 on", async () => {
+  for (const number of [0, 1, 10]) {
+    const { stdout, stderr, status } = cast("block", `${number}`, "--full", "--json", "--rpc-url", devnet.rpc);
+    assert.equal(status, 0, stderr);
+    const got = JSON.parse(stdout), want = await rpc(devnet.archive_rpc, "eth_getBlockByNumber", `0x${number.toString(16)}`, false);
+    assert.deepEqual([got.hash, got.transactions.map((tx) => tx.hash)], [want.hash, want.transactions]);
+  }
+});
+
+/** The gas of each call below a frame, in order. The outermost call's differs by Ethereum's refunds. */
+const innerGas = (frame) => (frame.calls ?? []).flatMap((call) => [Number(call.gasUsed), ...innerGas(call)]);
+
+test("cast run gives the archive's calls", async () => {
+  for (const block of ["0x1", "0xa"]) {
+    const traces = await rpc(devnet.archive_rpc, "debug_traceBlockByNumber", block, { tracer: "callTracer" });
+    const chosen = [traces.at(-1), traces.findLast((t) => t.result.calls), traces.find((t) => t.result.error)].filter(Boolean);
+    for (const { txHash, result } of chosen) {
+      const { stdout, stderr } = cast("run", txHash, "--rpc-url", `${devnet.rpc}/foundry`);
+      assert.match(stdout + stderr, result.error ? /Transaction failed/ : /Transaction successfully executed/);
+      assert.deepEqual([...stdout.matchAll(/─ \[(\d+)\] /g)].map(([, gas]) => Number(gas)), innerGas(result), stdout);
+    }
+  }
+});

@@ -1,0 +1,96 @@
+package tracer
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// opcountTracer counts the steps.
+type opcountTracer struct{}
+
+func (*opcountTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	var steps uint64
+	if w.fail(x.Rerun(vm.Hooks{Tick: w.tick, Step: func(*vm.Step) error { steps++; return nil }})) == nil {
+		w.number("", steps)
+	}
+}
+
+// A gramTracer counts each run of one, two or three opcodes, in order of first appearance. As in geth,
+// a longer run is not counted at a change of depth, and a trigram after one starts with empty names.
+type gramTracer struct{ length int }
+
+func (t *gramTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	type gram [3]string
+	const entrySize = 200
+	var (
+		order  []gram
+		counts = map[gram]uint64{}
+		last   gram
+		depth  int
+	)
+	err := x.Rerun(vm.Hooks{Tick: w.tick, Step: func(s *vm.Step) error {
+		copy(last[:], last[1:t.length])
+		last[t.length-1] = s.Op.String()
+		if t.length > 1 && s.Depth != depth {
+			if depth = s.Depth; t.length == 3 {
+				last = gram{}
+			}
+		} else if counts[last]++; counts[last] == 1 {
+			order, w.kept = append(order, last), w.kept+entrySize
+		}
+		return nil
+	}})
+	if w.fail(err) != nil {
+		return
+	}
+	w.raw("{")
+	for _, g := range order {
+		w.comma()
+		w.name("", strings.Join(g[:t.length], "-"))
+		w.number(":", counts[g])
+		if w.spill() != nil {
+			return
+		}
+	}
+	w.raw("}")
+}
+
+// preimageTracer writes what each KECCAK256 hashed, by its hash.
+type preimageTracer struct{}
+
+func (*preimageTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	const entrySize = 128
+	preimages := map[larchain.Hash][]byte{}
+	err := x.Rerun(vm.Hooks{Tick: w.tick, Step: func(s *vm.Step) error {
+		if paid := s.Err == nil; s.Op != vm.KECCAK256 || !paid {
+			return nil
+		}
+		// The step is paid for, but memory has yet to grow.
+		data := make([]byte, s.Stack[len(s.Stack)-2].Uint64())
+		if offset := &s.Stack[len(s.Stack)-1]; offset.LtUint64(uint64(len(s.Memory))) {
+			copy(data, s.Memory[offset.Uint64():])
+		}
+		if hash := vm.Keccak(data); preimages[hash] == nil {
+			preimages[hash], w.kept = data, w.kept+entrySize+len(data)
+		}
+		return nil
+	}})
+	if w.fail(err) != nil {
+		return
+	}
+	w.raw("{")
+	for _, hash := range slices.SortedFunc(maps.Keys(preimages), func(a, b larchain.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		w.comma()
+		w.hex("", hash[:])
+		w.hex(":", preimages[hash])
+		if w.spill() != nil {
+			return
+		}
+	}
+	w.raw("}")
+}
