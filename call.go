@@ -6,7 +6,9 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/view"
 )
 
 // A Transaction is the call tree of one transaction.
@@ -16,6 +18,8 @@ type Transaction struct {
 	Index int
 	// Call is the outermost call. Its Error says whether the transaction failed.
 	Call *Call
+	// Changes has each account that differs afterwards.
+	Changes []Change
 }
 
 // A Call is one call or creation, as go-ethereum's callTracer reports it. It
@@ -36,6 +40,32 @@ type Call struct {
 	Calls        []*Call
 	// Logs has those that no failure undid.
 	Logs []Log
+
+	// Function, Returns and Reason are the input, the output, and the error that it
+	// reverted with, decoded. Each is nil if no ABI fits.
+	Function *Decoded
+	Returns  []Arg
+	Reason   *Decoded
+	// Origin marks a failure that was not just passed up from the call below.
+	Origin bool
+	// RolledBack marks a call that succeeded, and that a failure above it then undid.
+	RolledBack bool
+}
+
+// Decoded is a call, an event or an error. Its name is a guess from a hash, and is never proved.
+type Decoded struct {
+	Name string
+	Args []Arg
+}
+
+// An Arg is one decoded value, with its Name, its Solidity Type, and its Value as text that is safe to print.
+type Arg = abi.Arg
+
+func decoded(d *abi.Decoded) *Decoded {
+	if d == nil {
+		return nil
+	}
+	return &Decoded{d.Name, d.Args}
 }
 
 // A Log is an event that a call emitted.
@@ -45,6 +75,8 @@ type Log struct {
 	Data    []byte
 	// Index counts the block's earlier logs, and Position the call's earlier calls.
 	Index, Position int
+	// Event is nil if no ABI fits.
+	Event *Decoded
 }
 
 // All yields the call and every call below it, in the order in which they
@@ -57,16 +89,19 @@ func (c *Call) walk(depth int, yield func(int, *Call) bool) bool {
 	return yield(depth, c) && !slices.ContainsFunc(c.Calls, func(below *Call) bool { return !below.walk(depth+1, yield) })
 }
 
-func callOf(f *tracer.Frame) *Call {
+func callOf(f *tracer.Frame, shown *view.Call) *Call {
 	c := &Call{
 		Type: f.Type.String(), From: f.From, To: f.To, Value: f.Value.ToBig(), Gas: f.Gas, GasUsed: f.GasUsed,
 		Input: bytes.Clone(f.Input), Output: bytes.Clone(f.Output), Error: f.Error, RevertReason: f.RevertReason,
+		Function: decoded(shown.Function), Returns: shown.Returns, Reason: decoded(shown.Reason), Origin: shown.Origin, RolledBack: shown.RolledBack,
 	}
-	for _, below := range f.Calls {
-		c.Calls = append(c.Calls, callOf(below))
-	}
-	for _, l := range f.Logs {
-		c.Logs = append(c.Logs, Log{l.Address, slices.Clone(l.Topics), bytes.Clone(l.Data), l.Index, l.Position})
+	for _, e := range shown.Entries {
+		if e.Call != nil {
+			c.Calls = append(c.Calls, callOf(f.Calls[len(c.Calls)], e.Call))
+		} else {
+			l := f.Logs[len(c.Logs)]
+			c.Logs = append(c.Logs, Log{l.Address, slices.Clone(l.Topics), bytes.Clone(l.Data), l.Index, l.Position, decoded(e.Log.Event)})
+		}
 	}
 	return c
 }

@@ -5,10 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/abi"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/view"
 )
 
 // A Trace is a transaction, or a whole block, that has been verified and
@@ -36,18 +40,30 @@ func (t *Trace) Block() Block {
 }
 
 // Transactions returns the one transaction that was asked for, or all of a
-// block's. It fails only with [ErrTooLarge].
-func (t *Trace) Transactions() ([]Transaction, error) {
+// block's. It decodes common interfaces and the contracts of Larchain's ledger, and
+// any ABIs that it is given, as JSON or as signatures. Apart from a malformed ABI, it
+// fails only with [ErrTooLarge].
+func (t *Trace) Transactions(abis ...[]byte) ([]Transaction, error) {
+	names, err := builtInNames()
+	if len(abis) > 0 {
+		names, err = ledger.Names(abis...)
+	}
+	if err != nil {
+		return nil, err
+	}
 	var txs []Transaction
 	for _, x := range t.result.Executions() {
 		root, err := tracer.Calls(x)
 		if err != nil {
 			return nil, query.RefuseLarge(err)
 		}
-		txs = append(txs, Transaction{t.result.Block.TxHashes[x.Index], x.Index, callOf(root)})
+		shown := view.Describe(x, root, view.Names{ABI: names})
+		txs = append(txs, Transaction{t.result.Block.TxHashes[x.Index], x.Index, callOf(root, shown.Root), changesOf(shown.Changes)})
 	}
 	return txs, nil
 }
+
+var builtInNames = sync.OnceValues(func() (*abi.Dictionary, error) { return ledger.Names() })
 
 // A Tracer is one of go-ethereum's tracers.
 type Tracer struct {

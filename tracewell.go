@@ -11,8 +11,11 @@ package tracewell
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/larchain/tracewell/internal/evidence"
+	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/light"
@@ -40,6 +43,8 @@ const DefaultTimeout = 10 * time.Second
 type Config struct {
 	// Root is the path of the root file.
 	Root string
+	// RootJSON is the root file itself, in place of Root. It suits go:embed.
+	RootJSON []byte
 	// State is a folder for peers' addresses, bans, code and the newest
 	// checkpoint. It need not be trusted, and processes may share it. If it is
 	// empty, the user's cache folder is used.
@@ -57,7 +62,7 @@ type Client struct {
 
 // Open reads the root file and opens a UDP socket. It does not wait for the network.
 func Open(c Config) (*Client, error) {
-	root, err := bundle.LoadRoot(c.Root)
+	root, err := c.root()
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +71,16 @@ func Open(c Config) (*Client, error) {
 		return nil, err
 	}
 	return &Client{client, query.Cached(client)}, nil
+}
+
+func (c Config) root() (*history.Root, error) {
+	switch {
+	case c.RootJSON == nil:
+		return bundle.LoadRoot(c.Root)
+	case c.Root != "":
+		return nil, errors.New("give either Config.Root or Config.RootJSON")
+	}
+	return bundle.DecodeRoot(c.RootJSON)
 }
 
 // Close saves what the client has learnt, and closes its socket. Its traces stay usable.
@@ -110,13 +125,18 @@ func limited(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, DefaultTimeout)
 }
 
-// Verify checks a file from [Trace.Evidence] against the root file at a path,
-// with no network, and returns the same trace. Evidence that the root does not
-// prove gives a [*Refusal].
+// Verify checks a file from [Trace.Evidence], or what a gateway's tracewell_getEvidence
+// gave, against the root file at a path, with no network, and returns the same
+// trace. Evidence that the root does not prove gives a [*Refusal].
 func Verify(rootFile string, evidence []byte) (*Trace, error) {
-	root, err := bundle.LoadRoot(rootFile)
+	return Config{Root: rootFile}.Verify(evidence)
+}
+
+// Verify is the function [Verify], against the configuration's root file.
+func (c Config) Verify(file []byte) (*Trace, error) {
+	root, err := c.root()
 	if err != nil {
 		return nil, err
 	}
-	return newTrace(light.Verify(root, bytes.Clone(evidence)))
+	return newTrace(light.Verify(root, evidence.FromText(bytes.Clone(file))))
 }

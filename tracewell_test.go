@@ -2,7 +2,9 @@ package tracewell_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"math/big"
 	"testing"
 
 	"github.com/larchain/tracewell"
@@ -49,5 +51,53 @@ func TestNegativeIndexIsNoBlock(t *testing.T) {
 func TestNewestIsPastThePin(t *testing.T) {
 	if got, err := open(t).Newest(t.Context()); got != network.Archive.Final() || err != nil {
 		t.Errorf("got %d, %v; want %d", got, err, network.Archive.Final())
+	}
+}
+
+func TestARootFileMayBeBytes(t *testing.T) {
+	config := tracewell.Config{RootJSON: append([]byte("\ufeff"), network.Root.Marshal()...), State: t.TempDir()}
+	client, err := tracewell.Open(config)
+	check(err)
+	defer client.Close()
+	trace, err := client.TraceAt(t.Context(), 4, 1)
+	check(err)
+	file, err := trace.Evidence()
+	check(err)
+	response, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "result": file})
+	check(err)
+	if again, err := config.Verify(response); err != nil || again.Block() != trace.Block() {
+		t.Errorf("got %v, %v", again, err)
+	}
+	config.Root = "root.json"
+	if _, err := config.Verify(file); err == nil {
+		t.Error("two root files were taken")
+	}
+}
+
+func TestCallsAreDecodedAndChangesAddUp(t *testing.T) {
+	client, coins, seen := open(t), new(big.Int), map[string]bool{}
+	for block := range uint64(10) {
+		trace, err := client.TraceBlock(t.Context(), 1+block)
+		check(err)
+		txs, err := trace.Transactions([]byte("function transfer(address payee, uint256 wage) returns (bool)"))
+		check(err)
+		for _, tx := range txs {
+			for _, c := range tx.Changes {
+				coins.Add(coins, c.Balance)
+				seen["token"] = seen["token"] || len(c.Tokens) > 0 && c.Tokens[0].Amount.Sign() != 0
+			}
+			for _, call := range tx.Call.All() {
+				if f := call.Function; f != nil && f.Name == "transfer" {
+					seen[f.Args[1].Name] = true
+				}
+				seen["error"] = seen["error"] || call.Reason != nil && call.Origin
+				for _, l := range call.Logs {
+					seen[l.Event.Name] = true
+				}
+			}
+		}
+	}
+	if coins.Sign() != 0 || !seen["token"] || !seen["wage"] || !seen["error"] || !seen["Transfer"] {
+		t.Errorf("%v coins were made; seen: %v", coins, seen)
 	}
 }

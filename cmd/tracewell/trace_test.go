@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -38,6 +39,7 @@ func TestTraceScripts(t *testing.T) {
 			"archive": withNetwork(askArchive),
 			"peers":   withNetwork(changePeers),
 			"replace": replace,
+			"respond": respond,
 			"root":    withNetwork(writeRoot),
 		},
 	})
@@ -133,4 +135,9 @@ func writeRoot(ts *testscript.TestScript, n *lighttest.Network, args []string) {
 // replace FILE OLD NEW changes the first OLD in a file.
 func replace(ts *testscript.TestScript, _ bool, args []string) {
 	writeScriptFile(ts, args[0], strings.Replace(ts.ReadFile(args[0]), args[1], args[2], 1))
+}
+
+// respond FILE FORMAT OUT writes a file's base64, in place of the %s in a format.
+func respond(ts *testscript.TestScript, _ bool, args []string) {
+	writeScriptFile(ts, args[2], fmt.Sprintf(args[1]+"\r\n", base64.StdEncoding.EncodeToString([]byte(ts.ReadFile(args[0])))))
 }

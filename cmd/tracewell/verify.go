@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
@@ -13,16 +12,18 @@ import (
 	"github.com/larchain/tracewell/internal/evidence"
 	"github.com/larchain/tracewell/internal/light"
 	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/textfile"
 )
 
 func init() { register("verify", "Check an evidence file offline, and print its trace.", &verifyCmd{}) }
 
 type verifyCmd struct {
-	Evidence string `arg:"" type:"path" help:"A file from 'tracewell trace --evidence' or the gateway's page."`
+	Evidence string `arg:"" type:"path" help:"A file from 'tracewell trace --evidence' or the gateway's page, or what tracewell_getEvidence gave."`
 
-	Root    rootFlag    `embed:""`
-	Output  outputFlags `embed:""`
-	Compare string      `type:"path" placeholder:"FILE" help:"Name the first frame where this trace, from another provider, differs. Exits 1 if one does."`
+	Root    rootFlag      `embed:""`
+	Tx      *query.Target `placeholder:"TARGET" help:"Fail unless the evidence is of this hash or BLOCK:INDEX, or of the whole block that has it."`
+	Output  outputFlags   `embed:""`
+	Compare string        `type:"path" placeholder:"FILE" help:"Name the first frame where this trace, from another provider, differs. Exits 1 if one does."`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error { return withExitCode(c.run(ctx)) }
@@ -45,13 +46,20 @@ func (c *verifyCmd) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := readEvidence(c.Evidence)
+	file, err := textfile.Read(c.Evidence, evidence.MaxTextSize)
 	if err != nil {
 		return err
 	}
-	result, err := light.Verify(root, file)
+	result, err := light.Verify(root, evidence.FromText(file))
 	if err != nil {
 		return err
+	}
+	if c.Tx != nil {
+		wanted, ok := result.Narrow(*c.Tx)
+		if !ok {
+			return fmt.Errorf("the evidence is of %v, not of %v", result, c.Tx)
+		}
+		result = wanted
 	}
 	if c.Compare == "" {
 		return out.print(ctx, result, against)
@@ -61,15 +69,6 @@ func (c *verifyCmd) run(ctx context.Context) (err error) {
 		return err
 	}
 	return c.report(result, against, out.label, report)
-}
-
-func readEvidence(path string) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(io.LimitReader(f, evidence.MaxSize+1))
 }
 
 func (c *verifyCmd) report(r *query.Result, against, tracer string, report compare.Report) (err error) {

@@ -231,3 +231,14 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func FuzzFromText(f *testing.F) {
+	f.Add([]byte(`{"result":"dHJhY2V3ZWxsIGV2aWRlbmNlCgE="}`))
+	f.Add([]byte("dHJhY2V3ZWxsIGV2\r\naWRlbmNlCgE="))
+	f.Add([]byte(magic))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if file := FromText(text); !bytes.Equal(file, text) && (!bytes.HasPrefix(file, []byte(magic)) || bytes.HasPrefix(text, []byte(magic))) {
+			t.Errorf("%q became %q", text, file)
+		}
+	})
+}

@@ -2,7 +2,6 @@ package view
 
 import (
 	"math/big"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -25,13 +24,6 @@ type Change struct {
 type NonceChange struct {
 	Before uint64 `json:"before"`
 	After  uint64 `json:"after"`
-}
-
-// A TokenChange is the signed sum of a token's ERC-20 Transfer events to and
-// from an account. It is what the token says, which need not be what it did.
-type TokenChange struct {
-	Token  larchain.Address `json:"token"`
-	Amount string           `json:"amount"`
 }
 
 // A SlotChange is a storage slot before and after.
@@ -71,7 +63,7 @@ func changes(x *vm.Execution) []Change {
 			c.CodeSize = len(a.CodeAfter.Bytes())
 		}
 	}
-	l.addTokens(x.Receipt.Logs)
+	l.addTokens(x)
 	for _, s := range x.Slots {
 		if s.Before != s.After {
 			c := l.of(s.Address)
@@ -79,33 +71,6 @@ func changes(x *vm.Execution) []Change {
 		}
 	}
 	return l.changes
-}
-
-var transferTopic = vm.Keccak([]byte("Transfer(address,address,uint256)"))
-
-func (l *changeList) addTokens(logs []larchain.Log) {
-	type holding struct{ token, holder larchain.Address }
-	var order []holding
-	sums := map[holding]*big.Int{}
-	add := func(token larchain.Address, topic larchain.Hash, amount *big.Int) {
-		h := holding{token, larchain.Address(topic[len(topic)-len(token):])}
-		if sums[h] == nil {
-			sums[h], order = new(big.Int), append(order, h)
-		}
-		sums[h].Add(sums[h], amount)
-	}
-	for _, log := range logs {
-		if len(log.Topics) == 3 && log.Topics[0] == transferTopic && len(log.Data) == len(larchain.Hash{}) {
-			amount := new(big.Int).SetBytes(log.Data)
-			add(log.Address, log.Topics[1], new(big.Int).Neg(amount))
-			add(log.Address, log.Topics[2], amount)
-		}
-	}
-	// The zero address stands for minting and burning, and holds nothing.
-	for _, h := range slices.DeleteFunc(order, func(h holding) bool { return h.holder == larchain.Address{} || sums[h].Sign() == 0 }) {
-		c := l.of(h.holder)
-		c.Tokens = append(c.Tokens, TokenChange{h.token, signed(sums[h])})
-	}
 }
 
 // signed returns n with its sign, or nothing for zero.

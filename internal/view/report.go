@@ -113,7 +113,12 @@ func Explain(ctx context.Context, x *vm.Execution, names Names, limit int) (*Tra
 	if err := budget.From(ctx).Take(growth * (size + x.Size())); err != nil {
 		return nil, err
 	}
-	return &Transaction{Summarize(x, names), describe(root, "0", false, names.ABI), changes(x)}, nil
+	return Describe(x, root, names), nil
+}
+
+// Describe is [Explain] for a call tree that is at hand.
+func Describe(x *vm.Execution, root *tracer.Frame, names Names) *Transaction {
+	return &Transaction{Summarize(x, names), describe(root, "0", false, names.ABI), changes(x)}
 }
 
 var panicID = vm.Keccak([]byte("Panic(uint256)"))
@@ -128,6 +133,9 @@ func describe(f *tracer.Frame, path string, rolledBack bool, names *abi.Dictiona
 	}
 	if !c.Creates {
 		c.Function = names.Call(f.Input)
+	}
+	if d := c.Function; d != nil && len(d.Args) > 0 && (d.Name == "transferFrom" || d.Name == "approve") && namesAnNFT(f) {
+		d.Args[len(d.Args)-1].Name = "tokenId"
 	}
 	if f.Error != "" {
 		c.Reason, c.Origin = names.Error(f.Output), !passedUp(f)

@@ -188,7 +188,11 @@ func (p printer) change(c Change) {
 		p.line("  code     %s deployed", plural(c.CodeSize, "byte"))
 	}
 	for _, t := range c.Tokens {
-		p.line("  token    %s of %s %s", t.Amount, p.address(t.Token), p.paint(faint, "(by its events)"))
+		what := "token    " + t.Amount
+		if t.ID != "" {
+			what = "NFT      " + map[bool]string{true: "gained", false: "lost"}[t.Amount[0] == '+'] + " #" + t.ID
+		}
+		p.line("  %s of %s %s", what, p.address(t.Token), p.paint(faint, "(by its events)"))
 	}
 	for _, s := range c.Storage {
 		p.line("  storage  %s: %s → %s", p.shorten(word(s.Slot)), word(s.Before), word(s.After))

@@ -148,6 +148,56 @@ Net changes
 `)
 }
 
+func TestWrappedCoinsAreCountedOnce(t *testing.T) {
+	event := func(topic larchain.Hash, amount int) []byte {
+		return asm(amount, 0, vm.MSTORE, user, new(uint256.Int).SetBytes(topic[:]), 32, 0, vm.LOG0+2)
+	}
+	// The user sends 5 coins.
+	for name, c := range map[string]struct {
+		code []byte
+		want string
+	}{
+		"deposit":                    {event(depositTopic, 5), "+5"},
+		"deposit, then withdrawal":   {asm(event(depositTopic, 5), call(user, 2), event(withdrawalTopic, 2)), "+3"},
+		"deposit that also mints":    {asm(event(depositTopic, 5), transferEvent(larchain.Address{}, user, 5)), "+5"},
+		"deposit of something else":  {event(depositTopic, 9), ""},
+		"deposit that is then spent": {asm(event(depositTopic, 5), transferEvent(user, b, 1)), "+4"},
+	} {
+		got := ""
+		for _, token := range changes(run(t, c.code).Executions()[0])[0].Tokens {
+			got += token.Amount
+		}
+		if got != c.want {
+			t.Errorf("%s: the user's tokens change by %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAnNFTsNumberIsNoAmount(t *testing.T) {
+	id := vm.Keccak([]byte("transferFrom(address,address,uint256)"))
+	input := slices.Concat(id[:4], make([]byte, 12), user[:], make([]byte, 12), c[:], make([]byte, 31), []byte{77})
+	r := run(t,
+		asm(vmtest.Store(input), 0, 0, len(input), 0, 0, b, vm.GAS, vm.CALL),
+		asm(77, c, user, new(uint256.Int).SetBytes(transferTopic[:]), 0, 0, vm.LOG4))
+	wantText(t, Text{Names: names}, r, `
+Status       succeeded
+
+CALL A value 5
+└─ CALL B.transferFrom(from: user, to: C, tokenId: 77)
+   └─ emit Transfer(from: user, to: C, tokenId: 77)
+
+Net changes
+(user)
+  balance  -5
+  nonce    0 → 1
+  NFT      lost #77 of B (by its events)
+(A)
+  balance  +5
+(C)
+  NFT      gained #77 of B (by its events)
+`)
+}
+
 func TestWhatIsLeftOutIsDeclared(t *testing.T) {
 	r := run(t, asm(call(b, 0), 200, 0, vm.REVERT), asm(call(c, 0), call(c, 0)))
 	cut := "reverted with 0x" + strings.Repeat("0", 118) + "… (282 characters more)"

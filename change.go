@@ -1,0 +1,53 @@
+package tracewell
+
+import (
+	"cmp"
+	"math/big"
+
+	"github.com/larchain/tracewell/internal/view"
+)
+
+// A Change is how one account differs after a transaction. What was rolled
+// back, or changed and then restored, is not in it.
+type Change struct {
+	Address Address
+	// Balance is the coins gained, or lost if it is negative.
+	Balance *big.Int
+	// Nonce is nil if the nonce is the same.
+	Nonce *NonceChange
+	// CodeSize is the size of the code deployed here, or 0.
+	CodeSize int
+	Tokens   []TokenChange
+	Storage  []SlotChange
+}
+
+// A NonceChange is a nonce Before and After.
+type NonceChange = view.NonceChange
+
+// A SlotChange is a storage Slot, and its value Before and After.
+type SlotChange = view.SlotChange
+
+// A TokenChange sums a token's Transfer events, or a wrapped coin's Deposit and Withdrawal.
+// The events are proved, but a token can say what it likes.
+type TokenChange struct {
+	Token Address
+	// ID is the number of an ERC-721 token, whose Amount is 1 or -1. It is nil for other tokens.
+	ID     *big.Int
+	Amount *big.Int
+}
+
+func changesOf(shown []view.Change) (changes []Change) {
+	// number reads what package view wrote in decimal, and gives nil for nothing.
+	number := func(text string) *big.Int {
+		n, _ := new(big.Int).SetString(text, 10)
+		return n
+	}
+	for _, s := range shown {
+		c := Change{Address: s.Address, Balance: number(cmp.Or(s.Balance, "0")), Nonce: s.Nonce, CodeSize: s.CodeSize, Storage: s.Storage}
+		for _, t := range s.Tokens {
+			c.Tokens = append(c.Tokens, TokenChange{t.Token, number(t.ID), number(t.Amount)})
+		}
+		changes = append(changes, c)
+	}
+	return changes
+}
