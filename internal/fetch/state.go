@@ -21,7 +21,7 @@ import (
 // The versions of the formats. Bans of version 1 have no keys, and still load.
 const (
 	bansVersion   = 2
-	routesVersion = 1
+	routesVersion = 2
 	blobsVersion  = 1
 )
 

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -98,34 +99,41 @@ func within(contacts []transport.Contact, point, radius uint64) []transport.Cont
 // are the nearest, and the others are those of the region that stand apart from
 // the crowd. No short list can be proof against every crowd: [Table.Within] is.
 func (t *Table) Around(point uint64, n int) []transport.Contact {
+	return Contacts(t.EntriesAround(point, n))
+}
+
+// EntriesAround is [Table.Around] with hints.
+func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	expected := (n + 1) / 2
-	region := t.Within(point, t.Radius(expected))
+	radius := t.Radius(expected)
+	region := slices.DeleteFunc(t.EntriesIn(Covering(point, radius)), func(e hint.Entry) bool { return uint64(e.ID)^point > radius })
 	if len(region) <= max(n, Plausible(float64(expected))) {
-		return t.Nearest(point, n)
+		return t.Walk(point, n)
 	}
+	sortEntries(region, point)
 	nearest := (n + 3) / 4
 	found := slices.Concat(region[:nearest], loneliest(region[nearest:], n-nearest))
-	SortByDistance(found, point)
+	sortEntries(found, point)
 	return found
 }
 
-// loneliest returns the n contacts that have the most empty space round them.
-// It reorders contacts.
-func loneliest(contacts []transport.Contact, n int) []transport.Contact {
-	if len(contacts) <= n {
-		return contacts
+// loneliest returns the n entries that have the most empty space round them.
+// It reorders entries.
+func loneliest(entries []hint.Entry, n int) []hint.Entry {
+	if len(entries) <= n {
+		return entries
 	}
 	// Two honest peers are often close by chance, but seldom three.
 	const reach = 2
-	slices.SortFunc(contacts, byID)
-	space := make(map[transport.ID]transport.ID, len(contacts))
-	for i, c := range contacts {
+	slices.SortFunc(entries, byID)
+	space := make(map[transport.ID]transport.ID, len(entries))
+	for i, c := range entries {
 		least := ^transport.ID(0)
-		for first := max(0, i-reach); first <= i && first+reach < len(contacts); first++ {
-			least = min(least, contacts[first+reach].ID-contacts[first].ID)
+		for first := max(0, i-reach); first <= i && first+reach < len(entries); first++ {
+			least = min(least, entries[first+reach].ID-entries[first].ID)
 		}
 		space[c.ID] = least
 	}
-	slices.SortStableFunc(contacts, func(a, b transport.Contact) int { return cmp.Compare(space[b.ID], space[a.ID]) })
-	return contacts[:n]
+	slices.SortStableFunc(entries, func(a, b hint.Entry) int { return cmp.Compare(space[b.ID], space[a.ID]) })
+	return entries[:n]
 }

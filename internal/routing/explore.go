@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -84,22 +85,22 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 	}
 	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
 	home = wire.SliceOf(uint64(m.table.self), min(home.Bits, depth))
-	m.learn(home, wire.Slice{}, heard, m.table.Merge)
+	m.learn(home, wire.Slice{}, Entries(heard), m.table.MergeEntries)
 }
 
 // learn takes in hearsay about a slice. What lies in the home slice counts only
 // once it has answered a ping, and so does a peer that has been dropped.
-func (m *Member) learn(home, s wire.Slice, contacts []transport.Contact, apply func(wire.Slice, []transport.Contact)) {
+func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
 	var near []transport.Contact
 	m.mu.Lock()
-	far := make([]transport.Contact, 0, len(m.live)+len(contacts))
+	far := make([]hint.Entry, 0, len(m.live)+len(contacts))
 	for _, l := range m.live {
-		far = append(far, l.Contact)
+		far = append(far, hint.Entry{Contact: l.Contact, Hint: m.table.Hint(l.Contact)})
 	}
 	for _, c := range contacts {
 		if home.Contains(c.ID) {
-			near = append(near, c)
-		} else if !m.givenUp(c) {
+			near = append(near, c.Contact)
+		} else if !m.givenUp(c.Contact) {
 			far = append(far, c)
 		}
 	}
@@ -118,17 +119,17 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (f
 	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
 		sources = append(sources[:min(len(sources), maxSources-1)], witness)
 	}
-	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []transport.Contact) bool { return m.vet(ctx, c, home, s, answer) })
+	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []hint.Entry) bool { return m.vet(ctx, c, home, s, answer) })
 	if !ok {
 		return 0, 0
 	}
 	if s.Contains(m.table.self) || home.Contains(transport.ID(s.Prefix)) {
-		m.learn(home, s, contacts, m.table.Merge)
+		m.learn(home, s, contacts, m.table.MergeEntries)
 		return 0, 0
 	}
-	believed := m.table.In(s)
-	m.learn(home, s, contacts, m.table.Replace)
-	now := m.table.In(s)
+	believed := m.table.EntriesIn(s)
+	m.learn(home, s, contacts, m.table.ReplaceEntries)
+	now := m.table.EntriesIn(s)
 	known = shared(now, believed)
 	return len(now) - known, known
 }

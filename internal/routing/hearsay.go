@@ -7,13 +7,18 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
 // Credible drops the contacts that source has no business naming.
 func Credible(source netip.AddrPort, contacts []transport.Contact) []transport.Contact {
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return c.ID == 0 || !MayName(source, c.Addr) })
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !credible(source, c) })
+}
+
+func credible(source netip.AddrPort, c transport.Contact) bool {
+	return c.ID != 0 && MayName(source, c.Addr)
 }
 
 // MayName reports whether to take an address from source. A peer on the
@@ -34,13 +39,13 @@ func MayName(source, addr netip.AddrPort) bool {
 // maxContactsReply bounds a list of contacts: a sixteenth of the widest table, on IPv6.
 const maxContactsReply = 512 << 10
 
-func askContacts(ctx context.Context, c Caller, to transport.Contact, ask transport.Ask) (transport.Contact, []transport.Contact, error) {
+func askEntries(ctx context.Context, c Caller, to transport.Contact, ask transport.Ask) (transport.Contact, []hint.Entry, error) {
 	reply, err := c.Do(ctx, to, ask)
 	if err != nil {
 		return transport.Contact{}, nil, err
 	}
-	contacts, err := wire.DecodeContacts(reply.Body)
-	return reply.From, Credible(to.Addr, contacts), err
+	entries, err := wire.DecodeEntries(reply.Body)
+	return reply.From, slices.DeleteFunc(entries, func(e hint.Entry) bool { return !credible(to.Addr, e.Contact) }), err
 }
 
 // A Caller makes calls. *transport.Endpoint is one.
@@ -50,7 +55,7 @@ type Caller interface {
 
 // askPing pings a peer. from is the sender, if it asks to be known.
 func askPing(ctx context.Context, c Caller, to, from transport.Contact) (transport.PublicKey, wire.Pong, error) {
-	reply, err := c.Do(ctx, to, transport.Ask{Body: wire.Ping{To: to.Addr, From: from}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
+	reply, err := c.Do(ctx, to, transport.Ask{Body: wire.Ping{To: to.Addr, From: from}.Encode(), Expect: 1 + hint.Size + wire.MaxStatus, Limit: 1})
 	if err != nil {
 		return transport.PublicKey{}, wire.Pong{}, err
 	}
@@ -60,25 +65,37 @@ func askPing(ctx context.Context, c Caller, to, from transport.Contact) (transpo
 
 // AskNearest asks a peer for n peers round a point, as [Table.Around] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
+	from, entries, err := AskNearestEntries(ctx, c, to, point, n)
+	return from, Contacts(entries), err
+}
+
+// AskNearestEntries is [AskNearest] with hints.
+func AskNearestEntries(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []hint.Entry, error) {
 	n = min(n, wire.MaxNearest)
-	from, contacts, err := askContacts(ctx, c, to, transport.Ask{
-		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + contactSize*n, Limit: 4 + 26*n,
+	from, entries, err := askEntries(ctx, c, to, transport.Ask{
+		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + entrySize*n, Limit: 4 + (26+hint.Size)*n,
 	})
-	SortByDistance(contacts, point)
-	return from, contacts[:min(n, len(contacts))], err
+	sortEntries(entries, point)
+	return from, entries[:min(n, len(entries))], err
 }
 
 // AskSlice asks a peer for all the peers in a slice, itself included.
 func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]transport.Contact, error) {
-	from, contacts, err := askContacts(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
+	entries, err := AskSliceEntries(ctx, c, to, s)
+	return Contacts(entries), err
+}
+
+// AskSliceEntries is [AskSlice] with hints.
+func AskSliceEntries(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]hint.Entry, error) {
+	from, entries, err := askEntries(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
 	if err != nil {
 		return nil, err
 	}
 	// A member names itself, at the address that it vouches for, which may not be the one that was called.
-	if !slices.ContainsFunc(contacts, func(c transport.Contact) bool { return c.ID == from.ID }) {
-		contacts = append(contacts, from)
+	if !slices.ContainsFunc(entries, func(e hint.Entry) bool { return e.ID == from.ID }) {
+		entries = append(entries, hint.Entry{Contact: from})
 	}
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !s.Contains(c.ID) }), nil
+	return slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) }), nil
 }
 
 // AskWithin asks a peer for all the peers no further than radius from point,

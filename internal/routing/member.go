@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -80,6 +81,8 @@ type Member struct {
 	lostAt   time.Time
 	alarms   [2]time.Time  // the last two, oldest first
 	pingTime time.Duration // a running mean
+	own      hint.Hint
+	failing  *recent.Map[transport.Contact, struct{}] // by the word of repair
 }
 
 type live struct {
@@ -107,6 +110,8 @@ func NewMember(cfg MemberConfig) *Member {
 		pinging: map[transport.Contact]bool{},
 		called:  map[transport.Contact]bool{},
 		silent:  newSilent(),
+		own:     hint.Hint{Settled: true},
+		failing: recent.New[transport.Contact, struct{}](maxWatched),
 		heirs:   map[transport.Contact]transport.Contact{},
 		guests:  map[transport.Contact]Neighbour{},
 		callers: recent.New[transport.Contact, time.Time](callersKept),
@@ -228,21 +233,21 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 		m.checker.dialed(number, req.From)
 		return transport.Response{}
 	}
-	var contacts []transport.Contact
+	var entries []hint.Entry
 	if q, err := wire.DecodeNearest(req.Body); err == nil {
-		contacts = m.table.Around(q.Point, q.Count)
+		entries = m.table.EntriesAround(q.Point, q.Count)
 	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
-		if !req.Proved && contactSize*m.table.Len()>>min(s.Bits, 32) > req.Room {
+		if !req.Proved && entrySize*m.table.Len()>>min(s.Bits, 32) > req.Room {
 			return transport.Response{NeedProof: true}
 		}
-		contacts = m.table.In(s)
+		entries = m.table.EntriesIn(s)
 		if self := m.self(); self.ID != 0 && s.Contains(self.ID) {
-			contacts = append(contacts, self)
+			entries = append(entries, hint.Entry{Contact: self, Hint: m.Hint()})
 		}
 	} else {
 		return transport.Response{}
 	}
-	return transport.Response{Body: wire.AppendContacts(nil, contacts), Class: transport.Urgent}
+	return transport.Response{Body: wire.AppendEntries(nil, entries), Class: transport.Urgent}
 }
 
 func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
@@ -259,7 +264,7 @@ func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
 	if !known && !req.Proved && from.ID != 0 {
 		return transport.Response{NeedProof: true} // or a forged source would draw our pings
 	}
-	pong := wire.Pong{Reach: m.checker.vouch(q.To)}
+	pong := wire.Pong{Reach: m.checker.vouch(q.To), Hint: m.Hint()}
 	if m.cfg.Status != nil {
 		pong.Status = m.cfg.Status()
 	}
@@ -295,6 +300,7 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	case err == nil && pong.Reach == Reachable:
 		m.timePing(to, time.Since(start))
 		m.answered(answer)
+		m.described(to, pong.Hint)
 	case err == nil && pong.Reach != Unchecked:
 		m.drop(to)
 	case err == nil:
@@ -343,7 +349,8 @@ func (m *Member) answered(n Neighbour) {
 // bits of a key's hash, so a rich attacker can match one. The peer that had it
 // first keeps its place for as long as it answers, and is pinged to see whether it does.
 func (m *Member) usurps(n Neighbour) bool {
-	old, known := m.table.get(n.ID)
+	held, known := m.table.get(n.ID)
+	old := held.Contact
 	if l := m.live[n.ID]; l != nil {
 		return l.Key != n.Key && m.challenge(l.Contact, n.Contact)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -311,4 +312,42 @@ func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
 			t.Error("the early peer did not join")
 		}
 	})
+}
+
+func TestATableKeepsHints(t *testing.T) {
+	v4, v6 := transport.Contact{ID: 2, Addr: addr(2)}, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:7")}
+	first, second := hint.From([hint.Size]byte{1, 2, 3, 4, 5}), hint.From([hint.Size]byte{6, 7, 8, 9, 0xff})
+	table := routing.NewTable(0, history.ByAddress)
+	table.Merge(wire.Slice{}, []transport.Contact{v4, v6})
+	version := table.Version()
+	for _, step := range []struct {
+		what string
+		do   func()
+		want hint.Hint
+	}{
+		{"a merge where it had none", func() { table.MergeEntries(wire.Slice{}, []hint.Entry{{Contact: v4, Hint: first}}) }, first},
+		{"another merge", func() { table.MergeEntries(wire.Slice{}, []hint.Entry{{Contact: v4, Hint: second}}) }, first},
+		{"an answer", func() { table.Add(v4) }, first},
+		{"a copy without hints", func() { table.Replace(wire.Slice{}, []transport.Contact{v6, v4}) }, first},
+		{"a copy", func() { table.ReplaceEntries(wire.Slice{}, []hint.Entry{{Contact: v6}, {Contact: v4, Hint: second}}) }, second},
+		{"a change", func() { table.SetHint(v4, first) }, first},
+	} {
+		if step.do(); table.Hint(v4) != step.want || table.Hint(v6) != (hint.Hint{}) || table.Version() != version {
+			t.Errorf("after %s: %v, at version %d", step.what, table.Walk(0, 2), table.Version())
+		}
+	}
+	loaded := routing.NewTable(0, history.ByAddress)
+	loaded.Load(codec.NewReader(table.Append(nil)))
+	sent, err := wire.DecodeEntries(wire.AppendEntries(nil, loaded.Walk(0, 2)))
+	if want := []hint.Entry{{Contact: v4, Hint: first}, {Contact: v6}}; err != nil || !slices.Equal(sent, want) {
+		t.Errorf("saved, loaded and sent, it is %v (%v)", sent, err)
+	}
+}
+
+func BenchmarkWalk(b *testing.B) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	table := tableOf(scatter(rng, 20_000, 0, 1<<64-1, 0))
+	for b.Loop() {
+		table.Walk(rng.Uint64(), hint.Depth)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -28,41 +29,47 @@ const (
 // one that is not there. It reports false if nobody answered, and does not
 // change the table.
 func (t *Table) Copy(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]transport.Contact, bool) {
-	return t.copyVetted(ctx, c, s, sources, func([]transport.Contact) bool { return true })
+	entries, ok := t.CopyEntries(ctx, c, s, sources)
+	return Contacts(entries), ok
 }
 
-// copyVetted is Copy, where an answer that vet refuses counts as none.
-func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact, vet func([]transport.Contact) bool) ([]transport.Contact, bool) {
-	var all []transport.Contact
+// CopyEntries is [Table.Copy] with hints.
+func (t *Table) CopyEntries(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]hint.Entry, bool) {
+	return t.copyVetted(ctx, c, s, sources, func([]hint.Entry) bool { return true })
+}
+
+// copyVetted is CopyEntries, where an answer that vet refuses counts as none.
+func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact, vet func([]hint.Entry) bool) ([]hint.Entry, bool) {
+	var all []hint.Entry
 	answered := false
 	for _, source := range sources[:min(len(sources), maxSources)] {
 		call, cancel := context.WithTimeout(ctx, copyTimeout)
-		contacts, err := AskSlice(call, c, source, s)
+		entries, err := AskSliceEntries(call, c, source, s)
 		cancel()
-		if err != nil || !vet(contacts) {
+		if err != nil || !vet(entries) {
 			continue
 		}
 		// A crowd that names only itself would confirm most of what the table has.
-		if believed := t.In(s); len(contacts) > 0 && confirms(contacts, believed) && confirms(contacts, loneliest(believed, loners)) {
-			return contacts, true
+		if believed := t.EntriesIn(s); len(entries) > 0 && confirms(entries, believed) && confirms(entries, loneliest(believed, loners)) {
+			return entries, true
 		}
-		all, answered = append(all, contacts...), true
+		all, answered = append(all, entries...), true
 	}
 	return all, answered
 }
 
 // confirms reports whether an answer has three quarters of what was believed. Churn explains the rest.
-func confirms(answer, believed []transport.Contact) bool {
+func confirms(answer, believed []hint.Entry) bool {
 	return 4*shared(answer, believed) >= 3*len(believed)
 }
 
 // shared counts the contacts that are in both lists. It sorts them.
-func shared(a, b []transport.Contact) (n int) {
-	SortByDistance(a, 0)
-	SortByDistance(b, 0)
+func shared(a, b []hint.Entry) (n int) {
+	sortEntries(a, 0)
+	sortEntries(b, 0)
 	for len(a) > 0 && len(b) > 0 {
 		switch {
-		case a[0] == b[0]:
+		case a[0].Contact == b[0].Contact:
 			n, a, b = n+1, a[1:], b[1:]
 		case a[0].ID <= b[0].ID:
 			a = a[1:]
@@ -96,9 +103,9 @@ func (t *Table) Sources(s wire.Slice) []transport.Contact {
 
 // Refresh copies one slice into the table, and reports whether anyone answered.
 func (t *Table) Refresh(ctx context.Context, c Caller, s wire.Slice) bool {
-	contacts, ok := t.Copy(ctx, c, s, t.Sources(s))
+	entries, ok := t.CopyEntries(ctx, c, s, t.Sources(s))
 	if ok {
-		t.Replace(s, contacts)
+		t.ReplaceEntries(s, entries)
 	}
 	return ok
 }

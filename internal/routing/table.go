@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -31,20 +32,20 @@ const (
 	farBucket = 1024
 	ownBucket = 8192
 	perHost   = 8
-	// contactSize is the least that a contact takes on the wire.
-	contactSize = 14
+	// entrySize is the least that an entry takes on the wire.
+	entrySize = 14 + hint.Size
 )
 
-// A Table is the peers that one node has heard of, at 13 bytes each on IPv4.
+// A Table is the peers that one node has heard of, with their hints, at 18 bytes each on IPv4.
 // It is safe for concurrent use.
 type Table struct {
 	self  transport.ID
 	hosts history.HostRule
 
-	mu      sync.RWMutex
-	buckets [1 << bucketBits]bucket
-	count   int
-	version uint64
+	mu                    sync.RWMutex
+	buckets               [1 << bucketBits]bucket
+	count                 int
+	version, hintsVersion uint64
 }
 
 // NewTable returns an empty table, which never holds self. A client's self is zero.
@@ -71,63 +72,144 @@ func (t *Table) Version() uint64 {
 	return t.version
 }
 
-// sized returns an empty list with room for a run of buckets.
-func (t *Table) sized(first, last int) []transport.Contact {
-	size := 0
-	for _, packed := range t.buckets[first : last+1] {
-		size += len(packed)
-	}
-	return make([]transport.Contact, 0, size/packedSize)
-}
-
-func (t *Table) read(dst []transport.Contact, b int) []transport.Contact {
-	return t.buckets[b].unpack(dst, b)
+// HintsVersion changes whenever the contacts or their hints do.
+func (t *Table) HintsVersion() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.hintsVersion
 }
 
 // SortByDistance puts the contacts nearest to point first.
 func SortByDistance(contacts []transport.Contact, point uint64) {
-	slices.SortFunc(contacts, func(a, b transport.Contact) int {
-		if a.ID == b.ID {
-			return a.Addr.Compare(b.Addr)
+	slices.SortFunc(contacts, func(a, b transport.Contact) int { return compare(a, b, point) })
+}
+
+func sortEntries(entries []hint.Entry, point uint64) {
+	slices.SortStableFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
+}
+
+func compare(a, b transport.Contact, point uint64) int {
+	if a.ID == b.ID {
+		return a.Addr.Compare(b.Addr)
+	}
+	return cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point)
+}
+
+// Contacts returns entries without their hints.
+func Contacts(entries []hint.Entry) []transport.Contact {
+	contacts := make([]transport.Contact, len(entries))
+	for i, e := range entries {
+		contacts[i] = e.Contact
+	}
+	return contacts
+}
+
+// Entries returns contacts with hints that know nothing.
+func Entries(contacts []transport.Contact) []hint.Entry {
+	entries := make([]hint.Entry, len(contacts))
+	for i, c := range contacts {
+		entries[i].Contact = c
+	}
+	return entries
+}
+
+// Walk returns the n entries nearest to point, nearest first.
+func (t *Table) Walk(point uint64, n int) []hint.Entry {
+	type ranked struct {
+		distance uint64
+		record
+	}
+	var room [128]ranked
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n = min(n, t.count)
+	found := make([]hint.Entry, 0, n)
+	for i := 0; len(found) < n; i++ {
+		b, order := bucketOf(point)^i, room[:0]
+		for r := range t.buckets[b].records() {
+			order = append(order, ranked{uint64(r.id(b)) ^ point, r})
 		}
-		return cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point)
-	})
+		byDistance := func(a, b ranked) int { return cmp.Compare(a.distance, b.distance) }
+		if n-len(found) == 1 && len(order) > 0 {
+			order[0] = slices.MinFunc(order, byDistance)
+		} else {
+			slices.SortFunc(order, byDistance)
+		}
+		for _, r := range order[:min(len(order), n-len(found))] {
+			found = append(found, r.entry(b))
+		}
+	}
+	return found
 }
 
 // Nearest returns the n contacts nearest to point, nearest first.
-func (t *Table) Nearest(point uint64, n int) []transport.Contact {
+func (t *Table) Nearest(point uint64, n int) []transport.Contact { return Contacts(t.Walk(point, n)) }
+
+// EntriesIn returns the entries in a slice.
+func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
 	t.mu.RLock()
-	found := t.sized(bucketOf(point), bucketOf(point))
-	for i := 0; i < len(t.buckets) && len(found) < n; i++ {
-		found = t.read(found, bucketOf(point)^i)
+	defer t.mu.RUnlock()
+	size := 0
+	for _, packed := range t.buckets[bucketOf(s.Prefix) : bucketOf(s.Last())+1] {
+		size += packed.len()
 	}
-	t.mu.RUnlock()
-	SortByDistance(found, point)
-	return found[:min(n, len(found))]
+	found := make([]hint.Entry, 0, size>>max(0, s.Bits-bucketBits))
+	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
+		for r := range t.buckets[b].records() {
+			if s.Contains(r.id(b)) {
+				found = append(found, r.entry(b))
+			}
+		}
+	}
+	return found
 }
 
 // In returns the contacts in a slice.
-func (t *Table) In(s wire.Slice) []transport.Contact {
-	t.mu.RLock()
-	found := t.sized(bucketOf(s.Prefix), bucketOf(s.Last()))
-	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
-		found = t.read(found, b)
-	}
-	t.mu.RUnlock()
-	return slices.DeleteFunc(found, func(c transport.Contact) bool { return !s.Contains(c.ID) })
-}
+func (t *Table) In(s wire.Slice) []transport.Contact { return Contacts(t.EntriesIn(s)) }
 
 // Has reports whether the table holds a contact.
 func (t *Table) Has(c transport.Contact) bool {
 	held, ok := t.get(c.ID)
-	return ok && held == c
+	return ok && held.Contact == c
 }
 
-func (t *Table) get(id transport.ID) (transport.Contact, bool) {
-	if found := t.In(wire.SliceOf(uint64(id), 64)); len(found) > 0 {
-		return found[0], true
+// Hint returns what the table knows of a contact, which is nothing unless it holds it.
+func (t *Table) Hint(c transport.Contact) hint.Hint {
+	if held, _ := t.get(c.ID); held.Contact == c {
+		return held.Hint
 	}
-	return transport.Contact{}, false
+	return hint.Hint{}
+}
+
+// SetHint changes the hint of a contact, if the table holds it. It reports whether that was news.
+func (t *Table) SetHint(c transport.Contact, h hint.Hint) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r, held := t.find(c.ID)
+	if r == nil || held.Contact != c || held.Hint == h {
+		return false
+	}
+	h.Append(r.hint()[:0])
+	t.hintsVersion++
+	return true
+}
+
+func (t *Table) get(id transport.ID) (hint.Entry, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	r, held := t.find(id)
+	return held, r != nil
+}
+
+// find runs with t.mu held.
+func (t *Table) find(id transport.ID) (record, hint.Entry) {
+	b := bucketOf(uint64(id))
+	for r := range t.buckets[b].records() {
+		if r.id(b) == id {
+			return r, r.entry(b)
+		}
+	}
+	return nil, hint.Entry{}
 }
 
 // otherHosts counts the hosts in the table, with a crowd's counted as few.
@@ -163,7 +245,7 @@ func (t *Table) Sample(n int) []transport.Contact {
 // for its identity. If its host has no place left, it takes another's.
 func (t *Table) Add(c transport.Contact) {
 	others := 0
-	t.update(wire.SliceOf(uint64(c.ID), 64), []transport.Contact{c}, func(old transport.Contact) bool {
+	t.update(wire.SliceOf(uint64(c.ID), 64), []hint.Entry{{Contact: c}}, func(old transport.Contact) bool {
 		if old.ID != c.ID && t.Host(old) == t.Host(c) {
 			others++
 			return others == perHost
@@ -177,48 +259,81 @@ func (t *Table) Remove(c transport.Contact) {
 	t.update(wire.SliceOf(uint64(c.ID), 64), nil, func(old transport.Contact) bool { return old == c })
 }
 
-// Replace makes contacts the contents of a slice.
+// ReplaceEntries makes entries the contents of a slice. One whose hint knows nothing keeps the hint that it had.
+func (t *Table) ReplaceEntries(s wire.Slice, entries []hint.Entry) {
+	t.update(s, entries, func(old transport.Contact) bool { return s.Contains(old.ID) })
+}
+
+// MergeEntries adds the entries that lie in a slice, where their identities are
+// new. Of one that it holds already, it takes the hint only if it had none.
+func (t *Table) MergeEntries(s wire.Slice, entries []hint.Entry) {
+	t.update(s, entries, func(transport.Contact) bool { return false })
+}
+
+// Replace is [Table.ReplaceEntries] with no hints.
 func (t *Table) Replace(s wire.Slice, contacts []transport.Contact) {
-	t.update(s, contacts, func(old transport.Contact) bool { return s.Contains(old.ID) })
+	t.ReplaceEntries(s, Entries(contacts))
 }
 
-// Merge adds the contacts that lie in a slice, where their identities are new.
+// Merge is [Table.MergeEntries] with no hints.
 func (t *Table) Merge(s wire.Slice, contacts []transport.Contact) {
-	t.update(s, contacts, func(transport.Contact) bool { return false })
+	t.MergeEntries(s, Entries(contacts))
 }
 
-// update drops some of a slice's contacts, and adds others where there is
+// update drops some of a slice's entries, and adds others where there is
 // room. Those that stay come first, and then the new ones in the order given.
-func (t *Table) update(s wire.Slice, add []transport.Contact, drop func(transport.Contact) bool) {
-	add = slices.DeleteFunc(slices.Clone(add), func(c transport.Contact) bool {
-		return !s.Contains(c.ID) || c.ID == t.self || c.ID == 0
-	})
-	slices.SortStableFunc(add, func(a, b transport.Contact) int { return bucketOf(uint64(a.ID)) - bucketOf(uint64(b.ID)) })
+func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Contact) bool) {
+	add = slices.DeleteFunc(slices.Clone(add), func(e hint.Entry) bool { return !s.Contains(e.ID) || e.ID == t.self || e.ID == 0 })
+	slices.SortStableFunc(add, func(a, b hint.Entry) int { return bucketOf(uint64(a.ID)) - bucketOf(uint64(b.ID)) })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	contacts := t.sized(bucketOf(s.Prefix), bucketOf(s.Prefix))
-	var packed bucket
+	var (
+		old, entries []hint.Entry
+		packed       bucket
+	)
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
-		contacts = t.read(contacts[:0], b)
-		before := len(contacts)
-		contacts = slices.DeleteFunc(contacts, drop)
-		for ; len(add) > 0 && bucketOf(uint64(add[0].ID)) == b; add = add[1:] {
-			contacts = append(contacts, add[0])
+		old = t.buckets[b].unpack(old[:0], b)
+		entries = slices.DeleteFunc(append(entries[:0], old...), func(e hint.Entry) bool { return drop(e.Contact) })
+		n := 0
+		for n < len(add) && bucketOf(uint64(add[n].ID)) == b {
+			n++
 		}
-		if !t.roomFor(b, contacts) {
-			contacts = t.admit(b, contacts)
+		offered := add[:n]
+		if add = add[n:]; n == 0 && len(entries) == len(old) {
+			continue
 		}
-		slices.SortStableFunc(contacts, byID)
-		contacts = slices.CompactFunc(contacts, func(a, b transport.Contact) bool { return a.ID == b.ID })
-		if packed = packed[:0].pack(contacts); !bytes.Equal(packed, t.buckets[b]) {
-			t.buckets[b] = append([]byte(nil), packed...)
-			t.count += len(contacts) - before
+		if entries = append(entries, offered...); !t.roomFor(b, entries) {
+			entries = t.admit(b, entries)
+		}
+		slices.SortStableFunc(entries, byID)
+		entries = slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.ID == b.ID })
+		slices.SortFunc(old, byID)
+		fillHints(entries, offered)
+		fillHints(entries, old)
+		if packed = packed[:0].pack(entries); bytes.Equal(packed, t.buckets[b]) {
+			continue
+		}
+		t.buckets[b] = slices.Clone(packed)
+		t.count += len(entries) - len(old)
+		if t.hintsVersion++; !slices.EqualFunc(old, entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }) {
 			t.version++
 		}
 	}
 }
 
-func byID(a, b transport.Contact) int { return cmp.Compare(a.ID, b.ID) }
+// fillHints gives entries, which are in order of ID, the hints that they lack and others have.
+func fillHints(entries, others []hint.Entry) {
+	for _, other := range others {
+		if other.Hint == (hint.Hint{}) {
+			continue
+		}
+		if i, ok := slices.BinarySearchFunc(entries, other, byID); ok && entries[i] == (hint.Entry{Contact: other.Contact}) {
+			entries[i].Hint = other.Hint
+		}
+	}
+}
+
+func byID(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) }
 
 func (t *Table) room(b int) int {
 	if t.self != 0 && b == bucketOf(uint64(t.self)) {
@@ -227,26 +342,26 @@ func (t *Table) room(b int) int {
 	return farBucket
 }
 
-// roomFor reports whether a bucket surely has room for all of contacts, which
+// roomFor reports whether a bucket surely has room for all of entries, which
 // is the usual case. Hosts may share a counter, which can only make it say no.
-func (t *Table) roomFor(b int, contacts []transport.Contact) bool {
+func (t *Table) roomFor(b int, entries []hint.Entry) bool {
 	var counts [256]uint8
-	for _, c := range contacts {
-		ip := t.Host(c).Addr().As16()
+	for _, c := range entries {
+		ip := t.Host(c.Contact).Addr().As16()
 		i := (binary.BigEndian.Uint64(ip[:8]) ^ binary.BigEndian.Uint64(ip[8:])) * 0x9e3779b97f4a7c15 >> 56
 		if counts[i]++; counts[i] > perHost {
 			return false
 		}
 	}
-	return len(contacts) <= t.room(b)
+	return len(entries) <= t.room(b)
 }
 
-// admit keeps the earliest contacts of each identity and host. If those are too
+// admit keeps the earliest entries of each identity and host. If those are too
 // many for a bucket, it thins them where they are densest.
-func (t *Table) admit(b int, contacts []transport.Contact) []transport.Contact {
-	ids, hosts := make(map[transport.ID]bool, len(contacts)), make(map[netip.Prefix]int, len(contacts))
-	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool {
-		host := t.Host(c)
+func (t *Table) admit(b int, entries []hint.Entry) []hint.Entry {
+	ids, hosts := make(map[transport.ID]bool, len(entries)), make(map[netip.Prefix]int, len(entries))
+	entries = slices.DeleteFunc(entries, func(c hint.Entry) bool {
+		host := t.Host(c.Contact)
 		if ids[c.ID] || hosts[host] >= perHost {
 			return true
 		}
@@ -254,5 +369,5 @@ func (t *Table) admit(b int, contacts []transport.Contact) []transport.Contact {
 		hosts[host]++
 		return false
 	})
-	return loneliest(contacts, t.room(b))
+	return loneliest(entries, t.room(b))
 }

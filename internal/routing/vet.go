@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -16,13 +17,13 @@ const sampled, sampleNeeds = 3, 2
 // vet reports whether a copy of a slice may enter the table. What enters is
 // passed on to others as this peer's word, so a copy that brings many unknown
 // peers from outside the home slice is tried by calling a few of them.
-func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts []transport.Contact) bool {
+func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts []hint.Entry) bool {
 	var unknown []transport.Contact
-	believed := m.table.In(s)
+	believed := m.table.EntriesIn(s)
 	slices.SortFunc(believed, byID)
 	for _, contact := range contacts {
-		if i, ok := slices.BinarySearchFunc(believed, contact, byID); !home.Contains(contact.ID) && (!ok || believed[i] != contact) {
-			unknown = append(unknown, contact)
+		if i, ok := slices.BinarySearchFunc(believed, contact, byID); !home.Contains(contact.ID) && (!ok || believed[i].Contact != contact.Contact) {
+			unknown = append(unknown, contact.Contact)
 		}
 	}
 	m.mu.Lock()

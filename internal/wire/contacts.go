@@ -3,8 +3,10 @@ package wire
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -47,10 +49,53 @@ func ReadContacts(r *codec.Reader, dst []transport.Contact) []transport.Contact 
 	return dst
 }
 
-// DecodeContacts reads the reply to a [Nearest] or a [Slice].
+// AppendEntries appends a list of contacts, and then their hints in the same order.
+func AppendEntries(b []byte, entries []hint.Entry) []byte {
+	contacts := make([]transport.Contact, len(entries))
+	for i, e := range entries {
+		contacts[i] = e.Contact
+	}
+	b = AppendContacts(b, contacts)
+	for _, v4 := range [...]bool{true, false} {
+		for _, e := range entries {
+			if e.Addr.Addr().Is4() == v4 {
+				b = e.Append(b)
+			}
+		}
+	}
+	return b
+}
+
+// ReadEntries appends to dst the entries that [AppendEntries] wrote. A list that
+// ends its message may leave the hints out.
+func ReadEntries(r *codec.Reader, dst []hint.Entry) []hint.Entry {
+	contacts := ReadContacts(r, nil)
+	hinted := r.Len() > 0
+	dst = slices.Grow(dst, len(contacts))
+	for _, c := range contacts {
+		e := hint.Entry{Contact: c}
+		if hinted {
+			e.Hint = hint.Read(r)
+		}
+		dst = append(dst, e)
+	}
+	return dst
+}
+
+// DecodeEntries reads the reply to a [Nearest] or a [Slice].
+func DecodeEntries(reply []byte) ([]hint.Entry, error) {
+	r := codec.NewReader(reply)
+	entries := ReadEntries(r, nil)
+	return entries, r.Finish()
+}
+
+// DecodeContacts is [DecodeEntries] for those who have no use for hints.
 func DecodeContacts(reply []byte) ([]transport.Contact, error) {
 	r := codec.NewReader(reply)
 	contacts := ReadContacts(r, nil)
+	if r.Len() > 0 {
+		r.Take(len(contacts) * hint.Size)
+	}
 	return contacts, r.Finish()
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -56,23 +57,25 @@ const (
 type Pong struct {
 	// Reach is the peer's word on the address that was called.
 	Reach Reach
+	// Hint is its word on itself.
+	Hint hint.Hint
 	// Status is for the layers above routing.
 	Status []byte
 }
 
 // Encode returns the reply.
-func (p Pong) Encode() []byte { return append([]byte{byte(p.Reach)}, p.Status...) }
+func (p Pong) Encode() []byte { return append(p.Hint.Append([]byte{byte(p.Reach)}), p.Status...) }
 
 // DecodePong reads a reply.
 func DecodePong(reply []byte) (Pong, error) {
 	r := codec.NewReader(reply)
-	return Pong{Reach: Reach(r.Int(int(Elsewhere))), Status: r.Take(min(r.Len(), MaxStatus))}, r.Finish()
+	return Pong{Reach: Reach(r.Int(int(Elsewhere))), Hint: hint.Read(r), Status: r.Take(min(r.Len(), MaxStatus))}, r.Finish()
 }
 
 // MaxNearest is the most contacts that a [Nearest] can ask for.
 const MaxNearest = 256
 
-// A Nearest asks for the peers nearest a point. The reply is a list of contacts.
+// A Nearest asks for the peers nearest a point. The reply is a list of entries.
 type Nearest struct {
 	Point uint64
 	Count int
@@ -90,7 +93,7 @@ func DecodeNearest(body []byte) (Nearest, error) {
 }
 
 // A Slice is the identities whose first Bits bits are those of Prefix. As a
-// request, it asks for all peers in it. The reply is a list of contacts.
+// request, it asks for all peers in it. The reply is a list of entries.
 type Slice struct {
 	Prefix uint64
 	Bits   int

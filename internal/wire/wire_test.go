@@ -163,6 +163,11 @@ func FuzzMessages(f *testing.F) {
 		roundTrip(t, decodeAnswer, b)
 		roundTrip(t, wire.DecodePing, b)
 		roundTrip(t, wire.DecodePong, b)
+		if entries, err := wire.DecodeEntries(b); err == nil {
+			if again, err := wire.DecodeEntries(wire.AppendEntries(nil, entries)); err != nil || len(again) != len(entries) {
+				t.Errorf("%v came back as %v (%v)", entries, again, err)
+			}
+		}
 		roundTrip(t, wire.DecodeObserve, b)
 		roundTrip(t, wire.DecodeObservation, b)
 		roundTrip(t, wire.DecodeDialBack, b)
