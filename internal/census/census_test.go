@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -140,10 +141,18 @@ func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for where, conn := range map[string]*netsim.Conn{"elsewhere": n.Socket(), "beside a peer": beside} {
-			if c, text := take(t, takerOn(t, n, conn)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
-				t.Errorf("a census from %s: %s", where, text)
+		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
+			t.Errorf("a stranger's census: %s", text)
+		}
+		// From there, only the peers' own word can tell. With so few strangers to ask, some have it wrong.
+		claiming := 0
+		for _, node := range n.Nodes {
+			if node.Peer.Stats().Reach != routing.Unreachable {
+				claiming++
 			}
+		}
+		if c, text := take(t, takerOn(t, n, beside)); len(c.Copies)-1 < 4 || len(c.Copies)-1 > claiming {
+			t.Errorf("a census from beside a peer, where %d peers think that they are reachable: %s", claiming, text)
 		}
 	})
 }
