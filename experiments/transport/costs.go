@@ -96,7 +96,7 @@ func coldCall(peer transport.Contact) func(size int) {
 	return func(size int) {
 		client := transport.New(must(transport.Listen("127.0.0.1:0")), transport.Config{})
 		defer client.Close()
-		call(client, peer, size)
+		call(client, peer, size, false)
 	}
 }
 

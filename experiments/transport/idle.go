@@ -33,10 +33,19 @@ func (c cost) since(before cost, units int) string {
 	return fmt.Sprintf("%d | %.1f", (c.cpu-before.cpu).Microseconds()/int64(units), float64(c.switches-before.switches)/float64(units))
 }
 
+// idleUplink paces replies at 50 Mbit/s, so that a peer wakes as often as it would on a real line.
+const idleUplink = 50_000_000 / 7
+
 // serveIdle is a peer's process. It prints its address, and then its cost for each line of input.
-func serveIdle() {
+func serveIdle(work time.Duration) {
 	conn := must(transport.Listen("127.0.0.1:0"))
-	defer transport.New(conn, holder(os.Getpid())).Close()
+	cfg := holder(os.Getpid())
+	if work > 0 {
+		cfg.Handler = working(cfg.Handler, work)
+	} else {
+		cfg.UploadLimit = idleUplink
+	}
+	defer transport.New(conn, cfg).Close()
 	fmt.Println(conn.LocalAddr())
 	check(syscall.SetNonblock(0, true)) // or a thread would sit in a system call, as none does in a peer
 	for in := bufio.NewScanner(os.NewFile(0, "stdin")); in.Scan(); {
@@ -52,8 +61,8 @@ type idlePeer struct {
 	out     *bufio.Reader
 }
 
-func startIdle() idlePeer {
-	p := idlePeer{process: exec.Command(must(os.Executable()), "idle-peer")}
+func startIdle(work time.Duration) idlePeer {
+	p := idlePeer{process: exec.Command(must(os.Executable()), "idle-peer", work.String())}
 	p.process.Env = append(os.Environ(), "GOMAXPROCS=1")
 	p.in, p.out = must(p.process.StdinPipe()), bufio.NewReader(must(p.process.StdoutPipe()))
 	check(p.process.Start())
@@ -80,18 +89,22 @@ func idle(only string) {
 	runtime.GOMAXPROCS(1)
 	peers := make([]idlePeer, 8)
 	for i := range peers {
-		peers[i] = startIdle()
+		peers[i] = startIdle(0)
 	}
 	fmt.Println("| each | caller, µs | its context switches | peer, µs | its context switches | ms |")
 	for _, scene := range []struct {
 		name        string
 		calls, size int
 		strangers   bool
+		direct      bool // there is no probe
 	}{
-		{"stranger", 800, offerSize, true},
-		{"acquaintance", 800, offerSize, false},
-		{"trace", 400, meanTrace, true},
-		{"batch", 160, batchSize, false},
+		{"stranger", 800, offerSize, true, false},
+		{"acquaintance", 800, offerSize, false, false},
+		{"trace", 400, meanTrace, true, false},
+		{"paid", 400, meanTrace, true, true},
+		{"paid-third", 400, meanTrace / 3, true, true},
+		{"token", 400, meanTrace, false, true},
+		{"batch", 80, batchSize, false, false},
 	} {
 		if only != "" && only != scene.name {
 			continue
@@ -107,7 +120,9 @@ func idle(only string) {
 		took := make([]time.Duration, scene.calls)
 		theirs, ours := costOf(peers), ownCost()
 		for i := range scene.calls {
-			calls.Go(func() { took[i] = call(callers[i/len(peers)%len(callers)], peers[i%len(peers)].Contact, scene.size) })
+			calls.Go(func() {
+				took[i] = call(callers[i/len(peers)%len(callers)], peers[i%len(peers)].Contact, scene.size, scene.direct)
+			})
 			if time.Sleep(gap); i%len(peers) == len(peers)-1 {
 				calls.Wait()
 			}
@@ -119,17 +134,23 @@ func idle(only string) {
 		}
 	}
 	for _, p := range peers {
-		check(p.in.Close())
-		check(p.process.Wait())
+		p.stop()
 	}
 }
 
-// call probes a holder, and then reads from it if size is more than an offer.
-func call(caller *transport.Endpoint, peer transport.Contact, size int) time.Duration {
+func (p idlePeer) stop() {
+	check(p.in.Close())
+	check(p.process.Wait())
+}
+
+// call probes a holder unless it is direct, and then reads from it if size is more than an offer.
+func call(caller *transport.Endpoint, peer transport.Contact, size int, direct bool) time.Duration {
 	began := time.Now()
-	must(caller.Do(context.Background(), peer, transport.Ask{Body: request(size, true), Expect: offerSize}))
+	if !direct {
+		must(caller.Do(context.Background(), peer, transport.Ask{Body: request(size, true), Expect: offerSize}))
+	}
 	if size > offerSize {
-		stream := caller.Open(context.Background(), peer, transport.Ask{Body: request(size, false)})
+		stream := caller.Open(context.Background(), peer, transport.Ask{Body: request(size, false), Expect: size})
 		defer stream.Close()
 		must(io.Copy(io.Discard, stream))
 	}

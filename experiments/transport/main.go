@@ -6,6 +6,7 @@ import (
 	"log"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/experiments/transport/overquic"
@@ -15,6 +16,7 @@ const usage = `usage:
   transport neighbours MODE [SCENE]  what a mode costs other traffic on its line
   transport cpu                      CPU for a cold call, on loopback
   transport idle [SCENE]             CPU and context switches for a call between idle processes
+  transport overload                 goodput of a peer whose processor is the limit
   transport memory                   memory for an open transfer
   transport summary NAME RUN         one line about a run of ./simulate
 MODE is tracewell, handshake, raced, 0-rtt or head.`
@@ -33,7 +35,9 @@ func main() {
 	case "idle":
 		idle(args[1])
 	case "idle-peer":
-		serveIdle()
+		serveIdle(must(time.ParseDuration(args[1])))
+	case "overload":
+		overload()
 	case "memory":
 		simkit.Main(memory)
 	case "summary":
