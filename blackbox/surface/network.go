@@ -81,7 +81,7 @@ func (t *trial) datagrams(ctx context.Context) {
 		for j := range packet {
 			packet[j] = byte(random.Uint32() >> (24 + 7*random.IntN(2)))
 		}
-		if packet[0] = byte(0x20 + random.IntN(11)); i%2 == 0 {
+		if packet[0] = byte(0x20 + random.IntN(10)); i%2 == 0 {
 			packet[0] = []byte{0x02, 0x03, 0x04, 0x20, 0x21, 0x22, 0x23, 0x24, 0x28, 0x29, 0x2a, 0x30, 0x31, 0x32, 0x33}[random.IntN(15)]
 			packet = ask(random.Uint64(), packet)
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,11 +17,14 @@ import (
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-var reads = flag.Int("reads", 0, "reads for each row; 3000 give a steady p99")
+var (
+	reads  = flag.Int("reads", 0, "reads for each row; 3000 give a steady p99")
+	uplink = flag.Int("uplink", 50, "the holder's, in Mbit/s")
+)
 
 const size = 130_000
 
-// A line is a client's, 60 ms from a holder that sends at 50 Mbit/s.
+// A line is a client's, 60 ms from a holder.
 type line struct {
 	name   string
 	access netsim.Access
@@ -31,13 +35,44 @@ var holder = netip.MustParseAddrPort("127.1.0.1:1")
 
 func (l line) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
 	if addr == holder {
-		return netsim.Access{Up: 50 * netsim.Mbit, Down: 100 * netsim.Mbit, Queue: l.access.Queue}
+		return netsim.Access{Up: netsim.Rate(*uplink) * netsim.Mbit, Down: 100 * netsim.Mbit, Queue: l.access.Queue}
 	}
 	return l.access
 }
 
 func (l line) Between(_, _ netip.AddrPort) netsim.Path {
 	return netsim.Path{Delay: 30 * time.Millisecond, Loss: l.loss}
+}
+
+// A counter counts what a holder would need the system for: its writes, and the milliseconds in which it is awake.
+type counter struct {
+	*netsim.Conn
+	mu            sync.Mutex
+	last          int64
+	writes, wakes uint64
+}
+
+func (c *counter) count(writes uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writes += writes; time.Now().UnixMilli() != c.last {
+		c.last, c.wakes = time.Now().UnixMilli(), c.wakes+1
+	}
+}
+
+func (c *counter) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	defer c.count(0)
+	return c.Conn.ReadFromUDPAddrPort(b)
+}
+
+func (c *counter) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	c.count(1)
+	return c.Conn.WriteToUDPAddrPort(b, to)
+}
+
+func (c *counter) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	c.count(1)
+	return c.Conn.WriteTrain(train, size, to)
 }
 
 // A way is how a client reads.
@@ -75,13 +110,18 @@ func TestFlights(t *testing.T) {
 	}
 }
 
-// row returns the waits in ms at p50, p90, p99 and p99.9, and the KB up and down for a read.
+// row returns the waits in ms at p50, p90, p99 and p99.9, and for a read the KB up and down, and the holder's writes and wakings.
 func row(t *testing.T, l line, w way) string {
 	network, body := netsim.New(l, 1), make([]byte, size)
+	var costs counter
 	listen := func(addr netip.AddrPort, cfg transport.Config) *transport.Endpoint {
 		conn, err := network.Listen(addr, netsim.Peer)
 		if err != nil {
 			t.Fatal(err)
+		}
+		if addr == holder {
+			costs.Conn = conn
+			return transport.New(&costs, cfg)
 		}
 		return transport.New(conn, cfg)
 	}
@@ -119,8 +159,10 @@ func row(t *testing.T, l line, w way) string {
 		}
 		time.Sleep(20 * time.Second)
 	}
+	costs.mu.Lock()
+	defer costs.mu.Unlock()
 	slices.Sort(waits)
 	at := func(thousandths int) int64 { return waits[len(waits)*thousandths/1000].Milliseconds() }
 	kb := func(bytes uint64) float64 { return float64(bytes) / float64(len(waits)) / 1000 }
-	return fmt.Sprintf("%d | %d | %d | %d | %.1f | %.1f", at(500), at(900), at(990), at(999), kb(up), kb(peer.Stats().Sent))
+	return fmt.Sprintf("%d | %d | %d | %d | %.1f | %.1f | %.1f | %.1f", at(500), at(900), at(990), at(999), kb(up), kb(peer.Stats().Sent), kb(costs.writes*1000), kb(costs.wakes*1000))
 }

@@ -14,15 +14,9 @@ const echoDelay = 10 * time.Millisecond
 // The methods here run with s.mu held, except echo.
 
 func (s *Stream) begin(now time.Time) {
-	s.warm = now.Sub(s.session.heard) < warmPath
-	s.heard, s.backoff = now, s.patience()
-	if s.awaited {
-		s.request.window, s.pulled, s.backoff = shortPieces, now, maxSilence
-	} else {
-		s.began, s.asked = now, now
-		s.plan(now)
-		s.sendAsk(now)
-	}
+	s.began, s.asked, s.heard, s.backoff = now, now, now, s.patience()
+	s.plan(now)
+	s.sendAsk(now)
 	s.alarm, s.timer = now.Add(s.backoff), time.AfterFunc(s.backoff, s.expire)
 }
 
@@ -38,21 +32,18 @@ func (s *Stream) plan(now time.Time) {
 	if s.session.id == 0 || !s.trusted {
 		q.flags |= flagIntro
 	}
-	unbounded := q.token != 0 && !ask.Hold
-	if !unbounded {
+	if q.token == 0 {
 		expected = min(pieces(ask.Expect), most)
 	}
 	window, free, lossy := s.e.line.open(&s.booking, expected, now)
 	q.flags |= askFlags(lossy) << lossinessShift
 	paid := min(ask.Expect, offset(max(window, shortPieces), MaxReply))
-	if unbounded {
+	if q.token != 0 {
 		window = min(window+free, most)
 	}
 	q.window = max(q.window, window, shortPieces)
 
 	switch s.unpaid = 0; {
-	case ask.Introduce:
-		s.size = MaxDatagram
 	case s.trusted:
 	case pieces(paid) <= shortPieces:
 		s.size = max(s.size, price(wireSize(paid)))
@@ -107,10 +98,10 @@ func (s *Stream) retry(p retryPacket, now time.Time) {
 func (s *Stream) answered(now time.Time) {
 	if !s.began.IsZero() {
 		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
-		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0), s.warm)
+		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0))
 	}
 	// A wait that only a passing queue explains is no round trip.
-	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patienceWith(s.e.Lateness()) {
+	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patience() {
 		// A slow handler only ever adds to a sample, so a low one counts at once.
 		sample := max(now.Sub(s.asked), time.Microsecond)
 		if s.session.rtt > 0 && sample > s.session.rtt {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
-	"runtime"
 	"testing"
 	"time"
 )
@@ -18,16 +17,20 @@ type sink struct {
 	salt chan uint64
 }
 
-func (s sink) WriteToUDPAddrPort(b []byte, _ netip.AddrPort) (int, error) {
-	if p, err := decodePiece(b); err != nil || p.seq == s.last {
-		s.salt <- p.salt
-	}
+func (s sink) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	s.WriteTrain(b, MaxDatagram, to)
 	return len(b), nil
 }
 
-// BenchmarkAnswer counts a peer's own work for a call, without system calls or waking.
+func (s sink) WriteTrain(train []byte, size int, _ netip.AddrPort) bool {
+	if p, err := decodePiece(train[(len(train)-1)/size*size:]); err != nil || p.seq == s.last {
+		s.salt <- p.salt
+	}
+	return true
+}
+
+// BenchmarkAnswer counts a peer's own work for a call, without system calls or waking. Run it with -cpu 1.
 func BenchmarkAnswer(b *testing.B) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, c := range []struct {
 		name           string
 		size           int

@@ -32,11 +32,9 @@ type Ask struct {
 	// Key, unless it is zero, is the only key whose reply will be taken.
 	Key PublicKey
 	// Expect is the length of reply that should come in the first round trip, up to
-	// [Endpoint.FirstFlight]. A caller with no token pays for it by sending a third as much.
+	// 229 KB, and is booked on the downlink. A caller with no token pays for it by sending a third as much.
 	// The rest of a longer reply follows a round trip later, or at once with a token.
 	Expect int
-	// Hold keeps back all but the first Expect bytes until [Stream.Release].
-	Hold bool
 	// Limit is the longest reply that the caller will take, to the next whole
 	// piece. Zero means MaxReply.
 	Limit int
@@ -46,8 +44,6 @@ type Ask struct {
 	// Slow says that the peer has work to do first. The ask is then repeated
 	// seldom, and the wait is not taken for a round trip or a queue.
 	Slow bool
-	// Introduce pads the request to a full datagram, which pays for an [Introduction].
-	Introduce bool
 	// Repeat, if not nil, is asked before an unanswered request is sent again, so
 	// that calls can share a budget. It is called from any goroutine, and must not block.
 	// Such a call costs little to keep open, so it waits twice as long for a late reply.
@@ -92,25 +88,17 @@ func (s *Stream) Finish() (Reply, error) {
 
 // Open sends a request and returns at once. The caller must close the stream.
 func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
-	return e.start(e.newStream(ctx, to, callID(random64()), ask))
-}
-
-func (e *Endpoint) newStream(ctx context.Context, to Contact, id callID, ask Ask) *Stream {
+	now := time.Now()
 	ask.Limit, ask.Buffer = cmp.Or(ask.Limit, MaxReply), max(ask.Buffer, maxWindow*dataPayload)
 	s := &Stream{
-		e: e, ctx: ctx, to: to, ask: ask, id: id,
+		e: e, ctx: ctx, to: to, ask: ask, id: callID(random64()),
 		digest: sha256.Sum256(ask.Body),
 		latest: noPiece,
 		ready:  make(chan struct{}, 1),
 	}
-	s.booking = booking{stream: s, class: ask.Class, since: time.Now()}
-	return s
-}
-
-func (e *Endpoint) start(s *Stream) *Stream {
+	s.booking = booking{stream: s, class: ask.Class, since: now}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
 	e.mu.Lock()
 	switch {
 	case len(s.ask.Body) > MaxRequest:
@@ -119,8 +107,6 @@ func (e *Endpoint) start(s *Stream) *Stream {
 		s.err = net.ErrClosed
 	case s.ctx.Err() != nil:
 		s.err = s.ctx.Err()
-	case e.streams[s.id] != nil:
-		s.err = ErrBusy
 	default:
 		e.streams[s.id] = s
 		s.request.token, s.trusted = e.token(s.to.Addr, now)

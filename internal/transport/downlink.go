@@ -72,18 +72,6 @@ func (e *Endpoint) Downlink() int {
 	return e.line.meter.best
 }
 
-// FirstFlight returns the bytes of a long reply that come without waiting for a pull, on an idle line.
-func (e *Endpoint) FirstFlight() int {
-	e.line.mu.Lock()
-	defer e.line.mu.Unlock()
-	e.line.fill(time.Now())
-	return min(e.line.depth()/MaxDatagram, maxFirstWindow) * dataPayload
-}
-
-// Strain says how congested the endpoint's own link has been lately: 1 if it
-// has not, and more as long replies keep losing pieces.
-func (e *Endpoint) Strain() int { return max(1, maxFirstWindow/2*dataPayload/e.FirstFlight()) }
-
 // depth is the most that may be asked for at once: what both the router and the socket can queue.
 func (d *downlink) depth() int {
 	return max(min(d.pace/int(time.Second/lineQueue), d.buffer), leastDepth*MaxDatagram)

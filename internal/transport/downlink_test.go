@@ -21,8 +21,8 @@ func TestASlowReaderHoldsItsReplyBack(t *testing.T) {
 		s := client.Open(t.Context(), to, transport.Ask{Body: sized(transport.MaxReply)})
 		defer s.Close()
 		time.Sleep(time.Minute)
-		if got := s.Progress().Received; got > 1024*transport.MaxDatagram {
-			t.Errorf("%d bytes are kept for a reader that has read none", got)
+		if p := s.Progress(); p.Received > 1024*transport.MaxDatagram || !p.Paused {
+			t.Errorf("for a reader that has read nothing: %+v", p)
 		}
 		if body, err := io.ReadAll(s); err != nil || !bytes.Equal(body, content(transport.MaxReply)) {
 			t.Errorf("then got %d bytes, error %v", len(body), err)

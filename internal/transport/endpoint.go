@@ -183,7 +183,7 @@ func (e *Endpoint) dispatch(packet []byte, from netip.AddrPort) {
 	t, call := packetType(r.Byte()), callID(r.Uint64())
 	now := time.Now()
 	switch t {
-	case typeAsk, typePull, typeDone, typeNote:
+	case typeAsk, typePull, typeDone:
 		if e.server != nil {
 			e.server.handle(t, transferID{from, call}, r, len(packet), now)
 		}

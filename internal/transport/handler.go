@@ -8,9 +8,6 @@ import (
 // A Request is what a [Handler] is asked. Nothing in it is authenticated.
 type Request struct {
 	From netip.AddrPort
-	// Via is the sender of the [Introduction] in which the request came, or nil. From is
-	// then only its word, and is sent nothing unless the response has a Body that fits Room.
-	Via *Contact
 	// Proved is true if the caller has received what was sent to From, within the last 12 hours.
 	Proved bool
 	// Room is the longest reply that the caller's token, or what it has paid so far, will
@@ -20,7 +17,7 @@ type Request struct {
 	Class Class
 	Body  []byte
 
-	server *server // nil if no long reply can follow
+	server *server // nil if the request has not come through an endpoint
 	call   *call
 }
 
@@ -48,8 +45,6 @@ type Response struct {
 	NoSpares bool
 	// NeedProof has an unproved caller prove its address and ask again.
 	NeedProof bool
-	// Introduce is passed on to other peers, if it names any.
-	Introduce Introduction
 }
 
 // A Handler answers requests, many at once. It may be slow:

@@ -46,8 +46,7 @@ const (
 	typeWorking packetType = 0x26 // the request has arrived, and its reply is not ready
 	typeBusy    packetType = 0x27 // the peer has no room for the request
 	typeReset   packetType = 0x28 // the peer will not, or can no longer, reply
-	typeNote    packetType = 0x29 // a request that a peer passes on for a caller
-	typeRetry   packetType = 0x2a // the caller must ask again, with this token
+	typeRetry   packetType = 0x29 // the caller must ask again, with this token
 )
 
 // A callID is drawn at random by the caller. Only those on the path know it.

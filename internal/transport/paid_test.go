@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -169,27 +168,16 @@ func TestPaddingFitsASlowUplink(t *testing.T) {
 	})
 }
 
-func TestHeldReplyWaitsForItsRelease(t *testing.T) {
-	for _, token := range []bool{false, true} {
-		t.Run(fmt.Sprint("token ", token), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				_, client, to := farPair(t, nil, nil)
-				if token {
-					trips(t, client, to, 1, 0)
-				}
-				s := client.Open(t.Context(), to, transport.Ask{Body: sized(200_000), Expect: 40_000, Hold: true})
-				time.Sleep(time.Minute)
-				if p := s.Progress(); p.Received != p.Flight || p.Flight/1000 != 40 || p.Total != 200_000 || !p.Paused || p.RTT/roundTrip != 1 {
-					t.Errorf("while held: %+v", p)
-				}
-				s.Release()
-				began := time.Now()
-				if reply, err := s.Finish(); err != nil || !bytes.Equal(reply.Body, content(200_000)) || time.Since(began) >= 2*roundTrip {
-					t.Errorf("got %d bytes in %v, error %v", len(reply.Body), time.Since(began), err)
-				}
-			})
-		})
-	}
+func TestProgressTellsTheFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client, to := farPair(t, nil, nil)
+		s := client.Open(t.Context(), to, transport.Ask{Body: sized(200_000), Expect: 40_000})
+		defer s.Close()
+		time.Sleep(roundTrip * 3 / 2)
+		if p := s.Progress(); p.Received != p.Flight || p.Flight/1000 != 40 || p.Total != 200_000 || p.Paused || p.RTT/roundTrip != 1 {
+			t.Errorf("between the first flight and the rest: %+v", p)
+		}
+	})
 }
 
 func TestSparesMakeUpForABurst(t *testing.T) {

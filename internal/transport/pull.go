@@ -31,9 +31,6 @@ func (s *Stream) pull(now time.Time, always bool, again ...int) {
 		return
 	}
 	w, end := s.window, min(len(s.pieces), s.read+s.ask.Buffer/dataPayload)
-	if s.ask.Hold {
-		end = min(end, max(pieces(s.ask.Expect), w.limit))
-	}
 	if w.idle() {
 		s.heard = now // the peer has owed nothing
 	}
@@ -59,15 +56,7 @@ func (s *Stream) pull(now time.Time, always bool, again ...int) {
 
 // patience is how long an answer to an ask or pull may take.
 func (s *Stream) patience() time.Duration {
-	queue := s.e.Lateness()
-	if s.e.server == nil { // a client makes too few calls for their mean to keep up
-		queue = max(queue, min(s.e.Backlog(), maxBackoff))
-	}
-	return s.patienceWith(queue)
-}
-
-func (s *Stream) patienceWith(queue time.Duration) time.Duration {
-	slack := timerSlack + 2*queue
+	slack := timerSlack + 2*s.e.Lateness()
 	if s.session.rtt == 0 {
 		return assumedRTT*3/2 + slack
 	}
@@ -120,7 +109,7 @@ func (s *Stream) expire() {
 	case now.Before(s.deadline()):
 	case s.short():
 		s.asked, s.backoff = time.Time{}, longer
-		if s.pulled = now; !s.awaited && (s.window != nil || s.ask.Repeat == nil || s.ask.Repeat()) {
+		if s.pulled = now; s.window != nil || s.ask.Repeat == nil || s.ask.Repeat() {
 			s.sendAsk(now)
 		}
 	case s.window.idle():

@@ -117,9 +117,7 @@ func (s *server) serve(c *call) {
 	s.queue.shares.charge(c.ask.class, 1)
 	s.summon()
 	req := Request{From: c.id.from, Proved: c.proof == addressProved, Room: MaxReply, Class: c.ask.class, Body: c.ask.body, server: s, call: c}
-	if c.note != nil {
-		req = c.note.request(c.id.from)
-	} else if c.proof == unproved {
+	if c.proof == unproved {
 		req.Room = roomFor(c.credit)
 	}
 	ctx, cancel := context.WithTimeout(s.e.ctx, maxHandling)

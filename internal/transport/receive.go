@@ -20,7 +20,7 @@ func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.ended, s.awaited && t != typeIntro:
+	case s.ended:
 	case t == typeWorking:
 		s.heard = now
 	case t == typeBusy && s.short():
@@ -130,7 +130,6 @@ func (s *Stream) keepEarly(p piece, packet []byte, now time.Time) {
 // startReply takes the first packet to come of a reply. It reports whether the call goes on.
 func (s *Stream) startReply(p piece, o opened, now time.Time) bool {
 	s.session, s.aead, s.salt = o.session, o.aead, p.salt
-	s.session.heard = now
 	s.answered(now)
 	total := pieces(p.length)
 	if total > pieces(s.ask.Limit) || p.length > MaxReply {
@@ -160,9 +159,7 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 	}
 	s.flow.add(len(payload), now)
 	s.run.add(len(payload), now)
-	if s.backoff > s.patienceWith(0) {
-		s.backoff = s.patience()
-	}
+	s.backoff = s.patience()
 	if seq == s.read {
 		beat.Signal(s.ready)
 	}

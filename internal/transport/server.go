@@ -27,7 +27,6 @@ type transferID struct {
 type call struct {
 	id      transferID
 	ask     askPacket
-	note    *note // in which the ask came, or nil
 	proof   proof
 	asker   owner // of its place among the requests being handled
 	arrived time.Time
@@ -50,7 +49,6 @@ type server struct {
 	validator validator
 	// paid has the latest calls whose padding or echo may still be on its way, and must not start them again.
 	paid                      *recent.Map[transferID, struct{}]
-	noted                     *recent.Map[noted, struct{}]
 	handling, replies, memory pool
 	queue                     queue
 	sender                    sender
@@ -64,7 +62,6 @@ func newServer(e *Endpoint, cfg Config) *server {
 		calls:     map[transferID]*call{},
 		validator: newValidator(cfg.Key),
 		paid:      recent.New[transferID, struct{}](defaultMaxTransfers),
-		noted:     recent.New[noted, struct{}](notesRemembered),
 		handling:  newPool(places),
 		replies:   newPool(places),
 		memory:    newPool(replyMemory),
@@ -83,10 +80,6 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, 
 			answer = s.ask(id, ask, size, now)
 		} else if err == nil {
 			answer = s.askedAgain(c, ask, size, now)
-		}
-	case typeNote:
-		if n, err := decodeNote(r); err == nil && c == nil && size >= noteSize {
-			s.note(id, n, now)
 		}
 	case typePull:
 		answer = s.pull(id, r, now)
@@ -178,11 +171,6 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 	if ctx.Err() == nil && resp.Body != nil && len(resp.Body) <= MaxReply && (req.Proved || !resp.NeedProof) {
 		seal = s.sealer(c, digest, len(resp.Body))
 	}
-	if c.note != nil {
-		s.answerNote(c, seal, resp)
-		return
-	}
-
 	var packets []byte
 	var short, intro bool
 	now := time.Now()
@@ -205,16 +193,11 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 		}
 	}
 	s.handled(c)
-	credit := c.credit
 	s.mu.Unlock()
-
 	if short {
 		packets = sealShort(seal, resp.Body, intro)
 	}
-	if s.e.send(packets, c.id.from, resp.Class); short {
-		// Each note draws at most its own length, so an address gets no more through others than it could from here.
-		s.introduce(resp.Introduce, c.ask.caller, c.id.from, credit)
-	}
+	s.e.send(packets, c.id.from, resp.Class)
 }
 
 // wantsIntro reports whether the caller needs the peer's key, or will soon need a new token.
@@ -240,9 +223,6 @@ func (s *server) sealer(c *call, digest [sha256.Size]byte, length int) *sealer {
 		return nil
 	}
 	call, salt := c.id.call, random64()
-	if c.note != nil {
-		call = Ticket(call).call(s.e.ID())
-	}
 	return &sealer{aead: shared.replyCipher(s.e.public, digest, call, salt), call: call, salt: salt, length: length, key: &s.e.public}
 }
 

@@ -18,7 +18,6 @@ type session struct {
 	id     ID
 	secret secret
 	rtt    time.Duration // zero if not measured
-	heard  time.Time     // when a reply last began
 }
 
 // packedAddr and heldToken are bytes and no pointers, so that a token is kept in 32 bytes.

@@ -17,24 +17,20 @@ import (
 // authenticated, and it ends with io.EOF only where the peer meant it to end.
 // One goroutine reads it; the other methods are safe from any.
 type Stream struct {
-	e      *Endpoint
-	ctx    context.Context
-	to     Contact
-	ask    Ask
-	id     callID
-	digest [32]byte
-	ready  chan struct{} // signals the reader
-	unread []byte        // the reader's own
-	// awaited is set if another peer sends the request: see [Endpoint.Await].
-	awaited bool
-
+	e       *Endpoint
+	ctx     context.Context
+	to      Contact
+	ask     Ask
+	id      callID
+	digest  [32]byte
+	ready   chan struct{} // signals the reader
+	unread  []byte        // the reader's own
 	booking booking
 
 	mu      sync.Mutex
 	err     error // why the call ended early
 	ended   bool
 	session session
-	warm    bool // the peer had lately answered another call
 
 	// These concern the ask.
 	request askPacket
@@ -80,7 +76,7 @@ type Progress struct {
 	// Flight is the most bytes that come without waiting for a pull's round trip.
 	Flight int
 	// Paused is true while the caller itself holds the reply back, for its own
-	// downlink, its reader or [Ask.Hold]. The peer is then not to blame for a stall.
+	// downlink or its reader. The peer is then not to blame for a stall.
 	Paused bool
 }
 
@@ -105,21 +101,6 @@ func (s *Stream) Progress() Progress {
 	p.RTT, p.Flight = s.session.rtt, offset(s.request.window, MaxReply)
 	p.Paused = s.window != nil && !s.ended && (s.queued || s.window.idle())
 	return p
-}
-
-// Congested reports whether the reply has lost more pieces than noise explains.
-func (s *Stream) Congested() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.window != nil && s.window.congested()
-}
-
-// Release lets the rest of a reply come, after [Ask.Hold].
-func (s *Stream) Release() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.ask.Hold = false
-	s.pull(time.Now(), false)
 }
 
 // Peer returns who is answering, once the reply has begun.
@@ -203,7 +184,7 @@ func (s *Stream) end(err error) {
 	beat.Signal(s.ready)
 	// A packet costs the peer a waking, so it is told only if it is likely to have work to drop.
 	working := s.window == nil && (s.aead != nil || s.trusted || s.request.flags&flagLong != 0)
-	if (working || !s.short()) && !s.awaited && !errors.Is(err, ErrBusy) && !errors.Is(err, ErrReset) {
+	if (working || !s.short()) && !errors.Is(err, ErrBusy) && !errors.Is(err, ErrReset) {
 		s.e.send(feedback{s.salt, max(s.speed, s.runSpeed()), s.latest}.encode(typeDone, s.id), s.to.Addr, Background)
 	}
 }

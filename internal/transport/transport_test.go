@@ -311,7 +311,7 @@ func TestCancelledCallsLeaveNothing(t *testing.T) {
 
 // FuzzDatagram sends a datagram to a peer, and to a caller as part of its own call.
 func FuzzDatagram(f *testing.F) {
-	for kind := byte(0x21); kind <= 0x2a; kind++ {
+	for kind := byte(0x21); kind <= 0x29; kind++ {
 		f.Add(append([]byte{kind}, make([]byte, 100)...))
 		f.Add(append([]byte{kind}, content(1231)...))
 	}
@@ -447,11 +447,11 @@ func TestAPatientCallerPullsTwiceWhileItsReplyIsKept(t *testing.T) {
 		})}, lose(1, isPiece(pieces-1)))
 		client := start(t, n, clientAddr, transport.Config{}, lose(1, isPull))
 		to := transport.Contact{ID: server.ID(), Addr: serverAddr}
-		for _, size := range []int{1, 2, 2, 2} {
-			fetchAndCompare(t, client, to, size)
+		for size := range 100 {
+			fetchAndCompare(t, client, to, 1+size)
 		}
-		if backlog := client.Backlog(); backlog < time.Second {
-			t.Fatalf("late replies left a backlog of only %v", backlog)
+		if rtt, _ := client.RTT(to.Addr); rtt+2*client.Lateness() < 1500*time.Millisecond {
+			t.Fatalf("late replies left a round trip of only %v, and a lateness of %v", rtt, client.Lateness())
 		}
 		fetchAndCompare(t, client, to, pieces*1193-100)
 	})

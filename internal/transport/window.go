@@ -145,9 +145,6 @@ func (w *window) silence() (tail []int) {
 	return tail
 }
 
-// congested reports whether more was lost than noise explains.
-func (w *window) congested() bool { return w.losses > 4+(len(w.have)-w.missing)/16 }
-
 // repair returns the holes to pull now, and the room that the window has left after them.
 func (w *window) repair(now time.Time) (lost []int, room int) {
 	inFlight := w.limit - w.front

@@ -38,7 +38,7 @@ func (m *Mux) Handle(h transport.Handler, types ...Type) {
 
 // Serve implements [transport.Handler].
 func (m *Mux) Serve(ctx context.Context, req transport.Request) transport.Response {
-	if len(req.Body) > 0 && req.Via == nil {
+	if len(req.Body) > 0 {
 		if h := m.routes[Type(req.Body[0])]; h != nil {
 			return h.Serve(ctx, req)
 		}

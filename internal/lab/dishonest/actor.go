@@ -96,9 +96,6 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 		if !a.lying.Load() || resp.NeedProof {
 			return resp
 		}
-		if a.config.Behaviour == workload.Sly {
-			resp.Introduce.To = a.inPlaceOf(resp.Introduce.To)
-		}
 		if resp.Body == nil {
 			return resp
 		}

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"github.com/larchain/tracewell/internal/lab/packet"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/netsim"
 	"github.com/larchain/tracewell/internal/transport"
@@ -22,9 +21,6 @@ func (m *meter) count(train []byte, datagrams int, to netip.AddrPort) {
 	counter := &m.upkeep
 	if plan.IsClient(to) {
 		counter = &m.served
-	} else if packet.PassesOn(train) {
-		counter = &m.relayed
-		m.relays.Add(uint64(datagrams))
 	}
 	counter.Add(uint64(len(train) + datagrams*netsim.HeaderBytes))
 }

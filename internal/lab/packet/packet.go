@@ -16,7 +16,6 @@ const (
 	intro = 0x24
 	data  = 0x25
 	reset = 0x28
-	note  = 0x29
 )
 
 const (
@@ -58,6 +57,3 @@ func IsDone(b []byte) bool { return len(b) > 0 && b[0] == done }
 
 // IsReset reports whether a datagram says that the peer will not reply.
 func IsReset(b []byte) bool { return len(b) > 0 && b[0] == reset }
-
-// PassesOn reports whether a datagram is a request that one peer passes to another for a client.
-func PassesOn(b []byte) bool { return len(b) > 0 && b[0] == note }

@@ -204,7 +204,7 @@ type Usage struct {
 	// clients. Both include IP and UDP headers.
 	UpkeepBytes uint64 `json:"upkeep_bytes"`
 	ServedBytes uint64 `json:"served_bytes"`
-	// RelayedBytes were sent to other peers for clients, in Relays requests passed on and replies to caches.
+	// RelayedBytes were sent to other peers for clients, in Relays replies to caches.
 	RelayedBytes uint64 `json:"relayed_bytes"`
 	Relays       uint64 `json:"relays"`
 	Process
