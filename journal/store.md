@@ -100,7 +100,7 @@ Most of what is left is the kernel's. A script that made only the system calls t
 
 Putting the appends off, and reusing the journal, would together save 0.2 ms. That is 6 s of the 900 in which a small
 machine is to take its 30,000 batches. Reads would have to look in two places, so the first was not
-built; the second [came later](#laps). Nor was a read of a bundle's prefix: it could save half of 0.1 ms, and needs a checksum for each part.
+built; the second [came later](#laps). So did [a read of a bundle's prefix](#a-clients-read).
 
 Rebuilding a lost index still holds one shard's entries, at 32 bytes each.
 
@@ -115,6 +115,45 @@ empties the journal first. The first version left 16 MB on every peer after a lo
 
 The format's number stayed at 2, and the transport's at 1 though an offer grew by 40 bytes, since nothing has been released. An older build must not
 open the folder of a newer one that crashed: it could take the frames inside an old lap for writes.
+
+## A client's read
+
+A client wants the parts up to its transaction's, less the code that it has. `Get` read all 56 parts and 19 blobs into new memory.
+`BenchmarkGet`, with a warm cache, three runs in turn on a machine under a load of 60:
+
+| each on top of the last | µs | KB read | reads | garbage |
+| --- | --- | --- | --- | --- |
+| `b6ef0fa` | 139, 161, 164 | 219 | about 20 | 219 KB, in 44 pieces |
+| `View`: pooled memory, and only the wanted parts' blobs | 56, 62, 67 | 182 | 10.7 | none |
+| a checksum for each part, so only those are read | 49, 58, 60 | 112 | 11.7 | none |
+| the client has the 256 common contracts | 34, 34, 40 | 94 | 5.8 | none |
+
+The last row without the checksums took 41, 50 and 50. So the new format gains only about 10 µs on an ordinary block. Its larger worth is that a reader of one
+megabyte of a 15 MB block costs the holder one megabyte, and that an offer's sizes come from the first 4 KB. What is left is one copy out of the kernel and one CRC.
+
+The checksums run on from part to part, so any run is checked in one call. Only the journal's name took the new version: renaming a thousand data files would
+have had a half-done state, and one name is enough to make an older program refuse the folder.
+
+## Twenty gigabytes
+
+    go test ./internal/store -run XX -bench LargeFolder -benchtime 1x -v -large.blocks 110000
+
+The store has 256 shards and 6 million locators. Its files' pages are evicted before each row. The disk is a virtual one whose host may cache, and was busy, so trust the counts.
+The right column is from the same folder, grown to 22.8 GB.
+
+| | `5760499` | `8e9c84e` | by |
+| --- | --- | --- | --- |
+| KB written for a block of 180 KB, in a backfill | 716 | 463 | a backlog that grows with the store |
+| fsyncs for it | 1.6 | 1.1 | that, and laps of up to 128 MiB |
+| a start: s; MB from the device; reads | 1.0 to 1.1; 146; 27,000 | 0.55; 65; 16,000 | not reading the indexes, and 8 tables at once |
+| heap, MB | 1.1 | 2.6 | the price of the backlog |
+| a client's read: KB from the device; mean and p99, ms | 580 to 630; 1.3 to 1.5; 5 to 7 | 116; 0.8; 3 | no reading ahead |
+| scrubbing 2 MB of locators: reads; CPU, ms | 3,535; 17 to 24 | 183; 6.5 | going by offset, not by id |
+
+Indexes were rewritten whenever 16,384 entries had gathered in all, so their cost for each item grew with the store, to 350 KB a block. The larger backlog alone made a start
+worse: 73,000 reads. Each frame found was looked up in the index, in case it replaced a damaged one. Now a stale index is written before its file grows, so a start need not look.
+
+A spinning disk was not measured. A start there needs a few thousand seeks, and a cold read one or two for each contract that the client lacks. A pass of the scrub takes about a day.
 
 ## A wrong guess
 
