@@ -41,7 +41,7 @@ func hold(file string) (addr string, err error) {
 	})
 	server.Store(serve.New(serve.Config{
 		Root: root, Log: historytest.NewLog(root, builder), Table: routing.NewTable(e.ID(), root.Hosts), Load: e.Load,
-		Get: func(key item.Key) (*item.Record, error) {
+		View: serve.ViewOf(func(key item.Key) (*item.Record, error) {
 			data, err := os.ReadFile(file)
 			time.Sleep(2 * time.Millisecond) // a disk's delay
 			rec := &item.Record{Key: key, Parts: make([]item.PackedPart, 1)}
@@ -49,7 +49,7 @@ func hold(file string) (addr string, err error) {
 				rec.Parts = append(rec.Parts, item.PackedPart{Data: part})
 			}
 			return rec, err
-		},
+		}),
 	}))
 	return conn.LocalAddr().String(), nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -27,8 +28,8 @@ import (
 type Config struct {
 	Root *history.Root
 	Log  *history.Log
-	// Get returns a sound record from the peer's disk. Any error counts as not holding it.
-	Get     func(item.Key) (*item.Record, error)
+	// View reads the peer's disk. Any error counts as not holding the item.
+	View    View
 	Table   *routing.Table
 	Fetcher *fetch.Fetcher
 	Keeper  *pointer.Keeper
@@ -94,7 +95,10 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return transport.Response{}
 	}
 	var resp transport.Response
-	s.withRecord(ctx, q, func(rec *item.Record) { resp = s.answer(q, req, rec) })
+	if view, done := s.source(ctx, q); view != nil {
+		defer done()
+		resp = s.answer(q, req, view)
+	}
 	resp.Class, resp.NoSpares = classOf(q), q.Bulk
 	return resp
 }
@@ -106,32 +110,63 @@ func classOf(q wire.Read) transport.Class {
 	return transport.Client
 }
 
-func (s *Server) answer(q wire.Read, req transport.Request, rec *item.Record) transport.Response {
-	a := s.directions(q, rec)
-	var proof []byte
-	var err error
-	if rec == nil {
-		s.missed(q, req.From.Addr())
-	} else if q.From == 0 {
-		proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known)
+func (s *Server) answer(q wire.Read, req transport.Request, view View) (resp transport.Response) {
+	parts := store.Want{From: q.From, To: q.To, Skip: q.Has}
+	first := parts
+	first.Sized = max(q.To, q.Describe)
+	// A read that is likely to get an offer or "busy" costs the disk only the sizes.
+	_, wait := s.cfg.Load()
+	likely := q.Key.Kind != item.Bundle || !q.Probe && wait <= eagerWait
+	if !likely {
+		first.From, first.To = 0, 0
 	}
-	switch {
-	case errors.Is(err, history.ErrBehind):
-		a.Status = wire.StatusBehind
-	case rec == nil || err != nil:
-		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
-	default:
-		if s.admit(q, req, rec, len(proof), &a); a.Status == wire.StatusParts {
-			return transport.Response{Body: q.AppendParts(a.Encode(), proof, q.Wanted(rec)), Ahead: q.ForCache && len(a.Contacts) > 0}
+	held := false
+	_ = view(q.Key, first, func(rec *item.Record, sizes []int) {
+		var proof []byte
+		var err error
+		if q.From == 0 {
+			proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known)
 		}
+		a := s.directions(q, rec)
+		if held = true; errors.Is(err, history.ErrBehind) {
+			a.Status = wire.StatusBehind
+		} else if err != nil {
+			a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
+		} else {
+			s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
+		}
+		send := func(rec *item.Record, _ []int) {
+			resp = transport.Response{Body: q.AppendParts(a.Encode(), proof, q.Wanted(rec)), Ahead: q.ForCache && len(a.Contacts) > 0}
+		}
+		switch {
+		case a.Status != wire.StatusParts:
+			resp.Body = a.Encode()
+		case likely:
+			send(rec, nil)
+		default:
+			held = view(q.Key, parts, send) == nil
+		}
+	})
+	if !held {
+		s.missed(q, req.From.Addr())
+		a := s.directions(q, nil)
+		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
+		resp.Body = a.Encode()
 	}
-	return transport.Response{Body: a.Encode()}
+	return resp
 }
 
-// admit decides whether a read of an item that the peer holds gets the parts, an offer or "busy".
-func (s *Server) admit(q wire.Read, req transport.Request, rec *item.Record, proofSize int, a *wire.Answer) {
-	_, size := q.Sizes(q.Wanted(rec))
-	size += proofSize
+func sum(sizes []int) (total int) {
+	for _, size := range sizes {
+		total += size
+	}
+	return total
+}
+
+// admit decides whether a read of an item that the peer holds gets the parts, an
+// offer or "busy". sizes are those of the parts that an offer would describe.
+func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) {
+	size := proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
 	speed, wait := s.cfg.Load()
 	short := size < maxInline
 	if a.Status = wire.StatusParts; !short && (q.Probe || q.Describe > 0 && wait > eagerWait) {
@@ -142,8 +177,7 @@ func (s *Server) admit(q wire.Read, req transport.Request, rec *item.Record, pro
 		cost = 0
 	}
 	if !short && q.Probe || q.Describe > 0 {
-		a.Offer = wire.Offer{Speed: speed, Wait: wait}
-		a.Offer.Sizes, wanted = q.Sizes(q.Described(rec))
+		a.Offer, wanted = wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}, sum(sizes)
 	}
 	refused := false
 	if !q.Upkeep {
@@ -169,41 +203,23 @@ func (s *Server) admit(q wire.Read, req transport.Request, rec *item.Record, pro
 	}
 }
 
-// withRecord calls use with the item, or with nil, unless ctx ends first. Only a
-// client's read is answered from the cache, or fills it.
-func (s *Server) withRecord(ctx context.Context, q wire.Read, use func(*item.Record)) {
-	rec := s.cached(q)
-	if rec == nil && q.Key.Kind == item.Bundle {
-		select {
-		case s.reading <- struct{}{}:
-			defer func() { <-s.reading }()
-		case <-ctx.Done():
-			return
+// source returns where a read is answered from, and what to call afterwards; or
+// nil if ctx ends first. Only a client's read is answered from the cache.
+func (s *Server) source(ctx context.Context, q wire.Read) (view View, done func()) {
+	if !q.Upkeep {
+		if rec := s.cache.get(q.Key, q.To); rec != nil {
+			return ViewOf(func(item.Key) (*item.Record, error) { return rec, nil }), func() {}
 		}
-		rec = s.cached(q) // another of a crowd may have read it meanwhile
 	}
-	if rec == nil {
-		rec = s.read(q)
+	if q.Key.Kind != item.Bundle {
+		return s.cfg.View, func() {}
 	}
-	use(rec)
-}
-
-func (s *Server) cached(q wire.Read) *item.Record {
-	if q.Upkeep {
-		return nil
+	select {
+	case s.reading <- struct{}{}:
+		return s.cfg.View, func() { <-s.reading }
+	case <-ctx.Done():
+		return nil, nil
 	}
-	return s.cache.get(q.Key, q.To)
-}
-
-func (s *Server) read(q wire.Read) *item.Record {
-	rec, err := s.cfg.Get(q.Key)
-	if err != nil {
-		return nil
-	}
-	if !q.Upkeep && q.Key.Kind == item.Bundle {
-		s.cache.put(rec, item.MaxParts, keepForRead)
-	}
-	return rec
 }
 
 // missed counts a client's read of an item that the peer lacks, and fetches one that many want.
@@ -228,7 +244,7 @@ func (s *Server) fill(key item.Key, parts int) {
 		if len(it.Parts) == result.Check.Parts() {
 			parts = item.MaxParts
 		}
-		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), parts, keepWhileAsked)
+		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), parts)
 	}
 	s.demand.filled(key, err == nil || errors.Is(err, context.DeadlineExceeded))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/codec"
@@ -26,6 +27,20 @@ func appendPart(b []byte, p item.PackedPart, place func(item.BlobHash) int) []by
 		}
 	}
 	return b
+}
+
+// partSize returns the length of what appendPart appends.
+func partSize(p item.PackedPart, place func(item.BlobHash) int) int {
+	varint := func(v int) int { return (bits.Len(uint(v)|1) + 6) / 7 }
+	size := varint(len(p.Data)) + len(p.Data)
+	for _, blob := range p.Blobs {
+		if i := place(blob.Hash); i >= 0 {
+			size += varint(2*i + 1)
+		} else {
+			size += varint(2*len(blob.Packed)) + len(blob.Packed)
+		}
+	}
+	return size
 }
 
 // DecodePart reads one part's frame. have holds the blobs that the reader said
@@ -62,18 +77,28 @@ func (q Read) Wanted(rec *item.Record) []item.PackedPart {
 	return rec.Parts[min(q.From, len(rec.Parts)):min(q.To, len(rec.Parts))]
 }
 
-// Described returns the parts of a record that an offer to a read tells the sizes of.
-func (q Read) Described(rec *item.Record) []item.PackedPart {
-	return rec.Parts[:min(max(q.To, q.Describe), len(rec.Parts))]
+// Has reports whether the reader has a blob, which then need not be sent.
+func (q Read) Has(h item.BlobHash) bool { return q.place(h) >= 0 }
+
+// framing returns about how many bytes of a reply go to the lengths in a part.
+func framing(p item.PackedPart) int { return 6 + 3*len(p.Blobs) }
+
+// Framed is [Read.Sizes] for the first parts, given the bytes that each has to send.
+func Framed(parts []item.PackedPart, contents []int) []int {
+	sizes := make([]int, len(contents))
+	for i, size := range contents {
+		sizes[i] = size + framing(parts[i])
+	}
+	return sizes
 }
 
 // Sizes returns about how many bytes each part takes in the reply to a read.
 func (q Read) Sizes(parts []item.PackedPart) (sizes []int, total int) {
 	sizes = make([]int, len(parts))
 	for i, p := range parts {
-		sizes[i] = 6 + len(p.Data)
+		sizes[i] = framing(p) + len(p.Data)
 		for _, blob := range p.Blobs {
-			if sizes[i] += 3; q.place(blob.Hash) < 0 {
+			if !q.Has(blob.Hash) {
 				sizes[i] += len(blob.Packed)
 			}
 		}
@@ -95,10 +120,8 @@ func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 	if q.From == 0 {
 		b = codec.AppendBytes(b, proof)
 	}
-	var frame []byte
 	for _, p := range parts {
-		frame = appendPart(frame[:0], p, q.place)
-		b = codec.AppendBytes(b, frame)
+		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, q.place))), p, q.place)
 	}
 	return b
 }

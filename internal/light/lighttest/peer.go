@@ -68,7 +68,7 @@ func (p *Peer) start() {
 	}
 	fetcher := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Table: table, Log: n.log})
 	keeper := pointer.NewKeeper(item.Sharding(n.Root.ShardBits), n.Root.Hosts)
-	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, Get: p.get, Table: table, Fetcher: fetcher, Keeper: keeper, Load: endpoint.Load})
+	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Load: endpoint.Load})
 	mux := &wire.Mux{}
 	mux.Handle(reads, wire.TypeRead)
 	mux.Handle(routing.NewMember(routing.MemberConfig{Table: table, Status: func() []byte { return nil }}), routing.Types...)
