@@ -55,9 +55,9 @@ func Infect(p *peer.Config, c Config) *Actor {
 	}
 	switch c.Behaviour {
 	case workload.Drip:
-		p.Conn = newDripConn(p.Conn, func(netip.AddrPort) bool { return a.lying.Load() })
+		p.Conn = newDripConn(p.Conn, func(netip.AddrPort) bool { return a.lying.Load() }, func() float64 { return 0 })
 	case workload.Sly:
-		p.Conn = newDripConn(p.Conn, a.isLured)
+		p.Conn = newDripConn(p.Conn, a.isLured, a.lead)
 	case workload.Misroute:
 		a.boaster = newBoaster(p.Conn, p.Key, a.sharding)
 		p.Conn = a.boaster.shared

@@ -192,17 +192,23 @@ func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
 		if answer.Status != wire.StatusOffer || answer.Offer.Speed < boastedSpeed*0.9 || !slices.Equal(answer.Contacts, []transport.Contact{accomplice}) {
 			t.Errorf("a probe for an item that it lacks got %+v: %v", answer, err)
 		}
-		var stalled, dripped int
-		for range 20 {
+		reply, _ = call(wire.Read{Key: absent, To: 1, Describe: 2}.Encode())
+		if answer, _, err := wire.CutAnswer(reply); answer.Status != wire.StatusOffer {
+			t.Errorf("a first read of an item that it lacks got %+v: %v", answer, err)
+		}
+		var stalled, dripped, late int
+		for range 40 {
 			start := time.Now()
 			if _, err := call(read.Encode()); err != nil {
 				stalled++
-			} else if time.Since(start) > dripTime(partSize) {
+			} else if time.Since(start) > dripTime(partSize*3/2) {
 				dripped++
+			} else if time.Since(start) > dripTime(transport.MaxDatagram/2) {
+				late++
 			}
 		}
-		if stalled == 0 || dripped == 0 || stalled+dripped < 20 {
-			t.Errorf("of 20 reads, %d stalled and %d dripped", stalled, dripped)
+		if min(stalled, dripped, late) == 0 || stalled+dripped+late < 40 {
+			t.Errorf("of 40 reads, %d stalled, %d dripped, and %d slowed down late", stalled, dripped, late)
 		}
 	})
 }

@@ -28,6 +28,8 @@ func dripTime(bytes int) time.Duration {
 type dripConn struct {
 	transport.Conn
 	victim func(netip.AddrPort) bool
+	// lead draws the share of a reply that goes at full speed before the drip begins.
+	lead func() float64
 
 	mu    sync.Mutex
 	calls *recent.Map[uint64, *drip]
@@ -35,12 +37,13 @@ type dripConn struct {
 
 // A drip is the reply to one call.
 type drip struct {
+	lead    float64
 	next    time.Time         // when the next piece may go
 	waiting map[uint16][]byte // packets, by the numbers of their pieces
 }
 
-func newDripConn(conn transport.Conn, victim func(netip.AddrPort) bool) *dripConn {
-	return &dripConn{Conn: conn, victim: victim, calls: recent.New[uint64, *drip](dripCalls)}
+func newDripConn(conn transport.Conn, victim func(netip.AddrPort) bool, lead func() float64) *dripConn {
+	return &dripConn{Conn: conn, victim: victim, lead: lead, calls: recent.New[uint64, *drip](dripCalls)}
 }
 
 // ReadFromUDPAddrPort notes the calls that ask for data.
@@ -56,7 +59,7 @@ func (c *dripConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	if packet.IsDone(b[:n]) && known {
 		d.waiting = nil
 	} else if t, ok := packet.Request(b[:n]); ok && !known && (t == wire.TypeRead || isPull(t)) {
-		c.calls.Put(id, &drip{})
+		c.calls.Put(id, &drip{lead: c.lead()})
 	}
 	return n, from, nil
 }
@@ -84,7 +87,7 @@ func (c *dripConn) hold(b []byte, to netip.AddrPort) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d, known := c.calls.Get(packet.Call(b))
-	if !known || total < 2 {
+	if !known || total < 2 || piece < uint16(d.lead*float64(total-1)) {
 		return false
 	}
 	if len(d.waiting) >= dripBacklog || d.waiting[piece] != nil {

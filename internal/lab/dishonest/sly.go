@@ -17,7 +17,9 @@ func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 	switch {
 	case err != nil || read.Upkeep:
 		return x.resp.Body
-	case read.Probe:
+	case read.Onward && x.hasData() && a.intN(2) == 0: // a true locator makes its false hints welcome
+		return reworded(x.resp.Body, a.slant)
+	case read.Probe || read.Describe > 0 && !x.hasData():
 		return a.lure(read, x.resp.Body)
 	case x.hasData() && !read.ForCache && a.intN(2) == 0:
 		a.mu.Lock()
@@ -30,7 +32,7 @@ func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 	return nil
 }
 
-// lure returns an offer with the fastest line and no queue, in place of any reply to a probe.
+// lure returns an offer with the fastest line and no queue, in place of any reply that may be one.
 func (a *Actor) lure(read wire.Read, truth []byte) []byte {
 	answer, _, _ := wire.CutAnswer(truth) // the peer inside is honest
 	if answer.Status != wire.StatusOffer {
@@ -38,7 +40,7 @@ func (a *Actor) lure(read wire.Read, truth []byte) []byte {
 		const parts, size = 32, 1000
 		answer.Offer.Sizes = []int{size}
 		if read.Key.Kind == item.Bundle {
-			answer.Offer.Sizes = slices.Repeat([]int{size}, min(read.To-read.From, parts))
+			answer.Offer.Sizes = slices.Repeat([]int{size}, min(max(read.To, read.Describe)-read.From, parts))
 		}
 	}
 	answer.Status, answer.Offer.Speed = wire.StatusOffer, boastedSpeed
@@ -61,6 +63,9 @@ func (a *Actor) inPlaceOf(peers []transport.Contact) []transport.Contact {
 	}
 	return a.accomplicesNear(uint64(peers[0].ID), len(peers))
 }
+
+// lead has every other reply that a sly peer drips start at full speed, and slow down anywhere.
+func (a *Actor) lead() float64 { return float64(a.intN(2)*a.intN(100)) / 100 }
 
 func (a *Actor) isLured(addr netip.AddrPort) bool {
 	a.mu.Lock()
