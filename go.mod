@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0
+	github.com/cloudflare/circl v1.6.5
 	github.com/holiman/uint256 v1.3.2
 	github.com/huin/goupnp v1.3.1
 	github.com/jackpal/gateway v1.2.5

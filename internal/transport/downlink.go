@@ -138,6 +138,9 @@ func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int,
 		granted = d.grant(b, want, now)
 		free = max(d.level/MaxDatagram, 0)
 	}
+	if granted < want {
+		return granted, 0, 0 // spares would only add to the load on a line that is full
+	}
 	return granted, free, lossinessFor(int(d.losses))
 }
 
@@ -219,7 +222,6 @@ func (d *downlink) close(b *booking, w *window) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if w != nil && len(w.have) >= speedSample && len(w.have) <= coverSize {
-		// Spares would only add to the losses of a line that is full.
 		if d.losses -= d.losses / lossSpan; w.losses <= maxSpares && len(d.waiting) == 0 {
 			d.losses = max(d.losses, float64(w.losses))
 		}

@@ -3,18 +3,19 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"strconv"
 	"sync"
 
 	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/larchain/tracewell/internal/recent"
 )
@@ -63,10 +64,10 @@ const (
 // A secret is known only to the owners of two keys, and serves calls in both directions.
 type secret [32]byte
 
-// An exchange agrees on secrets under the X25519 form of an Ed25519 key.
+// An exchange agrees on secrets under the X25519 form of an Ed25519 key. That is most of
+// what a stranger's short call costs, and CIRCL takes two thirds of the standard library's time.
 type exchange struct {
-	private *ecdh.PrivateKey
-	public  [32]byte
+	private, public x25519.Key
 
 	mu      sync.Mutex
 	secrets *recent.Map[[32]byte, secret] // by the other side's whole X25519 key
@@ -74,8 +75,9 @@ type exchange struct {
 
 func newExchange(key ed25519.PrivateKey, remembered int) *exchange {
 	scalar := sha512.Sum512(key.Seed())
-	k := must(ecdh.X25519().NewPrivateKey(scalar[:32]))
-	return &exchange{private: k, public: [32]byte(k.PublicKey().Bytes()), secrets: recent.New[[32]byte, secret](remembered)}
+	x := &exchange{private: x25519.Key(scalar[:]), secrets: recent.New[[32]byte, secret](remembered)}
+	x25519.KeyGen(&x.public, &x.private)
+	return x
 }
 
 // agreeWithPeer returns the secret that is shared with the owner of an Ed25519 key.
@@ -84,22 +86,22 @@ func (x *exchange) agreeWithPeer(key PublicKey) (secret, error) {
 	if err != nil {
 		return secret{}, err
 	}
-	return x.agree([32]byte(p.BytesMontgomery()))
+	return x.agree(x25519.Key(p.BytesMontgomery()))
 }
 
 // agree returns the secret that is shared with the owner of an X25519 key.
-func (x *exchange) agree(remote [32]byte) (secret, error) {
+func (x *exchange) agree(remote x25519.Key) (secret, error) {
 	x.mu.Lock()
 	shared, known := x.secrets.Get(remote)
 	x.mu.Unlock()
 	if known {
 		return shared, nil
 	}
-	product, err := x.private.ECDH(must(ecdh.X25519().NewPublicKey(remote[:])))
-	if err != nil {
-		return secret{}, err
+	var product x25519.Key
+	if !x25519.Shared(&product, &x.private, &remote) {
+		return secret{}, errors.New("a key of low order")
 	}
-	shared = secret(must(hkdf.Extract(sha256.New, product, []byte(labelSecret))))
+	shared = secret(must(hkdf.Extract(sha256.New, product[:], []byte(labelSecret))))
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.secrets.Put(remote, shared)

@@ -210,3 +210,29 @@ func TestWorkEndsWhenItsAskerGivesUp(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusedCallIsNotServedForARepeatOfItsAsk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+		var handled atomic.Int64
+		server := start(t, n, serverAddr, transport.Config{MaxTransfers: 1, Handler: transport.HandlerFunc(func(context.Context, transport.Request) transport.Response {
+			handled.Add(1)
+			time.Sleep(10 * time.Millisecond)
+			return transport.Response{Body: []byte{}}
+		})}, nil)
+		conn, _ := n.Listen(clientAddr, netsim.Client)
+		client := transport.New(tapped{conn, func(b []byte) []byte {
+			if len(b) > transport.MaxDatagram-transport.MaxRequest { // only the second call has a body
+				time.AfterFunc(20*time.Millisecond, func() { _, _ = conn.WriteToUDPAddrPort(b, serverAddr) })
+			}
+			return b
+		}}, transport.Config{})
+		defer client.Close()
+		client.Accept(serverAddr, server.Invite(clientAddr))
+		defer client.Open(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{}).Close()
+		_, err := client.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(1)})
+		if time.Sleep(time.Second); !errors.Is(err, transport.ErrBusy) || handled.Load() != 1 {
+			t.Errorf("error %v, and %d calls were handled", err, handled.Load())
+		}
+	})
+}

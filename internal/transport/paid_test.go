@@ -68,17 +68,17 @@ func TestPaidFlight(t *testing.T) {
 		size, expect, trips  int
 		fromPeer, fromCaller tap
 	}{
-		"all paid for":             {size: paid, expect: paid, trips: 1},
-		"the most that can be":     {size: 220_000, expect: 220_000, trips: 1},
-		"the rest is pulled":       {size: 200_000, expect: paid, trips: 2},
-		"nothing paid for":         {size: 200_000, trips: 2},
-		"one full ask":             {size: 3539, expect: 3539, trips: 1},
-		"the ask is lost":          {size: paid, expect: paid - 1, trips: 1, fromCaller: lose(1, isAsk)},
-		"the first piece is lost":  {size: paid, expect: paid, trips: 1, fromPeer: lose(1, isPiece(0))},
-		"the hello is lost":        {size: paid, expect: paid, trips: 1, fromPeer: lose(1, isPiece(hello))},
-		"both are lost":            {size: paid, expect: paid, trips: 2, fromPeer: lose(2, isPiece(0, hello))},
-		"all padding is lost":      {size: paid, expect: paid, trips: 2, fromCaller: lose(100, isPadding)},
-		"the first pulls are lost": {size: 200_000, expect: paid, trips: 2, fromCaller: lose(2, isPull)},
+		"all paid for":            {size: paid, expect: paid, trips: 1},
+		"the most that can be":    {size: 220_000, expect: 220_000, trips: 1},
+		"the rest is pulled":      {size: 200_000, expect: paid, trips: 2},
+		"nothing paid for":        {size: 200_000, trips: 2},
+		"one full ask":            {size: 3539, expect: 3539, trips: 1},
+		"the ask is lost":         {size: paid, expect: paid - 1, trips: 1, fromCaller: lose(1, isAsk)},
+		"the first piece is lost": {size: paid, expect: paid, trips: 1, fromPeer: lose(1, isPiece(0))},
+		"the hello is lost":       {size: paid, expect: paid, trips: 1, fromPeer: lose(1, isPiece(hello))},
+		"both are lost":           {size: paid, expect: paid, trips: 2, fromPeer: lose(2, isPiece(0, hello))},
+		"all padding is lost":     {size: paid, expect: paid, trips: 2, fromCaller: lose(100, isPadding)},
+		"the first pull is lost":  {size: 200_000, expect: paid, trips: 2, fromCaller: lose(1, isPull)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -110,10 +110,10 @@ func TestPaddingStartsNoSecondHandler(t *testing.T) {
 
 func TestAsksGoBeforePadding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var order []bool
+		sent := make(chan bool, 100)
 		_, client, to := farPair(t, nil, func(b []byte) []byte {
 			if isAsk(b) {
-				order = append(order, isPadding(b))
+				sent <- isPadding(b)
 			}
 			return b
 		})
@@ -121,7 +121,10 @@ func TestAsksGoBeforePadding(t *testing.T) {
 			defer client.Open(t.Context(), to, transport.Ask{Body: sized(50_000), Expect: 50_000}).Close()
 		}
 		time.Sleep(roundTrip / 3)
-		synctest.Wait()
+		var order []bool
+		for len(sent) > 0 {
+			order = append(order, <-sent)
+		}
 		if slices.Index(order, true) != 3 || slices.Contains(order[3:], false) {
 			t.Errorf("padding among the asks: %v", order)
 		}

@@ -108,8 +108,9 @@ func (s *server) stand() {
 func (s *server) serve(c *call) {
 	if s.overdue(c, time.Since(c.arrived)) {
 		s.drop(c)
+		busy := s.busy(c.id)
 		s.mu.Unlock()
-		s.e.send(signal(typeBusy, c.id), c.id.from, Background)
+		s.e.send(busy, c.id.from, Background)
 		s.mu.Lock()
 		return
 	}

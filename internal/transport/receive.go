@@ -67,8 +67,12 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	if w.missing == 0 {
 		s.end(nil)
 	}
-	repeat := w.missing < missing && len(w.have)-w.missing == secondPull
-	s.pull(now, p.seq == noPiece || !s.trusted && (!begun || repeat))
+	// The peer waits for one pull, as proof. A caller that counts on its token sends it only after a hello.
+	if s.trusted {
+		s.pull(now, p.seq == noPiece)
+	} else {
+		s.pull(now, !begun || w.missing < missing && len(w.have)-w.missing == secondPull && w.limit > s.request.window)
+	}
 	if s.latest = noPiece; !begun {
 		early := s.early
 		s.early = nil

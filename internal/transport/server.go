@@ -47,8 +47,8 @@ type server struct {
 	mu        sync.Mutex // guards what follows, and every call and transfer
 	calls     map[transferID]*call
 	validator validator
-	// paid has the latest calls whose padding or echo may still be on its way, and must not start them again.
-	paid                      *recent.Map[transferID, struct{}]
+	// past has the latest calls of which more asks may be on their way, and whether each is over for its caller.
+	past                      *recent.Map[transferID, bool]
 	handling, replies, memory pool
 	queue                     queue
 	sender                    sender
@@ -61,7 +61,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		handler:   cfg.Handler,
 		calls:     map[transferID]*call{},
 		validator: newValidator(cfg.Key),
-		paid:      recent.New[transferID, struct{}](defaultMaxTransfers),
+		past:      recent.New[transferID, bool](defaultMaxTransfers),
 		handling:  newPool(places),
 		replies:   newPool(places),
 		memory:    newPool(replyMemory),
@@ -86,6 +86,9 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, 
 	case typeDone:
 		if c != nil {
 			s.feedback(c, decodeFeedback(r), now)
+			if c.transfer == nil { // its caller has been repeating the ask
+				s.past.Put(id, true)
+			}
 			s.drop(c)
 		}
 	}
@@ -99,17 +102,19 @@ func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id
 
 // ask queues a new request, or turns it away before it has cost anything.
 func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []byte {
-	if size == MaxDatagram || ask.flags.lossiness() > 0 {
-		if _, seen := s.paid.Get(id); seen && ask.flags&flagPadding != 0 {
-			return nil
-		}
-		s.paid.Put(id, struct{}{})
+	switch over, seen := s.past.Get(id); {
+	case seen && ask.flags&flagPadding != 0:
+		return nil
+	case over:
+		return signal(typeBusy, id)
+	case size == MaxDatagram || ask.flags.lossiness() > 0:
+		s.past.Put(id, false) // padding or an echo may follow
 	}
 	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now, credit: amplification * size}
 	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
 	switch {
 	case s.overdue(&c, s.queue.wait(ask.class, now)):
-		return signal(typeBusy, id)
+		return s.busy(id)
 	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.hasRoom(c.asker):
 		return s.noRoom(&c, now)
 	}
@@ -118,12 +123,18 @@ func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []by
 	return nil
 }
 
+// busy ends a call. A repeat of its ask may be waiting in the socket, and serving that would be work for nobody.
+func (s *server) busy(id transferID) []byte {
+	s.past.Put(id, true)
+	return signal(typeBusy, id)
+}
+
 // noRoom has an unproved caller come back with a token, since forged asks may be all that is in its way.
 func (s *server) noRoom(c *call, now time.Time) []byte {
 	if c.proof == unproved {
 		return s.retry(c, 0, now)
 	}
-	return signal(typeBusy, c.id)
+	return s.busy(c.id)
 }
 
 func (s *server) retry(c *call, size int, now time.Time) []byte {

@@ -10,8 +10,7 @@ const (
 	slack = 2 * time.Millisecond
 	// A burst is the link's time that one train takes. Waking for a train, at
 	// both ends, costs more than its pieces do.
-	burst           = 8 * time.Millisecond
-	backgroundBurst = 20 * time.Millisecond
+	burst = lineQueue / 5
 )
 
 // next takes a train from the transfer whose turn it is, and drops transfers
@@ -69,11 +68,11 @@ func (s *sender) before(a, b *transfer) bool {
 func (s *server) take(c *call, seqs []int, now time.Time) []int {
 	out, t := &s.sender, c.transfer
 	linkPace := out.link.pace()
-	pace, span := linkPace, burst
+	pace := linkPace
 	if t.class <= Background {
-		pace, span = out.courtesy.limit(pace), backgroundBurst
+		pace = out.courtesy.limit(pace)
 	}
-	perBurst := int(int64(pace) * int64(span) / int64(time.Second) / MaxDatagram)
+	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
 	turn := t.fresh / turnPieces
 	for range min(s.ready(c), max(perBurst, 1), MaxTrain) {
 		seqs = append(seqs, t.pop(now.Sub(out.began)))

@@ -128,10 +128,10 @@ func (w *window) lostAgain(h *hole) {
 // idle reports whether all that has been asked for has come.
 func (w *window) idle() bool { return w.limit == len(w.have)-w.missing }
 
-// silence returns the last pieces in flight, to be asked for again. If the
-// flight is only waiting in the peer's queue that costs nothing, and if it was
-// lost, their arrival shows so. Only silence that repeats cuts the window.
-func (w *window) silence() (tail []int) {
+// silence returns the last piece in flight, to be asked for again. If the
+// flight is only waiting in a queue that costs little, and if it was
+// lost, the arrival of that piece shows so. Only silence that repeats cuts the window.
+func (w *window) silence() []int {
 	if w.silences++; w.silences > 3 {
 		w.size, w.slowStart = max(w.size/2, minWindow), false
 	}
@@ -139,10 +139,10 @@ func (w *window) silence() (tail []int) {
 	for i := range w.holes {
 		w.lostAgain(&w.holes[i])
 	}
-	for seq := max(w.front, w.limit-leastReordering); seq < w.limit; seq++ {
-		tail = append(tail, seq)
+	if w.front < w.limit {
+		return []int{w.limit - 1}
 	}
-	return tail
+	return nil
 }
 
 // repair returns the holes to pull now, and the room that the window has left after them.
@@ -157,7 +157,7 @@ func (w *window) repair(now time.Time) (lost []int, room int) {
 	}
 	room = w.size - inFlight
 	for i := range w.holes {
-		if h := &w.holes[i]; h.asked.IsZero() && room > 0 && len(lost) < maxRuns-leastReordering {
+		if h := &w.holes[i]; h.asked.IsZero() && room > 0 && len(lost) < maxRuns-1 {
 			h.asked, h.limit, lost = now, w.limit, append(lost, h.seq)
 			room--
 		}
