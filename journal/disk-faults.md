@@ -37,7 +37,7 @@ A devnet of 9 peers took two blocks a second. Each row is one peer, in the 110 s
 | files deleted | 12,935; 0; all is well | 0; 13; `disk_failing`, claims nothing |
 | folder deleted | not counted; 1,243; all is well | 0; 16; `disk_failing`, claims nothing |
 
-Admission wrote most of the lines on the right, one for each offer that it refused.
+Admission wrote most of the lines on the right, one for each offer that it refused. Without those, a run of 60 s at `fd42bae` logged 1 to 3.
 
 A moved folder goes on being served and claimed. It might be the last copy, and its claims are true until the process ends, which repair treats as any death.
 A lost file is a fault until a restart, since it may have been the identity or the history, which only a start makes again.

@@ -352,5 +352,10 @@ func (d *Dir) available() (int64, error) {
 		return Unlimited, nil // as ramfs and some FUSE file systems say
 	}
 	bytes := func(blocks uint64) int64 { return int64(min(float64(blocks)*float64(device.Bsize), Unlimited)) }
+	// A store that fills its room stays well above this, so other programs have taken the rest.
+	const least = 128 << 10
+	if bytes(device.Bavail) < least {
+		return 0, &fs.PathError{Op: "write", Path: d.path, Err: syscall.ENOSPC}
+	}
 	return max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), nil
 }

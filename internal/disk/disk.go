@@ -45,7 +45,8 @@ type FS interface {
 	// List returns the size of every file, by name.
 	List() (map[string]int64, error)
 	// Probe returns the room that is left on the device. It fails if the folder
-	// is read-only, and with [ErrDetached] if a restart would not find it whole.
+	// is read-only, with [ErrFull] if the device has no room for even a small
+	// file, and with [ErrDetached] if a restart would not find it whole.
 	Probe() (available int64, err error)
 }
 

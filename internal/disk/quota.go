@@ -114,7 +114,7 @@ func (q *Quota) Probe() (available int64, err error) {
 		available, err = q.FS.Probe()
 		return err
 	})
-	if err == nil {
+	if err == nil || errors.Is(err, ErrFull) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.device = q.used + available

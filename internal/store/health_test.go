@@ -219,6 +219,9 @@ func TestASmallDeviceBoundsTheRoom(t *testing.T) {
 	mem.SetSize(device / 2) // Other programs fill the device.
 	s = open(t, mem, 5e9)
 	holdsExactly(t, s, items)
+	if err := s.Fault(); !errors.Is(err, disk.ErrFull) {
+		t.Errorf("on a full device, Fault = %v", err)
+	}
 	mem.SetSize(2 * device)
 	must(t, errors.Join(s.Tidy(), s.Writable(device)))
 }

@@ -326,6 +326,9 @@ func (m *Mem) Probe() (available int64, err error) {
 		if available = disk.Unlimited; m.size > 0 {
 			available = max(m.size-m.bytes(), 0)
 		}
+		if available == 0 {
+			return disk.ErrFull
+		}
 		return nil
 	})
 	return available, err
