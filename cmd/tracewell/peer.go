@@ -14,7 +14,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/host"
-	"github.com/larchain/tracewell/internal/idle"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/monitor"
 	"github.com/larchain/tracewell/internal/peer"
@@ -87,7 +86,6 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	}
 	defer conn.Close()
 	config := peer.Config{
-		Idle: idle.Clock(),
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{NoTraces: true}, Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers,
 	}

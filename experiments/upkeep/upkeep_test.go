@@ -27,7 +27,6 @@ var (
 	blocks     = flag.Int("blocks", 2048, "blocks in the load")
 	bundleSize = flag.Int("bundle", 170_000, "bytes in a block")
 	small      = flag.Uint64("small", 0, "one block in so many is nearly empty, as one in 60 of the ledger's is")
-	busy       = flag.Bool("busy", false, "no processor is idle, so copying takes minutes, as it does at 1 GB a peer")
 	gap        = flag.Duration("gap", 4*time.Minute, "between deaths")
 	deaths     = flag.Int("deaths", 3, "peers that leave, and that join")
 )
@@ -48,9 +47,6 @@ func behaviour(node *peertest.Node) workload.Behaviour {
 }
 
 func configure(node *peertest.Node, cfg *peer.Config) {
-	if *busy {
-		cfg.Idle = func() time.Duration { return 0 }
-	}
 	node.Dishonest = behaviour(node) != workload.Honest
 	dishonest.Infect(cfg, dishonest.Config{Behaviour: behaviour(node), Seed: uint64(node.Index)}).SetLying(true)
 }

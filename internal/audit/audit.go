@@ -16,22 +16,22 @@ import (
 	"github.com/larchain/tracewell/internal/transport"
 )
 
-// A read must end within readTime, and a second more for each leastSpeed
+// A read must end within readTime, and a second more for each LeastSpeed
 // bytes. A peer that is slower is of no use to clients.
 const (
 	readTime   = 5 * time.Second
-	leastSpeed = 32 << 10
+	LeastSpeed = 32 << 10
 )
 
-// credit is how much of the size that a peer lists is believed before those bytes have come.
-const credit = 256 << 10
+// Credit is how many bytes a peer has time for beyond those that have passed their checks.
+const Credit = 256 << 10
 
 // maxDraws bounds the items that one probe reads while they are too small to show speed.
 const maxDraws = 6
 
 // Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
-	return readTime + time.Duration(min(bytes, item.MaxSize))*time.Second/leastSpeed
+	return readTime + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
 }
 
 // A Probe is a claim to test: that the peer has certain items in a slice.
@@ -67,25 +67,6 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 	return a
 }
 
-// Covers says for each kind whether the audit reads such an item.
-func (a Audit) Covers() (kinds [len(holdings.Kinds)]bool) {
-	for k, p := range a.Probes {
-		kinds[k] = p.Claim.Count > 0
-	}
-	return kinds
-}
-
-// Empty reports whether the audit would read nothing.
-func (a Audit) Empty() bool { return a.Covers() == Audit{}.Covers() }
-
-// Bytes returns about how much the audit reads.
-func (a Audit) Bytes() (bytes int64) {
-	for _, p := range a.Probes {
-		bytes += p.Claim.Bytes / int64(max(p.Claim.Count, 1))
-	}
-	return bytes
-}
-
 // Run returns nil if the peer delivers a valid item for each probe, in time.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
 	for _, p := range a.Probes {
@@ -93,15 +74,22 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			continue
 		}
 		for range maxDraws {
-			entry, err := p.draw(ctx, remote)
+			entry, own, err := p.draw(ctx, remote)
 			if err != nil {
 				return err
 			}
-			allowance := func(received, _ int64) time.Duration { return Allowance(min(int64(entry.Size), received+credit)) }
-			if _, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true, Allowance: allowance}); err != nil {
+			// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
+			allowance := func(received, checked int64) time.Duration {
+				if own {
+					checked = received
+				}
+				return Allowance(min(int64(entry.Size), checked+Credit))
+			}
+			result, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true, Allowance: allowance})
+			if err != nil {
 				return err
 			}
-			if p.showsSpeed(entry) {
+			if p.Slice.Kind != item.Bundle || a.Parts > 0 || showsSpeed(result.Parts) {
 				break
 			}
 		}
@@ -109,19 +97,24 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 	return nil
 }
 
-// showsSpeed reports whether reading an item tests a peer's speed about as well
-// as another of the claim would. Any peer sends a very small one within readTime.
-func (p Probe) showsSpeed(e store.Entry) bool {
-	return p.Slice.Kind != item.Bundle || int64(e.Size) >= min(leastSpeed, p.Claim.Bytes/int64(p.Claim.Count)/2)
+// showsSpeed reports whether reading some parts has tested a peer's speed. Any peer sends
+// a few KB within readTime. It goes by what came, since claimed and listed sizes are the peer's word.
+func showsSpeed(parts []item.Part) bool {
+	size := 0
+	for _, part := range parts {
+		size += len(part.Data)
+	}
+	return size >= spotBytes
 }
 
-func (p Probe) draw(ctx context.Context, remote holdings.Remote) (store.Entry, error) {
+func (p Probe) draw(ctx context.Context, remote holdings.Remote) (entry store.Entry, own bool, err error) {
 	if p.Own != nil {
 		if entry, err := p.Own.Random(p.Slice.Shard, p.Slice.Kind, p.Slice.Blocks, rand.Uint64()); err == nil {
-			return entry, nil
+			return entry, true, nil
 		}
 	}
-	return remote.Sample(ctx, p.Slice, p.Claim.Count)
+	entry, err = remote.Sample(ctx, p.Slice, p.Claim.Count)
+	return entry, false, err
 }
 
 // IsLie reports whether an audit or a pull failed on an invalid proof, now or earlier.

@@ -46,8 +46,8 @@ func TestDrawWeighsClaimsByTheirItems(t *testing.T) {
 	small := 0
 	for range 10_000 {
 		a := Draw(claims, 100)
-		if a.Covers() != [2]bool{true, false} {
-			t.Fatalf("an audit of bundles alone covers %v", a.Covers())
+		if a.Probes[0].Claim.Count == 0 || a.Probes[1].Claim.Count > 0 {
+			t.Fatalf("an audit of bundles alone is %+v", a)
 		}
 		if a.Probes[0].Slice.Shard == 1 {
 			small++
@@ -56,7 +56,7 @@ func TestDrawWeighsClaimsByTheirItems(t *testing.T) {
 	if small < 750 || small > 1250 { // eight standard deviations
 		t.Errorf("a tenth of the items was drawn %d times in 10,000", small)
 	}
-	if !Draw(claims[1:2], 100).Empty() {
+	if Draw(claims[1:2], 100) != (Audit{}) {
 		t.Error("an empty claim can be audited")
 	}
 }

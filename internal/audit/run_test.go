@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/audit"
+	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
@@ -15,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -26,11 +28,14 @@ func TestAListedSizeBuysNoTime(t *testing.T) {
 		size      int
 		behaviour workload.Behaviour
 		uplink    int64
-		passes    bool
+		// own says that the auditor has the bundle too.
+		own, passes bool
 	}{
 		"a staller":                        {size: 100_000, behaviour: workload.Stall},
 		"a dripper":                        {size: 100_000, behaviour: workload.Drip},
-		"a large bundle on a 64 KB/s line": {size: 2 << 20, behaviour: workload.Honest, uplink: 64_000, passes: true},
+		"a large bundle on a 64 KB/s line": {size: 2 << 20, behaviour: workload.Honest, uplink: 64_000, own: true, passes: true},
+		// Until its end, one long part cannot be told from junk.
+		"megabytes that nothing vouches for": {size: 2 << 20, behaviour: workload.Honest, uplink: 64_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -53,8 +58,12 @@ func TestAListedSizeBuysNoTime(t *testing.T) {
 				f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain})
 				defer f.Close()
 				claim := holdings.Claim{Shard: n.Sharding.Of(item.BundleKey(block)), Contents: holdings.Contents{{Count: 1, Bytes: item.MaxSize}}}
+				a := audit.Draw([]holdings.Claim{claim}, block+1)
+				if c.own {
+					a.Probes[0].Own = openStore(t, n, n.Nodes[1])
+				}
 				start := time.Now()
-				err := audit.Draw([]holdings.Claim{claim}, block+1).Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: node.Contact})
+				err := a.Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: node.Contact})
 				if took := time.Since(start); c.passes && (err != nil || took < limit) || !c.passes && (!audit.IsLate(err) || took > limit) {
 					t.Errorf("the audit ended after %v with %v", took, err)
 				}
@@ -70,5 +79,49 @@ func listingOne(h transport.Handler, block, size uint64) transport.Handler {
 			return transport.Response{Body: binary.AppendUvarint(binary.AppendUvarint([]byte{0, 1}, block), size)}
 		}
 		return h.Serve(ctx, req)
+	})
+}
+
+func openStore(t *testing.T, n *peertest.Network, of *peertest.Node) *store.Store {
+	t.Helper()
+	quota, err := disk.NewQuota(of.Disk, 1<<30)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := store.Open(quota, store.Config{Sharding: n.Sharding, Network: n.Root.Network()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+// One bundle of four is nearly empty, and the claim says that all are.
+func TestADripperDoesNotPassByUnderstatingItsClaim(t *testing.T) {
+	const blocks, audits = 4, 20
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 2, Peers: item.Copies, ShardBits: 1, Blocks: 1, BundleSize: 400, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			dishonest.Infect(cfg, dishonest.Config{Behaviour: workload.Drip}).SetLying(node.Dishonest)
+		}})
+		n.Chain.BundleSize = func(block uint64) int { return map[bool]int{true: 400, false: 100_000}[block == 1] }
+		n.Chain.Grow(2*blocks - 1)
+		if err := n.Publish(t.Context(), 2, 2*blocks); err != nil {
+			t.Fatal(err)
+		}
+		node := n.Nodes[0]
+		n.Kill(n.Nodes...)
+		node.Dishonest = true
+		n.Start(node)
+
+		e := transport.New(n.Socket(), transport.Config{})
+		defer e.Close()
+		f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain})
+		defer f.Close()
+		claim := holdings.Claim{Shard: n.Sharding.Of(item.BundleKey(1)), Contents: holdings.Contents{{Count: blocks, Bytes: blocks}}}
+		for range audits {
+			if err := audit.Draw([]holdings.Claim{claim}, 2*blocks+1).Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: node.Contact}); !audit.IsLate(err) {
+				t.Fatalf("the audit ended with %v", err)
+			}
+		}
 	})
 }

@@ -30,6 +30,8 @@ type Batch struct {
 	Request []byte
 	// LeastSpeed, if not zero, ends the batch after a minute in which fewer bytes a second have come.
 	LeastSpeed int
+	// Received, if not nil, has the bytes of the reply and its blobs added to it each second.
+	Received *atomic.Int64
 	// Stored has the blobs that need not be asked for.
 	Stored BlobSource
 	// Wanted, if not nil, chooses the items that are worth checking.
@@ -53,12 +55,10 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 	}
 	defer stream.Close()
 	var blobBytes atomic.Int64
-	if b.LeastSpeed > 0 {
-		watcher.Go(func() {
-			awaitStall(ctx, b.LeastSpeed, func() int { return stream.Progress().Received + int(blobBytes.Load()) })
-			cancel()
-		})
-	}
+	watcher.Go(func() {
+		b.watch(ctx, func() int64 { return int64(stream.Progress().Received) + blobBytes.Load() })
+		cancel()
+	})
 	// judge bans the sender if err is a lie.
 	judge := func(err error) error {
 		if !IsLie(err) {
@@ -111,15 +111,21 @@ func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) er
 	}
 }
 
-// awaitStall returns after a minute in which received has grown by under so much a second, or when ctx ends.
-func awaitStall(ctx context.Context, speed int, received func() int) {
-	const seconds = 60
-	for before := 0; beat.Sleep(ctx, seconds*time.Second) == nil; {
+// watch passes on what has been received. It returns after a minute that was too slow, or when ctx ends.
+func (b Batch) watch(ctx context.Context, received func() int64) {
+	const minute = 60
+	var last, minuteAgo int64
+	for second := 1; beat.Sleep(ctx, time.Second) == nil; second++ {
 		now := received()
-		if now-before < speed*seconds {
-			return
+		if b.Received != nil {
+			b.Received.Add(now - last)
 		}
-		before = now
+		if last = now; second%minute == 0 {
+			if now-minuteAgo < int64(b.LeastSpeed)*minute {
+				return
+			}
+			minuteAgo = now
+		}
 	}
 }
 

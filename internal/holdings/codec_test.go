@@ -17,7 +17,7 @@ var (
 		{Shard: 200, Filling: true},
 	}}
 	samplePull = Pull{
-		Shard: 5, Kind: item.Locator, Copies: 3, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
+		Shard: 5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
 	}
 )
 

@@ -29,8 +29,9 @@ type Comparison struct {
 	Remote Remote
 	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing.
 	Slack int64
-	// Listings counts the questions asked so far.
+	// Listings counts the questions asked so far. Listed, if not nil, is called at each answer.
 	Listings int
+	Listed   func()
 }
 
 // A visitor says which parts of a comparison matter.
@@ -52,6 +53,9 @@ func (c *Comparison) walk(ctx context.Context, s Slice, theirs Tally, v visitor)
 	l, err := c.Remote.list(ctx, s)
 	if err != nil {
 		return err
+	}
+	if c.Listed != nil {
+		c.Listed()
 	}
 	if l.count() < theirs.Count {
 		return ErrShort

@@ -158,18 +158,6 @@ func TestInventedListingsEnd(t *testing.T) {
 	})
 }
 
-func TestABrokenOffBatchResumesAtItsLastBlock(t *testing.T) {
-	batch := Batch{Blocks: []store.Range{{From: 1, To: 3}, {From: 5, To: 9}, {From: 12, To: 13}}, Count: 7}
-	var received []item.Verified
-	for _, block := range []uint64{1, 2, 6, 6} {
-		received = append(received, must(item.Verify(anything{}, item.Key{}, historytest.Proven(block, [32]byte{}), make([]item.Part, 1))))
-	}
-	rest := batch.After(received)
-	if want := []store.Range{{From: 6, To: 9}, {From: 12, To: 13}}; rest.Count != 5 || !slices.Equal(rest.Blocks, want) {
-		t.Errorf("what is left = %+v", rest)
-	}
-}
-
 // A census lists the bundles of peers that it does not trust, and keeps the entries.
 func TestBundleListingsAreNoLongerThanTheirShard(t *testing.T) {
 	const sharding = item.Sharding(16)

@@ -18,12 +18,10 @@ const (
 
 // A Pull asks for the items of one kind in a shard, in some ranges of blocks.
 // The reply is a batch that names its blobs, and may stop early after twice [PullSize].
-// An empty one means that the peer has nothing to send just now.
+// A peer whose line is booked resets the call: see [Uplink].
 type Pull struct {
 	Shard item.Shard
 	Kind  item.Kind
-	// Copies is how many the asker knows of. The fewer, the higher the pull ranks.
-	Copies uint8
 	// Blocks are in order, and do not overlap.
 	Blocks []store.Range
 }
@@ -37,7 +35,7 @@ func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	b = append(b, byte(p.Kind), p.Copies, byte(len(p.Blocks)))
+	b = append(b, byte(p.Kind), byte(len(p.Blocks)))
 	var base uint64
 	for _, blocks := range p.Blocks {
 		b, base = appendRange(b, blocks, base), blocks.To
@@ -48,7 +46,7 @@ func (p Pull) Append(b []byte) []byte {
 // ParsePull reads what [Pull.Append] wrote.
 func ParsePull(body []byte) (Pull, error) {
 	r := wire.OpenRequest(body, TypePull)
-	p := Pull{Shard: readShard(r), Kind: readKind(r), Copies: r.Byte()}
+	p := Pull{Shard: readShard(r), Kind: readKind(r)}
 	var base uint64
 	for range r.Int(maxRanges) {
 		blocks := readRange(r, base)
@@ -91,26 +89,4 @@ func (b *Batch) add(gap Gap) bool {
 	}
 	b.Count, b.Bytes = b.Count+gap.Count, b.Bytes+gap.Bytes
 	return true
-}
-
-// After returns what is left of a batch once a reply has broken off after
-// some items. They come in order of block, so it starts at the last one's. If
-// the sender skipped any, the count shows it.
-func (b Batch) After(received []item.Verified) Batch {
-	if len(received) == 0 {
-		return b
-	}
-	last := received[len(received)-1].Item().Block
-	rest := Batch{Count: b.Count, Bytes: b.Bytes}
-	for _, v := range received {
-		if v.Item().Block < last {
-			rest.Count--
-		}
-	}
-	for _, blocks := range b.Blocks {
-		if blocks.To > last {
-			rest.Blocks = append(rest.Blocks, store.Range{From: max(blocks.From, last), To: blocks.To})
-		}
-	}
-	return rest
 }

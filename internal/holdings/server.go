@@ -12,51 +12,25 @@ import (
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-const (
-	// maxLists bounds the lists, and requests for blobs, that read the disk at once.
-	maxLists = 4
-	// fewCopies is the most copies at which a pull ranks with clients.
-	fewCopies = 4
-	// A faster link gets no longer a backlog than one of backlogSpeed bytes a second.
-	backlogSpeed = 3 << 20
-	// rescueTime is how long the link is kept for last copies after a pull of one.
-	rescueTime = 3 * time.Second
-)
-
-// backlog returns how much of the link's time may be booked for a pull to be
-// answered. A holder that is the last of some shards thus spends its link on
-// those, and askers take the rest from others.
-func (p Pull) backlog() time.Duration {
-	return 200*time.Millisecond + 1600*time.Millisecond/time.Duration(max(p.Copies, 1))
-}
-
-// A Keeper looks after the shards in a [Server]'s store.
-type Keeper interface {
-	// IsLast reports whether the store seems to have a shard's last copy.
-	IsLast(item.Shard) bool
-	// Pulled is told the address of each pull.
-	Pulled(netip.AddrPort)
-}
+// maxLists bounds the lists, and requests for blobs, that read the disk at once.
+const maxLists = 4
 
 // A Server answers requests of [TypeList], [TypePull] and [wire.TypeBlobs] from a store.
 type Server struct {
 	store  *store.Store
 	log    *history.Log
 	load   func() (speed int, wait time.Duration)
-	keeper Keeper
+	copies func(item.Shard) int
 	lists  chan struct{}
-	// turn is held by the pull that is being read, and guards owed: the bytes
-	// of earlier replies that the link had yet to send at owedAt. It also guards rescueUntil.
-	turn        chan struct{}
-	owed        float64
-	owedAt      time.Time
-	rescueUntil time.Time
+	// turn is held by the pull that is being read, and guards uplink.
+	turn   chan struct{}
+	uplink Uplink
 }
 
-// NewServer returns a server of a store, whose stubs the log completes. load
-// is [transport.Endpoint.Load].
-func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration), keeper Keeper) *Server {
-	return &Server{store: s, log: log, load: load, keeper: keeper, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+// NewServer returns a server of a store, whose stubs the log completes. load is
+// [transport.Endpoint.Load], and copies says how many hosts seem to have a shard.
+func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration), copies func(item.Shard) int) *Server {
+	return &Server{store: s, log: log, load: load, copies: copies, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
 }
 
 // Serve implements [transport.Handler].
@@ -68,8 +42,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return inTurn(ctx, s.lists, func() transport.Response { return s.list(slice) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
-		s.keeper.Pulled(req.From)
-		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull) })
+		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
 	}
 	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
 		// The asker can check nothing of its batch without them, so they pass it on the link.
@@ -98,24 +71,20 @@ func (s *Server) list(slice Slice) transport.Response {
 	return transport.Response{Body: l.append(nil, slice), Class: transport.Urgent}
 }
 
-func (s *Server) pull(p Pull) transport.Response {
-	// What is owed is kept in bytes, so that it stays right when the speed turns out lower.
+func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
+	held, err := ContentsOf(s.store, p.Shard, store.All.To)
 	speed, _ := s.load()
-	now := time.Now()
-	s.owed, s.owedAt = max(s.owed-now.Sub(s.owedAt).Seconds()*float64(speed), 0), now
-	if s.keeper.IsLast(p.Shard) {
-		s.rescueUntil = now.Add(rescueTime)
-	} else if now.Before(s.rescueUntil) && p.Copies > 1 {
-		return transport.Response{Body: []byte{}}
-	}
-	if s.owed > p.backlog().Seconds()*float64(min(speed, backlogSpeed)) {
-		return transport.Response{Body: []byte{}}
+	demand := Demand{From: from, Shard: p.Shard, Copies: s.copies(p.Shard), Size: held.Bytes()}
+	if err != nil || !s.uplink.Admits(time.Now(), speed, demand) {
+		return transport.Response{}
 	}
 	resp := transport.Response{Body: s.items(p), Class: transport.Background}
-	if p.Copies <= fewCopies {
+	if demand.Copies <= 1 {
+		resp.Class = transport.LastCopy
+	} else if demand.Copies < Plenty {
 		resp.Class = transport.Urgent
 	}
-	s.owed += float64(len(resp.Body))
+	s.uplink.Book(time.Now(), speed, demand, len(resp.Body))
 	return resp
 }
 

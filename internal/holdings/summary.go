@@ -98,6 +98,12 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 	return s.Claims[i], true
 }
 
+// Same reports whether another summary, which may be nil, says the same of its peer's holdings.
+func (s *Summary) Same(t *Summary) bool {
+	return t != nil && s.Newer == t.Newer && s.Doubts == t.Doubts && s.Spare == t.Spare &&
+		slices.Equal(s.Suspects, t.Suspects) && slices.Equal(s.Claims, t.Claims)
+}
+
 // Append appends the summary, as a reply.
 func (s *Summary) Append(b []byte) []byte {
 	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.Doubts))

@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net/netip"
-	"time"
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/history"
@@ -44,9 +43,6 @@ type Config struct {
 	UploadLimit, DownloadLimit int64
 	// MaxTransfers caps the requests that are answered at once. Zero is the transport's default.
 	MaxTransfers int
-	// Idle, if not nil, returns a running total of the time for which the
-	// machine's processors have been idle. Repair then yields to other work.
-	Idle func() time.Duration
 	// Wrap, if not nil, goes round the handler of all requests.
 	Wrap func(transport.Handler) transport.Handler
 	// Logger, if not nil, is told what an operator should know.

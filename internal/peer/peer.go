@@ -149,7 +149,7 @@ func (p *Peer) run(cfg Config) {
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
 		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, Hint: syncer.Hint,
-		Idle: cfg.Idle, Logger: p.logger,
+		Folder: p.folder, Logger: p.logger,
 	})
 	p.desk = repairer.Desk()
 	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
@@ -171,7 +171,7 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(p.ifReachable(writes), admit.Types...)
 	mux.Handle(p.desk, repair.Types...)
-	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint.Load, p.desk), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
+	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint.Load, p.desk.Copies), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
 	var h transport.Handler = mux
 	if cfg.Wrap != nil {
 		h = cfg.Wrap(h)

@@ -30,7 +30,7 @@ func FindCrowds(distances []uint64, radius uint64) Crowds {
 			if last > shell+1 {
 				break
 			}
-			if i+1 >= item.Copies && tooMany(i+1, float64(d-shell*radius)/float64(radius)*item.Copies) {
+			if tooMany(i+1, d-shell*radius, radius) {
 				c.shells = append(c.shells, shell, last)
 				break
 			}
@@ -42,14 +42,19 @@ func FindCrowds(distances []uint64, radius uint64) Crowds {
 	return c
 }
 
-// tooMany reports whether a Poisson count is one that chance reaches about once
-// in ten thousand. That is 20 in a shell, or 8 in a sixth of one. A false
-// alarm costs only a few more copies, so the bar is lower than routing's.
-func tooMany(count int, expected float64) bool {
-	return float64(count) >= expected+3.5*math.Sqrt(expected)+2
+// tooMany reports whether chance puts so many identities in so wide a run only
+// about once in ten thousand. That is 20 in a shell, or 8 in a sixth of one. A
+// false alarm costs only a few more copies, so the bar is lower than routing's.
+func tooMany(count int, width, radius uint64) bool {
+	expected := float64(width) / float64(radius) * item.Copies
+	return count >= item.Copies && float64(count) >= expected+3.5*math.Sqrt(expected)+2
 }
 
-// Has reports whether a distance lies in a crowd.
+// Has reports whether a distance lies in a crowd, or within half a shell past
+// one. A loose crowd swells the size of a small network, and so spills over its radius.
 func (c Crowds) Has(distance uint64) bool {
-	return len(c.shells) > 0 && slices.Contains(c.shells, distance/c.radius)
+	if len(c.shells) == 0 {
+		return false
+	}
+	return slices.Contains(c.shells, distance/c.radius) || slices.Contains(c.shells, (distance-min(distance, c.radius/2))/c.radius)
 }

@@ -40,16 +40,36 @@ func TestACrowdNeverHasAllEightPlaces(t *testing.T) {
 	}
 }
 
-func TestChanceSeldomMakesACrowd(t *testing.T) {
-	const peers, points = 200, 20_000
-	random, radius, alarms := rand.New(rand.NewPCG(2, 2)), placement.Radius(peers, item.Copies), 0
-	for range points {
-		all, _ := surrounded(random, peers, 0, 1)
-		if slices.ContainsFunc(all[:item.Copies], placement.FindCrowds(all, radius).Has) {
-			alarms++
+// The estimate of a small network's size takes in a loose crowd.
+func TestACrowdSeldomHidesByShrinkingTheRadius(t *testing.T) {
+	const crowd, points = 20, 2000
+	for peers, most := range map[int]int{48: points / 15, 160: 0} {
+		random, hidden := rand.New(rand.NewPCG(3, 3)), 0
+		for range points {
+			all, ground := surrounded(random, peers, crowd, placement.Radius(peers, item.Copies))
+			if len(slices.DeleteFunc(ground, placement.FindCrowds(all, placement.Radius(len(all), item.Copies)).Has)) >= item.Copies {
+				hidden++
+			}
+		}
+		if t.Logf("%d peers: hidden at %d points of %d", peers, hidden, points); hidden > most {
+			t.Fail()
 		}
 	}
-	if t.Logf("%d false alarms at %d points", alarms, points); alarms > points/300 {
-		t.Fail()
+}
+
+func TestChanceSeldomMakesACrowd(t *testing.T) {
+	const points = 10_000
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, peers := range []int{12, 24, 48, 200} {
+		radius, alarms := placement.Radius(peers, item.Copies), 0
+		for range points {
+			all, _ := surrounded(random, peers, 0, 1)
+			if slices.ContainsFunc(all[:item.Copies], placement.FindCrowds(all, radius).Has) {
+				alarms++
+			}
+		}
+		if t.Logf("%d peers: %d false alarms at %d points", peers, alarms, points); alarms > points/200 {
+			t.Fail()
+		}
 	}
 }

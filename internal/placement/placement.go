@@ -39,7 +39,8 @@ func Radius(peers, copies int) uint64 {
 	return math.MaxUint64 / uint64(peers) * uint64(copies)
 }
 
-// A Duty is the reason for which a shard belongs on a peer. Greater is stronger.
+// A Duty is the reason for which a shard belongs on a peer. Greater is stronger,
+// and a peer that runs short of room yields the weaker first.
 type Duty uint8
 
 const (
@@ -47,7 +48,7 @@ const (
 	None Duty = iota
 	// InRadius means that the peer is within the shard's [Radius].
 	InRadius
-	// Chosen means that the peer is among those that [Choose] returns.
+	// Chosen means that the peer is needed as one of the eight.
 	Chosen
 )
 
@@ -80,16 +81,4 @@ func BlocksIn(sharding item.Sharding, shard item.Shard, below uint64) int {
 		return 0
 	}
 	return int((below-1-first)/uint64(sharding.Count())) + 1
-}
-
-// Pullers returns how many new holders should copy a shard at once from so many
-// sources: one from a last holder, and soon all of them.
-func Pullers(sources int) int { return sources * sources }
-
-// Before orders a shard's new holders for taking turns. Each shard has another
-// order, so that they share the first copies out between them.
-func Before(shard item.Shard, a, b uint64) bool {
-	const golden = 0x9e3779b97f4a7c15
-	salt := (uint64(shard) + 1) * golden
-	return (a^salt)*golden < (b^salt)*golden
 }

@@ -47,33 +47,12 @@ func TestRadiusHoldsEightPeersOnAverage(t *testing.T) {
 
 func TestSizeRisesAtOnceAndFallsSlowly(t *testing.T) {
 	var size Size
-	start := time.Unix(1e9, 0)
 	for _, step := range []struct {
 		at         time.Duration
 		seen, want int
 	}{{0, 10, 10}, {time.Second, 1000, 1000}, {time.Minute, 100, 994}, {2 * time.Hour, 100, 500}, {9 * time.Hour, 100, 100}} {
-		if got := size.Observe(step.seen, start.Add(step.at)); got != step.want {
+		if got := size.Observe(step.seen, step.at); got != step.want {
 			t.Errorf("at %v: %d, want %d", step.at, got, step.want)
-		}
-	}
-}
-
-func TestPatienceGrowsWithCopiesAndSize(t *testing.T) {
-	for _, c := range []struct {
-		left int
-		size int64
-		want time.Duration
-	}{{0, 1 << 40, 0}, {1, 1 << 40, 0}, {3, 0, 5 * time.Second}, {3, 1 << 40, 15 * time.Second}, {7, 1 << 20, 23 * time.Second}, {30, 1 << 48, 45 * time.Second}} {
-		if got := Patience(c.left, c.size); got != c.want {
-			t.Errorf("Patience(%d, %d) = %v, want %v", c.left, c.size, got, c.want)
-		}
-	}
-}
-
-func TestCopiesWhileCutOff(t *testing.T) {
-	for silent, want := range map[time.Duration]int{0: 2, 119 * time.Second: 2, 3 * time.Minute: 4, time.Hour: 8} {
-		if got := CopiesWhileCutOff(silent, 8); got != want {
-			t.Errorf("after %v: %d, want %d", silent, got, want)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 )
 
-// heavy returns options with shards of 4 MB, for which a peer has its full patience.
+// heavy returns options with shards of 4 MB.
 func heavy(seed uint64) peertest.Options {
 	return peertest.Options{Seed: seed, Peers: 40, ShardBits: 3, Blocks: 80, BundleSize: 400_000, Locators: 1}
 }
@@ -53,61 +52,15 @@ func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
 	})
 }
 
-// onBusyMachines runs a test once no processor is idle any more, and a block has lost its eighth copy.
-func onBusyMachines(t *testing.T, o peertest.Options, test func(*testing.T, *peertest.Network, item.Key)) {
-	t.Helper()
-	var busy atomic.Bool
-	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
-		started := time.Now()
-		cfg.Idle = func() time.Duration {
-			if busy.Load() {
-				return 0
-			}
-			return time.Since(started)
-		}
-	}
-	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
+	simulate(t, heavy(53), func(t *testing.T, n *peertest.Network) {
 		key := item.BundleKey(1)
-		busy.Store(true)
 		n.Kill(n.Sweep()[key][item.Copies-1:]...)
-		test(t, n, key)
-	})
-}
-
-func TestRepairYieldsToABusyMachine(t *testing.T) {
-	for name, shardBits := range map[string]uint8{"4 MB": 3, "8 MB": 2} {
-		t.Run(name, func(t *testing.T) {
-			o := heavy(53)
-			o.ShardBits = shardBits
-			onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, _ item.Key) {
-				time.Sleep(90 * time.Second)
-				if _, fewest := n.Fewest(); fewest >= item.Copies {
-					t.Error("busy machines replaced an eighth copy at full speed")
-				}
-				t.Log(90*time.Second + n.AwaitCopies(item.Copies, 3*time.Minute))
-			})
-		})
-	}
-}
-
-func TestALastCopyDoesNotYield(t *testing.T) {
-	onBusyMachines(t, heavy(53), func(t *testing.T, n *peertest.Network, key item.Key) {
-		time.Sleep(90 * time.Second)
+		time.Sleep(55 * time.Second) // by when the pull has just begun
 		n.Kill(n.Sweep()[key][1:]...)
 		two := n.AwaitCopies(2, 30*time.Second)
-		three := two + n.AwaitCopies(3, 45*time.Second-two)
-		t.Logf("2 copies after %v, 3 after %v", two, three)
-		n.AwaitCopies(item.Copies, 10*time.Minute)
-	})
-}
-
-// A new holder is in the middle of a pull when all its sources but the slowest die.
-func TestARescueDoesNotWaitOnDeadSources(t *testing.T) {
-	o := heavy(58)
-	o.ShardBits = 2
-	onBusyMachines(t, o, func(t *testing.T, n *peertest.Network, key item.Key) {
-		time.Sleep(75 * time.Second)
-		n.Kill(n.Sweep()[key][1:]...)
-		t.Log(n.AwaitCopies(2, 45*time.Second))
+		five := two + n.AwaitCopies(5, 45*time.Second-two)
+		t.Logf("2 copies after %v, 5 after %v", two, five)
+		n.AwaitCopies(item.Copies, 5*time.Minute)
 	})
 }

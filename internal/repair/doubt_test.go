@@ -9,7 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 )
 
-// The newcomer's machine is busy, so that its share would take it many minutes.
+// The newcomer's line is thin, so that its share would take it many minutes.
 func TestAPeerWhoseCopiesDoNotCountStopsCopyingUntilTheyDo(t *testing.T) {
 	const peers = 10
 	for _, behaviour := range fakers {
@@ -17,7 +17,7 @@ func TestAPeerWhoseCopiesDoNotCountStopsCopyingUntilTheyDo(t *testing.T) {
 			c := &cast{behaviour: behaviour, picks: func(node *peertest.Node) bool { return node.Index == peers }, lying: true}
 			configure := func(node *peertest.Node, cfg *peer.Config) {
 				if c.configure(node, cfg); c.picks(node) {
-					cfg.Idle = func() time.Duration { return 0 }
+					cfg.DownloadLimit = 100_000
 				}
 			}
 			o := peertest.Options{Seed: 18, Peers: peers, ShardBits: 3, Blocks: 256, BundleSize: 100_000, Locators: 1, Configure: configure}

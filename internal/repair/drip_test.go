@@ -16,7 +16,7 @@ func TestSmallBundlesDoNotHideADripper(t *testing.T) {
 	c := &cast{behaviour: workload.Drip, picks: func(node *peertest.Node) bool { return node.Index == peers }, lying: true}
 	configure := func(node *peertest.Node, cfg *peer.Config) {
 		if c.configure(node, cfg); c.picks(node) {
-			cfg.Idle = func() time.Duration { return 0 }
+			cfg.DownloadLimit = 100_000
 		}
 	}
 	o := peertest.Options{Seed: 19, Peers: peers, ShardBits: 3, Blocks: 1, BundleSize: 400, Locators: 1, Configure: configure}

@@ -2,12 +2,14 @@ package repair
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/store"
@@ -22,71 +24,144 @@ type Indexer interface {
 }
 
 const (
-	// A rebuild reads this many heads at once, and then pauses: some 2 Mbit/s.
+	// A rebuild reads this many heads each second at most: some 2 Mbit/s.
 	headsAtOnce = 64
-	headsPause  = time.Second
+	// headTimeout is a client's deadline, by which a search has been everywhere.
 	headTimeout = 10 * time.Second
+	// Blocks that could not be read are tried again after headTimeout, and then twice
+	// as late each time, up to longestRetry. They are never given up: their holders may return.
+	longestRetry = 6 * time.Hour
+	// maxRanges bounds the record. Past it, blocks between the unread are read again.
+	maxRanges = 1024
+
+	rebuildFile    = "rebuild"
+	rebuildVersion = 1
 )
 
-// rebuild makes a shard's locators again from the head of every block, newest
-// first. That is slow on a long chain, but needs no bridge and no trust. The
-// other holders get the locators as they would any.
-func (r *Repairer) rebuild(ctx context.Context, id item.Shard, blocks store.Range) {
-	indexer, ok := r.cfg.Verifier.(Indexer)
-	if !ok {
-		return
-	}
-	r.cfg.Logger.Info("rebuilding a shard of locators from the blocks", "shard", id)
-	r.inspector.rebuilding = true
-	r.start(ctx, func() func() {
-		var err error
-		for to := blocks.To; to > blocks.From && err == nil; {
-			from := to - min(headsAtOnce, to-blocks.From)
-			err, to = r.reindex(ctx, indexer, id, store.Range{From: from, To: to}), from
-		}
-		return func() {
-			r.inspector.rebuilding, r.inspector.rebuilt[id] = false, err == nil
-			if err != nil {
-				r.cfg.Logger.Warn("cannot rebuild a shard of locators", "shard", id, "err", err)
-			}
-		}
-	})
+// A rebuild is the record of locators that have yet to be made again.
+type rebuild struct {
+	Version int          `json:"version"`
+	Shards  []item.Shard `json:"shards"`
+	// Unread holds the blocks that this pass has yet to try, and Missed those that it could not read. Both are newest first.
+	Unread []store.Range `json:"unread"`
+	Missed []store.Range `json:"missed"`
 }
 
-// reindex stores the locators of some blocks that fall in a shard.
-func (r *Repairer) reindex(ctx context.Context, indexer Indexer, id item.Shard, blocks store.Range) error {
-	pause := time.After(headsPause)
-	found := make([][]item.Verified, blocks.To-blocks.From)
-	var reads errgroup.Group
-	for i := range found {
-		reads.Go(func() (err error) {
-			found[i], err = r.locatorsOf(ctx, indexer, id, blocks.From+uint64(i))
-			return err
-		})
-	}
-	if err := errors.Join(reads.Wait(), r.cfg.Log.Sync(), r.desk.put(slices.Concat(found...))); err != nil {
-		return err
-	}
-	select {
-	case <-pause:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+// A rebuilder makes locators again from the head of every block, newest first.
+// That is slow on a long chain, but needs no bridge and no trust. The other
+// holders get the locators as they would any.
+type rebuilder struct {
+	*Repairer
+	indexer Indexer
+	orders  chan rebuild
+	// ordered holds the thin shards that have been ordered.
+	ordered []item.Shard
 }
 
-// locatorsOf returns none for a block that cannot be read: it was probably
-// lost with the shard, and a locator is of no use without its block.
-func (r *Repairer) locatorsOf(ctx context.Context, indexer Indexer, id item.Shard, block uint64) ([]item.Verified, error) {
+func (r *Repairer) startRebuilder(ctx context.Context) *rebuilder {
+	b := &rebuilder{Repairer: r, orders: make(chan rebuild, 1)}
+	var work rebuild
+	// A record that cannot be read is lost with its progress, and a shard that is still thin starts again.
+	if text, err := disk.ReadFile(r.cfg.Folder, rebuildFile); err != nil || json.Unmarshal(text, &work) != nil || work.Version != rebuildVersion {
+		work = rebuild{Version: rebuildVersion}
+	}
+	b.ordered = slices.Clone(work.Shards)
+	if b.indexer, _ = r.cfg.Verifier.(Indexer); b.indexer != nil {
+		r.tasks.Go(func() { b.run(ctx, work) })
+	}
+	return b
+}
+
+// order has the thin shards rebuilt, once for each time that they have become so.
+func (b *rebuilder) order(thin []item.Shard, blocks store.Range) {
+	if slices.ContainsFunc(thin, func(id item.Shard) bool { return !slices.Contains(b.ordered, id) }) {
+		select {
+		case b.orders <- rebuild{Shards: thin, Unread: []store.Range{blocks}}:
+		default:
+			return
+		}
+	}
+	if len(thin) > 0 || b.desk.Stats().LostLocatorShards == 0 {
+		b.ordered = thin
+	}
+}
+
+func (b *rebuilder) run(ctx context.Context, work rebuild) {
+	next := time.After(headTimeout) // a peer that has just started has no table yet
+	for retry := headTimeout; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case order := <-b.orders:
+			b.cfg.Logger.Info("rebuilding a shard of locators from the blocks", "shards", order.Shards)
+			work.Shards = slices.Compact(slices.Sorted(slices.Values(append(work.Shards, order.Shards...))))
+			work.Unread, work.Missed, retry = order.Unread, nil, headTimeout
+			b.save(work)
+		case <-next:
+		}
+		next = time.After(beat.Align(time.Second))
+		switch {
+		case len(work.Unread) > 0:
+			b.step(ctx, &work)
+		case len(work.Missed) > 0:
+			work.Unread, work.Missed = work.Missed, nil
+			next, retry = time.After(retry), min(2*retry, longestRetry)
+		default:
+			work.Shards, next = nil, nil
+		}
+		b.save(work)
+	}
+}
+
+// save may fail with the disk. The record there is then an older one, which only repeats work.
+func (b *rebuilder) save(work rebuild) {
+	if len(work.Shards) == 0 {
+		_ = b.cfg.Folder.Remove(rebuildFile)
+	} else if text, err := json.Marshal(work); err == nil {
+		_ = disk.Replace(b.cfg.Folder, rebuildFile, text)
+	}
+}
+
+// step tries the next few blocks. One leaves the record only once its locators are on disk.
+func (b *rebuilder) step(ctx context.Context, work *rebuild) {
+	var blocks []uint64
+	for len(blocks) < headsAtOnce && len(work.Unread) > 0 {
+		if r := &work.Unread[0]; r.From >= r.To {
+			work.Unread = work.Unread[1:]
+		} else {
+			r.To--
+			blocks = append(blocks, r.To)
+		}
+	}
+	found, errs := make([][]item.Verified, len(blocks)), make([]error, len(blocks))
+	var reads sync.WaitGroup
+	for i, block := range blocks {
+		reads.Go(func() { found[i], errs[i] = b.locatorsOf(ctx, work.Shards, block) })
+	}
+	reads.Wait()
+	unwritten := errors.Join(b.cfg.Log.Sync(), b.desk.put(slices.Concat(found...)))
+	for i, block := range blocks {
+		switch n := len(work.Missed); {
+		case errs[i] == nil && unwritten == nil:
+		case n == maxRanges, n > 0 && work.Missed[n-1].From == block+1:
+			work.Missed[n-1].From = block
+		default:
+			work.Missed = append(work.Missed, store.Range{From: block, To: block + 1})
+		}
+	}
+}
+
+func (b *rebuilder) locatorsOf(ctx context.Context, shards []item.Shard, block uint64) ([]item.Verified, error) {
 	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
-	head, err := r.cfg.Fetcher.Get(ctx, fetch.Want{Key: item.BundleKey(block), Parts: 1, Upkeep: true})
+	head, err := b.cfg.Fetcher.Get(ctx, fetch.Want{Key: item.BundleKey(block), Parts: 1, Upkeep: true})
 	if err != nil {
-		return nil, nil
+		return nil, err
 	}
 	var locators []item.Verified
-	for _, it := range indexer.Locators(head.Check) {
-		if r.cfg.Sharding.Of(it.Key) == id {
-			v, err := item.Verify(indexer, it.Key, head.Header, it.Parts)
+	for _, it := range b.indexer.Locators(head.Check) {
+		if slices.Contains(shards, b.cfg.Sharding.Of(it.Key)) {
+			v, err := item.Verify(b.indexer, it.Key, head.Header, it.Parts)
 			if err != nil {
 				return nil, err
 			}

@@ -1,26 +1,22 @@
 // Package repair keeps every shard on eight hosts that prove it, with no
-// coordinator.
-//
-// A peer looks after the shards that it holds. For each it walks outward from
-// the shard's point, watches and audits the peers that it meets, and nudges
-// those that should hold the shard and do not. A peer that is nudged makes the
-// same walk, and if it agrees, pulls the shard. Holders compare tallies and
-// pull what they lack, so each ends with the union of all.
-// docs/protocol/repair.md has the rules.
+// coordinator. Package planner makes the decisions. This one tells it what the
+// peer sees, and does the jobs that it asks for. docs/protocol/repair.md has the rules.
 package repair
 
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/repair/planner"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
@@ -32,6 +28,8 @@ type Config struct {
 	Self     transport.Contact
 	Sharding item.Sharding
 	Store    *store.Store
+	// Folder keeps the progress of a rebuild.
+	Folder   disk.FS
 	Log      *history.Log
 	Table    *routing.Table
 	Member   *routing.Member
@@ -40,78 +38,47 @@ type Config struct {
 	Verifier item.Verifier
 	Fetcher  *fetch.Fetcher
 	// Hint is told the size of each partner's log.
-	Hint func(from transport.Contact, size uint64)
-	// Idle, if not nil, returns a running total of the time for which the
-	// machine's processors have been idle. Repair then yields to other work.
-	Idle   func() time.Duration
+	Hint   func(from transport.Contact, size uint64)
 	Logger *slog.Logger
 }
 
+// A plan waits for more news to gather: newsPause after any from other peers,
+// and writePause after a write, of which there are many.
 const (
-	// A plan waits for more news to gather: leastPause after any from other
-	// peers, and writePause after a write, of which there are many.
-	leastPause = 200 * time.Millisecond
+	newsPause  = 150 * time.Millisecond
 	writePause = time.Second
-	// longestPause bounds how late a change goes unseen that nothing signals,
-	// such as a far newcomer in the table.
-	longestPause = 90 * time.Second
-	// For resumeTime after a restart a peer copies no shard that it lacks, since its
-	// partners may be starting too.
-	resumeTime = 45 * time.Second
 )
 
-// A Repairer is one peer's part in repair. Its [Desk] is how the rest of the
-// peer talks to it.
-//
-// One goroutine, in Run, owns all fields but the last group. It makes a plan
-// whenever something has changed, and starts jobs for all that waits on the
-// network or the disk. A job hands back a function that applies its outcome.
+// A Repairer drives one peer's planner. The rest of the peer talks to its [Desk].
 type Repairer struct {
 	cfg  Config
-	self transport.Contact
 	desk *Desk
+	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
+	events chan func() bool
+	tasks  sync.WaitGroup
 
-	now, wake time.Time // of the present plan, and the next at the latest
-	shards    map[item.Shard]*shard
-	partners  map[transport.ID]*partner
-	contents  contentsCache
-	horizon   horizon
-	size      placement.Size
-	cutOffAt  time.Time // zero unless most partners are silent
-	retiring  bool
-	growth    growth
-	// Partners that are met before resumedUntil were probably heard in the peer's last life.
-	resumedUntil time.Time
-	audits       auditor
-	inspector    inspector
-	syncs        syncLoad
-	polls        int // running
-	proofs       int // running
-	stats        Stats
+	// That goroutine owns the rest.
+	planner   *planner.Planner
+	overlay   overlay
+	inventory inventory
+	running   map[planner.Job]*running
+}
 
-	jobs     sync.WaitGroup
-	outcomes chan func() bool
-	pace     pace
-	// pulling, rescuing and salvaging have a slot for each pull in flight.
-	pulling, rescuing, salvaging chan struct{}
+// running is what the driver keeps of a job.
+type running struct {
+	stop context.CancelFunc
+	// received and checked count a sync's bytes.
+	received, checked atomic.Int64
 }
 
 // New returns a repairer that is not yet running.
 func New(cfg Config) *Repairer {
-	return &Repairer{
-		cfg:       cfg,
-		self:      cfg.Self,
-		desk:      newDesk(cfg),
-		shards:    map[item.Shard]*shard{},
-		partners:  map[transport.ID]*partner{},
-		audits:    auditor{calmSince: time.Now()},
-		inspector: inspector{rebuilt: map[item.Shard]bool{}},
-		outcomes:  make(chan func() bool),
-		pace:      pace{idle: cfg.Idle, turn: make(chan struct{}, 1)},
-		pulling:   make(chan struct{}, maxPulls),
-		rescuing:  make(chan struct{}, maxRescues),
-		salvaging: make(chan struct{}, maxSalvagePulls),
+	r := &Repairer{
+		cfg: cfg, desk: newDesk(cfg), events: make(chan func() bool),
+		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
 	}
+	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Seed: rand.Uint64()})
+	return r
 }
 
 // Desk returns the repairer's desk.
@@ -119,82 +86,99 @@ func (r *Repairer) Desk() *Desk { return r.desk }
 
 // Run repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	defer r.jobs.Wait()
-	r.growth = growth{at: time.Now(), began: time.Now()}
-	if len(r.cfg.Store.Shards()) > 0 {
-		r.resumedUntil = time.Now().Add(resumeTime)
-	}
-	timer := time.NewTimer(0)
+	defer r.tasks.Wait()
+	r.tasks.Go(func() { r.watchForLosses(ctx) })
+	timer, wake := time.NewTimer(0), time.Now()
 	defer timer.Stop()
-	soon := func(pause time.Duration) {
-		if r.crowded() {
-			pause = writePause
-		}
-		if at := time.Now().Add(pause); at.Before(r.wake) {
-			r.wake = at
-			timer.Reset(beat.Align(pause))
-		}
-	}
 	for {
+		pause := newsPause
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			if wait := r.standAside(); wait > 0 {
-				timer.Reset(wait)
+			wake = r.plan(ctx)
+			timer.Reset(beat.Align(max(time.Until(wake), newsPause)))
+			continue
+		case event := <-r.events:
+			if !event() {
 				continue
 			}
-			r.plan(ctx)
-			timer.Reset(beat.Align(max(time.Until(r.wake), leastPause)))
-		case apply := <-r.outcomes:
-			if apply() {
-				soon(leastPause)
-			}
+		case n := <-r.desk.nudges:
+			r.planner.Nudged(r.now(), n.from, n.shards)
 		case <-r.cfg.Member.Changed():
-			soon(leastPause)
-		case <-r.desk.called:
-			soon(leastPause)
-		case <-r.desk.written:
-			soon(writePause)
-		case <-r.horizon.grown:
-			r.horizon.grown = nil
-			soon(writePause)
+		case <-r.desk.changed:
+			pause = writePause
+		case <-r.inventory.grown:
+			r.inventory.grown, pause = nil, writePause
+		}
+		if at := time.Now().Add(pause); at.Before(wake) {
+			wake = at
+			timer.Reset(beat.Align(pause))
 		}
 	}
 }
 
-// start runs a job, applies its outcome in Run's goroutine, and has a new plan made.
-func (r *Repairer) start(ctx context.Context, job func() (apply func())) {
-	r.startQuiet(ctx, func() func() bool {
-		apply := job()
-		return func() bool {
-			apply()
-			return true
-		}
-	})
-}
-
-// startQuiet is start for a job whose outcome says whether it calls for a new plan.
-func (r *Repairer) startQuiet(ctx context.Context, job func() (apply func() bool)) {
-	r.jobs.Go(func() {
-		select {
-		case r.outcomes <- job():
-		case <-ctx.Done():
-		}
-	})
-}
-
-// due reports whether a time has come. If not, there will be a plan when it does.
-func (r *Repairer) due(t time.Time) bool {
-	if t.After(r.now) && t.Before(r.wake) {
-		r.wake = t
+// plan makes a plan and carries it out, and returns when the next is due.
+func (r *Repairer) plan(ctx context.Context) time.Time {
+	r.overlay.refresh()
+	for job, run := range r.running {
+		r.report(job, run)
 	}
-	return !t.After(r.now)
+	local, stale := r.local()
+	ready := r.planner.Plan(r.now(), local)
+	if ready.Notice.Counts.CutOff && !r.desk.Stats().CutOff {
+		r.cfg.Logger.Warn("most peers are silent; copying slowly, in case this is a partition")
+	}
+	r.desk.post(ready.Notice, &r.inventory)
+	r.cfg.Member.Watch(ready.Watch)
+	r.cfg.Member.SetStanding(ready.Notice.Settled, false)
+	for _, c := range ready.Failed {
+		r.cfg.Member.SetFailing(c, true)
+	}
+	for _, c := range ready.Passed {
+		r.cfg.Member.SetFailing(c, false)
+	}
+	for _, job := range ready.Stop {
+		r.running[job].stop()
+	}
+	for _, job := range ready.Start {
+		r.start(ctx, job)
+	}
+	return time.Now().Add(min(time.Until(stale), ready.Wake.Sub(r.now())))
 }
 
-// home returns the shard in whose part of the space this peer lies.
-func (r *Repairer) home() item.Shard { return item.Shard(r.self.ID >> (64 - r.cfg.Sharding)) }
+func (r *Repairer) now() planner.Time { return r.overlay.clock(time.Now()) }
 
-func (r *Repairer) remote(p *partner) holdings.Remote {
-	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: p.contact}
+func (r *Repairer) start(ctx context.Context, job planner.Job) {
+	jobCtx, stop := context.WithCancel(ctx)
+	run := &running{stop: stop}
+	r.running[job] = run
+	r.tasks.Go(func() {
+		defer stop()
+		result := r.do(jobCtx, job, run)
+		if jobCtx.Err() != nil && result.Outcome != planner.Lied {
+			result.Outcome = planner.Paused
+		}
+		r.tell(ctx, func() bool {
+			delete(r.running, job)
+			r.report(job, run)
+			return r.planner.Finish(r.now(), job, result)
+		})
+	})
+}
+
+func (r *Repairer) report(job planner.Job, run *running) {
+	if sync, ok := job.(*planner.Sync); ok {
+		r.planner.Progress(sync, run.received.Load(), run.checked.Load())
+	}
+}
+
+// tell has the goroutine of Run take an event, unless ctx ends first.
+func (r *Repairer) tell(ctx context.Context, event func() bool) bool {
+	select {
+	case r.events <- event:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

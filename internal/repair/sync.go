@@ -4,309 +4,170 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchain/tracewell/internal/audit"
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/repair/planner"
+	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
-	// Many small shards are copied at once, since each takes several round
-	// trips. Large ones go three at a time, so that the order means something.
-	maxSyncs     = 12
-	leastSyncs   = 3
-	maxSyncBytes = 8 << 20
-	// leastRoom is what a sync needs free, besides room for its first batch.
-	leastRoom = 32 << 10
-	// maxNarrowSyncs is how many of them may hang on one partner alone, or on two.
-	maxNarrowSyncs = 2
-	// A peer waits its turn for a scarce shard for turnPatience after those
-	// ahead of it last grew, and for longestTurn in all.
-	turnPatience = 20 * time.Second
-	longestTurn  = 3 * time.Minute
-	// fillingPatience is the longest that a sync waits for a bridge to finish.
-	fillingPatience = 45 * time.Second
-	// After a sync has failed, its source or else its shard rests this long.
-	// A source that brings nothing of a shard rests from it twice as long each
-	// time, so many times.
-	syncRest     = 5 * time.Second
-	syncBackoffs = 7
-	// failingRest is for a source that fails audits, and was the only one.
-	failingRest = 2 * time.Minute
+	// turn is how long a sync lists, or begins pulls, before the planner chooses again.
+	turn = 30 * time.Second
+	// pullsAtOnce keeps the source's line busy while a batch is checked and stored.
+	pullsAtOnce = 2
+	// A refused pull is repeated after retryPause while another is coming in, and then so many more times.
+	retryPause = 300 * time.Millisecond
+	retries    = 5
+	// listingWorth is the most bytes that are pulled again to save a listing,
+	// which costs a call, and a read of the disk for each locator.
+	listingWorth = 64 << 10
+	// listingCredit is the progress that a listing counts for: half a second at an audit's speed.
+	listingCredit = 16 << 10
+	// leastSpeed, in bytes a second, is a twelfth of the lowest upload limit, since audits share the line.
+	leastSpeed = 1 << 10
 )
 
-// A syncLoad is the syncs that are running, and about how much they will pull.
-// Those of scarce shards count apart. They wait on a few busy lines, and would
-// keep this peer from passing on what has already come over those.
-type syncLoad struct {
-	running, scarce    int
-	bytes, scarceBytes int64
+var errUnasked = errors.New("holder sent an item that was not asked for")
+
+// A transfer does a [planner.Sync]. What has come stays, so the next goes on from there.
+type transfer struct {
+	*Repairer
+	job   *planner.Sync
+	run   *running
+	began time.Time
+	items atomic.Int64
+	// pulling counts the pulls in flight, and short says that one has left items out.
+	pulling atomic.Int32
+	short   atomic.Bool
 }
 
-// add counts a sync in or out.
-func (l *syncLoad) add(y *runningSync, by int) {
-	if y.copies <= scarceCopies {
-		l.scarce, l.scarceBytes = l.scarce+by, l.scarceBytes+int64(by)*y.bytes
-	} else {
-		l.running, l.bytes = l.running+by, l.bytes+int64(by)*y.bytes
+// sync returns how many items it has stored, and nil if this peer now has all that the source lists.
+func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int, error) {
+	// After a power loss, an item is of use only with the history that proves it.
+	if err := r.cfg.Log.Sync(); err != nil {
+		return 0, fmt.Errorf("%w: %w", errUnwritten, err)
 	}
-	if n := len(y.sources); n <= scarceCopies {
-		for _, c := range y.sources {
-			c.narrowSyncs[n] += by
-		}
-	}
-}
-
-// loaded reports whether a shard with so many copies must wait for other syncs to end.
-func (r *Repairer) loaded(copies int, sources []claimant) bool {
-	n := len(sources)
-	if n <= scarceCopies && !slices.ContainsFunc(sources, func(c claimant) bool { return c.narrowSyncs[n] < maxNarrowSyncs }) {
-		return true
-	}
-	if copies <= scarceCopies {
-		return r.syncs.scarce >= max(r.atOnce(2*maxSyncs), 2*leastSyncs)
-	}
-	return r.syncs.running >= r.atOnce(maxSyncs) || r.syncs.running >= leastSyncs && r.syncs.bytes >= maxSyncBytes
-}
-
-// A runningSync is what a plan knows of a transfer, which keeps the sources and
-// the urgency that it began with.
-type runningSync struct {
-	stop    context.CancelFunc
-	sources []claimant
-	copies  int
-	bytes   int64
-}
-
-// outdated reports whether the sync should begin again: because a source has
-// died, on which its pulls would wait for half a minute, or doubts this peer; or because the shard has become scarce.
-func (y *runningSync) outdated(s *shard) bool {
-	return y.copies > scarceCopies && s.elsewhere() <= scarceCopies ||
-		slices.ContainsFunc(y.sources, func(c claimant) bool { return c.silent || s.heeds(c) })
-}
-
-// startSyncs pulls what partners have and this peer lacks, fewest copies first.
-func (r *Repairer) startSyncs(ctx context.Context, shards []*shard, filling map[item.Shard]time.Time) {
-	stats := r.cfg.Store.Stats()
-	damaged := stats.Damaged
-	var behind []*shard
-	lastHolders := map[*partner]bool{}
-	var owed float64
-	var backlog int64
-	for _, s := range shards {
-		sources := s.sources(damaged)
-		if since(&s.behindSince, len(sources) > 0, r.now); !s.behindSince.IsZero() {
-			if behind = append(behind, s); len(sources) == 1 && s.elsewhere() <= 1 {
-				lastHolders[sources[0].partner] = true
-			}
-			s.mostLacked = max(s.mostLacked, s.size-s.held.Bytes())
-			backlog += s.mostLacked
-			owed += owedFor(s.size-s.held.Bytes(), s.elsewhere(), r.now.Sub(s.behindSince))
-		} else {
-			s.mostLacked = 0
-		}
-	}
-	r.pace.owe(owed, backlog)
-	// Peers that lack the same shards start on different ones, and then have more to offer each other.
-	rand.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
-	slices.SortStableFunc(behind, func(a, b *shard) int { return cmp.Compare(a.rank(), b.rank()) })
-	for _, s := range behind {
-		sources := s.sources(damaged)
-		_, written := filling[s.id]
-		written = written || slices.ContainsFunc(sources, func(c claimant) bool { return c.claim.Filling })
-		sources = r.rested(s, sources)
-		// Among few claims a part may pass for the whole.
-		if (!s.whole || s.copies < item.Copies) && !r.due(r.resumedUntil) {
-			continue
-		}
-		if len(sources) == 0 || s.busy || !r.due(later(s.rest, r.pace.next(s.elsewhere()))) ||
-			written && !r.due(s.behindSince.Add(fillingPatience)) {
-			continue
-		}
-		sources = fullest(sources)
-		if asked := sparing(sources, lastHolders); r.hasRoomToPull(asked[0], stats.Free) && !r.loaded(s.elsewhere(), asked) && !r.waitsTurn(s, sources) {
-			r.sync(ctx, s, asked, damaged)
-		}
-	}
-}
-
-// rested keeps a shard's sources as partners, and returns those that may be asked now.
-func (r *Repairer) rested(s *shard, sources []claimant) []claimant {
-	for _, c := range sources {
-		c.needed, c.guestUntil = r.now, later(c.guestUntil, r.now.Add(syncRest))
-	}
-	return slices.DeleteFunc(sources, func(c claimant) bool { return !r.due(later(c.restUntil, c.tie(s.id).restUntil)) })
-}
-
-// hasRoomToPull reports whether a first batch fits. What does not would be pulled, checked and thrown away.
-func (r *Repairer) hasRoomToPull(source claimant, free int64) bool {
-	batch := min(source.lacking(), holdings.PullSize)
-	return free >= batch+batch/4+leastRoom+min(r.syncs.bytes+r.syncs.scarceBytes, maxPulls*holdings.PullSize)
-}
-
-// rank orders shards by their copies. Of the scarce, those that are begun go
-// first, since other new holders wait their turn for them.
-func (s *shard) rank() int {
-	if s.elsewhere() <= scarceCopies && s.held.Count() > 0 {
-		return 2*s.elsewhere() - 1
-	}
-	return 2 * s.elsewhere()
-}
-
-// fullest returns the source that has most, and all that have the same, in random order.
-func fullest(sources []claimant) []claimant {
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	best := slices.MaxFunc(sources, func(a, b claimant) int {
-		return cmp.Or(cmp.Compare(a.claim.Contents[0].Count, b.claim.Contents[0].Count),
-			cmp.Compare(a.claim.Contents[1].Count, b.claim.Contents[1].Count))
-	})
-	return slices.DeleteFunc(sources, func(c claimant) bool { return !c.claim.Contents.Same(best.claim.Contents) })
-}
-
-// sparing leaves out the last holders of other shards, if any source remains. Their lines are needed for those.
-func sparing(sources []claimant, lastHolders map[*partner]bool) []claimant {
-	if others := slices.DeleteFunc(slices.Clone(sources), func(c claimant) bool { return lastHolders[c.partner] }); len(others) > 0 {
-		return others
-	}
-	return sources
-}
-
-// waitsTurn reports whether other new holders should copy a scarce shard
-// first. Seven that all pull from a last holder would each get a seventh of
-// its line, when the first of them could be passing the shard on.
-func (r *Repairer) waitsTurn(s *shard, sources []claimant) bool {
-	if sources[0].lacking() < holdings.PullSize/2 || r.due(s.behindSince.Add(longestTurn)) {
-		return false
-	}
-	chosen, ahead := len(s.holders) < item.Copies, 0
-	for _, p := range s.holders {
-		c, ok := s.claimant(p)
-		before := !chosen || placement.Before(s.id, uint64(p.contact.ID), uint64(r.self.ID))
-		if begun := ok && c.claim.Contents.Count() > 0; begun != (s.held.Count() > 0) {
-			before = begun // whoever has begun goes on, though others have been recruited since
-		}
-		if before && p.live && (!ok || !c.whole) && !r.due(later(s.behindSince, p.grewAt).Add(turnPatience)) {
-			ahead++
-		}
-	}
-	return ahead >= placement.Pullers(len(sources))
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-// sources returns the sound claimants that may have items which this peer lacks.
-// One that has fewer is left to pull from this peer first, unless it never will.
-func (s *shard) sources(damaged uint64) []claimant {
-	var sources []claimant
-	for _, c := range s.claimants {
-		// One pull that ran out of time must not leave it waiting behind a salvage from a liar.
-		passedOver := s.stopSalvage != nil && !c.salvaging && !c.slow()
-		if c.record.Sound() && (passedOver || !s.isLastResort(c)) && s.mayGain(c, c.claim.Surplus, damaged) {
-			sources = append(sources, c)
-		}
-	}
-	return sources
-}
-
-// mayGain reports whether a claim is worth comparing with this peer's copy.
-func (s *shard) mayGain(c claimant, evenIfFewer bool, damaged uint64) bool {
-	ahead := false
-	for k, theirs := range c.claim.Contents {
-		ahead = ahead || theirs.Count > 0 && !theirs.Same(c.ours[k]) && (theirs.Count >= c.ours[k].Count || evenIfFewer)
-	}
-	if !s.taken || !ahead || s.heeds(c) {
-		return false
-	}
-	t := c.tie(s.id)
-	return t.damaged != damaged || !t.absorbed.Same(c.claim.Contents)
-}
-
-// sync pulls from sources that all have the same.
-func (r *Repairer) sync(ctx context.Context, s *shard, sources []claimant, damaged uint64) {
-	job := r.newTransfer(s, sources, s.elsewhere())
-	running, stop := context.WithCancel(ctx)
-	s.busy, s.sync = true, &runningSync{stop, sources, s.elsewhere(), sources[0].lacking()}
-	r.syncs.add(s.sync, 1)
-	r.start(ctx, func() func() {
-		defer stop()
-		err := job.run(running)
-		paused := errors.Is(err, errNoTime) || running.Err() != nil
-		return func() {
-			r.syncs.add(s.sync, -1)
-			if s.busy, s.sync = false, nil; err == nil || !paused && job.items.Load() == 0 {
-				s.behindSince = time.Time{}
-			}
-			r.conclude(s, job, sources, damaged, err, paused)
-		}
-	})
-}
-
-func (r *Repairer) newTransfer(s *shard, sources []claimant, copies int) *transfer {
-	best := sources[0]
-	job := &transfer{r: r, shard: s.id, below: best.below, theirs: best.claim.Contents, copies: uint8(min(copies, item.Copies))}
-	for _, c := range sources {
-		job.sources = append(job.sources, &source{remote: r.remote(c.partner), line: &c.line})
-	}
-	return job
-}
-
-// conclude notes what a transfer has shown of its sources. One that was paused is not held against them.
-func (r *Repairer) conclude(s *shard, job *transfer, sources []claimant, damaged uint64, err error, paused bool) {
-	r.stats.Listings += uint64(job.listings)
-	r.stats.ItemsPulled += job.items.Load()
-	r.stats.BytesPulled += job.bytes.Load()
-	local := err != nil && !paused && !errors.Is(err, errNoSource)
-	for i, c := range sources {
-		t := c.tie(s.id)
-		if err == nil || job.items.Load() > 0 {
-			t.letdowns = 0
-		} else if !local && !paused {
-			t.restUntil, t.letdowns = time.Now().Add(syncRest<<min(t.letdowns, syncBackoffs)), t.letdowns+1
-		}
-		if job.sources[i].outlasted && !s.isLastResort(c) {
-			s.outlasted = append(s.outlasted, c.partner)
-		}
-		// Another source's word is not taken for what this one has.
-		if err == nil && job.sources[i].listed == len(holdings.Kinds) {
-			t.absorbed, t.damaged = job.theirs, damaged
-		}
-		if r.blame(c.partner, job.sources[i].err); job.sources[i].short {
-			r.blame(c.partner, holdings.ErrShort)
-		}
-	}
-	if local {
-		s.rest = time.Now().Add(syncRest)
-		if !errors.Is(err, disk.ErrFull) {
-			r.cfg.Logger.Warn("cannot store a repaired shard", "shard", s.id, "err", err)
-		}
-	}
-}
-
-// blame notes that a source has not delivered what it claimed, if err says so.
-// It has most likely changed since its last summary, so only an invalid item
-// counts against it; an audit decides the rest.
-func (r *Repairer) blame(p *partner, err error) {
+	t := &transfer{Repairer: r, job: j, run: run, began: time.Now()}
+	// Bundles go first, since locators can be made from them and not the other way round.
+	err := t.copyKind(ctx, 0)
 	if err == nil {
-		return
+		err = t.copyKind(ctx, 1)
 	}
-	now := time.Now()
-	p.stale, p.restUntil = true, now.Add(syncRest)
-	if p.record.Failing() {
-		p.restUntil = now.Add(failingRest)
+	if t.short.Load() && (err == nil || t.items.Load() == 0) {
+		err = holdings.ErrShort
 	}
-	if audit.IsLie(err) {
-		r.judge(p, err)
-	} else if !audit.IsExcuse(err) {
-		p.suspectedAt = now
+	return int(t.items.Load()), err
+}
+
+func (t *transfer) copyKind(ctx context.Context, k int) error {
+	slice := holdings.Slice{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
+	listing, cancel := context.WithTimeout(ctx, turn)
+	defer cancel()
+	c := holdings.Comparison{Store: t.cfg.Store, Remote: t.remote(t.job.Peer), Slack: listingWorth, Listed: func() {
+		t.run.received.Add(listingCredit)
+		t.run.checked.Add(listingCredit)
+		t.desk.count(func(s *Stats) { s.Listings++ })
+	}}
+	gaps, unlisted := c.Gaps(listing, slice, t.job.Claim.Contents[k])
+	batches := holdings.Batches(gaps)
+	if t.job.Salvage {
+		rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 	}
+	// A pull that fails lets the other finish, so that nothing has to be sent twice.
+	var pulls errgroup.Group
+	var failed atomic.Bool
+	pulls.SetLimit(pullsAtOnce)
+	for i, batch := range batches {
+		// A salvage has no turns, since its source's line must not stand idle. The planner stops it.
+		took := time.Since(t.began)
+		if failed.Load() || i > 0 && took > turn && took < audit.Allowance(t.run.checked.Load()) {
+			return cmp.Or(pulls.Wait(), errTurnOver)
+		}
+		pulls.Go(func() error {
+			err := t.fill(ctx, slice.Kind, batch)
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
+		// The first shows whether the source will serve this peer at all.
+		if i == 0 || t.job.Salvage {
+			_ = pulls.Wait() // which returns the error again below
+		}
+	}
+	return cmp.Or(pulls.Wait(), unlisted)
+}
+
+// fill pulls a batch. Once the source has served this peer, a refusal means only that its line is booked.
+func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	for tries := 0; ; {
+		t.pulling.Add(1)
+		err := t.pull(ctx, kind, batch)
+		if t.pulling.Add(-1) == 0 {
+			tries++
+		}
+		if err == nil && t.held(kind, batch) < batch.Count {
+			t.short.Store(true) // it may still send the other batches
+		}
+		if !errors.Is(err, transport.ErrReset) {
+			return err
+		}
+		if t.items.Load() == 0 || tries > retries || beat.Sleep(ctx, retryPause) != nil {
+			return transport.ErrBusy
+		}
+	}
+}
+
+// held counts what the store has in a batch's blocks. A reply cannot show
+// that: the items in it that the store has are not checked, and may be any.
+func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
+	for _, blocks := range batch.Blocks {
+		sum, _ := t.cfg.Store.Summary(t.job.Claim.Shard, kind, blocks) // what cannot be read is lacking
+		count += sum.Count
+	}
+	return count
+}
+
+// pull stores the items that it asks for and the store lacks: any valid item proves
+// itself, but a source must not choose what fills this disk. It keeps what a source
+// that breaks off did send, since that may be the only copy.
+func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks}
+	var items []item.Verified
+	var bytes uint64
+	seen := map[item.Key]bool{}
+	err := t.cfg.Fetcher.Items(ctx, t.job.Peer, fetch.Batch{
+		Request: pull.Append(nil), LeastSpeed: leastSpeed, Received: &t.run.received, Stored: t.cfg.Store.Blob,
+		Wanted: func(key item.Key) bool { return !seen[key] && !t.cfg.Store.Has(key) },
+		Each: func(v item.Verified) error {
+			if !pull.Asks(v.Item(), t.cfg.Sharding) {
+				return errUnasked
+			}
+			size := len(v.Stub())
+			for _, part := range v.Item().Parts {
+				size += len(part.Data)
+			}
+			t.run.checked.Add(int64(size))
+			seen[v.Item().Key], items, bytes = true, append(items, v), bytes+uint64(size)
+			return nil
+		},
+	})
+	if len(items) == 0 {
+		return err
+	}
+	if err := t.desk.put(items); err != nil {
+		return fmt.Errorf("%w: %w", errUnwritten, err)
+	}
+	t.items.Add(int64(len(items)))
+	t.desk.count(func(s *Stats) { s.ItemsPulled, s.BytesPulled = s.ItemsPulled+uint64(len(items)), s.BytesPulled+bytes })
+	return err
 }

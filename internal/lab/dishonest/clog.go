@@ -72,7 +72,7 @@ func (p *puller) meet(addr netip.AddrPort) {
 	}
 }
 
-// drain pulls from one neighbour for a while, each time as if of a last copy, whatever it is told.
+// drain pulls from one neighbour for a while, whatever it is told.
 func (p *puller) drain(ctx context.Context, endpoint *transport.Endpoint) {
 	p.mu.Lock()
 	sources := p.sources
@@ -87,7 +87,7 @@ func (p *puller) drain(ctx context.Context, endpoint *transport.Endpoint) {
 	summary, err := source.Summary(ctx, holdings.SummaryRequest{Below: allBlocks})
 	for err == nil && len(summary.Claims) > 0 {
 		shard := summary.Claims[p.actor.intN(len(summary.Claims))].Shard
-		pull := holdings.Pull{Shard: shard, Kind: item.Bundle, Copies: 1, Blocks: []store.Range{{To: allBlocks}}}
+		pull := holdings.Pull{Shard: shard, Kind: item.Bundle, Blocks: []store.Range{{To: allBlocks}}}
 		began := time.Now()
 		reply, _ := endpoint.Do(ctx, source.Peer, transport.Ask{Body: pull.Append(nil)}) // a failed pull is tried again
 		least := max(clogPause, time.Duration(len(reply.Body))*clogPulls*time.Second/clogSpeed)

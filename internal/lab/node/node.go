@@ -30,8 +30,6 @@ type Spec struct {
 	Root  []byte // the root file
 	// Known fills its table at the start, which spares a large simulation the join.
 	Known []transport.Contact `json:",omitempty"`
-	// Idle is [peer.Config.Idle], for a real process.
-	Idle func() time.Duration `json:"-"`
 	Conduct
 }
 
@@ -89,7 +87,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Idle: spec.Idle, Logger: log,
+		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

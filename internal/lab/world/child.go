@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/disk/disktest"
-	"github.com/larchain/tracewell/internal/idle"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/netsim"
 )
@@ -62,7 +61,6 @@ func ServeChild(in io.Reader, out io.Writer, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	b.Spec.Idle = idle.Clock()
 	n, err := node.Start(b.Spec, conn, fs, log)
 	if err != nil {
 		return err

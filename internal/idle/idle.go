@@ -1,2 +1,0 @@
-// Package idle tells how much processor time the machine leaves unused.
-package idle

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/repair/planner"
+)
+
+// rescueTime is the longest that a last copy may wait for four more, beyond the time that its holder's line needs.
+const rescueTime = 45 * time.Second
+
+// each runs a case on several seeds.
+func each(t *testing.T, seeds uint64, o options, test func(*testing.T, *world)) {
+	t.Helper()
+	for o.seed = *firstFlag; o.seed < *firstFlag+seeds*(*repeatFlag); o.seed++ {
+		o := o
+		t.Run(fmt.Sprint(o.seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(o)
+			if test(t, w); w.violation != nil {
+				t.Error(w.violation)
+			}
+		})
+	}
+}
+
+// await lets time pass until every shard has so many copies.
+func (w *world) await(t *testing.T, copies int, limit time.Duration) {
+	t.Helper()
+	for began := w.now; w.violation == nil; {
+		w.run(time.Second)
+		i := slices.IndexFunc(w.shards, func(r shardRecord) bool { return r.copies < copies })
+		if i < 0 {
+			t.Logf("%d copies after %v of %v", copies, w.now-began, limit.Round(time.Second))
+			return
+		} else if w.now-began >= limit {
+			t.Fatalf("after %v, shard %d has %d copies, want %d%s", limit, i, w.shards[i].copies, copies, w.describe(item.Shard(i)))
+		}
+	}
+}
+
+// lineTime returns how long the slowest holder needs to send, once, the shards that it is left the only holder of.
+func (w *world) lineTime() (longest time.Duration) {
+	w.check()
+	for _, n := range w.nodes {
+		var lone int64
+		for _, shard := range n.stored() {
+			if n.counts(shard) && w.shards[shard].copies == 1 {
+				lone += w.bytes(n.has(shard))
+			}
+		}
+		longest = max(longest, time.Duration(lone)*time.Second/time.Duration(n.speed))
+	}
+	return longest
+}
+
+func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
+	for name, o := range map[string]options{
+		"among liars":  {peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2},
+		"heavy shards": {peers: 48, shardBits: 7, bundleSize: 500_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 4, o, func(t *testing.T, w *world) {
+				survivor, _ := w.strand(w.anyShard())
+				survivor.speed = 10e6 / 8
+				w.excuseAll(w.lineTime())
+				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+				w.await(t, item.Copies, repairTime)
+			})
+		})
+	}
+}
+
+func TestACrowdNeverCountsAsAllEight(t *testing.T) {
+	for _, count := range []int{20, 300} {
+		for name, share := range map[string]float64{"packed": 1e-4, "spread": 1} {
+			t.Run(fmt.Sprint(count, " ", name), func(t *testing.T) {
+				each(t, 1, options{peers: 60, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+					const shard = 5
+					w.surround(shard, count, share, honest)
+					w.run(2 * time.Minute)
+					survivor, _ := w.strand(shard)
+					survivor.retiring = true // which the checker lets it do only on the proof of others
+					w.await(t, holdings.Plenty, rescueTime)
+					w.await(t, item.Copies, repairTime)
+					if w.run(time.Minute); w.retired != 1 {
+						t.Error("the survivor has not retired")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestFullPeersUseUpNoPlace(t *testing.T) {
+	each(t, 2, options{peers: item.Copies, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		first := slices.Clone(w.nodes)
+		for i := range 250 + item.Copies - 1 {
+			s := w.draw()
+			if i < 250 {
+				s.capacity = 1
+			}
+			w.join(s)
+		}
+		w.run(20 * time.Second)
+		for _, n := range first[1:] {
+			n.die()
+		}
+		w.await(t, holdings.Plenty, rescueTime)
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+// Every holder but one trickles, so they could fill all the slots of each new holder.
+func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
+	each(t, 4, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		holders := slices.Clone(w.shards[0].holders)
+		for _, n := range holders[1:] {
+			n.behaviour = trickle
+		}
+		holders[0].speed = slowSpeed
+		w.excuseAll(auditTime)
+		for !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.jobs) > 0 && n.notice.Counts.Behind > 0 }) {
+			w.run(time.Second)
+		}
+		w.await(t, holdings.Plenty, w.lineTime()+10*time.Minute)
+	})
+}
+
+func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsPlace(t *testing.T) {
+	each(t, 2, options{peers: 20, shardBits: 4, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		faulty := w.nodes[0]
+		faulty.faulty = true
+		whole := faulty.notice.Counts.Shards
+		for _, n := range slices.Clone(w.nodes[1:5]) {
+			n.die()
+		}
+		w.await(t, item.Copies, 2*time.Minute)
+		if got := faulty.notice.Counts.Shards; got != whole {
+			t.Errorf("it owns %d shards, and had %d whole ones", got, whole)
+		}
+	})
+}
+
+// Every holder of a shard leaves at once, and none may count another.
+func TestPeersThatLeaveTogetherDoNotCountEachOther(t *testing.T) {
+	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		leavers := slices.Clone(w.shards[0].holders)
+		for _, n := range leavers {
+			n.retiring = true
+			n.planSoon(w.between(0, time.Second))
+		}
+		if w.run(3 * time.Minute); w.retired != len(leavers) {
+			t.Errorf("%d of %d have retired", w.retired, len(leavers))
+		}
+		w.await(t, item.Copies, 0)
+	})
+}
+
+func TestTheSmallSideOfAPartitionMakesTwoCopiesAndThenAll(t *testing.T) {
+	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
+		w.run(100 * time.Second)
+		copies := 0
+		for _, r := range w.shards {
+			if r.copies < item.Copies { // which is what a shard with none in reach counts as
+				copies += r.copies
+			}
+		}
+		if copies > 3*len(w.shards) {
+			t.Errorf("%d copies of %d shards", copies, len(w.shards))
+		}
+		w.await(t, item.Copies, 8*time.Minute)
+	})
+}
+
+func TestASettledNetworkOnlyAudits(t *testing.T) {
+	each(t, 1, options{peers: 40, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		for range 3600 {
+			w.run(time.Second)
+			for _, n := range w.nodes {
+				for _, j := range n.jobs {
+					if _, ok := j.Job.(*planner.Audit); !ok {
+						t.Fatalf("%v runs a %T", n, j.Job)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestThousandsOfPeersLoseAFifth(t *testing.T) {
+	each(t, 1, options{peers: *peersFlag, shardBits: 10, bundleSize: 170_000, liars: 0.2, tight: 0.1, loss: 0.002}, func(t *testing.T, w *world) {
+		w.churn(time.Hour)
+		for range w.peers / 5 {
+			w.any().die()
+		}
+		w.run(repairTime + time.Second)
+		t.Logf("back to 5 copies: %s; to 8: %s", spread(w.rescues), spread(w.repairs))
+	})
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstFlag  = flag.Uint64("first", 1, "the first seed of TestDays")
+	seedsFlag  = flag.Uint64("seeds", 4, "how many days it runs")
+	traceFlag  = flag.Int("trace", -1, "print what happens to this shard")
+	repeatFlag = flag.Uint64("repeat", 1, "run the other tests on so many times their seeds")
+	peersFlag  = flag.Int("peers", 2000, "the size of the largest network")
+)
+
+// day returns a network that has been through some time of churn, with a fault about once an hour.
+func day(seed uint64, span time.Duration) *world {
+	w := newWorld(options{seed: seed, peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2, tight: 0.25, loss: 0.002})
+	w.churn(time.Hour)
+	w.run(span)
+	return w
+}
+
+func spread(times []time.Duration) string {
+	if slices.Sort(times); len(times) == 0 {
+		return "none"
+	}
+	at := func(share float64) time.Duration { return times[int(share*float64(len(times)-1))].Round(time.Second) }
+	return fmt.Sprintf("%d, median %v, 99th percentile %v, longest %v", len(times), at(0.5), at(0.99), at(1))
+}
+
+func TestDays(t *testing.T) {
+	var total world
+	var mu sync.Mutex
+	var days errgroup.Group
+	days.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := range *seedsFlag {
+		days.Go(func() error {
+			w := day(*firstFlag+seed, 24*time.Hour)
+			if w.violation != nil {
+				t.Error(w.violation)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			total.plans, total.born, total.pulled = total.plans+w.plans, total.born+w.born, total.pulled+w.pulled
+			total.dropped, total.retired, total.lost = total.dropped+w.dropped, total.retired+w.retired, total.lost+w.lost
+			total.repairs, total.rescues = append(total.repairs, w.repairs...), append(total.rescues, w.rescues...)
+			return nil
+		})
+	}
+	_ = days.Wait()
+	t.Logf("%d peers made %d plans, pulled %d GB, dropped %d shards and retired %d times", total.born, total.plans, total.pulled>>30, total.dropped, total.retired)
+	t.Logf("back to 8 copies: %s", spread(total.repairs))
+	t.Logf("back to 5 copies: %s", spread(total.rescues))
+	t.Logf("items whose last copy a fault took before repair was due: %d", total.lost)
+}
+
+func TestASeedFixesTheRun(t *testing.T) {
+	first, again, other := day(1, 6*time.Hour), day(1, 6*time.Hour), day(2, 6*time.Hour)
+	if first.digest != again.digest || first.pulled != again.pulled || first.digest == other.digest {
+		t.Errorf("digests %x and %x of one seed, and %x of another", first.digest, again.digest, other.digest)
+	}
+}
