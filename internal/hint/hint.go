@@ -37,6 +37,13 @@ type Entry struct {
 // Sound reports whether the peer is expected to deliver the shards that are its.
 func (h Hint) Sound() bool { return h.Settled && !h.Failing }
 
+// Agrees reports whether two hints differ by no more than a peer's own may between two copies of a table.
+func (h Hint) Agrees(other Hint) bool {
+	return h.Settled == other.Settled && h.Mirrors == other.Mirrors && h.Failing == other.Failing &&
+		max(h.Uplink, other.Uplink)-min(h.Uplink, other.Uplink) <= 2 &&
+		h.Place.Agrees(other.Place)
+}
+
 const speedBits = 5
 
 // Append appends the hint's [Size] bytes.
@@ -102,6 +109,11 @@ const axisUnit = 3
 
 // Known reports whether the place has been measured.
 func (p Place) Known() bool { return p.height > 0 }
+
+// Agrees reports whether two places are too close for the difference to matter.
+func (p Place) Agrees(q Place) bool {
+	return p.Known() == q.Known() && p.Apart(q)+millis(math.Abs(float64(p.height)-float64(q.height))) < Near/2
+}
 
 // Apart returns the round trip between two sites, without their access lines.
 func (p Place) Apart(q Place) time.Duration { return millis(p.point().apart(q.point())) }

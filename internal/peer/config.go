@@ -9,6 +9,7 @@ import (
 	"net/netip"
 
 	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -29,8 +30,9 @@ type Config struct {
 
 	// Key is the peer's identity. If nil, it is [Identity] of FS.
 	Key ed25519.PrivateKey
-	// Known is hints of other peers, with which the table starts.
-	Known []transport.Contact
+	// Known is other peers, with which the table starts, and Place where this one is among them.
+	Known []hint.Entry
+	Place hint.Place
 	// Advertise is where others reach the peer, if not where its packets come from.
 	Advertise netip.AddrPort
 	// Forward, if not nil, is kept once others have seen the peer at an address on

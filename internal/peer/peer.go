@@ -97,7 +97,7 @@ func (p *Peer) open(cfg *Config) error {
 	p.folder, p.checkAt = quota, filteredUntil(quota)
 	p.log = historydisk.Open(cfg.Root, quota)
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
-	p.table.Merge(wire.Slice{}, cfg.Known)
+	p.table.MergeEntries(wire.Slice{}, cfg.Known)
 	return nil
 }
 
@@ -135,6 +135,8 @@ func (p *Peer) run(cfg Config) {
 		Table:         p.table,
 		Bootstrap:     cfg.Root.Bootstrap,
 		Known:         addressbook.Load(p.folder),
+		Place:         cfg.Place,
+		Uplink:        p.endpoint.LineSpeed,
 		Sent:          sent,
 		Local:         localAddrs(p.bound.Addr()),
 		Port:          p.bound.Port(),

@@ -18,8 +18,9 @@ import (
 const (
 	// A member that keeps finding new peers runs its rounds faster, down to this.
 	firstRound = 250 * time.Millisecond
-	// slicesPerRound bounds the far slices that a round refreshes.
-	slicesPerRound = 2
+	// districtSize is the least number of peers in a member's district, the slice
+	// round it that it keeps freshest. It holds the peers with which it may share a mirror.
+	districtSize = 2 * hint.Depth
 	// lookupEvery is the time between lookups of a settled member's own identity.
 	lookupEvery = 2 * time.Minute
 	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.
@@ -32,7 +33,7 @@ const (
 // quick rounds. Otherwise it takes a few slices in each round.
 func (m *Member) explore(ctx context.Context, c Caller) {
 	lookedUp := time.Now()
-	cursor, wait := rand.Uint64(), firstRound
+	turn, wait := rand.Uint64(), firstRound
 	for unsettled := m.table.Len() < largeTable; ; {
 		before := m.table.Len()
 		if unsettled || time.Since(lookedUp) > lookupEvery {
@@ -43,10 +44,18 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		if unsettled {
 			fresh, ripe = m.copyAll(ctx, c)
 		} else {
-			cursor, grew = m.copyNext(ctx, c, cursor)
+			turn++
+			grew = m.copyNext(ctx, c, turn)
 		}
-		if beat.Sleep(ctx, beat.Align(wait/2+rand.N(wait))) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-m.recopy:
+			grew = true
+			if wait = 2 * firstRound; beat.Sleep(ctx, beat.Align(2*time.Second)) != nil { // for the others to move too
+				return
+			}
+		case <-time.After(beat.Align(wait/2 + rand.N(wait))):
 		}
 		// An unreachable peer has little use for its table, and must leave its router time to forget.
 		for m.Reach() == Unreachable && wait == round && time.Since(lookedUp) < 3*RouterMemory {
@@ -58,7 +67,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		news := m.news
 		m.news = 0
 		m.mu.Unlock()
-		busy := grew || news > homeSize/4 || m.table.Len() > before+before/8
+		busy := grew || unsettled && fresh > before/8 || news > homeSize/4 || m.table.Len() > before+before/8
 		if busy && !unsettled {
 			wait = 4 * firstRound
 		}
@@ -92,27 +101,32 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 // once it has answered a ping, and so does a peer that has been dropped.
 func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
 	var near []transport.Contact
+	neighbours := m.closeWatch()
 	m.mu.Lock()
+	m.weigh(home, neighbours, contacts)
 	far := make([]hint.Entry, 0, len(m.live)+len(contacts))
 	for _, l := range m.live {
-		far = append(far, hint.Entry{Contact: l.Contact, Hint: m.table.Hint(l.Contact)})
+		far = append(far, hint.Entry{Contact: l.Contact})
 	}
 	for _, c := range contacts {
 		if home.Contains(c.ID) {
 			near = append(near, c.Contact)
-		} else if !m.givenUp(c.Contact) {
+		}
+		if home.Contains(c.ID) && m.table.Has(c.Contact) || !home.Contains(c.ID) && !m.givenUp(c.Contact) {
 			far = append(far, c)
 		}
 	}
+	// Only its own pings take a peer out of the home slice.
+	far = append(far, Entries(m.table.In(home))...)
 	SortByDistance(near, uint64(m.table.self))
 	m.suggest(near[:min(len(near), 4*homeSize)], false)
 	m.mu.Unlock()
 	apply(s, far)
 }
 
-// copySlice refreshes one slice. Unless that is near home, it returns how many
-// of its peers were unknown and known. The table's length would not tell,
-// since true contacts may take the place of a liar's false ones.
+// copySlice refreshes one slice. It returns how many of its entries were news,
+// and how many were not. The table's length would not tell, since true contacts
+// may take the place of a liar's false ones.
 func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (fresh, known int) {
 	// The last source has answered a ping, in case all that the table has there is false.
 	sources := m.table.Sources(s)
@@ -123,14 +137,10 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (f
 	if !ok {
 		return 0, 0
 	}
-	if s.Contains(m.table.self) || home.Contains(transport.ID(s.Prefix)) {
-		m.learn(home, s, contacts, m.table.MergeEntries)
-		return 0, 0
-	}
 	believed := m.table.EntriesIn(s)
 	m.learn(home, s, contacts, m.table.ReplaceEntries)
 	now := m.table.EntriesIn(s)
-	known = shared(now, believed)
+	known, _ = compareHints(now, believed)
 	return len(now) - known, known
 }
 
@@ -179,15 +189,19 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
 	return int(sum.Load()), true
 }
 
-// copyNext refreshes the slices after cursor, each as large as a home slice.
-func (m *Member) copyNext(ctx context.Context, c Caller, cursor uint64) (next uint64, grew bool) {
-	home := m.home()
-	depth := bits.Len(uint(m.table.Len() / (2 * homeSize)))
-	for range min(slicesPerRound, 1+1<<depth/8) {
-		s := wire.SliceOf(cursor, depth)
+// copyNext refreshes two slices. One is as large as a home slice and near it, and comes from
+// a peer that knows it at first hand. The other is a whole district, from one of its members.
+func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool) {
+	home, size := m.home(), m.table.Size()
+	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
+	district := wire.SliceOf(uint64(m.table.self), wide)
+	due := []wire.Slice{wire.SliceOf(district.Prefix|turn<<(64-narrow)<<wide>>wide, narrow)}
+	if far := wire.SliceOf(turn<<(64-wide), wide); far != district {
+		due = append(due, far)
+	}
+	for _, s := range due {
 		fresh, known := m.copySlice(ctx, c, home, s)
 		grew = grew || fresh > known/2+4
-		cursor = s.Last() + 1
 	}
-	return cursor, grew
+	return grew
 }

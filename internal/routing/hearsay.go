@@ -53,9 +53,10 @@ type Caller interface {
 	Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error)
 }
 
-// askPing pings a peer. from is the sender, if it asks to be known.
-func askPing(ctx context.Context, c Caller, to, from transport.Contact) (transport.PublicKey, wire.Pong, error) {
-	reply, err := c.Do(ctx, to, transport.Ask{Body: wire.Ping{To: to.Addr, From: from}.Encode(), Expect: 1 + hint.Size + wire.MaxStatus, Limit: 1})
+// askPing pings a peer.
+func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (transport.PublicKey, wire.Pong, error) {
+	q.To = to.Addr
+	reply, err := c.Do(ctx, to, transport.Ask{Body: q.Encode(), Expect: 1 + hint.Size + wire.MaxStatus, Limit: 1})
 	if err != nil {
 		return transport.PublicKey{}, wire.Pong{}, err
 	}

@@ -1,9 +1,41 @@
 package routing
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/hint"
+	"github.com/larchain/tracewell/internal/recent"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
+
+// A peer tells its own hint to those in its home slice, who check it against the
+// round trip, add what they have found, and give it to whoever copies the slice.
+
+// hints is the part of a [Member]'s state that has to do with hints. Its lock guards it.
+type hints struct {
+	own, published hint.Hint
+	// failing holds what this peer has itself found of others.
+	failing *recent.Map[transport.Contact, bool]
+	// These bound the pings that publish a change, and those that check a doubtful round trip or hint.
+	publishing, checking *rate.Limiter
+	landmarks            landmarks
+	// surprise is a running share of the answers that showed a new place or a changed path.
+	surprise float64
+}
+
+func newHints(place hint.Place) hints {
+	own := hint.Hint{Place: place, Settled: true}
+	return hints{
+		own: own, published: own, failing: recent.New[transport.Contact, bool](maxWatched),
+		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
+	}
+}
 
 // Hint returns what this peer says of itself.
 func (m *Member) Hint() hint.Hint {
@@ -17,21 +49,125 @@ func (m *Member) Hint() hint.Hint {
 func (m *Member) SetStanding(settled, mirrors bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.own.Settled, m.own.Mirrors = settled, mirrors
+	if m.own.Settled != settled || m.own.Mirrors != mirrors {
+		m.own.Settled, m.own.Mirrors = settled, mirrors
+		beat.Signal(m.remeasure)
+	}
 }
 
 // SetFailing says whether this peer has itself found that another does not deliver.
 func (m *Member) SetFailing(c transport.Contact, failing bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.failing.Delete(c); failing {
-		m.failing.Put(c, struct{}{})
+	if was, ok := m.failing.Get(c); !ok || was != failing {
+		m.failing.Put(c, failing)
+		m.table.SetHint(c, m.judged(c, m.table.Hint(c), false))
 	}
-	m.described(c, m.table.Hint(c))
 }
 
-// described takes in a peer's word on itself. The caller holds m.mu.
-func (m *Member) described(c transport.Contact, h hint.Hint) {
-	_, h.Failing = m.failing.Get(c)
-	m.table.SetHint(c, h)
+// publish tells the home slice of a change in this peer's hint.
+func (m *Member) publish() {
+	speed := hint.Speed(0)
+	if m.cfg.Uplink != nil {
+		speed = hint.SpeedOf(m.cfg.Uplink())
+	}
+	home := m.table.In(m.home())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if old := m.own.Uplink; old == 0 || max(speed, old)-min(speed, old) > 1 { // not at every rounding
+		m.own.Uplink = speed
+	}
+	if m.own == m.published || !m.publishing.Allow() {
+		return
+	}
+	// If this peer has moved far, the whole frame may have.
+	if from := m.published.Place; from.Known() && !from.Agrees(m.own.Place) {
+		beat.Signal(m.recopy)
+	}
+	m.published = m.own
+	for _, c := range home {
+		if m.isLive(c) {
+			m.live[c.ID].owed = true
+			m.queue(c)
+		}
+	}
+}
+
+// owesNews reports, once, whether a peer is to be told of a change.
+func (m *Member) owesNews(c transport.Contact) (owed bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.isLive(c) {
+		owed, m.live[c.ID].owed = m.live[c.ID].owed, false
+	}
+	return owed
+}
+
+// The methods below run with m.mu held.
+
+// measured takes in a neighbour's answer to a ping.
+func (m *Member) measured(c transport.Contact, said hint.Hint, took time.Duration) {
+	if !m.isLive(c) {
+		return
+	}
+	l := m.live[c.ID]
+	changed := l.rtt.Add(took)
+	if l.said.Place.Known() {
+		m.surprised(changed || !l.said.Place.Agrees(said.Place))
+	}
+	m.described(l, said)
+	// A first sample needs another only if it tells against the peer.
+	rtt, sure := l.rtt.Get()
+	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && !m.crowded() && m.checking.Allow() {
+		m.queue(c)
+	}
+}
+
+// surprised has the place measured again once a third of answers are news. Liars alone are too few for that.
+func (m *Member) surprised(news bool) {
+	if m.surprise -= m.surprise / 8; news {
+		m.surprise += 1.0 / 8
+	}
+	if m.surprise > mostSurprise {
+		beat.Signal(m.remeasure)
+	}
+}
+
+const mostSurprise = 1.0 / 3
+
+// described takes in a peer's word on itself. Others' word that it fails stands until it has moved.
+func (m *Member) described(l *live, said hint.Hint) {
+	held := m.table.Hint(l.Contact)
+	said.Place = cmp.Or(said.Place, held.Place) // one that has restarted is where it was
+	l.said = said
+	m.table.SetHint(l.Contact, m.judged(l.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
+}
+
+// judged returns a peer's hint with this one's findings, which outrank hearsay that it fails.
+func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
+	found, tried := m.failing.Get(c)
+	h.Failing = found || hearsay && !tried
+	if m.isLive(c) && m.landmarks.calm() {
+		rtt, sure := m.live[c.ID].rtt.Get()
+		h.Failing = h.Failing || sure && m.landmarks.Contradicts(hint.Sample{Place: h.Place, RTT: rtt})
+	}
+	return h
+}
+
+// weigh puts what this peer knows at first hand in place of the hints in a copy. A
+// peer of which the copy says otherwise is pinged, in case its last word was missed.
+func (m *Member) weigh(home wire.Slice, neighbours []transport.Contact, copied []hint.Entry) {
+	for i, e := range copied {
+		if e.Hint == (hint.Hint{}) {
+			continue
+		}
+		h, hearsay := e.Hint, e.Failing
+		if l := m.live[e.ID]; m.isLive(e.Contact) && (home.Contains(e.ID) || time.Since(l.seen) < round) {
+			h, hearsay = l.said, hearsay && !slices.Contains(neighbours, e.Contact)
+			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(l.seen) > round && m.checking.Allow() {
+				m.queue(e.Contact)
+			}
+		}
+		copied[i].Hint = m.judged(e.Contact, h, hearsay)
+	}
 }

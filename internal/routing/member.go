@@ -40,6 +40,10 @@ type MemberConfig struct {
 	// FilteredUntil is when a router will have forgotten whom the peer called
 	// before it was restarted, if it was unreachable then. It is silent until that time.
 	FilteredUntil time.Time
+	// Place is where the peer is, if that is known at the start.
+	Place hint.Place
+	// Uplink, if not nil, returns the measured speed of the peer's line, in bytes a second, or zero.
+	Uplink func() int
 	// Status returns what to say in answer to a ping: at most wire.MaxStatus bytes.
 	Status func() []byte
 }
@@ -62,9 +66,11 @@ type Member struct {
 	table   *Table
 	changed chan struct{}
 	wake    chan struct{}
-	checker *checker
-	dials   *rate.Limiter
-	caller  atomic.Pointer[Caller] // set by Run
+	// remeasure wakes the measuring of its place, and recopy the copying of the table.
+	remeasure, recopy chan struct{}
+	checker           *checker
+	dials             *rate.Limiter
+	caller            atomic.Pointer[Caller] // set by Run
 
 	mu       sync.Mutex
 	live     map[transport.ID]*live
@@ -81,14 +87,18 @@ type Member struct {
 	lostAt   time.Time
 	alarms   [2]time.Time  // the last two, oldest first
 	pingTime time.Duration // a running mean
-	own      hint.Hint
-	failing  *recent.Map[transport.Contact, struct{}] // by the word of repair
+	hints
 }
 
 type live struct {
 	Neighbour
 	seen, pinged time.Time
-	misses       int // excused, in a row
+	// owed says that it has yet to be told that this peer's hint has changed.
+	owed bool
+	// said is its last word on itself.
+	said   hint.Hint
+	rtt    hint.RoundTrip
+	misses int // excused, in a row
 	// doubted says that its last answer is too old to go by, and it is being pinged.
 	doubted bool
 }
@@ -102,20 +112,21 @@ func NewMember(cfg MemberConfig) *Member {
 		cfg.Sent = NewSentLog()
 	}
 	m := &Member{
-		cfg:     cfg,
-		table:   cfg.Table,
-		changed: make(chan struct{}, 1),
-		wake:    make(chan struct{}, 1),
-		live:    map[transport.ID]*live{},
-		pinging: map[transport.Contact]bool{},
-		called:  map[transport.Contact]bool{},
-		silent:  newSilent(),
-		own:     hint.Hint{Settled: true},
-		failing: recent.New[transport.Contact, struct{}](maxWatched),
-		heirs:   map[transport.Contact]transport.Contact{},
-		guests:  map[transport.Contact]Neighbour{},
-		callers: recent.New[transport.Contact, time.Time](callersKept),
-		dials:   rate.NewLimiter(dialsASecond, dialBurst),
+		cfg:       cfg,
+		table:     cfg.Table,
+		changed:   make(chan struct{}, 1),
+		wake:      make(chan struct{}, 1),
+		remeasure: make(chan struct{}, 1),
+		recopy:    make(chan struct{}, 1),
+		live:      map[transport.ID]*live{},
+		pinging:   map[transport.Contact]bool{},
+		called:    map[transport.Contact]bool{},
+		silent:    newSilent(),
+		hints:     newHints(cfg.Place),
+		heirs:     map[transport.Contact]transport.Contact{},
+		guests:    map[transport.Contact]Neighbour{},
+		callers:   recent.New[transport.Contact, time.Time](callersKept),
+		dials:     rate.NewLimiter(dialsASecond, dialBurst),
 	}
 	m.checker = newChecker(cfg, m.announce)
 	return m
@@ -173,12 +184,12 @@ func (m *Member) Addr() netip.AddrPort {
 // CalledBy must be told where each request comes from, before it is answered.
 func (m *Member) CalledBy(from netip.AddrPort) { m.checker.calledBy(from) }
 
-// self returns this peer's contact, or the zero one unless strangers can reach it.
-func (m *Member) self() transport.Contact {
+// self returns this peer's entry, or the zero one unless strangers can reach it.
+func (m *Member) self() hint.Entry {
 	if addr, reach := m.checker.state(); reach == Reachable {
-		return transport.Contact{ID: m.table.self, Addr: addr}
+		return hint.Entry{Contact: transport.Contact{ID: m.table.self, Addr: addr}, Hint: m.Hint()}
 	}
-	return transport.Contact{}
+	return hint.Entry{}
 }
 
 // announce pings the live peers, who then ping back and learn of this one's new reach or address.
@@ -242,7 +253,7 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 		}
 		entries = m.table.EntriesIn(s)
 		if self := m.self(); self.ID != 0 && s.Contains(self.ID) {
-			entries = append(entries, hint.Entry{Contact: self, Hint: m.Hint()})
+			entries = append(entries, self)
 		}
 	} else {
 		return transport.Response{}
@@ -254,7 +265,9 @@ func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
 	from := q.From
 	m.mu.Lock()
 	known := m.isLive(from)
-	if !known && req.Proved {
+	if known && req.Proved && q.News && req.From.Addr() == from.Addr.Addr() {
+		m.queue(from)
+	} else if !known && req.Proved {
 		if m.pinging[from] {
 			m.called[from] = true
 		}
@@ -279,7 +292,7 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	if m.expects(to) {
 		defer time.AfterFunc(overdue, m.alarm).Stop()
 	}
-	key, pong, err := askPing(call, c, to, m.self())
+	key, pong, err := askPing(call, c, to, wire.Ping{From: m.self().Contact, News: m.owesNews(to)})
 	answer := Neighbour{Contact: to, Key: key, Status: pong.Status, Since: time.Now()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -300,7 +313,7 @@ func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
 	case err == nil && pong.Reach == Reachable:
 		m.timePing(to, time.Since(start))
 		m.answered(answer)
-		m.described(to, pong.Hint)
+		m.measured(to, pong.Hint, answer.Since.Sub(start))
 	case err == nil && pong.Reach != Unchecked:
 		m.drop(to)
 	case err == nil:

@@ -133,7 +133,7 @@ func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviou
 		configure(&cfg)
 	}
 	p.member = routing.NewMember(cfg)
-	conduct := peer.Config{Root: &history.Root{}}
+	conduct := peer.Config{Root: &history.Root{}, Conn: conn, Key: keyOf(i)}
 	dishonest.Infect(&conduct, dishonest.Config{
 		Behaviour: behaviour, Seed: uint64(i),
 		Accomplices: func() []transport.Contact { return nil },
@@ -143,7 +143,7 @@ func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviou
 		p.member.CalledBy(req.From)
 		return p.member.Serve(ctx, req)
 	})
-	p.ep = transport.New(conn, transport.Config{Key: keyOf(i), Handler: conduct.Wrap(serve), OnSend: cfg.Sent.Record})
+	p.ep = transport.New(conduct.Conn, transport.Config{Key: keyOf(i), Handler: conduct.Wrap(serve), OnSend: cfg.Sent.Record})
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() { p.member.Run(ctx, p.ep) })

@@ -27,7 +27,7 @@ const (
 // It stops at one that confirms most of what the table has; otherwise it
 // takes all that they say, since leaving a peer out does more harm than naming
 // one that is not there. It reports false if nobody answered, and does not
-// change the table.
+// change the table. Hints need a second opinion too: see [borneOut].
 func (t *Table) Copy(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]transport.Contact, bool) {
 	entries, ok := t.CopyEntries(ctx, c, s, sources)
 	return Contacts(entries), ok
@@ -40,9 +40,10 @@ func (t *Table) CopyEntries(ctx context.Context, c Caller, s wire.Slice, sources
 
 // copyVetted is CopyEntries, where an answer that vet refuses counts as none.
 func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact, vet func([]hint.Entry) bool) ([]hint.Entry, bool) {
-	var all []hint.Entry
-	answered := false
-	for _, source := range sources[:min(len(sources), maxSources)] {
+	var answers [][]hint.Entry
+	var confirmed []hint.Entry
+	sources = sources[:min(len(sources), maxSources)]
+	for i, source := range sources {
 		call, cancel := context.WithTimeout(ctx, copyTimeout)
 		entries, err := AskSliceEntries(call, c, source, s)
 		cancel()
@@ -50,12 +51,22 @@ func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources 
 			continue
 		}
 		// A crowd that names only itself would confirm most of what the table has.
-		if believed := t.EntriesIn(s); len(entries) > 0 && confirms(entries, believed) && confirms(entries, loneliest(believed, loners)) {
-			return entries, true
+		believed := t.EntriesIn(s)
+		if confirmed == nil && len(entries) > 0 && confirms(entries, believed) && confirms(entries, loneliest(believed, loners)) {
+			confirmed = entries
 		}
-		all, answered = append(all, entries...), true
+		opinions := slices.Concat(answers, [][]hint.Entry{believed})
+		if answers = append(answers, entries); confirmed != nil && borneOut(ctx, c, entries, opinions, sources[i+1:]) {
+			break
+		}
 	}
-	return all, answered
+	if confirmed == nil {
+		confirmed = slices.Concat(answers...)
+	}
+	if len(answers) > 1 {
+		confirmed = outvote(confirmed, answers, t.EntriesIn(s))
+	}
+	return confirmed, len(answers) > 0
 }
 
 // confirms reports whether an answer has three quarters of what was believed. Churn explains the rest.
@@ -65,19 +76,25 @@ func confirms(answer, believed []hint.Entry) bool {
 
 // shared counts the contacts that are in both lists. It sorts them.
 func shared(a, b []hint.Entry) (n int) {
+	pairs(a, b, func(_, _ hint.Hint) { n++ })
+	return n
+}
+
+// pairs calls f with the hints of each contact that is in both lists. It sorts them.
+func pairs(a, b []hint.Entry, f func(a, b hint.Hint)) {
 	sortEntries(a, 0)
 	sortEntries(b, 0)
 	for len(a) > 0 && len(b) > 0 {
-		switch {
-		case a[0].Contact == b[0].Contact:
-			n, a, b = n+1, a[1:], b[1:]
-		case a[0].ID <= b[0].ID:
+		switch order := compare(a[0].Contact, b[0].Contact, 0); {
+		case order == 0:
+			f(a[0].Hint, b[0].Hint)
+			a, b = a[1:], b[1:]
+		case order < 0:
 			a = a[1:]
 		default:
 			b = b[1:]
 		}
 	}
-	return n
 }
 
 // Sources returns peers to copy a slice from: its own members, who know it
@@ -86,9 +103,9 @@ func shared(a, b []hint.Entry) (n int) {
 func (t *Table) Sources(s wire.Slice) []transport.Contact {
 	var sources []transport.Contact
 	for range maxSources - 1 {
-		for _, c := range t.Nearest(s.Prefix|rand.Uint64()>>s.Bits, 2) {
-			if s.Contains(c.ID) && !slices.Contains(sources, c) {
-				sources = append(sources, c)
+		for _, e := range t.Walk(s.Prefix|rand.Uint64()>>s.Bits, 3) {
+			if s.Contains(e.ID) && !e.Failing && !slices.Contains(sources, e.Contact) {
+				sources = append(sources, e.Contact)
 				break
 			}
 		}

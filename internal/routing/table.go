@@ -85,7 +85,7 @@ func SortByDistance(contacts []transport.Contact, point uint64) {
 }
 
 func sortEntries(entries []hint.Entry, point uint64) {
-	slices.SortStableFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
+	slices.SortFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
 }
 
 func compare(a, b transport.Contact, point uint64) int {

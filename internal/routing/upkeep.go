@@ -71,6 +71,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 		case <-m.Checked():
 			m.table.Merge(wire.Slice{}, m.cfg.Known)
 			m.Suggest(m.cfg.Known...)
+			tasks.Go(func() { m.measure(ctx, c) })
 			m.explore(ctx, c)
 		}
 	})

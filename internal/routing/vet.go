@@ -40,7 +40,7 @@ func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts
 	for _, i := range rand.Perm(len(unknown))[:sampled] {
 		calls.Go(func() {
 			// A ping that names no sender is not returned.
-			_, pong, err := askPing(ctx, c, unknown[i], transport.Contact{})
+			_, pong, err := askPing(ctx, c, unknown[i], wire.Ping{})
 			answers <- err == nil && pong.Reach == Reachable || busy(err)
 		})
 	}

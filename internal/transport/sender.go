@@ -140,6 +140,17 @@ func (e *Endpoint) Load() (speed int, wait time.Duration) {
 	return s.sender.link.expected(), s.linkWait(Client)
 }
 
+// LineSpeed returns the speed at which the endpoint can send, in bytes a second, or zero while that is only a guess.
+func (e *Endpoint) LineSpeed() int {
+	s := e.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if link := &s.sender.link; link.count > 0 || link.limit < assumedSpeed {
+		return link.speed
+	}
+	return 0
+}
+
 // The methods below run with s.mu held.
 
 // linkWait returns how long a new reply of a class would wait for the link: for all that

@@ -28,15 +28,23 @@ type Ping struct {
 	To netip.AddrPort
 	// From, if its ID is not zero, asks to be known as a peer.
 	From transport.Contact
+	// News asks for a ping in return, since its hint has changed. Only a pong is sealed.
+	News bool
 }
 
 // Encode returns the request.
-func (p Ping) Encode() []byte { return appendContact(appendAddr([]byte{byte(TypePing)}, p.To), p.From) }
+func (p Ping) Encode() []byte {
+	b := append(appendContact(appendAddr([]byte{byte(TypePing)}, p.To), p.From), 0)
+	if p.News {
+		b[len(b)-1] = 1
+	}
+	return b
+}
 
 // DecodePing reads a request.
 func DecodePing(body []byte) (Ping, error) {
 	r := OpenRequest(body, TypePing)
-	return Ping{To: readAddr(r), From: readContact(r)}, r.Finish()
+	return Ping{To: readAddr(r), From: readContact(r), News: r.Int(1) == 1}, r.Finish()
 }
 
 // A Reach says whether strangers can call a peer at an address.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -41,6 +42,9 @@ type Actor struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	decoys map[item.Kind][2]item.Key // two items that the peer was seen to hold
+	// boasted is the hint that it claims, and boastedAt when it chose that.
+	boasted   hint.Hint
+	boastedAt time.Time
 	// lured has the clients to which a sly peer drips.
 	lured *recent.Map[netip.AddrPort, struct{}]
 }
@@ -101,6 +105,9 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 		}
 		x := exchange{honest, req, resp}
 		if resp.Body = a.hints(x); resp.Body == nil {
+			resp.Body = a.misplace(ctx, x)
+		}
+		if resp.Body == nil {
 			resp.Body = distort(ctx, x)
 		}
 		return resp

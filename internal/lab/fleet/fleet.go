@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -13,12 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
-	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -140,18 +141,18 @@ func (f *Fleet) Start(peers []int, root []byte) error {
 }
 
 // Introduce has peers that have not started yet start with each other in their
-// tables. It returns their contacts, in order. All must be reachable.
-func (f *Fleet) Introduce(peers []int) []transport.Contact {
+// tables, under the hints that describe gives. It returns their entries, in order. All must be reachable.
+func (f *Fleet) Introduce(peers []int, describe func([]transport.Contact) []hint.Entry) []hint.Entry {
 	contacts := make([]transport.Contact, len(peers))
 	for i, peer := range peers {
 		contacts[i] = f.members[peer].spec.Contact()
 	}
-	known := slices.Clone(contacts)
-	routing.SortByDistance(known, 0) // which a table takes in quickest
-	for _, peer := range peers {
-		f.members[peer].spec.Known = known
+	entries := describe(contacts)
+	known := slices.SortedFunc(slices.Values(entries), func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) }) // which a table takes in quickest
+	for i, peer := range peers {
+		f.members[peer].spec.Known, f.members[peer].spec.Place = known, entries[i].Place
 	}
-	return contacts
+	return entries
 }
 
 // Kill stops peers without notice.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
@@ -29,7 +30,8 @@ type Spec struct {
 	Key   ed25519.PrivateKey
 	Root  []byte // the root file
 	// Known fills its table at the start, which spares a large simulation the join.
-	Known []transport.Contact `json:",omitempty"`
+	Known []hint.Entry `json:"-"`
+	Place hint.Place   `json:"-"`
 	Conduct
 }
 
@@ -87,7 +89,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Logger: log,
+		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Place: spec.Place, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

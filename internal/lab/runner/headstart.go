@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/beat"
 	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/history/historydisk"
 	"github.com/larchain/tracewell/internal/item"
@@ -21,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
 )
 
 // headStart stands in for the joins and the bridge, which cost a simulation of
@@ -62,9 +64,10 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		return nil, err
 	}
 	table, index := routing.NewTable(0, root.Hosts), map[transport.ID]int{}
-	for i, c := range r.fleet.Introduce(peers) {
-		table.Add(c)
-		index[c.ID] = peers[i]
+	entries := r.fleet.Introduce(peers, func(contacts []transport.Contact) []hint.Entry { return r.settledHints(peers, contacts) })
+	table.MergeEntries(wire.Slice{}, entries)
+	for i, e := range entries {
+		index[e.ID] = peers[i]
 	}
 	sharding, holdings := item.Sharding(root.ShardBits), make([][]item.Verified, r.plan.Peers)
 	for block := range r.plan.Blocks + 1 {

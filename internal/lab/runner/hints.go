@@ -1,0 +1,81 @@
+package runner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/hint"
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// settledHints returns the hints that a settled network would have of some peers.
+// Places come from the product's own fitting, over noisy round trips and among
+// liars. No uplink has been measured, and nobody keeps mirrors yet.
+func (r *run) settledHints(peers []int, contacts []transport.Contact) []hint.Entry {
+	// The founders settle on a frame, and the others join it as newcomers do.
+	const founders, foundersPasses, newcomersPasses, timed, meanQueue = 400, 16, 2, 96, time.Millisecond
+	model, random := plan.LinksOf(&r.plan.Scenario).Model(), r.plan.Random("hints", 0)
+	entries, trackers := routing.Entries(contacts), make([]hint.Tracker, len(peers))
+	behaviour := func(i int) workload.Behaviour { return r.plan.Cast[peers[i]].Behaviour }
+	rtt := func(i, j int) time.Duration {
+		return roundTrip(model, contacts[i], contacts[j]) + time.Duration(random.ExpFloat64()*float64(meanQueue))
+	}
+	type landmark struct {
+		peer int
+		rtt  time.Duration
+	}
+	landmarksOf := func(i, among int) (landmarks []landmark) {
+		for range timed {
+			if j := random.IntN(among); j != i {
+				landmarks = append(landmarks, landmark{j, rtt(i, j)})
+			}
+		}
+		slices.SortFunc(landmarks[min(len(landmarks), routing.FarLandmarks):], func(a, b landmark) int { return cmp.Compare(a.rtt, b.rtt) })
+		return landmarks[:min(len(landmarks), routing.FarLandmarks+routing.NearLandmarks)]
+	}
+	var boast hint.Hint
+	step := func(i int, landmarks []landmark) {
+		samples := make([]hint.Sample, len(landmarks))
+		for k, l := range landmarks {
+			samples[k] = hint.Sample{Place: entries[l.peer].Place, RTT: l.rtt}
+		}
+		trackers[i].Step(samples, random)
+		entries[i].Hint = hint.Hint{Place: trackers[i].Place(), Settled: true}
+		if dishonest.Boasts(behaviour(i)) {
+			entries[i].Hint = boast
+		}
+	}
+
+	first := make([][]landmark, min(founders, len(peers)))
+	for i := range first {
+		first[i] = landmarksOf(i, len(first))
+	}
+	for range foundersPasses {
+		boast = dishonest.Boast(entries[:min(len(first), 48)])
+		for i, landmarks := range first {
+			step(i, landmarks)
+		}
+	}
+	for i := len(first); i < len(peers); i++ {
+		landmarks := landmarksOf(i, i)
+		for range newcomersPasses {
+			step(i, landmarks)
+		}
+	}
+	// Audits have found those that fail them, and one neighbour has timed each peer.
+	for i := range entries {
+		j := random.IntN(len(peers))
+		entries[i].Failing = !behaviour(i).PassesAudits() || j != i && trackers[j].Contradicts(hint.Sample{Place: entries[i].Place, RTT: rtt(i, j)})
+	}
+	return entries
+}
+
+func roundTrip(model netsim.Model, a, b transport.Contact) time.Duration {
+	return model.Between(a.Addr, b.Addr).Delay + model.Between(b.Addr, a.Addr).Delay
+}
