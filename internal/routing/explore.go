@@ -120,8 +120,8 @@ func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wir
 	far = append(far, Entries(m.table.In(home))...)
 	SortByDistance(near, uint64(m.table.self))
 	m.suggest(near[:min(len(near), 4*homeSize)], false)
-	m.mu.Unlock()
 	apply(s, far)
+	m.mu.Unlock()
 }
 
 // copySlice refreshes one slice. It returns how many of its entries were news,
