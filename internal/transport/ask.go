@@ -82,8 +82,8 @@ func (s *Stream) retry(p retryPacket, now time.Time) {
 	case !s.short() || s.retries == maxRetries || p.token == s.request.token && p.size <= s.size:
 		return // it may answer a repeat of the earlier ask
 	}
-	if s.trusted && s.retries == 0 && p.size > 0 {
-		s.e.doubtTokens(now)
+	if s.retries == 0 && p.size > 0 {
+		s.e.judgeTokens(s.trusted, false, now)
 	}
 	s.answered(now)
 	s.retries++

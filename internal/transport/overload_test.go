@@ -143,7 +143,7 @@ func TestForgedAsksDoNotCrowdOutRealOnes(t *testing.T) {
 		var held atomic.Int64
 		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			if !req.Claim(size, transport.Client) {
-				return transport.Response{NeedProof: true}
+				return transport.Response{Body: []byte("no room")}
 			}
 			held.Add(size)
 			return serveContent(ctx, req)
@@ -158,8 +158,11 @@ func TestForgedAsksDoNotCrowdOutRealOnes(t *testing.T) {
 		if held.Load() > 6<<20+size {
 			t.Errorf("forged asks hold %d bytes", held.Load())
 		}
-		if _, err := start(t, n, clientAddr, transport.Config{}, nil).Do(t.Context(), to, ask); err != nil {
-			t.Errorf("a new caller among them: %v", err)
+		for i, expect := range []int{0, 100} {
+			ask.Expect = expect
+			if reply, err := start(t, n, callerAddr(i), transport.Config{}, nil).Do(t.Context(), to, ask); len(reply.Body) != size {
+				t.Errorf("a new caller among them got %d bytes, and error %v", len(reply.Body), err)
+			}
 		}
 	})
 }
@@ -233,6 +236,26 @@ func TestARefusedCallIsNotServedForARepeatOfItsAsk(t *testing.T) {
 		_, err := client.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(1)})
 		if time.Sleep(time.Second); !errors.Is(err, transport.ErrBusy) || handled.Load() != 1 {
 			t.Errorf("error %v, and %d calls were handled", err, handled.Load())
+		}
+	})
+}
+
+func TestOneHostGetsAQuarterOfTheMemoryWithoutTokensToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2 << 20
+		n := netsim.New(link(1000, netsim.Path{Delay: time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass)}, nil)
+		kept := 0
+		for port := range uint16(6) {
+			caller := start(t, n, netip.AddrPortFrom(clientAddr.Addr(), 1+port), transport.Config{}, nil)
+			s := caller.Open(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size)})
+			defer s.Close()
+			if time.Sleep(50 * time.Millisecond); s.Progress().Total > 0 {
+				kept++
+			}
+		}
+		if kept != 2 {
+			t.Errorf("%d replies of 2 MiB are kept for one host", kept)
 		}
 	})
 }

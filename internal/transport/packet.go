@@ -123,6 +123,9 @@ const (
 	noPiece = 1<<16 - 1
 )
 
+// tokenTaken is the bit of a salt which says that the ask's token was good.
+const tokenTaken = 1
+
 // A piece is an intro or data packet.
 type piece struct {
 	intro  bool

@@ -198,3 +198,16 @@ func TestSparesMakeUpForABurst(t *testing.T) {
 		})
 	}
 }
+
+func TestPaidRepliesDoNotTalkThePaceDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := netsim.Access{Up: 3 * netsim.Mbit, Down: 100 * netsim.Mbit, Queue: time.Second}
+		client, _, to := peers(t, lines{link(100, netsim.Path{Delay: roundTrip / 2}), slow}, 1)
+		trips(t, client, to[0], 47_000, 47_000)
+		time.Sleep(time.Second)
+		began := time.Now()
+		if trips(t, client, to[0], 200_000, 0); time.Since(began) > roundTrip+45*time.Millisecond {
+			t.Errorf("after a reply that came as slowly as it was paid for, a free one took %v", time.Since(began))
+		}
+	})
+}

@@ -124,7 +124,7 @@ func (s *Stream) keepEarly(p piece, packet []byte, now time.Time) {
 	if s.window != nil || s.ended || p.intro || len(s.early) >= s.request.window+maxSpares {
 		return
 	}
-	if s.early = append(s.early, bytes.Clone(packet)); len(s.early) == leastReordering {
+	if s.early = append(s.early, bytes.Clone(packet)); len(s.early) == leastReordering && pieces(p.length) > shortPieces {
 		s.answered(now)
 		s.e.send(encodePull(s.id, feedback{salt: p.salt, latest: noPiece}, s.request.window, []int{0}), s.to.Addr, Background)
 		s.pulled = now
@@ -140,8 +140,8 @@ func (s *Stream) startReply(p piece, o opened, now time.Time) bool {
 		s.end(ErrTooLong)
 		return false
 	}
-	if p.seq == noPiece && s.trusted && s.retries == 0 && len(s.early) == 0 {
-		s.e.doubtTokens(now)
+	if s.retries == 0 {
+		s.e.judgeTokens(s.trusted, p.salt&tokenTaken != 0, now)
 	}
 	s.window, s.pieces, s.spares = newWindow(total, s.request.window), make([][]byte, total), nil
 	s.flow = Progress{Total: p.length, First: now, Last: now}

@@ -53,14 +53,18 @@ func (p *pool) add(o owner, n int) {
 
 // The methods below run with s.mu held.
 
-// hasRoom reports whether one more long reply may be taken in.
-func (s *server) hasRoom(o owner) bool { return s.replies.admits(o) && s.memory.admits(o) }
+// hasRoom reports whether one more long reply may be taken in. An
+// unproved one must also fit the accounts to which its first pull will move it.
+func (s *server) hasRoom(o owner) bool {
+	proved := owner{o.host, o.class, true}
+	return s.replies.admits(o) && s.memory.admits(o) && s.replies.admits(proved) && s.memory.admits(proved)
+}
 
 // claim sets memory aside for a call's reply, in place of any that it had.
 func (s *server) claim(c *call, bytes int, class Class) bool {
 	s.unclaim(c)
 	o := owner{c.asker.host, class, c.asker.proved}
-	if !s.hasRoom(o) {
+	if c.crowded = !s.hasRoom(o); c.crowded {
 		return false
 	}
 	s.hold(c, o, bytes)

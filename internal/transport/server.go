@@ -36,6 +36,7 @@ type call struct {
 	cancel   context.CancelFunc // set while it is handled
 	holder   owner              // of its reply's memory
 	memory   int                // zero if it holds none
+	crowded  bool               // its handler has found no room
 	transfer *transfer
 }
 
@@ -188,7 +189,7 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 	s.mu.Lock()
 	switch {
 	case ctx.Err() != nil:
-	case resp.NeedProof && !req.Proved:
+	case resp.NeedProof && !req.Proved, c.crowded && c.proof == unproved:
 		packets = s.retry(c, 0, now)
 	case seal == nil:
 		packets = signal(typeReset, c.id)
@@ -233,7 +234,10 @@ func (s *server) sealer(c *call, digest [sha256.Size]byte, length int) *sealer {
 	if err != nil {
 		return nil
 	}
-	call, salt := c.id.call, random64()
+	call, salt := c.id.call, random64()&^tokenTaken
+	if c.proof != unproved {
+		salt |= tokenTaken
+	}
 	return &sealer{aead: shared.replyCipher(s.e.public, digest, call, salt), call: call, salt: salt, length: length, key: &s.e.public}
 }
 

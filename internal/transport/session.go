@@ -75,12 +75,16 @@ func (e *Endpoint) token(addr netip.AddrPort, now time.Time) (t token, trusted b
 	return token(binary.BigEndian.Uint64(held.value[:])), held.got >= e.refused
 }
 
-// doubtTokens is called when a peer has refused a token. The endpoint may have a new
-// address, which no older token fits, so calls pay as well until they have new ones.
-func (e *Endpoint) doubtTokens(now time.Time) {
+// judgeTokens takes a peer's word on a token. If it was refused, the endpoint may have a new address, which no
+// older token fits, so calls pay as well until they have new ones. If one of those was taken, it has not.
+func (e *Endpoint) judgeTokens(trusted, taken bool, now time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.refused = stampOf(now)
+	if trusted && !taken {
+		e.refused = stampOf(now)
+	} else if taken && !trusted {
+		e.refused = 0
+	}
 }
 
 const tokensVersion = 1

@@ -163,3 +163,24 @@ func FuzzSavedTokens(f *testing.F) {
 		}
 	})
 }
+
+func TestAFalseRefusalIsUndoneByTheNextPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+		client := start(t, n, clientAddr, transport.Config{}, nil)
+		cfg := transport.Config{Handler: transport.HandlerFunc(serveContent)}
+		var servers []*transport.Endpoint
+		for i := range 3 {
+			servers = append(servers, start(t, n, callerAddr(i), cfg, nil))
+			trips(t, client, transport.Contact{Addr: callerAddr(i)}, 1, 0)
+		}
+		servers[0].Close()
+		start(t, n, callerAddr(0), cfg, nil) // with a new key, to which the token means nothing
+		for i, want := range []bool{false, true} {
+			time.Sleep(time.Minute)
+			if trips(t, client, transport.Contact{Addr: callerAddr(i)}, 1, 0); client.HasToken(callerAddr(2)) != want {
+				t.Errorf("after call %d, trust in the last token is not %v", i, want)
+			}
+		}
+	})
+}

@@ -47,11 +47,12 @@ func newUplink(limit int) uplink {
 
 // report takes the second best of the last reports: a slow caller or a single
 // boast changes little. keptUp means that the pieces arrived as fast as they
-// were sent, which shows that the link is no slower, and perhaps faster.
+// were sent, which shows that the link is no slower, and perhaps faster. They may
+// have been sent only as fast as they were paid for, so that never lowers the pace.
 func (u *uplink) report(arrived int, keptUp bool) {
 	speed, pace := arrived, u.pace()
 	if u.probe = 0; keptUp {
-		u.probe = int(min(2*int64(min(arrived, pace)), int64(u.limit)))
+		u.probe = max(pace, int(min(2*int64(min(arrived, pace)), int64(u.limit))))
 	}
 	if u.count == 0 {
 		u.ceiling = 0

@@ -20,6 +20,7 @@ const (
 
 const (
 	callOffset    = 1
+	tokenOffset   = 41
 	pieceOffset   = 17
 	requestOffset = transport.MaxDatagram - transport.MaxRequest
 )
@@ -39,6 +40,9 @@ func Request(b []byte) (wire.Type, bool) {
 	}
 	return wire.Type(b[requestOffset]), true
 }
+
+// ClearToken takes the token out of a datagram that has a request.
+func ClearToken(b []byte) { clear(b[tokenOffset:][:8]) }
 
 // Piece returns which of how many pieces of a reply a datagram is. The total is 0 if it holds none.
 func Piece(b []byte) (number, total uint16) {
