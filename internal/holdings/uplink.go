@@ -31,62 +31,81 @@ type Demand struct {
 
 // An Uplink decides which pulls a holder's line is spent on. It does no I/O.
 //
-// A pull ranks by the copies of its shard, counting what has just been sent and,
-// unless it is from the shard's latest puller, the copy that that one is making.
-// A pull is refused while the line is sending one of a better rank. So a last
-// holder sends each shard once, to one peer, before it sends any twice; and since
-// its line is never kept for a puller that has stopped, liars can only take their share.
+// A pull of a scarce shard ranks by its copies, counting one for each other peer
+// that has lately been sent some. A peer that has had a shard twice over ranks
+// last. A pull is refused while the line is taken by one of a better rank. So a
+// last holder sends each shard once, to one peer, before it sends any twice, and
+// a liar that pulls without end wastes two copies' worth.
 type Uplink struct {
 	// owed is the bytes that the line had yet to send at owedAt. It is not kept
 	// as a time, so that it stays right when the speed turns out lower.
 	owed   float64
 	owedAt time.Time
-	// rank is that of the last pull, which keeps worse ones off until rankUntil.
+	// Pulls that rank worse than rank are kept off until rankUntil.
 	rank      int
 	rankUntil time.Time
-	sent      *recent.Map[item.Shard, sending]
+	sent      *recent.Map[item.Shard, []sending]
 }
 
-// A sending is what has lately gone out of a scarce shard.
+// A sending is what one peer has lately had of a shard.
 type sending struct {
 	to    netip.AddrPort
 	bytes int64
 	until time.Time
 }
 
-func (u *Uplink) rankOf(now time.Time, d Demand) (int, sending) {
-	const scarceShards = 1024
+// lookUp returns a pull's rank, and the shard's sendings with the puller's last.
+func (u *Uplink) lookUp(now time.Time, d Demand) (int, []sending) {
+	const shards, pullers = 512, 4 * item.Copies
 	if u.sent == nil {
-		u.sent = recent.New[item.Shard, sending](scarceShards)
+		u.sent = recent.New[item.Shard, []sending](shards)
 	}
-	s, _ := u.sent.Get(d.Shard)
-	if now.After(s.until) {
-		return min(d.Copies, Plenty), sending{}
+	old, _ := u.sent.Get(d.Shard)
+	own := sending{to: d.From}
+	var others []sending
+	for _, s := range old[max(len(old)-pullers, 0):] {
+		if s.until.After(now) && s.to == own.to {
+			own = s
+		} else if s.until.After(now) {
+			others = append(others, s)
+		}
 	}
-	rank := d.Copies + int(s.bytes/max(d.Size, 1))
-	if s.to != d.From {
+	rank := Plenty
+	if own.bytes > 2*d.Size+PullSize {
 		rank++
+	} else if d.Copies < Plenty {
+		rank = min(d.Copies+len(others), Plenty-1)
 	}
-	return min(rank, Plenty), s
+	return rank, append(others, own)
 }
 
 // Admits reports whether a line of some speed, in bytes a second, should take a pull now.
 func (u *Uplink) Admits(now time.Time, speed int, d Demand) bool {
 	u.owed, u.owedAt = max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed), 0), now
-	rank, _ := u.rankOf(now, d)
-	return u.owed <= backlog.Seconds()*float64(min(speed, backlogSpeed)) && (rank <= u.rank || !now.Before(u.rankUntil))
+	rank, _ := u.lookUp(now, d)
+	if rank > u.rank && now.Before(u.rankUntil) {
+		return false
+	}
+	booked := u.owed > backlog.Seconds()*float64(min(speed, backlogSpeed))
+	if booked && rank < u.rank { // the line is kept for when it asks again
+		u.rank, u.rankUntil = rank, u.drained(speed).Add(backlog)
+	}
+	return !booked
 }
 
-// Book notes the reply to a pull that was admitted.
+func (u *Uplink) drained(speed int) time.Time {
+	return u.owedAt.Add(time.Duration(u.owed / float64(max(speed, 1)) * float64(time.Second)))
+}
+
+// Book notes the reply to a pull that has just been admitted.
 func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
-	rank, s := u.rankOf(now, d)
+	rank, sendings := u.lookUp(now, d)
 	u.owed += float64(bytes)
-	sent := now.Add(time.Duration(u.owed / float64(max(speed, 1)) * float64(time.Second)))
+	own, sent := &sendings[len(sendings)-1], u.drained(speed)
+	own.bytes, own.until = own.bytes+int64(bytes), sent.Add(sentFor)
+	u.sent.Put(d.Shard, sendings)
 	// The line waits a moment, and on a slow line longer, for the rest of a long shard to be asked for.
-	if u.rank, u.rankUntil = rank, sent; bytes >= PullSize/2 && s.bytes+int64(bytes) < d.Size {
+	if u.rank, u.rankUntil = rank, sent; bytes >= PullSize/2 && own.bytes < d.Size {
 		u.rankUntil = sent.Add(max(backlog/2, sent.Sub(now)/8))
-	}
-	if d.Copies < Plenty {
-		u.sent.Put(d.Shard, sending{d.From, s.bytes + int64(bytes), sent.Add(sentFor)})
 	}
 }

@@ -197,7 +197,7 @@ func (d *Desk) Takes(shard item.Shard) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	state := d.notice.Standing(shard).State
-	return !d.retiring && (state == planner.Owned ||
+	return !d.retiring && d.store.Fault() == nil && (state == planner.Owned ||
 		state != planner.Yielded && d.notice.Spare > 0 && d.sharding.Point(shard)^uint64(d.self) <= d.notice.Accepts)
 }
 

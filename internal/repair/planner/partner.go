@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// maxWatched is as many as membership will ping. Those that were wanted first stay.
+	maxWatched = 256
 	// maxPolls bounds the summaries that are in flight.
 	maxPolls = 32
 	// missesToFail is how many polls in a row a live partner may leave unanswered.

@@ -176,6 +176,7 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 	p.planAudits()
 	p.planProofs()
 	p.announce()
+	p.ready.Watch = p.ready.Watch[:min(len(p.ready.Watch), maxWatched)]
 	return p.ready
 }
 

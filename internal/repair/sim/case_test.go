@@ -34,7 +34,7 @@ func (w *world) await(t *testing.T, copies int, limit time.Duration) {
 	t.Helper()
 	for began := w.now; w.violation == nil; {
 		w.run(time.Second)
-		i := slices.IndexFunc(w.shards, func(r shardRecord) bool { return r.copies < copies })
+		i := slices.IndexFunc(w.shards, func(r shardRecord) bool { return r.copies < copies || r.unreachable != 0 && !w.splitOff })
 		if i < 0 {
 			t.Logf("%d copies after %v of %v", copies, w.now-began, limit.Round(time.Second))
 			return
@@ -159,6 +159,25 @@ func TestPeersThatLeaveTogetherDoNotCountEachOther(t *testing.T) {
 			t.Errorf("%d of %d have retired", w.retired, len(leavers))
 		}
 		w.await(t, item.Copies, 0)
+	})
+}
+
+// The other holders have passed their audits, and all but the nearest stop serving just as the proof begins.
+func TestNothingIsHandedToTurncoats(t *testing.T) {
+	each(t, 2, options{peers: 24, shardBits: 1, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		holders := slices.Clone(w.shards[0].holders)
+		holders[0].retiring = true
+		holders[0].planSoon(0)
+		for w.violation == nil && !slices.ContainsFunc(holders[0].notice.Shards, func(s planner.Standing) bool { return s.State == planner.Proving }) {
+			w.run(10 * time.Millisecond)
+		}
+		for _, n := range holders[2:] {
+			n.behaviour = forget
+		}
+		w.excuseAll(auditTime)
+		if w.run(10 * time.Minute); w.retired != 1 {
+			t.Error("it has not retired, once others had the shard")
+		}
 	})
 }
 

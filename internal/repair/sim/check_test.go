@@ -37,8 +37,9 @@ type shardRecord struct {
 	published items
 	holders   []*node
 	touched   bool
-	// copies is those in reach of the item that has fewest.
-	copies int
+	// copies is those in reach of the item that has fewest, but for the unreachable, which have none.
+	copies      int
+	unreachable items
 	// disturbedAt is the time of the last fault that touched it, and excusedUntil the end of any that is slow to show.
 	disturbedAt, excusedUntil time.Duration
 	watched                   bool
@@ -116,7 +117,7 @@ func (w *world) check() {
 		w.lost += (r.published &^ kept).count()
 		r.published &= kept
 		before := r.copies
-		r.copies, _ = fewest(r.published, inReach)
+		r.copies, r.unreachable = fewest(r.published, inReach)
 		if before != r.copies {
 			w.trace(shard, "%d copies", r.copies)
 		}
@@ -145,20 +146,24 @@ func (w *world) awaitRepair(shard item.Shard) {
 	}
 }
 
-// checkRelease is called when a node lets go of its copy.
-func (w *world) checkRelease(n *node, shard item.Shard, needed int) {
-	r, has := &w.shards[shard], n.has(shard)
-	if has&^n.proved[shard] != 0 {
+// checkProved is called when a node lets go of its copy.
+func (w *world) checkProved(n *node, shard item.Shard) {
+	if n.has(shard)&^n.proved[shard] != 0 {
 		w.violate("%v let shard %d go without a proof", n, shard)
 	}
+}
+
+// checkCopies sees whether others really have what a node has proved, apart from faults since the proof began.
+func (w *world) checkCopies(n *node, shard item.Shard, needed int) {
+	r, began := &w.shards[shard], n.provedAt[shard]
 	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > repairTime })
-	copies := slices.Clone(r.damage)
+	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < began })
 	for _, other := range r.holders {
-		if other != n && other.crowdAt != int(shard) {
+		if other != n && (other.counts(shard) || other.apart && other.up || other.failedAt >= began) && other.crowdAt != int(shard) {
 			copies = append(copies, damage{host: other.host, items: other.has(shard)})
 		}
 	}
-	if least, none := fewest(has, copies); none != 0 || least < needed {
+	if least, none := fewest(n.proved[shard], copies); none != 0 || least < needed {
 		w.violate("%v let shard %d go without %d other copies%s", n, shard, needed, w.describe(shard))
 	}
 }

@@ -167,7 +167,7 @@ var faults = []func(*world){
 	},
 	func(w *world) {
 		n := w.any()
-		n.behaviour = forget + behaviour(w.random.IntN(int(boast-forget)))
+		n.behaviour, n.failedAt = forget+behaviour(w.random.IntN(int(boast-forget))), w.now
 		w.excuseAll(auditTime)
 		w.after(2*auditTime, func() {
 			if n.up {

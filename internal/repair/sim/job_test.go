@@ -217,6 +217,7 @@ func (j *job) prove(proof *planner.Proof) {
 		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
 	}
 	left := len(proof.Holders)
+	n.provedAt[shard] = w.now
 	for _, holder := range proof.Holders {
 		j.call(holder, func(other *node) {
 			claim, ok := other.summary(holdings.SummaryRequest{Limit: 1, Near: shard}, n).Claim(shard)
@@ -229,6 +230,7 @@ func (j *job) prove(proof *planner.Proof) {
 					j.end(planner.Result{Outcome: outcome, Culprit: holder.ID})
 				} else if left == 0 {
 					n.proved[shard] = ours
+					w.checkCopies(n, shard, holdings.Plenty)
 					j.end(planner.Result{})
 				}
 			})
@@ -243,7 +245,8 @@ func (j *job) drop(drop *planner.Drop) {
 		return
 	}
 	n.w.trace(shard, "%v drops it", n)
-	n.w.checkRelease(n, shard, item.Copies)
+	n.w.checkProved(n, shard)
+	n.w.checkCopies(n, shard, item.Copies)
 	n.w.dropped++
 	n.set(shard, 0)
 	delete(n.proved, shard)

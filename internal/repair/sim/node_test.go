@@ -19,7 +19,6 @@ const (
 	tableLag    = 3 * time.Second
 	tableGrace  = 90 * time.Second
 	neighbours  = 12
-	maxWatched  = 256
 	newsPause   = 200 * time.Millisecond
 	fillingFor  = 10 * time.Second
 	downlink    = 50e6 / 8
@@ -68,6 +67,7 @@ type node struct {
 	up, gone, apart, paused bool
 	faulty, full, retiring  bool
 	damaged                 uint64
+	failedAt                time.Duration // when it last stopped, paused or began to lie
 	lineFree                time.Duration
 	watchers                []*node
 
@@ -90,7 +90,9 @@ type life struct {
 	pings   map[transport.ID]*ping
 	watch   []transport.Contact
 	jobs    []*job
-	proved  map[item.Shard]items
+	// proved is what its last good proof of each shard was about, and provedAt when its last began.
+	proved   map[item.Shard]items
+	provedAt map[item.Shard]time.Duration
 }
 
 // A ping is what one peer knows of another's presence.
@@ -128,7 +130,7 @@ func (n *node) String() string { return n.Addr.String()[len(n.host.String()):] }
 
 func (n *node) start() {
 	w := n.w
-	n.life = &life{pings: map[transport.ID]*ping{}, proved: map[item.Shard]items{}, planAt: -1}
+	n.life = &life{pings: map[transport.ID]*ping{}, proved: map[item.Shard]items{}, provedAt: map[item.Shard]time.Duration{}, planAt: -1}
 	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Seed: w.random.Uint64()})
 	for shard := range item.Shard(w.shardBits.Count()) {
 		if n.disk[shard] != nil {
@@ -188,6 +190,7 @@ func (n *node) roundTrip() time.Duration {
 
 // changed has those that watch a node find out how it is, at their next ping.
 func (n *node) changed() {
+	n.failedAt = n.w.now
 	n.announce()
 	for _, shard := range n.stored() {
 		n.w.disturb(shard, 0)
@@ -240,7 +243,7 @@ func (n *node) Presence(c transport.Contact) planner.Presence {
 
 func (n *node) rewatch(watch []transport.Contact) {
 	w := n.w
-	if watch = watch[:min(len(watch), maxWatched)]; slices.Equal(watch, n.watch) {
+	if slices.Equal(watch, n.watch) {
 		return
 	}
 	w.watches++
@@ -325,7 +328,7 @@ func (n *node) plan() {
 	n.planSoon(max(ready.Wake.Sub(w.clock()), newsPause))
 	if w.checkPlan(n); n.retiring && n.notice.Counts.Shards == 0 {
 		for _, shard := range n.shards {
-			w.checkRelease(n, shard, holdings.Plenty)
+			w.checkProved(n, shard)
 		}
 		w.retired++
 		n.die()

@@ -1,0 +1,63 @@
+package holdings
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/item"
+)
+
+// A puller asks for a shard every so often, until it has had so many bytes.
+type puller struct {
+	shard  item.Shard
+	copies int
+	gap    time.Duration
+	wants  int64
+	// doneAt is when the last of them was admitted.
+	doneAt time.Duration
+}
+
+const (
+	testSpeed = 10e6 / 8
+	testShard = 20 * PullSize
+	lineTime  = testShard * time.Second / testSpeed
+)
+
+func share(pullers []*puller) {
+	var u Uplink
+	for at := time.Duration(0); at < 10*lineTime; at += 10 * time.Millisecond {
+		for i, p := range pullers {
+			now := time.Unix(1e9, 0).Add(at)
+			d := Demand{netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.shard, p.copies, testShard}
+			if p.wants > 0 && at%p.gap == 0 && u.Admits(now, testSpeed, d) {
+				u.Book(now, testSpeed, d, PullSize)
+				p.wants, p.doneAt = p.wants-PullSize, at
+			}
+		}
+	}
+}
+
+func TestALastHolderSendsEachShardOnceBeforeAnyTwice(t *testing.T) {
+	var pullers []*puller
+	for i := range 14 {
+		pullers = append(pullers, &puller{shard: item.Shard(i % 2), copies: 1, gap: 300 * time.Millisecond, wants: testShard})
+	}
+	pullers = append(pullers, &puller{shard: 2, copies: 7, gap: 10 * time.Millisecond, wants: testShard})
+	share(pullers)
+	for _, p := range pullers[:2] {
+		if p.wants > 0 || p.doneAt > 2*lineTime+backlog {
+			t.Errorf("shard %d lacked %d bytes after %v; the line needs %v", p.shard, p.wants, p.doneAt, 2*lineTime)
+		}
+	}
+}
+
+func TestAPeerThatPullsWithoutEndDelaysALastCopyOnlyBriefly(t *testing.T) {
+	for name, shard := range map[string]item.Shard{"the same shard": 0, "another": 1} {
+		liar := &puller{shard: shard, copies: 1 + 7*int(shard), gap: 10 * time.Millisecond, wants: 1 << 40}
+		honest := &puller{copies: 1, gap: 300 * time.Millisecond, wants: testShard}
+		if share([]*puller{liar, honest}); honest.wants > 0 || honest.doneAt > lineTime*time.Duration(3-2*shard)+3*backlog {
+			t.Errorf("%s: %d bytes lacked after %v; the line needs %v", name, honest.wants, honest.doneAt, lineTime)
+		}
+	}
+}
