@@ -37,7 +37,8 @@ const (
 	prefaceTimeout = 20 * time.Second
 
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
-	// of patience. The sender gets more of it, since there is no other after it.
+	// of patience. The sender gets more of it, since there is no other after it,
+	// and may ask as much for its sources while all peers are slow.
 	leastProgress  = 16 << 10
 	peerPatience   = 3 * time.Second
 	senderPatience = 10 * time.Second
@@ -92,6 +93,7 @@ func (p *puller) begin(ctx context.Context, e *transport.Endpoint, req transport
 	}
 	return &intake{
 		puller: p, endpoint: e, class: class, ticket: o.ticket, sources: m.sources, enclosed: r.Take(r.Len()), put: put, poor: newBitmap(len(m.sources)),
+		patience: min(max(time.Duration(o.patience)*time.Second, peerPatience), senderPatience),
 	}, m.entries, nil
 }
 
@@ -101,6 +103,7 @@ type intake struct {
 	endpoint *transport.Endpoint
 	class    transport.Class
 	ticket   ticket
+	patience time.Duration // with a source
 	sources  []transport.Contact
 	enclosed []byte // the items that came with the manifest
 	// put stores items, or returns one of the refusals. It is called last with those that are left, if any.
@@ -186,7 +189,7 @@ func (in *intake) fetch(ctx context.Context, entries []entry) error {
 		limit = transport.MaxReply
 	}
 	for len(keys) > 0 {
-		patience := peerPatience
+		patience := in.patience
 		if !in.usable(source) {
 			source, patience = 0, senderPatience
 		}

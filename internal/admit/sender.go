@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
 	"github.com/larchain/tracewell/internal/history"
@@ -29,6 +30,8 @@ type Batch struct {
 	Lots []Lot
 	// Urgent puts the batch's items before others on every link and in every queue.
 	Urgent bool
+	// Patience is how long the peer should wait for a source that is silent. The peer keeps it within its own bounds.
+	Patience time.Duration
 	// Form is that of the receipt to ask for. Zero means [Flat].
 	Form Form
 }
@@ -89,6 +92,7 @@ func NewSender(chainID uint64, log *history.Log) *Sender {
 func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o offer, m manifest, done func()) {
 	m, o.size = batch.manifest()
 	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
+	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
 	b := &openBatch{
 		preface: append(codec.AppendBytes(nil, m.encode()), s.enclosure(batch)...),

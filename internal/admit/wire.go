@@ -88,8 +88,9 @@ func classOf(req transport.Request) transport.Class {
 type ticket [16]byte
 
 type offer struct {
-	ticket ticket
-	form   Form // of the receipt
+	ticket   ticket
+	form     Form // of the receipt
+	patience byte // with a source, in seconds
 	// size is the least size of history that covers the batch.
 	size uint64
 	// invitation is for the peer's calls to the sender.
@@ -97,7 +98,7 @@ type offer struct {
 }
 
 func (o offer) encode(as wire.Type) []byte {
-	return append(binary.AppendUvarint(append(o.ticket.request(as), byte(o.form)), o.size), o.invitation[:]...)
+	return append(binary.AppendUvarint(append(o.ticket.request(as), byte(o.form), o.patience), o.size), o.invitation[:]...)
 }
 
 func (t ticket) request(as wire.Type) []byte { return append([]byte{byte(as)}, t[:]...) }
@@ -107,7 +108,7 @@ func decodeOffer(r *codec.Reader) (o offer, err error) {
 	if o.form = Form(r.Byte()); o.form != Flat && o.form != Tree {
 		r.Fail("unknown form of receipt")
 	}
-	o.size = r.Uvarint()
+	o.patience, o.size = r.Byte(), r.Uvarint()
 	r.Fill(o.invitation[:])
 	return o, r.Finish()
 }

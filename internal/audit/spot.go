@@ -50,7 +50,7 @@ func DrawSpot(log *history.Log, rec *item.Record) (Spot, error) {
 func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.Contact) error {
 	ctx, cancel := context.WithTimeout(ctx, Allowance(int64(len(s.want))))
 	defer cancel()
-	reply, err := e.Do(ctx, peer, transport.Ask{Body: s.read.Encode(), Limit: s.limit})
+	reply, err := e.Do(ctx, peer, transport.Ask{Body: s.read.Encode(), Class: transport.Urgent, Limit: s.limit})
 	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
 	case err != nil && ctx.Err() != nil:
 		return ErrTooSlow

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/audit"
@@ -35,8 +36,12 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	if len(result.Receipt.Keys) > 0 {
 		out.receipt = p.keep(ctx, o, result.Receipt)
 	}
+	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && send(ctx, p.answered, o) {
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
+		if out.verdict == withheld && loaded { // it may have been as slow over everything
+			out.verdict = p.check(ctx, o.peer.Contact, rec)
+		}
 	}
 	return out
 }

@@ -13,14 +13,11 @@ const (
 	maxOffers = 256
 	// offersPerPeer lets a peer fetch one batch while it syncs another.
 	offersPerPeer = 2
-	// An offer is late after lateFactor times the usual time, and at least
-	// minPatience, in which a peer can give up on a source and fall back. Others
-	// then stand in, but its receipt still counts. It is given up after stallFactor times as long.
-	minPatience = 4 * time.Second
-	lateFactor  = 4
-	stallFactor = 5
-	// usualSamples is how many offers the usual time is a mean of.
-	usualSamples = 32
+	// An offer should take under minPatience, in which a peer can give up on a source and
+	// fall back. It is late after that or, if all are slow, up to maxPatience. Others then
+	// stand in, but its receipt still counts. It is given up after stallFactor times as long.
+	minPatience, maxPatience = 4 * time.Second, 30 * time.Second
+	stallFactor              = 5
 	// slowLine, in bytes a second, is about the slowest that volunteers are expected to have.
 	slowLine = 1 << 20
 	// checkOneIn is how often a receipt is spot-checked once its peer has passed.
@@ -36,7 +33,9 @@ type offer struct {
 	// check, if not noProof, is what a spot check of the receipt should show.
 	check proof
 
-	began   time.Time
+	began time.Time
+	// sending is how long its bytes would take on a slow line.
+	sending time.Duration
 	due     time.Time
 	timeout time.Duration
 	late    bool
@@ -53,7 +52,17 @@ type load struct {
 	slots int
 }
 
-func (pl *planner) patience() time.Duration { return max(minPatience, lateFactor*pl.usual) }
+// A delay estimates how long offers take, as RFC 6298 does for round trips.
+type delay struct{ mean, deviation time.Duration }
+
+func (d *delay) observe(sample time.Duration) {
+	d.deviation += ((sample - d.mean).Abs() - d.deviation) / 4
+	d.mean += (sample - d.mean) / 8
+}
+
+func (pl *planner) patience() time.Duration {
+	return min(max(pl.delay.mean+4*pl.delay.deviation, minPatience), maxPatience)
+}
 
 func (pl *planner) list(p *peer, pr priority) {
 	if !p.listed[pr] && len(p.queues[pr]) > 0 {
@@ -149,10 +158,13 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 	if o.check <= p.proof && pl.random.IntN(checkOneIn) > 0 || p.standing == suspect && pl.now.Before(p.restUntil) {
 		o.check = noProof
 	}
-	patience := pl.patience() + time.Duration(size)*time.Second/slowLine
-	o.due, o.timeout = pl.now.Add(patience), stallFactor*patience
+	if o.sending = time.Duration(size) * time.Second / slowLine; o.load.direct > size/2 {
+		o.sending += uplinkQueue
+	}
+	patience := pl.patience() + o.sending
+	o.due, o.timeout, o.batch.Patience = pl.now.Add(patience), stallFactor*patience, pl.patience()/2
 	if o.load.offers = 1; pr == backfill {
-		o.load.slots, p.host.window.last = 1, pl.now
+		o.load.slots = 1
 	}
 	p.open[pr]++
 	pl.book(o, +1)

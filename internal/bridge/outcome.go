@@ -57,19 +57,17 @@ type outcome struct {
 
 // answered notes a receipt whose spot check has yet to end. That is one round trip, where an offer is several.
 func (pl *planner) answered(o *offer, now time.Time) {
-	pl.now, o.due = now, now.Add(pl.patience()/lateFactor)
+	pl.now, o.due = now, now.Add(pl.patience()/4)
 	pl.taken(o)
 }
 
-// taken lets a host have more offers once it has signed.
+// taken learns from the time that a receipt took.
 func (pl *planner) taken(o *offer) {
-	if o.load.slots > 0 {
-		o.peer.host.window.taken()
+	took := pl.now.Sub(o.began)
+	if o.peer.signs = true; o.priority == backfill {
+		o.peer.host.window.observe(took < minPatience+o.sending, took, pl.now)
 	}
-	// A late answer counts for no more than patience, so that a few slow peers
-	// cannot stretch it, and a network that is slow all over still does.
-	pl.samples = min(pl.samples+1, usualSamples)
-	pl.usual += (min(pl.now.Sub(o.began), pl.patience()) - pl.usual) / time.Duration(pl.samples)
+	pl.delay.observe(min(max(took-o.sending, 0), maxPatience))
 	pl.unload(o)
 }
 
@@ -122,7 +120,7 @@ func (pl *planner) judge(o outcome) {
 	p := o.peer
 	switch {
 	case o.answer == tooBusy, o.answer == silent && p.strikes == 0:
-		p.host.window.refused(pl.now)
+		p.host.window.observe(false, 0, pl.now)
 		pl.strike(p, p.standing, longestPause)
 		pl.fallBehind(p)
 	case o.answer == stalled:
@@ -175,11 +173,9 @@ func (pl *planner) markLate() {
 		if o.late || pl.now.Before(o.due) {
 			continue
 		}
-		if o.load.slots > 0 {
-			o.peer.host.window.late()
-		}
 		o.late = true
 		o.peer.late++
+		pl.fallBehind(o.peer)
 		pl.unload(o)
 		pl.replan(o.peer)
 	}
@@ -202,7 +198,7 @@ func (pl *planner) markOverdue() {
 		case waited >= longestWait && p.standing == working:
 			p.standing = down
 			pl.replan(p)
-		case waited >= pl.patience() && !p.overdue:
+		case waited >= pl.patience()+longestPause && !p.overdue:
 			p.overdue = true
 			pl.replan(p)
 		}

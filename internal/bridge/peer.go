@@ -65,6 +65,8 @@ type peer struct {
 
 	standing standing
 	proof    proof
+	// signs says that it has answered an offer with a receipt.
+	signs bool
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
 	strikes, doubts int
 	restUntil       time.Time
@@ -76,12 +78,16 @@ type peer struct {
 	late   int              // open offers that have outlasted patience
 	// behind is since when it has had work that it or its host would not take, or zero.
 	behind time.Time
-	// overdue says that this has outlasted patience.
+	// overdue says that this has outlasted patience and a pause.
 	overdue bool
 }
 
 // prompt reports whether the peer is likely to sign soon.
 func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p.overdue }
+
+// keepsUp reports whether a backfill can count on the peer for a quorum. One that has
+// signed before is given longer, since standing in for it only adds to a general load.
+func (p *peer) keepsUp() bool { return p.standing == working && !p.overdue && (p.late == 0 || p.signs) }
 
 func (p *peer) idle() bool {
 	return p.open == [priorities]int{} && len(p.queues[urgent])+len(p.queues[backfill]) == 0

@@ -44,9 +44,7 @@ type planner struct {
 	behind []*peer
 	offers []*offer // that are open
 	loads  [priorities]load
-	// usual is a running mean of the time that an offer takes.
-	usual   time.Duration
-	samples int
+	delay  delay
 	// starved are the lots that grace has not been enough for. Those that are stored are dropped in time.
 	starved []*lot
 	parked  []*lot
@@ -174,7 +172,7 @@ func (s *prospect) count(l *lot, p *peer) {
 	switch {
 	case l.crowded(p):
 		s.awaited = s.awaited || p.prompt()
-	case p.prompt(), l.reach == suspectsToo && p.standing == suspect && p.late == 0:
+	case p.prompt(), l.priority == backfill && p.keepsUp(), l.reach == suspectsToo && p.standing == suspect && p.late == 0:
 		s.soon = s.soon.with(p)
 		fallthrough
 	case p.standing == working && l.priority == backfill:

@@ -6,10 +6,10 @@ const (
 	// firstWindow lets a host's peers start together, and maxWindow is as many
 	// offers as keep a machine's processors, disk and line all at work.
 	firstWindow, maxWindow = 4, 8
-	// A window under one is one offer in each pauseUnit divided by it. At the
-	// longest pause, refusing a thousand bridges takes a few hundredths of a small machine.
-	pauseUnit, longestPause = 200 * time.Millisecond, 10 * time.Second
-	minWindow               = float64(pauseUnit) / float64(longestPause)
+	// The pause between offers to a host is from firstRest to longestPause. At
+	// that, refusing a thousand bridges takes a few hundredths of a small machine.
+	longestPause = 10 * time.Second
+	minWindow    = float64(firstRest) / float64(longestPause)
 )
 
 // A window is how many of a backfill's offers one host may have open. Its peers
@@ -19,23 +19,25 @@ const (
 type window struct {
 	size float64
 	open int
-	last time.Time // when an offer was opened or refused
+	next time.Time // for an offer, while it is under one
 }
 
 func (w *window) paused() bool { return w.size < 1 }
 
 func (w *window) hasRoom(now time.Time) bool {
 	if w.paused() {
-		return w.open == 0 && now.Sub(w.last) >= time.Duration(float64(pauseUnit)/w.size)
+		return w.open == 0 && !now.Before(w.next)
 	}
 	return w.open < int(w.size)
 }
 
-// taken widens the window after a timely receipt. That ends a pause in a few steps.
-func (w *window) taken() { w.size = min(4*w.size, w.size+1, maxWindow) }
-
-// late narrows it after an offer that took too long. Such a host is at work, so it is not paused.
-func (w *window) late() { w.size = max(w.size/2, min(w.size, 1)) }
-
-// refused narrows it after "busy" or silence.
-func (w *window) refused(now time.Time) { w.size, w.last = max(w.size/2, minWindow), now }
+// observe takes the end of an offer: a timely receipt, or else a slow one, "busy" or
+// silence. A window under one then leaves the host idle for the rest of its share of the time.
+func (w *window) observe(timely bool, took time.Duration, now time.Time) {
+	if timely {
+		w.size = min(4*w.size, w.size+1, maxWindow)
+	} else {
+		w.size = max(w.size/2, minWindow)
+	}
+	w.next = now.Add(min(time.Duration(float64(max(took, firstRest))*(1/w.size-1)), longestPause))
+}
