@@ -282,6 +282,9 @@ func (b *Bridge) followSource(ctx context.Context) error {
 			recorded = final
 			b.journal.record(ctx, entry{final: final})
 		}
+		if b.cfg.To != 0 && recorded >= b.cfg.To {
+			return nil
+		}
 		if err := beat.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}

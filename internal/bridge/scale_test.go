@@ -32,6 +32,16 @@ func TestAThinBackfillTakesUnderTwoOffersAPeer(t *testing.T) {
 	})
 }
 
+func TestAThinBackfillSendsAboutOneCopy(t *testing.T) {
+	simulate(t, layout{peers: 120, perHost: 4, blocks: 18, blockScale: 1, shardBits: 9}, func(t *testing.T, n *network) {
+		r := n.load(time.Minute)
+		copies := float64(r.conn.Stats().SentBytes) / float64(n.oneCopy())
+		if t.Logf("the bridge sent %.2f copies", copies); copies > 1.5 {
+			t.Fail()
+		}
+	})
+}
+
 func TestABackfillWaitsForABusyHostAndAsksItSeldom(t *testing.T) {
 	var (
 		free    time.Time

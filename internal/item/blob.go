@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -45,6 +46,10 @@ var (
 	}}
 )
 
+// keptEncoder outlives collections, at 1.4 MB. A busy peer collects more often
+// than it meets new code, and would otherwise make an encoder for most batches.
+var keptEncoder atomic.Pointer[zstd.Encoder]
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -54,9 +59,15 @@ func must[T any](v T, err error) T {
 
 // Pack compresses the blob.
 func (b Blob) Pack() PackedBlob {
-	enc := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(enc)
-	return PackedBlob{b.hash, enc.EncodeAll(b.raw, nil)}
+	enc := keptEncoder.Swap(nil)
+	if enc == nil {
+		enc = encoders.Get().(*zstd.Encoder)
+	}
+	packed := enc.EncodeAll(b.raw, nil)
+	if !keptEncoder.CompareAndSwap(nil, enc) {
+		encoders.Put(enc)
+	}
+	return PackedBlob{b.hash, packed}
 }
 
 // Unpack decompresses a blob of at most [MaxBlobSize] bytes.

@@ -181,6 +181,9 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 		if err != nil {
 			return item.Item{}, nil, err
 		}
+		if len(part.Data) < len(frame)/2 { // or it would keep the packed blobs in memory too
+			part.Data = bytes.Clone(part.Data)
+		}
 		for i, blob := range part.Blobs {
 			if blobs += max(len(blob.Bytes()), 64); !own[i] {
 				ir.blobs = append(ir.blobs, blob)
