@@ -174,14 +174,14 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 
 // source picks a holder from which a peer can get a lot. With none, the bridge
 // sends the lot, unless it is worth waiting for another peer that is fetching it.
-// Each of those that is late lets one more be sent. A crowd holds up only itself, and
+// Each of those that is late or silent lets more be sent. A crowd holds up only itself, and
 // a peer that has failed goes last.
 //
 // A load ends when the slowest host has done its share, of which passing items on
 // is the only part that others can take. So a host's chance follows its window.
 // For locators, a source that the batch names already saves a call.
 func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait bool) {
-	least, fetching := 0.0, 0
+	least, fetching := 0.0, -2*l.misses
 	for _, at := range l.placings {
 		switch p := at.peer; {
 		case !l.fansOut():

@@ -28,6 +28,8 @@ type lot struct {
 
 	placings        []placing
 	stored, settled bool
+	// misses counts its offers that got no answer.
+	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
 	short           time.Time
 	parked, starved bool

@@ -91,6 +91,9 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 	}
 	var again []*lot
 	for i, l := range o.lots {
+		if o.answer == silent {
+			l.misses++
+		}
 		switch {
 		case o.answer != signed && p.standing == working:
 			again = append(again, l)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -162,6 +163,23 @@ func TestThreeHundredIdentitiesRoundAKeyHardlyDelayStoring(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestARunOfDeadPeersIsNotTriedOneByOne(t *testing.T) {
+	const peers = 100
+	m := newModel(1)
+	for i := range uint64(peers) {
+		c := honestly
+		if i < item.Copies {
+			c = conduct{answer: silent, takes: 5 * time.Second}
+		}
+		m.addPeer(i*(math.MaxUint64/peers)+1, int(i), c)
+	}
+	m.addLot(0, backfill)
+	m.lots[0].size = 1 << 20
+	if r := m.run(t, peers); r.stored > item.Copies*5*time.Second { // one silence for each, where each gets two
+		t.Errorf("%+v", r)
 	}
 }
 

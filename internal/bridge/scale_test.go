@@ -10,6 +10,8 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -102,7 +104,14 @@ func TestABackfillGoesPastAllOfABusyHostsPeersAtOnce(t *testing.T) {
 
 func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)
-	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars}, func(_ *testing.T, n *network) {
+	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars}, func(t *testing.T, n *network) {
+		// A peer joins only once a stranger has reached it, and misrouters can delay that.
+		for began := time.Now(); slices.ContainsFunc(n.peers, func(p *peer.Peer) bool { return p.Stats().Reach != routing.Reachable }); {
+			if time.Sleep(time.Second); time.Since(began) > time.Minute {
+				t.Fatal("the peers have not all joined")
+			}
+		}
+		time.Sleep(10 * time.Second) // as after any start
 		n.wantNearest(n.load(10 * time.Second).receipts)
 	})
 }

@@ -127,6 +127,15 @@ func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 	}
 }
 
+func TestFiveHostsWithRoomAnywhereStoreABlock(t *testing.T) {
+	simulate(t, layout{peers: 200, blocks: 2, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{statusFull}}, peer >= bridge.Quorum
+	}}, func(_ *testing.T, n *network) {
+		n.load(30 * time.Second)
+		n.wantHosts("copies", n.copies(), n.all(), bridge.Quorum)
+	})
+}
+
 // A walled socket hears only peers and bridges' first sockets, as if its router had been opened to those alone.
 type walled struct {
 	transport.Conn
