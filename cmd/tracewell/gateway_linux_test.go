@@ -99,7 +99,7 @@ func BenchmarkHeavyCallers(b *testing.B) {
 }
 
 func (t trial) run(b *testing.B, root string) {
-	url, stop := startGateway(b, root)
+	url, stop := startGateway(b, root, 2)
 	ctx, hangUp := context.WithTimeout(b.Context(), time.Minute)
 	defer hangUp()
 	var (
@@ -133,9 +133,48 @@ func (t trial) run(b *testing.B, root string) {
 	for outcome, times := range outcomes {
 		b.Logf("%d %s; median %v, last %v", len(times), outcome, times[len(times)/2], times[len(times)-1])
 	}
-	b.ReportMetric(float64(stop())/1e6, "peak-MB")
+	peak, _ := stop()
+	b.ReportMetric(float64(peak)/1e6, "peak-MB")
 	b.ReportMetric(float64(slowest.Milliseconds()), "ordinary-ms")
 	b.ReportMetric(float64(refused), "ordinary-refused")
+}
+
+// BenchmarkUncachedTraces reports the CPU time of a gateway's process for each trace by hash, with 8 callers
+// and blocks that it has not kept. With $TRACEWELL_PROFILE set, the process writes a CPU profile there.
+func BenchmarkUncachedTraces(b *testing.B) {
+	const blocks, callers = 500, 8
+	conns, err := lighttest.Loopback(24)
+	checkBench(b, err)
+	n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: blocks}, conns)
+	checkBench(b, err)
+	defer n.Close()
+	root := filepath.Join(b.TempDir(), "root.json")
+	checkBench(b, os.WriteFile(root, n.Root.Marshal(), 0o600))
+	url, stop := startGateway(b, root, 1)
+	bodies := make(chan string)
+	var running sync.WaitGroup
+	for range callers {
+		running.Go(func() {
+			for body := range bodies {
+				if outcome := post(b.Context(), url, body, false); outcome != "answered" {
+					b.Error(outcome)
+				}
+			}
+		})
+	}
+	for block := uint64(0); b.Loop(); {
+		var hashes [][32]byte
+		for ; len(hashes) == 0; block++ {
+			hashes, err = n.Archive.TxHashes(1 + block%blocks)
+			checkBench(b, err)
+		}
+		bodies <- call("debug_traceTransaction", `"%#x",%s`, hashes[int(block)%len(hashes)], callTracer)
+	}
+	close(bodies)
+	running.Wait()
+	peak, cpu := stop()
+	b.ReportMetric(float64(cpu.Microseconds())/float64(b.N), "CPU-µs/trace")
+	b.ReportMetric(float64(peak)/1e6, "peak-MB")
 }
 
 var errorText = regexp.MustCompile(`"error":\{"code":-\d+,"message":"([^"\d]{0,80})`)
@@ -165,10 +204,10 @@ func post(ctx context.Context, url, body string, paused bool) string {
 	return "answered"
 }
 
-// startGateway returns a gateway's URL, and a function that stops it and returns its peak memory.
-func startGateway(b *testing.B, root string) (url string, stop func() int) {
+// startGateway returns a gateway's URL, and a function that stops it and returns its peak memory and its CPU time.
+func startGateway(b *testing.B, root string, cores int) (url string, stop func() (int, time.Duration)) {
 	cmd := exec.CommandContext(b.Context(), cmp.Or(os.Getenv("TRACEWELL"), "tracewell"), "gateway", "--root", root, "--state", b.TempDir(), "--listen", "127.0.0.1:0")
-	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=2"), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores)), os.Stderr
 	out, err := cmd.StdoutPipe()
 	if err = cmp.Or(err, cmd.Start()); err == nil {
 		url, err = bufio.NewReader(out).ReadString('\n')
@@ -176,13 +215,13 @@ func startGateway(b *testing.B, root string) (url string, stop func() int) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	return strings.TrimSpace(url), func() (bytes int) {
+	return strings.TrimSpace(url), func() (bytes int, cpu time.Duration) {
 		// The peak in a child's rusage would count this process's memory, from before the exec.
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cmd.Process.Pid))
 		_, peak, _ := strings.Cut(string(status), "VmHWM:")
 		if _, err := fmt.Sscan(peak, &bytes); cmp.Or(err, cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()) != nil {
 			b.Error("the gateway did not last, or did not stop cleanly")
 		}
-		return bytes << 10
+		return bytes << 10, cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strings"
 	"testing"
 
@@ -20,7 +21,11 @@ import (
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"tracewell": func() {
+		if profile, err := os.Create(os.Getenv("TRACEWELL_PROFILE")); err == nil {
+			_ = pprof.StartCPUProfile(profile) // it fails only if one is running
+		}
 		code := run()
+		pprof.StopCPUProfile()
 		if code != 0 {
 			fmt.Fprintln(os.Stderr, "exit status", code) // scripts see only whether it is 0
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,10 +25,13 @@ func request(ctx context.Context, b *Budget, f func(*Task) error) (time.Duration
 	return time.Since(start), err
 }
 
-// compute keeps a core for some milliseconds, of which it announces so many.
+// compute keeps a core for some milliseconds, of which it announces so many. If it announces any, it does its scratch too.
 func compute(ms, announced, scratch int) func(*Task) error {
 	return func(t *Task) error {
 		return t.Run(announced*lightWork, func() (err error) {
+			if announced > 0 {
+				err = t.Expect(scratch)
+			}
 			for i := 0; i < ms && err == nil; i++ {
 				time.Sleep(time.Millisecond)
 				err = t.Tick(lightWork, scratch)
@@ -149,6 +153,42 @@ func TestTasksThatGrowTogetherDoNotDeadlock(t *testing.T) {
 	})
 }
 
+func TestScratchThatWasNotAnnouncedCountsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, scratch = 100 * mb, 4 * mb
+		b := New(2, size)
+		var alive, most atomic.Int64
+		startCrowd(t, b, 200, func(t *Task) error {
+			return t.Run(100*lightWork, func() error {
+				most.Store(max(most.Load(), alive.Add(scratch)))
+				defer alive.Add(-scratch)
+				if err := t.Tick(0, scratch); err != nil {
+					return err
+				}
+				return t.AwaitCaller(func() {}, func() error { time.Sleep(100 * time.Millisecond); return nil })
+			})
+		}).Wait()
+		if most.Load() > size+4*scratch {
+			t.Errorf("tasks held %d MB at once", most.Load()/mb)
+		}
+		checkIdle(t, b)
+	})
+}
+
+func TestTasksThatHavePinnedEverythingDoNotDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 200*mb)
+		pinning := startCrowd(t, b, 14, func(t *Task) error {
+			t.Pin(t, 14*mb)
+			time.Sleep(time.Millisecond)
+			return t.Take(14 * mb)
+		})
+		if pinning.Wait(); pinning.count[nil] < 4 || pinning.slowest[ErrBusy] > time.Second {
+			t.Errorf("outcomes %v, at worst after %v", pinning.count, pinning.slowest)
+		}
+	})
+}
+
 // pause holds memory, and waits for a caller who reads nothing for a time.
 func pause(bytes int, length time.Duration) func(*Task) error {
 	return func(t *Task) error {
@@ -174,7 +214,7 @@ func TestPausedCallersAreDroppedOnlyForThoseWhoWait(t *testing.T) {
 		b := New(1, 100*mb)
 		paused := startCrowd(t, b, 92, pause(mb, time.Minute)) // all that fit
 		time.Sleep(time.Second)
-		if took, err := request(t.Context(), b, compute(1, 0, 2*mb)); err != nil || took > time.Millisecond {
+		if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(2 * mb) }); err != nil || took > 0 {
 			t.Errorf("took %v: %v", took, err)
 		}
 		if paused.Wait(); paused.count[ErrBusy] != 10 || paused.count[nil] != 82 {
@@ -199,6 +239,15 @@ func TestPinnedMemoryIsCountedOnce(t *testing.T) {
 	}
 }
 
+func heavyRunning(b *Budget) (n int) {
+	for t := range b.running {
+		if t.rank() > lightRank {
+			n++
+		}
+	}
+	return n
+}
+
 func TestNoMixOfTasksPassesTheBudgetOrLeaks(t *testing.T) {
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
@@ -206,7 +255,7 @@ func TestNoMixOfTasksPassesTheBudgetOrLeaks(t *testing.T) {
 			var callers sync.WaitGroup
 			for range 150 {
 				size, ms := 1<<random.IntN(26), 1<<random.IntN(9)
-				f := []func(*Task) error{compute(ms, ms, size), compute(ms, 0, size), pause(size, time.Duration(ms)*10*time.Millisecond)}[random.IntN(3)]
+				f := []func(*Task) error{compute(ms, ms, size), compute(ms, 0, 0), pause(size, time.Duration(ms)*10*time.Millisecond)}[random.IntN(3)]
 				ctx, hangUp := context.WithTimeout(t.Context(), time.Duration(random.IntN(20_000))*time.Millisecond)
 				callers.Go(func() {
 					defer hangUp()
@@ -215,7 +264,8 @@ func TestNoMixOfTasksPassesTheBudgetOrLeaks(t *testing.T) {
 					}
 				})
 				time.Sleep(time.Duration(random.IntN(10)) * time.Millisecond)
-				if b.mu.Lock(); b.free < 0 || len(b.running) > b.count {
+				synctest.Wait()
+				if b.mu.Lock(); b.free < 0 || heavyRunning(b) > b.count {
 					t.Errorf("seed %d: %d bytes are free, and %d tasks run", seed, b.free, len(b.running))
 				}
 				b.mu.Unlock()

@@ -11,6 +11,9 @@ import (
 const (
 	// lightWork is about a millisecond. Tasks with less all have the first rank.
 	lightWork = 1 << 17
+	// lightRank covers the replay of an ordinary block. Such a task never queues: a hand-over
+	// for each transaction would cost more than it could gain, and heavier tasks make room at once.
+	lightRank = 2
 	// paceWork is how much work the pace is measured over: enough that one
 	// pause of the process does not make every waiting task look hopeless.
 	paceWork = 64 * lightWork
@@ -55,7 +58,7 @@ func (c *cores) timeFor(work int) time.Duration {
 
 // outranked reports whether a running task should give way.
 func (c *cores) outranked(t *Task) bool {
-	return len(c.runnable) > 0 && c.runnable[0].task.rank() < t.rank()
+	return t.rank() > lightRank && (len(c.running) > c.count || len(c.runnable) > 0 && c.runnable[0].task.rank() < t.rank())
 }
 
 func (c *cores) settle(now time.Time) {

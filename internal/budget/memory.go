@@ -31,6 +31,15 @@ type pin struct{ bytes, users int }
 
 func (m *memory) most() int { return m.size / 2 }
 
+// share returns what a task holds, with its part of what it has pinned.
+func (m *memory) share(t *Task) int {
+	bytes := t.held
+	for key := range t.pins {
+		bytes += m.pins[key].bytes / m.pins[key].users
+	}
+	return bytes
+}
+
 // grant gives a task more bytes, if they fit.
 func (m *memory) grant(t *Task, bytes int) bool {
 	if m.free-bytes < min(headroom*(t.held+bytes), m.size/4) {
@@ -48,7 +57,7 @@ func (m *memory) settle(now time.Time) {
 			return true
 		}
 		// The youngest give up what they hold, so that the oldest can finish.
-		switch held := w.task.held; {
+		switch held := m.share(w.task); {
 		case oldest:
 			oldest = held == 0
 		case idle+held > m.size/4:
@@ -67,7 +76,7 @@ func (m *memory) settle(now time.Time) {
 // dropPaused hangs up on the paused caller whose task holds the most.
 func (m *memory) dropPaused(now time.Time) {
 	for t := range m.onCaller {
-		if now.Sub(t.pausedAt) >= patience && (m.dropped == nil || t.held+t.pinned > m.dropped.held+m.dropped.pinned) {
+		if now.Sub(t.pausedAt) >= patience && (m.dropped == nil || m.share(t) > m.share(m.dropped)) {
 			m.dropped = t
 		}
 	}
@@ -87,7 +96,7 @@ func (m *memory) release(t *Task) {
 			delete(m.pins, key)
 		}
 	}
-	if t.held, t.scratch, t.pinned, t.pins = 0, 0, 0, nil; m.dropped == t {
+	if t.held, t.scratch, t.pins = 0, 0, nil; m.dropped == t {
 		m.dropped = nil
 	}
 }

@@ -28,7 +28,6 @@ type Task struct {
 	held    int
 	scratch int // the part of held that ends with Run
 	pins    map[any]bool
-	pinned  int
 
 	pausedAt time.Time
 	hangUp   func()
@@ -159,6 +158,9 @@ func (t *Task) Run(work int, f func() error) error {
 	}
 	t.expected = t.worked + work
 	err := t.resume()
+	if err == nil && b.free < 0 {
+		err = t.take(0) // or each new task would add its first scratch to the debt
+	}
 	b.mu.Unlock()
 	defer func() {
 		defer t.lock()()
@@ -173,7 +175,7 @@ func (t *Task) Run(work int, f func() error) error {
 
 // resume waits for a core. It needs the lock.
 func (t *Task) resume() error {
-	if b := t.budget; t.err == nil && len(b.running) < b.count {
+	if b := t.budget; t.err == nil && (len(b.running) < b.count || t.rank() <= lightRank) {
 		b.running[t] = true
 	} else if t.await(&b.runnable, 0) != nil {
 		return t.err
@@ -212,15 +214,32 @@ func (t *Task) Tick(work, scratch int) error {
 	b.record(t, work, now)
 	if t.caller.Err() != nil {
 		t.fail(context.Cause(t.caller))
-	} else if t.lateAt(now) && t.rank() > 0 {
+	} else if t.lateAt(now) && t.rank() > lightRank {
 		t.fail(t.lateness())
 	}
-	if more := scratch - t.scratch; more > 0 && t.take(more) == nil {
-		t.scratch = scratch
+	if more := scratch - t.scratch; more > 0 && t.err == nil {
+		// It exists already, so it counts even while the task waits for leave to go on.
+		b.free, t.held, t.scratch = b.free-more, t.held+more, scratch
+		if t.take(0) != nil {
+			return t.err
+		}
 	}
 	if t.err == nil && b.outranked(t) {
 		t.pause()
 		return t.resume()
+	}
+	return t.err
+}
+
+// Expect waits, within [Task.Run], until the task may use so much scratch memory. A task that
+// says so first can queue. One that finds out as it goes holds memory meanwhile, and may be refused.
+func (t *Task) Expect(scratch int) error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	if more := scratch - t.scratch; more > 0 && t.budget.running[t] && t.take(more) == nil {
+		t.scratch = scratch
 	}
 	return t.err
 }
@@ -301,7 +320,7 @@ func (t *Task) Pin(key any, bytes int) {
 	if b.pins[key].users++; t.pins == nil {
 		t.pins = map[any]bool{}
 	}
-	t.pins[key], t.pinned = true, t.pinned+bytes
+	t.pins[key] = true
 }
 
 // AwaitCaller runs io, which waits for the caller to send or to read, without a core. If the

@@ -58,7 +58,9 @@ func Encode(header history.Proven, b bundle.Block, index int) ([]byte, error) {
 		return nil, fmt.Errorf("evidence needs %d transactions of block %d, and %d were run", count, header.Number(), len(b.Executions()))
 	}
 
-	file := append(append([]byte(magic), version), subject[:]...)
+	const framing = 1 << 12 // of an ordinary file, so that it seldom has to grow
+	file := make([]byte, 0, item.Size(b.Parts()[:1+count])+len(proof)+framing)
+	file = append(append(append(file, magic...), version), subject[:]...)
 	file = codec.AppendBytes(file, proof)
 	for _, part := range b.Parts()[:1+count] {
 		file = binary.AppendUvarint(codec.AppendBytes(file, part.Data), uint64(len(part.Blobs)))

@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"embed"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
 	"path"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
@@ -123,10 +125,28 @@ func (a api) evidence(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if r.Block.Evidence == nil {
 		return nil, query.Refuse(query.Unsupported, "this node answers from its own state; ask a gateway for evidence")
 	}
-	// The file is held twice while it grows, and its base64 three times while that does.
-	const copies = 2 + 3*4/3
-	if err := budget.From(ctx).Take(copies * r.Block.Size); err != nil {
-		return nil, err
-	}
-	return r.Block.Evidence(r.Index)
+	return jsonrpc.Stream(func(ctx context.Context, w io.Writer) error {
+		task := budget.From(ctx)
+		return task.Run(r.Block.Size/4, func() error {
+			if err := task.Take(r.Block.Size); err != nil {
+				return err
+			}
+			file, err := r.Block.Evidence(r.Index)
+			if err != nil {
+				return err
+			}
+			const piece = 3 << 13 // whole groups of base64
+			text := []byte(`"`)
+			for data := range slices.Chunk(file, piece) {
+				if _, err := w.Write(base64.StdEncoding.AppendEncode(text, data)); err != nil {
+					return err
+				}
+				if text = nil; task.Tick(len(data)/4, 0) != nil {
+					return task.Err()
+				}
+			}
+			_, err = io.WriteString(w, `"`)
+			return err
+		})
+	}), nil
 }

@@ -102,18 +102,16 @@ func (s *Server) describe(err error) error {
 }
 
 func readCalls(ctx context.Context, w http.ResponseWriter, r *http.Request) (calls []call, batch bool, err error) {
-	task := budget.From(ctx)
 	body, err := readBody(ctx, w, r)
 	if err == nil {
-		err = task.Take(requestSize)
+		err = budget.From(ctx).Take(requestSize)
 	}
-	if err == nil {
-		err = task.Run(len(body), func() error {
-			calls, batch = parse(body)
-			return nil
-		})
+	if err != nil {
+		return nil, false, err
 	}
-	return calls, batch, err
+	// Parsing cannot give way, so it takes no core. The memory that bodies take bounds how much of it there is.
+	calls, batch = parse(body)
+	return calls, batch, nil
 }
 
 // parse returns at least one call.

@@ -63,7 +63,11 @@ func Calls(x *vm.Execution) (*Frame, error) {
 // CallsWithin is [Calls] within ctx's budget, for a tree of at most limit bytes. It returns the tree's size too.
 func CallsWithin(ctx context.Context, x *vm.Execution, limit int) (*Frame, int, error) {
 	p := &page{limit: limit, whole: true}
-	if err := p.fill(x, budget.From(ctx).Tick); err != nil {
+	task := budget.From(ctx)
+	if err := task.Expect(p.needs(x)); err != nil {
+		return nil, 0, err
+	}
+	if err := p.fill(x, task.Tick); err != nil {
 		return nil, 0, err
 	}
 	var path []*Frame
@@ -85,7 +89,7 @@ func frames(w *writer, x *vm.Execution, onlyTop bool) iter.Seq[*Frame] {
 	return func(yield func(*Frame) bool) {
 		for first, more := 0, true; more && w.err == nil; {
 			p := &page{first: first, limit: min(max(x.Work, leastPage), largestPage), onlyTop: onlyTop}
-			if w.fail(p.fill(x, w.tick)) != nil {
+			if w.fail(w.task.Expect(p.needs(x)+cap(w.buf))) != nil || w.fail(p.fill(x, w.tick)) != nil {
 				return
 			}
 			for _, f := range p.frames {
@@ -118,6 +122,11 @@ type page struct {
 type openFrame struct {
 	number int
 	logs   int // len(owners) when it began
+}
+
+// needs returns about the memory that it takes to fill the page.
+func (p *page) needs(x *vm.Execution) int {
+	return x.Memory + min(x.Calls*frameSize+x.CallBytes+x.Size(), p.limit)
 }
 
 func (p *page) fill(x *vm.Execution, tick func(work, scratch int) error) error {

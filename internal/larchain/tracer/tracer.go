@@ -227,6 +227,8 @@ func (t *Tracer) Write(ctx context.Context, dst io.Writer, blockHash larchain.Ha
 	if t.Timeout != 0 {
 		w.deadline = time.Now().Add(time.Duration(t.Timeout))
 	}
-	t.format.trace(w, blockHash, x)
+	if w.fail(w.task.Expect(x.Memory)) == nil {
+		t.format.trace(w, blockHash, x)
+	}
 	return w.flush()
 }

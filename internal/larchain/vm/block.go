@@ -49,7 +49,7 @@ type Block struct {
 	count    int
 	logs     int
 	gasUsed  uint64
-	work     int // of the last transaction
+	cost     Cost // of the last transaction
 	deployed []*Code
 }
 
@@ -74,7 +74,7 @@ func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
 	if err != nil {
 		return nil, err
 	}
-	x.Work, x.Err, x.CumulativeGas = b.work, result.Err, b.gasUsed
+	x.Cost, x.Err, x.CumulativeGas = b.cost, result.Err, b.gasUsed
 	x.Receipt = receipt(result, cloneLogs(b.state.logs))
 	x.Accounts, x.Slots = b.state.accesses()
 	return x, nil
@@ -112,7 +112,7 @@ func (b *Block) run(tx *larchain.Transaction) (Result, error) {
 		b.state.abandon(before)
 		return Result{}, err
 	}
-	b.work = m.work
+	b.cost = m.Cost
 	for _, a := range b.state.touchedAccounts {
 		if a.code != a.codeBefore {
 			b.deployed = append(b.deployed, a.code)

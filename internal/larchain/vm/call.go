@@ -37,6 +37,7 @@ func (m *machine) enter(c *Call, parent *context) (r Result) {
 	default:
 		r = m.call(c, parent, target)
 	}
+	m.Calls, m.CallBytes = m.Calls+1, m.CallBytes+len(c.Input)+len(r.Output)
 	if m.hooks.Exit != nil && m.state.err == nil {
 		m.shownResult = r
 		m.state.abort(m.hooks.Exit(&m.shownResult))

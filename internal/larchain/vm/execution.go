@@ -16,8 +16,7 @@ type Execution struct {
 	Index   int
 	Tx      *larchain.Transaction
 	Receipt larchain.Receipt
-	// Work is what a run reports to [Hooks.Tick] in all.
-	Work int
+	Cost
 	// Err is why the outermost call failed, or nil.
 	Err error
 	// CumulativeGas counts the block's transactions up to and with this one.

@@ -23,19 +23,21 @@ func (m *machine) run(ctx *context, gas uint64) Result {
 	f := m.frames[m.depth]
 	f.context, f.pc, f.gas, f.height, f.memory, f.returnData = *ctx, 0, gas, 0, f.memory[:0], nil
 	if m.depth++; m.depth > m.deepest {
-		m.deepest, m.work = m.depth, m.work+frameWork
+		if m.deepest = m.depth; m.depth > keptFrames {
+			m.Work += frameWork
+		}
 	}
 	var r Result
 	for r.Err == nil {
 		if m.hooks.Step == nil {
 			had := f.gas
 			paid := f.runPlain(f.code.bytes)
-			if m.work += int(had - f.gas); !paid {
+			if m.Work += int(had - f.gas); !paid {
 				r.Err = errOutOfGas
 				break
 			}
 		}
-		if m.work-m.ticked >= tickWork {
+		if m.Work-m.ticked >= tickWork {
 			m.tick()
 		}
 		r.Output, r.Err = m.step(f)

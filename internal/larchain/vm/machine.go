@@ -34,9 +34,10 @@ func newMachine(env Env, s *state, hooks Hooks) *machine {
 	return m
 }
 
+const keptFrames, keptMemory = 8, 64 << 10
+
 // release returns m to the pool, less what only an unusual transaction needs.
 func (m *machine) release() {
-	const keptFrames, keptMemory = 8, 64 << 10
 	kept := m.frames[:min(len(m.frames), keptFrames)]
 	clear(m.frames[len(kept):])
 	for _, f := range kept {

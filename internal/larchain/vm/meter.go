@@ -9,8 +9,8 @@ const (
 	stateWork = 100
 	// tickWork is about a millisecond of hashing, the slowest use of gas.
 	tickWork = 1 << 17
-	// frameWork is for the first use of a depth, which takes a new stack.
-	frameWork = 1 << 11
+	// frameWork is for the first use of a depth past keptFrames, which takes a new stack.
+	frameWork = tickWork / 16
 )
 
 // touchesState marks the instructions that count for stateWork.
@@ -19,34 +19,43 @@ var touchesState = [256]bool{
 	CALL: true, CALLCODE: true, DELEGATECALL: true, STATICCALL: true,
 }
 
-// A meter counts a run's work.
+// A Cost is what a run of a transaction takes.
+type Cost struct {
+	// Work is what it reports to [Hooks.Tick] in all, and Memory the most bytes.
+	Work, Memory int
+	// Calls counts its calls and creations, and CallBytes their inputs and outputs.
+	Calls, CallBytes int
+}
+
+// A meter counts a run's cost.
 type meter struct {
-	work, ticked int
-	deepest      int
+	Cost
+	ticked  int // Work, at the last tick
+	deepest int
 }
 
 // count adds an instruction that is paid for, and has yet to grow the frame's memory.
 func (m *machine) count(f *frame, op Op, q *quote) {
 	if touchesState[op] {
-		m.work += stateWork + max(int(q.memory)-len(f.memory), 0)/32*gasMemoryWord
+		m.Work += stateWork + max(int(q.memory)-len(f.memory), 0)/32*gasMemoryWord
 	} else {
-		m.work += int(q.gas)
+		m.Work += int(q.gas)
 	}
 }
 
 // tick tells the hook of the work since the last tick.
 func (m *machine) tick() {
-	if m.hooks.Tick != nil && m.state.err == nil {
-		m.state.abort(m.hooks.Tick(m.work-m.ticked, m.footprint()))
+	if m.Memory = max(m.Memory, m.footprint()); m.hooks.Tick != nil && m.state.err == nil {
+		m.state.abort(m.hooks.Tick(m.Work-m.ticked, m.Memory))
 	}
-	m.ticked = m.work
+	m.ticked = m.Work
 }
 
 // footprint returns about the bytes that the run holds.
 func (m *machine) footprint() int {
 	const mapEntry = 128 // a key of 52 bytes and a pointer, in a table that has just doubled
 	s := m.state
-	bytes := (len(s.reads)+len(s.transient))*(sizeOf[slot]()+mapEntry) + cap(s.logData) +
+	bytes := (len(s.touchedAccounts)+len(s.touchedSlots)+len(s.transient))*(sizeOf[slot]()+mapEntry) + cap(s.logData) +
 		room(s.logs) + room(s.topics) + room(s.journal.accounts) + room(s.journal.slots)
 	for _, f := range m.frames[:m.deepest] {
 		bytes += sizeOf[frame]() + cap(f.memory)
