@@ -32,7 +32,11 @@ func TestStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
 		archive, answered := p.Archive.Handler(), 0
 		for _, touched := range []uint64{1, 5, p.Archive.Final()} {
-			for _, read := range p.reads(t, touched) {
+			reads := p.reads(t, touched)
+			if touched == p.Archive.Final() {
+				reads = reads[:2] // each asks the network whether there is a next block
+			}
+			for _, read := range reads {
 				for _, block := range []uint64{touched - 1, touched, 10} {
 					call := fmt.Sprintf(read, block)
 					if got, want := ask(t, p.light, call), ask(t, archive, call); got.String() == want.String() && want.Error == nil {
