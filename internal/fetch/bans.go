@@ -159,7 +159,7 @@ func (f *Fetcher) Ban(ctx context.Context, liar transport.Contact, key transport
 	f.bans.news++
 	f.cfg.Observer.Banned(ctx, liar, why)
 	f.bans.mu.Unlock()
-	f.guides.drop(liar.Addr)
+	f.experience.letDown(liar)
 }
 
 // Banned reports whether a contact may not be asked now. If it only shares a

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -26,38 +27,46 @@ const (
 // An opinion is who one peer says lies within a radius of a point.
 type opinion struct {
 	point, radius uint64
-	contacts      []transport.Contact
+	entries       []hint.Entry
 }
 
 // confirms reports whether a whole slice agrees with an opinion. Two honest tables
-// differ by the peers that came and went of late, so a quarter of all may.
-func (o opinion) confirms(slice wire.Slice, whole []transport.Contact) bool {
-	listed := map[transport.Contact]int{}
-	for side, contacts := range [][]transport.Contact{o.contacts, whole} {
-		for _, c := range contacts {
-			if slice.Contains(c.ID) && uint64(c.ID)^o.point <= o.radius {
-				listed[c] |= 1 << side
-			}
+// differ by the peers that came, went or changed of late, so a quarter of all may.
+func (o opinion) confirms(slice wire.Slice, whole []hint.Entry) bool {
+	covers := func(e hint.Entry) bool { return slice.Contains(e.ID) && uint64(e.ID)^o.point <= o.radius }
+	unmatched := map[transport.Contact]hint.Hint{}
+	for _, e := range o.entries {
+		if covers(e) {
+			unmatched[e.Contact] = e.Hint
 		}
 	}
-	differ := 0
-	for _, sides := range listed {
-		if sides != 3 {
+	agreed, differ := 0, 0
+	for _, e := range whole {
+		if other, listed := unmatched[e.Contact]; listed && alike(e.Hint, other) {
+			agreed++
+		} else if covers(e) {
 			differ++
 		}
+		delete(unmatched, e.Contact)
 	}
-	return differ <= max(len(listed)/4, min(len(listed)-1, 1))
+	differ += len(unmatched)
+	return differ <= max((agreed+differ)/4, min(agreed, 1))
+}
+
+// alike reports whether two hints would have a client ask the same peers. One that knows nothing contradicts none.
+func alike(a, b hint.Hint) bool {
+	return !a.Place.Known() || !b.Place.Known() || a.Sound() == b.Sound() && a.Place.Apart(b.Place) < hint.Near/2
 }
 
 // confirmedSlice fetches a slice from one peer, and checks it against a random sample
 // from another, or for a renewal against the table. A client that asks few peers for an item
 // could not afford a slice of invented ones. If no two agree it returns all that
 // they have said, since leaving a peer out does more harm than naming one that is not there.
-func (f *Fetcher) confirmedSlice(ctx context.Context, slice wire.Slice, renewal bool, sources []transport.Contact) ([]transport.Contact, bool) {
+func (f *Fetcher) confirmedSlice(ctx context.Context, slice wire.Slice, renewal bool, sources []transport.Contact) ([]hint.Entry, bool) {
 	var opinions []opinion
-	var copies [][]transport.Contact
+	var copies [][]hint.Entry
 	if renewal {
-		opinions = append(opinions, opinion{radius: math.MaxUint64, contacts: f.table.In(slice)})
+		opinions = append(opinions, opinion{radius: math.MaxUint64, entries: f.table.EntriesIn(slice)})
 	}
 	used := map[transport.Contact]bool{}
 	next := func() (transport.Contact, bool) {
@@ -80,15 +89,16 @@ func (f *Fetcher) confirmedSlice(ctx context.Context, slice wire.Slice, renewal 
 				sampling.Go(func() { opinions = f.sample(call, second, slice, opinions) })
 			}
 		}
-		whole, err := routing.AskSlice(call, f, source, slice)
+		whole, err := routing.AskSliceEntries(call, f, source, slice)
 		sampling.Wait()
 		cancel()
 		if err == nil {
 			copies = append(copies, whole)
+			f.timeCall(source, hint.Place{}, true)
 		}
 		for i, whole := range copies {
 			confirms := func(o opinion) bool { return o.confirms(slice, whole) }
-			if slices.ContainsFunc(opinions, confirms) || i > 0 && confirms(opinion{radius: math.MaxUint64, contacts: copies[0]}) {
+			if slices.ContainsFunc(opinions, confirms) || i > 0 && confirms(opinion{radius: math.MaxUint64, entries: copies[0]}) {
 				return whole, true
 			}
 		}
@@ -99,13 +109,14 @@ func (f *Fetcher) confirmedSlice(ctx context.Context, slice wire.Slice, renewal 
 // sample appends a peer's opinion of a random part of a slice.
 func (f *Fetcher) sample(ctx context.Context, source transport.Contact, slice wire.Slice, opinions []opinion) []opinion {
 	o := opinion{point: slice.Prefix | rand.Uint64()>>slice.Bits, radius: math.MaxUint64}
-	from, contacts, err := routing.AskNearest(ctx, f, source, o.point, sampleSize)
+	from, entries, err := routing.AskNearestEntries(ctx, f, source, o.point, sampleSize)
 	if err != nil {
 		return opinions
 	}
-	if len(contacts) == sampleSize {
-		o.radius = uint64(contacts[sampleSize-1].ID) ^ o.point
+	if len(entries) == sampleSize {
+		o.radius = uint64(entries[sampleSize-1].ID) ^ o.point
 	}
-	o.contacts = slices.Concat(contacts, []transport.Contact{from})
+	o.entries = slices.Concat([]hint.Entry{{Contact: from}}, entries)
+	f.timeCall(from, hint.Place{}, true)
 	return append(opinions, o)
 }

@@ -90,7 +90,7 @@ func (d *directory) close() {
 func (d *directory) beforeFetch() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	guides := d.f.guides.all()
+	guides := d.f.experience.guides()
 	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1 && !d.failed; i++ {
 		if time.Since(d.copied[i]) > staleAfter && d.claim(i) {
 			d.copy(i, 0, byPlace(guides, copySources))
@@ -116,14 +116,14 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || len(met.answered)+len(entries) == 0 {
 		return
 	}
-	delay, known := linger, slices.Concat(d.f.guides.all(), met.answered)
+	delay, known := linger, slices.Concat(d.f.experience.guides(), met.answered, met.named)
 	if d.sparse() {
 		delay = 0
 	}
 	for i := range sliceCount {
 		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
 			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
-			d.copy(i, delay, slices.Concat(byPlace(known, copySources), byPlace(met.named, copySources), entries))
+			d.copy(i, delay, append(byPlace(known, copySources), entries...))
 		}
 	}
 }
@@ -145,11 +145,12 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 		if beat.Sleep(d.ctx, delay) != nil {
 			return
 		}
-		contacts, ok := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
+		entries, ok := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
 		if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 			return
 		}
-		d.f.table.Replace(slice, contacts)
+		d.f.table.ReplaceEntries(slice, entries)
+		d.f.experience.rehinted()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.copied[i] = time.Now()

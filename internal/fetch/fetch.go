@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/fetch/plan"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/recent"
@@ -49,21 +50,21 @@ type Config struct {
 
 // A Fetcher is safe for concurrent use. It sends nothing while no call is made.
 type Fetcher struct {
-	cfg       Config
-	table     *routing.Table
-	directory *directory // nil if the table is not the Fetcher's own
-	blobs     *BlobCache
-	guides    guides
-	bans      *bans
-	sharers   atomic.Int32  // searches for bundles, which share the line
-	checking  chan struct{} // has a value for each item of a batch that is being verified
+	cfg        Config
+	table      *routing.Table
+	directory  *directory // nil if the table is not the Fetcher's own
+	blobs      *BlobCache
+	experience *experience
+	bans       *bans
+	sharers    atomic.Int32  // searches for bundles, which share the line
+	checking   chan struct{} // has a value for each item of a batch that is being verified
 
 	mu     sync.Mutex
 	anchor history.Anchor
 	// late is the queue that the last search met, at lateAt.
 	late   time.Duration
 	lateAt time.Time
-	onward *recent.Map[item.Key, []transport.Contact]
+	onward *recent.Map[item.Key, []hint.Entry]
 }
 
 // onwardKept is more locators than are ever waiting for their bundles to be asked for.
@@ -75,13 +76,14 @@ func New(cfg Config) *Fetcher {
 		cfg.Observer = Unobserved{}
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
-	f.onward = recent.New[item.Key, []transport.Contact](onwardKept)
+	f.onward = recent.New[item.Key, []hint.Entry](onwardKept)
 	f.checking = make(chan struct{}, parallelChecks)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
 		f.directory = newDirectory(f)
 		f.blobs = NewBlobCache(clientBlobCache)
 	}
+	f.experience = newExperience(f.table)
 	return f
 }
 

@@ -1,11 +1,13 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/fetch/plan"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/pointer"
 	"github.com/larchain/tracewell/internal/routing"
@@ -18,6 +20,8 @@ const (
 	// entryRTT is what is hoped of a bootstrap peer. A new client asks more of them
 	// once that has passed, since all that follows waits for the nearest.
 	entryRTT = 40 * time.Millisecond
+	// askedFirst likely holders are asked at once: one in ten fails, and all three then do once in a thousand.
+	askedFirst = 3
 	// farGuides are drawn from the table, in case the near ones are gone.
 	farGuides = 3
 	// The nearest beyond peers are asked for an item that is known to exist, in case its
@@ -35,10 +39,11 @@ type finding struct {
 	key   item.Key
 	shard item.Shard
 	point uint64
+	size  int // the bytes that are expected
 
 	bootstrapped bool
 	met          acquaintances
-	onward       map[transport.Contact][]transport.Contact // what each holder of a locator says of its block
+	onward       map[transport.Contact][]hint.Entry // what each holder of a locator says of its block
 }
 
 // acquaintances are the peers that a search has come across.
@@ -72,12 +77,15 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 		Point: n.point, Sizes: guessSizes(want, parts), Exists: exists && !want.ForCache,
 		Region: n.region, Queue: n.f.queue(),
 	}
+	for _, size := range g.Sizes {
+		n.size += size
+	}
 	if n.covered() {
 		g.Shortlist = n.shortlist(way.Shortlist(n.f.table, n.point))
 	} else {
 		g.Shortlist = n.shortlist(n.f.takeOnward(n.key))
 	}
-	guides := byPlace(n.f.guides.all(), maxGuides)
+	guides := byPlace(n.f.experience.guides(), maxGuides)
 	for range farGuides {
 		if c, ok := n.f.table.Random(); ok {
 			guides = append(guides, c)
@@ -112,17 +120,45 @@ func (n *finding) region() (r plan.Region) {
 	return r
 }
 
-func (n *finding) shortlist(contacts []transport.Contact) plan.Shortlist {
-	return plan.Shortlist{Peers: n.peers(contacts), Width: len(contacts)}
+// shortlist ranks likely holders by when each would deliver. Few are asked at once if
+// the node knows where it is, and where they are. Otherwise it takes asking all to find out.
+func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
+	place, sure := n.f.experience.where()
+	var sound, doubtful []plan.Peer
+	for _, e := range entries {
+		switch p := n.peer(e, place); {
+		case e.ID == n.f.cfg.Endpoint.ID():
+		case e.Sound() && p.RTT > 0 && !n.f.experience.distrusts(e.Contact):
+			sound = append(sound, p)
+		default:
+			doubtful = append(doubtful, p)
+		}
+	}
+	plan.Rank(sound, n.size)
+	plan.Rank(doubtful, n.size)
+	list := plan.Shortlist{Peers: append(sound, doubtful...), Width: len(entries)}
+	if 2*len(sound) >= item.Copies {
+		if list.Width = len(sound); sure {
+			list.Width = askedFirst
+		}
+	}
+	return list
+}
+
+func (n *finding) peer(e hint.Entry, from hint.Place) plan.Peer {
+	measured, _ := n.f.cfg.Endpoint.RTT(e.Addr)
+	return plan.Peer{
+		Contact: e.Contact, RTT: cmp.Or(measured, from.RTT(e.Place)), Speed: e.Uplink.Bytes(),
+		Proved: n.f.cfg.Endpoint.HasToken(e.Addr), Banned: n.f.surelyBanned(e.Contact),
+	}
 }
 
 // peers returns what is known of some contacts. It leaves out the node itself.
-func (n *finding) peers(contacts []transport.Contact) []plan.Peer {
-	peers, e := make([]plan.Peer, 0, len(contacts)), n.f.cfg.Endpoint
+func (n *finding) peers(contacts []transport.Contact) (peers []plan.Peer) {
 	for _, c := range contacts {
-		if c.ID != e.ID() {
-			rtt, _ := e.RTT(c.Addr)
-			peers = append(peers, plan.Peer{Contact: c, RTT: rtt, Proved: e.HasToken(c.Addr), Banned: n.f.surelyBanned(c)})
+		if c.ID != n.f.cfg.Endpoint.ID() {
+			place, _ := n.f.experience.where()
+			peers = append(peers, n.peer(hint.Entry{Contact: c, Hint: n.f.table.Hint(c)}, place))
 		}
 	}
 	return peers
@@ -163,33 +199,45 @@ func (n *finding) entryGuides(entries []transport.Contact) []plan.Peer {
 
 // heard takes in a peer's answer, and returns it for the planner.
 func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
-	rtt, _ := n.f.cfg.Endpoint.RTT(from.Addr)
-	if i := slices.IndexFunc(n.met.entries, func(c transport.Contact) bool { return c.Addr == from.Addr }); i >= 0 {
-		n.met.entries[i] = from // every new client meets these few, so they make poor guides
+	entry := slices.IndexFunc(n.met.entries, func(c transport.Contact) bool { return c.Addr == from.Addr })
+	if entry >= 0 {
+		n.met.entries[entry] = from
 	} else if !slices.Contains(n.met.answered, from) {
 		n.met.answered = append(n.met.answered, from)
-		n.f.guides.add(from, rtt)
 	}
+	rtt := n.f.timeCall(from, a.Place, entry < 0)
 	if a.Status == wire.StatusOffer || a.Status == wire.StatusParts {
 		n.met.unlisted = n.met.unlisted || n.f.directory != nil && !n.f.table.Has(from)
 	}
 	credible := func(contacts []transport.Contact) []transport.Contact { return routing.Credible(from.Addr, contacts) }
-	shortlist := credible(a.Shortlist[:min(len(a.Shortlist), way.LongestShortlist)])
+	shortlist := slices.DeleteFunc(a.Shortlist[:min(len(a.Shortlist), way.LongestShortlist)], func(e hint.Entry) bool {
+		return len(credible([]transport.Contact{e.Contact})) == 0
+	})
 	out := plan.Answer{From: from, RTT: rtt, Status: a.Status, Offer: a.Offer, Named: n.peers(credible(a.Contacts))}
 	if len(a.Members) > 0 {
 		out.Shortlist, out.Region = n.shortlist(shortlist), plan.Region{Members: n.peers(credible(a.Members)), Keepers: n.peers(credible(a.Keepers))}
 	} else if len(shortlist) > 0 {
 		if n.onward == nil {
-			n.onward = map[transport.Contact][]transport.Contact{}
+			n.onward = map[transport.Contact][]hint.Entry{}
 		}
 		n.onward[from] = shortlist
 	}
-	n.met.named = append(n.met.named, shortlist...)
+	n.met.named = append(n.met.named, routing.Contacts(shortlist)...)
 	return out
 }
 
+// timeCall records the round trip to a peer that has just answered, and returns it.
+func (f *Fetcher) timeCall(to transport.Contact, claimed hint.Place, guide bool) time.Duration {
+	rtt, _ := f.cfg.Endpoint.RTT(to.Addr)
+	f.experience.time(timing{to, rtt, claimed, guide})
+	return rtt
+}
+
 // end leaves what the search has learnt to later ones.
-func (n *finding) end(result Result, err error) {
+func (n *finding) end(result Result, failed []transport.Contact, err error) {
+	for _, c := range failed {
+		n.f.experience.letDown(c)
+	}
 	if n.f.directory == nil {
 		return
 	}
@@ -200,13 +248,13 @@ func (n *finding) end(result Result, err error) {
 }
 
 // putOnward keeps the likely holders of a bundle, for the fetch that follows its locator.
-func (f *Fetcher) putOnward(key item.Key, holders []transport.Contact) {
+func (f *Fetcher) putOnward(key item.Key, holders []hint.Entry) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.onward.Put(key, holders)
 }
 
-func (f *Fetcher) takeOnward(key item.Key) []transport.Contact {
+func (f *Fetcher) takeOnward(key item.Key) []hint.Entry {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	holders, _ := f.onward.Get(key)

@@ -78,7 +78,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		r.stop(id)
 	}
 	r.tasks.Wait()
-	r.finding.end(r.result, err)
+	r.finding.end(r.result, r.planner.WrittenOff(), err)
 	f.setQueue(r.planner.Queue())
 	r.timing.Done = time.Since(r.start)
 	f.cfg.Observer.Fetched(ctx, want.Key, r.timing, err)

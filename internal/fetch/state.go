@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
@@ -109,7 +110,7 @@ func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	return r.Finish()
 }
 
-// SaveRoutes returns a light client's table and its nearest peers.
+// SaveRoutes returns a light client's table, its tokens and the round trips that it has measured.
 func (f *Fetcher) SaveRoutes() []byte {
 	b := f.table.Append(nil)
 	f.directory.mu.Lock()
@@ -117,10 +118,13 @@ func (f *Fetcher) SaveRoutes() []byte {
 		b = appendTime(b, at)
 	}
 	f.directory.mu.Unlock()
-	f.guides.mu.Lock()
-	defer f.guides.mu.Unlock()
-	for _, g := range f.guides.list {
-		b = binary.AppendUvarint(wire.AppendContacts(b, []transport.Contact{g.Contact}), uint64(min(g.rtt, time.Minute).Microseconds()))
+	b = codec.AppendBytes(b, f.cfg.Endpoint.Tokens())
+	f.experience.mu.Lock()
+	defer f.experience.mu.Unlock()
+	for _, t := range f.experience.timed {
+		// A guide is marked in its hint, where only the place has a meaning.
+		b = wire.AppendEntries(b, []hint.Entry{{Contact: t.Contact, Hint: hint.Hint{Place: t.claimed, Settled: t.guide}}})
+		b = binary.AppendUvarint(b, uint64(min(t.rtt, time.Minute).Microseconds()))
 	}
 	return seal(routesVersion, b)
 }
@@ -134,12 +138,16 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 		f.directory.copied[i] = readTime(r)
 	}
 	f.directory.mu.Unlock()
+	tokens := r.Bytes()
 	for r.Len() > 0 {
-		if g, rtt := wire.ReadContacts(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(g) == 1 {
-			f.guides.add(g[0], time.Duration(rtt)*time.Microsecond)
+		if e, rtt := wire.ReadEntries(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(e) == 1 {
+			f.experience.time(timing{e[0].Contact, time.Duration(rtt) * time.Microsecond, e[0].Place, e[0].Settled})
 		}
 	}
-	return r.Finish()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	return f.cfg.Endpoint.AddTokens(tokens)
 }
 
 // SaveBlobs returns the cached blobs.

@@ -18,6 +18,9 @@ func (s *Server) directions(q wire.Read, rec *item.Record) (a wire.Answer) {
 	case q.Onward && rec != nil && q.Key.Kind == item.Locator:
 		a.Shortlist = way.Shortlist(t, s.point(item.BundleKey(rec.Block)))
 	}
+	if len(a.Shortlist) > 0 {
+		a.Place = s.cfg.Self().Place
+	}
 	return a
 }
 

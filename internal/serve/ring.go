@@ -1,9 +1,12 @@
 package serve
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -24,15 +27,20 @@ type ring struct {
 }
 
 // draw returns some of the first radius peers of the ring round a point.
-func (r *ring) draw(table *routing.Table, point uint64, radius int) []transport.Contact {
+func (r *ring) draw(table *routing.Table, self func() hint.Hint, point uint64, radius int) []transport.Contact {
 	if radius == 0 {
 		return nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if version := table.Version(); r.point != point || r.version != version {
-		nearest := table.Nearest(point, asked+maxRadius)
-		r.point, r.version, r.peers = point, version, nearest[min(len(nearest), asked):]
+	if version := table.HintsVersion(); r.point != point || r.version != version {
+		walk, here := table.Walk(point, asked+maxRadius), self().Place
+		walk = slices.DeleteFunc(walk[min(len(walk), asked):], func(e hint.Entry) bool { return e.Failing })
+		// Clients ask holders that are near them, so a holder's own site comes first.
+		slices.SortStableFunc(walk, func(a, b hint.Entry) int {
+			return cmp.Compare(a.Place.Apart(here)/hint.Near, b.Place.Apart(here)/hint.Near)
+		})
+		r.point, r.version, r.peers = point, version, routing.Contacts(walk)
 	}
 	caches := make([]transport.Contact, min(named, len(r.peers)))
 	for i := range caches {

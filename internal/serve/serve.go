@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/fetch"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/pointer"
@@ -33,6 +34,8 @@ type Config struct {
 	Table   *routing.Table
 	Fetcher *fetch.Fetcher
 	Keeper  *pointer.Keeper
+	// Self returns the peer's own hint.
+	Self func() hint.Hint
 	// Load is the endpoint's method of that name.
 	Load func() (speed int, wait time.Duration)
 }
@@ -188,7 +191,7 @@ func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSiz
 			wanted = 0
 		}
 		load := s.demand.serving(q.Key, wanted, cost, speed, wait > loadedWait)
-		a.Contacts = s.ring.draw(s.cfg.Table, s.point(q.Key), load.radius)
+		a.Contacts = s.ring.draw(s.cfg.Table, s.cfg.Self, s.point(q.Key), load.radius)
 		patience := shedWait
 		if load.radius > 0 && !q.ForCache {
 			patience = spreadWait

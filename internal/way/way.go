@@ -6,7 +6,9 @@ package way
 
 import (
 	"net/netip"
+	"slices"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -24,16 +26,27 @@ const (
 	mostNearest = 8 * searched
 )
 
-// LongestShortlist bounds what [Shortlist] returns.
-const LongestShortlist = perHost * likelyHosts
+// LongestShortlist bounds what [Shortlist] returns. It has room for the mirrors of a dozen sites.
+const LongestShortlist = 48
 
-// Shortlist returns the likely holders of a point, nearest first.
-func Shortlist(t *routing.Table, point uint64) (list []transport.Contact) {
+// Shortlist returns the likely holders of a point: those whom the hints expect, and
+// then those nearer the point who may hold it though their hints do not say so.
+// Where the hints know too little, it is the nearest hosts.
+func Shortlist(t *routing.Table, point uint64) []hint.Entry {
+	walk := t.Walk(point, hint.Depth)
+	durable, mirrors := hint.Holders(walk, t.Host)
+	if len(durable) == item.Copies {
+		passed := slices.DeleteFunc(walk[:slices.Index(walk, durable[item.Copies-1])], func(e hint.Entry) bool { return e.Sound() })
+		list := slices.Concat(durable, mirrors, passed[:min(len(passed), item.Copies)])
+		return list[:min(len(list), LongestShortlist)]
+	}
+	var list []hint.Entry
 	hosts := map[netip.Prefix]int{}
-	for _, c := range t.Around(point, LongestShortlist) {
-		if host := t.Host(c); len(hosts) < likelyHosts && hosts[host] < perHost {
+	for _, e := range walk {
+		if host := t.Host(e.Contact); len(hosts) < likelyHosts && hosts[host] < perHost {
 			hosts[host]++
-			list = append(list, c)
+			e.Settled = e.Settled && slices.Contains(durable, e)
+			list = append(list, e)
 		}
 	}
 	return list

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/transport"
 )
 
@@ -42,26 +43,38 @@ type Answer struct {
 	Contacts []transport.Contact
 	// Shortlist is the likely holders: of the item, if the read asked the way, or
 	// of the block that a locator names, if it asked for those.
-	Shortlist []transport.Contact
+	Shortlist []hint.Entry
+	// Place is the peer's own. It comes with a Shortlist, whose asker may not know where it is itself.
+	Place hint.Place
 	// Members and Keepers are whom to ask before the item is called absent, if the read asked the way.
 	Members, Keepers []transport.Contact
 }
 
-// lists returns those that are sent, each if a bit is set: the second lowest for the first.
+// An answer's first byte has a bit for each field that follows.
+const (
+	hasOffer = 1 << iota
+	hasShortlist
+	hasFirstList
+)
+
 func (a *Answer) lists() []*[]transport.Contact {
-	return []*[]transport.Contact{&a.Contacts, &a.Shortlist, &a.Members, &a.Keepers}
+	return []*[]transport.Contact{&a.Contacts, &a.Members, &a.Keepers}
 }
 
 // Encode returns the reply, or with StatusParts its start.
 func (a Answer) Encode() []byte {
 	b := []byte{0}
 	if a.Offer.Speed > 0 {
-		b[0] |= 1
+		b[0] |= hasOffer
 		b = a.Offer.append(b)
+	}
+	if len(a.Shortlist) > 0 {
+		b[0] |= hasShortlist
+		b = AppendEntries(hint.Hint{Place: a.Place}.Append(b), a.Shortlist)
 	}
 	for i, list := range a.lists() {
 		if len(*list) > 0 {
-			b[0] |= 2 << i
+			b[0] |= hasFirstList << i
 			b = AppendContacts(b, (*list)[:min(len(*list), MaxListed)])
 		}
 	}
@@ -84,12 +97,15 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 		r.Fail("unknown status")
 	}
 	lists := a.lists()
-	bits := r.Int(2<<len(lists) - 1)
-	if bits&1 != 0 {
+	bits := r.Int(hasFirstList<<len(lists) - 1)
+	if bits&hasOffer != 0 {
 		a.Offer = readOffer(r)
 	}
+	if bits&hasShortlist != 0 {
+		a.Place, a.Shortlist = hint.Read(r).Place, ReadEntries(r, nil)
+	}
 	for i, list := range lists {
-		if bits&(2<<i) != 0 {
+		if bits&(hasFirstList<<i) != 0 {
 			if *list = ReadContacts(r, nil); len(*list) == 0 || len(*list) > MaxListed {
 				r.Fail("an empty or overlong list of peers")
 			}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/transport"
@@ -65,7 +66,7 @@ func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Way: true, Onward: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
 	same(t, decodeAnswer, answer)
-	same(t, decodeAnswer, wire.Answer{Status: wire.StatusNotHere, Shortlist: contacts[:1], Members: contacts, Keepers: contacts[1:]})
+	same(t, decodeAnswer, wire.Answer{Status: wire.StatusNotHere, Shortlist: []hint.Entry{{Contact: contacts[0]}}, Members: contacts, Keepers: contacts[1:]})
 	same(t, wire.DecodePing, wire.Ping{To: contacts[0].Addr, From: contacts[1]})
 	same(t, wire.DecodeObserve, wire.Observe{From: 7})
 	same(t, wire.DecodeObservation, wire.Observation{Addr: contacts[1].Addr, Dialers: contacts})

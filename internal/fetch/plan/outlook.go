@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/transport"
@@ -132,6 +133,14 @@ func (p *Planner) freeIn(q *peer) (free time.Duration) {
 		}
 	}
 	return free
+}
+
+// Rank sorts peers by how soon each would deliver its half of so many bytes. Those with no known round trip go last.
+func Rank(peers []Peer, bytes int) {
+	cost := func(p Peer) time.Duration {
+		return cmp.Or(p.RTT, never) + timeFor(bytes/2, min(cmp.Or(p.Speed, assumedSpeed), 2*assumedSpeed))
+	}
+	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(cost(a), cost(b)) })
 }
 
 // A bid is what a peer would make of a new request.

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// leastWindow peers are in play at first: one in ten fails, and all three then do once in a thousand.
+	// leastWindow peers are in play before any has failed.
 	leastWindow = 3
 	// mostWindow lets a search get through a crowd of 1,000 in a few more round trips.
 	mostWindow = 256

@@ -3,6 +3,8 @@ package plan
 import (
 	"cmp"
 	"time"
+
+	"github.com/larchain/tracewell/internal/transport"
 )
 
 const (
@@ -136,6 +138,16 @@ func (p *Planner) writeOff(q *peer) {
 			}
 		}
 	}
+}
+
+// WrittenOff returns the peers that were silent or stalled while the line worked, and have not made up for it.
+func (p *Planner) WrittenOff() (peers []transport.Contact) {
+	for _, q := range p.peers {
+		if q.trouble.writtenOff && q.standing != busy && !q.trouble.since.After(p.silence.clear) {
+			peers = append(peers, q.Contact)
+		}
+	}
+	return peers
 }
 
 // repeatChance lets every lost datagram be made good while the line works, and about two a wait while it may not.

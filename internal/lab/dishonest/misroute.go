@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -41,11 +42,19 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 				*list = a.around(point, len(*list))
 			}
 			if len(answer.Shortlist) > 0 {
-				answer.Shortlist = a.around(uint64(answer.Shortlist[0].ID), len(answer.Shortlist))
+				answer.Shortlist = under(answer.Shortlist, a.around(uint64(answer.Shortlist[0].ID), len(answer.Shortlist)))
 			}
 		})
 	}
 	return reply
+}
+
+// under returns other peers with the hints of true entries.
+func under(truth []hint.Entry, others []transport.Contact) []hint.Entry {
+	for i, c := range others {
+		truth[i].Contact = c
+	}
+	return truth[:len(others)]
 }
 
 // around returns n contacts: the accomplices nearest a point, and as many dead

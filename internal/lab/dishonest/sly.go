@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
@@ -51,9 +52,10 @@ func (a *Actor) lure(read wire.Read, truth []byte) []byte {
 // slant makes an answer's offer the best that it can be, and has its hints name accomplices.
 func (a *Actor) slant(answer *wire.Answer) {
 	boast(answer)
-	for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Shortlist, &answer.Members, &answer.Keepers} {
+	for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Members, &answer.Keepers} {
 		*list = a.inPlaceOf(*list)
 	}
+	answer.Shortlist = under(answer.Shortlist, a.inPlaceOf(routing.Contacts(answer.Shortlist)))
 }
 
 // inPlaceOf returns as many accomplices as there are peers in a hint, from the same neighbourhood.

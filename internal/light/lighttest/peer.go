@@ -68,10 +68,11 @@ func (p *Peer) start() {
 	}
 	fetcher := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Table: table, Log: n.log})
 	keeper := pointer.NewKeeper(item.Sharding(n.Root.ShardBits), n.Root.Hosts)
-	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Load: endpoint.Load})
+	member := routing.NewMember(routing.MemberConfig{Table: table})
+	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Self: member.Hint, Load: endpoint.Load})
 	mux := &wire.Mux{}
 	mux.Handle(reads, wire.TypeRead)
-	mux.Handle(routing.NewMember(routing.MemberConfig{Table: table, Status: func() []byte { return nil }}), routing.Types...)
+	mux.Handle(member, routing.Types...)
 	mux.Handle(logsync.New(logsync.Config{Log: n.log, Table: table}), logsync.Types...)
 	routes.Store(mux)
 	p.Stop = sync.OnceFunc(func() {
