@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/fetch"
 	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/light"
@@ -136,10 +135,11 @@ func TestAKilledClientRejoinsWithoutTheBootstrapPeers(t *testing.T) {
 	traceOf(t, killed, query.ByBlock(4), "callTracer")
 	// It may learn of the others only just after its trace.
 	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
-		saved := fetch.New(fetch.Config{Root: n.Root})
+		saved := open(t, n, t.TempDir())
+		defer saved.Close()
 		if paths, _ := filepath.Glob(filepath.Join(dir, "*", "routes")); len(paths) == 1 {
 			data, _ := os.ReadFile(paths[0])
-			if saved.LoadRoutes(data) == nil && saved.Table().Len() > 1 {
+			if saved.Fetcher().LoadRoutes(data) == nil && saved.Fetcher().Table().Len() > 1 {
 				break
 			}
 		}
