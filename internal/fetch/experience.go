@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	maxTimed = 48
 	// With fewer than leastTimed, a place may be on the wrong continent.
 	leastTimed = 8
+	// A node with no near peer asks all the holders in one search of exploreEvery.
+	exploreEvery = 3
 	// A place is fitted anew once this share of its round trips are new.
 	refitShare = 4
 	// A peer that has let the node down is asked last for grudgeLife, by when its hint may say why.
@@ -87,7 +90,9 @@ func (e *experience) where() (place hint.Place, sure bool) {
 		}
 		e.place, e.unfit = hint.Fit(samples), 0
 	}
-	return e.place, e.place.Known() && len(e.timed) >= leastTimed
+	// A node that seems far from everyone may only never have asked its neighbours.
+	remote := e.place.RTT(e.place) > 3*hint.Near && rand.N(exploreEvery) == 0
+	return e.place, e.place.Known() && len(e.timed) >= leastTimed && !remote
 }
 
 // guides returns the peers with the shortest round trips, nearest first.
