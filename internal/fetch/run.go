@@ -262,13 +262,13 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 		case own:
 			return n.err
 		case errors.Is(n.err, codec.ErrMalformed):
-			r.planner.Finished(id)
+			r.planner.Finished(id, time.Now())
 			_ = r.blameAnswer(r.ctx, from, n.err) // others may yet deliver
 			r.caught(from)
 		case n.err != nil:
 			r.planner.Failed(id, n.err, time.Now())
 		default:
-			r.planner.Finished(id)
+			r.planner.Finished(id, time.Now())
 		}
 	}
 	return r.verify()

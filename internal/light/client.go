@@ -86,6 +86,9 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	}
 	defer c.keep()
 	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: usualPartSize}
+	if txs == query.AllTransactions {
+		want.Parts = 0
+	}
 	task := budget.From(ctx)
 	want.Verifier, want.Room = bundle.Verifier{Task: task}, task.Reserve
 	get := c.getCovered

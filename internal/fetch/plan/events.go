@@ -67,7 +67,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	case a.Status == wire.StatusParts, a.Status == wire.StatusOffer && c.Mode != Firm:
 		q.standing, q.claimed, q.trouble = holds, true, trouble{}
 		if len(a.Offer.Sizes) > 0 {
-			q.offer, q.Speed = a.Offer, a.Offer.Speed
+			q.offer = a.Offer
 		}
 		if a.Status == wire.StatusParts && c.Mode == Probe { // the item is short enough to answer a probe
 			c.wanted, c.spare = c.Parts, true
@@ -97,10 +97,15 @@ func (p *Planner) Flowed(id CallID, flow Flow) {
 }
 
 // Finished says that all the parts of a call have been handed over.
-func (p *Planner) Finished(id CallID) {
+func (p *Planner) Finished(id CallID, now time.Time) {
 	if c := p.call(id); c != nil {
 		c.peer.delivered, c.peer.trouble = true, trouble{}
 		p.forget(c)
+		for _, next := range p.calls {
+			if next.peer == c.peer && !next.begun {
+				next.ahead = max(next.ahead, now.Sub(next.sent)-p.rtt(c.peer))
+			}
+		}
 	}
 }
 

@@ -60,7 +60,11 @@ func (p *Planner) intake(q *peer) int {
 	return min(p.line.Down, amplification*p.line.Up)
 }
 
-func (p *Planner) speed(q *peer) int { return min(cmp.Or(q.Speed, assumedSpeed), p.intake(q)) }
+// speed believes a hint that a peer is slow, but only its own offer that it is fast.
+// Sharing the parts with a second peer costs little, and a stale hint would cost much.
+func (p *Planner) speed(q *peer) int {
+	return min(cmp.Or(q.offer.Speed, min(cmp.Or(q.Speed, assumedSpeed), assumedSpeed)), p.intake(q))
+}
 
 // An outlook predicts the rest of one reply.
 type outlook struct {

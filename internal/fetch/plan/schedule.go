@@ -122,6 +122,9 @@ func (p *Planner) fill(gap Span) bool {
 		return cmp.Compare(a.finish(p.size(a.peer, gap)), b.finish(p.size(b.peer, gap)))
 	})
 	best := bids[0]
+	if best.peer.standing != holds && p.betterIsAnswering(best, gap) {
+		return false
+	}
 	p.read(best, gap)
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
 	copies := p.letDowns
@@ -134,6 +137,17 @@ func (p *Planner) fill(gap Span) bool {
 		}
 	}
 	return true
+}
+
+// betterIsAnswering reports whether a likely holder's answer is about to come, and it would beat a bid even so.
+func (p *Planner) betterIsAnswering(than bid, parts Span) bool {
+	return slices.ContainsFunc(p.calls, func(c *call) bool {
+		if c.unsent || c.begun || !c.peer.likely || !c.peer.trouble.since.IsZero() || c.peer.standing != asked {
+			return false
+		}
+		b, size := p.bid(c.peer), p.size(c.peer, parts)
+		return max(c.sent.Add(p.rtt(c.peer)).Sub(p.now), 0)+b.finish(size) < than.finish(size)
+	})
 }
 
 func rank(b bool) int {

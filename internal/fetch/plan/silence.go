@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/transport"
@@ -96,6 +97,7 @@ func (p *Planner) judgeSilence() {
 			c.sent = p.now
 		}
 		switch {
+		case !c.begun && p.flowing(c.peer): // it waits its turn behind another reply
 		case !c.begun && !p.now.Before(p.due(c)), c.begun && p.drips(c):
 			c.peer.trouble.begin(c.sent)
 		case c.begun && p.now.Sub(c.flow.First) > p.slack():
@@ -125,6 +127,11 @@ func (p *Planner) judgeSilence() {
 		s.trials, s.tried, s.testLine = s.trials+1, p.now, true
 	}
 	p.wake(backoff())
+}
+
+// flowing reports whether some reply of a peer is coming at a useful speed.
+func (p *Planner) flowing(q *peer) bool {
+	return slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q && c.begun && !p.drips(c) })
 }
 
 // writeOff frees a peer's place in the window, and its parts for others. Its calls run on.

@@ -192,7 +192,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 		at(time.Duration(i+1)*partSize*time.Second/time.Duration(min(n.speed, lineSpeed)), func() {
 			if flow.Received, w.has[c.Parts.From+i] = (i+1)*partSize, true; i == parts-1 {
 				delete(w.open, c.ID)
-				w.planner.Finished(c.ID)
+				w.planner.Finished(c.ID, w.now)
 			}
 		})
 	}
