@@ -55,7 +55,7 @@ func (o opinion) confirms(slice wire.Slice, whole []hint.Entry) bool {
 
 // alike reports whether two hints would have a client ask the same peers. One that knows nothing contradicts none.
 func alike(a, b hint.Hint) bool {
-	return !a.Place.Known() || !b.Place.Known() || a.Sound() == b.Sound() && a.Place.Apart(b.Place) < hint.Near/2
+	return !a.Place.Known() || !b.Place.Known() || a.Agrees(b)
 }
 
 // confirmedSlice fetches a slice from one peer, and checks it against a random sample

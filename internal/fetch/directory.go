@@ -25,6 +25,8 @@ const (
 	// linger is how long a client outlives a trace before it copies the rest. A
 	// command that ends with its trace would throw those copies away half done.
 	linger = 100 * time.Millisecond
+	// maxHeardOf peers give each of the slices sources of its own.
+	maxHeardOf = 4 * sliceCount
 	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
 	lastCopies = time.Second
 )
@@ -43,6 +45,8 @@ type directory struct {
 	failed  bool                  // the latest fetch did, so its caller may be out of time
 	copied  [sliceCount]time.Time // zero if never
 	tried   [sliceCount]time.Time
+	// heardOf are the peers that the latest searches were told of, while the table is not complete.
+	heardOf []transport.Contact
 }
 
 func newDirectory(f *Fetcher) *directory {
@@ -112,11 +116,13 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.heardOf = slices.Concat(met.named, d.heardOf)
+	d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
 	// A locator is followed at once by its bundle, which needs the line more.
 	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || len(met.answered)+len(entries) == 0 {
 		return
 	}
-	delay, known := linger, slices.Concat(d.f.experience.guides(), met.answered, met.named)
+	delay, known := linger, slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
 	if d.sparse() {
 		delay = 0
 	}

@@ -161,9 +161,8 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)
-	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: member.Hint, Load: p.ep.Load})
 	member := routing.NewMember(routing.MemberConfig{Table: table})
-	server := serve.New(serve.Config{Root: w.root, Log: w.log, Get: p.get, Table: table, Fetcher: f, Keeper: p.keeper, Self: member.Hint, Load: p.ep.Load})
+	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: member.Hint, Load: p.ep.Load})
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := member.Serve(ctx, req)
 		if _, err := wire.DecodeSlice(req.Body); err == nil && p.invents.Load() && resp.Body != nil {

@@ -33,8 +33,11 @@ func (p *Planner) trim() {
 // finish last while that helps. It reports whether the fetch needs no more holders.
 func (p *Planner) schedule() bool {
 	covered := true
-	for gap := p.gap(p.parts.Next()); !gap.empty(); gap = p.gap(gap.From + 1) {
-		covered = p.fill(gap) && covered
+	for gap := p.gap(p.parts.Next()); !gap.empty(); {
+		if !p.fill(gap) {
+			covered, gap.From = false, gap.To
+		}
+		gap = p.gap(gap.From)
 	}
 	last, finish, left := p.slowest()
 	for last != nil && p.relieve(last, finish, left) {
@@ -55,31 +58,39 @@ func (p *Planner) schedule() bool {
 func (c *call) counts() bool { return !c.spare && !c.wanted.empty() }
 
 // gap returns the first run of parts, from some index on, that nobody is sending.
-// Until the head tells how many parts there are, none lies past those that are expected.
+// Until the head tells how many parts there are, none begins past those that are expected.
 func (p *Planner) gap(from int) Span {
-	covered := func(i int) bool {
-		return p.parts.Has(i) || slices.ContainsFunc(p.calls, func(c *call) bool {
-			return c.counts() && c.wanted.From <= i && i < c.wanted.To
-		})
+	var sent []Span
+	for _, c := range p.calls {
+		if c.counts() {
+			sent = append(sent, c.wanted)
+		}
 	}
-	end, known := p.parts.End(), p.parts.End()
+	slices.SortFunc(sent, func(a, b Span) int { return a.From - b.From })
+	gap, known := Span{from, p.parts.End()}, p.parts.End()
 	if p.parts.Next() == 0 {
-		known = min(end, len(p.goal.Sizes))
+		known = min(known, len(p.goal.Sizes))
 	}
-	for from < known && covered(from) {
-		from++
+	for ; gap.From < known; gap.From++ {
+		for ; len(sent) > 0 && sent[0].From <= gap.From; sent = sent[1:] {
+			gap.From = max(gap.From, sent[0].To)
+		}
+		if gap.From < known && !p.parts.Has(gap.From) {
+			break
+		}
 	}
-	if from >= known {
+	if gap.From >= known {
 		return Span{}
 	}
-	to := from
-	for to < known && !covered(to) {
-		to++
+	if len(sent) > 0 {
+		gap.To = min(gap.To, sent[0].From)
 	}
-	if to == known {
-		to = end
+	for i := gap.From + 1; i < min(gap.To, known); i++ {
+		if p.parts.Has(i) {
+			gap.To = i
+		}
 	}
-	return Span{from, to}
+	return gap
 }
 
 // bids returns what the peers that can be given parts would make of them: holders
