@@ -167,7 +167,7 @@ func (p *Planner) planPolls() {
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0, q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
 		case p.denies(q): // no audit can clear it
-			gap = longestPause
+			gap = memory / 2
 		default:
 			continue
 		}

@@ -218,7 +218,7 @@ type counts [len(holdings.Kinds)]int
 // under this peer's own. The usual one is the median of the sound claims, which a
 // minority cannot move. A false claim can raise the largest, which only hurries repair.
 func (s *shard) measure() (usual, largest counts) {
-	var buffer [len(usual) + 1][hostSetSize]int64
+	var buffer [len(usual) + 1][2 * hostSetSize]int64
 	bundles, locators, sizes := buffer[0][:0], buffer[1][:0], buffer[2][:0]
 	var unproved int64
 	for _, t := range s.ties {

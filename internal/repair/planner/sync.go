@@ -162,7 +162,10 @@ func (p *Planner) halt(j *Sync) {
 // offers reports whether a partner may have items of an owned shard that this peer lacks.
 // One that has fewer is left to pull from this peer first, unless it seems that it never will.
 func (p *Planner) offers(s *shard, t *tie) bool {
-	if s.state != Owned || t.claim == nil || s.heeds(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
+	if s.state != Owned || t.claim == nil || t.claim.Contents.Same(s.held.Settled) {
+		return false
+	}
+	if s.heeds(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
 		return false
 	}
 	more, differs := false, false
@@ -349,8 +352,9 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 		p.judge(t.partner, Lied)
 	default:
 		// It has most likely changed since its last summary, so an audit decides.
-		t.stale, t.suspectedAt = true, p.now
-		p.letDown(t)
+		if p.letDown(t); t.letdowns == 1 {
+			t.stale, t.suspectedAt = true, p.now
+		}
 	}
 	return true
 }

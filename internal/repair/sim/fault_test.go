@@ -69,18 +69,32 @@ func (w *world) recruit() {
 }
 
 // strand kills every holder of a shard that counts but one, which it returns.
+// It does nothing if every choice would leave an item of some shard with no copy.
 func (w *world) strand(shard item.Shard) (survivor *node, killed int) {
-	for _, n := range slices.Clone(w.shards[shard].holders) {
-		switch {
-		case !n.counts(shard) || n.crowdAt >= 0:
-		case survivor == nil && n.has(shard) == w.shards[shard].published && n.behaviour == honest:
-			survivor = n
-		default:
-			n.die()
-			killed++
+	holders := slices.DeleteFunc(slices.Clone(w.shards[shard].holders), func(n *node) bool { return !n.counts(shard) || n.crowdAt >= 0 })
+	for i, n := range holders {
+		if victims := slices.Delete(slices.Clone(holders), i, i+1); n.behaviour == honest && w.survives(victims) {
+			for _, victim := range victims {
+				victim.die()
+			}
+			return n, len(victims)
 		}
 	}
-	return survivor, killed
+	return nil, 0
+}
+
+func (w *world) survives(victims []*node) bool {
+	for shard, r := range w.shards {
+		for _, n := range r.holders {
+			if n.counts(item.Shard(shard)) && !slices.Contains(victims, n) {
+				r.published &^= n.has(item.Shard(shard))
+			}
+		}
+		if r.published != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // surround has identities join within a share of a shard's radius.
@@ -194,7 +208,8 @@ var faults = []func(*world){
 		}
 	},
 	func(w *world) { // a crowd takes what it can, and leaves with it
-		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.crowdAt >= 0 }) {
+		// It doubles the network, and costs as much to simulate as the rest of the day, so it is rarer.
+		if w.random.IntN(6) > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.crowdAt >= 0 }) {
 			return
 		}
 		crowd := w.surround(w.anyShard(), 20+w.random.IntN(8), []float64{1e-3, 1}[w.random.IntN(2)], []behaviour{honest, honest, forget, deny}[w.random.IntN(4)])

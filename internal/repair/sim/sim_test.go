@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -37,6 +38,7 @@ func spread(times []time.Duration) string {
 }
 
 func TestDays(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // a day holds a few MB
 	var total world
 	var mu sync.Mutex
 	var days errgroup.Group
