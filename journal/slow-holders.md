@@ -1,7 +1,7 @@
 # A last copy on a slow holder
 
 **Decision.** What only failing or slow peers have is copied by a transfer with other rules: no deadline while bytes come, slots of its own, and one new holder at a time.
-[The protocol](../docs/protocol/repair.md#last-resorts) has them. Audits are unchanged, so such a peer's copy still does not count.
+Those rules were [replaced](repair-planner.md); audits are unchanged, so such a peer's copy still does not count.
 
 All figures are simulated, on the `wan` model.
 

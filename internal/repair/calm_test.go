@@ -56,7 +56,9 @@ func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
 	simulate(t, heavy(53), func(t *testing.T, n *peertest.Network) {
 		key := item.BundleKey(1)
 		n.Kill(n.Sweep()[key][item.Copies-1:]...)
-		time.Sleep(55 * time.Second) // by when the pull has just begun
+		for before := n.Total(pulled); n.Total(pulled) == before; {
+			time.Sleep(100 * time.Millisecond) // until a new holder is in the middle of a pull
+		}
 		n.Kill(n.Sweep()[key][1:]...)
 		two := n.AwaitCopies(2, 30*time.Second)
 		five := two + n.AwaitCopies(5, 45*time.Second-two)
