@@ -25,6 +25,21 @@ seventh worst of 600, so it is rough. Its state counts only the identities and a
 Tracewell's side was run again at `2197d20`, after [introductions](round-trips.md), against the same samples of the DHT. At 1,000 peers it gave 198 and 547 ms, and at 20,000 204 and 526, with 285 KB of routing state.
 At `b803efa` it gave 197 and 526, and 202 and 539, which is the same within one run's noise. Those are the samples in `results/`.
 
+## With a full table
+
+The table above flatters us twice. Tracewell's client has a table of all peers, and the DHT has such a client too: `fullrt`. And 5% of the DHT's servers died as each trace began, while Tracewell met only its churn.
+Now both sides take their liars and their deaths from one plan, and there are 3,000 traces.
+
+| 1,000 peers | warm requests | p50 | p95 | p99 |
+| --- | --- | --- | --- | --- |
+| Tracewell at `b803efa` | 7,452 | 197 | | 526 |
+| `fullrt` | 3,000 | 501 | 1,171 | 1,507 |
+| ratio | | **2.5** | | **2.9** |
+
+It is the library's own client, on a simulated clock, in one run. It asks the holders directly, so the network's size should not matter to it; that was not run. Its crawl is free, and it has no open connections.
+Three settings are in its favour. It asks the 8 holders and not 20 peers, waits for all of them, and has no limit for one network. By its source, the defaults would cancel a transfer once ten peers had said "not here".
+A dripper counts as a staller, and none misroutes. The iterative client's samples in `results/` still have the older faults, which are below.
+
 ## Method
 
 Both sides use `internal/netsim`'s `wan`, with peers at the same addresses, so with the same regions and lines.
