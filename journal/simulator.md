@@ -49,8 +49,9 @@ With `-repeatable`, the same overlay also removes each source of chance:
 | hash seeds | fixed |
 | keys and nonces | `testing/cryptotest` |
 
-It worked at the first try. `TestASeedGivesTheSameRun` requires two histories of `small/processes` to be equal byte for byte.
-REPEAT
+That was enough for `small/processes`, whose two histories `TestASeedGivesTheSameRun` requires to be equal byte for byte.
+It was not for `small/tip`, whose runs parted after 89 simulated seconds. So the overlay also keeps pools from being emptied, and ends a
+context's children in order of age, where Go ranges over a map of pointers. Then two runs of three were equal. I suspect a map of pointers in the repair of that time.
 
 The limits: the same binary, and one core. Ranging over a large map whose keys are pointers follows addresses, which nothing here fixes.
 A run with `-repeatable` is one ordering, and says nothing about data races.

@@ -32,9 +32,9 @@ Now both sides take their liars and their deaths from one plan, and there are 3,
 
 | 1,000 peers | warm requests | p50 | p95 | p99 |
 | --- | --- | --- | --- | --- |
-| Tracewell at `b803efa` | 7,452 | 197 | | 526 |
+| Tracewell at `b803efa` | 7,452 | 197 | 411 | 526 |
 | `fullrt` | 3,000 | 501 | 1,171 | 1,507 |
-| ratio | | **2.5** | | **2.9** |
+| ratio | | **2.5** | 2.8 | **2.9** |
 
 It is the library's own client, on a simulated clock, in one run. It asks the holders directly, so the network's size should not matter to it; that was not run. Its crawl is free, and it has no open connections.
 Three settings are in its favour. It asks the 8 holders and not 20 peers, waits for all of them, and has no limit for one network. By its source, the defaults would cancel a transfer once ten peers had said "not here".

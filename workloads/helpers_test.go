@@ -5,19 +5,23 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
-func folders(t *testing.T, pattern string) []string {
+func folders(t *testing.T, patterns string) (all []string) {
 	t.Helper()
-	dirs, err := filepath.Glob(pattern)
-	if len(dirs) == 0 {
-		t.Fatalf("nothing matches %q: %v", pattern, err)
+	for pattern := range strings.SplitSeq(patterns, ",") {
+		dirs, err := filepath.Glob(pattern)
+		if len(dirs) == 0 {
+			t.Fatalf("nothing matches %q: %v", pattern, err)
+		}
+		all = append(all, dirs...)
 	}
-	return dirs
+	return all
 }
 
 func load(t *testing.T, dir string) *workload.Workload {

@@ -35,7 +35,7 @@ func TestWorkloadsUseEveryBehaviourAndEvent(t *testing.T) {
 	if len(behaviours)+len(actions) > 0 {
 		t.Errorf("no small workload has %v or %v", behaviours, actions)
 	}
-	for _, dir := range folders(t, "*/*") {
+	for _, dir := range folders(t, "long/*,aimed/*,crowd/*") {
 		load(t, dir)
 	}
 }

@@ -18,10 +18,14 @@ import (
 	"strings"
 )
 
-//go:embed runtime.go.txt
-var additions string
+var (
+	//go:embed runtime.go.txt
+	runtimeAdditions string
+	//go:embed context.go.txt
+	contextAdditions string
+)
 
-// An edit puts some code before each place where a file of the runtime has an anchor.
+// An edit puts some code before each place where a file of Go's source has an anchor.
 type edit struct {
 	file, anchor string
 	times        int
@@ -29,31 +33,36 @@ type edit struct {
 }
 
 var faster = []edit{
-	{"synctest.go", "bubble.now = next\n", 1, "next = simTick(next);"},
-	{"time.go", "isSending atomic.Int32\n", 1, "sim simTimer\n"},
-	{"time.go", "minWhenModified atomic.Int64\n", 1, "sim simTimers\n"},
-	{"time.go", "if min := t.ts.minWhenModified.Load(); ", 1, "t.simNoteReset();"},
-	{"time.go", "changed := false\n", 1, "if ts.simMoveReset() { return };"},
-	{"time.go", "ts.initHeap()\n", 1, "ts.simNumber();"},
-	{"time.go", "i = p\n", 1, "ts.simPlace(i);"},
-	{"time.go", "i = c\n", 1, "ts.simPlace(i);"},
-	{"time.go", "if i*timerHeapN+1 >= n {", 1, "ts.simPlace(i);"},
-	{"time.go", "if heap[i].timer != tw.timer {", 2, "tw.timer.sim.slot = int32(i);"},
-	{"time.go", "if wake {\n\t\twakeNetPoller", 2, "wake = wake && !t.isFake;"},
+	{"runtime/synctest.go", "bubble.now = next\n", 1, "next = simTick(next);"},
+	{"runtime/time.go", "isSending atomic.Int32\n", 1, "sim simTimer\n"},
+	{"runtime/time.go", "minWhenModified atomic.Int64\n", 1, "sim simTimers\n"},
+	{"runtime/time.go", "if min := t.ts.minWhenModified.Load(); ", 1, "t.simNoteReset();"},
+	{"runtime/time.go", "changed := false\n", 1, "if ts.simMoveReset() { return };"},
+	{"runtime/time.go", "ts.initHeap()\n", 1, "ts.simNumber();"},
+	{"runtime/time.go", "i = p\n", 1, "ts.simPlace(i);"},
+	{"runtime/time.go", "i = c\n", 1, "ts.simPlace(i);"},
+	{"runtime/time.go", "if i*timerHeapN+1 >= n {", 1, "ts.simPlace(i);"},
+	{"runtime/time.go", "if heap[i].timer != tw.timer {", 2, "tw.timer.sim.slot = int32(i);"},
+	{"runtime/time.go", "if wake {\n\t\twakeNetPoller", 2, "wake = wake && !t.isFake;"},
 }
 
-// deterministic needs GOMAXPROCS=1. Nothing preempts a goroutine, garbage is
-// collected only between steps of the clock, and the runtime's own draws are seeded.
+// deterministic needs GOMAXPROCS=1. Nothing preempts a goroutine, garbage is collected only between
+// steps of the clock and empties no pool, the runtime's own draws are seeded, and contexts end in order.
 var deterministic = []edit{
-	{"proc.go", "n := 0\n\t// Prevent allp", 1, "if true { return 0 };"},
-	{"proc.go", "pp.schedtick%61 == 0", 1, "false && "},
-	{"mgc.go", "switch t.kind {\n\tcase gcTriggerHeap", 1, "if t.kind != gcTriggerCycle { return false };"},
-	{"synctest.go", "systemstack(func() {\n\t\t\t// Clear gp.m.curg", 1, "simCollect();"},
-	{"synctest.go", "bubble.now = synctestBaseTime\n", 1, "simDraws = 0;"},
-	{"rand.go", "globalRand.state.Init(*seed)\n\tclear", 1, "clear(seed[:]);"},
-	{"rand.go", "c := &mp.chacha8\n\tfor", 1, "if getg().bubble != nil { return simRand() };"},
-	{"select.go", "pollorder[norder] = pollorder[j]\n", 1, "j = uint32(rand() % uint64(norder+1));"},
-	{"time.go", "t.state |= timerHeaped\n", 1, "if t.isFake { t.rand = uint32(rand()) };"},
+	{"runtime/proc.go", "n := 0\n\t// Prevent allp", 1, "if true { return 0 };"},
+	{"runtime/proc.go", "pp.schedtick%61 == 0", 1, "false && "},
+	{"runtime/mgc.go", "switch t.kind {\n\tcase gcTriggerHeap", 1, "if t.kind != gcTriggerCycle { return false };"},
+	{"runtime/synctest.go", "systemstack(func() {\n\t\t\t// Clear gp.m.curg", 1, "simCollect();"},
+	{"runtime/synctest.go", "bubble.now = synctestBaseTime\n", 1, "simDraws = 0;"},
+	{"runtime/rand.go", "globalRand.state.Init(*seed)\n\tclear", 1, "clear(seed[:]);"},
+	{"runtime/rand.go", "c := &mp.chacha8\n\tfor", 1, "if getg().bubble != nil { return simRand() };"},
+	{"runtime/select.go", "pollorder[norder] = pollorder[j]\n", 1, "j = uint32(rand() % uint64(norder+1));"},
+	{"runtime/time.go", "t.state |= timerHeaped\n", 1, "if t.isFake { t.rand = uint32(rand()) };"},
+	{"runtime/mgc.go", "poolcleanup != nil {", 1, "false && "},
+	{"internal/sync/mutex.go", "runtime_nanotime()-waitStartTime > ", 1, "false && "},
+	{"context/context.go", "children map[canceler]struct{}", 1, "sim uint64\n"},
+	{"context/context.go", "p.children[child] = struct{}{}", 1, "simAdopt(child);"},
+	{"context/context.go", "for child := range c.children {", 1, "c.simCancelChildren(err, cause);"},
 }
 
 // Overlay writes into dir a file for the go command's -overlay flag, and returns its path.
@@ -63,12 +72,11 @@ func Overlay(ctx context.Context, dir string, repeatable bool) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("finding Go's source: %w", err)
 	}
-	source := filepath.Join(strings.TrimSpace(string(root)), "src", "runtime")
-	edits := faster
+	source := filepath.Join(strings.TrimSpace(string(root)), "src")
+	edits, files := faster, map[string]string{"runtime/sim.go": runtimeAdditions}
 	if repeatable {
-		edits = slices.Concat(faster, deterministic)
+		edits, files["context/sim.go"] = slices.Concat(faster, deterministic), contextAdditions
 	}
-	files := map[string]string{"sim.go": additions}
 	for _, e := range edits {
 		if files[e.file] == "" {
 			text, err := os.ReadFile(filepath.Join(source, e.file))
@@ -78,14 +86,15 @@ func Overlay(ctx context.Context, dir string, repeatable bool) (string, error) {
 			files[e.file] = string(text)
 		}
 		if strings.Count(files[e.file], e.anchor) != e.times {
-			return "", fmt.Errorf("this Go's runtime/%s has changed at %q: use the version in go.mod, or `go test ./workloads`", e.file, e.anchor)
+			return "", fmt.Errorf("this Go's %s has changed at %q: use the version in go.mod, or `go test ./workloads`", e.file, e.anchor)
 		}
 		files[e.file] = strings.ReplaceAll(files[e.file], e.anchor, e.code+e.anchor)
 	}
 	replace := map[string]string{}
 	for name, text := range files {
-		replace[filepath.Join(source, name)] = filepath.Join(dir, name)
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
+		changed := filepath.Join(dir, strings.ReplaceAll(name, "/", "-"))
+		replace[filepath.Join(source, name)] = changed
+		if err := os.WriteFile(changed, []byte(text), 0o644); err != nil {
 			return "", err
 		}
 	}
