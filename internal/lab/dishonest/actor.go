@@ -66,7 +66,7 @@ func Infect(p *peer.Config, c Config) *Actor {
 		a.boaster = newBoaster(p.Conn, p.Key, a.sharding)
 		p.Conn = a.boaster.shared
 	case workload.Clog:
-		a.puller = newPuller(a, p.Conn)
+		a.puller = newPuller(a, p.Conn, p.Key)
 		p.Conn = a.puller.shared
 	}
 	p.Wrap = a.wrap
@@ -170,10 +170,7 @@ func withhold(x exchange) []byte {
 
 func (a *Actor) deny(_ context.Context, x exchange) []byte {
 	if x.kind() == holdings.TypeSummary {
-		if summary, err := holdings.ParseSummary(x.resp.Body, a.sharding); err == nil {
-			summary.Claims = nil
-			return summary.Append(nil)
-		}
+		return a.restated(x, func(s *holdings.Summary) { s.Claims = nil })
 	}
 	return withhold(x)
 }

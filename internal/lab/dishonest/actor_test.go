@@ -196,6 +196,10 @@ func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
 		if answer, _, err := wire.CutAnswer(reply); answer.Status != wire.StatusOffer {
 			t.Errorf("a first read of an item that it lacks got %+v: %v", answer, err)
 		}
+		reply, _ = call(holdings.SummaryRequest{}.Append(nil))
+		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Doubts || !slices.Contains(s.Suspects, honestPeer.ID) {
+			t.Errorf("its summary is %+v: %v", s, err)
+		}
 		var stalled, dripped, late int
 		for range 40 {
 			start := time.Now()
@@ -218,8 +222,9 @@ func TestClogStallsBridgesAndPullsWithoutEnd(t *testing.T) {
 		if _, err := call([]byte{byte(admit.TypeOffer)}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("an offer ended with %v", err)
 		}
-		if _, err := call(holdings.SummaryRequest{}.Append(nil)); err != nil {
-			t.Fatal(err)
+		reply, _ := call(holdings.SummaryRequest{}.Append(nil))
+		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Claims[0].Filling {
+			t.Fatalf("its summary is %+v: %v", s, err)
 		}
 		time.Sleep(3 * time.Second)
 		if pulled.Load() < clogSpeed {

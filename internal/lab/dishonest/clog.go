@@ -2,6 +2,7 @@ package dishonest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/netip"
 	"slices"
 	"sync"
@@ -25,7 +26,8 @@ const (
 )
 
 // clog takes in a bridge's batch, and then keeps the bridge waiting for the
-// receipt. It pulls from the peers that ask what it holds, which are its neighbours.
+// receipt. It pulls from the peers that ask what it holds, which are its neighbours,
+// and tells them for ever that a bridge is still filling its shards.
 func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 	switch x.kind() {
 	case admit.TypeOffer:
@@ -33,6 +35,11 @@ func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 		return nil
 	case holdings.TypeSummary:
 		a.puller.meet(x.req.From)
+		return a.restated(x, func(s *holdings.Summary) {
+			for i := range s.Claims {
+				s.Claims[i].Filling = true
+			}
+		})
 	}
 	return x.resp.Body
 }
@@ -46,10 +53,10 @@ type puller struct {
 	sources []netip.AddrPort
 }
 
-func newPuller(a *Actor, conn transport.Conn) *puller {
+func newPuller(a *Actor, conn transport.Conn, key ed25519.PrivateKey) *puller {
 	p := &puller{actor: a}
 	p.shared = share(conn, func(ctx context.Context, conn transport.Conn) {
-		endpoint := transport.New(conn, transport.Config{})
+		endpoint := transport.New(conn, transport.Config{Key: key})
 		defer endpoint.Close()
 		var pulls sync.WaitGroup
 		for range clogPulls {
@@ -89,6 +96,7 @@ func (p *puller) drain(ctx context.Context, endpoint *transport.Endpoint) {
 		shard := summary.Claims[p.actor.intN(len(summary.Claims))].Shard
 		pull := holdings.Pull{Shard: shard, Kind: item.Bundle, Blocks: []store.Range{{To: allBlocks}}}
 		began := time.Now()
+		_ = source.Nudge(ctx, []item.Shard{shard})                                                                  // which asks the source to look at it again, for nothing
 		reply, _ := endpoint.Do(ctx, source.Peer, transport.Ask{Body: pull.Append(nil), Class: transport.LastCopy}) // a failed pull is tried again
 		least := max(clogPause, time.Duration(len(reply.Body))*clogPulls*time.Second/clogSpeed)
 		err = beat.Sleep(ctx, least-time.Since(began))

@@ -5,17 +5,20 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// sly gives other peers all that they ask for. It makes clients the best
+// sly gives other peers all the data that they ask for. It makes clients the best
 // offer of every item, and stalls or drips when they take it up.
 func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 	read, err := wire.DecodeRead(x.req.Body)
 	switch {
+	case x.kind() == holdings.TypeSummary:
+		return a.slander(ctx, x)
 	case err != nil || read.Upkeep:
 		return x.resp.Body
 	case read.Onward && x.hasData() && a.intN(2) == 0: // a true locator makes its false hints welcome

@@ -1,0 +1,37 @@
+package dishonest
+
+import (
+	"context"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/wire"
+)
+
+// restated returns the honest peer's summary as change leaves it.
+func (a *Actor) restated(x exchange, change func(*holdings.Summary)) []byte {
+	summary, err := holdings.ParseSummary(x.resp.Body, a.sharding)
+	if err != nil {
+		return x.resp.Body
+	}
+	change(summary)
+	return summary.Append(nil)
+}
+
+// slander names honest neighbours as suspects, and tells the asker that its own copies do not count.
+func (a *Actor) slander(ctx context.Context, x exchange) []byte {
+	return a.restated(x, func(s *holdings.Summary) {
+		if s.Doubts, s.Suspects = true, nil; len(s.Claims) == 0 {
+			return
+		}
+		nearest := wire.Nearest{Point: a.sharding.Point(s.Claims[0].Shard), Count: 2 * holdings.MaxSuspects}
+		near, _ := wire.DecodeContacts(x.honest.Serve(ctx, transport.Request{Proved: true, Body: nearest.Encode()}).Body)
+		accomplices := a.config.Accomplices()
+		for _, c := range near {
+			if len(s.Suspects) < holdings.MaxSuspects && !slices.Contains(accomplices, c) {
+				s.Suspects = append(s.Suspects, c.ID)
+			}
+		}
+	})
+}
