@@ -206,6 +206,9 @@ func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
 		n.met.answered = append(n.met.answered, from)
 	}
 	rtt := n.f.timeCall(from, a.Place, entry < 0)
+	if a.Status == wire.StatusOffer && n.key.Kind == item.Locator {
+		a.Status, a.Contacts = wire.StatusNotHere, nil // a holder would have sent it
+	}
 	if a.Status == wire.StatusOffer || a.Status == wire.StatusParts {
 		n.met.unlisted = n.met.unlisted || n.f.directory != nil && !n.f.table.Has(from)
 	}

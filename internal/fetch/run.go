@@ -128,7 +128,7 @@ func (r *run) post(event func() error) {
 func (r *run) step() plan.Actions {
 	for id, c := range r.calls {
 		p := c.stream.Progress()
-		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Held: p.Paused || c.blocked.Load()})
+		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load()})
 	}
 	line := r.f.line()
 	next := r.planner.Step(time.Now(), &r.assembly, line)

@@ -171,7 +171,7 @@ func sum(sizes []int) (total int) {
 func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) {
 	size := proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
 	speed, wait := s.cfg.Load()
-	short := size < maxInline
+	short := size < maxInline || q.Key.Kind == item.Locator
 	if a.Status = wire.StatusParts; !short && (q.Probe || q.Describe > 0 && wait > eagerWait) {
 		a.Status = wire.StatusOffer
 	}

@@ -31,8 +31,8 @@ type Flow struct {
 	Received, Total int
 	// Flight is how many of them come before any is pulled.
 	Flight int
-	// First is when the first of them came.
-	First time.Time
+	// First and Last are when the first and the latest of them came.
+	First, Last time.Time
 	// Held is set while the asker's own line or memory keeps them back.
 	Held bool
 }
@@ -100,6 +100,9 @@ func (p *Planner) Flowed(id CallID, flow Flow) {
 func (p *Planner) Finished(id CallID, now time.Time) {
 	if c := p.call(id); c != nil {
 		c.peer.delivered, c.peer.trouble = true, trouble{}
+		if c.peer.shown > 0 {
+			c.peer.shown = max(int(float64(c.flow.Total)/max(now.Sub(c.flow.First), margin).Seconds()), 1)
+		}
 		p.forget(c)
 		for _, next := range p.calls {
 			if next.peer == c.peer && !next.begun {

@@ -63,7 +63,7 @@ func (p *Planner) intake(q *peer) int {
 // speed believes a hint that a peer is slow, but only its own offer that it is fast.
 // Sharing the parts with a second peer costs little, and a stale hint would cost much.
 func (p *Planner) speed(q *peer) int {
-	return min(cmp.Or(q.offer.Speed, min(cmp.Or(q.Speed, assumedSpeed), assumedSpeed)), p.intake(q))
+	return min(cmp.Or(q.shown, q.offer.Speed, min(cmp.Or(q.Speed, assumedSpeed), assumedSpeed)), p.intake(q))
 }
 
 // An outlook predicts the rest of one reply.
@@ -96,6 +96,10 @@ func (p *Planner) outlook(c *call) outlook {
 	case flown && pulled <= p.slack():
 		o.delay = max(-pulled, 0)
 	default:
+		o.delay = max(p.now.Sub(f.Last)-p.slack(), 0) // a pause is expected to last as long again
+		if flown {
+			o.delay = min(o.delay, pulled)
+		}
 		// The first piece took none of that time, and would make a drip look like a slow line.
 		o.speed = int(float64(max(f.Received-transport.MaxDatagram, 0)) / flowing.Seconds())
 		if flown {
@@ -126,7 +130,9 @@ func (p *Planner) forecast(c *call) (o outlook, finish time.Duration, left int) 
 // drips reports whether a reply that has begun is as good as stalled.
 func (p *Planner) drips(c *call) bool {
 	o, finish, _ := p.forecast(c)
-	return o.speed < p.line.Down/dripShare && finish > p.rtt(c.peer)
+	rtt := p.rtt(c.peer)
+	// Even a lost piece is made good in a round trip.
+	return o.speed < p.line.Down/dripShare && finish > rtt || o.received > 0 && o.left(1) > 0 && o.delay > rtt+p.slack()
 }
 
 // freeIn returns when a holder will have sent what it has been asked for.

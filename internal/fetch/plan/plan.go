@@ -172,6 +172,7 @@ type peer struct {
 	asMember, asKeeper int
 
 	offer     wire.Offer
+	shown     int  // the speed at which it was sending when others had to take over, or zero
 	delivered bool // it has completed a transfer
 }
 

@@ -119,3 +119,14 @@ func TestAnyMixOfPeersDeliversAndASeedRepeatsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldersThatHaveAllFailedOnceAreAskedAgain(t *testing.T) {
+	for seed := range uint64(300) {
+		w := newWorld(seed)
+		w.region(w.add(3, serves), w.add(13, denies))
+		w.exists, w.breaks = true, 0.4
+		if got, _ := w.fetch(); !got {
+			t.Errorf("seed %d: nothing came in calls %v", seed, w.log)
+		}
+	}
+}

@@ -22,11 +22,14 @@ func (p *Planner) trim() {
 		for !c.wanted.empty() && p.parts.Has(c.wanted.From) {
 			c.wanted.From++
 		}
-		if c.wanted.empty() && c.begun && c.flow.Received > 0 && !p.drips(c) {
-			c.peer.delivered = true
-		}
 		return c.wanted.empty() && c.peer.standing == holds
 	})
+	for _, q := range p.peers {
+		// Its trouble may have passed, and only a new probe can tell.
+		if q.standing == holds && q.trouble.writtenOff && !p.sending(q) && !p.guiding(q) {
+			p.rest(q, silent, p.now)
+		}
+	}
 }
 
 // schedule gives the missing parts to holders, and moves parts from the call that would
@@ -215,6 +218,9 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 	}
 	if thief.peer == nil {
 		return false
+	}
+	if c.begun {
+		c.peer.shown = max(int(float64(o.left(1))/max(o.until(1), 1).Seconds()), 1)
 	}
 	p.read(thief, Span{at, c.wanted.To})
 	if c.spare = at == c.wanted.From; !c.spare {

@@ -55,6 +55,8 @@ type world struct {
 	exists                              bool
 	// delay is added to every round trip.
 	delay time.Duration
+	// breaks is the share of replies that stop part of the way.
+	breaks float64
 
 	planner *plan.Planner
 	now     time.Time
@@ -177,7 +179,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	}
 	parts := min(c.Parts.To, partCount) - c.Parts.From
 	at(0, func() {
-		*flow = plan.Flow{Received: transport.MaxDatagram, Total: parts * partSize, Flight: parts * partSize, First: w.now}
+		*flow = plan.Flow{Received: transport.MaxDatagram, Total: parts * partSize, Flight: parts * partSize, First: w.now, Last: w.now}
 		if w.planner.Answered(c.ID, a, w.now); a.Status != wire.StatusParts {
 			delete(w.open, c.ID)
 		} else if n.does == lies {
@@ -188,9 +190,17 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 		return
 	}
 	w.partsSent += parts
-	for i := range parts {
+	sent := parts
+	if w.random.Float64() < w.breaks {
+		sent = w.random.IntN(parts)
+		at(2*time.Second, func() {
+			delete(w.open, c.ID)
+			w.planner.Failed(c.ID, transport.ErrTimeout, w.now)
+		})
+	}
+	for i := range sent {
 		at(time.Duration(i+1)*partSize*time.Second/time.Duration(min(n.speed, lineSpeed)), func() {
-			if flow.Received, w.has[c.Parts.From+i] = (i+1)*partSize, true; i == parts-1 {
+			if flow.Received, flow.Last, w.has[c.Parts.From+i] = (i+1)*partSize, w.now, true; i == parts-1 {
 				delete(w.open, c.ID)
 				w.planner.Finished(c.ID, w.now)
 			}
