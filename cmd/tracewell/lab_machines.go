@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -24,10 +26,7 @@ import (
 	"github.com/larchain/tracewell/internal/textfile"
 )
 
-const (
-	recordSuffix = ".record"
-	maxListFile  = 1 << 20
-)
+const recordSuffix = ".record"
 
 // sharedRunFlags are the same for every machine of a run, and for its reference.
 type sharedRunFlags struct {

@@ -13,6 +13,9 @@ import (
 	"github.com/larchain/tracewell/internal/query"
 )
 
+// maxListFile bounds a file of addresses or of faults.
+const maxListFile = 1 << 20
+
 // valueReaders replace kong's readers of whole numbers and of paths, in every command.
 func valueReaders() []kong.Option {
 	options := []kong.Option{kong.NamedMapper("path", kong.MapperFunc(readPath))}

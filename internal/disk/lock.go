@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 )
 
@@ -43,14 +42,6 @@ func Open(path string) (*Dir, error) {
 	// and fails again when a write needs it.
 	_ = errors.Join(d.SyncDir(), syncParent(path))
 	return d, nil
-}
-
-func (d *Dir) lock() error {
-	err := syscall.Flock(int(d.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return ErrLocked
-	}
-	return err
 }
 
 // Held reports whether some process has the folder at path open.

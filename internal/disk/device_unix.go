@@ -1,0 +1,40 @@
+//go:build unix
+
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+)
+
+func (d *Dir) lock() error {
+	err := syscall.Flock(int(d.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
+}
+
+// available returns the room that a program may take on the device. It leaves
+// a fiftieth of it, or a gigabyte if that is less, to the machine's own work.
+func (d *Dir) available() (int64, error) {
+	var device syscall.Statfs_t
+	if err := syscall.Fstatfs(int(d.dir.Fd()), &device); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	const readOnly = 1 // ST_RDONLY on Linux, and MNT_RDONLY on the BSDs
+	if device.Flags&readOnly != 0 {
+		return 0, &fs.PathError{Op: "write", Path: d.path, Err: syscall.EROFS}
+	}
+	if device.Blocks == 0 {
+		return Unlimited, nil // as ramfs and some FUSE file systems say
+	}
+	bytes := func(blocks uint64) int64 { return int64(min(float64(blocks)*float64(device.Bsize), Unlimited)) }
+	// A store that fills its room stays well above this, so other programs have taken the rest.
+	const least = 128 << 10
+	if bytes(device.Bavail) < least {
+		return 0, &fs.PathError{Op: "write", Path: d.path, Err: syscall.ENOSPC}
+	}
+	return max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), nil
+}
