@@ -54,6 +54,6 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 	fmt.Printf("http://%v\n", l.Addr())
 	return gateway.Serve(ctx, l, gateway.New(gateway.Config{
 		Backend: query.Cached(client), Budget: gateway.ProcessBudget(), Timeout: c.Timeout,
-		Root: against, Names: names, Hosts: c.AllowHost, Origins: c.AllowOrigin,
+		Version: version(), Root: against, Names: names, Hosts: c.AllowHost, Origins: c.AllowOrigin,
 	}))
 }

@@ -45,6 +45,20 @@ func New(coreCount, bytes int) *Budget {
 	}
 }
 
+// A Load is how much of a budget is in use.
+type Load struct {
+	Running int `json:"running_tasks" gauge:"Requests, or parts of them, that have a core."`
+	Waiting int `json:"waiting_tasks" gauge:"Those that wait for a core or for memory."`
+	Held    int `json:"held_bytes" gauge:"Memory that requests hold."`
+}
+
+// Load returns how much is in use now.
+func (b *Budget) Load() Load {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return Load{len(b.running), len(b.runnable) + len(b.hungry), b.size - b.free}
+}
+
 // Start returns a task for one request, and a context that carries it. The caller must end the task.
 func (b *Budget) Start(ctx context.Context, deadline time.Time) (context.Context, *Task) {
 	b.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/budget"
 	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/metrics"
 	"github.com/larchain/tracewell/internal/query"
 	"github.com/larchain/tracewell/internal/view"
 )
@@ -40,6 +41,8 @@ type Config struct {
 	// Root describes what the backend verifies against, for the page's verdict.
 	// It is empty for a backend that holds the chain itself.
 	Root string
+	// Version is the program's, for /status and /metrics.
+	Version string
 	// Names decode calls on the page. Without an ABI, common ones are used.
 	Names view.Names
 	// Methods are served too, and replace built-in methods of the same name.
@@ -57,14 +60,14 @@ func ProcessBudget() *budget.Budget {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapLimit)
 	}
-	// While every thread computes, the runtime looks for packets only each 10 ms, and a
-	// fetch would pay that at each step. So it gets one thread more than the budget can use.
-	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(cores + 1)
-	return budget.New(cores, requestMemory)
+	// The limit bounds the heap, so the collector need not run each time that it doubles. That saves a tenth of a trace's CPU.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+	return budget.New(runtime.GOMAXPROCS(0), requestMemory)
 }
 
-// New returns a handler that answers JSON-RPC to POST, and the page to GET.
+// New returns a handler that answers JSON-RPC to POST, and the page, /health, /status and /metrics to GET.
 func New(c Config) http.Handler {
 	if c.Names.ABI == nil {
 		c.Names.ABI = abi.NewDictionary()
@@ -73,14 +76,18 @@ func New(c Config) http.Handler {
 		c.Budget = budget.New(runtime.GOMAXPROCS(0), requestMemory)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("POST /", c.server(api{c.Backend, c.Root, c.Names, false}))
-	mux.Handle("POST /foundry", c.server(api{c.Backend, c.Root, c.Names, true}))
+	m := newMonitor(c)
+	mux.Handle("POST /", c.server(api{c.Backend, c.Root, c.Names, false}, m))
+	mux.Handle("POST /foundry", c.server(api{c.Backend, c.Root, c.Names, true}, m))
+	for _, path := range []string{"/health", "/status", "/metrics"} {
+		mux.Handle("GET "+path, metrics.Handler(m.status))
+	}
 	mux.Handle("GET /", page())
 	return guard{mux, c.Hosts, c.Origins}
 }
 
-func (c Config) server(a api) *jsonrpc.Server {
-	s := &jsonrpc.Server{Methods: unprovable(), Budget: c.Budget, Timeout: cmp.Or(c.Timeout, DefaultTimeout), Window: batchWindow, Describe: rpcError}
+func (c Config) server(a api, m *monitor) *jsonrpc.Server {
+	s := &jsonrpc.Server{Methods: unprovable(), Budget: c.Budget, Timeout: cmp.Or(c.Timeout, DefaultTimeout), Window: batchWindow, Describe: m.describe}
 	for _, set := range []jsonrpc.Methods{a.readMethods(), a.stateMethods(), a.traceMethods(), a.pageMethods(), c.Methods} {
 		maps.Copy(s.Methods, set)
 	}

@@ -161,6 +161,27 @@ func TestUnreachablePeersAreARefusalInTime(t *testing.T) {
 	})
 }
 
+func TestHealthAndMetricsFollowTheNetwork(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		expect := func(path string, status int, want string) {
+			t.Helper()
+			w := httptest.NewRecorder()
+			if p.light.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil)); w.Code != status || !strings.Contains(w.Body.String(), want) {
+				t.Errorf("%s gives %d %s, want %d with %s", path, w.Code, w.Body, status, want)
+			}
+		}
+		ask(t, p.light, `eth_getBlockByNumber "0x1000"`)
+		expect("/health", http.StatusOK, "serving blocks up to 20\n")
+		expect("/status", http.StatusOK, `"newest_block":20,"running_tasks":0,"waiting_tasks":0,"held_bytes":0`)
+		expect("/metrics", http.StatusOK, "\ntracewell_gateway_newest_block 20\n")
+		expect("/metrics", http.StatusOK, `tracewell_gateway_refusals_total{reason="too_recent"} 1`)
+		for _, peer := range p.Peers {
+			peer.Stop()
+		}
+		expect("/health", http.StatusServiceUnavailable, "no peer answered")
+	})
+}
+
 func TestLogsAreFilteredAsReceiptsHaveThem(t *testing.T) {
 	type log struct {
 		Address, LogIndex string
