@@ -4,13 +4,14 @@
 // task with the least work, which takes it from a heavier one at that one's next
 // [Task.Tick]. A task gets memory only if several times its own size stays free.
 // So however many heavy requests there are, they wait for each other, and not
-// the light ones for them. A task that cannot finish by its deadline is refused
+// the light ones for them. Among equals, hosts take turns. A task that cannot finish by its deadline is refused
 // as soon as that is known.
 //
 // journal/gateway-budget.md has the measurements and the other designs.
 package budget
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -32,6 +33,7 @@ const review = 100 * time.Millisecond
 type Budget struct {
 	mu     sync.Mutex
 	serial uint64
+	hosts  map[string]*sender
 	timer  *time.Timer // set while a review is due
 	cores
 	memory
@@ -40,6 +42,7 @@ type Budget struct {
 // New returns a budget of so many cores and bytes.
 func New(coreCount, bytes int) *Budget {
 	return &Budget{
+		hosts:  map[string]*sender{},
 		cores:  cores{count: coreCount, running: map[*Task]bool{}},
 		memory: memory{size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}},
 	}
@@ -59,11 +62,31 @@ func (b *Budget) Load() Load {
 	return Load{len(b.running), len(b.runnable) + len(b.hungry), b.size - b.free}
 }
 
-// Start returns a task for one request, and a context that carries it. The caller must end the task.
-func (b *Budget) Start(ctx context.Context, deadline time.Time) (context.Context, *Task) {
+// Start returns a task for one request from some host, and a context that carries it. The task must be ended.
+func (b *Budget) Start(ctx context.Context, host string, deadline time.Time) (context.Context, *Task) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.start(ctx, ctx, deadline)
+	ctx, t := b.start(ctx, ctx, deadline)
+	if b.hosts[host] == nil {
+		b.hosts[host] = &sender{name: host}
+	}
+	t.sender = b.hosts[host]
+	t.round = max(t.sender.nextRound, b.round)
+	t.sender.nextRound, t.sender.tasks = t.round+1, t.sender.tasks+1
+	return ctx, t
+}
+
+// A sender is a host that has requests in progress. Each of those is in a later round than its last,
+// and rounds are served in order. So a host's first request does not wait behind another's hundredth.
+type sender struct {
+	name      string
+	tasks     int
+	nextRound uint64
+}
+
+// byArrival orders tasks that are otherwise alike.
+func byArrival(a, b *Task) int {
+	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.serial, b.serial))
 }
 
 func (b *Budget) start(ctx, caller context.Context, deadline time.Time) (context.Context, *Task) {

@@ -19,7 +19,7 @@ const (
 // request runs f as a task, and returns how long that took.
 func request(ctx context.Context, b *Budget, f func(*Task) error) (time.Duration, error) {
 	start := time.Now()
-	_, task := b.Start(ctx, start.Add(timeout))
+	_, task := b.Start(ctx, "", start.Add(timeout))
 	defer task.End()
 	err := f(task)
 	return time.Since(start), err
@@ -65,7 +65,7 @@ func startCrowd(t *testing.T, b *Budget, n int, f func(*Task) error) *crowd {
 func checkIdle(t *testing.T, b *Budget) {
 	t.Helper()
 	time.Sleep(review)
-	if b.free != b.size || len(b.running)+len(b.runnable)+len(b.hungry)+len(b.pins)+len(b.onCaller) > 0 || b.dropped != nil {
+	if b.free != b.size || len(b.running)+len(b.runnable)+len(b.hungry)+len(b.pins)+len(b.onCaller)+len(b.hosts) > 0 || b.dropped != nil {
 		t.Errorf("an idle budget has %+v and %+v", b.cores, b.memory)
 	}
 }
@@ -100,6 +100,22 @@ func TestHopelessTasksAreRefusedEarly(t *testing.T) {
 		}
 		heavy.mu.Unlock()
 		heavy.Wait()
+	})
+}
+
+func TestHostsTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 100*mb)
+		greedy := startCrowd(t, b, 256, compute(400, 400, 0))
+		time.Sleep(time.Second)
+		start := time.Now()
+		_, task := b.Start(t.Context(), "another", start.Add(timeout))
+		if err := compute(400, 400, 0)(task); err != nil || time.Since(start) > 2*400*time.Millisecond {
+			t.Errorf("another host's equal task took %v: %v", time.Since(start), err)
+		}
+		task.End()
+		greedy.Wait()
+		checkIdle(t, b)
 	})
 }
 
@@ -226,7 +242,7 @@ func TestPausedCallersAreDroppedOnlyForThoseWhoWait(t *testing.T) {
 
 func TestPinnedMemoryIsCountedOnce(t *testing.T) {
 	b := New(1, 100*mb)
-	ctx, parent := b.Start(t.Context(), time.Time{})
+	ctx, parent := b.Start(t.Context(), "", time.Time{})
 	_, first := Fork(ctx)
 	_, second := Fork(ctx)
 	first.Pin("block", 40*mb)

@@ -24,6 +24,7 @@ type cores struct {
 	count    int
 	running  map[*Task]bool
 	runnable []*waiter
+	round    uint64 // the latest in which a heavy task has had a core
 	// The pace is the time that recent work took.
 	pacedWork int
 	pacedTime time.Duration
@@ -36,7 +37,13 @@ func (t *Task) rank() int { return bits.Len(uint(max(t.expected, t.worked) / lig
 func (t *Task) remaining() int { return max(t.expected-t.worked, 0) }
 
 func byTurn(a, b *Task) int {
-	return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.serial, b.serial))
+	return cmp.Or(cmp.Compare(a.rank(), b.rank()), byArrival(a, b))
+}
+
+func (c *cores) give(t *Task) {
+	if c.running[t] = true; t.rank() > lightRank {
+		c.round = max(c.round, t.round)
+	}
 }
 
 // record counts the work that a running task has done since its last tick.
@@ -67,7 +74,7 @@ func (c *cores) settle(now time.Time) {
 	sift(&c.runnable, now, func(w *waiter) bool {
 		t := w.task
 		if len(c.running) < c.count {
-			c.running[t] = true
+			c.give(t)
 			return true
 		}
 		// A running task is ahead unless it would give way.

@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -50,7 +49,7 @@ func (m *memory) grant(t *Task, bytes int) bool {
 }
 
 func (m *memory) settle(now time.Time) {
-	slices.SortStableFunc(m.hungry, func(a, b *waiter) int { return cmp.Compare(a.task.serial, b.task.serial) })
+	slices.SortStableFunc(m.hungry, func(a, b *waiter) int { return byArrival(a.task, b.task) })
 	idle, oldest := 0, true
 	sift(&m.hungry, now, func(w *waiter) bool {
 		if m.grant(w.task, w.bytes) {

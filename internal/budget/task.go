@@ -12,14 +12,15 @@ import (
 //
 // A nil *Task has no limits, so code that is given none needs no special case.
 type Task struct {
-	budget   *Budget
-	caller   context.Context // ends when nobody wants the answer any more
-	deadline time.Time       // zero once the answer has begun
-	serial   uint64
-	started  time.Time
-	parent   *Task
-	children map[*Task]bool
-	err      error
+	budget        *Budget
+	caller        context.Context // ends when nobody wants the answer any more
+	deadline      time.Time       // zero once the answer has begun
+	sender        *sender         // nil for a fork, and once it has ended
+	round, serial uint64
+	started       time.Time
+	parent        *Task
+	children      map[*Task]bool
+	err           error
 
 	expected, worked int
 	ticked           time.Time
@@ -55,7 +56,7 @@ func Fork(ctx context.Context) (context.Context, *Task) {
 	}
 	defer parent.lock()()
 	ctx, t := parent.budget.start(ctx, parent.caller, parent.deadline)
-	if t.parent, t.err = parent, parent.err; parent.children == nil {
+	if t.parent, t.round, t.err = parent, parent.round, parent.err; parent.children == nil {
 		parent.children = map[*Task]bool{}
 	}
 	parent.children[t] = true
@@ -91,6 +92,11 @@ func (t *Task) end() {
 	}
 	if t.parent != nil {
 		delete(t.parent.children, t)
+	}
+	if s := t.sender; s != nil {
+		if t.sender, s.tasks = nil, s.tasks-1; s.tasks == 0 {
+			delete(t.budget.hosts, s.name)
+		}
 	}
 	t.budget.release(t)
 }
@@ -176,7 +182,7 @@ func (t *Task) Run(work int, f func() error) error {
 // resume waits for a core. It needs the lock.
 func (t *Task) resume() error {
 	if b := t.budget; t.err == nil && (len(b.running) < b.count || t.rank() <= lightRank) {
-		b.running[t] = true
+		b.give(t)
 	} else if t.await(&b.runnable, 0) != nil {
 		return t.err
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ type outcome struct {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	deadline := time.Now().Add(s.Timeout)
-	open, task := s.Budget.Start(r.Context(), deadline)
+	open, task := s.Budget.Start(r.Context(), hostOf(r), deadline)
 	defer task.End()
 	ctx, cancel := context.WithDeadline(open, deadline)
 	defer cancel()
@@ -92,6 +93,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		out.add(s.call(ctx, calls[0]))
 	}
 	out.close()
+}
+
+// hostOf names the sender of a request: its address, or for IPv6 the /64 that one machine can have to itself.
+func hostOf(r *http.Request) string {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	host, _ := from.Addr().Unmap().Prefix(min(from.Addr().Unmap().BitLen(), 64))
+	return host.String()
 }
 
 func (s *Server) describe(err error) error {

@@ -132,7 +132,7 @@ func TestHugeCallTreeStreams(t *testing.T) {
 	}
 	for _, name := range []string{"callTracer", "flatCallTracer"} {
 		// The budget refuses a task that holds over half of it.
-		ctx, task := budget.New(1, 16<<20).Start(t.Context(), time.Now().Add(time.Hour))
+		ctx, task := budget.New(1, 16<<20).Start(t.Context(), "", time.Now().Add(time.Hour))
 		total := 0
 		err := task.Run(x.Work, func() error {
 			return write(ctx, writerFunc(func(b []byte) error { total += len(b); return nil }), `{"tracer":"`+name+`"}`, x)
