@@ -94,6 +94,7 @@ type labGenerateCmd struct {
 	Mobile        float64            `group:"Network" help:"Share of clients on mobile lines."`
 	ClientAge     time.Duration      `group:"Network" help:"How long each client has run before the traffic."`
 	Settle        time.Duration      `group:"Network" default:"1m" help:"The longest wait for repair before the sweep."`
+	NoMirrors     bool               `group:"Network" help:"Peers keep no mirrors."`
 	Tight         bool               `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
 
 	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor,overload" help:"One of ${enum}."`
@@ -127,6 +128,7 @@ func (c *labGenerateCmd) scenario() (workload.Scenario, error) {
 	s.BlockIntervalMS = float64(c.BlockInterval) / float64(time.Millisecond)
 	s.Dishonest, s.ChurnPerHour = generate.EvenShares(c.Dishonest), c.Churn
 	s.Warmup = workload.Seconds(c.Duration.Seconds() / 6)
+	s.NoMirrors = c.NoMirrors
 	s.ChurnShape, s.MobileClients, s.ClientAge = workload.Shape(c.ChurnShape), c.Mobile, workload.Seconds(c.ClientAge.Seconds())
 	s.HeadStart, s.LoadSettle = c.HeadStart > 0, workload.Seconds(c.HeadStart.Seconds())
 	s.Settle, s.UplinkMbit = workload.Seconds(c.Settle.Seconds()), c.Uplink

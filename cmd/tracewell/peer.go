@@ -35,6 +35,7 @@ type peerCmd struct {
 	PortMapping   bool           `default:"true" negatable:"" env:"TRACEWELL_PORT_MAPPING" help:"Behind a home router, ask it to forward the port, by NAT-PMP or UPnP. On by default."`
 	UploadLimit   host.Bandwidth `placeholder:"SPEED" help:"Most that the peer sends, such as 10Mbit/s or 2MB/s. No limit by default."`
 	DownloadLimit host.Bandwidth `placeholder:"SPEED" help:"Most that the peer fetches. No limit by default."`
+	Mirrors       bool           `default:"true" negatable:"" env:"TRACEWELL_MIRRORS" help:"Keep extra copies in idle room, so that near clients wait less. On by default."`
 	MaxTransfers  int            `default:"256" help:"Most requests that are answered at once."`
 	HTTP          string         `name:"http" placeholder:"HOST:PORT" help:"Serve a dashboard, metrics and health checks here, such as 127.0.0.1:7848."`
 }
@@ -87,7 +88,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	defer conn.Close()
 	config := peer.Config{
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{NoTraces: true}, Logger: logger,
-		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers,
+		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/audit"
@@ -173,7 +174,6 @@ func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, e
 // question asks a peer for its claims, and audits them. It gets two chances,
 // unless it lies or stalls.
 func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) member {
-	const headAndOnePart = 2
 	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
 	if t.disowns(ctx, c) {
 		return m
@@ -181,9 +181,11 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 	for range 2 {
 		summary, err := m.remote.Summary(ctx, holdings.SummaryRequest{Below: size})
 		if err == nil {
-			a := audit.Draw(summary.Claims, size)
-			a.Parts = headAndOnePart
-			m.claims, err = summary.Claims, a.Run(ctx, t.fetcher, m.remote)
+			m.claims, err = summary.Claims, t.audit(ctx, m.remote, summary.Audited(), size)
+		}
+		// False mirrors must not hide a loss, nor cost the peer its true copies.
+		if err == nil && t.audit(ctx, m.remote, summary.Mirrors(), size) != nil {
+			m.claims = slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
 		}
 		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
 			break
@@ -193,6 +195,13 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 		m.vitals = t.vitalsOf(ctx, c)
 	}
 	return m
+}
+
+func (t *Taker) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
+	const headAndOnePart = 2
+	a := audit.Draw(claims, size)
+	a.Parts = headAndOnePart
+	return a.Run(ctx, t.fetcher, remote)
 }
 
 // disowns reports whether a peer says that strangers cannot reach it at the address

@@ -18,6 +18,8 @@ import (
 type copyOf struct {
 	remote   holdings.Remote
 	contents holdings.Contents
+	// mirror says that it shows that the blocks exist, and counts as no copy.
+	mirror bool
 }
 
 // count works out a census from what the members have proved.
@@ -36,8 +38,13 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 		}
 		for _, claim := range m.claims {
 			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents})
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror})
 			}
+		}
+	}
+	for shard, copies := range shards {
+		if slices.ContainsFunc(copies, func(c copyOf) bool { return !c.mirror }) {
+			shards[shard] = slices.DeleteFunc(copies, func(c copyOf) bool { return c.mirror })
 		}
 	}
 	c.Hosts = len(hosts)
@@ -92,7 +99,7 @@ func (t *Taker) wholeCopies(copies []copyOf, point, radius uint64) (hosts int, c
 	owners := map[netip.Prefix]bool{}
 	for _, c := range copies {
 		switch peer := c.remote.Peer; {
-		case !placement.Whole(c.contents[0].Count, bundles) || !placement.Whole(c.contents[1].Count, locators):
+		case c.mirror, !placement.Whole(c.contents[0].Count, bundles) || !placement.Whole(c.contents[1].Count, locators):
 		case crowds.Has(uint64(peer.ID) ^ point):
 			owners[netip.Prefix{}], crowded = true, true
 		default:

@@ -17,7 +17,8 @@ var (
 		{Shard: 200, Filling: true},
 	}}
 	samplePull = Pull{
-		Shard: 5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
+		Mirror: true,
+		Shard:  5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
 	}
 )
 

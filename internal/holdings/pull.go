@@ -24,6 +24,8 @@ type Pull struct {
 	Kind  item.Kind
 	// Blocks are in order, and do not overlap.
 	Blocks []store.Range
+	// Mirror asks for only the capacity that nothing else needs.
+	Mirror bool
 }
 
 // Asks reports whether an item is among those that the pull asks for.
@@ -35,7 +37,7 @@ func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	b = append(b, byte(p.Kind), byte(len(p.Blocks)))
+	b = append(b, byte(p.Kind), flags(p.Mirror), byte(len(p.Blocks)))
 	var base uint64
 	for _, blocks := range p.Blocks {
 		b, base = appendRange(b, blocks, base), blocks.To
@@ -47,6 +49,7 @@ func (p Pull) Append(b []byte) []byte {
 func ParsePull(body []byte) (Pull, error) {
 	r := wire.OpenRequest(body, TypePull)
 	p := Pull{Shard: readShard(r), Kind: readKind(r)}
+	readFlags(r, &p.Mirror)
 	var base uint64
 	for range r.Int(maxRanges) {
 		blocks := readRange(r, base)

@@ -74,14 +74,17 @@ func (s *Server) list(slice Slice) transport.Response {
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	held, err := ContentsOf(s.store, p.Shard, store.All.To)
 	speed, _ := s.load()
-	demand := Demand{From: from, Shard: p.Shard, Copies: s.copies(p.Shard), Size: held.Bytes()}
+	demand := Demand{From: from, Shard: p.Shard, Copies: s.copies(p.Shard), Size: held.Bytes(), Mirror: p.Mirror}
 	if err != nil || !s.uplink.Admits(time.Now(), speed, demand) {
 		return transport.Response{}
 	}
 	resp := transport.Response{Body: s.items(p), Class: transport.Background}
-	if demand.Copies <= 1 {
+	switch {
+	case p.Mirror:
+		resp.Class = transport.Mirror
+	case demand.Copies <= 1:
 		resp.Class = transport.LastCopy
-	} else if demand.Copies < Plenty {
+	case demand.Copies < Plenty:
 		resp.Class = transport.Urgent
 	}
 	s.uplink.Book(time.Now(), speed, demand, len(resp.Body))

@@ -66,11 +66,16 @@ type Claim struct {
 	// Surplus says that the peer does not answer for the shard: it will not
 	// fetch what it lacks, and drops the rest when others have it.
 	Surplus bool
+	// Mirror says that it is surplus which the peer keeps current, for speed. It counts as no copy.
+	Mirror bool
 	// Filling says that a bridge has just written such blocks as the tallies
 	// cover, so what other holders lack is probably on its way to them.
 	Filling  bool
 	Contents Contents
 }
+
+// IsMirror reports whether the claim is of a mirror that has items.
+func (c Claim) IsMirror() bool { return c.Mirror && c.Contents.Count() > 0 }
 
 // A Summary is all that a peer claims.
 type Summary struct {
@@ -98,6 +103,21 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 	return s.Claims[i], true
 }
 
+// Mirrors returns the claims of mirrors.
+func (s *Summary) Mirrors() []Claim {
+	return slices.DeleteFunc(slices.Clone(s.Claims), func(c Claim) bool { return !c.IsMirror() })
+}
+
+// Audited returns the claims by which a peer's copies are judged. Mirrors could
+// hide a loss of the rest, so they are left out unless they are all that it has.
+func (s *Summary) Audited() []Claim {
+	claims := slices.DeleteFunc(slices.Clone(s.Claims), Claim.IsMirror)
+	if !slices.ContainsFunc(claims, func(c Claim) bool { return c.Contents.Count() > 0 }) {
+		return slices.Clone(s.Claims)
+	}
+	return claims
+}
+
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
 	return t != nil && s.Newer == t.Newer && s.Doubts == t.Doubts && s.Spare == t.Spare &&
@@ -114,7 +134,7 @@ func (s *Summary) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
-		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling))
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling, c.Mirror))
 		b = c.Contents[1].append(c.Contents[0].append(b))
 		next = c.Shard + 1
 	}
@@ -137,7 +157,9 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
 			r.Fail("no such shard")
 		}
-		readFlags(r, &c.Surplus, &c.Filling)
+		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror); c.Mirror && !c.Surplus {
+			r.Fail("a mirror that is not surplus")
+		}
 		c.Contents = Contents{readTally(r), readTally(r)}
 		next = c.Shard + 1
 	}

@@ -27,6 +27,8 @@ type Demand struct {
 	// Copies is how many the holder knows of, and Size the bytes of its own. The puller's word counts for nothing.
 	Copies int
 	Size   int64
+	// Mirror is the puller's word, which can only lower its rank.
+	Mirror bool
 }
 
 // An Uplink decides which pulls a holder's line is spent on. It does no I/O.
@@ -86,7 +88,11 @@ func (u *Uplink) Admits(now time.Time, speed int, d Demand) bool {
 	if rank > u.rank && now.Before(u.rankUntil) {
 		return false
 	}
-	booked := u.owed > backlog.Seconds()*float64(min(speed, backlogSpeed))
+	most := backlog.Seconds() * float64(min(speed, backlogSpeed))
+	if d.Mirror { // which is never worth a scarce shard's line, and leaves room for a durable copy
+		return d.Copies >= Plenty && u.owed <= most/4
+	}
+	booked := u.owed > most
 	if booked && rank < u.rank { // the line is kept for when it asks again
 		u.rank, u.rankUntil = rank, u.drained(speed).Add(backlog)
 	}

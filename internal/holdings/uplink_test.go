@@ -14,6 +14,7 @@ type puller struct {
 	copies int
 	gap    time.Duration
 	wants  int64
+	mirror bool
 	// doneAt is when the last of them was admitted.
 	doneAt time.Duration
 }
@@ -29,7 +30,7 @@ func share(pullers []*puller) {
 	for at := time.Duration(0); at < 10*lineTime; at += 10 * time.Millisecond {
 		for i, p := range pullers {
 			now := time.Unix(1e9, 0).Add(at)
-			d := Demand{netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.shard, p.copies, testShard}
+			d := Demand{netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.shard, p.copies, testShard, p.mirror}
 			if p.wants > 0 && at%p.gap == 0 && u.Admits(now, testSpeed, d) {
 				u.Book(now, testSpeed, d, PullSize)
 				p.wants, p.doneAt = p.wants-PullSize, at
@@ -49,6 +50,16 @@ func TestALastHolderSendsEachShardOnceBeforeAnyTwice(t *testing.T) {
 		if p.wants > 0 || p.doneAt > 2*lineTime+backlog {
 			t.Errorf("shard %d lacked %d bytes after %v; the line needs %v", p.shard, p.wants, p.doneAt, 2*lineTime)
 		}
+	}
+}
+
+func TestMirrorsGetOnlyTheLineThatDurableCopiesLeave(t *testing.T) {
+	mirror := &puller{shard: 1, copies: 8, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
+	ofScarce := &puller{shard: 2, copies: Plenty - 1, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
+	durable := &puller{copies: 7, gap: 300 * time.Millisecond, wants: testShard}
+	share([]*puller{mirror, ofScarce, durable})
+	if durable.wants > 0 || durable.doneAt > lineTime+backlog || mirror.wants > 0 || ofScarce.wants < testShard {
+		t.Errorf("durable %+v, mirror %+v, mirror of a scarce shard %+v; the line needs %v", durable, mirror, ofScarce, lineTime)
 	}
 }
 

@@ -48,6 +48,8 @@ type Status struct {
 
 	Shards        int    `json:"shards" gauge:"Shards that belong on this peer."`
 	Surplus       int    `json:"surplus_shards" gauge:"Shards still held that belong on nearer peers."`
+	Mirrors       int    `json:"mirror_shards" gauge:"Shards kept in idle room, so that near clients wait less."`
+	MirrorBytes   int64  `json:"mirror_bytes" gauge:"Their size, without contract code."`
 	Behind        int    `json:"behind_shards" gauge:"Shards of which this peer lacks items."`
 	FewestCopies  int    `json:"fewest_copies" gauge:"Fewest audited copies of any shard that belongs here."`
 	LostBlocks    int    `json:"lost_blocks" gauge:"Blocks of these shards of which no holder has a copy."`
@@ -85,6 +87,7 @@ func describe(s peer.Stats) Status {
 		Sent: s.Transport.Sent, SentToClients: s.Transport.SentToClients, Received: s.Transport.Received,
 
 		Shards: s.Repair.Shards, Surplus: s.Repair.Surplus, Behind: s.Repair.Behind, FewestCopies: s.Repair.FewestCopies,
+		Mirrors: s.Repair.Mirrors, MirrorBytes: s.Repair.MirrorBytes,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,
 		LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),

@@ -45,6 +45,8 @@ type Config struct {
 	UploadLimit, DownloadLimit int64
 	// MaxTransfers caps the requests that are answered at once. Zero is the transport's default.
 	MaxTransfers int
+	// NoMirrors makes it keep none. That saves their disk and traffic, and costs near clients time.
+	NoMirrors bool
 	// Wrap, if not nil, goes round the handler of all requests.
 	Wrap func(transport.Handler) transport.Handler
 	// Logger, if not nil, is told what an operator should know.

@@ -151,7 +151,7 @@ func (p *Peer) run(cfg Config) {
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
 		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, Hint: syncer.Hint,
-		Folder: p.folder, Logger: p.logger,
+		Folder: p.folder, NoMirrors: cfg.NoMirrors, Logger: p.logger,
 	})
 	p.desk = repairer.Desk()
 	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
@@ -192,7 +192,7 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { p.tend(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
-	holder := pointer.Holder{ID: p.contact.ID, Port: p.reachablePort, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: p.store}
+	holder := pointer.Holder{ID: p.contact.ID, Port: p.reachablePort, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Desk: p.desk}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }
 
@@ -209,6 +209,9 @@ func (p *Peer) Contact() transport.Contact { return p.contact }
 
 // Has reports whether the peer lists an item on its disk, without reading it.
 func (p *Peer) Has(key item.Key) bool { return p.store.Has(key) }
+
+// Mirrors returns, in order, the shards that the peer keeps only for speed.
+func (p *Peer) Mirrors() []item.Shard { return p.desk.Mirrors() }
 
 // Retire makes the peer refuse new data, and returns once other peers have
 // proved that they hold all that it has. It serves on until it is closed, and

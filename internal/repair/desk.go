@@ -69,6 +69,7 @@ type Desk struct {
 
 	mu     sync.Mutex
 	notice planner.Notice
+	plans  uint64 // counts the notices
 	status []byte
 	stats  Stats
 	below  uint64
@@ -146,6 +147,7 @@ func (d *Desk) describe(local *planner.Local) time.Time {
 func (d *Desk) post(n planner.Notice, in *inventory) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.plans++
 	d.notice, d.below, d.stats.Counts, d.status = n, in.below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
 	if n.Counts.Retiring && n.Counts.Shards == 0 && len(d.writers) == 0 && in.complete && in.version == d.store.Version() {
 		select {
@@ -198,7 +200,7 @@ func (d *Desk) Takes(shard item.Shard) bool {
 	defer d.mu.Unlock()
 	state := d.notice.Standing(shard).State
 	return !d.retiring && d.store.Fault() == nil && (state == planner.Owned ||
-		state != planner.Yielded && d.notice.Spare > 0 && d.sharding.Point(shard)^uint64(d.self) <= d.notice.Accepts)
+		state != planner.Yielded && state != planner.Mirror && d.notice.Spare > 0 && d.sharding.Point(shard)^uint64(d.self) <= d.notice.Accepts)
 }
 
 // Get returns an item for which a bridge wants a receipt, as [store.Store.Get] does.

@@ -40,6 +40,8 @@ type Config struct {
 	// Hint is told the size of each partner's log.
 	Hint   func(from transport.Contact, size uint64)
 	Logger *slog.Logger
+	// NoMirrors makes the peer offer none.
+	NoMirrors bool
 }
 
 // A plan waits for more news to gather: newsPause after any from other peers,
@@ -77,7 +79,7 @@ func New(cfg Config) *Repairer {
 		cfg: cfg, desk: newDesk(cfg), events: make(chan func() bool),
 		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
 	}
-	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Seed: rand.Uint64()})
+	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: cfg.Table, Seed: rand.Uint64()})
 	return r
 }
 
@@ -131,7 +133,7 @@ func (r *Repairer) plan(ctx context.Context) time.Time {
 	}
 	r.desk.post(ready.Notice, &r.inventory)
 	r.cfg.Member.Watch(ready.Watch)
-	r.cfg.Member.SetStanding(ready.Notice.Settled, false)
+	r.cfg.Member.SetStanding(ready.Notice.Settled, ready.Notice.Mirrors)
 	for _, c := range ready.Failed {
 		r.cfg.Member.SetFailing(c, true)
 	}

@@ -141,7 +141,7 @@ func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
 // itself, but a source must not choose what fills this disk. It keeps what a source
 // that breaks off did send, since that may be the only copy.
 func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
-	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks}
+	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks, Mirror: t.job.Mirror}
 	var items []item.Verified
 	var bytes uint64
 	seen := map[item.Key]bool{}

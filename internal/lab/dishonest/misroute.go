@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/hint"
+	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/transport"
@@ -27,6 +28,9 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 			named = append(named, a.ghost(slice))
 		}
 		return wire.AppendContacts(nil, named)
+	}
+	if x.kind() == holdings.TypeSummary {
+		return a.feignMirrors(reply)
 	}
 	if x.kind() == wire.TypeObserve {
 		// Every misrouter names the same false address, so that their votes add up.

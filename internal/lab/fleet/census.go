@@ -14,13 +14,13 @@ import (
 
 // A Census is what the disks of the honest running peers hold.
 type Census struct {
-	// Held lists each peer's sound copies.
+	// Held lists each peer's sound copies, mirrors included.
 	Held map[int][]catalog.ID
 	// Foreign lists the records that are not true copies of any item.
 	Foreign []record.Foreign
-	// Hosts counts, for each item, the distinct hosts with a sound copy.
-	Hosts []int
-	// Served counts the hosts of all the peers in [Fleet.Serving] in the same way.
+	// Hosts counts, for each item, the distinct hosts with a sound, durable copy, and Mirrors those with a sound mirror.
+	Hosts, Mirrors []int
+	// Served counts the hosts of all the peers in [Fleet.Serving] in the same way as Hosts.
 	Served []int
 }
 
@@ -28,18 +28,21 @@ type Census struct {
 // and compares it with the catalog. It asks no peer anything.
 func (f *Fleet) Census(truth *catalog.Catalog) (*Census, error) {
 	c := &Census{Held: map[int][]catalog.ID{}}
-	served := map[int][]catalog.ID{}
+	served, durable, mirrored := map[int][]catalog.ID{}, map[int][]catalog.ID{}, map[int][]catalog.ID{}
+	mirrors := f.Mirrors()
 	var mu sync.Mutex
 	err := f.each(f.Serving(), func(m *member) error {
-		held, foreign, err := f.walk(m.spec.Index, truth)
+		peer := m.spec.Index
+		held, extra, foreign, err := f.walk(peer, truth, mirrors[peer])
 		mu.Lock()
 		defer mu.Unlock()
-		if served[m.spec.Index] = held; f.honest(m) {
-			c.Held[m.spec.Index], c.Foreign = held, append(c.Foreign, foreign...)
+		if served[peer] = held; f.honest(m) {
+			durable[peer], mirrored[peer] = held, extra
+			c.Held[peer], c.Foreign = slices.Concat(held, extra), append(c.Foreign, foreign...)
 		}
 		return err
 	})
-	c.Hosts, c.Served = f.countHosts(c.Held, truth.Len()), f.countHosts(served, truth.Len())
+	c.Hosts, c.Mirrors, c.Served = f.countHosts(durable, truth.Len()), f.countHosts(mirrored, truth.Len()), f.countHosts(served, truth.Len())
 	return c, err
 }
 
@@ -69,16 +72,19 @@ func (f *Fleet) Walk(peer int, visit func(*item.Record) error) error {
 	return store.Walk(folder, visit)
 }
 
-func (f *Fleet) walk(peer int, truth *catalog.Catalog) (held []catalog.ID, foreign []record.Foreign, err error) {
+func (f *Fleet) walk(peer int, truth *catalog.Catalog, mirrors []item.Shard) (held, mirrored []catalog.ID, foreign []record.Foreign, err error) {
 	err = f.Walk(peer, func(r *item.Record) error {
-		if id, ok := truth.Match(r); ok {
-			held = append(held, id)
-		} else {
+		switch id, ok := truth.Match(r); {
+		case !ok:
 			foreign = append(foreign, record.Foreign{Peer: peer, Item: r.Key.String()})
+		case slices.Contains(mirrors, f.sharding.Of(r.Key)):
+			mirrored = append(mirrored, id)
+		default:
+			held = append(held, id)
 		}
 		return nil
 	})
-	return held, foreign, err
+	return held, mirrored, foreign, err
 }
 
 // Copies returns what the census found of one block.
@@ -87,5 +93,5 @@ func (c *Census) Copies(truth *catalog.Catalog, block uint64) record.Copies {
 	if next == 0 || int(next) > len(c.Hosts) {
 		return record.Copies{Block: block}
 	}
-	return record.Copies{Block: block, Bundle: c.Hosts[first], Locator: slices.Min(c.Hosts[first+1 : next])}
+	return record.Copies{Block: block, Bundle: c.Hosts[first], Locator: slices.Min(c.Hosts[first+1 : next]), Mirrors: c.Mirrors[first]}
 }

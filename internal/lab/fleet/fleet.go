@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/hint"
+	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -26,11 +27,12 @@ import (
 // A Fleet is a plan's peers in a world. Peers are named by their index in the
 // plan's cast. One goroutine changes a fleet, while any number ask about it.
 type Fleet struct {
-	world   world.World
-	history *record.Writer
-	members []*member
-	own     []int // the peers that it runs
-	byAddr  map[netip.AddrPort]*member
+	world    world.World
+	history  *record.Writer
+	members  []*member
+	own      []int // the peers that it runs
+	sharding item.Sharding
+	byAddr   map[netip.AddrPort]*member
 
 	accomplices []transport.Contact
 	lying       atomic.Bool
@@ -61,7 +63,7 @@ type life struct {
 
 // New returns a fleet in which no peer runs yet.
 func New(p *plan.Plan, w world.World, history *record.Writer) *Fleet {
-	f := &Fleet{world: w, history: history, members: make([]*member, len(p.Cast)), byAddr: map[netip.AddrPort]*member{}}
+	f := &Fleet{world: w, history: history, sharding: item.Sharding(p.Sharding()), members: make([]*member, len(p.Cast)), byAddr: map[netip.AddrPort]*member{}}
 	for i, traits := range p.Cast {
 		f.members[i] = &member{turn: make(chan struct{}, 1), spec: node.Spec{Peer: traits, Index: i, Key: p.Key(i)}}
 		f.byAddr[traits.Addr], f.own = f.members[i], append(f.own, i)

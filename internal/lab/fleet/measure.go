@@ -16,6 +16,8 @@ type Totals struct {
 	Items int64
 	// Known counts the entries in their tables of peers.
 	Known int64
+	// MirrorsDue counts the mirrors that they have yet to fill.
+	MirrorsDue int64
 	// Upkeep and CPU are what peers of every kind have used since the start.
 	Upkeep uint64
 	CPU    record.MS
@@ -23,14 +25,15 @@ type Totals struct {
 
 // Measure takes the usage and the folder's size of every running peer.
 func (f *Fleet) Measure() Totals {
-	var items, known atomic.Int64
+	var items, known, due atomic.Int64
 	f.eachRunning(f.All(), func(m *member) {
 		if f.measure(m); m.life != nil && f.serves(m) {
 			items.Add(int64(m.life.last.Items))
 			known.Add(int64(m.life.last.Known))
+			due.Add(int64(m.life.last.MirrorsDue))
 		}
 	})
-	return Totals{items.Load(), known.Load(), f.upkeep.Load(), record.MS(f.cpuMS.Load())}
+	return Totals{items.Load(), known.Load(), due.Load(), f.upkeep.Load(), record.MS(f.cpuMS.Load())}
 }
 
 func (f *Fleet) measure(m *member) {
@@ -45,6 +48,20 @@ func (f *Fleet) measure(m *member) {
 	if f.metering.Load() {
 		l.to = status.Usage
 	}
+}
+
+// Mirrors returns the shards that each running peer keeps only for speed. A folder does not say, so that is the peer's word.
+func (f *Fleet) Mirrors() map[int][]item.Shard {
+	var mu sync.Mutex
+	mirrors := map[int][]item.Shard{}
+	f.eachRunning(f.All(), func(m *member) {
+		if f.measure(m); m.life != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			mirrors[m.spec.Index] = m.life.last.Mirrors
+		}
+	})
+	return mirrors
 }
 
 // Ahead returns the honest peers that, when last measured, had accepted a history of more than size blocks.
@@ -69,7 +86,7 @@ func (f *Fleet) StopMetering() {
 }
 
 // Holders returns the peers in [Fleet.Honest] that would serve an item now from
-// disk, or with cached from a cache too.
+// a durable copy, or with cached from a mirror or a cache too.
 func (f *Fleet) Holders(key item.Key, cached bool) []int {
 	return f.where(func(m *member) bool {
 		if !f.counts(m) {
@@ -80,7 +97,7 @@ func (f *Fleet) Holders(key item.Key, cached bool) []int {
 	})
 }
 
-// Served returns, for each host, which of some blocks its peers in [Fleet.Serving] would serve from disk, in order.
+// Served returns, for each host, which of some blocks its peers in [Fleet.Serving] would serve from a durable copy, in order.
 func (f *Fleet) Served(blocks []uint64) map[int][]uint64 {
 	var mu sync.Mutex
 	served := map[int][]uint64{}

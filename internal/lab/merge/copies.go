@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/catalog"
@@ -19,7 +20,8 @@ import (
 // makes the figure a lower bound, provided that every block was stored.
 type copies struct {
 	sharding item.Sharding
-	hosts    []map[int]holding // by shard
+	// hosts has the durable copies, and mirrors the others, by shard.
+	hosts, mirrors []map[int]holding
 
 	prints   map[uint64]catalog.Print // of the stored blocks
 	expected []int                    // locators, by shard
@@ -35,7 +37,7 @@ type holding struct {
 func newCopies(w *workload.Workload) *copies {
 	sharding := item.Sharding(w.Sharding())
 	return &copies{
-		sharding: sharding, hosts: make([]map[int]holding, sharding.Count()),
+		sharding: sharding, hosts: make([]map[int]holding, sharding.Count()), mirrors: make([]map[int]holding, sharding.Count()),
 		prints: map[uint64]catalog.Print{}, expected: make([]int, sharding.Count()),
 	}
 }
@@ -67,17 +69,21 @@ func (c *copies) add(peer *record.Holdings) (spoiled []item.Shard, _ error) {
 		if c.differ(shard, bundles, peer.Prints[i]) {
 			spoiled, bundles = append(spoiled, shard), nil
 		}
-		if c.hosts[shard] == nil {
-			c.hosts[shard] = map[int]holding{}
+		hosts := c.hosts
+		if slices.Contains(peer.Mirrors, shard) {
+			hosts = c.mirrors
 		}
-		h := c.hosts[shard][peer.Host]
+		if hosts[shard] == nil {
+			hosts[shard] = map[int]holding{}
+		}
+		h := hosts[shard][peer.Host]
 		if len(h.bundles) > len(bundles) {
 			h.bundles, bundles = bundles, h.bundles
 		}
 		for i, bits := range h.bundles {
 			bundles[i] |= bits
 		}
-		c.hosts[shard][peer.Host] = holding{max(h.locators, peer.Locators[i]), bundles}
+		hosts[shard][peer.Host] = holding{max(h.locators, peer.Locators[i]), bundles}
 	}
 	return spoiled, nil
 }
@@ -103,9 +109,15 @@ func (c *copies) of(block uint64, locators []item.Shard) record.Copies {
 	for _, shard := range locators {
 		found.Locator = min(found.Locator, c.whole[shard])
 	}
-	n := block >> c.sharding
-	for _, h := range c.hosts[c.sharding.Of(item.BundleKey(block))] {
-		found.Bundle += int(flag(n/8 < uint64(len(h.bundles)) && h.bundles[n/8]>>(n%8)&1 == 1))
-	}
+	shard, n := c.sharding.Of(item.BundleKey(block)), block>>c.sharding
+	found.Bundle, found.Mirrors = having(c.hosts[shard], n), having(c.mirrors[shard], n)
 	return found
+}
+
+// having counts the hosts that have a shard's nth bundle.
+func having(hosts map[int]holding, n uint64) (count int) {
+	for _, h := range hosts {
+		count += int(flag(n/8 < uint64(len(h.bundles)) && h.bundles[n/8]>>(n%8)&1 == 1))
+	}
+	return count
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,11 +45,11 @@ type Conduct struct {
 // A Command asks a node for one thing.
 type Command struct {
 	Conduct *Conduct `json:",omitempty"`
-	// Holds asks whether the peer would serve an item from its disk, or with
-	// Cached from a cache too. Asking that way often would fill the cache.
+	// Holds asks whether the peer would serve an item from a durable copy, or with
+	// Cached from a mirror or a cache too. Asking that way often would fill the cache.
 	Holds  *item.Key `json:",omitempty"`
 	Cached bool      `json:",omitempty"`
-	// Blocks asks which of them the peer would serve from its disk.
+	// Blocks asks which of them the peer would serve from a durable copy.
 	Blocks []uint64 `json:",omitempty"`
 	// Measure asks for usage, and the size of the store.
 	Measure bool `json:",omitempty"`
@@ -63,6 +64,9 @@ type Status struct {
 	Items   int
 	Known   int    // peers in its table
 	LogSize uint64 // blocks in its history
+	// Mirrors lists the shards that it keeps only for speed, and MirrorsDue counts those that it has yet to fill.
+	Mirrors    []item.Shard `json:",omitempty"`
+	MirrorsDue int
 }
 
 // A Node is a running peer. It is safe for concurrent use.
@@ -89,7 +93,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Place: spec.Place, Logger: log,
+		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Place: spec.Place, NoMirrors: spec.NoMirrors, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,
@@ -125,12 +129,14 @@ func (n *Node) Do(c Command) (s Status, err error) {
 	if c.Conduct != nil {
 		n.behave(*c.Conduct)
 	}
+	mirrors := n.peer.Mirrors()
+	durable := func(key item.Key) bool { return !slices.Contains(mirrors, item.Sharding(n.root.ShardBits).Of(key)) }
 	if c.Holds != nil {
-		s.Holds = n.holds(*c.Holds, c.Cached)
+		s.Holds = (c.Cached || durable(*c.Holds)) && n.holds(*c.Holds, c.Cached)
 	}
 	for _, block := range c.Blocks {
 		// The listing goes first, because an answer of "not here" takes a search of the table of peers.
-		if key := item.BundleKey(block); n.peer.Has(key) && n.holds(key, false) {
+		if key := item.BundleKey(block); n.peer.Has(key) && durable(key) && n.holds(key, false) {
 			s.Blocks = append(s.Blocks, block)
 		}
 	}
@@ -141,6 +147,7 @@ func (n *Node) Do(c Command) (s Status, err error) {
 		}
 		stats := n.peer.Stats()
 		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count, stats.Peers, stats.LogSize
+		s.Mirrors, s.MirrorsDue = mirrors, stats.Repair.MirrorsDue
 		var sizes map[string]int64
 		sizes, err = n.fs.List()
 		for _, size := range sizes {

@@ -34,6 +34,7 @@ type Peer struct {
 	Behaviour workload.Behaviour
 	// Unreachable says that the peer is behind a router which admits only answers.
 	Unreachable bool
+	NoMirrors   bool
 }
 
 // A Step is one thing that the lab does at one time.

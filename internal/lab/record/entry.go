@@ -258,10 +258,12 @@ type Clients struct {
 // Copies is what the sweep found of one stored block, on live honest peers.
 type Copies struct {
 	Block uint64 `json:"block"`
-	// Bundle counts distinct hosts with a sound copy. Locator does so for the
+	// Bundle counts distinct hosts with a sound, durable copy. Locator does so for the
 	// block's rarest locator.
 	Bundle  int `json:"bundle"`
 	Locator int `json:"locator"`
+	// Mirrors counts those with a sound mirror of the bundle.
+	Mirrors int `json:"mirrors,omitempty"`
 }
 
 // Foreign is an item on an honest peer's disk that the chain does not have.

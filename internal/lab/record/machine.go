@@ -92,6 +92,8 @@ type Holdings struct {
 	Bundles []string `json:"bundles"`
 	// Prints has the print of those bundles together.
 	Prints []catalog.Print `json:"prints"`
+	// Mirrors lists the shards that the peer kept only for speed.
+	Mirrors []item.Shard `json:"mirrors,omitempty"`
 }
 
 // Missing is a machine that gave a merge no record of its sweep, although it was not destroyed.

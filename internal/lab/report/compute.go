@@ -168,6 +168,7 @@ func (h *history) safety() Safety {
 		s.LostBlocks += count(c.Bundle == 0)
 		s.LostLocators += count(c.Locator == 0)
 		s.MeanCopies += Figure(c.Bundle) / Figure(len(h.stored))
+		s.MeanMirrors += Figure(c.Mirrors) / Figure(len(h.stored))
 		fewest = append(fewest, float64(min(c.Bundle, c.Locator)))
 	}
 	if len(fewest) > 0 {

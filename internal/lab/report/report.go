@@ -65,6 +65,7 @@ type Safety struct {
 	LostLocators    int      `json:"blocks_with_lost_locators"`
 	MinCopies       int      `json:"min_copies"`
 	MeanCopies      Figure   `json:"mean_copies"`
+	MeanMirrors     Figure   `json:"mirror_copies_mean"`
 	StoredUnderFive int      `json:"stored_under_five"`
 	ForeignItems    int      `json:"foreign_items"`
 	InvalidReceived int      `json:"invalid_received"`

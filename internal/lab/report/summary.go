@@ -33,7 +33,7 @@ func (r *Report) Summarize(w io.Writer) {
 	if r.First > 0 {
 		row("first", "p50 %.0f ms, p99 %.0f ms (%d requests)", r.FirstP50MS, r.FirstP99MS, r.First)
 	}
-	row("copies", "%d blocks stored, %d lost; fewest %d, mean %.1f", r.StoredBlocks, r.LostBlocks, r.MinCopies, r.MeanCopies)
+	row("copies", "%d blocks stored, %d lost; fewest %d, mean %.1f, and %.1f mirrors", r.StoredBlocks, r.LostBlocks, r.MinCopies, r.MeanCopies, r.MeanMirrors)
 	const listed = 4 // report.json has them all
 	for _, repair := range r.Repairs[:min(len(r.Repairs), listed)] {
 		row("repair", "%.18s: 5 copies after %.0f s, 8 after %.0f s", repair.Item, repair.ToFiveS, repair.ToEightS)

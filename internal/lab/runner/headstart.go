@@ -19,6 +19,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/placement"
+	"github.com/larchain/tracewell/internal/repair/planner"
 	"github.com/larchain/tracewell/internal/routing"
 	"github.com/larchain/tracewell/internal/store"
 	"github.com/larchain/tracewell/internal/transport"
@@ -57,7 +58,7 @@ func (r *run) headStart(ctx context.Context) error {
 	return beat.Sleep(ctx, r.plan.LoadSettle.Duration())
 }
 
-// deal returns the items that belong on each peer, and counts every block as stored.
+// deal returns the items that belong on each peer, mirrors included, and counts every block as stored.
 func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) {
 	root, log := r.root(), history.NewLog(r.root())
 	if err := log.Pull(ctx, r.archive); err != nil {
@@ -70,6 +71,7 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		index[e.ID] = peers[i]
 	}
 	sharding, holdings := item.Sharding(root.ShardBits), make([][]item.Verified, r.plan.Peers)
+	shards := make([]dealt, sharding.Count())
 	for block := range r.plan.Blocks + 1 {
 		items, err := r.verifiedItems(ctx, log, block)
 		if err != nil {
@@ -79,9 +81,12 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		for _, it := range items {
 			// Peers that fail audits get their copies too, but like repair this does not count them.
 			var hosts []netip.Prefix
+			shard := &shards[sharding.Of(it.Item().Key)]
+			shard.items, shard.holders = append(shard.items, it), shard.holders[:0]
 			nearest := table.Nearest(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies)
 			placement.Choose(nearest, item.Copies, table.Host, func(c transport.Contact) bool {
 				peer := index[c.ID]
+				shard.holders = append(shard.holders, peer)
 				if holdings[peer] = append(holdings[peer], it); !slices.Contains(hosts, table.Host(c)) {
 					hosts = append(hosts, table.Host(c))
 				}
@@ -94,7 +99,39 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 			r.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: fewest}})
 		}
 	}
+	for i, peer := range peers {
+		traits := r.plan.Cast[peer]
+		entries[i].Mirrors = entries[i].Mirrors || !traits.NoMirrors && planner.HasAmpleRoom(sizeOf(holdings[peer]), traits.Capacity)
+	}
+	table.ReplaceEntries(wire.Slice{}, r.fleet.Introduce(peers, func([]transport.Contact) []hint.Entry { return entries }))
+	for id, shard := range shards {
+		if len(shard.items) == 0 {
+			continue
+		}
+		durable, mirrors := hint.Holders(table.Walk(sharding.Point(item.Shard(id)), hint.Depth), table.Host)
+		for _, e := range append(durable, mirrors...) {
+			if peer := index[e.ID]; e.Mirrors && !r.plan.NoMirrors && !slices.Contains(shard.holders, peer) {
+				holdings[peer] = append(holdings[peer], shard.items...)
+			}
+		}
+	}
 	return holdings, nil
+}
+
+// dealt is a shard's items, and the peers that have its durable copies.
+type dealt struct {
+	items   []item.Verified
+	holders []int
+}
+
+func sizeOf(items []item.Verified) (size int64) {
+	for _, v := range items {
+		size += int64(len(v.Stub()))
+		for _, part := range v.Item().Parts {
+			size += int64(len(part.Data))
+		}
+	}
+	return size
 }
 
 func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64) ([]item.Verified, error) {

@@ -25,8 +25,8 @@ const (
 	loadPatience = 2 * time.Minute
 	// copyPatience is how long it may go without a new copy before it is over.
 	copyPatience = 45 * time.Second
-	// mirrorPatience is how long peers may go without a new extra copy before they count as done.
-	mirrorPatience = 20 * time.Second
+	// placeTime is how long peers may take to measure their places and choose their first mirrors.
+	placeTime = 100 * time.Second
 )
 
 func (r *run) load(ctx context.Context) error {
@@ -55,20 +55,25 @@ func (r *run) load(ctx context.Context) error {
 }
 
 // awaitMirrors applies the scenario's delays without its rate limits, so that peers
-// can measure each other and make extra copies, until they have stopped making any.
+// can measure each other and make mirrors, until none is due or they have stopped making any.
 func (r *run) awaitMirrors(ctx context.Context) error {
 	if r.plan.Network == workload.LAN {
 		return nil
 	}
 	r.setWeather(unlimited)
 	limit := cmp.Or(r.plan.LoadSettle.Duration(), forever)
-	most := r.fleet.Measure().Items
-	for began, grew := time.Now(), time.Now(); time.Since(began) < limit && time.Since(grew) < mirrorPatience; {
+	var least int64
+	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < loadPatience; {
 		if err := beat.Sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
 			return err
 		}
-		if now := r.fleet.Measure().Items; now > most {
-			most, grew = now, time.Now()
+		// A growing chain adds items for ever, so progress is a mirror less to fill.
+		now := r.fleet.Measure()
+		if time.Since(began) < placeTime || now.MirrorsDue < least {
+			least, fell = now.MirrorsDue, time.Now()
+		}
+		if time.Since(began) >= placeTime && now.MirrorsDue == 0 {
+			break
 		}
 	}
 	return nil

@@ -54,6 +54,7 @@ type Scenario struct {
 	ChurnShape      Shape     `json:"churn_shape,omitzero"`
 	ChurnReturn     float64   `json:"churn_return,omitempty"`
 	ReturnAfter     Seconds   `json:"return_after_s"`
+	NoMirrors       bool      `json:"no_mirrors,omitempty"`
 	HeadStart       bool      `json:"head_start,omitempty"`
 	LoadSettle      Seconds   `json:"load_settle_s,omitempty"` // 0: no limit
 	ClientAge       Seconds   `json:"client_age_s,omitempty"`

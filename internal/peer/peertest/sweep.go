@@ -19,8 +19,11 @@ func (n *Network) Sweep() map[item.Key][]*Node {
 		if node.Dishonest {
 			continue
 		}
+		mirrors := node.Peer.Mirrors()
 		err := store.Walk(node.Disk.Clone(), func(rec *item.Record) error {
-			holders[rec.Key] = append(holders[rec.Key], node)
+			if !slices.Contains(mirrors, n.Sharding.Of(rec.Key)) {
+				holders[rec.Key] = append(holders[rec.Key], node)
+			}
 			return nil
 		})
 		if err != nil {

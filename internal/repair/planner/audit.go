@@ -23,7 +23,8 @@ type Audit struct {
 	Claims []holdings.Claim
 	Below  uint64
 
-	of *partner
+	of      *partner
+	mirrors bool
 }
 
 // A rota paces routine audits. Their gap is a quarter of the time since a partner
@@ -70,7 +71,7 @@ func (p *Planner) auditsFull() bool { return p.audits >= min(maxAudits, p.local.
 // hasUnshownKind reports whether a partner has passed only with locators, say, and now claims bundles too.
 func (q *partner) hasUnshownKind() bool {
 	for k, shown := range q.shown {
-		if !shown && slices.ContainsFunc(q.summary.Claims, func(c holdings.Claim) bool { return c.Contents[k].Count > 0 }) {
+		if !shown && slices.ContainsFunc(q.summary.Claims, func(c holdings.Claim) bool { return !c.Mirror && c.Contents[k].Count > 0 }) {
 			return true
 		}
 	}
@@ -83,7 +84,7 @@ func (p *Planner) audit(q *partner) {
 	if p.auditsFull() {
 		return
 	}
-	claims := slices.Clone(q.summary.Claims)
+	claims := q.summary.Audited()
 	for k := range holdings.Kinds {
 		shared := func(c holdings.Claim) bool {
 			s, _ := p.find(c.Shard)
@@ -99,14 +100,18 @@ func (p *Planner) audit(q *partner) {
 	}
 	q.auditing = true
 	p.audits++
-	p.start(&Audit{q.Contact, claims, q.below, q})
+	p.start(&Audit{Peer: q.Contact, Claims: claims, Below: q.below, of: q})
 }
 
 func (j *Audit) finish(p *Planner, r Result) bool {
 	q := j.of
 	before, queued := q.record, p.auditsFull()
 	p.audits--
-	q.auditing, q.auditedAt = false, p.now
+	if q.auditing = false; j.mirrors {
+		p.judgeMirrors(q, r.Outcome)
+		return r.Outcome != Done || queued
+	}
+	q.auditedAt = p.now
 	for _, c := range j.Claims {
 		for k, tally := range c.Contents {
 			q.shown[k] = q.shown[k] || r.Outcome == Done && tally.Count > 0
@@ -159,7 +164,7 @@ func (p *Planner) excuses(q *partner, outcome Outcome) bool {
 // suspects reports whether a partner was sound, and has lately failed an audit.
 func (p *Planner) suspects(q *partner) bool {
 	_, inDoubt := q.record.Retry()
-	return inDoubt && p.waitUntil(q.turnedAt.Add(memory/2))
+	return (inDoubt || q.mirrorRecord.Failing()) && p.waitUntil(q.turnedAt.Add(memory/2))
 }
 
 // heedSuspects brings forward the audits of those whom a sound partner suspects.

@@ -29,6 +29,8 @@ type Notice struct {
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
+	// Mirrors says that it offers them.
+	Mirrors bool
 	// Status changes whenever the peer's summary does.
 	Status uint64
 }
@@ -38,7 +40,7 @@ func (n *Notice) Standing(id item.Shard) Standing {
 	if i, ok := slices.BinarySearchFunc(n.Shards, id, func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) }); ok {
 		return n.Shards[i]
 	}
-	return Standing{id, Surplus, item.Copies}
+	return Standing{Shard: id, State: Surplus, Likely: item.Copies}
 }
 
 // Summary answers a request, for a peer that now holds some of the shards in held.
@@ -52,8 +54,8 @@ func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held [
 	held = q.Select(slices.Compact(held))
 	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(held))}
 	for i, id := range held {
-		h := of(id)
-		s.Claims[i] = holdings.Claim{Shard: id, Surplus: n.Standing(id).State != Owned, Filling: h.Filling, Contents: h.Settled}
+		h, state := of(id), n.Standing(id).State
+		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != Owned, Mirror: state == Mirror, Filling: h.Filling, Contents: h.Settled}
 		s.Newer = s.Newer || !h.All.Same(h.Settled)
 	}
 	return s
@@ -69,7 +71,7 @@ func (p *Planner) status(n *Notice) (digest uint64) {
 	newer := false
 	for _, s := range p.shards {
 		if h := s.held; s.state == Owned || h.All.Count() > 0 {
-			mix(uint64(s.id), h.Settled[0].Digest, h.Settled[1].Digest, bit(s.state == Owned), bit(h.Filling))
+			mix(uint64(s.id), h.Settled[0].Digest, h.Settled[1].Digest, bit(s.state == Owned), bit(s.state == Mirror), bit(h.Filling))
 			newer = newer || !h.All.Same(h.Settled)
 		}
 	}
@@ -98,6 +100,8 @@ type Standing struct {
 	State State
 	// Likely counts the hosts that seem to have it.
 	Likely int
+	// Followed says that it is a mirror, and that an owner is known to have all of it.
+	Followed bool
 }
 
 // Counts describes repair at one moment. Totals run from the peer's start.
@@ -105,6 +109,9 @@ type Counts struct {
 	// Shards counts those that belong on this peer, or that a retiring one has yet to
 	// hand over. Surplus counts those that it still has although they belong on others.
 	Shards, Surplus int
+	// Mirrors counts the shards that it keeps for speed, in MirrorBytes, and MirrorsDue those that it has yet to fill.
+	Mirrors, MirrorsDue int
+	MirrorBytes         int64
 	// Behind counts the shards of which this peer lacks items that others have.
 	Behind int
 	// FewestCopies is the least number of audited copies, this peer's included,
@@ -127,10 +134,11 @@ type Counts struct {
 func (p *Planner) announce() {
 	n := Notice{Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
+	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.reach.cutOff && !p.waitUntil(p.reach.drawnAt.Add(haste)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.All.Count() > 0 {
-			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely})
+			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror})
 		}
 		switch {
 		case s.state == Owned:
@@ -139,6 +147,8 @@ func (p *Planner) announce() {
 			if c.Shards++; c.Shards == 1 || s.copies < c.FewestCopies {
 				c.FewestCopies = s.copies
 			}
+		case s.state == Mirror:
+			c.countMirror(s)
 		case s.held.All.Count() == 0:
 		case p.local.Retiring && !s.proved.Same(s.held.All):
 			c.Shards++
@@ -147,7 +157,7 @@ func (p *Planner) announce() {
 				far++
 			}
 		}
-		if s.behindSince != 0 {
+		if s.behindSince != 0 && s.state != Mirror {
 			c.Behind++
 		}
 	}
@@ -167,7 +177,7 @@ func (p *Planner) announce() {
 		if q.record.Failing() {
 			c.Failing++
 		}
-		if bad := q.record.Failing() || p.denies(q); bad && !q.failed {
+		if bad := q.record.Failing() || p.denies(q) || p.failsMirrors(q); bad && !q.failed {
 			q.failed, q.passed, p.ready.Failed = true, false, append(p.ready.Failed, q.Contact)
 		} else if !bad && q.record.Sound() && !q.passed {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)

@@ -49,6 +49,7 @@ type partner struct {
 
 	report
 	trial
+	mirrorTrial
 	// nudgedAt is when it was last nudged, and ignoredSince when first, if it has claimed nothing at all since.
 	nudgedAt, ignoredSince Time
 	// nudge gathers the shards of which it is told in this plan.

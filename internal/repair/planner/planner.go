@@ -22,6 +22,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/audit"
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/placement"
@@ -57,7 +58,9 @@ type Config struct {
 	Self     transport.Contact
 	Sharding item.Sharding
 	Overlay  Overlay
-	Seed     uint64
+	// Hints, if not nil, lets the peer keep mirrors.
+	Hints Hints
+	Seed  uint64
 }
 
 // Local is how the peer itself stands.
@@ -80,6 +83,10 @@ type Local struct {
 	// Retiring says that it is leaving, and Hidden that strangers cannot reach it.
 	// Either way it owns nothing, and sees to it that others have what it holds.
 	Retiring, Hidden bool
+	// Place is where it has measured itself to be.
+	Place hint.Place
+	// NoMirrors says that it is to offer none.
+	NoMirrors bool
 }
 
 // lanes returns how many syncs, and how many audits, can run at once at the speed
@@ -128,10 +135,11 @@ type Planner struct {
 	// polls, audits and proofs count those that are running.
 	polls, audits, proofs int
 
-	size   placement.Size
-	reach  reach
-	rota   rota
-	counts Counts
+	size    placement.Size
+	reach   reach
+	rota    rota
+	counts  Counts
+	mirrors mirrors
 	// Until settledAt the peer only answers nudges: its table is still growing past
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
@@ -164,9 +172,15 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 	p.observePartners()
 	p.observeShards()
 	p.observeReach()
-	for _, s := range p.shards {
-		p.weigh(s)
-		p.walk(s)
+	for _, mirrors := range [...]bool{false, true} { // whose partners are the first to go unwatched
+		for _, s := range p.shards {
+			if mirrors != (s.state == Mirror) {
+				continue
+			}
+			if p.weigh(s); !p.follow(s) {
+				p.walk(s)
+			}
+		}
 	}
 	p.allot()
 
@@ -174,6 +188,7 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 	p.planNudges()
 	p.planPolls()
 	p.planAudits()
+	p.planMirrorAudits()
 	p.planProofs()
 	p.announce()
 	p.ready.Watch = p.ready.Watch[:min(len(p.ready.Watch), maxWatched)]

@@ -69,8 +69,9 @@ func (p *Planner) planProofs() {
 	for _, s := range p.shards {
 		held := s.held.All
 		switch {
-		case s.state == Owned:
+		case s.state == Owned, s.state == Mirror && s.choice != nil:
 			shortBy += s.size - held.Bytes()
+		case s.state == Mirror:
 		case s.state >= Proving:
 			if shortBy -= held.Bytes(); s.state == Dropping && !s.dropped {
 				s.dropped = true

@@ -15,7 +15,7 @@ func (p *Planner) allot() {
 		held := s.held.All.Bytes()
 		if room += held; s.state == Owned {
 			unpromised -= s.size - held
-		} else if s.spared {
+		} else if s.spared || s.state == Mirror {
 			unpromised += held
 		}
 		if p.isNeeded(s) {
@@ -41,7 +41,7 @@ func (p *Planner) allot() {
 	for _, s := range p.shards {
 		switch {
 		case !p.isNeeded(s):
-			p.disown(s, Surplus)
+			p.disown(s, s.idleState())
 		// A faulty disk may clear, so it keeps its whole copies. It can finish no others.
 		case p.local.Faulty && s.whole && s.state == Owned, !p.local.Faulty && fits[s.id]:
 			p.own(s)

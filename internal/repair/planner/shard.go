@@ -22,6 +22,9 @@ const (
 	Surplus State = iota
 	// Yielded means that it belongs here, but there is no room. It is otherwise like Surplus.
 	Yielded
+	// Mirror means that it belongs on others, and is kept current here for speed. It is
+	// claimed as surplus, and becomes that before it is dropped.
+	Mirror
 	// Owned means that the peer answers for the shard, and pulls what it lacks. It leaves
 	// this state with a whole copy only for want of room, to retire, or when
 	// eight nearer hosts have whole, audited copies.
@@ -49,6 +52,7 @@ type shard struct {
 
 	survey
 	handover
+	mirror
 	// behindSince is when a partner was first seen to have more, or zero.
 	behindSince Time
 	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
@@ -96,6 +100,8 @@ type tie struct {
 
 	nudging
 	source
+	// It is no source for a mirror until shunnedUntil.
+	shunnedUntil Time
 }
 
 func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
@@ -139,6 +145,7 @@ func (p *Planner) observeShards() {
 	for _, h := range p.local.Held {
 		p.shard(h.Shard).held = h
 	}
+	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
 		return s.held.All.Count() == 0 && s.state <= Yielded && !p.waitUntil(s.consideredUntil)
 	})
@@ -196,7 +203,7 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.claim.Contents, usual) || t.whole && !t.current
 		s.filling = s.filling || t.claim.Filling && t.record.Sound()
-		if t.liveness != live || t.hidden || s.near.crowds.Has(s.distance(t.partner)) {
+		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
 		if t.whole && t.record.Sound() {
@@ -226,10 +233,10 @@ func (s *shard) measure() (usual, largest counts) {
 			continue
 		}
 		has := t.claim.Contents
-		if unproved = max(unproved, has.Bytes()); !t.record.Failing() {
+		if unproved = max(unproved, has.Bytes()); !t.discredited() {
 			largest = counts{max(largest[0], has[0].Count), max(largest[1], has[1].Count)}
 		}
-		if t.record.Sound() {
+		if t.record.Sound() && !t.claim.Mirror {
 			bundles, locators, sizes = append(bundles, int64(has[0].Count)), append(locators, int64(has[1].Count)), append(sizes, has.Bytes())
 		}
 	}
@@ -277,7 +284,7 @@ func (p *Planner) Best(id item.Shard) (best holdings.Contents, filling bool) {
 	}
 	best = s.held.Settled
 	for _, t := range s.ties {
-		if t.claim != nil && !t.record.Failing() && best.Fewer(t.claim.Contents) {
+		if t.claim != nil && !t.discredited() && best.Fewer(t.claim.Contents) {
 			best = t.claim.Contents
 		}
 	}

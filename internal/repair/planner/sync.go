@@ -57,6 +57,8 @@ type Sync struct {
 	// Salvage says that it starts as one, and should take its batches in random
 	// order, since another may run beside it.
 	Salvage bool
+	// Mirror says that it is for a mirror, and gives way to all else. It is never a salvage.
+	Mirror bool
 
 	shard                   *shard
 	from                    *tie
@@ -96,6 +98,9 @@ func (j *Sync) speed(now Time) int64 {
 
 // rank returns the copies of what this peer lacks.
 func (s *shard) rank() int {
+	if s.state == Mirror {
+		return mirrorRank
+	}
 	if s.mostHere {
 		return s.likely - 1
 	}
@@ -142,7 +147,8 @@ func (p *Planner) review(j *Sync) {
 	s, t := j.shard, j.from
 	switch {
 	case j.stopped:
-	case s.state != Owned, t.liveness == silent, p.local.Faulty, s.heeds(t),
+	case j.Mirror && (s.state != Mirror || !p.waitUntil(j.deadline())),
+		!j.Mirror && s.state != Owned, t.liveness == silent, p.local.Faulty, s.heeds(t),
 		j.salvage && t.claim != nil && t.claim.Contents.Same(s.held.Settled):
 		p.halt(j)
 	case !j.salvage && !p.waitUntil(j.deadline()):
@@ -162,7 +168,7 @@ func (p *Planner) halt(j *Sync) {
 // offers reports whether a partner may have items of an owned shard that this peer lacks.
 // One that has fewer is left to pull from this peer first, unless it seems that it never will.
 func (p *Planner) offers(s *shard, t *tie) bool {
-	if s.state != Owned || t.claim == nil || t.claim.Contents.Same(s.held.Settled) {
+	if t.claim == nil || t.claim.Contents.Same(s.held.Settled) || !p.pulls(s) {
 		return false
 	}
 	if s.heeds(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
@@ -175,7 +181,8 @@ func (p *Planner) offers(s *shard, t *tie) bool {
 			differs, more = true, more || theirs.Count >= ours.Count
 		}
 	}
-	return more || differs && t.current && (t.claim.Surplus || !p.waitUntil(t.grewAt.Add(longestPause)))
+	// A mirror that differs is only behind, and one that has fewer has nothing for a mirror.
+	return more || differs && t.current && !t.claim.Mirror && s.state != Mirror && (t.claim.Surplus || !p.waitUntil(t.grewAt.Add(longestPause)))
 }
 
 // heeds reports whether this peer leaves a source alone because the source would
@@ -222,7 +229,7 @@ func (p *Planner) trySync(s *shard) {
 			}
 		}
 	}
-	if best == nil || best.lastResort() && promising {
+	if best == nil || best.lastResort() && promising || s.state == Mirror && (best.lastResort() || !p.idle()) {
 		return
 	}
 	lacking := best.claim.Contents.Bytes() - s.held.Settled.Bytes()
@@ -236,7 +243,7 @@ func (p *Planner) trySync(s *shard) {
 		return
 	}
 	best.sync = &Sync{
-		Peer: best.Contact, Claim: *best.claim, Below: best.below, Copies: s.rank(), Salvage: best.lastResort(),
+		Peer: best.Contact, Claim: *best.claim, Below: best.below, Copies: s.rank(), Salvage: best.lastResort(), Mirror: s.state == Mirror,
 		shard: s, from: best, began: p.now, cost: cost, damaged: p.local.Damaged, salvage: best.lastResort(),
 	}
 	p.syncs = append(p.syncs, best.sync)
@@ -244,12 +251,12 @@ func (p *Planner) trySync(s *shard) {
 	p.waitUntil(p.now.Add(audit.Allowance(0)))
 }
 
-func (t *tie) lastResort() bool { return t.slow || t.record.Failing() }
+func (t *tie) lastResort() bool { return t.slow || t.discredited() }
 
 // load returns the bytes that count against the budget, and the syncs that do not give way to a shard with so many copies.
 func (p *Planner) load(copies int) (bytes int64, rivals int) {
 	for _, j := range p.syncs {
-		if !j.salvage {
+		if !j.salvage && (!j.Mirror || copies == mirrorRank) {
 			if bytes += j.cost; j.Copies < safeCopies || copies >= safeCopies {
 				rivals++
 			}
@@ -279,7 +286,7 @@ func (p *Planner) compareSources(a, b *tie) int {
 	if b == nil {
 		return -1
 	}
-	share := func(t *tie) int64 { return cmp.Or(t.speed, usualSpeed) / int64(1+p.running(t.partner, item.Copies)) }
+	share := func(t *tie) int64 { return cmp.Or(t.speed, usualSpeed) / int64(1+p.running(t.partner, mirrorRank)) }
 	return cmp.Or(
 		trueFirst(!a.lastResort(), !b.lastResort()),
 		cmp.Compare(a.letdowns, b.letdowns),
@@ -329,7 +336,7 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 		t.speed = j.speed(p.now)
 	}
 	if r.Items > 0 || r.Outcome == Done {
-		t.letdowns, t.refusals, t.slow = 0, 0, p.now > j.deadline()
+		t.letdowns, t.refusals, t.slow = 0, 0, p.now > j.deadline() && !j.Mirror
 	}
 	switch r.Outcome {
 	case Done:
@@ -345,7 +352,7 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 		}
 		t.nextSync, t.restUntil = p.now.Add(min(wait, term)), p.now.Add(beat/8)
 	case Paused:
-		if r.Items == 0 && t.slow {
+		if r.Items == 0 && (t.slow || j.Mirror && p.now >= j.deadline()) {
 			p.letDown(t)
 		}
 	case Lied:

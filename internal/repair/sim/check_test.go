@@ -105,19 +105,23 @@ func (w *world) check() {
 		r.touched = false
 		r.holders = slices.DeleteFunc(r.holders, func(n *node) bool { return n.has(shard) == 0 || n.gone && !slices.Contains(w.nodes, n) })
 		var inReach []damage
-		var kept items
+		var kept, mirrored items
 		for _, n := range r.holders {
 			if !n.gone {
 				kept |= n.has(shard)
 			}
-			if n.counts(shard) {
+			if n.counts(shard) && n.mirrors(shard) {
+				mirrored |= n.has(shard)
+			} else if n.counts(shard) {
 				inReach = append(inReach, damage{host: n.host, items: n.has(shard)})
 			}
 		}
 		w.lost += (r.published &^ kept).count()
 		r.published &= kept
 		before := r.copies
-		r.copies, r.unreachable = fewest(r.published, inReach)
+		if r.copies, r.unreachable = fewest(r.published, inReach); r.unreachable&mirrored != 0 {
+			r.copies, r.unreachable = 0, r.unreachable&^mirrored
+		}
 		if before != r.copies {
 			w.trace(shard, "%d copies", r.copies)
 		}

@@ -23,7 +23,7 @@ func (w *world) publish(shard item.Shard, fresh items, copies int) {
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, len(w.table)) {
 		n := w.byID[c.ID]
 		state := n.notice.Standing(shard).State
-		if !n.counts(shard) || state == planner.Yielded || state == planner.Dropping ||
+		if !n.counts(shard) || state == planner.Yielded || state == planner.Mirror || state == planner.Dropping ||
 			slices.ContainsFunc(hosts, func(other *node) bool { return other.host == n.host }) || !n.set(shard, n.has(shard)|fresh) {
 			continue
 		}

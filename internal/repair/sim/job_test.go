@@ -127,7 +127,7 @@ func (n *node) read(shard item.Shard, wanted items) (planner.Outcome, time.Durat
 		return planner.Lied, 0
 	case n.behaviour == stall, n.behaviour == trickle, took > audit.Allowance(size):
 		return planner.Late, audit.Allowance(min(size, audit.Credit))
-	case !n.behaviour.serves(), wanted&^n.has(shard) != 0:
+	case !n.behaviour.serves(), n.behaviour == feign && n.mirrors(shard), wanted&^n.has(shard) != 0:
 		return planner.Failed, 0
 	}
 	return planner.Done, took
@@ -167,7 +167,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 		for rest := lacking & other.has(shard); rest != 0 && (batch == 0 || w.bytes(batch|rest&-rest) <= holdings.PullSize); rest &= rest - 1 {
 			batch |= rest & -rest
 		}
-		demand := holdings.Demand{From: n.Addr, Shard: shard, Copies: other.notice.Standing(shard).Likely, Size: w.bytes(other.has(shard))}
+		demand := holdings.Demand{From: n.Addr, Shard: shard, Copies: other.notice.Standing(shard).Likely, Size: w.bytes(other.has(shard)), Mirror: sync.Mirror}
 		switch {
 		case lacking == 0:
 			j.end(planner.Result{})

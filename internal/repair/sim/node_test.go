@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/hint"
 	"github.com/larchain/tracewell/internal/holdings"
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/repair/planner"
@@ -39,6 +40,9 @@ const (
 	squat             // claims the shards that it takes, and copies none
 	pester            // serves, and nudges peers about any shard
 	behaviours
+	// The rest are drawn only on purpose.
+	shirk // offers mirrors, and claims none
+	feign // claims mirrors, and serves none
 )
 
 func (b behaviour) serves() bool { return b == honest || b >= boast }
@@ -70,6 +74,11 @@ type node struct {
 	failedAt                time.Duration // when it last stopped, paused or began to lie
 	lineFree                time.Duration
 	watchers                []*node
+	// hint is what tables say of it, and moved is added to what decides its site.
+	hint  hint.Hint
+	moved uint64
+	// accusers are those whose last verdict on it was that it fails.
+	accusers []*node
 
 	*life
 }
@@ -131,7 +140,7 @@ func (n *node) String() string { return n.Addr.String()[len(n.host.String()):] }
 func (n *node) start() {
 	w := n.w
 	n.life = &life{pings: map[transport.ID]*ping{}, proved: map[item.Shard]items{}, provedAt: map[item.Shard]time.Duration{}, planAt: -1}
-	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Seed: w.random.Uint64()})
+	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Hints: n.hints(), Seed: w.random.Uint64()})
 	for shard := range item.Shard(w.shardBits.Count()) {
 		if n.disk[shard] != nil {
 			n.shards = append(n.shards, shard)
@@ -303,7 +312,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring}
+	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Place: n.place()}
 	if !n.faulty {
 		local.Free = n.capacity - n.used
 	}
@@ -312,7 +321,11 @@ func (n *node) plan() {
 	changed := ready.Notice.Status != n.notice.Status
 	if n.notice, n.full = ready.Notice, false; changed {
 		n.announce()
+		for _, shard := range n.shards {
+			w.touch(shard) // a mirror may have become a copy
+		}
 	}
+	n.heed(ready)
 	n.rewatch(ready.Watch)
 	for _, stopped := range ready.Stop {
 		i := slices.IndexFunc(n.jobs, func(j *job) bool { return j.Job == stopped })
@@ -365,6 +378,8 @@ func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary
 	switch n.behaviour {
 	case deny:
 		s.Claims = nil
+	case shirk:
+		s.Claims = slices.DeleteFunc(s.Claims, func(c holdings.Claim) bool { return c.Mirror })
 	case boast:
 		for i := range s.Claims {
 			s.Claims[i].Contents = n.w.contents(itemsOf(s.Claims[i].Contents) | invented)

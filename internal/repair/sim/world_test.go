@@ -38,6 +38,8 @@ type options struct {
 	liars, tight float64
 	// loss is the share of calls that go unanswered.
 	loss float64
+	// spread puts the peers at sites that are far apart, so that they keep mirrors.
+	spread bool
 }
 
 // A world is a network of planners, and the clock that they share.
@@ -56,6 +58,7 @@ type world struct {
 	// table is what every peer knows, in order of identity. It lags behind joins and deaths.
 	table    []transport.Contact
 	version  uint64
+	hints    uint64 // counts their changes
 	size     int
 	nearest  [][]transport.Contact // by shard, for this version
 	splitOff bool                  // there is a partition

@@ -1,0 +1,149 @@
+package planner
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/larchain/tracewell/internal/hint"
+	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/transport"
+)
+
+// A look at the hints is followed by a rest of haste, or of restPerShard for each shard
+// that it went through. Looking then takes a hundredth of the time at most.
+const restPerShard = time.Millisecond
+
+// A choice is a shard that the hints expect this peer to mirror.
+type choice struct {
+	shard item.Shard
+	// since is when they began to.
+	since Time
+	// standIn says that they take it for an owner. It may be none, if a nearer one is not sound in the hints.
+	standIn bool
+}
+
+// choosing is the outcome of the last look at the hints.
+type choosing struct {
+	// chosen is nearest first.
+	chosen []*choice
+	// established says that most of the peers around offer mirrors.
+	established bool
+
+	// The look was at this version of the hints, and this of the peer's own. The next waits for restUntil.
+	version   uint64
+	own       hint.Hint
+	restUntil Time
+}
+
+// chooseMirrors applies [hint.Holders] to every shard that has this peer among its [hint.Depth] nearest.
+func (p *Planner) chooseMirrors() {
+	m := &p.mirrors
+	own := hint.Hint{Place: p.local.Place, Settled: true, Mirrors: m.offered}
+	version := p.Hints.HintsVersion()
+	// Nothing signals a change, so one is expected soon after another.
+	if p.waitUntil(m.restUntil) && own == m.own || version == m.version && own == m.own && p.round > 1 {
+		return
+	}
+	self := hint.Entry{Contact: p.Self, Hint: own}
+	region, depth := p.region(self)
+	before := make(map[item.Shard]Time, len(m.chosen))
+	for _, c := range m.chosen {
+		before[c.shard] = c.since
+	}
+	m.chosen = m.chosen[:0]
+	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
+	width := int(p.Sharding)
+	count := item.Shard(1) << max(width-depth, 0)
+	walk := make([]hint.Entry, 0, hint.Depth)
+	for i := range count {
+		id := item.Shard(p.Self.ID>>(64-width)) ^ i
+		point := p.Sharding.Point(id)
+		rank := rankIn(region, point, p.Self.ID)
+		if rank >= hint.Depth || rank >= watchedDepth && !own.Mirrors {
+			continue
+		}
+		if rank < item.Copies/2 {
+			nearest, filled = nearest+1, filled+int(bit(p.hasItems(id)))
+		}
+		durable, keepers := hint.Holders(appendNearest(walk, region, point, max(rank+1, watchedDepth)), p.Overlay.Host)
+		if standIn := slices.Contains(durable, self); standIn || slices.Contains(keepers, self) {
+			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), standIn})
+		}
+		for _, e := range keepers {
+			if rank < watchedDepth {
+				expected[e.ID] = append(expected[e.ID], id)
+			}
+		}
+	}
+	// Where many shards have no items, a mirror that is not claimed proves nothing.
+	if 8*filled <= 7*nearest {
+		clear(expected)
+	}
+	offering := 0
+	for _, e := range region {
+		offering += int(bit(e.Mirrors))
+		// The hints expect nothing of one that is failing, which must not clear it.
+		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || !e.Mirrors) {
+			q.expected = expected[e.ID]
+		}
+	}
+	m.established = 2*offering > len(region)
+	m.version, m.own, m.restUntil = version, own, p.now.Add(max(haste, time.Duration(count)*restPerShard))
+	p.waitUntil(m.restUntil)
+}
+
+func (p *Planner) hasItems(id item.Shard) bool {
+	s, _ := p.find(id)
+	return s != nil && s.held.Settled.Count() > 0
+}
+
+// region returns, in order of identity, the narrowest slice round this peer that has over
+// [hint.Depth] peers, and the bits that they share. A point outside it has about as many nearer.
+func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
+	// A crowd in the slice hides what lies behind it, which costs only mirrors.
+	region = p.Hints.Walk(uint64(self.ID), 3*hint.Depth)
+	if len(region) >= hint.Depth {
+		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
+		depth = shared(region[hint.Depth-1])
+		region = slices.DeleteFunc(region, func(e hint.Entry) bool { return shared(e) < depth })
+	}
+	region = append(region, self)
+	slices.SortFunc(region, func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) })
+	return region, depth
+}
+
+// halve splits entries, which are in order and not all of one identity, into those nearer to a point and those farther.
+func halve(entries []hint.Entry, point uint64) (near, far []hint.Entry) {
+	mask := uint64(1) << (bits.Len64(uint64(entries[0].ID^entries[len(entries)-1].ID)) - 1)
+	i := sort.Search(len(entries), func(i int) bool { return uint64(entries[i].ID)&mask != 0 })
+	if point&mask == 0 {
+		return entries[:i], entries[i:]
+	}
+	return entries[i:], entries[:i]
+}
+
+// appendNearest appends entries, nearest to a point first, until walk has n.
+func appendNearest(walk, entries []hint.Entry, point uint64, n int) []hint.Entry {
+	switch {
+	case len(walk) >= n:
+		return walk
+	case entries[0].ID == entries[len(entries)-1].ID:
+		return append(walk, entries[0])
+	}
+	near, far := halve(entries, point)
+	return appendNearest(appendNearest(walk, near, point, n), far, point, n)
+}
+
+// rankIn counts the entries that are nearer to a point than one of them.
+func rankIn(entries []hint.Entry, point uint64, id transport.ID) (rank int) {
+	for entries[0].ID != entries[len(entries)-1].ID {
+		near, far := halve(entries, point)
+		if entries = near; id < near[0].ID || id > near[len(near)-1].ID {
+			entries, rank = far, rank+len(near)
+		}
+	}
+	return rank
+}
