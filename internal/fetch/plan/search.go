@@ -15,6 +15,9 @@ const (
 	waysWanted = 3
 	// entriesWanted of them, at last, are from the root file.
 	entriesWanted = 2
+	// A search with no table of its own asks lastWays before it gives up. With a fifth of the peers
+	// lying, all of them do in one search of 400,000.
+	lastWays = 8
 	// cachesTaken bounds the caches that one answer may add.
 	cachesTaken = 3
 	// A peer that is busy or silent is asked again after retryPause, and one that
@@ -274,7 +277,11 @@ func (p *Planner) askGuides() {
 		}
 	}
 	wanted := 0
-	if s.wentWide {
+	entries := entriesWanted
+	switch {
+	case s.wentFar && s.regions == s.ways: // it has no table to go by
+		wanted, entries = lastWays-s.ways-waiting, lastWays
+	case s.wentWide:
 		wanted = waysWanted - s.ways - waiting
 	}
 	if p.silence.testLine {
@@ -292,7 +299,7 @@ func (p *Planner) askGuides() {
 	p.silence.testLine = false
 	// All that the search knows may have come from one crowd. So before it gives up, it asks where nobody has sent it.
 	for _, q := range s.guides {
-		if s.wentFar && q.entry && q.wayless() && p.count(func(q *peer) bool { return q.entry && q.gaveWay && !q.trouble.writtenOff }) < entriesWanted {
+		if s.wentFar && q.entry && q.wayless() && p.count(func(q *peer) bool { return q.entry && q.gaveWay && !q.trouble.writtenOff }) < entries {
 			p.askGuide(q)
 		}
 	}
