@@ -133,6 +133,68 @@ test("a block lists its transactions, and a refusal gives its reason", async (t)
   await page.getByText("is not a transaction hash").waitFor();
 });
 
+test("the box takes spaces, slashes and pasted links", async (t) => {
+  const page = await show(t, "5");
+  for (const [typed, fragment] of [
+    ["5 : 1", "5:1"], ["5/2", "5:2"], ["5 0", "5:0"], [`https://explorer.example/tx/${partly}?tab=logs#eventlog`, partly],
+    ["https://explorer.example/block/7#3", "7"], [`${gateway.url}/#${partly}/0.1`, `${partly}/0.1`], [`"${failed}",`, failed], [`${partly}/0.0.0`, `${partly}/0.0.0`],
+  ]) {
+    await page.getByRole("textbox").fill(typed);
+    await page.keyboard.press("Enter");
+    await page.waitForURL(`${gateway.url}/#${fragment}`);
+    await page.getByText("Verified by this gateway").waitFor();
+  }
+  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["what is 50% / this", '"what is 50% / this" is not']]) {
+    await page.getByRole("textbox").fill(typed);
+    await page.keyboard.press("Enter");
+    await page.getByText(shown).waitFor();
+  }
+});
+
+test("a phone shows whole amounts and reasons", async (t) => {
+  for (const target of [partly, failed]) {
+    const page = await show(t, target, { viewport: { width: 360, height: 740 } });
+    const cutOff = await page.locator(".gain, .loss, .failure, .what, .changes td").evaluateAll((all) =>
+      all.filter((e) => e.getBoundingClientRect().right > document.documentElement.clientWidth).map((e) => e.textContent));
+    assert.deepEqual(cutOff, []);
+    if (process.env.SCREENSHOT) await page.screenshot({ path: `${process.env.SCREENSHOT}.phone.png`, fullPage: true });
+  }
+});
+
+test("the address names the highlighted call", async (t) => {
+  const page = await show(t, `${partly}/0.0`);
+  await page.getByRole("searchbox").fill("delegatecall");
+  await page.keyboard.press("Enter");
+  assert(page.url().endsWith(await page.locator(".selected a.link").getAttribute("href")), page.url());
+  await page.goto(`${gateway.url}/#${partly}/0.9`);
+  await page.locator(".selected").waitFor({ state: "detached" });
+});
+
+test("Back returns to the same place in a block", async (t) => {
+  const page = await show(t, "10", { viewport: { width: 360, height: 500 } });
+  const link = page.getByRole("link", { name: "10:40", exact: true });
+  await link.scrollIntoViewIfNeeded();
+  const left = await page.evaluate(() => scrollY);
+  assert(left > 500);
+  await link.click();
+  await page.getByRole("heading", { name: "Transaction 10:40" }).waitFor();
+  await page.goBack();
+  await link.waitFor();
+  assert.equal(await page.evaluate(() => scrollY), left);
+});
+
+test("a gateway that hangs is given up on", async (t) => {
+  const page = await show(t, "5");
+  await page.clock.install();
+  await page.route(`${gateway.url}/`, () => {}); // never answered
+  await Promise.all([page.waitForRequest(`${gateway.url}/`), page.getByRole("link", { name: "5:1", exact: true }).click()]);
+  await page.clock.fastForward(31_000);
+  await page.getByText("The gateway has not answered in 30 s").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await click(page, "Try again");
+  await page.getByRole("heading", { name: "Transaction 5:1" }).waitFor();
+});
+
 test("a page from elsewhere can call only a gateway that allows it", async (t) => {
   const site = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
   await once(site, "listening");

@@ -53,9 +53,6 @@ func (a api) find(ctx context.Context, p jsonrpc.Params, more ...any) (*query.Re
 	return result, err
 }
 
-// maxExplained bounds the call tree that the page is sent: about 10,000 calls, and 20 MB of JSON at most.
-const maxExplained = 4 << 20
-
 // An explanation has either one transaction in full, or is followed by a block's "summaries".
 type explanation struct {
 	Root        string             `json:"root"`
@@ -81,7 +78,7 @@ func (a api) explain(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	return jsonrpc.Stream(func(ctx context.Context, w io.Writer) error {
 		return budget.From(ctx).Run(r.Work(), func() (err error) {
-			if e.Transaction, err = view.Explain(ctx, r.Block.Executions[r.Index], a.names, maxExplained); err != nil {
+			if e.Transaction, err = view.Explain(ctx, r.Block.Executions[r.Index], a.names); err != nil {
 				return query.RefuseLarge(err)
 			}
 			return jsonrpc.Encode(ctx, w, e)

@@ -102,15 +102,16 @@ type Log struct {
 }
 
 // Explain runs a transaction again and describes it. It fails with
-// [tracer.ErrTooLarge] if the call tree is over limit bytes, or if ctx's budget refuses it.
-func Explain(ctx context.Context, x *vm.Execution, names Names, limit int) (*Transaction, error) {
-	root, size, err := tracer.CallsWithin(ctx, x, limit)
-	if err != nil {
+// [tracer.ErrTooLarge] if the call tree is, or if ctx's budget refuses it.
+func Explain(ctx context.Context, x *vm.Execution, names Names) (*Transaction, error) {
+	// A byte of data is held as it is, and decoded to up to three characters. The JSON has both, twice
+	// over while it grows. A call or a log has about 400 bytes of fields in each of those places.
+	const perByte, perCall = 1 + 3 + 2*(2+3), 4 * 400
+	if err := budget.From(ctx).Expect(x.Memory + perByte*(x.CallBytes+x.Size()) + perCall*x.Calls); err != nil {
 		return nil, err
 	}
-	// Each byte is also decoded to up to three characters, and its JSON has both, twice over while that grows.
-	const growth = 1 + 3 + 2*(2+3)
-	if err := budget.From(ctx).Take(growth * (size + x.Size())); err != nil {
+	root, err := tracer.CallsWithin(ctx, x)
+	if err != nil {
 		return nil, err
 	}
 	return Describe(x, root, names), nil

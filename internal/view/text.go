@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/abi"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/query"
 )
 
@@ -54,7 +53,7 @@ func (t Text) Write(w io.Writer, r *query.Result, against string) error {
 	p.field("Block", "%d  %v", h.Number, h.Hash())
 	p.field("", "%s, %s", time.Unix(int64(h.Time), 0).UTC().Format("2006-01-02 15:04:05 UTC"), plural(h.TxCount, "transaction"))
 	for _, x := range r.Executions() {
-		tx, err := Explain(context.Background(), x, t.Names, tracer.MaxTreeSize)
+		tx, err := Explain(context.Background(), x, t.Names)
 		if r.Index == query.WholeBlock {
 			p.line("\n%s", p.paint(faint, strings.Repeat("─", 79)))
 		} else if err != nil {

@@ -23,5 +23,5 @@ function lines(c) {
 export function changes(list) {
   const rows = list.map((c) => lines(c).map(([what, how], i) =>
     el(i ? "tr.continued" : "tr", el("td", i === 0 && address(c.address)), el("td", what), el("td", how))));
-  return el("section.card", el("div.heading", el("h2", "Net changes")), table(["Account", "What", "Change"], rows));
+  return el("section.card.changes", el("div.heading", el("h2", "Net changes")), table(["Account", "What", "Change"], rows));
 }

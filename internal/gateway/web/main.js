@@ -1,7 +1,8 @@
-// The page's address says what it shows: #TARGET, or #TARGET/PATH for one call.
+// Shows what the page's address names.
 
 import { changes } from "./changes.js";
 import { button, el, fields, fullAddress, grouped, plural, reporting, setLabels, short, table, address } from "./dom.js";
+import { currentPlace, fragmentFor } from "./place.js";
 import { call } from "./rpc.js";
 import { CallTree } from "./tree.js";
 
@@ -12,8 +13,9 @@ const input = document.getElementById("target");
 let current = {};
 
 async function route() {
-  const [target, path] = location.hash.slice(1).split("/");
-  if (target !== current.target) {
+  const { target } = currentPlace();
+  const arrived = target !== current.target;
+  if (arrived) {
     const mine = (current = { target });
     input.value = target;
     document.title = target ? `${short(target)} · Tracewell` : "Tracewell";
@@ -22,7 +24,13 @@ async function route() {
     if (mine !== current) return;
     main.replaceChildren(...content);
   }
-  if (path) current.tree?.select(path);
+  current.tree?.select(currentPlace().path);
+  if (arrived && history.state) scrollTo(0, history.state.scrollY);
+}
+
+/** Notes how far the reader has scrolled, for Back: the browser would restore that while the page is still empty. */
+function keepPlace() {
+  if (!main.querySelector(".waiting")) history.replaceState({ scrollY }, "");
 }
 
 function reload() {
@@ -118,9 +126,13 @@ function transactionList(e) {
 
 document.getElementById("lookup").onsubmit = (event) => {
   event.preventDefault();
-  const hash = `#${input.value.trim()}`;
+  const hash = fragmentFor(input.value);
+  keepPlace();
   if (hash === location.hash) reload();
   else location.hash = hash;
 };
+history.scrollRestoration = "manual";
+addEventListener("click", keepPlace, { capture: true });
+addEventListener("scrollend", keepPlace);
 addEventListener("hashchange", route);
 route();

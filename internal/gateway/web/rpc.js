@@ -8,14 +8,24 @@ export class RPCError extends Error {
   }
 }
 
+/** How long to wait, in milliseconds: four times the gateway's own default limit. */
+const patience = 30_000;
+
 export async function call(method, ...params) {
-  const response = await fetch("./", {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
-  });
-  if (!response.ok) throw new Error(await response.text());
-  const { result, error } = await response.json();
-  if (error) throw new RPCError(error);
-  return result;
+  const giveUp = new AbortController();
+  const timer = setTimeout(() => giveUp.abort(new Error(`The gateway has not answered in ${patience / 1000} s.`)), patience);
+  try {
+    const response = await fetch("./", {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
+      signal: giveUp.signal,
+    });
+    if (!response.ok) throw new Error(await response.text());
+    const { result, error } = await response.json();
+    if (error) throw new RPCError(error);
+    return result;
+  } finally {
+    clearTimeout(timer);
+  }
 }

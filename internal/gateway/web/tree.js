@@ -51,9 +51,11 @@ export class CallTree {
     return [el("code", failure(origin.call)), " in ", el("a", { href: this.#link(origin) }, `call ${origin.call.path}`)];
   }
 
+  /** Highlights the call that the address names, or none. */
   select(path) {
     const node = this.#nodes.find((n) => n.call?.path === path);
     if (node) this.#reveal(node);
+    else this.#highlight(undefined);
   }
 
   #origin() {
@@ -101,7 +103,6 @@ export class CallTree {
   #nextFailure() {
     const at = this.failures.indexOf(this.#selected);
     const node = at < 0 && this.root.call.error ? this.#origin() : this.failures[(at + 1) % this.failures.length];
-    history.replaceState(null, "", this.#link(node));
     this.#reveal(node);
   }
 
@@ -112,10 +113,16 @@ export class CallTree {
       this.#setOpen(n.parent, true);
       if (!n.row) this.#fill(n.parent, Math.floor(n.parent.children.indexOf(n) / stretch));
     }
+    this.#highlight(node);
+    // A log has no link of its own, so the address names its call.
+    history.replaceState(history.state, "", this.#link(node.call ? node : node.parent));
+    node.row.scrollIntoView({ block: "nearest" });
+  }
+
+  #highlight(node) {
     this.#selected?.row.classList.remove("selected");
     this.#selected = node;
-    node.row.classList.add("selected");
-    node.row.scrollIntoView({ block: "nearest" });
+    node?.row.classList.add("selected");
   }
 
   #openTo(depth) {

@@ -48,27 +48,23 @@ type Log struct {
 
 // Gas alone does not bound a tree: 100 gas can pass on a megabyte of input.
 const (
-	// MaxTreeSize is the limit for [Calls].
-	MaxTreeSize = 128 << 20
+	maxTreeSize = 128 << 20
 	// What a frame and a log count for, besides their data.
 	frameSize, logSize = 320, 128
 )
 
 // Calls returns a transaction's call tree, or [ErrTooLarge].
-func Calls(x *vm.Execution) (*Frame, error) {
-	top, _, err := CallsWithin(context.Background(), x, MaxTreeSize)
-	return top, err
-}
+func Calls(x *vm.Execution) (*Frame, error) { return CallsWithin(context.Background(), x) }
 
-// CallsWithin is [Calls] within ctx's budget, for a tree of at most limit bytes. It returns the tree's size too.
-func CallsWithin(ctx context.Context, x *vm.Execution, limit int) (*Frame, int, error) {
-	p := &page{limit: limit, whole: true}
+// CallsWithin is [Calls] within ctx's budget.
+func CallsWithin(ctx context.Context, x *vm.Execution) (*Frame, error) {
+	p := &page{limit: maxTreeSize, whole: true}
 	task := budget.From(ctx)
 	if err := task.Expect(p.needs(x)); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if err := p.fill(x, task.Tick); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	var path []*Frame
 	for _, f := range p.frames {
@@ -76,7 +72,7 @@ func CallsWithin(ctx context.Context, x *vm.Execution, limit int) (*Frame, int, 
 			path[f.depth-1].Calls = append(path[f.depth-1].Calls, f)
 		}
 	}
-	return p.frames[0], p.size, nil
+	return p.frames[0], nil
 }
 
 // frames yields the frames of a call tree of any size, parents first, in bounded memory.

@@ -154,7 +154,7 @@ func TestPagesOfAnySizeGiveTheSameFrames(t *testing.T) {
 				t.Fatal(err)
 			}
 			var want []*Frame
-			for _, limit := range []int{MaxTreeSize, 1, 700, 2000} {
+			for _, limit := range []int{maxTreeSize, 1, 700, 2000} {
 				var got []*Frame
 				for more := true; more && len(got) < 20; {
 					p := &page{first: len(got), limit: limit}

@@ -1,0 +1,25 @@
+// The page's address says what it shows: #TARGET, or #TARGET/PATH for one call.
+
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text; // it has a % that starts no escape
+  }
+}
+
+/** Reads the address's fragment. */
+export function currentPlace() {
+  const [target, path] = location.hash.slice(1).split("/").map(decoded);
+  return { target, path };
+}
+
+/** Returns the fragment for what someone has typed or pasted. What is not understood is kept, for the gateway to explain. */
+export function fragmentFor(text) {
+  const own = text.match(/^(?![^#]*(?:[\da-f]{64}|\/blocks?\/))[^#]*#((?:0x)?[\da-f]+(?::\w+)?(?:\/[\d.]+)?)\s*$/i)?.[1];
+  const hash = text.match(/(?<![\da-z])(?:0x)?[\da-f]{64}(?![\da-z])/i)?.[0];
+  const block = text.match(/\/blocks?\/(\d+)\b/i)?.[1];
+  const position = text.replaceAll(/(?<=\d)[,_](?=\d{3}\b)/g, "").match(/^\s*(\w+)\s*[:/ ]?\s*(\w*)\s*$/);
+  const call = text.match(/^\s*(\w+(?::\w+)?\/0(?:\.\d+)+|\w+:\w+\/0)\s*$/)?.[1];
+  return `#${own ?? call ?? hash ?? block ?? position?.slice(1).filter(Boolean).join(":") ?? encodeURIComponent(text.trim())}`;
+}
