@@ -130,3 +130,14 @@ func TestHoldersThatHaveAllFailedOnceAreAskedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersThatKnowHardlyAnyoneEndNoSearch(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(8, serves), w.add(8, denies))
+		w.restarting = 2 * time.Second
+		if got, took := w.fetch(); !got {
+			t.Errorf("seed %d: verdict %d after %v", seed, w.planner.Verdict(), took)
+		}
+	}
+}

@@ -199,7 +199,7 @@ func (p *Planner) ask() bool {
 		if q == nil {
 			break
 		}
-		p.probe(q)
+		p.probe(q).Way = q.tries > 1 && p.thin()
 	}
 	p.askGuides()
 	return p.lastID != before
@@ -248,7 +248,7 @@ func (p *Planner) next() *peer {
 	if !s.wentFar && !promised && s.regions > 0 {
 		s.wentFar, p.out.Beyond, p.out.Lost = true, p.goal.Exists, true
 	}
-	if q := p.again(promised || p.goal.Exists); q != nil {
+	if q := p.again(promised || p.goal.Exists || p.thin()); q != nil {
 		return q
 	}
 	return s.beyond.next()

@@ -108,11 +108,19 @@ func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {
 	return peers[:min(n, len(peers))]
 }
 
+// thin reports whether the regions name so few that their sources cannot know the
+// network, as just after a restart: a quarter more peers than those have answered.
+func (p *Planner) thin() bool {
+	named := p.count(func(q *peer) bool { return q.asMember > 0 })
+	_, answered := p.Tally()
+	return named == 0 || named < inner && 4*answered > 5*named
+}
+
 // denied reports whether the region and its pointers have been searched, and whether most
 // of the nearest peers, of the region and of the keepers each say that they lack the item.
 func (p *Planner) denied() bool {
 	s := &p.search
-	if s.regions == 0 || s.near.next() != nil || s.wide.next() != nil {
+	if p.thin() || s.near.next() != nil || s.wide.next() != nil {
 		return false
 	}
 	members := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asMember) })

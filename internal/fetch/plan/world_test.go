@@ -38,6 +38,8 @@ const (
 	deadline  = 8 * time.Second
 )
 
+var epoch = time.Unix(1e9, 0)
+
 type node struct {
 	plan.Peer
 	does     behaviour
@@ -55,6 +57,8 @@ type world struct {
 	exists                              bool
 	// delay is added to every round trip.
 	delay time.Duration
+	// restarting is how long peers know hardly anyone. The asker then has no table either.
+	restarting time.Duration
 	// breaks is the share of replies that stop part of the way.
 	breaks float64
 
@@ -113,14 +117,14 @@ func sizes() []int { return slices.Repeat([]int{partSize}, partCount) }
 
 // fetch runs until the item has come, the planner gives up, or the deadline.
 func (w *world) fetch() (got bool, took time.Duration) {
-	start := time.Unix(1e9, 0)
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
-	w.now, w.planner = start, plan.New(plan.Goal{
-		Sizes: sizes(), Exists: w.exists, Shortlist: plan.Shortlist{Peers: known(w.shortlist), Width: 3},
-		Guides: known(w.guides), Region: region,
-	}, w.random.Uint64())
+	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: known(w.guides), Region: func() plan.Region { return plan.Region{} }}
+	if w.restarting == 0 {
+		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
+	}
+	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
 	entered := false
-	for w.Next() < partCount && w.now.Sub(start) < deadline {
+	for w.Next() < partCount && w.now.Sub(epoch) < deadline {
 		for id, flow := range w.open {
 			w.planner.Flowed(id, *flow)
 		}
@@ -130,7 +134,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 		}
 		w.stop(next.Stop)
 		for _, c := range next.Start {
-			w.log = append(w.log, fmt.Sprint(w.now.Sub(start), c))
+			w.log = append(w.log, fmt.Sprint(w.now.Sub(epoch), c))
 			w.call(c, region)
 		}
 		if next.Lost && !entered {
@@ -144,7 +148,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 			heap.Pop(&w.agenda).(event).do()
 		}
 	}
-	return w.Next() == partCount, min(w.now.Sub(start), deadline)
+	return w.Next() == partCount, min(w.now.Sub(epoch), deadline)
 }
 
 func (w *world) stop(ids []plan.CallID) {
@@ -166,6 +170,9 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes()}}
 	if c.Way {
 		a.Region = region()
+		if w.now.Before(epoch.Add(w.restarting)) {
+			a.Region = plan.Region{Members: known(w.guides[:2])}
+		}
 	}
 	switch {
 	case n.does == dead, n.does == stalls && c.Mode != plan.Probe:
