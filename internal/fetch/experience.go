@@ -23,6 +23,8 @@ const (
 	leastTimed = 8
 	// A node with no near peer asks all the holders in one search of exploreEvery.
 	exploreEvery = 3
+	// If one likely holder in ten fails, all of leastWidth do once in a thousand searches.
+	leastWidth, mostWidth = 3, 6
 	// A place is fitted anew once this share of its round trips are new.
 	refitShare = 4
 	// A peer that has let the node down is asked last for grudgeLife, by when its hint may say why.
@@ -34,11 +36,13 @@ const (
 type experience struct {
 	table *routing.Table
 
-	mu      sync.Mutex
-	timed   []timing // oldest first
-	place   hint.Place
-	unfit   int // timings that are newer than place
-	grudges *recent.Map[transport.Contact, time.Time]
+	mu    sync.Mutex
+	timed []timing // oldest first
+	place hint.Place
+	unfit int // timings that are newer than place
+	// failures is a running mean of the peers that fail in a search.
+	failures float64
+	grudges  *recent.Map[transport.Contact, time.Time]
 }
 
 type timing struct {
@@ -109,6 +113,23 @@ func (e *experience) nearest() (guides []transport.Contact) {
 		}
 	}
 	return guides
+}
+
+// searched takes the peers that a search has written off.
+func (e *experience) searched(failed []transport.Contact) {
+	for _, c := range failed {
+		e.letDown(c)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.failures += (float64(min(len(failed), mostWidth)) - e.failures) / 4
+}
+
+// width returns how many likely holders to ask at once: four more for each that fails in a usual search.
+func (e *experience) width() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return min(leastWidth+int(4*e.failures+0.5), mostWidth)
 }
 
 // letDown records that a peer has lied, or has not answered or delivered in time.

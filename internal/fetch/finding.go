@@ -20,8 +20,6 @@ const (
 	// entryRTT is what is hoped of a bootstrap peer. A new client asks more of them
 	// once that has passed, since all that follows waits for the nearest.
 	entryRTT = 40 * time.Millisecond
-	// askedFirst likely holders are asked at once: one in ten fails, and all three then do once in a thousand.
-	askedFirst = 3
 	// farGuides are drawn from the table, in case the near ones are gone.
 	farGuides = 3
 	// The nearest beyond peers are asked for an item that is known to exist, in case its
@@ -84,6 +82,7 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 		g.Shortlist = n.shortlist(way.Shortlist(n.f.table, n.point))
 	} else {
 		g.Shortlist = n.shortlist(n.f.takeOnward(n.key))
+		g.Shortlist.Hearsay = true
 	}
 	guides := byPlace(n.f.experience.guides(), maxGuides)
 	for range farGuides {
@@ -139,7 +138,7 @@ func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 	list := plan.Shortlist{Peers: append(sound, doubtful...), Width: len(entries)}
 	if 2*len(sound) >= item.Copies {
 		if list.Width = len(sound); sure {
-			list.Width = askedFirst
+			list.Width = n.f.experience.width()
 		}
 	}
 	return list
@@ -238,9 +237,7 @@ func (f *Fetcher) timeCall(to transport.Contact, claimed hint.Place, guide bool)
 
 // end leaves what the search has learnt to later ones.
 func (n *finding) end(result Result, failed []transport.Contact, err error) {
-	for _, c := range failed {
-		n.f.experience.letDown(c)
-	}
+	n.f.experience.searched(failed)
 	if n.f.directory == nil {
 		return
 	}

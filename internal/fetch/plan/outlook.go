@@ -43,8 +43,9 @@ func (p *Planner) sizes(q *peer) []int {
 	return p.goal.Sizes
 }
 
-func (p *Planner) size(q *peer, s Span) (bytes int) {
-	sizes := p.sizes(q)
+func (p *Planner) size(q *peer, s Span) int { return sum(p.sizes(q), s) }
+
+func sum(sizes []int, s Span) (bytes int) {
 	for _, n := range sizes[min(s.From, len(sizes)):min(max(s.From, s.To), len(sizes))] {
 		bytes += n
 	}
@@ -63,7 +64,11 @@ func (p *Planner) intake(q *peer) int {
 // speed believes a hint that a peer is slow, but only its own offer that it is fast.
 // Sharing the parts with a second peer costs little, and a stale hint would cost much.
 func (p *Planner) speed(q *peer) int {
-	return min(cmp.Or(q.shown, q.offer.Speed, min(cmp.Or(q.Speed, assumedSpeed), assumedSpeed)), p.intake(q))
+	speed := cmp.Or(q.offer.Speed, min(cmp.Or(q.Speed, assumedSpeed), assumedSpeed))
+	if p.letDowns > 0 && !q.delivered && !p.begun(q) {
+		speed = min(speed, assumedSpeed/2) // those who do not deliver make the best offers
+	}
+	return min(cmp.Or(q.shown, speed), p.intake(q))
 }
 
 // An outlook predicts the rest of one reply.
@@ -71,6 +76,7 @@ type outlook struct {
 	delay           time.Duration // before bytes flow on
 	speed           int
 	total, received int
+	paused          bool // its bytes have stopped coming, so no share of them can be left to it
 }
 
 // until returns the time until the first share of the reply, from 0 to 1, has come.
@@ -100,6 +106,7 @@ func (p *Planner) outlook(c *call) outlook {
 		if flown {
 			o.delay = min(o.delay, pulled)
 		}
+		o.paused = o.delay > 0
 		// The first piece took none of that time, and would make a drip look like a slow line.
 		o.speed = int(float64(max(f.Received-transport.MaxDatagram, 0)) / flowing.Seconds())
 		if flown {
@@ -131,8 +138,8 @@ func (p *Planner) forecast(c *call) (o outlook, finish time.Duration, left int) 
 func (p *Planner) drips(c *call) bool {
 	o, finish, _ := p.forecast(c)
 	rtt := p.rtt(c.peer)
-	// Even a lost piece is made good in a round trip.
-	return o.speed < p.line.Down/dripShare && finish > rtt || o.received > 0 && o.left(1) > 0 && o.delay > rtt+p.slack()
+	// After a pause of half a round trip, another holder is as quick as the repair of a loss.
+	return o.speed < p.line.Down/dripShare && finish > rtt || o.received > 0 && o.left(1) > 0 && o.delay > rtt/2+p.slack()
 }
 
 // freeIn returns when a holder will have sent what it has been asked for.
@@ -162,8 +169,11 @@ type bid struct {
 
 func (p *Planner) bid(q *peer) bid {
 	b := bid{q, max(p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q)}
-	if q.standing != holds {
-		b.start += p.rtt(q) / 8 // one in eight that are only likely to hold an item costs another round trip
+	switch {
+	case q.misplaced && !q.delivered:
+		b.start += p.rtt(q) // it will probably cost another round trip
+	case q.standing != holds:
+		b.start += p.rtt(q) / 8 // as one in eight do that are only likely to hold an item
 	}
 	return b
 }

@@ -47,6 +47,8 @@ type Shortlist struct {
 	Peers []Peer
 	// Width is how many are worth asking at once.
 	Width int
+	// Hearsay is set if it is one peer's word. Guides are then asked the way at once.
+	Hearsay bool
 }
 
 // A Region is everyone who must be asked before an item is called absent.
@@ -173,6 +175,7 @@ type peer struct {
 
 	offer     wire.Offer
 	shown     int  // the speed at which it was sending when others had to take over, or zero
+	misplaced bool // it is much further away than its hint said
 	delivered bool // it has completed a transfer
 }
 

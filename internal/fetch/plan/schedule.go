@@ -129,11 +129,12 @@ func (p *Planner) fill(gap Span) bool {
 	if len(bids) == 0 {
 		return false
 	}
+	size := sum(p.goal.Sizes, gap) // and not their own sizes, or the least claim would win
 	slices.SortStableFunc(bids, func(a, b bid) int {
 		if p.letDowns > 0 && a.peer.delivered != b.peer.delivered {
 			return cmp.Compare(rank(b.peer.delivered), rank(a.peer.delivered))
 		}
-		return cmp.Compare(a.finish(p.size(a.peer, gap)), b.finish(p.size(b.peer, gap)))
+		return cmp.Compare(a.finish(size), b.finish(size))
 	})
 	best := bids[0]
 	if best.peer.standing != holds && p.betterIsAnswering(best, gap) {
@@ -169,6 +170,10 @@ func rank(b bool) int {
 		return 1
 	}
 	return 0
+}
+
+func (p *Planner) begun(q *peer) bool {
+	return slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q && c.begun })
 }
 
 func (p *Planner) sending(q *peer) bool {
@@ -236,10 +241,16 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 // two finishes soonest. Waiting for both is a risk, which must gain the margin.
 func (p *Planner) split(c *call, o outlook, b bid) (at int, finish time.Duration) {
 	own, theirs := p.sizes(c.peer), p.sizes(b.peer)
+	if !b.peer.delivered && sum(theirs, c.wanted) < sum(own, c.wanted) && c.begun {
+		theirs = own
+	}
 	whole, before := p.size(c.peer, c.Parts)+1, p.size(c.peer, Span{c.Parts.From, c.wanted.From})
-	rest := p.size(b.peer, c.wanted)
+	rest := sum(theirs, c.wanted)
 	at, finish = c.wanted.From, b.finish(rest)
 	alone := finish
+	if c.begun && o.paused {
+		return at, finish
+	}
 	for i := c.wanted.From + 1; i < min(c.wanted.To, len(own), len(theirs)); i++ {
 		before, rest = before+own[i-1], rest-theirs[i-1]
 		if both := max(o.until(float64(before+1)/float64(whole)), b.finish(rest)); both < min(finish, alone-margin) {

@@ -281,7 +281,7 @@ func (p *Planner) askGuides() {
 	switch {
 	case s.wentFar && s.regions == s.ways: // it has no table to go by
 		wanted, entries = lastWays-s.ways-waiting, lastWays
-	case s.wentWide:
+	case s.wentWide, p.goal.Shortlist.Hearsay:
 		wanted = waysWanted - s.ways - waiting
 	}
 	if p.silence.testLine {
