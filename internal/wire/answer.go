@@ -38,6 +38,7 @@ const (
 type Answer struct {
 	Status Status
 	// Offer comes with StatusOffer, and with StatusParts if the read asked for one.
+	// With StatusNotHere, one with no sizes says that the peer has a queue.
 	Offer Offer
 	// Contacts are caches of the item; or, with StatusNotHere, the far holders that the peer has pointers to.
 	Contacts []transport.Contact

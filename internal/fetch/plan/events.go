@@ -50,6 +50,8 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied = true, a.Status == wire.StatusNotHere
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
+	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
+	prompt = prompt && a.Offer.Wait < loadedWait
 	if a.Status != wire.StatusParts {
 		p.end(c)
 	}

@@ -13,6 +13,8 @@ const (
 	margin = 10 * time.Millisecond
 	// assumedRTT stands in for a round trip that is neither measured nor predicted. Few are longer.
 	assumedRTT = 250 * time.Millisecond
+	// A peer whose replies queue for loadedWait has more than a burst of them.
+	loadedWait = 100 * time.Millisecond
 	// longestBackoff leaves a fetch of 8 s a few tries after its line has come back.
 	longestBackoff = 1600 * time.Millisecond
 )
