@@ -42,9 +42,11 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		}
 		grew, fresh, ripe := false, 0, true
 		if unsettled {
+			m.size.Store(0)
 			fresh, ripe = m.copyAll(ctx, c)
 		} else {
 			turn++
+			m.size.Store(int64(m.table.Size()))
 			grew = m.copyNext(ctx, c, turn)
 		}
 		select {
@@ -64,8 +66,8 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			}
 		}
 		m.mu.Lock()
-		news := m.news
-		m.news = 0
+		news := m.joined
+		m.joined = 0
 		m.mu.Unlock()
 		busy := grew || unsettled && fresh > before/8 || news > homeSize/4 || m.table.Len() > before+before/8
 		if busy && !unsettled {
@@ -100,26 +102,30 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 // learn takes in hearsay about a slice. What lies in the home slice counts only
 // once it has answered a ping, and so does a peer that has been dropped.
 func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
-	var near []transport.Contact
-	neighbours := m.closeWatch()
+	var near []hint.Entry
+	neighbours := m.neighbours()
 	m.mu.Lock()
 	m.weigh(home, neighbours, contacts)
-	far := make([]hint.Entry, 0, len(m.live)+len(contacts))
-	for _, l := range m.live {
-		far = append(far, hint.Entry{Contact: l.Contact})
+	far := make([]hint.Entry, 0, len(contacts))
+	for c, p := range m.peers {
+		if p.state == live && s.Contains(c.ID) {
+			far = append(far, hint.Entry{Contact: c})
+		}
 	}
 	for _, c := range contacts {
-		if home.Contains(c.ID) {
-			near = append(near, c.Contact)
+		known := m.alive(c.Contact) != nil
+		if !known && home.Contains(c.ID) {
+			near = append(near, c)
+			known = m.table.Has(c.Contact)
 		}
-		if home.Contains(c.ID) && m.table.Has(c.Contact) || !home.Contains(c.ID) && !m.givenUp(c.Contact) {
+		if known || !home.Contains(c.ID) && !m.shunned(c.Contact) {
 			far = append(far, c)
 		}
 	}
 	// Only its own pings take a peer out of the home slice.
 	far = append(far, Entries(m.table.In(home))...)
-	SortByDistance(near, uint64(m.table.self))
-	m.suggest(near[:min(len(near), 4*homeSize)], false)
+	sortEntries(near, uint64(m.table.self))
+	m.heardOf(Contacts(near[:min(len(near), 4*homeSize)]))
 	apply(s, far)
 	m.mu.Unlock()
 }
@@ -147,8 +153,10 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (f
 func (m *Member) anyLive() (transport.Contact, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, l := range m.live {
-		return l.Contact, true
+	for c, p := range m.peers {
+		if p.state == live {
+			return c, true
+		}
 	}
 	return transport.Contact{}, false
 }
@@ -192,7 +200,7 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
 // copyNext refreshes two slices. One is as large as a home slice and near it, and comes from
 // a peer that knows it at first hand. The other is a whole district, from one of its members.
 func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool) {
-	home, size := m.home(), m.table.Size()
+	home, size := m.home(), m.size.Load()
 	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
 	district := wire.SliceOf(uint64(m.table.self), wide)
 	due := []wire.Slice{wire.SliceOf(district.Prefix|turn<<(64-narrow)<<wide>>wide, narrow)}

@@ -20,8 +20,8 @@ import (
 // hints is the part of a [Member]'s state that has to do with hints. Its lock guards it.
 type hints struct {
 	own, published hint.Hint
-	// failing holds what this peer has itself found of others.
-	failing *recent.Map[transport.Contact, bool]
+	// findings holds what this peer has itself found of others.
+	findings *recent.Map[transport.Contact, finding]
 	// These bound the pings that publish a change, and those that check a doubtful round trip or hint.
 	publishing, checking *rate.Limiter
 	landmarks            landmarks
@@ -29,10 +29,18 @@ type hints struct {
 	surprise float64
 }
 
+// A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for findingLife after.
+type finding struct {
+	failing bool
+	at      time.Time
+}
+
+const findingLife = 10 * time.Minute
+
 func newHints(place hint.Place) hints {
 	own := hint.Hint{Place: place, Settled: true}
 	return hints{
-		own: own, published: own, failing: recent.New[transport.Contact, bool](maxWatched),
+		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
 	}
 }
@@ -59,10 +67,8 @@ func (m *Member) SetStanding(settled, mirrors bool) {
 func (m *Member) SetFailing(c transport.Contact, failing bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if was, ok := m.failing.Get(c); !ok || was != failing {
-		m.failing.Put(c, failing)
-		m.table.SetHint(c, m.judged(c, m.table.Hint(c), false))
-	}
+	m.findings.Put(c, finding{failing, time.Now()})
+	m.table.SetHint(c, m.judged(c, m.table.Hint(c), false))
 }
 
 // publish tells the home slice of a change in this peer's hint.
@@ -86,40 +92,26 @@ func (m *Member) publish() {
 	}
 	m.published = m.own
 	for _, c := range home {
-		if m.isLive(c) {
-			m.live[c.ID].owed = true
-			m.queue(c)
+		if p := m.alive(c); p != nil {
+			p.owed = true
+			m.ping(c)
 		}
 	}
-}
-
-// owesNews reports, once, whether a peer is to be told of a change.
-func (m *Member) owesNews(c transport.Contact) (owed bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.isLive(c) {
-		owed, m.live[c.ID].owed = m.live[c.ID].owed, false
-	}
-	return owed
 }
 
 // The methods below run with m.mu held.
 
 // measured takes in a neighbour's answer to a ping.
-func (m *Member) measured(c transport.Contact, said hint.Hint, took time.Duration) {
-	if !m.isLive(c) {
-		return
+func (m *Member) measured(p *peer, said hint.Hint, took time.Duration) {
+	changed := p.rtt.Add(took)
+	if p.said.Place.Known() {
+		m.surprised(changed || !p.said.Place.Agrees(said.Place))
 	}
-	l := m.live[c.ID]
-	changed := l.rtt.Add(took)
-	if l.said.Place.Known() {
-		m.surprised(changed || !l.said.Place.Agrees(said.Place))
-	}
-	m.described(l, said)
+	m.described(p, said)
 	// A first sample needs another only if it tells against the peer.
-	rtt, sure := l.rtt.Get()
-	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && !m.crowded() && m.checking.Allow() {
-		m.queue(c)
+	rtt, sure := p.rtt.Get()
+	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && m.checking.Allow() {
+		m.pingIfEasy(p.Contact)
 	}
 }
 
@@ -136,19 +128,24 @@ func (m *Member) surprised(news bool) {
 const mostSurprise = 1.0 / 3
 
 // described takes in a peer's word on itself. Others' word that it fails stands until it has moved.
-func (m *Member) described(l *live, said hint.Hint) {
-	held := m.table.Hint(l.Contact)
+func (m *Member) described(p *peer, said hint.Hint) {
+	held := m.table.Hint(p.Contact)
 	said.Place = cmp.Or(said.Place, held.Place) // one that has restarted is where it was
-	l.said = said
-	m.table.SetHint(l.Contact, m.judged(l.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
+	p.said = said
+	m.table.SetHint(p.Contact, m.judged(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
 }
 
 // judged returns a peer's hint with this one's findings, which outrank hearsay that it fails.
 func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
-	found, tried := m.failing.Get(c)
-	h.Failing = found || hearsay && !tried
-	if m.isLive(c) && m.landmarks.calm() {
-		rtt, sure := m.live[c.ID].rtt.Get()
+	h.Failing = hearsay
+	if found, ok := m.findings.Get(c); ok && slices.Contains(m.watched, c) {
+		h.Failing = found.failing
+		m.findings.Put(c, finding{found.failing, time.Now()})
+	} else if time.Since(found.at) < findingLife {
+		h.Failing = found.failing
+	}
+	if p := m.alive(c); p != nil && m.landmarks.calm() {
+		rtt, sure := p.rtt.Get()
 		h.Failing = h.Failing || sure && m.landmarks.Contradicts(hint.Sample{Place: h.Place, RTT: rtt})
 	}
 	return h
@@ -162,10 +159,10 @@ func (m *Member) weigh(home wire.Slice, neighbours []transport.Contact, copied [
 			continue
 		}
 		h, hearsay := e.Hint, e.Failing
-		if l := m.live[e.ID]; m.isLive(e.Contact) && (home.Contains(e.ID) || time.Since(l.seen) < round) {
-			h, hearsay = l.said, hearsay && !slices.Contains(neighbours, e.Contact)
-			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(l.seen) > round && m.checking.Allow() {
-				m.queue(e.Contact)
+		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || time.Since(p.heard) < round) {
+			h, hearsay = p.said, hearsay && !slices.Contains(neighbours, e.Contact)
+			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(p.heard) > round && m.checking.Allow() {
+				m.pingIfEasy(e.Contact)
 			}
 		}
 		copied[i].Hint = m.judged(e.Contact, h, hearsay)

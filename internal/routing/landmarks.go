@@ -76,7 +76,7 @@ func (m *Member) measure(ctx context.Context, c Caller) {
 		if !ls.Place().Known() || m.surprise > mostSurprise || m.table.Len() > 2*ls.drawnFrom {
 			ls.passes, m.surprise = calmPasses, 0
 		}
-		pass := member && !ls.calm() && !m.crowded() && budget.Allow()
+		pass := member && !ls.calm() && m.strain() == 1 && budget.Allow()
 		m.mu.Unlock()
 
 		if pass {
@@ -136,9 +136,10 @@ func (m *Member) drawLandmarks() []*landmark {
 		candidates = append(candidates, candidate{e.Contact, ls.Place().RTT(e.Place)})
 	}
 	m.mu.Lock()
-	for _, l := range m.live {
-		rtt, _ := l.rtt.Get()
-		candidates = append(candidates, candidate{l.Contact, rtt})
+	for c, p := range m.peers {
+		if rtt, _ := p.rtt.Get(); p.state == live {
+			candidates = append(candidates, candidate{c, rtt})
+		}
 	}
 	m.mu.Unlock()
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rtt, b.rtt) })
@@ -155,7 +156,10 @@ func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*l
 	var pings sync.WaitGroup
 	news := make([]bool, len(due))
 	for i, l := range due {
-		pings.Go(func() { news[i] = l.time(ctx, c) })
+		pings.Go(func() {
+			m.pace(ctx, l.Contact)
+			news[i] = l.time(ctx, c)
+		})
 	}
 	pings.Wait()
 	ls, changed := &m.landmarks, 0

@@ -1,9 +1,7 @@
 package routing
 
 import (
-	"bytes"
 	"context"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -63,44 +61,21 @@ type Neighbour struct {
 // [Types] to it, and call Run. It is safe for concurrent use.
 type Member struct {
 	cfg     MemberConfig
-	table   *Table
-	changed chan struct{}
-	wake    chan struct{}
-	// remeasure wakes the measuring of its place, and recopy the copying of the table.
-	remeasure, recopy chan struct{}
-	checker           *checker
-	dials             *rate.Limiter
-	caller            atomic.Pointer[Caller] // set by Run
+	checker *checker
+	caller  atomic.Pointer[Caller] // set by Run
+	// size is the network's, once the table is full enough to tell.
+	size atomic.Int64
+	// changes is for the member's owner. wake has queued pings sent, remeasure the
+	// peer's place measured, and recopy the whole table copied.
+	changes, wake, remeasure, recopy chan struct{}
+	dials, alarms, flows             *rate.Limiter
 
-	mu       sync.Mutex
-	live     map[transport.ID]*live
-	watched  []transport.Contact
-	heirs    map[transport.Contact]transport.Contact // by the peer that is being pinged because they have its ID
-	guests   map[transport.Contact]Neighbour
-	callers  *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
-	toVerify []transport.Contact                       // heard of, and worth a ping
-	pinging  map[transport.Contact]bool                // queued or in flight
-	called   map[transport.Contact]bool                // those of them that have pinged this peer meanwhile
-	silent   *recent.Map[transport.Contact, silence]
-	lost     []transport.Contact // answered once and then failed, oldest first
-	news     int                 // unknown peers that answered since the last round
-	lostAt   time.Time
-	alarms   [2]time.Time  // the last two, oldest first
-	pingTime time.Duration // a running mean
+	mu sync.Mutex
+	roster
 	hints
-}
-
-type live struct {
-	Neighbour
-	seen, pinged time.Time
-	// owed says that it has yet to be told that this peer's hint has changed.
-	owed bool
-	// said is its last word on itself.
-	said   hint.Hint
-	rtt    hint.RoundTrip
-	misses int // excused, in a row
-	// doubted says that its last answer is too old to go by, and it is being pinged.
-	doubted bool
+	watched []transport.Contact
+	callers *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
+	alarmed time.Time
 }
 
 // Types lists the requests that a [Member] serves.
@@ -111,60 +86,93 @@ func NewMember(cfg MemberConfig) *Member {
 	if cfg.Sent == nil {
 		cfg.Sent = NewSentLog()
 	}
+	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	m := &Member{
-		cfg:       cfg,
-		table:     cfg.Table,
-		changed:   make(chan struct{}, 1),
-		wake:      make(chan struct{}, 1),
-		remeasure: make(chan struct{}, 1),
-		recopy:    make(chan struct{}, 1),
-		live:      map[transport.ID]*live{},
-		pinging:   map[transport.Contact]bool{},
-		called:    map[transport.Contact]bool{},
-		silent:    newSilent(),
-		hints:     newHints(cfg.Place),
-		heirs:     map[transport.Contact]transport.Contact{},
-		guests:    map[transport.Contact]Neighbour{},
-		callers:   recent.New[transport.Contact, time.Time](callersKept),
-		dials:     rate.NewLimiter(dialsASecond, dialBurst),
+		cfg: cfg, changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
+		dials:   rate.NewLimiter(dialsASecond, dialBurst),
+		alarms:  rate.NewLimiter(rate.Every(alarmEvery), 2),
+		flows:   rate.NewLimiter(newFlows, newFlows),
+		hints:   newHints(cfg.Place),
+		callers: recent.New[transport.Contact, time.Time](callersKept),
+	}
+	m.roster = roster{
+		table: cfg.Table, peers: map[transport.Contact]*peer{},
+		changed: func() { beat.Signal(m.changes) }, queued: func() { beat.Signal(m.wake) },
 	}
 	m.checker = newChecker(cfg, m.announce)
 	return m
 }
 
-// Neighbours returns the live peers among the nearest and the watched, nearest
-// first. One that dies leaves this list within 15 seconds.
-func (m *Member) Neighbours() []Neighbour {
-	contacts := m.closeWatch()
+// maxWatched bounds the peers that are watched; the nearest stay.
+const maxWatched = 256
+
+// Watch sets the peers that are neighbours however far away they are. One that
+// is new to the list is pinged at once, unless it has been within a round, and
+// is no neighbour until it has answered.
+func (m *Member) Watch(contacts []transport.Contact) {
+	contacts = slices.Clone(contacts)
+	SortByDistance(contacts, uint64(m.table.self))
+	contacts = contacts[:min(len(contacts), maxWatched)]
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	neighbours := make([]Neighbour, 0, len(contacts))
+	if slices.Equal(contacts, m.watched) {
+		return
+	}
 	for _, c := range contacts {
-		if l := m.live[c.ID]; l != nil && l.Contact == c && !l.doubted {
-			neighbours = append(neighbours, l.Neighbour)
+		switch p := m.peers[c]; {
+		case slices.Contains(m.watched, c):
+		case p == nil || p.state != live && time.Since(p.pinged) > round:
+			m.ping(c)
+		case p.state == live && time.Since(p.pinged) > round+overdue:
+			if m.pingIfEasy(c); p.busy {
+				p.stale = true
+				continue
+			}
+			fallthrough
+		default:
+			m.changed()
 		}
 	}
-	return neighbours
+	m.watched = contacts
 }
 
-// Changed signals one receiver after a peer near this one has come, gone or
-// changed its status, or [Member.Reach] has changed.
-func (m *Member) Changed() <-chan struct{} { return m.changed }
-
-// Suggest has peers pinged soon, unless they are known to be alive. Those that answer join the table.
-func (m *Member) Suggest(contacts ...transport.Contact) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.suggest(contacts, false)
-}
+// Neighbours returns the live peers among the nearest and the watched, nearest
+// first. One that dies leaves this list within 15 seconds.
+func (m *Member) Neighbours() []Neighbour { return m.those(live, m.neighbours()) }
 
 // Guests returns the watched peers that answer this one, though strangers cannot
 // reach them. Their copies can be read from here, and must not be counted.
 func (m *Member) Guests() []Neighbour {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	return slices.Collect(maps.Values(m.guests))
+	watched := m.watched
+	m.mu.Unlock()
+	return m.those(guest, watched)
 }
+
+func (m *Member) those(s state, among []transport.Contact) (found []Neighbour) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range among {
+		if p := m.peers[c]; p != nil && p.state == s && !p.stale {
+			found = append(found, p.Neighbour)
+		}
+	}
+	return found
+}
+
+// Silent reports whether a peer has been pinged and is not live, and since when. A guest is silent too.
+func (m *Member) Silent(c transport.Contact) (since time.Time, is bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[c]; p != nil && (p.state == silent || p.state == guest) {
+		return p.absent, true
+	}
+	return time.Time{}, false
+}
+
+// Changed signals one receiver after a peer near this one has come, gone or
+// changed its status, or [Member.Reach] has changed.
+func (m *Member) Changed() <-chan struct{} { return m.changes }
 
 // Reach returns whether strangers can call this peer. Unless they can, it is in no table.
 func (m *Member) Reach() Reach {
@@ -196,37 +204,12 @@ func (m *Member) self() hint.Entry {
 func (m *Member) announce() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, l := range m.live {
-		m.queue(l.Contact)
-	}
-	beat.Signal(m.changed)
-}
-
-const maxToVerify = 512
-
-// suggest queues pings. firstHand means that the peers themselves have just called.
-func (m *Member) suggest(contacts []transport.Contact, firstHand bool) {
-	for _, c := range contacts {
-		s, _ := m.silent.Get(c)
-		if c.ID != m.table.self && !m.isLive(c) && (firstHand || time.Since(s.last) > silentFor) {
-			m.queue(c)
+	for c, p := range m.peers {
+		if p.state == live {
+			m.ping(c)
 		}
 	}
-}
-
-// queue reports whether a ping of a peer is on its way, as it is unless too many are.
-func (m *Member) queue(c transport.Contact) bool {
-	if !m.pinging[c] && len(m.toVerify) < maxToVerify {
-		m.pinging[c] = true
-		m.toVerify = append(m.toVerify, c)
-		beat.Signal(m.wake)
-	}
-	return m.pinging[c]
-}
-
-func (m *Member) isLive(c transport.Contact) bool {
-	l := m.live[c.ID]
-	return l != nil && l.Contact == c
+	m.changed()
 }
 
 // Serve implements [transport.Handler].
@@ -262,137 +245,20 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 }
 
 func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
-	from := q.From
-	m.mu.Lock()
-	known := m.isLive(from)
-	if known && req.Proved && q.News && req.From.Addr() == from.Addr.Addr() {
-		m.queue(from)
-	} else if !known && req.Proved {
-		if m.pinging[from] {
-			m.called[from] = true
+	if credible(req.From, q.From) {
+		m.mu.Lock()
+		known := m.alive(q.From) != nil
+		if req.Proved && (!known || q.News && req.From.Addr() == q.From.Addr.Addr()) {
+			m.calledBy(q.From)
 		}
-		m.suggest(Credible(req.From, []transport.Contact{from}), true)
-	}
-	m.mu.Unlock()
-	if !known && !req.Proved && from.ID != 0 {
-		return transport.Response{NeedProof: true} // or a forged source would draw our pings
+		m.mu.Unlock()
+		if !known && !req.Proved {
+			return transport.Response{NeedProof: true} // or a forged source would draw our pings
+		}
 	}
 	pong := wire.Pong{Reach: m.checker.vouch(q.To), Hint: m.Hint()}
 	if m.cfg.Status != nil {
 		pong.Status = m.cfg.Status()
 	}
 	return transport.Response{Body: pong.Encode(), Class: transport.Urgent}
-}
-
-// ping calls a peer, and records whether it lives.
-func (m *Member) ping(ctx context.Context, c Caller, to transport.Contact) {
-	call, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	start := time.Now()
-	if m.expects(to) {
-		defer time.AfterFunc(overdue, m.alarm).Stop()
-	}
-	key, pong, err := askPing(call, c, to, wire.Ping{From: m.self().Contact, News: m.owesNews(to)})
-	answer := Neighbour{Contact: to, Key: key, Status: pong.Status, Since: time.Now()}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	called := m.called[to]
-	delete(m.pinging, to)
-	delete(m.called, to)
-	if m.isLive(to) {
-		l := m.live[to.ID]
-		if l.pinged = start; l.doubted {
-			l.doubted = false
-			beat.Signal(m.changed)
-		}
-	}
-	if !busy(err) {
-		m.host(answer, err == nil && pong.Reach != Reachable)
-	}
-	switch {
-	case err == nil && pong.Reach == Reachable:
-		m.timePing(to, time.Since(start))
-		m.answered(answer)
-		m.measured(to, pong.Hint, answer.Since.Sub(start))
-	case err == nil && pong.Reach != Unchecked:
-		m.drop(to)
-	case err == nil:
-		// It is starting, and will call when it has a verdict. That call may have overtaken this answer.
-		if m.failed(to); called {
-			m.queue(to)
-		}
-	case ctx.Err() != nil, busy(err):
-	case time.Since(start) > pingTimeout+time.Second: // it was this process that stood still
-	case !m.excuse(to):
-		// This ping may have left before the peer was up, and the peer will not call again for minutes.
-		if m.failed(to); called {
-			m.queue(to)
-		}
-	}
-	// The heir takes the place if this peer has gone.
-	if heir, ok := m.heirs[to]; ok && !m.isLive(to) {
-		m.queue(heir)
-	}
-	delete(m.heirs, to)
-}
-
-func (m *Member) answered(n Neighbour) {
-	now := n.Since
-	if m.usurps(n) {
-		return
-	}
-	if m.isLive(n.Contact) {
-		l := m.live[n.ID]
-		if l.seen, l.misses = now, 0; !bytes.Equal(l.Status, n.Status) {
-			l.Status = n.Status
-			beat.Signal(m.changed)
-		}
-		return
-	}
-	m.live[n.ID] = &live{Neighbour: n, seen: now, pinged: now}
-	if !m.table.Has(n.Contact) {
-		m.table.Add(n.Contact)
-		m.news++
-	}
-	m.found(n.Contact)
-	beat.Signal(m.changed)
-}
-
-// usurps reports whether another peer may have the same ID. An ID is only 64
-// bits of a key's hash, so a rich attacker can match one. The peer that had it
-// first keeps its place for as long as it answers, and is pinged to see whether it does.
-func (m *Member) usurps(n Neighbour) bool {
-	held, known := m.table.get(n.ID)
-	old := held.Contact
-	if l := m.live[n.ID]; l != nil {
-		return l.Key != n.Key && m.challenge(l.Contact, n.Contact)
-	}
-	if !known || old == n.Contact {
-		return false
-	}
-	if s, silent := m.silent.Get(old); silent {
-		return s.heard && s.key != n.Key
-	}
-	return m.challenge(old, n.Contact)
-}
-
-func (m *Member) challenge(old, heir transport.Contact) bool {
-	if m.queue(old) {
-		m.heirs[old] = heir
-	}
-	return true
-}
-
-// host records whether a peer is a guest.
-func (m *Member) host(n Neighbour, guest bool) {
-	old, was := m.guests[n.Contact]
-	switch guest = guest && slices.Contains(m.watched, n.Contact); {
-	case guest && was && bytes.Equal(old.Status, n.Status), !guest && !was:
-		return
-	case guest:
-		m.guests[n.Contact] = n
-	default:
-		delete(m.guests, n.Contact)
-	}
-	beat.Signal(m.changed)
 }

@@ -63,6 +63,7 @@ func look(model netsim.Model, nodes []*node) (p picture) {
 }
 
 func TestPeersFindTheirPlacesAmongLiars(t *testing.T) {
+	t.Parallel()
 	wan := netsim.WAN{Seed: 1}
 	for name, c := range map[string]struct {
 		first, then netsim.Model
@@ -104,6 +105,7 @@ func TestPeersFindTheirPlacesAmongLiars(t *testing.T) {
 }
 
 func TestStandingSpreads(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 100)
 		time.Sleep(time.Minute)
@@ -138,6 +140,7 @@ func (lists describers) Do(_ context.Context, to transport.Contact, _ transport.
 }
 
 func TestACopyWithFalseHintsIsOutvoted(t *testing.T) {
+	t.Parallel()
 	contacts := scatter(rand.New(rand.NewPCG(1, 1)), 100, 0, math.MaxUint64, 0)
 	describe := func(x byte) []hint.Entry {
 		entries := routing.Entries(contacts)

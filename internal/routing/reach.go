@@ -178,15 +178,19 @@ func (k *checker) run(ctx context.Context, c Caller, callers func() []transport.
 		return
 	}
 	for width, pause := 2, time.Duration(0); ; {
-		settled, answered := k.round(ctx, c, k.relays(ctx, width, callers()))
+		next, answered := k.round(ctx, c, k.relays(ctx, width, callers()))
 		width, pause = min(2*width, widestRound), min(2*pause+firstRound, round)
 		wait := pause
-		if _, reach := k.state(); settled {
+		if _, reach := k.state(); next == settle {
 			width, pause, wait = 1, 0, recheckEvery/2+rand.N(recheckEvery)
 		} else if answered && reach == Unchecked {
 			pause, wait = 0, 0
 		}
-		if beat.Sleep(ctx, beat.Align(roundGap)) != nil {
+		gap := roundGap
+		if next == rest {
+			width, gap = 1, RouterMemory+2*time.Second // the log counts whole seconds
+		}
+		if beat.Sleep(ctx, beat.Align(gap)) != nil {
 			return
 		}
 		select {
@@ -239,9 +243,9 @@ func (k *checker) isPassedOver(c transport.Contact) bool {
 	return c.ID == k.cfg.Table.self || time.Since(at) < recheckEvery
 }
 
-// round has each relay arrange a dial, and reports whether the verdict is
-// settled, and whether any relay answered.
-func (k *checker) round(ctx context.Context, c Caller, relays []transport.Contact) (settled, answered bool) {
+// round has each relay arrange a dial, and returns what to do next,
+// and whether any relay answered.
+func (k *checker) round(ctx context.Context, c Caller, relays []transport.Contact) (next step, answered bool) {
 	ctx, pass := context.WithCancel(ctx)
 	defer pass()
 	// Once one relay has answered, the dead ones must not hold the round up.
@@ -273,15 +277,15 @@ func (k *checker) round(ctx context.Context, c Caller, relays []transport.Contac
 		})
 	}
 	if trials.Wait(); ctx.Err() != nil {
-		return true, true
+		return settle, true
 	}
 	k.change(func() {
 		if reachedAt.IsValid() {
 			k.addr = reachedAt
 		}
-		settled = k.verdict.round(results, k.cfg.Table.otherHosts)
+		next = k.verdict.round(results, k.cfg.Table.otherHosts)
 	})
-	return settled, answered
+	return next, answered
 }
 
 // try asks one relay for a dial. It reports false if none was sent.

@@ -121,6 +121,7 @@ func await(t *testing.T, limit time.Duration, want routing.Reach, nodes ...*node
 }
 
 func TestPeersBehindRoutersSaySoAndAreInNoTable(t *testing.T) {
+	t.Parallel()
 	for _, f := range []filter{byAddress, byPort} {
 		for _, liars := range []bool{false, true} {
 			t.Run(fmt.Sprint(f, ", liars ", liars), func(t *testing.T) {
@@ -144,6 +145,7 @@ func TestPeersBehindRoutersSaySoAndAreInNoTable(t *testing.T) {
 }
 
 func TestAFewPeersSufficeToFindARouter(t *testing.T) {
+	t.Parallel()
 	for f, size := range map[filter]int{byAddress: 8, byPort: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			n := netsim.New(netsim.WAN{Seed: 8}, 8)
@@ -156,7 +158,24 @@ func TestAFewPeersSufficeToFindARouter(t *testing.T) {
 	}
 }
 
+// With so few public hosts, a peer has called them all before it knows.
+func TestFourPublicPeersSufficeForFourBehindRouters(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(netsim.WAN{Seed: 9}, 9)
+		openNetwork(t, n, 4, false)
+		time.Sleep(10 * time.Second)
+		var hidden []*node
+		for i := 4; i < 8; i++ {
+			hidden = append(hidden, joinBehind(t, n, i, newRouter(byAddress), workload.Honest))
+		}
+		during(t, 5*time.Minute, hidden, "kept out", func(p *node) bool { return p.member.Reach() != routing.Reachable })
+		await(t, 5*time.Minute, routing.Unreachable, hidden...)
+	})
+}
+
 func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		filter filter
 		peers  int
@@ -189,6 +208,7 @@ func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
 }
 
 func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{5, 10, 30} {
 		synctest.Test(t, func(t *testing.T) {
 			honest := openNetwork(t, netsim.New(netsim.WAN{Seed: 3}, 3), size, true)
@@ -201,6 +221,7 @@ func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {
 }
 
 func TestTheSmallestNetworksForm(t *testing.T) {
+	t.Parallel()
 	for size := 2; size <= 6; size++ {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := openNetwork(t, netsim.New(netsim.WAN{Seed: 4}, 4), size, false)
@@ -214,6 +235,7 @@ func TestTheSmallestNetworksForm(t *testing.T) {
 
 // Behind a router that translates addresses, a peer's own socket says nothing of where it is.
 func TestAPeerLearnsItsAddressFromOthers(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 30} {
 		synctest.Test(t, func(t *testing.T) {
 			n := netsim.New(netsim.WAN{Seed: 5}, 5)
@@ -231,6 +253,7 @@ func TestAPeerLearnsItsAddressFromOthers(t *testing.T) {
 }
 
 func TestAnUnreachablePeerIsAGuestOfThoseWhoWatchIt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 6}, 6)
 		host, p := openNetwork(t, n, 20, false)[7], joinBehind(t, n, 20, newRouter(byPort), workload.Honest)
@@ -252,6 +275,7 @@ func TestAnUnreachablePeerIsAGuestOfThoseWhoWatchIt(t *testing.T) {
 
 // A bystander is named as the address to dial, and as the dialer.
 func TestADialBackSendsABystanderLessThanItCost(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.LAN(), 7)
 		nodes := openNetwork(t, n, 8, false)

@@ -32,6 +32,7 @@ func addr(i int) netip.AddrPort {
 }
 
 func TestNearestMatchesSorting(t *testing.T) {
+	t.Parallel()
 	rng := rand.New(rand.NewPCG(1, 1))
 	table := routing.NewTable(0, history.ByAddress)
 	all := make([]transport.Contact, 3000)
@@ -71,6 +72,7 @@ func FuzzSavedTable(f *testing.F) {
 }
 
 func TestOneHostCannotFillABucket(t *testing.T) {
+	t.Parallel()
 	table := routing.NewTable(0, history.BySubnet)
 	for i := range 250 {
 		table.Add(transport.Contact{ID: transport.ID(1 + i), Addr: addr(i)})
@@ -81,6 +83,7 @@ func TestOneHostCannotFillABucket(t *testing.T) {
 }
 
 func TestPublicPeerCannotNamePrivateAddresses(t *testing.T) {
+	t.Parallel()
 	var contacts []transport.Contact
 	for _, a := range []string{"127.0.0.1:1", "10.0.0.1:1", "169.254.0.1:1", "224.0.0.1:1", "0.0.0.0:1", "[::1]:1", "100.64.0.1:1", "192.0.2.7:1", "1.2.3.7:0", "1.2.3.7:1"} {
 		contacts = append(contacts, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort(a)})
@@ -179,6 +182,7 @@ func known(from, to []*node) float64 {
 }
 
 func TestCrowdConverges(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, *crowd)
 		for start := time.Now(); time.Since(start) < 2*time.Minute; {
@@ -200,6 +204,7 @@ func TestCrowdConverges(t *testing.T) {
 
 // A liar's copy can fill a newcomer's table with as many false contacts as there are true ones.
 func TestFalseContactsGiveWayQuickly(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 200)
 		time.Sleep(time.Minute)
@@ -218,6 +223,7 @@ func TestFalseContactsGiveWayQuickly(t *testing.T) {
 }
 
 func TestInventedNeighboursAreSoonDropped(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 20)
 		time.Sleep(time.Minute)
@@ -233,6 +239,7 @@ func TestInventedNeighboursAreSoonDropped(t *testing.T) {
 }
 
 func TestInventedPeersDoNotSpread(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 1}, 1)
 		var honest, all []*node
@@ -262,6 +269,7 @@ func TestInventedPeersDoNotSpread(t *testing.T) {
 }
 
 func TestDeathIsNoticedAndForgotten(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 120)
 		time.Sleep(time.Minute)
@@ -285,6 +293,7 @@ func TestDeathIsNoticedAndForgotten(t *testing.T) {
 }
 
 func TestPartitionHeals(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 100)
 		time.Sleep(time.Minute)
@@ -299,6 +308,7 @@ func TestPartitionHeals(t *testing.T) {
 }
 
 func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.LAN(), 1)
 		early := join(t, n, 9)
@@ -315,6 +325,7 @@ func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
 }
 
 func TestATableKeepsHints(t *testing.T) {
+	t.Parallel()
 	v4, v6 := transport.Contact{ID: 2, Addr: addr(2)}, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:7")}
 	first, second := hint.From([hint.Size]byte{1, 2, 3, 4, 5}), hint.From([hint.Size]byte{6, 7, 8, 9, 0xff})
 	table := routing.NewTable(0, history.ByAddress)
@@ -350,4 +361,59 @@ func BenchmarkWalk(b *testing.B) {
 	for b.Loop() {
 		table.Walk(rng.Uint64(), hint.Depth)
 	}
+}
+
+func TestAPeerInACrowdIsStillKnown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n, honest := network(t, 40)
+		const victim = 40
+		for i, ground := 1000, 0; ground < 40; i++ {
+			if (contactOf(i).ID^contactOf(victim).ID)>>55 == 0 {
+				joinAs(t, n, i, workload.Misroute)
+				ground++
+			}
+		}
+		time.Sleep(30 * time.Second)
+		p := join(t, n, victim)
+		time.Sleep(3 * time.Minute)
+		if share, knows := known(honest, []*node{p}), known([]*node{p}, honest); share < 0.9 || knows < 0.9 {
+			t.Errorf("%.0f%% of honest peers know it, and it knows %.0f%% of them", 100*share, 100*knows)
+		}
+	})
+}
+
+// flows counts the hosts to which a socket has sent.
+type flows struct {
+	transport.Conn
+	first sync.Map // when, by address
+}
+
+func (f *flows) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	f.first.LoadOrStore(to, time.Now())
+	return f.Conn.WriteToUDPAddrPort(b, to)
+}
+
+func TestAJoinDoesNotFloodItsRouter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := network(t, 130)
+		time.Sleep(10 * time.Second)
+		n.SetModel(netsim.LAN())
+		conn, began, inFirstSecond := &flows{Conn: listen(t, n, addr(200))}, time.Now(), 0
+		var known []transport.Contact
+		for i := range 130 {
+			known = append(known, contactOf(i))
+		}
+		p := start(t, conn, 200, workload.Honest, func(cfg *routing.MemberConfig) { cfg.Known = known })
+		time.Sleep(10 * time.Second)
+		for _, at := range conn.first.Range {
+			if at.(time.Time).Sub(began) < time.Second {
+				inFirstSecond++
+			}
+		}
+		if inFirstSecond > 90 || p.table.Len() != 130 {
+			t.Errorf("it called %d hosts in a second, and knows %d", inFirstSecond, p.table.Len())
+		}
+	})
 }

@@ -35,6 +35,7 @@ func forward(conn *netsim.Conn, peer netip.AddrPort) {
 }
 
 func TestAForwarderEntersNoTable(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 20)
 		time.Sleep(20 * time.Second)
@@ -96,6 +97,7 @@ func (s *namesakes) Do(_ context.Context, to transport.Contact, _ transport.Ask)
 }
 
 func TestAMatchingIDDisplacesNobody(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		type keys = map[transport.Contact]transport.PublicKey
 		honest, rival, moved := transport.Contact{ID: 9, Addr: addr(1)}, transport.Contact{ID: 9, Addr: addr(2)}, transport.Contact{ID: 9, Addr: addr(3)}
@@ -126,6 +128,7 @@ func TestAMatchingIDDisplacesNobody(t *testing.T) {
 }
 
 func TestInventedNamesDoNotUseUpAHostsPlaces(t *testing.T) {
+	t.Parallel()
 	table, peer := routing.NewTable(0, history.ByAddress), transport.Contact{ID: 100, Addr: addr(1)}
 	for i := range 8 {
 		table.Merge(wire.Slice{}, []transport.Contact{{ID: transport.ID(1 + i), Addr: netip.AddrPortFrom(peer.Addr.Addr(), uint16(1+i))}})

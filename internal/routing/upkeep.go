@@ -3,7 +3,6 @@ package routing
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -19,20 +18,35 @@ const (
 	// Every neighbour is pinged once a round, so a death shows within a round and a timeout.
 	round       = 10 * time.Second
 	pingTimeout = 4500 * time.Millisecond
+	// Neighbours that die together are the deaths that cannot wait. So a round is
+	// sent in turns, and an answer that is overdue has all the others pinged at once.
+	roundTurns = 4
+	overdue    = 1500 * time.Millisecond
+	// alarmEvery, with a burst of two, bounds what a slow or spiteful neighbour can add to the pings in that way.
+	alarmEvery = 3 * round
 	// nearest is how many peers are neighbours for being near.
 	nearest = 12
 	// homeSize is the least number of peers in a member's home slice, in a network that has so many.
 	homeSize = 32
 	// homeSweep is the time in which all of the home slice is pinged.
-	homeSweep    = 3 * time.Minute
-	maxVerifying = 64
+	homeSweep = 3 * time.Minute
+	// maxPings bounds the queued pings that are on their way at once: a home slice, for a peer that joins.
+	maxPings = 2 * homeSize
+	// newFlows is how many hosts a second a member calls that it has not called
+	// lately. A home router tracks each for minutes, and a cheap one has room for a few thousand.
+	newFlows = 40
 )
 
 func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
 
-// home returns the slice round this peer that it knows at first hand.
+// home returns the slice round this peer that it knows at first hand. Once
+// the network's size is known, a crowd next to the peer cannot shrink it.
 func (m *Member) home() wire.Slice {
-	return m.homeAmong(m.table.Nearest(uint64(m.table.self), homeSize))
+	home := m.homeAmong(m.table.Nearest(uint64(m.table.self), homeSize))
+	if size := m.size.Load(); size > 0 {
+		return wire.SliceOf(home.Prefix, min(home.Bits, bits.Len64(uint64(size/homeSize))))
+	}
+	return home
 }
 
 // homeAmong returns the home slice going by some contacts, which come nearest first.
@@ -44,8 +58,9 @@ func (m *Member) homeAmong(near []transport.Contact) wire.Slice {
 	return wire.SliceOf(self, bits.LeadingZeros64(self^uint64(near[homeSize-1].ID)))
 }
 
-// closeWatch returns the peers that are pinged every round, nearest first.
-func (m *Member) closeWatch() []transport.Contact {
+// neighbours returns the peers that are pinged every round, nearest first. An
+// unreachable peer pings only those that it must, so that its router forgets the others.
+func (m *Member) neighbours() []transport.Contact {
 	var contacts []transport.Contact
 	if m.Reach() == Reachable {
 		contacts = m.table.Nearest(uint64(m.table.self), nearest)
@@ -68,31 +83,34 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 		// Exploring calls many peers, and would leave none to be the strangers of the check.
 		select {
 		case <-ctx.Done():
+			return
 		case <-m.Checked():
-			m.table.Merge(wire.Slice{}, m.cfg.Known)
-			m.Suggest(m.cfg.Known...)
-			tasks.Go(func() { m.measure(ctx, c) })
-			m.explore(ctx, c)
 		}
+		m.table.Merge(wire.Slice{}, m.cfg.Known)
+		m.mu.Lock()
+		m.heardOf(m.cfg.Known)
+		m.mu.Unlock()
+		tasks.Go(func() { m.measure(ctx, c) })
+		m.explore(ctx, paced{m, c})
 	})
-	slots := make(chan struct{}, maxVerifying)
-	timer := time.NewTimer(beat.Align(rand.N(round / roundParts)))
+	slots := make(chan struct{}, maxPings)
+	timer := time.NewTimer(beat.Align(rand.N(round / roundTurns)))
 	defer timer.Stop()
-	for part := rand.N(roundParts); ; {
+	for turn := rand.N(roundTurns); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			timer.Reset(round / roundParts)
-			part = (part + 1) % roundParts
-			for _, to := range m.due(part) {
-				tasks.Go(func() { m.ping(ctx, c, to) })
+			timer.Reset(round / roundTurns)
+			turn++
+			for _, p := range m.takeDue(turn) {
+				tasks.Go(func() { m.send(ctx, c, p) })
 			}
 		case <-m.wake:
-			for _, to := range m.takeSuggested(len(slots)) {
+			for _, p := range m.takeQueued(len(slots)) {
 				slots <- struct{}{}
 				tasks.Go(func() {
-					m.ping(ctx, c, to)
+					m.send(ctx, c, p)
 					<-slots
 					beat.Signal(m.wake)
 				})
@@ -101,53 +119,85 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 	}
 }
 
-func (m *Member) takeSuggested(verifying int) []transport.Contact {
+func (m *Member) takeDue(turn int) []*peer {
+	neighbours, member := m.neighbours(), m.Reach() == Reachable
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	most := maxVerifying
-	if m.crowded() {
-		most = crowdedVerifying
+	if !member {
+		m.lost = nil
 	}
-	n := min(max(most-verifying, 0), len(m.toVerify))
-	taken := m.toVerify[:n:n]
-	m.toVerify = m.toVerify[n:]
-	return taken
-}
-
-// due returns the peers to ping in one part of a round: its share of the
-// neighbours, and in the first part some others too.
-func (m *Member) due(part int) []transport.Contact {
-	contacts := m.closeWatch()
-	var home []transport.Contact
-	member := m.Reach() == Reachable
-	if part == 0 {
-		home = m.table.In(m.home())
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	gone := func(c transport.Contact) bool { return m.givenUp(c) && !slices.Contains(m.watched, c) }
-	if contacts = m.inPart(slices.DeleteFunc(contacts, gone), part); part == 0 && member {
-		maps.DeleteFunc(m.live, func(_ transport.ID, l *live) bool { return time.Since(l.seen) > 2*homeSweep })
-		contacts = append(contacts, m.others(home)...)
-	}
-	return slices.DeleteFunc(m.thin(contacts), func(c transport.Contact) bool {
-		again := m.pinging[c]
-		m.pinging[c] = true
-		return again
+	return m.due(turn, neighbours, func() []transport.Contact {
+		if !member {
+			return nil
+		}
+		return m.table.In(m.home())
 	})
 }
 
-// others returns the peers in the home slice whose turn has come, and two that
-// were lost. The caller holds m.mu.
-func (m *Member) others(home []transport.Contact) (contacts []transport.Contact) {
-	quota := 1 + 2*len(home)/int(homeSweep/round)
-	for _, c := range home {
-		if l := m.live[c.ID]; len(contacts) < quota && (l == nil || time.Since(l.seen) > homeSweep) {
-			contacts = append(contacts, c)
+func (m *Member) takeQueued(onTheirWay int) []*peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	strain := m.strain()
+	n := min(max(maxPings/strain/strain-onTheirWay, 0), len(m.queue))
+	taken := m.queue[:n:n]
+	m.queue = m.queue[n:]
+	return taken
+}
+
+// send pings a peer, and records what comes of it.
+func (m *Member) send(ctx context.Context, c Caller, p *peer) {
+	m.pace(ctx, p.Contact)
+	m.mu.Lock()
+	news, expected := p.owed, p.state == live && time.Since(p.heard) < 2*round
+	p.owed = false
+	m.mu.Unlock()
+	if expected {
+		defer time.AfterFunc(overdue, m.alarm).Stop()
+	}
+	call, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	start := time.Now()
+	key, pong, err := askPing(call, c, p.Contact, wire.Ping{From: m.self().Contact, News: news})
+	a := answer{heard: err == nil, Pong: pong, key: key, took: time.Since(start)}
+	// If the ping took longer than it may, it was this process that stood still.
+	a.excused = ctx.Err() != nil || busy(err) || a.took > pingTimeout+time.Second
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ended(p, a); a.heard && p.state == live {
+		m.measured(p, pong.Hint, a.took)
+	}
+}
+
+// alarm pings every live neighbour.
+func (m *Member) alarm() {
+	neighbours := m.neighbours()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.alarmed) < pingTimeout || !m.alarms.Allow() {
+		return
+	}
+	m.alarmed = time.Now()
+	for _, c := range neighbours {
+		if m.alive(c) != nil {
+			m.pingIfEasy(c)
 		}
 	}
-	if n := len(m.lost); n > 0 {
-		contacts = append(contacts, m.lost[rand.N(n)], m.lost[n-1-rand.N(min(n, 4))])
+}
+
+// pace waits until a call may open a new flow through this peer's router, if it would.
+func (m *Member) pace(ctx context.Context, to transport.Contact) {
+	if m.cfg.Sent.quietFor(to.Addr.Addr(), RouterMemory) {
+		_ = beat.Sleep(ctx, m.flows.Reserve().Delay()) // the call then fails too
 	}
-	return contacts
+}
+
+// paced is a caller that waits as [Member.pace] says.
+type paced struct {
+	m *Member
+	c Caller
+}
+
+func (p paced) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	p.m.pace(ctx, to)
+	return p.c.Do(ctx, to, ask)
 }

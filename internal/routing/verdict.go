@@ -60,6 +60,8 @@ type verdict struct {
 	// verdict. That proves nothing, since it may be a partner from before a
 	// restart, but it is why a bootstrap peer has no strangers left.
 	visited bool
+	// rested says that the peer has kept quiet for a router's memory, to get strangers back.
+	rested bool
 }
 
 // reached starts afresh, since the peer has been reached.
@@ -92,7 +94,26 @@ func (m *misses) prove(hosts func() int) bool {
 func hostOf(c transport.Contact) netip.Prefix { return transport.HostOf(c.Addr.Addr()) }
 
 // doubted reports whether there seems to be a router that filters by address.
-func (v *verdict) doubted() bool { return len(v.strangers.apart) > 1 && !v.visited }
+func (v *verdict) doubted() bool {
+	return len(v.strangers.apart) > 1 && !v.visited || v.suspected() && (v.rested || v.reach == Unreachable)
+}
+
+// suspected reports whether a host that is known to exist was kept out as a stranger. That takes only one liar.
+func (v *verdict) suspected() bool {
+	return !v.visited && slices.ContainsFunc(v.strangers.apart, func(r result) bool {
+		return slices.ContainsFunc(v.votes, func(vote vote) bool { return vote.by == hostOf(r.dialer) })
+	})
+}
+
+// A step is what a check does next.
+type step uint8
+
+const (
+	goOn step = iota
+	settle
+	// rest is to keep quiet until the router has forgotten everyone.
+	rest
+)
 
 // worthAsking reports whether a stranger's dial could tell anything new.
 func (v *verdict) worthAsking(dialer transport.Contact) bool {
@@ -100,8 +121,8 @@ func (v *verdict) worthAsking(dialer transport.Contact) bool {
 }
 
 // round takes in dials of which none came through from a stranger. hosts counts
-// the network's other hosts. It reports whether the verdict is settled for now.
-func (v *verdict) round(results []result, hosts func() int) (settled bool) {
+// the network's other hosts.
+func (v *verdict) round(results []result, hosts func() int) step {
 	arrived := 0
 	for _, r := range results {
 		switch {
@@ -121,18 +142,23 @@ func (v *verdict) round(results []result, hosts func() int) (settled bool) {
 	}
 	switch hopeful := arrived > 0 && !v.doubted(); {
 	case v.reach == Reachable && !v.strangers.prove(hosts) && !v.called.prove(hosts):
-		return 2*arrived > len(results)
+		if 2*arrived <= len(results) {
+			return goOn
+		}
 	case v.reach == Reachable:
 		v.reach, v.passed = Unreachable, 0
+	case hopeful && v.reach == Unchecked && v.suspected():
+		*v = verdict{votes: v.votes, rested: true}
+		return rest
 	// The later rounds give peers that start together time to hear of each other.
 	case hopeful && v.passed >= 2+min(v.strangers.count, roundsToFail-2):
 		v.reached()
 	case hopeful, v.reach == Unchecked && (v.failed < roundsToFail || !v.doubted() && v.passed > 0):
-		return false
+		return goOn
 	default:
 		v.reach, v.visited = Unreachable, false
 	}
-	return true
+	return settle
 }
 
 // votes are where the latest few hosts have seen this peer's packets come from, oldest first.

@@ -27,9 +27,9 @@ func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts
 		}
 	}
 	m.mu.Lock()
-	crowded := m.crowded() // silence then says little, and more calls would make it worse
+	strained := m.strain() > 1 // silence then says little, and more calls would make it worse
 	m.mu.Unlock()
-	if crowded || len(unknown) < sampled || 4*len(unknown) < len(contacts) {
+	if strained || len(unknown) < sampled || 4*len(unknown) < len(contacts) {
 		return true
 	}
 	var calls sync.WaitGroup

@@ -14,6 +14,7 @@ import (
 )
 
 func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 40)
 		living, dead := nodes[:10], nodes[10:]
@@ -31,7 +32,7 @@ func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
 		time.Sleep(9 * time.Second)
 		for _, p := range living {
 			for _, c := range watched {
-				if !p.member.Lost(c) {
+				if _, silent := p.member.Silent(c); !silent {
 					t.Fatalf("%v has not missed %v", p.ID, c.ID)
 				}
 			}
@@ -40,6 +41,7 @@ func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
 }
 
 func TestAnOldAnswerMakesNoNeighbour(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 40)
 		time.Sleep(time.Minute)
@@ -70,6 +72,7 @@ func TestAnOldAnswerMakesNoNeighbour(t *testing.T) {
 
 // The stranger misses both its pings, and calls just before the second runs out.
 func TestAPeerThatCallsWhileItsPingFailsIsNotGivenUp(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 2)
 		time.Sleep(time.Minute)
@@ -87,7 +90,8 @@ func TestAPeerThatCallsWhileItsPingFailsIsNotGivenUp(t *testing.T) {
 		ep := transport.New(conn, transport.Config{Key: keyOf(4), Handler: transport.HandlerFunc(pong)})
 		defer ep.Close()
 
-		member.member.Suggest(stranger)
+		member.member.Watch([]transport.Contact{stranger})
+		member.member.Watch(nil)
 		time.Sleep(time.Until(upAt))
 		ping := wire.Ping{From: stranger}
 		if _, err := ep.Do(t.Context(), member.Contact, transport.Ask{Body: ping.Encode(), Limit: 1}); err != nil {

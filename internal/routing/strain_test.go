@@ -9,6 +9,7 @@ import (
 )
 
 func TestOverloadNeitherEmptiesTablesNorAddsTraffic(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 60)
 		sentIn := func(d time.Duration) (bytes uint64) {
