@@ -40,7 +40,7 @@ func (m *Member) observe(req transport.Request, q wire.Observe) transport.Respon
 		m.mu.Unlock()
 		m.checker.nudge()
 	}
-	return transport.Response{Body: wire.Observation{Addr: req.From, Dialers: dialers}.Encode(), Class: transport.Urgent}
+	return transport.Response{Body: wire.Observation{Reach: m.Reach(), Addr: req.From, Dialers: dialers}.Encode(), Class: transport.Urgent}
 }
 
 // recentCallers returns some of the peers that have asked for a check so lately that their routers admit this one.

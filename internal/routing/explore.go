@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/beat"
@@ -40,10 +39,10 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			m.lookUpSelf(ctx, c)
 			lookedUp = time.Now()
 		}
-		grew, fresh, ripe := false, 0, true
+		grew, brought, ripe := false, news{}, true
 		if unsettled {
 			m.size.Store(0)
-			fresh, ripe = m.copyAll(ctx, c)
+			brought, ripe = m.copyAll(ctx, c)
 		} else {
 			turn++
 			m.size.Store(int64(m.table.Size()))
@@ -66,10 +65,10 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			}
 		}
 		m.mu.Lock()
-		news := m.joined
+		joined := m.joined
 		m.joined = 0
 		m.mu.Unlock()
-		busy := grew || unsettled && fresh > before/8 || news > homeSize/4 || m.table.Len() > before+before/8
+		busy := grew || brought.fresh+brought.changed > before/8 || joined > homeSize/4 || m.table.Len() > before+before/8
 		if busy && !unsettled {
 			wait = 4 * firstRound
 		}
@@ -77,7 +76,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			wait = min(wait, round/4)
 		}
 		// A large table is dear to copy, so that stops once a copy brings next to nothing new.
-		filling := before < largeTable || !ripe || fresh > before/256
+		filling := before < largeTable || !ripe || brought.fresh > before/256 || brought.changed > before/32
 		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
 	}
 }
@@ -130,10 +129,17 @@ func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wir
 	m.mu.Unlock()
 }
 
-// copySlice refreshes one slice. It returns how many of its entries were news,
-// and how many were not. The table's length would not tell, since true contacts
-// may take the place of a liar's false ones.
-func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (fresh, known int) {
+// news counts what a copy has brought: unknown peers, and known ones whose hints have
+// changed or have not. The table's length would not tell, since true contacts may
+// take the place of a liar's false ones.
+type news struct{ fresh, changed, same int }
+
+func (n *news) add(more news) {
+	n.fresh, n.changed, n.same = n.fresh+more.fresh, n.changed+more.changed, n.same+more.same
+}
+
+// copySlice refreshes one slice.
+func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) news {
 	// The last source has answered a ping, in case all that the table has there is false.
 	sources := m.table.Sources(s)
 	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
@@ -141,13 +147,14 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) (f
 	}
 	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []hint.Entry) bool { return m.vet(ctx, c, home, s, answer) })
 	if !ok {
-		return 0, 0
+		return news{}
 	}
 	believed := m.table.EntriesIn(s)
 	m.learn(home, s, contacts, m.table.ReplaceEntries)
 	now := m.table.EntriesIn(s)
-	known, _ = compareHints(now, believed)
-	return len(now) - known, known
+	known := shared(now, believed)
+	same, _ := compareHints(now, believed)
+	return news{len(now) - known, known - same, same}
 }
 
 func (m *Member) anyLive() (transport.Contact, bool) {
@@ -164,17 +171,19 @@ func (m *Member) anyLive() (transport.Contact, bool) {
 // copyAll refreshes every slice, each from one of its own members: the near ones
 // halving toward home, and the far ones in sixteenths. While this peer's own
 // sixteenth still grows, so do the others, and in a large network it is too soon
-// to copy them. It returns how many unknown peers it heard of, and whether it copied all.
-func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
+// to copy them. It returns what it brought, and whether it copied all.
+func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
 	home, self := m.home(), uint64(m.table.self)
 	top := min(home.Bits, SurveyBits)
 	own := wire.SliceOf(self, top)
 	var copies sync.WaitGroup
-	var sum atomic.Int64
+	var mu sync.Mutex
 	start := func(s wire.Slice) {
 		copies.Go(func() {
-			fresh, _ := m.copySlice(ctx, c, home, s)
-			sum.Add(int64(fresh))
+			brought := m.copySlice(ctx, c, home, s)
+			mu.Lock()
+			defer mu.Unlock()
+			sum.add(brought)
 		})
 	}
 
@@ -185,7 +194,7 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
 	}
 	if m.table.Len() >= largeTable {
 		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
-			return int(sum.Load()), false
+			return sum, false
 		}
 	}
 	for i := range uint64(1) << top {
@@ -194,7 +203,7 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (fresh int, ripe bool) {
 		}
 	}
 	copies.Wait()
-	return int(sum.Load()), true
+	return sum, true
 }
 
 // copyNext refreshes two slices. One is as large as a home slice and near it, and comes from
@@ -208,8 +217,8 @@ func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool
 		due = append(due, far)
 	}
 	for _, s := range due {
-		fresh, known := m.copySlice(ctx, c, home, s)
-		grew = grew || fresh > known/2+4
+		brought := m.copySlice(ctx, c, home, s)
+		grew = grew || brought.fresh+brought.changed > brought.same/2+4
 	}
 	return grew
 }

@@ -205,7 +205,8 @@ func (m *Member) announce() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for c, p := range m.peers {
-		if p.state == live {
+		if p.state == live || p.busy {
+			p.owed = true
 			m.ping(c)
 		}
 	}

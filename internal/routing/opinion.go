@@ -32,23 +32,22 @@ func compareHints(a, b []hint.Entry) (agree, differ int) {
 	return agree, differ
 }
 
-// borneOut reports whether all but an eighth of an answer's hints agree with one of some
-// opinions. If they have too few to tell, it asks the next of others about a random spot.
-func borneOut(ctx context.Context, c Caller, answer []hint.Entry, opinions [][]hint.Entry, others []transport.Contact) bool {
+// borneOut reports whether an answer's hints need no further opinion. They do not if
+// all but an eighth agree with an earlier answer, or with what is believed. A member
+// passes its table on, so from what it believes none may differ. If it believes too
+// little to tell, it asks the next of some others about a random spot.
+func (t *Table) borneOut(ctx context.Context, c Caller, answer, believed []hint.Entry, earlier [][]hint.Entry, others []transport.Contact) bool {
 	if len(others) == 0 || !slices.ContainsFunc(answer, func(e hint.Entry) bool { return e.Place.Known() }) {
 		return true
 	}
-	told := false
-	for _, opinion := range opinions {
-		agree, differ := compareHints(answer, opinion)
-		enough := 2*(agree+differ) >= len(answer)
-		if enough && 7*differ <= agree {
-			return true
-		}
-		told = told || enough
+	if len(earlier) > 0 {
+		return slices.ContainsFunc(earlier, func(opinion []hint.Entry) bool {
+			agree, differ := compareHints(answer, opinion)
+			return 7*differ <= agree
+		})
 	}
-	if told {
-		return false
+	if agree, differ := compareHints(answer, believed); 2*(agree+differ) >= len(answer) {
+		return differ == 0 || t.self == 0 && 7*differ <= agree
 	}
 	ctx, cancel := context.WithTimeout(ctx, spotTime)
 	defer cancel()

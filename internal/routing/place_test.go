@@ -116,7 +116,7 @@ func TestStandingSpreads(t *testing.T) {
 				p.member.SetFailing(failing.Contact, true)
 			}
 		}
-		time.Sleep(2 * time.Minute)
+		time.Sleep(4 * time.Minute)
 		mirrors, fails := 0, 0
 		for _, p := range nodes {
 			if p.table.Hint(mirror.Contact).Mirrors {

@@ -30,6 +30,8 @@ const (
 	widestRound  = 8
 	// roundGap is the least time between rounds.
 	roundGap = time.Second / 2
+	// spareGap is the two round trips in which a relay on the far side of the world answers.
+	spareGap = 700 * time.Millisecond
 	// dialWait is how long a dial may take longer than the word that it was sent.
 	dialWait = 2 * time.Second
 	// poolSize is how many peers the relays are drawn from.
@@ -202,9 +204,12 @@ func (k *checker) run(ctx context.Context, c Caller, callers func() []transport.
 	}
 }
 
+// A draw is the relays of a round, one for each dial, and spares to try in turn while none answers.
+type draw struct{ relays, spares []transport.Contact }
+
 // relays draws the relays for a round. A peer that is asked is a stranger no
-// more, so where strangers are few it asks those that it has called anyway.
-func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact) []transport.Contact {
+// more, so where strangers are few it asks those that it has called anyway, and one other.
+func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact) draw {
 	pool := k.cfg.Table.Sample(poolSize)
 	_, reach := k.state()
 	if reach != Reachable || len(pool) == 0 {
@@ -224,32 +229,40 @@ func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact
 	called := slices.DeleteFunc(slices.Clone(pool), func(c transport.Contact) bool { return k.cfg.Sent.quietFor(c.Addr.Addr(), RouterMemory) })
 	// Some are always drawn from all, in case those that it has called are liars.
 	relays := called[:min(n-1, len(called))]
+	distinct := len(relays) + 1
 	if len(pool)-len(called) >= missesToFail {
-		relays = relays[:min(n/2, len(relays))]
-	} else if len(relays) > 0 {
-		n = len(relays) + 1
+		relays, distinct = relays[:min(n/2, len(relays))], n
 	}
+	var spares []transport.Contact
 	for _, c := range slices.Backward(pool) {
-		if len(relays) < n && !slices.Contains(relays, c) {
+		switch {
+		case slices.Contains(relays, c):
+		case len(relays) < distinct:
 			relays = append(relays, c)
+		case reach != Reachable && len(spares) < widestRound:
+			spares = append(spares, c)
 		}
 	}
-	return relays
+	// A relay can arrange several dials, which tries the strangers before they are used up.
+	for i := 0; reach == Unchecked && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
+		relays = append(relays, relays[i])
+	}
+	return draw{relays, spares}
 }
 
 // isPassedOver runs with k.mu held.
 func (k *checker) isPassedOver(c transport.Contact) bool {
 	at, _ := k.passedOver.Get(c.Addr)
-	return c.ID == k.cfg.Table.self || time.Since(at) < recheckEvery
+	return c.ID == k.cfg.Table.self || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Since(at) < recheckEvery
 }
 
 // round has each relay arrange a dial, and returns what to do next,
 // and whether any relay answered.
-func (k *checker) round(ctx context.Context, c Caller, relays []transport.Contact) (next step, answered bool) {
+func (k *checker) round(ctx context.Context, c Caller, drawn draw) (next step, answered bool) {
 	ctx, pass := context.WithCancel(ctx)
 	defer pass()
 	// Once one relay has answered, the dead ones must not hold the round up.
-	observing, giveUp := context.WithTimeout(ctx, stepTimeout)
+	observing, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var (
 		trials sync.WaitGroup
@@ -257,13 +270,27 @@ func (k *checker) round(ctx context.Context, c Caller, relays []transport.Contac
 		results   []result
 		reachedAt netip.AddrPort
 	)
-	for _, relay := range relays {
+	someone := make(chan struct{})
+	heard := sync.OnceFunc(func() {
+		close(someone)
+		time.AfterFunc(stragglerTime, giveUp)
+	})
+	for i, relay := range slices.Concat(drawn.relays, drawn.spares) {
 		trials.Go(func() {
+			if turn := i - len(drawn.relays); turn >= 0 {
+				select {
+				case <-someone:
+					return
+				case <-ctx.Done():
+					return
+				case <-time.After(time.Duration(turn+1) * spareGap):
+				}
+			}
 			relay, seen, ok := k.observe(observing, c, relay)
 			if !ok {
 				return
 			}
-			time.AfterFunc(stragglerTime, giveUp)
+			heard()
 			d := &dial{arrived: make(chan struct{}, 1), pass: pass}
 			r, sent := k.try(ctx, c, relay, seen, d)
 			k.mu.Lock()
@@ -303,7 +330,7 @@ func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, se
 		return result{}, false
 	}
 
-	r := result{relay: relay, dialer: relay}
+	r := result{relay: relay, dialer: relay, member: seen.Reach == Reachable}
 	if d.dialer.ID != 0 {
 		r.dialer, r.stranger = d.dialer, true
 	}
@@ -381,6 +408,8 @@ func (k *checker) candidate(seen wire.Observation) netip.AddrPort {
 
 // observe asks a relay where this peer's packets come from. It returns the relay with its identity.
 func (k *checker) observe(ctx context.Context, c Caller, relay transport.Contact) (transport.Contact, wire.Observation, bool) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	self := k.cfg.Table.self
 	k.mu.Lock()
 	k.asked.Put(relay.Addr.Addr(), time.Now())

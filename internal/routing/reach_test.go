@@ -152,7 +152,8 @@ func TestAFewPeersSufficeToFindARouter(t *testing.T) {
 			openNetwork(t, n, size, false)
 			time.Sleep(10 * time.Second)
 			p := joinBehind(t, n, 20, newRouter(f), workload.Honest)
-			t.Log(f, "after", await(t, time.Minute, routing.Unreachable, p))
+			during(t, time.Minute, []*node{p}, "kept out", func(p *node) bool { return p.member.Reach() != routing.Reachable })
+			t.Log(f, "after a minute and", await(t, 5*time.Minute, routing.Unreachable, p))
 			during(t, 20*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == routing.Unreachable })
 		})
 	}
@@ -212,8 +213,9 @@ func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {
 	for _, size := range []int{5, 10, 30} {
 		synctest.Test(t, func(t *testing.T) {
 			honest := openNetwork(t, netsim.New(netsim.WAN{Seed: 3}, 3), size, true)
-			t.Log(size, "peers were reachable after", await(t, 30*time.Second, routing.Reachable, honest...))
-			during(t, 10*time.Minute, honest, "reachable at its own address", func(p *node) bool {
+			// One whose only stranger is a liar rests once before it joins.
+			during(t, 3*time.Minute, honest, "hopeful", func(p *node) bool { return p.member.Reach() != routing.Unreachable })
+			during(t, 7*time.Minute, honest, "reachable at its own address", func(p *node) bool {
 				return p.member.Reach() == routing.Reachable && p.member.Addr() == p.Addr
 			})
 		})

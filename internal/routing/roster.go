@@ -59,7 +59,7 @@ type peer struct {
 	// heir, if its ID is not zero, has the same ID and waits to see whether this peer has gone.
 	heir transport.Contact
 
-	// said is its last word on itself, and owed says that it has yet to be told that this peer's has changed.
+	// said is its last word on itself, and owed says that it has yet to be told that this peer's hint or address has changed.
 	said hint.Hint
 	owed bool
 	rtt  hint.RoundTrip
@@ -194,6 +194,9 @@ func (r *roster) ended(p *peer, a answer) {
 		if p.heir.ID != 0 {
 			r.ping(p.heir)
 		}
+	}
+	if p.owed && p.state == live {
+		r.ping(p.Contact)
 	}
 	if p.heir = (transport.Contact{}); stale || p.state != before || !bytes.Equal(status, p.Status) {
 		r.changed()

@@ -27,7 +27,7 @@ const (
 // It stops at one that confirms most of what the table has; otherwise it
 // takes all that they say, since leaving a peer out does more harm than naming
 // one that is not there. It reports false if nobody answered, and does not
-// change the table. Hints need a second opinion too: see [borneOut].
+// change the table. Hints need a second opinion too: see opinion.go.
 func (t *Table) Copy(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]transport.Contact, bool) {
 	entries, ok := t.CopyEntries(ctx, c, s, sources)
 	return Contacts(entries), ok
@@ -55,8 +55,8 @@ func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources 
 		if confirmed == nil && len(entries) > 0 && confirms(entries, believed) && confirms(entries, loneliest(believed, loners)) {
 			confirmed = entries
 		}
-		opinions := slices.Concat(answers, [][]hint.Entry{believed})
-		if answers = append(answers, entries); confirmed != nil && borneOut(ctx, c, entries, opinions, sources[i+1:]) {
+		answers = append(answers, entries)
+		if confirmed != nil && t.borneOut(ctx, c, entries, believed, answers[:len(answers)-1], sources[i+1:]) {
 			break
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	// roundsToFail is how many rounds with misses a peer that is starting waits
 	// before it calls itself unreachable. They have up to 30 dials.
 	roundsToFail = 5
+	// maxRests is how often a peer waits for strangers before it calls itself unreachable.
+	maxRests = 2
 	// votesKept is how many hosts' observations of this peer's address count.
 	votesKept = 16
 	// cellBits divides the space for counting dialers, so that a crowd counts as a few.
@@ -41,6 +43,8 @@ type result struct {
 	// stranger says that this peer had not lately sent to the dialer.
 	stranger bool
 	arrived  bool
+	// member says that the relay is reachable, by its own word.
+	member bool
 }
 
 // A verdict sums up the dials since a stranger last got through.
@@ -60,8 +64,10 @@ type verdict struct {
 	// verdict. That proves nothing, since it may be a partner from before a
 	// restart, but it is why a bootstrap peer has no strangers left.
 	visited bool
-	// rested says that the peer has kept quiet for a router's memory, to get strangers back.
-	rested bool
+	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
+	rests int
+	// vouched says that a host which got through is itself known to be reachable.
+	vouched bool
 }
 
 // reached starts afresh, since the peer has been reached.
@@ -94,9 +100,7 @@ func (m *misses) prove(hosts func() int) bool {
 func hostOf(c transport.Contact) netip.Prefix { return transport.HostOf(c.Addr.Addr()) }
 
 // doubted reports whether there seems to be a router that filters by address.
-func (v *verdict) doubted() bool {
-	return len(v.strangers.apart) > 1 && !v.visited || v.suspected() && (v.rested || v.reach == Unreachable)
-}
+func (v *verdict) doubted() bool { return len(v.strangers.apart) > 1 && !v.visited }
 
 // suspected reports whether a host that is known to exist was kept out as a stranger. That takes only one liar.
 func (v *verdict) suspected() bool {
@@ -117,7 +121,18 @@ const (
 
 // worthAsking reports whether a stranger's dial could tell anything new.
 func (v *verdict) worthAsking(dialer transport.Contact) bool {
-	return !v.strangers.involve(dialer) || v.doubted() && (v.reach != Reachable || v.strangers.count < missesToFail)
+	// Until a called host has been tried, the router may filter by port.
+	again := v.doubted() && (v.passed > 0 || v.called.count > 0) || v.reach == Unreachable
+	return !v.strangers.involve(dialer) || again && (v.reach != Reachable || v.strangers.count < missesToFail)
+}
+
+// roundsToPass is how often called hosts must get through. Each round hears of more
+// peers, so it waits longer if one was missed, or if it may have met only others behind routers.
+func (v *verdict) roundsToPass() int {
+	if !v.vouched && !v.visited {
+		return roundsToFail
+	}
+	return min(2+v.strangers.count, roundsToFail)
 }
 
 // round takes in dials of which none came through from a stranger. hosts counts
@@ -128,6 +143,7 @@ func (v *verdict) round(results []result, hosts func() int) step {
 		switch {
 		case r.arrived:
 			arrived++
+			v.vouched = v.vouched || r.member
 		case r.stranger:
 			v.strangers.add(r)
 		default:
@@ -140,24 +156,42 @@ func (v *verdict) round(results []result, hosts func() int) step {
 	if arrived > 0 {
 		v.passed, v.called = v.passed+1, misses{}
 	}
-	switch hopeful := arrived > 0 && !v.doubted(); {
-	case v.reach == Reachable && !v.strangers.prove(hosts) && !v.called.prove(hosts):
-		if 2*arrived <= len(results) {
-			return goOn
-		}
-	case v.reach == Reachable:
-		v.reach, v.passed = Unreachable, 0
-	case hopeful && v.reach == Unchecked && v.suspected():
-		*v = verdict{votes: v.votes, rested: true}
-		return rest
-	// The later rounds give peers that start together time to hear of each other.
-	case hopeful && v.passed >= 2+min(v.strangers.count, roundsToFail-2):
-		v.reached()
-	case hopeful, v.reach == Unchecked && (v.failed < roundsToFail || !v.doubted() && v.passed > 0):
-		return goOn
-	default:
-		v.reach, v.visited = Unreachable, false
+	if v.reach == Reachable {
+		return v.recheck(arrived, len(results), hosts)
 	}
+	return v.check(arrived > 0)
+}
+
+// recheck decides for a peer that is reachable. Only proof changes that.
+func (v *verdict) recheck(arrived, of int, hosts func() int) step {
+	switch {
+	case v.strangers.prove(hosts) || v.called.prove(hosts):
+		v.reach, v.passed = Unreachable, 0
+	case 2*arrived <= of:
+		return goOn
+	}
+	return settle
+}
+
+// check decides for a peer that is not known to be reachable, after a round in which a called host got through or none did.
+func (v *verdict) check(passed bool) step {
+	unblamed := !v.doubted() && !v.suspected() && v.rests == 0
+	switch {
+	case passed && unblamed && v.passed >= v.roundsToPass():
+		v.reached()
+		return settle
+	case passed && unblamed, v.reach == Unchecked && max(v.failed, v.passed) < roundsToFail:
+		return goOn
+	case v.reach == Unreachable:
+		return settle
+	case v.passed > 0 && unblamed:
+		return goOn
+	// Called hosts get through, and strangers do not or there are none left. Two liars could do that.
+	case v.passed > 0 && len(v.strangers.apart) <= 2 && v.rests < maxRests && (v.rests == 0 || v.strangers.count == 0):
+		*v = verdict{votes: v.votes, rests: v.rests + 1}
+		return rest
+	}
+	v.reach, v.visited = Unreachable, false
 	return settle
 }
 
