@@ -26,6 +26,9 @@ const (
 // Credit is how many bytes a peer has time for beyond those that have passed their checks.
 const Credit = 256 << 10
 
+// HeadAndOnePart is the least of a bundle that a client reads.
+const HeadAndOnePart = 2
+
 // maxDraws bounds the items that one probe reads while they are too small to show speed.
 const maxDraws = 6
 

@@ -198,9 +198,8 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 }
 
 func (t *Taker) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
-	const headAndOnePart = 2
 	a := audit.Draw(claims, size)
-	a.Parts = headAndOnePart
+	a.Parts = audit.HeadAndOnePart
 	return a.Run(ctx, t.fetcher, remote)
 }
 

@@ -31,7 +31,7 @@ func Holders(walk []Entry, host func(transport.Contact) netip.Prefix) (durable, 
 	var holders []Entry
 	var hosts []netip.Prefix
 	for rank, e := range walk[:min(len(walk), Depth)] {
-		if e.Sound() && (len(holders) < item.Copies || e.Mirrors && e.wanted(rank, holders)) && !slices.Contains(hosts, host(e.Contact)) {
+		if e.Sound() && (len(holders) < item.Copies || e.Mirrors && e.Wanted(rank, holders)) && !slices.Contains(hosts, host(e.Contact)) {
 			holders, hosts = append(holders, e), append(hosts, host(e.Contact))
 		}
 	}
@@ -39,13 +39,27 @@ func Holders(walk []Entry, host func(transport.Contact) netip.Prefix) (durable, 
 	return holders[:n:n], holders[n:]
 }
 
-// wanted reports whether a peer at some rank on a walk should add a mirror to the holders before it.
-func (e Entry) wanted(rank int, holders []Entry) bool {
+// Wanted reports whether a peer at some rank on a walk should add a mirror to the holders
+// before it. If some of them rule it out, so do all.
+func (e Entry) Wanted(rank int, holders []Entry) bool {
 	near := 0
 	for _, h := range holders {
-		if h.Place.Known() && h.Place.Apart(e.Place) < Near {
-			near++
+		if h.Place.isNear(e.Place) {
+			if near++; near == len(depths) || rank >= depths[near] {
+				return false
+			}
 		}
 	}
-	return e.Place.Known() && near < len(depths) && rank < depths[near]
+	return e.Place.Known() && rank < depths[near]
+}
+
+// isNear reports whether p is known, and less than [Near] apart from q. It takes no root, since a walk asks a thousand times.
+func (p Place) isNear(q Place) bool {
+	const near = int(Near / time.Millisecond)
+	square := 0
+	for i, x := range p.axes {
+		d := axisUnit * (int(x) - int(q.axes[i]))
+		square += d * d
+	}
+	return p.Known() && square < near*near
 }

@@ -78,6 +78,9 @@ func (r *Repairer) remote(peer transport.Contact) holdings.Remote {
 // audit draws from this peer's own disk where the tallies match, which saves a listing.
 func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 	a := audit.Draw(j.Claims, j.Below)
+	if j.Mirrors {
+		a.Parts = audit.HeadAndOnePart
+	}
 	for k, probe := range a.Probes {
 		ours, err := r.cfg.Store.Summary(probe.Slice.Shard, holdings.Kinds[k], probe.Slice.Blocks)
 		if err == nil && probe.Claim.Same(holdings.Tally(ours)) {

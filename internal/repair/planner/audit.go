@@ -22,9 +22,10 @@ type Audit struct {
 	// Claims are about the blocks under Below.
 	Claims []holdings.Claim
 	Below  uint64
+	// Mirrors says that they are of mirrors, for which the start of an item is enough.
+	Mirrors bool
 
-	of      *partner
-	mirrors bool
+	of *partner
 }
 
 // A rota paces routine audits. Their gap is a quarter of the time since a partner
@@ -107,7 +108,7 @@ func (j *Audit) finish(p *Planner, r Result) bool {
 	q := j.of
 	before, queued := q.record, p.auditsFull()
 	p.audits--
-	if q.auditing = false; j.mirrors {
+	if q.auditing = false; j.Mirrors {
 		p.judgeMirrors(q, r.Outcome)
 		return r.Outcome != Done || queued
 	}

@@ -71,7 +71,7 @@ func (p *Planner) observeMirrors() {
 	}
 	m.size, m.missing = owned/max(count, 1), 0
 	p.offerMirrors(owned)
-	p.chooseMirrors()
+	p.watchHints()
 	room := p.local.Capacity/100*fullPercent - owned
 	for _, c := range m.chosen {
 		s, _ := p.find(c.shard)
@@ -152,8 +152,10 @@ func (p *Planner) releaseMirrors() {
 			s.state, s.releasedAt = Surplus, p.now
 		}
 	}
+	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
+	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
 	for _, s := range p.shards {
-		if s.state == Surplus && s.choice != nil {
+		if s.state == Surplus && (s.choice != nil || roomy && s.spared && s.whole) {
 			s.state = Mirror
 		}
 	}

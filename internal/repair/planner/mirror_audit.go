@@ -90,7 +90,7 @@ func (p *Planner) auditMirrors(q *partner) {
 	}
 	q.auditing = true
 	p.audits++
-	p.start(&Audit{Peer: q.Contact, Claims: q.summary.Mirrors(), Below: q.below, of: q, mirrors: true})
+	p.start(&Audit{Peer: q.Contact, Claims: q.summary.Mirrors(), Below: q.below, Mirrors: true, of: q})
 }
 
 func (p *Planner) judgeMirrors(q *partner, outcome Outcome) {

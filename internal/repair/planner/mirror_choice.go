@@ -32,57 +32,32 @@ type choosing struct {
 	// established says that most of the peers around offer mirrors.
 	established bool
 
-	// The look was at this version of the hints, and this of the peer's own. The next waits for restUntil.
-	version   uint64
-	own       hint.Hint
-	restUntil Time
+	// The look was at lookedAt, and saw this region at this version of the hints. The next waits for restUntil.
+	seen                []hint.Entry
+	version             uint64
+	own                 hint.Hint
+	lookedAt, restUntil Time
 }
 
-// chooseMirrors applies [hint.Holders] to every shard that has this peer among its [hint.Depth] nearest.
-func (p *Planner) chooseMirrors() {
+// watchHints chooses again if the hints round this peer have changed. What is
+// expected of partners depends on this peer's items too, so no look stands for ever.
+func (p *Planner) watchHints() {
 	m := &p.mirrors
-	own := hint.Hint{Place: p.local.Place, Settled: true, Mirrors: m.offered}
-	version := p.Hints.HintsVersion()
-	// Nothing signals a change, so one is expected soon after another.
-	if p.waitUntil(m.restUntil) && own == m.own || version == m.version && own == m.own && p.round > 1 {
+	self := hint.Entry{Contact: p.Self, Hint: hint.Hint{Place: p.local.Place, Settled: true, Mirrors: m.offered}}
+	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < memory
+	// Nothing signals a change, and one is likely soon after another.
+	if stands && (p.waitUntil(m.restUntil) || version == m.version) {
 		return
 	}
-	self := hint.Entry{Contact: p.Self, Hint: own}
 	region, depth := p.region(self)
-	before := make(map[item.Shard]Time, len(m.chosen))
-	for _, c := range m.chosen {
-		before[c.shard] = c.since
+	if m.version = version; stands && slices.Equal(region, m.seen) {
+		return
 	}
-	m.chosen = m.chosen[:0]
-	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
-	width := int(p.Sharding)
-	count := item.Shard(1) << max(width-depth, 0)
-	walk := make([]hint.Entry, 0, hint.Depth)
-	for i := range count {
-		id := item.Shard(p.Self.ID>>(64-width)) ^ i
-		point := p.Sharding.Point(id)
-		rank := rankIn(region, point, p.Self.ID)
-		if rank >= hint.Depth || rank >= watchedDepth && !own.Mirrors {
-			continue
-		}
-		if rank < item.Copies/2 {
-			nearest, filled = nearest+1, filled+int(bit(p.hasItems(id)))
-		}
-		durable, keepers := hint.Holders(appendNearest(walk, region, point, max(rank+1, watchedDepth)), p.Overlay.Host)
-		if standIn := slices.Contains(durable, self); standIn || slices.Contains(keepers, self) {
-			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), standIn})
-		}
-		for _, e := range keepers {
-			if rank < watchedDepth {
-				expected[e.ID] = append(expected[e.ID], id)
-			}
-		}
-	}
-	// Where many shards have no items, a mirror that is not claimed proves nothing.
-	if 8*filled <= 7*nearest {
-		clear(expected)
-	}
-	offering := 0
+	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
+	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(haste, time.Duration(count)*restPerShard))
+	p.waitUntil(m.restUntil)
+
+	expected, offering := p.chooseMirrors(self, region, count), 0
 	for _, e := range region {
 		offering += int(bit(e.Mirrors))
 		// The hints expect nothing of one that is failing, which must not clear it.
@@ -91,8 +66,53 @@ func (p *Planner) chooseMirrors() {
 		}
 	}
 	m.established = 2*offering > len(region)
-	m.version, m.own, m.restUntil = version, own, p.now.Add(max(haste, time.Duration(count)*restPerShard))
-	p.waitUntil(m.restUntil)
+}
+
+// chooseMirrors applies [hint.Holders] to so many shards round this peer. It
+// returns the mirrors that others should have, of the shards that are near.
+func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
+	m := &p.mirrors
+	before := make(map[item.Shard]Time, len(m.chosen))
+	for _, c := range m.chosen {
+		before[c.shard] = c.since
+	}
+	m.chosen = m.chosen[:0]
+	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
+	walk := make([]hint.Entry, 0, hint.Depth)
+	for i := range count {
+		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
+		point := p.Sharding.Point(id)
+		holders := func(n int) (durable, mirrors []hint.Entry) {
+			return hint.Holders(appendNearest(walk, region, point, n), p.Overlay.Host)
+		}
+		rank := rankIn(region, point, p.Self.ID)
+		if rank >= hint.Depth || rank >= watchedDepth && !self.Mirrors {
+			continue
+		}
+		// The first few holders rule most peers out, which spares a long walk.
+		if rank >= watchedDepth {
+			if durable, mirrors := holders(2 * item.Copies); len(durable) == item.Copies && !self.Wanted(rank, append(durable, mirrors...)) {
+				continue
+			}
+		}
+		durable, mirrors := holders(max(rank+1, watchedDepth))
+		if standIn := slices.Contains(durable, self); standIn || slices.Contains(mirrors, self) {
+			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), standIn})
+		}
+		if rank < watchedDepth {
+			for _, e := range mirrors {
+				expected[e.ID] = append(expected[e.ID], id)
+			}
+		}
+		if rank < item.Copies/2 {
+			nearest, filled = nearest+1, filled+int(bit(p.hasItems(id)))
+		}
+	}
+	// Where many shards have no items, a mirror that is not claimed proves nothing.
+	if 8*filled <= 7*nearest {
+		return nil
+	}
+	return expected
 }
 
 func (p *Planner) hasItems(id item.Shard) bool {
@@ -109,6 +129,9 @@ func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
 		depth = shared(region[hint.Depth-1])
 		region = slices.DeleteFunc(region, func(e hint.Entry) bool { return shared(e) < depth })
+	}
+	for i := range region {
+		region[i].Uplink = 0 // which decides no holder
 	}
 	region = append(region, self)
 	slices.SortFunc(region, func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) })
