@@ -200,9 +200,15 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 		if beat.Sleep(ctx, announceGap) != nil {
 			return
 		}
+		// If nobody has been told, it tries again: no one polls a peer behind a router, which may have the only log.
+		var retry <-chan time.Time
+		if !partner.Addr.IsValid() {
+			retry = time.After(beat.Align(idlePoll))
+		}
 		select {
 		case <-ctx.Done():
 		case <-grown:
+		case <-retry:
 		}
 	}
 }

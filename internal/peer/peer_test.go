@@ -136,3 +136,33 @@ func TestAPeerBehindARouterTakesNothingEvenAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+// Peers that could be reached when they took their copies come back behind routers, and all the others are new.
+func TestTheOnlyCopiesComeOutFromBehindRouters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const public = 8
+		hidden := false
+		n := peertest.New(t, peertest.Options{Seed: 5, Peers: public + 12, ShardBits: 3, Blocks: 16, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if hidden && node.Index >= public {
+				cfg.Conn.(*netsim.Conn).BehindRouter()
+			}
+		}})
+		time.Sleep(time.Minute)
+		n.Kill(n.Nodes...)
+		for _, node := range n.Nodes[:public] {
+			node.Disk = disktest.NewMem()
+		}
+		hidden = true
+		n.Start(n.Nodes...)
+		for _, node := range n.Nodes[public:] {
+			node.Dishonest = true // so that its copies are not counted
+		}
+		time.Sleep(8 * time.Minute)
+		holders := n.Sweep()
+		for _, key := range n.Keys() {
+			if len(holders[key]) != public {
+				t.Fatalf("%v is on %d peers that strangers can reach", key, len(holders[key]))
+			}
+		}
+	})
+}
