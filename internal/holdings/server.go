@@ -3,6 +3,7 @@ package holdings
 import (
 	"context"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/history"
@@ -19,18 +20,20 @@ const maxLists = 4
 type Server struct {
 	store  *store.Store
 	log    *history.Log
-	load   func() (speed int, wait time.Duration)
+	line   *transport.Endpoint
 	copies func(item.Shard) int
 	lists  chan struct{}
 	// turn is held by the pull that is being read, and guards uplink.
 	turn   chan struct{}
 	uplink Uplink
+	// rescueUntil is when the line will have sent the last copies that it is booked for, in Unix nanoseconds.
+	rescueUntil atomic.Int64
 }
 
-// NewServer returns a server of a store, whose stubs the log completes. load is
-// [transport.Endpoint.Load], and copies says how many hosts seem to have a shard.
-func NewServer(s *store.Store, log *history.Log, load func() (int, time.Duration), copies func(item.Shard) int) *Server {
-	return &Server{store: s, log: log, load: load, copies: copies, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+// NewServer returns a server of a store, whose stubs the log completes. It
+// answers on line, and copies says how many hosts seem to have a shard.
+func NewServer(s *store.Store, log *history.Log, line *transport.Endpoint, copies func(item.Shard) int) *Server {
+	return &Server{store: s, log: log, line: line, copies: copies, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
 }
 
 // Serve implements [transport.Handler].
@@ -45,12 +48,20 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
 	}
 	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
-		// The asker can check nothing of its batch without them, so they pass it on the link.
+		// The asker can check nothing of its batch without them, so they must not wait behind it.
 		return inTurn(ctx, s.lists, func() transport.Response {
-			return transport.Response{Body: blobs.Reply(s.store.Blob), Class: transport.Urgent}
+			return transport.Response{Body: blobs.Reply(s.store.Blob), Class: s.topClass()}
 		})
 	}
 	return transport.Response{}
+}
+
+// topClass returns that of the small replies on which pulls wait. It is the highest that a pull is being sent in.
+func (s *Server) topClass() transport.Class {
+	if time.Now().UnixNano() < s.rescueUntil.Load() {
+		return transport.LastCopy
+	}
+	return transport.Urgent
 }
 
 func inTurn(ctx context.Context, slots chan struct{}, answer func() transport.Response) transport.Response {
@@ -68,14 +79,14 @@ func (s *Server) list(slice Slice) transport.Response {
 	if err != nil {
 		return transport.Response{}
 	}
-	return transport.Response{Body: l.append(nil, slice), Class: transport.Urgent}
+	return transport.Response{Body: l.append(nil, slice), Class: s.topClass()}
 }
 
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	held, err := ContentsOf(s.store, p.Shard, store.All.To)
-	speed, _ := s.load()
+	speed, _ := s.line.Load()
 	demand := Demand{From: from, Shard: p.Shard, Copies: s.copies(p.Shard), Size: held.Bytes(), Mirror: p.Mirror}
-	if err != nil || !s.uplink.Admits(time.Now(), speed, demand) {
+	if err != nil || !s.uplink.Admits(time.Now(), speed, s.line.Queued(), demand) {
 		return transport.Response{}
 	}
 	resp := transport.Response{Body: s.items(p), Class: transport.Background}
@@ -87,7 +98,9 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	case demand.Copies < Plenty:
 		resp.Class = transport.Urgent
 	}
-	s.uplink.Book(time.Now(), speed, demand, len(resp.Body))
+	if s.uplink.Book(time.Now(), speed, demand, len(resp.Body)); resp.Class == transport.LastCopy {
+		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
+	}
 	return resp
 }
 

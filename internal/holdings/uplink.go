@@ -14,8 +14,9 @@ const (
 	// backlog is how much of the line's time may be booked for a pull to be answered.
 	// It covers a puller's round trip and its write, so the line does not stand idle.
 	backlog = time.Second
-	// A faster line gets no longer a backlog than one of this many bytes a second, which bounds the memory.
-	backlogSpeed = 3 << 20
+	// A faster line is treated as one of this many bytes a second. That bounds the
+	// memory, and the harm from an estimate that was made before the line got slower.
+	backlogSpeed = 2 << 20
 	// sentFor is how long a shard that was sent counts as one more copy. Its puller has been heard from by then.
 	sentFor = time.Minute
 )
@@ -39,8 +40,7 @@ type Demand struct {
 // last holder sends each shard once, to one peer, before it sends any twice, and
 // a liar that pulls without end wastes two copies' worth.
 type Uplink struct {
-	// owed is the bytes that the line had yet to send at owedAt. It is not kept
-	// as a time, so that it stays right when the speed turns out lower.
+	// owed is the bytes that the line had yet to send at owedAt.
 	owed   float64
 	owedAt time.Time
 	// Pulls that rank worse than rank are kept off until rankUntil.
@@ -81,18 +81,26 @@ func (u *Uplink) lookUp(now time.Time, d Demand) (int, []sending) {
 	return rank, append(others, own)
 }
 
-// Admits reports whether a line of some speed, in bytes a second, should take a pull now.
-func (u *Uplink) Admits(now time.Time, speed int, d Demand) bool {
-	u.owed, u.owedAt = max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed), 0), now
-	rank, _ := u.lookUp(now, d)
+// Admits reports whether a line should take a pull now, given its speed in bytes
+// a second and the bytes in its queue. The speed is an estimate that may be
+// twice too high, and pullers can keep bytes queued by taking them slowly. So
+// the queue is believed for as long as a third of the speed would explain it.
+func (u *Uplink) Admits(now time.Time, speed, queued int, d Demand) bool {
+	speed = min(speed, backlogSpeed)
+	u.owed, u.owedAt = min(max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed)/3, 0), float64(queued)), now
+	rank, sendings := u.lookUp(now, d)
 	if rank > u.rank && now.Before(u.rankUntil) {
 		return false
 	}
-	most := backlog.Seconds() * float64(min(speed, backlogSpeed))
+	room := backlog.Seconds() * float64(speed)
 	if d.Mirror { // which is never worth a scarce shard's line, and leaves room for a durable copy
-		return d.Copies >= Plenty && u.owed <= most/4
+		return d.Copies >= Plenty && u.owed <= room/4
 	}
-	booked := u.owed > most
+	// A scarce shard that has been begun is finished first, so that it can be passed on.
+	if had := sendings[len(sendings)-1].bytes; rank < Plenty && (had == 0 || had > d.Size) {
+		room /= 3
+	}
+	booked := u.owed > room
 	if booked && rank < u.rank { // the line is kept for when it asks again
 		u.rank, u.rankUntil = rank, u.drained(speed).Add(backlog)
 	}

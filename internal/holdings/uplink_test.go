@@ -26,13 +26,16 @@ const (
 )
 
 func share(pullers []*puller) {
+	const estimate = 3 * testSpeed / 2
 	var u Uplink
+	var free time.Duration
 	for at := time.Duration(0); at < 10*lineTime; at += 10 * time.Millisecond {
 		for i, p := range pullers {
 			now := time.Unix(1e9, 0).Add(at)
 			d := Demand{netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.shard, p.copies, testShard, p.mirror}
-			if p.wants > 0 && at%p.gap == 0 && u.Admits(now, testSpeed, d) {
-				u.Book(now, testSpeed, d, PullSize)
+			if p.wants > 0 && at%p.gap == 0 && u.Admits(now, estimate, int(max(free-at, 0).Seconds()*testSpeed), d) {
+				u.Book(now, estimate, d, PullSize)
+				free = max(free, at) + PullSize*time.Second/testSpeed
 				p.wants, p.doneAt = p.wants-PullSize, at
 			}
 		}

@@ -28,7 +28,7 @@ const (
 	pullsAtOnce = 2
 	// A refused pull is repeated after retryPause while another is coming in, and then so many more times.
 	retryPause = 300 * time.Millisecond
-	retries    = 5
+	retries    = 10
 	// listingWorth is the most bytes that are pulled again to save a listing,
 	// which costs a call, and a read of the disk for each locator.
 	listingWorth = 64 << 10

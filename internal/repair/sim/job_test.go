@@ -182,10 +182,10 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			j.fail(item.MaxSize/trickleSpeed*time.Second, planner.Failed)
 		case batch == 0 || !other.behaviour.serves():
 			j.end(planner.Result{Outcome: planner.Failed})
-		case other.uplink.Admits(w.time(), other.speed, demand):
+		case other.uplink.Admits(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand):
 			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
 			j.receive(sync, other, batch)
-		case j.items > 0 && refused < 5:
+		case j.items > 0 && refused < 10:
 			j.after(300*time.Millisecond, func() { j.pull(sync, refused+1) })
 		default:
 			j.end(planner.Result{Outcome: planner.Busy})
