@@ -19,8 +19,8 @@ func (d *Desk) Mirrors() (shards []item.Shard) {
 	return shards
 }
 
-// Findable is the part of a peer's store that a client must be able to find: all
-// but the mirrors of which an owner is known to have every item.
+// Findable is the part of a peer's store that may need pointers: all but the mirrors
+// to which hints lead clients, and of which an owner is known to have every item.
 type Findable struct{ *Desk }
 
 // Shards returns its shards, in order.

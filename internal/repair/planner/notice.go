@@ -100,7 +100,7 @@ type Standing struct {
 	State State
 	// Likely counts the hosts that seem to have it.
 	Likely int
-	// Followed says that it is a mirror, and that an owner is known to have all of it.
+	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
 	Followed bool
 }
 
@@ -138,7 +138,7 @@ func (p *Planner) announce() {
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.reach.cutOff && !p.waitUntil(p.reach.drawnAt.Add(haste)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.All.Count() > 0 {
-			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror})
+			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil})
 		}
 		switch {
 		case s.state == Owned:
