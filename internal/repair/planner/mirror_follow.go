@@ -61,6 +61,9 @@ func (p *Planner) follow(s *shard) bool {
 // shuns reports whether a partner is of no use as a mirror's source. That is
 // remembered for a term, since nothing more is heard of one that is not watched.
 func (p *Planner) shuns(s *shard, t *tie) bool {
+	if t.hidden && p.now < s.trustUntil { // peers that start together have yet to find that they are reachable
+		return false
+	}
 	// An owner claims nothing of a shard that has no items yet.
 	lacks := p.believed(t.partner) && !t.owns() && (s.size > 0 || len(t.summary.Claims) == 0)
 	if lacks || t.liveness == silent || t.failing() || t.record.Faulted() || t.letdowns > 0 && p.now < t.nextSync {
