@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -104,6 +106,8 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	p, err := peer.Start(config)
 	if errors.Is(err, store.ErrOtherNetwork) {
 		return fmt.Errorf("%s: %w: use that network's root file, or another --data", c.Data, err)
+	} else if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("the peer cannot write in its folder %s: %w", c.Data, err)
 	} else if err != nil {
 		return err
 	}
@@ -133,7 +137,7 @@ func attend(ctx context.Context, p *peer.Peer, dir disk.FS, advertise netip.Addr
 	}
 	tasks.Go(func() error {
 		defer stop()
-		err := retirement.Await(ctx, dir, p.Retire, func() int { return p.Stats().Repair.Shards })
+		err := retirement.Await(ctx, dir, p.Retire, p.ShardsLeft)
 		if err == nil {
 			logger.Info("retired: other peers hold all that this one did")
 		} else if !errors.Is(err, context.Canceled) {

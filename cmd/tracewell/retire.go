@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/larchain/tracewell/internal/progress"
 	"github.com/larchain/tracewell/internal/retirement"
@@ -28,15 +31,19 @@ func (c *retireCmd) Run(ctx context.Context) error {
 		total int
 	)
 	err := retirement.Request(ctx, c.Data, func(left int) {
-		if bar == nil {
+		if bar == nil && left > 0 {
 			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(left)), left
 		}
-		bar.Set(int64(max(total-left, 0)))
+		if bar != nil {
+			bar.Set(int64(max(total-left, 0)))
+		}
 	})
 	if bar != nil {
 		bar.Stop()
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("the peer was not asked, since you cannot write in %s: %w", c.Data, err)
+	} else if err != nil {
 		return err
 	}
 	fmt.Printf("The peer has retired. Others hold its data, and you may delete %s.\n", c.Data)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/routing"
 )
@@ -97,6 +99,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	var (
 		said   Status
 		saidAt time.Time
+		// A fault that comes and goes must not fill the log.
+		lines = rate.NewLimiter(rate.Every(remindEvery/6), 12)
 	)
 	for last, lastAt := m.stats().Transport, time.Now(); ; {
 		select {
@@ -111,8 +115,8 @@ func (m *Monitor) Run(ctx context.Context) {
 		})
 		last, lastAt = stats.Transport, time.Now()
 		now := m.Status()
-		if now.State != said.State || now.Advice != said.Advice && now.State == Joining ||
-			now.State != Serving && time.Since(saidAt) >= remindEvery {
+		changed := now.State != said.State || now.Advice != said.Advice && now.State == Joining
+		if (changed || now.State != Serving && time.Since(saidAt) >= remindEvery) && lines.Allow() {
 			m.log(now)
 			said, saidAt = now, time.Now()
 		}

@@ -110,3 +110,21 @@ func TestHTTP(t *testing.T) {
 		t.Errorf("Fetch = %+v, %v", status, err)
 	}
 }
+
+func TestAFaultThatComesAndGoesDoesNotFloodTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		m := monitor.New(func() (stats peer.Stats) {
+			if time.Now().Unix()/5%2 == 0 {
+				stats.Store.WriteError = "input/output error"
+			}
+			return stats
+		}, netip.AddrPort{}, slog.New(slog.NewTextHandler(&log, nil)))
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+		defer stop()
+		m.Run(ctx)
+		if lines := strings.Count(log.String(), "\n"); lines > 20 || !strings.Contains(log.String(), "input/output error") {
+			t.Errorf("%d lines were logged in an hour", lines)
+		}
+	})
+}

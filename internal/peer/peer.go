@@ -218,6 +218,15 @@ func (p *Peer) Mirrors() []item.Shard { return p.desk.Mirrors() }
 // a later Start on the same folder takes up its shards again.
 func (p *Peer) Retire(ctx context.Context) error { return p.desk.Retire(ctx) }
 
+// ShardsLeft returns how many shards a retiring peer has yet to hand over. Until
+// it has made a plan for that, as just after a start, that is all that it has.
+func (p *Peer) ShardsLeft() int {
+	if stats := p.desk.Stats(); stats.Retiring {
+		return stats.Shards
+	}
+	return len(p.store.Shards())
+}
+
 // Close stops the peer, and closes its socket. Nothing is lost if it is never called.
 func (p *Peer) Close() error { return p.close() }
 
