@@ -36,13 +36,16 @@ func (c cost) since(before cost, units int) string {
 // idleUplink paces replies at 50 Mbit/s, so that a peer wakes as often as it would on a real line.
 const idleUplink = 50_000_000 / 7
 
+// flatOut, in place of work, has a peer send as fast as it can.
+const flatOut = -1
+
 // serveIdle is a peer's process. It prints its address, and then its cost for each line of input.
 func serveIdle(work time.Duration) {
 	conn := must(transport.Listen("127.0.0.1:0"))
 	cfg := holder(os.Getpid())
 	if work > 0 {
 		cfg.Handler = working(cfg.Handler, work)
-	} else {
+	} else if work != flatOut {
 		cfg.UploadLimit = idleUplink
 	}
 	defer transport.New(conn, cfg).Close()

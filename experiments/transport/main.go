@@ -17,6 +17,8 @@ const usage = `usage:
   transport cpu                      CPU for a cold call, on loopback
   transport idle [SCENE]             CPU and context switches for a call between idle processes
   transport overload                 goodput of a peer whose processor is the limit
+  transport buffer                   many reads at once through Linux's usual socket buffer
+  transport saturated                CPU for a read, for a peer that is never idle
   transport memory                   memory for an open transfer
   transport summary NAME RUN         one line about a run of ./simulate
 MODE is tracewell, handshake, raced, 0-rtt or head.`
@@ -36,6 +38,10 @@ func main() {
 		idle(args[1])
 	case "idle-peer":
 		serveIdle(must(time.ParseDuration(args[1])))
+	case "buffer":
+		buffer()
+	case "saturated":
+		saturated()
 	case "overload":
 		overload()
 	case "memory":

@@ -60,3 +60,26 @@ func overload() {
 			simkit.Percentile(waits, 0.99).Milliseconds(), (costOf([]idlePeer{peer}).cpu-before.cpu).Microseconds()/int64(len(waits)))
 	}
 }
+
+// saturated keeps a peer busy with callers whose keys it knows, so that a read pays for no waking.
+func saturated() {
+	const callers, reads = 24, 400
+	peer := startIdle(flatOut)
+	defer peer.stop()
+	fmt.Println("| reply, bytes | peer, µs | its context switches |")
+	for _, size := range []int{meanTrace, meanTrace, meanTrace / 3, offerSize + 1} { // the first finds the link's speed
+		var calls sync.WaitGroup
+		before := costOf([]idlePeer{peer})
+		for i := range callers {
+			calls.Go(func() {
+				caller := transport.New(must(transport.Listen(address(i).Addr().String()+":0")), transport.Config{})
+				defer caller.Close()
+				for range reads {
+					call(caller, peer.Contact, size, true)
+				}
+			})
+		}
+		calls.Wait()
+		fmt.Printf("| %d | %s |\n", size, costOf([]idlePeer{peer}).since(before, callers*reads))
+	}
+}

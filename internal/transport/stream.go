@@ -57,6 +57,7 @@ type Stream struct {
 	pieces [][]byte
 	spares []spare
 	read   int  // pieces handed to the reader
+	freed  int  // of those, the ones whose memory has been given back
 	permit int  // pieces that the downlink has granted, and that have not been pulled
 	queued bool // at the downlink
 	flow   Progress
@@ -134,10 +135,7 @@ func (s *Stream) next() (piece []byte, last bool, err error) {
 			err = io.EOF
 		case s.window != nil && s.window.have[s.read] && (!s.short() || s.window.missing == 0):
 			piece = s.pieces[s.read]
-			if old := s.read - 1; old > 0 && old < firstCovered(len(s.pieces)) { // no spare can need it
-				fullPieces.Put((*[dataPayload]byte)(s.pieces[old]))
-				s.pieces[old] = nil
-			}
+			s.recycle()
 			if s.read++; s.read%pullEvery == 0 {
 				s.pull(time.Now(), false)
 			}
@@ -166,6 +164,18 @@ func (s *Stream) abort(err error) {
 }
 
 // The methods below run with s.mu held.
+
+// recycle gives back the full pieces that have been read, once no spare can need them.
+func (s *Stream) recycle() {
+	end := s.read
+	if s.window.missing > 0 {
+		end = min(end, firstCovered(len(s.pieces)))
+	}
+	for s.freed = max(s.freed, 1); s.freed < end; s.freed++ {
+		fullPieces.Put((*[dataPayload]byte)(s.pieces[s.freed]))
+		s.pieces[s.freed] = nil
+	}
+}
 
 // short reports whether the reply that has begun is one that the peer does not keep.
 func (s *Stream) short() bool { return len(s.pieces) <= shortPieces }
