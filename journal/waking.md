@@ -1,5 +1,7 @@
 # What a call costs an idle process
 
+A later count of wakings, and the change to CIRCL's X25519, are in [one-queue.md](one-queue.md#the-roofline-of-one-read).
+
 **Decision.** On Linux the socket makes its system calls raw, so that Go's monitor thread stays asleep. Trains are longer,
 pulls are fewer, and a standing goroutine answers. Every reply is still sealed, at one X25519 on each side for a stranger.
 

@@ -24,6 +24,17 @@ const (
 
 func (c Class) index() int { return int(min(max(c, Mirror), LastCopy) - Mirror) }
 
+// bulkPieces is over a megabyte, which few reads of one transaction reach.
+const bulkPieces = 4 * turnPieces
+
+// after returns the rank of a call that has had so many pieces. A client's bulk read gives way to those of others.
+func (c Class) after(pieces int) Class {
+	if c == Client && pieces >= bulkPieces {
+		return Urgent
+	}
+	return c
+}
+
 // weight gives each class four times the share of the one below. So the highest
 // that has work takes at least three quarters, and none starves.
 func (c Class) weight() int { return 1 << (2 * c.index()) }

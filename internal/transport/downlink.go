@@ -50,7 +50,7 @@ type booking struct {
 	stream  *Stream
 	class   Class
 	since   time.Time // when its turn began
-	granted int       // pieces in this turn
+	granted int       // pieces
 	want    int       // pieces for which it waits, or zero
 	bytes   int       // booked, and not yet come
 }
@@ -104,8 +104,8 @@ func (d *downlink) grant(b *booking, want int, now time.Time) int {
 	d.level -= n * MaxDatagram
 	b.bytes += n * MaxDatagram
 	d.shares.charge(b.class, n)
-	if b.granted += n; b.granted >= turnPieces {
-		b.since, b.granted = now, 0
+	if b.granted += n; b.granted/turnPieces > (b.granted-n)/turnPieces {
+		b.since, b.class = now, b.class.after(b.granted)
 	}
 	return n
 }

@@ -40,11 +40,13 @@ func home(mbit netsim.Rate) lines {
 	return lines{link(100, netsim.Path{Delay: 25 * time.Millisecond, Loss: 0.003}), caller}
 }
 
-// readFor keeps a read going to each peer, and returns the bytes that were read, and sent.
-func readFor(t *testing.T, span time.Duration, client *transport.Endpoint, servers []*transport.Endpoint, to []transport.Contact) (useful, sent float64) {
+// readFor keeps a read going to each peer. It returns the bytes that arrived within the span,
+// and how many were sent for each that was read.
+func readFor(t *testing.T, span time.Duration, client *transport.Endpoint, servers []*transport.Endpoint, to []transport.Contact) (arrived, overhead float64) {
 	const size = 130_000
-	var reads, bytes atomic.Int64
+	var reads, sent atomic.Int64
 	var tasks sync.WaitGroup
+	received := client.Stats().Received
 	for i, server := range servers {
 		tasks.Go(func() {
 			before := server.Stats().Sent
@@ -53,24 +55,25 @@ func readFor(t *testing.T, span time.Duration, client *transport.Endpoint, serve
 					t.Error(err)
 				}
 			}
-			bytes.Add(int64(server.Stats().Sent - before))
+			sent.Add(int64(server.Stats().Sent - before))
 		})
 	}
+	time.Sleep(span)
+	arrived = float64(client.Stats().Received - received)
 	tasks.Wait()
-	return float64(reads.Load() * size), float64(bytes.Load())
+	return arrived, float64(sent.Load()) / float64(reads.Load()*size)
 }
 
 func TestManyCallsFillTheDownlinkAndNoMore(t *testing.T) {
 	for _, mbit := range []netsim.Rate{5, 15, 50, 100} {
 		run(t, fmt.Sprint(mbit, " Mbit"), func(t *testing.T) {
 			client, servers, to := peers(t, home(mbit), 32)
-			line := float64(mbit) * 1e6 / 8
+			line, span := float64(mbit)*1e6/8, 250*time.Second/time.Duration(max(mbit, 25))
 			for _, learned := range []bool{false, true} {
-				began := time.Now()
-				useful, sent := readFor(t, 250*time.Second/time.Duration(max(mbit, 50)), client, servers, to)
-				share, measured := useful/time.Since(began).Seconds()/line, float64(client.Downlink())/line
-				t.Logf("%.2f of the line was useful, %.2f times the replies were sent, and it was measured as %.2f", share, sent/useful, measured)
-				if learned && (share < 0.8 || sent/useful > 1.2 || measured < 0.85 || measured > 1.15) {
+				arrived, overhead := readFor(t, span, client, servers, to)
+				share, measured := arrived/span.Seconds()/line, float64(client.Downlink())/line
+				t.Logf("%.2f of the line was used, %.2f times the replies were sent, and it was measured as %.2f", share, overhead, measured)
+				if learned && (share < 0.85 || overhead > 1.2 || measured < 0.85 || measured > 1.15) {
 					t.Fail()
 				}
 			}

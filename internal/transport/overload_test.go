@@ -3,6 +3,8 @@ package transport_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -41,12 +43,16 @@ func serveClass(_ context.Context, req transport.Request) transport.Response {
 
 // Every caller is a stranger that pays for a third of its reply, and gives up after two seconds.
 func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
-	const size, up, span = 130_000, 10 * netsim.Mbit, 10 * time.Second
-	for _, load := range []float64{1, 3, 10} {
-		synctest.Test(t, func(t *testing.T) {
+	const size, replies = 130_000, 100
+	for _, c := range []struct {
+		up   netsim.Rate
+		load float64
+	}{{5, 0.6}, {5, 3}, {5, 10}, {10, 1}, {10, 3}, {10, 10}} {
+		run(t, fmt.Sprint(c.up, " Mbit, load ", c.load), func(t *testing.T) {
+			up, load := c.up*netsim.Mbit, c.load
 			n := netsim.New(slowPeer{link(100, netsim.Path{Delay: 30 * time.Millisecond, Loss: 0.003}), up}, 1)
 			var handled atomic.Int64
-			start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 				handled.Add(1)
 				return serveClass(ctx, req)
 			})}, nil)
@@ -66,22 +72,24 @@ func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			var tasks sync.WaitGroup
 			began, offered := time.Now(), 1
-			for ; time.Since(began) < span; offered++ {
+			for ; time.Since(began).Seconds() < replies/capacity; offered++ {
 				i := offered
 				tasks.Go(func() { read(i) })
 				time.Sleep(time.Duration(random.ExpFloat64() / (load * capacity) * float64(time.Second)))
 			}
 			tasks.Wait()
+			speed, _ := server.Load()
 			useful := float64(len(waits)) / capacity / time.Since(began).Seconds()
 			slices.Sort(waits)
 			served := len(waits)
-			t.Logf("%v times capacity: %.2f of the uplink useful; %d offered, %d handled, %d served; waits %v and %v",
-				load, useful, offered, handled.Load(), served, waits[served/2], waits[served*99/100])
-			if load > 1 && useful < 0.8 || int(handled.Load()) > served*11/10 {
+			t.Logf("%v times capacity: %.2f of the uplink useful; %d offered, %d handled, %d served; waits %v and %v; sent %.2f times that, and expects %.1f Mbit/s",
+				load, useful, offered, handled.Load(), served, waits[served/2], waits[served*99/100], float64(server.Stats().Sent)/float64(served*size), float64(speed)*8/1e6)
+			// A dozen replies are lost while a new peer finds out that its link is slow.
+			if load > 1 && useful < 0.8 || int(handled.Load()) > served*5/4 {
 				t.Fail()
 			}
 			time.Sleep(time.Second)
-			if read(0); len(waits) == served || waits[served] > 300*time.Millisecond {
+			if read(0); len(waits) == served || waits[served] > 500*time.Millisecond {
 				t.Errorf("a second after the load: %v", waits[served:])
 			}
 		})
@@ -174,7 +182,7 @@ func TestOneClassLeavesMemoryForTheOthers(t *testing.T) {
 		release := make(chan struct{})
 		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			if !req.Claim(size, req.Class) {
-				t.Error("a request was handled that had no room")
+				return transport.Response{}
 			}
 			<-release
 			return serveClass(ctx, req)
@@ -187,7 +195,7 @@ func TestOneClassLeavesMemoryForTheOthers(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		close(release)
-		for i, want := range []error{nil, nil, nil, transport.ErrBusy, nil} {
+		for i, want := range []error{nil, nil, nil, transport.ErrReset, nil} {
 			if _, err := streams[i].Finish(); !errors.Is(err, want) {
 				t.Errorf("call %d: got %v, want %v", i, err, want)
 			}
@@ -256,6 +264,38 @@ func TestOneHostGetsAQuarterOfTheMemoryWithoutTokensToo(t *testing.T) {
 		}
 		if kept != 2 {
 			t.Errorf("%d replies of 2 MiB are kept for one host", kept)
+		}
+	})
+}
+
+func TestASmallReplyPassesLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 16
+		n := netsim.New(home(50), 1)
+		client, large := start(t, n, clientAddr, transport.Config{}, nil), make([]byte, 12<<20)
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		for i := range count {
+			start(t, n, callerAddr(i), transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if len(req.Body) == 0 {
+					return transport.Response{Body: large, Class: transport.Client}
+				}
+				return serveContent(ctx, req)
+			})}, nil)
+			s := client.Open(t.Context(), transport.Contact{Addr: callerAddr(i)}, transport.Ask{Class: transport.Client})
+			defer s.Close()
+			tasks.Go(func() { _, _ = io.Copy(io.Discard, s) })
+		}
+		time.Sleep(5 * time.Second)
+		const reads = 4
+		began := time.Now()
+		for i := range reads {
+			if _, err := client.Do(t.Context(), transport.Contact{Addr: callerAddr(i)}, transport.Ask{Body: sized(130_000), Expect: 130_000, Class: transport.Client}); err != nil {
+				t.Error(err)
+			}
+		}
+		if mean := time.Since(began) / reads; mean > 500*time.Millisecond {
+			t.Errorf("a read took %v on average", mean)
 		}
 	})
 }

@@ -4,8 +4,9 @@ import "net/netip"
 
 const (
 	defaultMaxTransfers = 256
-	// replyMemory bounds the replies that are being built or kept for sending. The last one taken in may pass it.
-	replyMemory = 12 << 20
+	// These bound the replies that are being built or kept for sending. The last one taken in may pass its
+	// bound, so replies that end in one turn have their own. Half of that keeps 100 Mbit/s busy with clients.
+	smallMemory, largeMemory = 8 << 20, 12 << 20
 )
 
 // An owner says whose share of a pool a call takes.
@@ -53,18 +54,26 @@ func (p *pool) add(o owner, n int) {
 
 // The methods below run with s.mu held.
 
+// memoryFor returns the pool for a reply of so many bytes.
+func (s *server) memoryFor(bytes int) *pool {
+	if bytes <= turnPieces*dataPayload {
+		return &s.small
+	}
+	return &s.large
+}
+
 // hasRoom reports whether one more long reply may be taken in. An
 // unproved one must also fit the accounts to which its first pull will move it.
-func (s *server) hasRoom(o owner) bool {
-	proved := owner{o.host, o.class, true}
-	return s.replies.admits(o) && s.memory.admits(o) && s.replies.admits(proved) && s.memory.admits(proved)
+func (s *server) hasRoom(o owner, bytes int) bool {
+	proved, memory := owner{o.host, o.class, true}, s.memoryFor(bytes)
+	return s.replies.admits(o) && memory.admits(o) && s.replies.admits(proved) && memory.admits(proved)
 }
 
 // claim sets memory aside for a call's reply, in place of any that it had.
 func (s *server) claim(c *call, bytes int, class Class) bool {
 	s.unclaim(c)
 	o := owner{c.asker.host, class, c.asker.proved}
-	if c.crowded = !s.hasRoom(o); c.crowded {
+	if c.crowded = !s.hasRoom(o, bytes); c.crowded {
 		return false
 	}
 	s.hold(c, o, bytes)
@@ -75,13 +84,13 @@ func (s *server) hold(c *call, o owner, bytes int) {
 	s.unclaim(c)
 	c.holder, c.memory = o, max(bytes, 1)
 	s.replies.add(o, 1)
-	s.memory.add(o, c.memory)
+	s.memoryFor(c.memory).add(o, c.memory)
 }
 
 func (s *server) unclaim(c *call) {
 	if c.memory > 0 {
 		s.replies.add(c.holder, -1)
-		s.memory.add(c.holder, -c.memory)
+		s.memoryFor(c.memory).add(c.holder, -c.memory)
 		c.memory = 0
 	}
 }

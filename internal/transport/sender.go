@@ -179,7 +179,7 @@ func (s *server) ready(c *call) int {
 // start takes a long reply in, unless there is no room for it.
 func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []byte {
 	o := owner{c.asker.host, resp.Class, c.asker.proved}
-	if c.memory == 0 && !s.hasRoom(o) {
+	if c.memory == 0 && !s.hasRoom(o, cap(resp.Body)) {
 		return s.noRoom(c, now)
 	}
 	s.hold(c, o, cap(resp.Body)) // a reply that was built piece by piece may take twice its length

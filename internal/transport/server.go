@@ -49,10 +49,11 @@ type server struct {
 	calls     map[transferID]*call
 	validator validator
 	// past has the latest calls of which more asks may be on their way, and whether each is over for its caller.
-	past                      *recent.Map[transferID, bool]
-	handling, replies, memory pool
-	queue                     queue
-	sender                    sender
+	past              *recent.Map[transferID, bool]
+	handling, replies pool // of places
+	small, large      pool // of memory
+	queue             queue
+	sender            sender
 }
 
 func newServer(e *Endpoint, cfg Config) *server {
@@ -65,7 +66,8 @@ func newServer(e *Endpoint, cfg Config) *server {
 		past:      recent.New[transferID, bool](defaultMaxTransfers),
 		handling:  newPool(places),
 		replies:   newPool(places),
-		memory:    newPool(replyMemory),
+		small:     newPool(smallMemory),
+		large:     newPool(largeMemory),
 		queue:     queue{parked: true, wake: make(chan struct{}, 1)},
 		sender:    newSender(cfg.UploadLimit),
 	}
@@ -116,7 +118,7 @@ func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []by
 	switch {
 	case s.overdue(&c, s.queue.wait(ask.class, now)):
 		return s.busy(id)
-	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.hasRoom(c.asker):
+	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.hasRoom(c.asker, 0):
 		return s.noRoom(&c, now)
 	}
 	c.ask.body = bytes.Clone(ask.body)

@@ -78,6 +78,7 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 		seqs = append(seqs, t.pop(now.Sub(out.began)))
 	}
 	if t.fresh/turnPieces > turn {
+		t.rank = t.rank.after(t.fresh)
 		out.beginTurn(t, now)
 	}
 	bytes := len(seqs) * MaxDatagram

@@ -31,10 +31,9 @@ type uplink struct {
 	probe int
 
 	// ceiling, if not zero, holds the pace down while pieces are being lost.
-	ceiling   int
-	tally     tally
-	losers    [2]netip.Addr // the last callers to lose much
-	floorCuts int           // cuts in a row at about leastSpeed or under
+	ceiling int
+	tally   tally
+	losers  [2]netip.Addr // the last callers to lose much
 }
 
 func newUplink(limit int) uplink {
@@ -145,15 +144,19 @@ func (u *uplink) sending(now time.Time, pieces int) {
 
 // cut lowers the pace to just under the share of pieces that got through.
 // Losses are reported late, so one overflow can cause several cuts; what is
-// known to arrive bounds them. One caller alone may be slow, or lying.
+// known to arrive bounds them. One caller alone may be slow, or lying,
+// but losses by two are the link's, and lower the speed that admits requests too.
 func (u *uplink) cut(through, sent int) {
 	floor := min(leastSpeed, u.speed)
-	if u.pace() > leastSpeed+leastSpeed/8 {
-		u.floorCuts = 0
-	} else if u.floorCuts++; u.floorCuts > 2 && u.losers[1].IsValid() {
+	if u.losers[1].IsValid() {
 		floor = leastCeiling
 	}
 	ceiling := int(int64(u.pace()) * int64(through) / int64(sent) * 15 / 16)
 	u.ceiling, u.probe = min(max(ceiling, floor, u.arriving/4*3), u.limit), 0
-	u.arriving = min(u.arriving, u.ceiling)
+	if u.arriving = min(u.arriving, u.ceiling); u.losers[1].IsValid() {
+		for i := range u.reports {
+			u.reports[i] = min(u.reports[i], u.ceiling)
+		}
+		u.speed = min(u.speed, u.ceiling)
+	}
 }
