@@ -39,7 +39,9 @@ const (
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
 	// of patience. The sender gets more of it, since there is no other after it,
 	// and may ask as much for its sources while all peers are slow.
-	leastProgress  = 16 << 10
+	leastProgress = 16 << 10
+	// A long item keeps others waiting, so it must come at leastLongSpeed bytes a second: the largest then takes four minutes.
+	leastLongSpeed = 64 << 10
 	peerPatience   = 3 * time.Second
 	senderPatience = 10 * time.Second
 )
@@ -232,7 +234,11 @@ func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit i
 	}
 	stream := in.endpoint.Open(ctx, in.sources[source], transport.Ask{Body: request, Class: in.class, Limit: limit})
 	defer stream.Close()
-	defer closeIfSlow(stream, patience)()
+	least := leastProgress
+	if limit > pullBytes {
+		least = int(patience.Seconds() * leastLongSpeed)
+	}
+	defer closeIfSlow(stream, least, patience)()
 	reader := wire.NewItemReader(bufio.NewReader(stream), have)
 	for _, key := range keys {
 		it, stub, err := reader.Next()
@@ -268,8 +274,8 @@ func (in *intake) verify(key item.Key, it item.Item, stub history.Stub) (item.Ve
 	return item.Verify(in.verifier, key, header, it.Parts)
 }
 
-// closeIfSlow closes a stream that stalls or drips, until stop is called.
-func closeIfSlow(stream *transport.Stream, patience time.Duration) (stop func()) {
+// closeIfSlow closes a stream that brings under so many bytes in a spell of patience, until stop is called.
+func closeIfSlow(stream *transport.Stream, least int, patience time.Duration) (stop func()) {
 	var (
 		mu     sync.Mutex
 		timer  *time.Timer // nil once stopped
@@ -280,7 +286,7 @@ func closeIfSlow(stream *transport.Stream, patience time.Duration) (stop func())
 	timer = time.AfterFunc(patience, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		if now := stream.Progress(); now.Received-before < leastProgress && !now.Paused {
+		if now := stream.Progress(); now.Received-before < least && !now.Paused {
 			stream.Close()
 		} else if before = now.Received; timer != nil {
 			timer.Reset(patience)
