@@ -20,6 +20,9 @@ const (
 	stallFactor              = 5
 	// slowLine, in bytes a second, is about the slowest that volunteers are expected to have.
 	slowLine = 1 << 20
+	// maxPromised is how much a backfill has peers pull from one source at once: two batches. Were
+	// all seven to pull from the first holder, they would take it for stalled, and turn to the bridge.
+	maxPromised = 3 * admit.BatchBytes / 2
 	// checkOneIn is how often a receipt is spot-checked once its peer has passed.
 	checkOneIn = 16
 )
@@ -50,6 +53,13 @@ type load struct {
 	direct int
 	// slots counts places in hosts' windows.
 	slots int
+	// pulls are the bytes that other peers have to send, for one offer.
+	pulls []pull
+}
+
+type pull struct {
+	from *peer
+	size int
 }
 
 // A delay estimates how long offers take, as RFC 6298 does for round trips.
@@ -141,6 +151,9 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 		} else if next.Source = source.Contact; !slices.Contains(sources, source) {
 			sources = append(sources, source)
 		}
+		if source != nil && pr == backfill {
+			o.load.pulls = append(o.load.pulls, pull{source, l.size})
+		}
 		size, o.check = size+l.size, max(o.check, proofFor(l.records[0].Key))
 		o.lots, o.batch.Lots = append(o.lots, l), append(o.batch.Lots, next)
 	}
@@ -173,7 +186,7 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 }
 
 // source picks a holder from which a peer can get a lot. With none, the bridge
-// sends the lot, unless it is worth waiting for another peer that is fetching it.
+// sends the lot, unless it is worth waiting for a holder, or a peer that is fetching it.
 // Each of those that is late or silent lets more be sent. A crowd holds up only itself, and
 // a peer that has failed goes last.
 //
@@ -181,7 +194,7 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 // is the only part that others can take. So a host's chance follows its window.
 // For locators, a source that the batch names already saves a call.
 func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait bool) {
-	least, fetching := 0.0, -2*l.misses
+	least, fetching, occupied := 0.0, -2*l.misses, false
 	for _, at := range l.placings {
 		switch p := at.peer; {
 		case !l.fansOut():
@@ -192,6 +205,10 @@ func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait boo
 		case at.stage == offered && p.late > 0:
 			fetching--
 		case at.stage != sound || !p.goodSource(pl.now):
+		case l.priority == backfill && p.promised >= maxPromised:
+			if occupied = true; !slices.Contains(p.pullers, to) {
+				p.pullers = append(p.pullers, to)
+			}
 		case l.records[0].Key.Kind == item.Locator && slices.Contains(named, p):
 			return p, false
 		default:
@@ -200,18 +217,27 @@ func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait boo
 			}
 		}
 	}
-	return best, fetching > 0 && best == nil
+	return best, best == nil && (occupied || fetching > 0)
 }
 
 func (pl *planner) book(o *offer, times int) {
 	pl.loads[o.priority].offers += times * o.load.offers
 	pl.loads[o.priority].direct += times * o.load.direct
 	o.peer.host.window.open += times * o.load.slots
+	for _, pull := range o.load.pulls {
+		pull.from.promised += times * pull.size
+	}
 }
 
 // unload makes room for other offers, once one is answered or late.
 func (pl *planner) unload(o *offer) {
 	pl.book(o, -1)
+	for _, pull := range o.load.pulls {
+		for _, p := range pull.from.pullers {
+			pl.list(p, backfill)
+		}
+		pull.from.pullers = nil
+	}
 	h := o.peer.host
 	o.load, pl.ready[backfill], h.waiting = load{}, append(pl.ready[backfill], h.waiting...), nil
 }

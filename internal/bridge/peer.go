@@ -72,6 +72,10 @@ type peer struct {
 	restUntil       time.Time
 	owesUntil       time.Time
 
+	// promised is the bytes that open offers have others pull from it, and pullers wait for that to fall.
+	promised int
+	pullers  []*peer
+
 	queues [priorities][]*lot
 	open   [priorities]int  // offers
 	listed [priorities]bool // as ready, as unfed, or as waiting at its host
