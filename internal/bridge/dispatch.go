@@ -23,6 +23,9 @@ const (
 	// maxPromised is how much a backfill has peers pull from one source at once: two batches. Were
 	// all seven to pull from the first holder, they would take it for stalled, and turn to the bridge.
 	maxPromised = 3 * admit.BatchBytes / 2
+	// firstBatch is the most that a peer is offered before it has signed, and so that a staller can
+	// tie up. It has room for a usual bundle and its locators, which is all that a thin backfill has for it.
+	firstBatch = admit.BatchBytes / 4
 	// checkOneIn is how often a receipt is spot-checked once its peer has passed.
 	checkOneIn = 16
 )
@@ -135,13 +138,17 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 		sources    []*peer
 		size, keys int
 		more       bool // will be ready soon
+		room       = admit.BatchBytes
 	)
+	if !p.signs && pr == backfill {
+		room = firstBatch
+	}
 	for _, l := range p.queues[pr] {
 		source, wait := pl.source(l, p, sources)
 		if more = more || wait; wait {
 			continue
 		}
-		if keys += len(l.records); len(o.lots) > 0 && (keys > admit.MaxKeys || size+l.size > admit.BatchBytes || len(sources) == admit.MaxSources) {
+		if keys += len(l.records); len(o.lots) > 0 && (keys > admit.MaxKeys || size+l.size > room || len(sources) == admit.MaxSources) {
 			more = false
 			break
 		}
@@ -157,7 +164,7 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 		size, o.check = size+l.size, max(o.check, proofFor(l.records[0].Key))
 		o.lots, o.batch.Lots = append(o.lots, l), append(o.batch.Lots, next)
 	}
-	if len(o.lots) == 0 || more && pr == backfill && size < admit.BatchBytes/2 {
+	if len(o.lots) == 0 || more && pr == backfill && size < room/2 {
 		return
 	}
 	if o.load.direct > 0 && !mayFeed {
