@@ -3,6 +3,8 @@
 **Decision.** One offer holds all that waits for a peer, across shards. The bridge sends a bundle once and peers pass it
 on. A peer's receipts count once it has given an item back.
 
+The pacing described below has since been replaced: see [placer.md](placer.md) and [shuffle.md](shuffle.md).
+
 ## The problem
 
 A block is one bundle and about 55 locators, each in another shard, in 8 copies. Sent one by one, that is about 450 calls,
