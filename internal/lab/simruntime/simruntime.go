@@ -23,6 +23,8 @@ var (
 	runtimeAdditions string
 	//go:embed context.go.txt
 	contextAdditions string
+	//go:embed netip.go.txt
+	netipAdditions string
 )
 
 // An edit puts some code before each place where a file of Go's source has an anchor.
@@ -58,6 +60,8 @@ var deterministic = []edit{
 	{"runtime/rand.go", "c := &mp.chacha8\n\tfor", 1, "if getg().bubble != nil { return simRand() };"},
 	{"runtime/select.go", "pollorder[norder] = pollorder[j]\n", 1, "j = uint32(rand() % uint64(norder+1));"},
 	{"runtime/time.go", "t.state |= timerHeaped\n", 1, "if t.isFake { t.rand = uint32(rand()) };"},
+	{"runtime/mgcscavenge.go", "released, workTime := scavenger.run()", 1, "if true { scavenger.park(); continue };"},
+	{"runtime/proc.go", "if scavenger.sysmonWake.Load() != 0", 1, "scavenger.sysmonWake.Store(0);"},
 	{"runtime/mgc.go", "poolcleanup != nil {", 1, "false && "},
 	{"internal/sync/mutex.go", "runtime_nanotime()-waitStartTime > ", 1, "false && "},
 	{"context/context.go", "children map[canceler]struct{}", 1, "sim uint64\n"},
@@ -75,7 +79,8 @@ func Overlay(ctx context.Context, dir string, repeatable bool) (string, error) {
 	source := filepath.Join(strings.TrimSpace(string(root)), "src")
 	edits, files := faster, map[string]string{"runtime/sim.go": runtimeAdditions}
 	if repeatable {
-		edits, files["context/sim.go"] = slices.Concat(faster, deterministic), contextAdditions
+		edits = slices.Concat(faster, deterministic)
+		files["context/sim.go"], files["net/netip/sim.go"] = contextAdditions, netipAdditions
 	}
 	for _, e := range edits {
 		if files[e.file] == "" {
