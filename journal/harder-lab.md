@@ -15,7 +15,7 @@ since they all failed audits or were banned at once. Its map had four regions, a
 | Costs are counted at the client's socket, until a second after the answer | The observer counted calls, and missed spare pieces, padding and hedges that were given up. Those end after the answer does |
 | `sly` tells clients by the absence of the audit flag | It needs no knowledge that an attacker lacks |
 | `clog` makes its own calls on the peer's socket, up to its line's 100 Mbit/s | Without that bound it would never end on a `lan` with no limits |
-| Aged clients really make their requests | A copied state would carry another client's round trips and tokens. With `head_start` the requests are 2 s apart; that shortcut is **not yet checked** against real ageing |
+| Aged clients really make their requests | A copied state would carry another client's round trips and tokens. With `head_start` the requests are 2 s apart; [below](#the-shortcut-for-aged-clients) is how near that comes |
 | The reference workload keeps its six behaviours | Else every older figure would change its meaning |
 
 ## The baseline
@@ -51,6 +51,29 @@ Under the stricter verdict, all of `workloads/small` still passed. These failed 
 The two `surround` workloads passed already, probably through routing's new choice of whom to name near a crowd.
 
 My first `outgrown` was wrong twice. Newcomers of 0.25 MB did not start, as a store needs 4.4. At 4.4 they had room for a shard, and repaired everything. Now a shard is larger than their room.
+
+## The shortcut for aged clients
+
+80 peers, 60 clients aged 15 minutes, 335 warm requests, one run each, on the new read path with mirrors:
+
+| | warm p50 / p99, ms | peers asked | KB from peers | KB from the client | state, KB |
+| --- | --- | --- | --- | --- | --- |
+| a real load, and 20 s between requests | 136 / 262 | 5.4 | 112 | 2.9 | 5.1 |
+| a head start, and 2 s | 146 / 417 | 5.8 | 113 | 3.7 | 5.6 |
+
+The shortcut did not flatter the client. The head start's peers are younger too, so this does not say which of the two made it slower.
+
+## Overload
+
+`experiments/overload` raises the load in one run, since a network that was slow to recover would otherwise start each point fresh. Each point is the second half of its step.
+The first curve with uplinks as the limit was taken just after fetch and repair were rebuilt: 48 simulated peers at 5 Mbit/s, steps of 8 s, one run.
+
+| offered, a second | 16 | 42 | 88 | 159 | 221 | 444 | 1,496 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| goodput | 16 | 45 | 100 | 138 | 138 | 121 | 68 |
+| p99 of the answered, ms | 1,305 | 1,208 | 2,708 | 5,325 | 7,710 | 9,724 | 9,980 |
+
+It was not back to normal within the 8 s that followed. The release's read path gave no curve: I stopped its simulation during the heaviest steps, at 20 CPU-minutes and 18 GB.
 
 ## A run on many machines
 

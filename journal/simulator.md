@@ -51,7 +51,13 @@ With `-repeatable`, the same overlay also removes each source of chance:
 
 That was enough for `small/processes`, whose two histories `TestASeedGivesTheSameRun` requires to be equal byte for byte.
 It was not for `small/tip`, whose runs parted after 89 simulated seconds. So the overlay also keeps pools from being emptied, and ends a
-context's children in order of age, where Go ranges over a map of pointers. Then two runs of three were equal. I suspect a map of pointers in the repair of that time.
+context's children in order of age, where Go ranges over a map of pointers. Then two runs of three were equal, and with repair's last map of pointers gone, three of three.
 
-The limits: the same binary, and one core. Ranging over a large map whose keys are pointers follows addresses, which nothing here fixes.
+`small/churn` and `small/disks` still differed each time. Two more changes, made together, gave three equal runs of each: the scavenger never runs, since it took a place in the
+run queue, and a `netip.Addr` points to a static family, since maps hash that pointer.
+
+At the end, all 14 small workloads ran twice, in one process each time, and **12 were equal**. `attrition` parted after 5 simulated minutes, and `churn` at the order of two receipts
+in one millisecond. I have not found that cause.
+
+The other limits: the same binary and flags, and one core. Ranging over a large map whose keys are pointers follows addresses, which nothing here fixes.
 A run with `-repeatable` is one ordering, and says nothing about data races.

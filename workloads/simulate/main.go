@@ -4,7 +4,7 @@
 //	go run ./workloads/simulate -workload small/liars -seeds 3
 //	go run ./workloads/simulate -repeatable -workload small/liars
 //
-// With -repeatable a seed gives the same run each time, on one core. With -o FILE first it only builds.
+// With -repeatable a seed nearly always gives the same run, on one core. With -o FILE first it only builds.
 // journal/simulator.md has the reasons and the gains.
 package main
 
