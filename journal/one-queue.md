@@ -59,7 +59,7 @@ Both keep the line full. Twelve reads on 15 Mbit/s ended between 0.8 and 1.5 s. 
 It is a bucket and not a window, so a peer that stalls holds nothing. The first spell is poor because only loss shows that a low speed is the line's own.
 
 A usual read beside 16 reads of 12 MB was told "busy", as one such reply filled a peer's memory. With a pool of their own, usual replies took 0.7 to 0.9 s, waiting
-their turn at the caller. Dropping a read one class after a megabyte made that 0.1 to 0.6 s.
+their turn at the caller. Dropping a read one class after a megabyte made that 0.1 to 0.6 s. In a real gateway (`BenchmarkHeavyCallers/largest`), an ordinary request fell from 2.3, 3.7 and 4.5 s to 0.25, 0.41 and 0.53.
 
 First flights now fit the socket's buffer together (`TestFirstFlightsFitTheSocketTogether`). On real sockets the gain is unproved. With 212,992 bytes, `go run . buffer` took 1.08 to 1.30 times
 as long as with 4 MB in three runs of the release, and 1.00, 1.01 and 1.47 times now, while the machine's load changed the times themselves fivefold.
