@@ -21,9 +21,9 @@ still have it avoided. Bans saved by `b6ef0fa` have no key, and go on holding fo
 A history proof that fails proves a lie only if the root file is right, so those bans were kept under a hash of the file's
 text. A new bootstrap list or pin lost them. Naming the folder after the pin would have mended only the first, and needed a migration.
 
-Each folder already holds a signed checkpoint. A client now takes the bans of every folder whose checkpoint its own root accepts.
-Two checkpoints can be compared offline only where they share a peak. So if the attesters sign two histories that differ
-elsewhere, bans made under the wrong one carry over to the right one.
+The first fix took the bans of every folder whose checkpoint the client's own root did not contradict. But two checkpoints can be
+compared offline only where they share a peak. The outside check found the price at once: one trace with the root file of a fork
+banned every honest holder for the right root file too. So those bans are now kept under the pin after all. A newer pin lifts them, and no others.
 
 ## A gateway that is killed
 

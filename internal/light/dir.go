@@ -38,17 +38,6 @@ func (d dir) list(prefix string) (names []string) {
 	return names
 }
 
-// siblings returns the other folders beside this one.
-func (d dir) siblings() (others []dir) {
-	parent := dir(filepath.Dir(string(d)))
-	for _, name := range parent.list("") {
-		if other := dir(parent.path(name)); other != d {
-			others = append(others, other)
-		}
-	}
-	return others
-}
-
 // read returns nothing for a file that is missing, huge, or would block.
 func (d dir) read(name string) []byte {
 	path := d.path(name)

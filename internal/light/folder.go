@@ -1,7 +1,6 @@
 package light
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -62,9 +61,11 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 		stateDir = filepath.Join(cache, "tracewell")
 	}
 	// No ban for wrong data is taken to another network: the honest peers of one
-	// would look like liars to a client of the other.
+	// would look like liars to a client of the other. Nor is a ban for a false history
+	// proof taken to another pin, since nothing here can show that two pins are of one history.
 	c.folder = &folder{
-		own: subfolder(stateDir, root.Marshal()), chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
+		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
+		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
 	}
 	c.folder.load(c.fetcher)
 	return c, nil
@@ -90,10 +91,10 @@ func (c *Client) keep() {
 
 // A folder keeps a fetcher's state.
 type folder struct {
-	// own is for one root file, and chain for all those of its network.
-	own, chain dir
-	codeSound  bool // as loaded
-	bootstrap  []string
+	// own is for one root file, pin for all those with its checkpoint, and chain for all those of its network.
+	own, pin, chain dir
+	codeSound       bool // as loaded
+	bootstrap       []string
 
 	mu          sync.Mutex // held while saving, and for the rest
 	bansVersion uint64     // as saved
@@ -108,20 +109,11 @@ type folder struct {
 
 // load takes in whatever is sound. The rest is written afresh on saving.
 func (f *folder) load(into *fetch.Fetcher) {
-	pin := into.Anchor()
 	f.loadCheckpoint(into)
 	loadBans(f.chain, fetch.ThisChain, into)
-	loadBans(f.own, fetch.ThisRoot, into)
-	// A ban for a proof that misses a checkpoint holds under every root file that
-	// accepts that checkpoint, whatever its pin and its bootstrap list.
-	for _, other := range f.own.siblings() {
-		if len(other.list(bansPrefix)) == 0 {
-			continue
-		}
-		theirs := other.read(checkpointFile)
-		if _, err := into.Anchor().Restore(theirs); err == nil || bytes.Equal(theirs, pin.Marshal()) {
-			loadBans(other, fetch.ThisRoot, into)
-		}
+	loadBans(f.pin, fetch.ThisRoot, into)
+	if len(loadBans(f.own, fetch.ThisRoot, into)) > 0 { // where version 1 of the bans was kept
+		_ = mergeBans(f.pin, fetch.ThisRoot, into)
 	}
 	_ = into.LoadRoutes(f.own.read(routesFile))
 	f.noteRoutes(into.Table())
@@ -175,13 +167,12 @@ func loadBans(d dir, scope fetch.Scope, into *fetch.Fetcher) []string {
 	return names
 }
 
-// saveBans also saves the checkpoint, by which other root files judge them.
 func (f *folder) saveBans(from *fetch.Fetcher) error {
 	version := from.BansVersion()
 	if version == f.bansVersion {
 		return nil
 	}
-	err := cmp.Or(f.saveCheckpoint(from), mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.own, fetch.ThisRoot, from))
+	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.pin, fetch.ThisRoot, from))
 	if err == nil {
 		f.bansVersion = version
 	}
@@ -212,6 +203,7 @@ func (f *folder) save(from *fetch.Fetcher) error {
 		f.settling.Stop()
 	}
 	f.own.tidy()
+	f.pin.tidy()
 	f.chain.tidy()
 	err := cmp.Or(
 		f.saveBans(from),

@@ -104,26 +104,21 @@ func TestBansOutlastANewerRootFile(t *testing.T) {
 	}
 }
 
-func TestBansForAFalseHistoryProofHoldUnderEveryRootFileOfThatHistory(t *testing.T) {
+func TestBansForAFalseHistoryProofHoldUnderEveryRootFileWithThatPin(t *testing.T) {
 	n, dir := onLoopback(t), t.TempDir()
 	killed, liar := open(t, n, dir), n.Peers[0].Contact
 	defer killed.Close()
 	killed.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
 	_, err := killed.Newest(t.Context())
-	must(t, errors.Join(err, n.Archive.Mine(30)))
+	must(t, err)
 
 	fewer := *n.Root
 	fewer.Bootstrap = fewer.Bootstrap[1:]
-	for name, root := range map[string]*history.Root{
-		"another bootstrap list": &fewer,
-		"a newer pin":            n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap),
-	} {
-		c, err := light.Open(root, dir)
-		must(t, err)
-		if !c.Fetcher().Banned(liar) {
-			t.Errorf("%s has lifted the ban", name)
-		}
-		must(t, c.Close())
+	c, err := light.Open(&fewer, dir)
+	must(t, err)
+	defer c.Close()
+	if !c.Fetcher().Banned(liar) {
+		t.Error("another bootstrap list has lifted the ban")
 	}
 }
 
@@ -155,6 +150,7 @@ func TestRootFileOfAnotherHistoryBansNobodyForTheRightOne(t *testing.T) {
 	n, dir := onLoopback(t), t.TempDir()
 	config := lighttest.SmallChain
 	config.BlockScale /= 2
+	config.Blocks /= 2 // so that the two pins share no peak, and neither contradicts the other
 	fork, err := archive.Open(t.Context(), config)
 	must(t, err)
 	defer fork.Close()
