@@ -150,7 +150,7 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) ne
 		return news{}
 	}
 	believed := m.table.EntriesIn(s)
-	m.learn(home, s, contacts, m.table.ReplaceEntries)
+	m.learn(home, s, append(contacts, m.overlooked(ctx, c, home, contacts, believed)...), m.table.ReplaceEntries)
 	now := m.table.EntriesIn(s)
 	known := shared(now, believed)
 	same, _ := compareHints(now, believed)

@@ -417,3 +417,28 @@ func TestAJoinDoesNotFloodItsRouter(t *testing.T) {
 		}
 	})
 }
+
+// All are unchecked when their neighbours first ping them. Half have lost their tables, and are asked for slices.
+func TestANetworkThatStartsAtOnceKeepsItsTables(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 100
+		n := netsim.New(netsim.WAN{Seed: 1}, 1)
+		var all []transport.Contact
+		for i := range size {
+			all = append(all, contactOf(i))
+		}
+		var full []*node
+		for i := range size {
+			p := start(t, listen(t, n, addr(i)), i, workload.Honest, func(cfg *routing.MemberConfig) {
+				if i%2 == 0 {
+					cfg.Table.Merge(wire.Slice{}, all)
+				}
+			})
+			if p.member.Watch(p.table.Nearest(uint64(p.ID), 24)); i%2 == 0 {
+				full = append(full, p)
+			}
+		}
+		during(t, 30*time.Second, full, "keeping its table", func(p *node) bool { return p.table.Len() >= size-5 })
+	})
+}

@@ -7,48 +7,69 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/hint"
-	"github.com/larchain/tracewell/internal/transport"
 	"github.com/larchain/tracewell/internal/wire"
 )
 
-// Of sampled contacts from a list that is mostly news, sampleNeeds must answer.
-const sampled, sampleNeeds = 3, 2
+// What enters a table is passed on to others as this peer's word, and what leaves
+// it is hidden from them. So a copy that would add or drop many peers is tried by calling a few.
 
-// vet reports whether a copy of a slice may enter the table. What enters is
-// passed on to others as this peer's word, so a copy that brings many unknown
-// peers from outside the home slice is tried by calling a few of them.
-func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, contacts []hint.Entry) bool {
-	var unknown []transport.Contact
-	believed := m.table.EntriesIn(s)
-	slices.SortFunc(believed, byID)
-	for _, contact := range contacts {
-		if i, ok := slices.BinarySearchFunc(believed, contact, byID); !home.Contains(contact.ID) && (!ok || believed[i].Contact != contact.Contact) {
-			unknown = append(unknown, contact.Contact)
-		}
+// sampled is how many are called.
+const sampled = 3
+
+// vet reports whether a copy of a slice may enter the table. If a quarter of it is
+// unknown peers from outside the home slice, most of a sample must answer.
+func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, copied []hint.Entry) bool {
+	unknown := without(copied, m.table.EntriesIn(s), home)
+	// Under strain silence says little, and more calls would make it worse.
+	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.strained() || answers(ctx, c, unknown, sampled/2+1)
+}
+
+// overlooked returns the peers that a copy leaves out, if they are more than churn explains
+// and some still answer. Its source may have just started, as all have after a power cut.
+func (m *Member) overlooked(ctx context.Context, c Caller, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
+	missing := without(believed, copied, home)
+	if 32*len(missing) <= len(believed) || !m.strained() && !answers(ctx, c, missing, 1) {
+		return nil
 	}
+	return missing
+}
+
+func (m *Member) strained() bool {
 	m.mu.Lock()
-	strained := m.strain() > 1 // silence then says little, and more calls would make it worse
-	m.mu.Unlock()
-	if strained || len(unknown) < sampled || 4*len(unknown) < len(contacts) {
-		return true
-	}
+	defer m.mu.Unlock()
+	return m.strain() > 1
+}
+
+// without returns the entries whose contacts are neither among others, which it sorts, nor in a slice.
+func without(entries, others []hint.Entry, s wire.Slice) []hint.Entry {
+	sortEntries(others, 0)
+	return slices.DeleteFunc(slices.Clone(entries), func(e hint.Entry) bool {
+		_, found := slices.BinarySearchFunc(others, e, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, 0) })
+		return found || s.Contains(e.ID)
+	})
+}
+
+// answers reports whether so many of a sample of peers answer, and do not deny being reachable there.
+func answers(ctx context.Context, c Caller, peers []hint.Entry, needed int) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	answers := make(chan bool, sampled)
-	for _, i := range rand.Perm(len(unknown))[:sampled] {
+	sample := rand.Perm(len(peers))[:min(len(peers), sampled)]
+	alive := make(chan bool, sampled)
+	for _, i := range sample {
 		calls.Go(func() {
 			// A ping that names no sender is not returned.
-			_, pong, err := askPing(ctx, c, unknown[i], wire.Ping{})
-			answers <- err == nil && pong.Reach == Reachable || busy(err)
+			_, pong, err := askPing(ctx, c, peers[i].Contact, wire.Ping{})
+			alive <- err == nil && (pong.Reach == Reachable || pong.Reach == Unchecked) || busy(err)
 		})
 	}
-	alive := 0
-	for i := 0; i < sampled && alive < sampleNeeds; i++ {
-		if <-answers {
-			alive++
+	for range sample {
+		if <-alive {
+			if needed--; needed == 0 {
+				return true
+			}
 		}
 	}
-	return alive == sampleNeeds
+	return false
 }
