@@ -1,5 +1,7 @@
 # The memory of a gateway's requests
 
+The first half of this was replaced by [one budget](gateway-budget.md).
+
 **Decision.** Bodies of over 32 KiB share 20 MiB, and wait for it in order. Shorter ones never wait, and are bounded by the number of connections:
 1,024, of which the longest idle or sending gives way to a newcomer.
 

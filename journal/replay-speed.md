@@ -329,3 +329,9 @@ layout gave 1.10 to 1.30 in 18 runs, but its geth never ran in under 1,267 µs, 
 
 Twice as fast is out of reach with these formats and libraries. It is about 550 µs, and a trace takes 900. Zstandard, SHA-256 and Keccak take about 40% of
 that inside their libraries, so all the rest would have to run nearly three times as fast.
+
+## With a meter
+
+The VM now counts its work and memory for [the gateway's budget](gateway-budget.md), and an execution no longer keeps its output. `go run ./race -rounds 5` on seeds 7101 and 7102, beside b6ef0fa under a load of 50,
+gave 1.29 and 1.40 with code to decompress, against 1.41 and 1.30. That is noise, so the cost is not known, nor is there a gain. A new profile had no function over 14% of a verified trace, and the same three libraries
+under it. [Skipping earlier transactions](skipping-proofs.md) would save 3% of replay. Twice geth's speed stays out of reach.
