@@ -58,6 +58,7 @@ func heavyTrials(b *testing.B, a *archive.Archive) []trial {
 		b.Fatal(err)
 	}
 	const trace, tree = "debug_traceTransaction", "TX," + callTracer
+	logs := call("eth_getLogs", `{"fromBlock":"0x15","toBlock":"0x64"}`)
 	return []trial{
 		{name: "long inputs", callers: 64, bodies: ask(1, trace, tree, heavy.LongInputs)},
 		{name: "explain", callers: 64, bodies: ask(1, "tracewell_explain", "TX", heavy.LongInputs)},
@@ -68,6 +69,7 @@ func heavyTrials(b *testing.B, a *archive.Archive) []trial {
 		{name: "logs", callers: 16, bodies: ask(2, "eth_getBlockReceipts", "BLOCK", slices.Repeat([][]byte{heavy.Logs}, 10)...)},
 		{name: "outputs", callers: 4, bodies: ask(1, trace, tree, slices.Repeat([][]byte{heavy.LongOutput}, 2900)...)},
 		{name: "largest blocks", callers: 64, bodies: ask(32, "tracewell_getEvidence", "TX", loads)},
+		{name: "batches of ranges", callers: 1000, bodies: []string{"[" + strings.Repeat(logs+",", 15) + logs + "]"}},
 		{name: "long params", callers: 64, bodies: []string{call("eth_chainId", "%s0", strings.Repeat("0,", 2_500_000))}},
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -106,6 +107,7 @@ type waiter struct {
 func (b *Budget) wait(queue *[]*waiter, t *Task, bytes int) error {
 	w := &waiter{t, bytes, make(chan struct{})}
 	*queue = append(*queue, w)
+	b.changed = b.changed || queue == &b.hungry && b.share(t) > 0
 	b.settle()
 	b.mu.Unlock()
 	select {
@@ -114,7 +116,7 @@ func (b *Budget) wait(queue *[]*waiter, t *Task, bytes int) error {
 	case <-t.caller.Done():
 		b.mu.Lock()
 		t.fail(context.Cause(t.caller))
-		b.settle()
+		*queue = slices.DeleteFunc(*queue, func(other *waiter) bool { return other == w })
 	}
 	return t.err
 }
@@ -131,7 +133,7 @@ func (b *Budget) settle() {
 		b.timer = time.AfterFunc(review, func() {
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			b.timer = nil
+			b.timer, b.changed = nil, true
 			b.settle()
 		})
 	}

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -169,6 +170,23 @@ func TestTasksThatGrowTogetherDoNotDeadlock(t *testing.T) {
 	})
 }
 
+func TestOrdinaryTasksThatFillTheBudgetDoNotDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 200*mb)
+		ordinary := startCrowd(t, b, 1000, func(t *Task) (err error) {
+			for i := 0; i < 4 && err == nil; i++ {
+				err = t.Reserve(mb / 4)
+				time.Sleep(10 * time.Millisecond)
+			}
+			return err
+		})
+		if ordinary.Wait(); ordinary.count[nil] < 150 || max(ordinary.slowest[nil], ordinary.slowest[ErrBusy]) > time.Second {
+			t.Errorf("outcomes %v, at worst after %v", ordinary.count, ordinary.slowest)
+		}
+		checkIdle(t, b)
+	})
+}
+
 func TestScratchThatWasNotAnnouncedCountsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size, scratch = 100 * mb, 4 * mb
@@ -199,7 +217,8 @@ func TestTasksThatHavePinnedEverythingDoNotDeadlock(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			return t.Take(14 * mb)
 		})
-		if pinning.Wait(); pinning.count[nil] < 4 || pinning.slowest[ErrBusy] > time.Second {
+		// At least the oldest goes on, and the two that fit in what heavy waiters may hold.
+		if pinning.Wait(); pinning.count[nil] < 3 || pinning.slowest[ErrBusy] > time.Second {
 			t.Errorf("outcomes %v, at worst after %v", pinning.count, pinning.slowest)
 		}
 	})
@@ -228,14 +247,41 @@ func pause(bytes int, length time.Duration) func(*Task) error {
 func TestPausedCallersAreDroppedOnlyForThoseWhoWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(1, 100*mb)
-		paused := startCrowd(t, b, 92, pause(mb, time.Minute)) // all that fit
+		paused := startCrowd(t, b, 84, pause(mb, time.Minute)) // all that fit
 		time.Sleep(time.Second)
 		if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(2 * mb) }); err != nil || took > 0 {
 			t.Errorf("took %v: %v", took, err)
 		}
-		if paused.Wait(); paused.count[ErrBusy] != 10 || paused.count[nil] != 82 {
+		if paused.Wait(); paused.count[ErrBusy] != 2 || paused.count[nil] != 82 {
 			t.Errorf("outcomes %v", paused.count)
 		}
+		checkIdle(t, b)
+	})
+}
+
+func TestForksCountAsOneHeavyRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 200*mb)
+		batches := startCrowd(t, b, 1000, func(t *Task) error {
+			var forks sync.WaitGroup
+			defer forks.Wait()
+			err := cmp.Or(t.Take(mb/10), t.Spread(16))
+			for i := 0; i < 16 && err == nil; i++ {
+				_, fork := Fork(With(context.Background(), t))
+				forks.Go(func() {
+					if fork.Take(mb/4) == nil {
+						time.Sleep(time.Second)
+					}
+					fork.End()
+				})
+			}
+			return err
+		})
+		synctest.Wait()
+		if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(mb) }); err != nil || took > review {
+			t.Errorf("a single request took %v: %v", took, err)
+		}
+		batches.Wait()
 		checkIdle(t, b)
 	})
 }

@@ -40,7 +40,7 @@ func byTurn(a, b *Task) int {
 	return cmp.Or(cmp.Compare(a.rank(), b.rank()), byArrival(a, b))
 }
 
-func (c *cores) give(t *Task) {
+func (c *cores) assign(t *Task) {
 	if c.running[t] = true; t.rank() > lightRank {
 		c.round = max(c.round, t.round)
 	}
@@ -74,7 +74,7 @@ func (c *cores) settle(now time.Time) {
 	sift(&c.runnable, now, func(w *waiter) bool {
 		t := w.task
 		if len(c.running) < c.count {
-			c.give(t)
+			c.assign(t)
 			return true
 		}
 		// A running task is ahead unless it would give way.

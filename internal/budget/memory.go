@@ -8,6 +8,8 @@ import (
 const (
 	// headroom is how many times a task's size must stay free when it grows, up to a quarter of the budget.
 	headroom = 8
+	// An ordinary request holds about ordinarySize. A goroutine that waits has a stack of about stackSize.
+	ordinarySize, stackSize = 1 << 20, 16 << 10
 	// patience is how long a caller may send or read nothing while others wait
 	// for memory. It is half of the second in which a light request is to be answered.
 	patience = 500 * time.Millisecond
@@ -20,6 +22,7 @@ const (
 type memory struct {
 	size, free int
 	pins       map[any]*pin
+	changed    bool // since the hungry were last gone through
 	hungry     []*waiter
 	onCaller   map[*Task]bool
 	dropped    *Task // whose caller was dropped, until it ends
@@ -39,37 +42,72 @@ func (m *memory) share(t *Task) int {
 	return bytes
 }
 
+// weight is the size by which a task is judged, were it to hold so many bytes.
+func (t *Task) weight(bytes int) int {
+	for whole := t; whole != nil; whole = whole.parent {
+		bytes += whole.forks * ordinarySize
+	}
+	return bytes
+}
+
 // grant gives a task more bytes, if they fit.
 func (m *memory) grant(t *Task, bytes int) bool {
-	if m.free-bytes < min(headroom*(t.held+bytes), m.size/4) {
+	size := t.held + bytes
+	if t.held == 0 {
+		// A task that has yet to begin leaves room for the ordinary ones that have, so that they can finish.
+		size = max(size, 2*ordinarySize)
+	}
+	if m.free-bytes < min(headroom*t.weight(size), m.size/4) {
 		return false
 	}
 	m.free, t.held = m.free-bytes, t.held+bytes
 	return true
 }
 
+// give takes bytes back from a task.
+func (m *memory) give(t *Task, bytes int) {
+	m.free, t.held, m.changed = m.free+bytes, t.held-bytes, m.changed || bytes > 0
+}
+
 func (m *memory) settle(now time.Time) {
+	if m.changed {
+		m.changed = false
+		m.serve(now)
+	}
+	if len(m.hungry) > 0 && m.dropped == nil {
+		m.dropPaused(now)
+	}
+}
+
+func (m *memory) serve(now time.Time) {
 	slices.SortStableFunc(m.hungry, func(a, b *waiter) int { return byArrival(a.task, b.task) })
-	idle, oldest := 0, true
+	// What waiters may hold. Ordinary ones have a part of their own, or heavy ones would get them refused.
+	// Heavy ones get no more than stays free: they may have arrived as small ones, in the room that is kept for those.
+	spare := m.free - m.size/16
+	for _, w := range m.hungry {
+		spare += m.share(w.task)
+	}
+	ordinary, heavy, oldest := m.size/16, max(min(spare/2, m.size/4-m.size/16), 0), true
 	sift(&m.hungry, now, func(w *waiter) bool {
 		if m.grant(w.task, w.bytes) {
 			return true
 		}
+		held, allowed := m.share(w.task), &heavy
+		if w.task.weight(held+w.bytes) <= ordinarySize {
+			allowed = &ordinary
+		}
 		// The youngest give up what they hold, so that the oldest can finish.
-		switch held := m.share(w.task); {
+		switch {
 		case oldest:
 			oldest = held == 0
-		case idle+held > m.size/4:
+		case held > *allowed:
 			w.task.fail(ErrBusy)
 			return true
 		default:
-			idle += held
+			*allowed -= held
 		}
 		return false
 	})
-	if len(m.hungry) > 0 && m.dropped == nil {
-		m.dropPaused(now)
-	}
 }
 
 // dropPaused hangs up on the paused caller whose task holds the most.
@@ -87,15 +125,15 @@ func (m *memory) dropPaused(now time.Time) {
 
 // release takes back all that a task holds.
 func (m *memory) release(t *Task) {
-	m.free += t.held
+	m.give(t, t.held)
 	for key := range t.pins {
 		p := m.pins[key]
 		if p.users--; p.users == 0 {
-			m.free += p.bytes
+			m.free, m.changed = m.free+p.bytes, true
 			delete(m.pins, key)
 		}
 	}
-	if t.held, t.scratch, t.pins = 0, 0, nil; m.dropped == t {
+	if t.scratch, t.pins = 0, nil; m.dropped == t {
 		m.dropped = nil
 	}
 }

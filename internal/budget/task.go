@@ -20,6 +20,7 @@ type Task struct {
 	started       time.Time
 	parent        *Task
 	children      map[*Task]bool
+	forks         int // that may run at once, besides one
 	err           error
 
 	expected, worked int
@@ -170,7 +171,8 @@ func (t *Task) Run(work int, f func() error) error {
 	b.mu.Unlock()
 	defer func() {
 		defer t.lock()()
-		b.free, t.held, t.scratch = b.free+t.scratch, t.held-t.scratch, 0
+		b.give(t, t.scratch)
+		t.scratch = 0
 		t.pause()
 	}()
 	if err != nil {
@@ -182,7 +184,7 @@ func (t *Task) Run(work int, f func() error) error {
 // resume waits for a core. It needs the lock.
 func (t *Task) resume() error {
 	if b := t.budget; t.err == nil && (len(b.running) < b.count || t.rank() <= lightRank) {
-		b.give(t)
+		b.assign(t)
 	} else if t.await(&b.runnable, 0) != nil {
 		return t.err
 	}
@@ -299,12 +301,22 @@ func (t *Task) TryTake(bytes int) bool {
 	return t.err == nil && t.budget.grant(t, bytes)
 }
 
+// Spread waits until the task may run n forks side by side. It pays for their goroutines, and from then on it and
+// its forks count as that many requests together. Otherwise a heavy request could pass for many light ones.
+func (t *Task) Spread(n int) error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	t.forks += max(n-1, 0)
+	return t.take(n * stackSize)
+}
+
 // Give returns bytes that the task has taken.
 func (t *Task) Give(bytes int) {
 	if t != nil {
 		defer t.lock()()
-		bytes = min(bytes, t.held) // none, if the task has been ended
-		t.budget.free, t.held = t.budget.free+bytes, t.held-bytes
+		t.budget.give(t, min(bytes, t.held)) // none, if the task has been ended
 		t.budget.settle()
 	}
 }

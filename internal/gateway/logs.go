@@ -124,6 +124,9 @@ func (a api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	var logs []logShape
 	task := budget.From(ctx)
+	if err := task.Spread(min(len(numbers), batchWindow)); err != nil {
+		return nil, err
+	}
 	for f := range pipeline.Map(ctx, slices.Values(numbers), batchWindow, replay) {
 		if errors.Is(f.err, query.ErrUnknown) {
 			break // past the end of the chain

@@ -71,6 +71,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 
 	calls, batch, err := readCalls(ctx, w, r)
+	if err == nil && batch {
+		err = task.Spread(min(len(calls), s.Window))
+	}
 	if err != nil {
 		task.End()
 		refuseBody(w, r, err, s.Timeout)
