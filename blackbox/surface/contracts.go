@@ -45,7 +45,10 @@ func (t *trial) ownContracts(ctx context.Context) {
 	r := t.run(ctx, "trace --root ROOT", hashes[reverting])
 	t.expect("a transaction that reverts exits with 0, and its string is escaped",
 		r.Code == 0 && strings.Contains(r.Stdout, "[31m") && !strings.Contains(r.Stdout, "\x1b"), r)
-	t.fails(ctx, "trace --root ROOT --json "+hashes[huge], 3, "too_large")
+	t.fails(ctx, "trace --root ROOT "+hashes[huge], 3, "too_large")
+	want, err := t.Archive.Reference(ctx, callTrace(hashes[huge]))
+	r = t.run(ctx, "trace --root ROOT --json", hashes[huge])
+	t.expect("a trace that is too large to read is the archive's as JSON", err == nil && want != "" && r.Outcome().Digest == want, r, err)
 	t.agrees(ctx, drive.NewCall("debug_traceTransaction", hashes[huge],
 		map[string]any{"tracer": "callTracer", "tracerConfig": map[string]any{"onlyTopCall": true}}))
 	logs := t.RPC.Ask(ctx, drive.NewCall("eth_getLogs", map[string]any{"fromBlock": "0x1", "toBlock": "0x81"}))
