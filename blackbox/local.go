@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/blackbox/disks"
+	"github.com/larchain/tracewell/blackbox/drills"
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/judge"
 	"github.com/larchain/tracewell/blackbox/machine"
@@ -32,7 +33,7 @@ func (o *options) isolated(ctx context.Context, command func(context.Context) er
 	return o.withFolders(ctx, func(ctx context.Context) error {
 		fmt.Printf("blackbox %s -mode %s -seed %d; records and logs are in %s\n", os.Args[1], o.mode, o.seed, o.out)
 		cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1],
-			"-tracewell", o.program, "-mode", o.mode, "-seed", fmt.Sprint(o.seed), "-out", o.out, "-work", o.work)
+			"-tracewell", o.program, "-older", o.older, "-mode", o.mode, "-seed", fmt.Sprint(o.seed), "-out", o.out, "-work", o.work)
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
 		err := cmd.Run()
@@ -81,15 +82,43 @@ func (o *options) surface(ctx context.Context) error {
 }
 
 func (o *options) disks(ctx context.Context) error {
+	return o.long(ctx, disks.Run, judge.Recoveries, judge.Probes)
+}
+
+func (o *options) restart(ctx context.Context) error {
+	return o.long(ctx, drills.Restart, judge.Answers, judge.Refusals, judge.Found)
+}
+
+func (o *options) rescue(ctx context.Context) error {
+	return o.long(ctx, drills.Rescue, judge.Answers, judge.Refusals, judge.Found, judge.Rescues, judge.Probes)
+}
+
+func (o *options) upgrade(ctx context.Context) error {
+	if o.older == "" {
+		fmt.Println("this part needs -older")
+		return nil
+	}
+	upgrade := func(ctx context.Context, c drive.Setup) error {
+		return drills.Upgrade(ctx, c, drive.Program{Path: o.older})
+	}
+	return o.long(ctx, upgrade, judge.Answers, judge.Found, judge.Probes)
+}
+
+// long runs and judges a part that mode short has no time for.
+func (o *options) long(ctx context.Context, part func(context.Context, drive.Setup) error, judges ...func([]record.Event) judge.Verdict) error {
 	if o.mode == "short" {
 		fmt.Println("mode short leaves this part out")
 		return nil
 	}
-	events, err := o.recorded(ctx, disks.Run)
+	events, err := o.recorded(ctx, part)
 	if err != nil {
 		return err
 	}
-	return report(judge.Recoveries(events), judge.Probes(events))
+	var verdicts []judge.Verdict
+	for _, verdict := range judges {
+		verdicts = append(verdicts, verdict(events))
+	}
+	return report(verdicts...)
 }
 
 // recorded runs a part of the check that has one record, and reads that back.

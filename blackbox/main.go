@@ -25,6 +25,9 @@ const usage = `usage:
   blackbox faults  [flags]                         run a network on loopback, and judge its record
   blackbox surface [flags]                         try the documented commands, errors and limits on a devnet
   blackbox disks   [flags]                         cut the power of five loaded peers, fill their disks, and ask each alone
+  blackbox restart [flags]                         restart every peer at once, under load
+  blackbox rescue  [flags]                         leave a last copy, during a backfill, among liars and under load
+  blackbox upgrade -older PROGRAM [flags]          run on the files of a network that an older program loaded
   blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
   blackbox judge RECORD...                         judge the records of all hosts
 `
@@ -33,15 +36,16 @@ var errBroken = errors.New("a promise was broken")
 
 // options are the flags of every command.
 type options struct {
-	program, mode, out, work, addresses string
-	seed                                uint64
-	index                               int
+	program, older, mode, out, work, addresses string
+	seed                                       uint64
+	index                                      int
 }
 
 func main() {
 	var o options
 	flags := flag.NewFlagSet("blackbox", flag.ExitOnError)
 	flags.StringVar(&o.program, "tracewell", "tracewell", "the `program` to check")
+	flags.StringVar(&o.older, "older", "", "the `program` to upgrade from")
 	flags.StringVar(&o.mode, "mode", "full", "short, full, half (of the peers are dishonest), backfill (faults strike during one), or tight (all disks are)")
 	flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the chain, the liars and the faults")
 	flags.StringVar(&o.out, "out", "", "the `folder` for records and logs (default: a new temporary one)")
@@ -67,6 +71,12 @@ func main() {
 		err = o.isolated(ctx, o.surface)
 	case "disks":
 		err = o.isolated(ctx, o.disks)
+	case "restart":
+		err = o.isolated(ctx, o.restart)
+	case "rescue":
+		err = o.isolated(ctx, o.rescue)
+	case "upgrade":
+		err = o.isolated(ctx, o.upgrade)
 	case "host":
 		err = o.withFolders(ctx, o.host)
 	case "judge":

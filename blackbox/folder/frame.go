@@ -11,7 +11,7 @@ import (
 )
 
 // Where the fields of a frame's head lie.
-const sizeAt, blockAt, bodySumAt, headSize = 4, 8, 46, 50
+const sizeAt, blockAt, nameAt, bodySumAt, headSize = 4, 8, 14, 46, 50
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -65,4 +65,30 @@ func ItemBytes(dir string) (total int64) {
 		}
 	}
 	return total
+}
+
+// An Item is a bundle or a locator on a peer's disk.
+type Item struct {
+	Shard string // its kind and shard, as the names of their files begin
+	Block uint64
+	Name  [bodySumAt - nameAt]byte
+}
+
+// Items lists the frames of the shards that match a pattern, such as "bundles-*".
+func Items(dir, shards string) []Item {
+	var items []Item
+	paths, _ := filepath.Glob(filepath.Join(dir, shards+".*.data"))
+	for _, path := range paths {
+		salt, _ := saltOf(path)
+		shard, _, _ := strings.Cut(filepath.Base(path), ".")
+		rest, _ := os.ReadFile(path)
+		for {
+			size, block, ok := salt.head(rest)
+			if !ok || size > len(rest) {
+				break
+			}
+			items, rest = append(items, Item{shard, block, [bodySumAt - nameAt]byte(rest[nameAt:])}), rest[size:]
+		}
+	}
+	return items
 }

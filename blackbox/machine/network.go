@@ -64,9 +64,9 @@ func (u User) SendFrom(addr netip.Addr) error {
 // Cut loses the user's datagrams to the others, until heal.
 func (u User) Cut(others []netip.Addr) (heal func() error, err error) { return u.lose(others, "") }
 
-// CutClients is like Cut, but lets the user's peer through.
+// CutClients is like Cut, but lets the user's peer through. Its sockets are bound to an address, and clients' are not.
 func (u User) CutClients(others []netip.Addr) (heal func() error, err error) {
-	return u.lose(others, fmt.Sprintf("sport %d-65534", PeerPort+1))
+	return u.lose(others, "from 0.0.0.0/32")
 }
 
 // lose routes datagrams to a device where they vanish. Unlike a blackhole route, that gives the sender no error.
@@ -86,8 +86,9 @@ func (u User) lose(others []netip.Addr, selector string) (heal func() error, err
 	return heal, nil
 }
 
-// CountAsks counts the datagrams that clients at an address send to the given peers while during runs.
-func CountAsks(from netip.Addr, to []netip.Addr, during func()) (int, error) {
+// CountAsks counts the datagrams that go from an address to the given peers while during runs. With port 0 it
+// counts those of every client there, and also a peer's calls from a spare port, which go only to other hosts.
+func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (int, error) {
 	const everyProtocol = unix.ETH_P_ALL << 8 // in network order
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, everyProtocol)
 	if err != nil {
@@ -100,7 +101,7 @@ func CountAsks(from netip.Addr, to []netip.Addr, during func()) (int, error) {
 	head := make([]byte, 24)
 	filter := []unix.SockFilter{
 		{Code: load | unix.BPF_B, K: 9}, {Code: equal, K: unix.IPPROTO_UDP, Jf: 5},
-		{Code: load | unix.BPF_W, K: 12}, {Code: equal, K: binary.BigEndian.Uint32(from.AsSlice()), Jf: 3},
+		{Code: load | unix.BPF_W, K: 12}, {Code: equal, K: binary.BigEndian.Uint32(from.Addr().AsSlice()), Jf: 3},
 		{Code: load | unix.BPF_H, K: 20}, {Code: above, K: PeerPort, Jf: 1},
 		{Code: leave, K: uint32(len(head))}, {Code: leave},
 	}
@@ -126,6 +127,7 @@ func CountAsks(from netip.Addr, to []netip.Addr, during func()) (int, error) {
 		}
 		_, sender, _ := unix.Recvfrom(fd, head, 0)
 		if link, ok := sender.(*unix.SockaddrLinklayer); ok && link.Pkttype == unix.PACKET_OUTGOING &&
+			(from.Port() == 0 || binary.BigEndian.Uint16(head[20:]) == from.Port()) &&
 			binary.BigEndian.Uint16(head[22:]) == PeerPort && slices.Contains(to, netip.AddrFrom4([4]byte(head[16:]))) {
 			count++
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -42,6 +43,17 @@ func (u User) Start(log string, argv ...string) (*Process, error) {
 
 // PID is the process's number.
 func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// UDPPort finds the port of the process's one UDP socket.
+func (p *Process) UDPPort() (uint16, error) {
+	out, err := exec.Command("ss", "-Huanp").Output()
+	sockets := regexp.MustCompile(fmt.Sprintf(`:(\d+) .*pid=%d,`, p.PID())).FindAllSubmatch(out, -1)
+	if err != nil || len(sockets) != 1 {
+		return 0, errors.Join(fmt.Errorf("process %d has %d UDP sockets", p.PID(), len(sockets)), err)
+	}
+	port, err := strconv.ParseUint(string(sockets[0][1]), 10, 16)
+	return uint16(port), err
+}
 
 // Signal sends a signal. It fails if the process has ended.
 func (p *Process) Signal(s syscall.Signal) error { return p.cmd.Process.Signal(s) }

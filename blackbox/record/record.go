@@ -31,6 +31,7 @@ type Event struct {
 	Liar      *Liar       `json:"liar,omitempty"`
 	Usage     *Usage      `json:"usage,omitempty"`
 	Recovery  *Recovery   `json:"recovery,omitempty"`
+	Rescue    *Rescue     `json:"rescue,omitempty"`
 	Probe     *Probe      `json:"probe,omitempty"`
 	Stall     *struct{}   `json:"stall,omitempty"` // the machine did not run the recorder
 	Done      *Done       `json:"done,omitempty"`
@@ -100,6 +101,14 @@ type Recovery struct {
 	ReusedLap bool   `json:"reused_lap"` // its journal was being overwritten
 	Asked     int    `json:"asked"`      // items that it had signed for
 	Missing   string `json:"missing,omitempty"`
+}
+
+// A Rescue spans from deaths that left a shard on fewer than 5 hosts until it was on 5 again, or the wait ended.
+// Each figure is the least over the shard's items.
+type Rescue struct {
+	Shard  string `json:"shard"`
+	Before int    `json:"before"`
+	After  int    `json:"after"`
 }
 
 // A Probe is one documented behaviour that was tried. It has a problem if it did not hold.

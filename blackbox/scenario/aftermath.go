@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -139,7 +140,7 @@ func (v *volunteer) catchLiar(ctx context.Context, blocks []uint64) error {
 		liar := record.Liar{Outcome: v.trace(ctx, wholeBlock(block), state, 2*time.Second)}
 		liar.Banned = slices.Contains(v.banned(state), v.Index)
 		var err error
-		liar.AskedAgain, err = machine.CountAsks(v.Addrs[v.Index], v.Addrs[v.Index:v.Index+1], func() { v.trace(ctx, wholeBlock(block), state, time.Second) })
+		liar.AskedAgain, err = machine.CountAsks(netip.AddrPortFrom(v.Addrs[v.Index], 0), v.Addrs[v.Index:v.Index+1], func() { v.trace(ctx, wholeBlock(block), state, time.Second) })
 		if err != nil {
 			return err
 		}

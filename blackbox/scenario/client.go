@@ -1,18 +1,17 @@
 package scenario
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"os"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
 	"github.com/larchain/tracewell/blackbox/machine"
 	"github.com/larchain/tracewell/blackbox/record"
 )
@@ -143,15 +142,9 @@ func (h *host) recordReferences(ctx context.Context) error {
 
 // banned lists the hosts whose addresses are in the ban files of the state folders that match a pattern.
 func (h *host) banned(states string) []int {
-	paths, _ := filepath.Glob(filepath.Join(h.state(states), "*", "bans*"))
-	var bans []byte
-	for _, path := range paths {
-		more, _ := os.ReadFile(path)
-		bans = append(bans, more...)
-	}
 	var hosts []int
 	for i, addr := range h.Addrs {
-		if bytes.Contains(bans, binary.BigEndian.AppendUint16(addr.AsSlice(), machine.PeerPort)) {
+		if folder.Bans(h.state(states), netip.AddrPortFrom(addr, machine.PeerPort)) {
 			hosts = append(hosts, i)
 		}
 	}

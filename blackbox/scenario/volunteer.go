@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -243,8 +244,13 @@ func (v *volunteer) crash(kind plan.Kind) error {
 func (v *volunteer) blackout(ctx context.Context) error {
 	var g errgroup.Group
 	g.Go(func() error {
-		drive.Sleep(ctx, 6*time.Second)
-		sent, err := machine.CountAsks(v.Addrs[v.Index], v.Addrs, func() { drive.Sleep(ctx, 3*time.Second) })
+		idle := time.Now()
+		port, err := v.gateway.UDPPort()
+		if err != nil {
+			return err
+		}
+		drive.Sleep(ctx, 6*time.Second-time.Since(idle))
+		sent, err := machine.CountAsks(netip.AddrPortFrom(v.Addrs[v.Index], port), v.Addrs, func() { drive.Sleep(ctx, 3*time.Second) })
 		var problem error
 		if sent > 0 {
 			problem = fmt.Errorf("it sent %d datagrams", sent)

@@ -1,0 +1,165 @@
+// Package drills puts a loaded network through one event each: an upgrade, a restart of every peer, and deaths
+// that leave a last copy.
+package drills
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
+	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
+)
+
+const (
+	archive = drive.Node("http://127.0.0.1:8546")
+	// patience bounds the steps that only set a drill up.
+	patience = 5 * time.Minute
+)
+
+// A network is an archive, peers and their clients. Its files are in the working directory.
+type network struct {
+	drive.Setup
+	random  *rand.Rand
+	peers   []*peer
+	archive *machine.Process
+	chain   string // the archive's command line
+	stored  []question
+}
+
+type peer struct {
+	name, http string
+	addr       netip.AddrPort
+	behaviour  plan.Behaviour
+	process    *machine.Process
+}
+
+// serves reports whether a copy on the peer's disk is one that clients can get.
+func (p *peer) serves() bool { return p.behaviour == plan.Honest || p.behaviour == plan.Misroute }
+
+// create starts an archive and peers, of which some, drawn at random, have the given behaviours.
+func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan.Behaviour) (*network, error) {
+	const shardBits, mostBootstrap = 8, 16
+	n := &network{Setup: c, random: rand.New(rand.NewPCG(c.Seed, 0))}
+	var bootstrap []string
+	for i, rank := range n.random.Perm(peers) {
+		p := &peer{
+			name: fmt.Sprint("peer-", i), http: fmt.Sprint("127.0.0.1:", 9000+i), behaviour: plan.Honest,
+			addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 78, 49, byte(i + 1)}), machine.PeerPort),
+		}
+		if rank < len(liars) {
+			p.behaviour = liars[rank]
+		}
+		n.peers, bootstrap = append(n.peers, p), append(bootstrap, p.addr.String())
+	}
+	n.chain = fmt.Sprintf("larchain node --data chain --seed %d --blocks %d --block-interval 0 --shard-bits %d --hosts address --bootstrap %s",
+		c.Seed, blocks, shardBits, strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
+	if err := os.Chdir(c.Work); err != nil {
+		return nil, err
+	}
+	if err := n.startArchive(ctx, "--root-out root.json"); err != nil {
+		return nil, err
+	}
+	if err := n.startPeers(); err != nil {
+		return nil, err
+	}
+	return n, n.awaitPeers(ctx, "joining", "serving") // They serve once a bridge has brought the history.
+}
+
+// start runs a command line, with its output in the named log.
+func (n *network) start(log, format string, args ...any) (*machine.Process, error) {
+	return n.Program.Start(filepath.Join(n.Out, log+".log"), strings.Fields(fmt.Sprintf(format, args...))...)
+}
+
+func (n *network) run(ctx context.Context, format string, args ...any) drive.Result {
+	return n.Program.Run(ctx, strings.Fields(fmt.Sprintf(format, args...))...)
+}
+
+func (n *network) startArchive(ctx context.Context, flags string) (err error) {
+	if n.archive, err = n.start("archive", "%s %s", n.chain, flags); err != nil {
+		return err
+	}
+	return drive.Await(ctx, patience, func() error {
+		_, err := archive.Block(ctx, 1)
+		return err
+	})
+}
+
+func (n *network) startPeers() (err error) {
+	for _, p := range n.peers {
+		command := "peer"
+		if p.behaviour != plan.Honest {
+			command = "lab dishonest-peer --accomplices devnet.json --as " + string(p.behaviour)
+		}
+		if p.process, err = n.start(p.name, "%s --root root.json --data %s --listen %s --http %s", command, p.name, p.addr, p.http); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitPeers returns when each is in one of the states, and tells the liars of each other.
+func (n *network) awaitPeers(ctx context.Context, states ...string) error {
+	var liars []map[string]string
+	for _, p := range n.peers {
+		var status struct{ ID, State string }
+		if err := drive.Await(ctx, patience, func() error {
+			if err := drive.Get(ctx, "http://"+p.http+"/status", &status); err != nil || slices.Contains(states, status.State) {
+				return err
+			}
+			return fmt.Errorf("%s is %s", p.name, status.State)
+		}); err != nil {
+			return err
+		}
+		if p.behaviour != plan.Honest {
+			liars = append(liars, map[string]string{"id": status.ID, "addr": p.addr.String(), "behaviour": string(p.behaviour)})
+		}
+	}
+	manifest, _ := json.Marshal(map[string]any{"peers": liars})
+	return os.WriteFile("devnet.json", manifest, 0o644)
+}
+
+func (n *network) startBridge(dir, flags string) (*machine.Process, error) {
+	return n.start(dir, "bridge --root root.json --data %s --listen 127.0.0.1:%d --source %s %s", dir, machine.BridgePort, archive, flags)
+}
+
+// load has a bridge settle some blocks and exit, and notes the archive's answers about them.
+func (n *network) load(ctx context.Context, from, to uint64) error {
+	bridge, err := n.startBridge("bridge", fmt.Sprintf("--from %d --to %d", from, to))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return errors.Join(n.learn(ctx, from, to), bridge.Wait(ctx), n.awaitPeers(ctx, "serving"))
+}
+
+// awaitStored waits until the bridge with a folder counts a block that passes a test as stored.
+func awaitStored(ctx context.Context, dir string, wanted func(block uint64) bool) error {
+	return drive.Await(ctx, patience, func() error {
+		progress, err := folder.ReadProgress(dir)
+		if err == nil && !slices.ContainsFunc(progress.Stored, wanted) {
+			err = fmt.Errorf("%s has stored %d blocks, but not the one awaited", dir, len(progress.Stored))
+		}
+		return err
+	})
+}
+
+// expect records a probe that holds, or else has the given problem.
+func (n *network) expect(name string, holds bool, got any) {
+	if holds {
+		n.Log.Probe(name, nil)
+	} else {
+		n.Log.Probe(name, fmt.Errorf("got %v", got))
+	}
+}

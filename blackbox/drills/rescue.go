@@ -1,0 +1,124 @@
+package drills
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+)
+
+// Rescue kills all holders of a block but one, while a bridge writes older blocks and clients ask. It counts copies
+// on the disks of the peers that serve. The running bridge has none of the watched blocks, so only repair can copy them.
+func Rescue(ctx context.Context, c drive.Setup) error {
+	const backfill, blocks, peers = 6000, 256, 60
+	n, err := create(ctx, c, backfill+blocks, peers, slices.Repeat([]plan.Behaviour{plan.Junk, plan.Misroute, "deny", "forget", "stall", "drip"}, 2)...)
+	if err != nil {
+		return err
+	}
+	if err := n.load(ctx, backfill+1, backfill+blocks); err != nil {
+		return err
+	}
+	stop, err := n.offerLoad(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if _, err := n.startBridge("backfill", fmt.Sprint("--to ", backfill)); err != nil {
+		return err
+	}
+	if err := awaitStored(ctx, "backfill", func(uint64) bool { return true }); err != nil {
+		return err
+	}
+
+	holders := n.holders("*s-*")
+	maps.DeleteFunc(holders, func(item folder.Item, _ []*peer) bool {
+		return item.Block <= backfill || strings.HasPrefix(item.Shard, "blobs")
+	})
+	doomed, err := n.doom(holders)
+	if err != nil {
+		return err
+	}
+	from := time.Now()
+	for _, p := range doomed {
+		err = errors.Join(err, p.process.Kill())
+	}
+	if err != nil {
+		return err
+	}
+	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool { return slices.Contains(doomed, p) })
+	n.watch(ctx, from, holders, doomed)
+	progress, err := folder.ReadProgress("backfill")
+	n.expect("the backfill outlasted the rescue", err == nil && len(progress.Stored) < backfill, err)
+	return ctx.Err()
+}
+
+// holders finds the live peers that serve and have each item of the shards that match a pattern.
+func (n *network) holders(shards string) map[folder.Item][]*peer {
+	holders := map[folder.Item][]*peer{}
+	for _, p := range n.peers {
+		if !p.serves() {
+			continue
+		}
+		for _, item := range folder.Items(p.name, shards) {
+			if !slices.Contains(holders[item], p) {
+				holders[item] = append(holders[item], p)
+			}
+		}
+	}
+	return holders
+}
+
+func left(holders, doomed []*peer) int {
+	return len(slices.DeleteFunc(slices.Clone(holders), func(p *peer) bool { return slices.Contains(doomed, p) }))
+}
+
+// doom draws all holders but one of some block, so that every item keeps a copy, and under a quarter of the network dies.
+func (n *network) doom(holders map[folder.Item][]*peer) ([]*peer, error) {
+	items := slices.Collect(maps.Keys(holders))
+	items = slices.DeleteFunc(items, func(item folder.Item) bool { return !strings.HasPrefix(item.Shard, "bundles") })
+	slices.SortFunc(items, func(a, b folder.Item) int { return cmp.Compare(a.Block, b.Block) })
+	all := slices.Collect(maps.Values(holders))
+	for _, i := range n.random.Perm(len(items)) {
+		doomed := slices.Clone(holders[items[i]])
+		spared := n.random.IntN(len(doomed))
+		doomed = slices.Delete(doomed, spared, spared+1)
+		if 4*len(doomed) < len(n.peers) && !slices.ContainsFunc(all, func(some []*peer) bool { return left(some, doomed) == 0 }) {
+			return doomed, nil
+		}
+	}
+	return nil, errors.New("no block can be left with one copy")
+}
+
+// watch records when each shard that the deaths left scarce has 5 copies again of all that it had.
+func (n *network) watch(ctx context.Context, from time.Time, before map[folder.Item][]*peer, doomed []*peer) {
+	const enough, wait = 5, 2 * time.Minute
+	items := map[string][]folder.Item{}
+	for item := range before {
+		items[item.Shard] = append(items[item.Shard], item)
+	}
+	fewest := func(shard string, holders map[folder.Item][]*peer) int {
+		least := enough
+		for _, item := range items[shard] {
+			least = min(least, left(holders[item], doomed))
+		}
+		return least
+	}
+	maps.DeleteFunc(items, func(shard string, _ []folder.Item) bool { return fewest(shard, before) == enough })
+	for len(items) > 0 && drive.Sleep(ctx, time.Second) {
+		for shard := range items {
+			if copies := fewest(shard, n.holders(shard)); copies == enough || time.Since(from) > wait {
+				n.Log.Add(record.Event{From: from, Rescue: &record.Rescue{Shard: shard, Before: fewest(shard, before), After: copies}})
+				delete(items, shard)
+			}
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package drills
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+)
+
+// Restart ends every peer at once under load, and starts them all again: after a kill, after a stop, and after
+// an outage that outlasts a client's timeout. No bridge runs.
+func Restart(ctx context.Context, c drive.Setup) error {
+	const blocks, peers, calm = 60, 40, 15 * time.Second
+	n, err := create(ctx, c, blocks, peers, plan.Junk, plan.Misroute, "deny", "deny", "forget", "stall", "drip", "sly")
+	if err != nil {
+		return err
+	}
+	if err := n.load(ctx, 1, blocks); err != nil {
+		return err
+	}
+	stop, err := n.offerLoad(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	for _, round := range []struct {
+		end  func(*machine.Process) error
+		down time.Duration
+	}{{(*machine.Process).Kill, 0}, {(*machine.Process).Stop, 0}, {(*machine.Process).Kill, 12 * time.Second}} {
+		drive.Sleep(ctx, calm)
+		from := time.Now()
+		if err := n.endPeers(round.end); err != nil {
+			return err
+		}
+		drive.Sleep(ctx, round.down)
+		if err := errors.Join(n.startPeers(), n.awaitPeers(ctx, "serving")); err != nil {
+			return err
+		}
+		n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Blackout}})
+	}
+	drive.Sleep(ctx, calm)
+	return n.sweep(ctx, 8603)
+}
+
+// endPeers ends all peers side by side.
+func (n *network) endPeers(end func(*machine.Process) error) error {
+	var g errgroup.Group
+	for _, p := range n.peers {
+		g.Go(func() error { return end(p.process) })
+	}
+	return g.Wait()
+}

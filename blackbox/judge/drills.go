@@ -1,0 +1,61 @@
+package judge
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/record"
+)
+
+// Answers judges the answers of a record that has no plan.
+func Answers(events []record.Event) Verdict { return history{events: events}.answers() }
+
+// Refusals judges the form and time of the refusals of a record that has no plan.
+func Refusals(events []record.Event) Verdict { return history{events: events}.refusals() }
+
+// Found judges requests for stored blocks. During a fault they may be refused as unavailable, and otherwise not at all.
+func Found(events []record.Event) Verdict {
+	v := Verdict{Promise: "found"}
+	var faults []record.Event
+	var longest time.Duration
+	for _, e := range events {
+		if e.Fault != nil {
+			faults, longest = append(faults, e), max(longest, e.To.Sub(e.From))
+		}
+	}
+	during, unavailable := 0, 0
+	asked := each(events, func(e record.Event) *record.Request { return e.Request }, func(e record.Event, r record.Request) {
+		struck := overlap(e, faults) > 0
+		if struck {
+			during++
+		}
+		if struck && r.Refused == "unavailable" {
+			unavailable++
+		} else if r.Digest == "" {
+			v.breach(e, "%s, block %d, after %v: %s%s", r.Via, r.Block, e.To.Sub(e.From).Round(time.Millisecond), r.Message, r.Malformed)
+		}
+	})
+	v.require(asked > 0, "nothing was asked")
+	v.Figures = fmt.Sprintf("%d requests; %d in %d outages of up to %.1f s, of which %d were unavailable", asked, during, len(faults), longest.Seconds(), unavailable)
+	return v
+}
+
+// Rescues judges the shards that deaths left scarce: each is on 5 hosts again in 45 s.
+func Rescues(events []record.Event) Verdict {
+	v := Verdict{Promise: "rescued"}
+	last := 0
+	var slowest time.Duration
+	scarce := each(events, func(e record.Event) *record.Rescue { return e.Rescue }, func(e record.Event, r record.Rescue) {
+		took := e.To.Sub(e.From)
+		slowest = max(slowest, took)
+		if r.Before == 1 {
+			last++
+		}
+		if r.After < 5 || took > 45*time.Second {
+			v.breach(e, "%s went from %d copies to %d in %.1f s", r.Shard, r.Before, r.After, took.Seconds())
+		}
+	})
+	v.require(last > 0, "no shard was down to its last copy")
+	v.Figures = fmt.Sprintf("%d scarce shards of bundles or locators, %d with one copy; the slowest took %.1f s", scarce, last, slowest.Seconds())
+	return v
+}
