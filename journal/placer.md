@@ -13,9 +13,9 @@ shown on `b6ef0fa` by the tests of `internal/bridge/trouble_test.go`:
 | restart during a backfill | blocks that were in flight go behind all of it | first |
 | 20 identities round a key, which store | they get all the receipts | 8 hosts outside the crowd |
 | the same, and they stall offers | not stored in 15 s | stored |
-| 5 hosts with room among 200 | never stored: the search ended at 128 | stored |
+| 5 hosts with room among 200 | not stored: the search ended at 128 | stored |
 | 8 of 12 peers hear only the bridge's own socket | stored | not counted |
-| no signer passes a spot check, and one peer is full | never stored | stored |
+| no signer passes a spot check, and one peer is full | not stored | stored |
 | 300 blocks become final just before a census | "lost data" for 56 to 60 of 64 shards | no warning |
 
 On real processes, with a bridge killed during a backfill of 4,000 blocks, these many of the 25 newest blocks from before the restart were unstored 20 to 25 s

@@ -39,7 +39,7 @@ A peer's profile is flat: verifying 24%, the collector and allocation about 28%,
 
 | change | its gain alone |
 | --- | --- |
-| one Zstandard encoder outlives collections | `Pack` from 5.2% of the peers' time to 2.5%; 2 of 15 GB less allocated |
+| one Zstandard encoder outlives collections | `Pack` from 5.2% of the peers' time to 2.5%; 2 of 15 GB less allocated. The second run had twice the blocks, and so less new code for each |
 | 16 MB of garbage between collections, in place of 6; **not kept** | collector and allocation from 1.09 times the verifying to 0.49, which is about 15% of all. Peers then peak at 54 to 60 MB, with the profiler |
 
 ## Receipts
