@@ -1,6 +1,7 @@
 package hint
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -10,15 +11,22 @@ const (
 	// taken, up to coldest. So places are exact at first and then stand still: with a
 	// fixed bar, liars who follow the others drag the whole frame along for ever.
 	cooling, coldest = 0.01, 0.25
-	// lost is the typical misfit at which a place explains nothing, and cooling starts again.
+	// lost is the typical misfit at which a place explains nothing, and the search starts again.
 	lost = 2
+	// A search begins with roughSteps in which every sample may be out by the same, from roughSteps
+	// times roughness (in ms) down to once that. Without them, half of all frames had a whole site
+	// on the wrong side of another, held there by its own peers, with the evidence taken for lies.
+	roughSteps, roughness = 4, 25
+	// farStarts is how many random points a rough step is begun from too.
+	farStarts = 2
 )
 
 // A Tracker keeps one peer's place among others who do the same. They come to one frame
 // in about ten steps each, with no leader. The zero Tracker has no place yet.
 type Tracker struct {
 	place Place
-	steps int
+	// rough is how many rough steps are left, steps counts those since, and lostFor those in a row that found it lost.
+	rough, steps, lostFor int
 	// fits says that the place explained most samples at the last step.
 	fits bool
 }
@@ -28,7 +36,7 @@ func At(p Place) Tracker {
 	if !p.Known() {
 		return Tracker{}
 	}
-	return Tracker{p, coldest / cooling, true}
+	return Tracker{place: p, steps: coldest / cooling, fits: true}
 }
 
 // Freeze has only a large gain move the peer from now on.
@@ -37,7 +45,7 @@ func (t *Tracker) Freeze() { t.steps = coldest / cooling }
 // Place returns where the peer is.
 func (t *Tracker) Place() Place { return t.place }
 
-// Step takes the latest samples, and reports whether the peer has moved.
+// Step takes the latest samples, and reports whether the peer has moved or is still searching.
 func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 	rs, from := read(samples), t.place
 	if len(rs) == 0 {
@@ -46,27 +54,55 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 		}
 		return t.place != from
 	}
-	// While most samples fit badly, none may be taken for an outlier.
-	starts, scale := rs.nearStarts(), 1.0
+	starts, misfit := rs.nearStarts(), 0.0
 	if from.Known() {
-		starts, scale = append(starts, from.point()), max(1, rs.typicalMisfit(from.point()))
+		starts, misfit = append(starts, from.point()), rs.typicalMisfit(from.point())
 	}
-	if t.steps++; scale > lost {
-		t.steps = 1
+	if t.lostFor++; misfit <= lost {
+		t.lostFor = 0
+	}
+	// One that no place suits must not search for ever.
+	if t.steps == 0 && t.rough == 0 || t.lostFor > 0 && t.lostFor <= roughSteps {
+		t.rough, t.steps = roughSteps, 1
 	}
 	// Peers that are all at one point need a push to part.
 	for i := range starts {
-		for j := range starts[i].axes {
-			starts[i].axes[j] += random.NormFloat64() * scale
-		}
+		starts[i] = starts[i].scatter(1, random)
 	}
+	if t.rough > 0 {
+		t.place, t.fits = rs.roughly(float64(t.rough*roughness), starts, random).place(), false
+		t.rough--
+		return true
+	}
+	// While most samples fit badly, none may be taken for an outlier.
+	scale := max(1, misfit)
 	to := rs.best(starts, scale).place()
-	gain := (rs.loss(from.point(), scale) - rs.loss(to.point(), scale)) / float64(len(rs))
-	if !from.Known() || gain >= min(cooling*float64(t.steps), coldest) {
+	if gain := rs.loss(from.point(), scale) - rs.loss(to.point(), scale); gain >= min(cooling*float64(t.steps), coldest)*float64(len(rs)) {
 		t.place = to
 	}
+	t.steps++
 	t.fits = rs.typicalMisfit(t.place.point()) < lost
 	return t.place != from
+}
+
+// roughly returns the best point if every reading may be out by the same, which it sets them to.
+func (rs readings) roughly(tolerance float64, starts []point, random *rand.Rand) point {
+	for i := range rs {
+		rs[i].tolerance = tolerance
+	}
+	middle := rs[len(rs)/2]
+	for range farStarts {
+		starts = append(starts, middle.scatter(middle.rtt/math.Sqrt(3), random))
+	}
+	return rs.best(starts, 1)
+}
+
+// scatter returns a point about so many ms from p on each axis.
+func (p point) scatter(ms float64, random *rand.Rand) point {
+	for i := range p.axes {
+		p.axes[i] += random.NormFloat64() * ms
+	}
+	return p
 }
 
 // Contradicts reports whether a peer cannot be where it says. One round trip must be

@@ -2,6 +2,7 @@ package hint
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -68,5 +69,54 @@ func TestTrackersFormOneFrameThatStandsStill(t *testing.T) {
 	}
 	if wrong > peers/10 || accused > peers/100 || fooled > peers/20 {
 		t.Errorf("of %d round trips, %d are out by a fifth, %d honest peers are accused, and %d liars are not", peers, wrong, accused, fooled)
+	}
+}
+
+// No frame fits these sites exactly. A wrong one can explain all round trips but those
+// between two sites, which could be lies. In odd seeds a fifth of the peers do lie.
+func TestNoSiteSettlesOnTheWrongSideOfAnother(t *testing.T) {
+	const peers, far, near, timed = 200, 24, 8, 96
+	table := [4][4]time.Duration{{25, 100, 220, 200}, {100, 40, 170, 130}, {220, 170, 60, 300}, {200, 130, 300, 40}}
+	for seed := range uint64(10) {
+		r := rand.New(rand.NewPCG(seed, 4))
+		sites, lines, trackers := make([]int, peers), make([]time.Duration, peers), make([]Tracker, peers)
+		for i := range sites {
+			sites[i], _ = somewhere(r)
+			lines[i] = time.Duration(2 + r.IntN(14))
+		}
+		rtt := func(i, j int) time.Duration {
+			return (table[sites[i]][sites[j]] + lines[i] + lines[j]) * time.Millisecond
+		}
+		chosen := make([][]int, peers)
+		for i := range chosen {
+			chosen[i] = slices.DeleteFunc(r.Perm(peers)[:timed], func(j int) bool { return j == i })
+			slices.SortFunc(chosen[i][far:], func(a, b int) int { return int(rtt(i, a) - rtt(i, b)) })
+		}
+		for range 16 {
+			for i := range trackers {
+				var samples []Sample
+				for _, j := range chosen[i][:far+near] {
+					if seed%2 == 1 && j%5 == 0 { // a liar
+						samples = append(samples, Sample{point{trackers[1].Place().point().axes, 1}.place(), rtt(i, j)})
+					} else {
+						samples = append(samples, Sample{trackers[j].Place(), rtt(i, j)})
+					}
+				}
+				trackers[i].Step(samples, r)
+			}
+		}
+		errors := map[[2]int][]float64{}
+		for i := range peers {
+			for j := range peers {
+				if pair := [2]int{sites[i], sites[j]}; sites[i] < sites[j] {
+					errors[pair] = append(errors[pair], float64((trackers[i].Place().RTT(trackers[j].Place())-rtt(i, j)).Abs())/float64(rtt(i, j)))
+				}
+			}
+		}
+		for pair, all := range errors {
+			if slices.Sort(all); all[len(all)/2] > 0.3 {
+				t.Errorf("seed %d: round trips between sites %v are out by %.0f%%", seed, pair, 100*all[len(all)/2])
+			}
+		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 // liars. No uplink has been measured, and nobody keeps mirrors yet.
 func (r *run) settledHints(peers []int, contacts []transport.Contact) []hint.Entry {
 	// The founders settle on a frame, and the others join it as newcomers do.
-	const founders, foundersPasses, newcomersPasses, timed, meanQueue = 400, 16, 2, 96, time.Millisecond
+	const founders, foundersPasses, newcomersPasses, timed, meanQueue = 400, 16, 6, 96, time.Millisecond
 	model, random := plan.LinksOf(&r.plan.Scenario).Model(), r.plan.Random("hints", 0)
 	entries, trackers := routing.Entries(contacts), make([]hint.Tracker, len(peers))
 	behaviour := func(i int) workload.Behaviour { return r.plan.Cast[peers[i]].Behaviour }
