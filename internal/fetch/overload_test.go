@@ -98,3 +98,27 @@ func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
 		}
 	})
 }
+
+// Seven of the root file's eight peers have left, and the first datagram to the last one is lost.
+func TestOneLossDoesNotHideTheOnlyLiveBootstrapPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(50*time.Millisecond), 30, listItem(0, 2000, someBlobs(10)...))
+		ranked := w.ranked(0)
+		w.place(0, ranked[:8])
+		w.root.Bootstrap = nil
+		for i, p := range ranked[22:] {
+			if w.root.Bootstrap = append(w.root.Bootstrap, p.Addr.String()); i > 0 {
+				p.ep.Close()
+			}
+		}
+		for range 30 {
+			var lost atomic.Bool
+			w.net.Block(func(_, to netip.AddrPort) bool { return to == ranked[22].Addr && !lost.Swap(true) })
+			c := w.client()
+			if w.mustGet(c, 0, 0); c.last.Done > 3*time.Second {
+				t.Errorf("it took %v of simulated time", c.last.Done)
+			}
+			c.Close()
+		}
+	})
+}

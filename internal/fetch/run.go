@@ -42,10 +42,10 @@ type run struct {
 	start   time.Time
 	timing  Timing
 
-	events chan func() error
-	tasks  sync.WaitGroup
-	calls  map[plan.CallID]*openCall
-	repeat atomic.Uint64 // plan.Actions.Repeat, as bits
+	events      chan func() error
+	tasks       sync.WaitGroup
+	calls       map[plan.CallID]*openCall
+	repeatEvery atomic.Int64
 
 	pastPin error // of a proof that rested on a checkpoint that cannot be checked
 }
@@ -132,7 +132,7 @@ func (r *run) step() plan.Actions {
 	}
 	line := r.f.line()
 	next := r.planner.Step(time.Now(), &r.assembly, line)
-	r.repeat.Store(math.Float64bits(next.Repeat))
+	r.repeatEvery.Store(int64(next.RepeatEvery))
 	r.stop(next.Stop...)
 	for _, c := range next.Start {
 		if err := r.begin(c, line); err != nil {
@@ -178,7 +178,7 @@ func (r *run) stop(ids ...plan.CallID) {
 // begin makes a call, and reads its reply in the background.
 func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	in := &reply{have: r.have}
-	ask := transport.Ask{Class: r.want.class(), Expect: expectOffer + c.Expect, Repeat: r.mayRepeat}
+	ask := transport.Ask{Class: r.want.class(), Expect: expectOffer + c.Expect, Repeat: r.repeater(c.Way)}
 	if c.Mode == plan.Probe {
 		in.have = r.have[:min(len(r.have), probeHave)]
 	}
@@ -213,7 +213,21 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	return nil
 }
 
-func (r *run) mayRepeat() bool { return rand.Float64() < math.Float64frombits(r.repeat.Load()) }
+// repeater returns a call's turns to be sent again. One that asks the way always
+// has its first, since its peer may be the only one that the client can reach.
+func (r *run) repeater(way bool) func() bool {
+	var passed atomic.Int64
+	if way {
+		passed.Store(math.MaxInt32)
+	}
+	return func() bool {
+		if passed.Add(1) < r.repeatEvery.Load() {
+			return false
+		}
+		passed.Store(0)
+		return true
+	}
+}
 
 // news is what one call has brought since the loop last heard of it.
 type news struct {

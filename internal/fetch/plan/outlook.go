@@ -29,8 +29,9 @@ func timeFor(bytes, speed int) time.Duration {
 // by its senders, so it is tried at half as much again. An untried one is taken to carry two peers.
 func (l Line) share() Line {
 	l.Sharers = max(l.Sharers, 1)
-	l.Down = cmp.Or(l.Down*3/2, 2*assumedSpeed) / l.Sharers
-	l.Up = cmp.Or(l.Up*3/2, assumedSpeed/2) / l.Sharers
+	l.Down = cmp.Or(l.Down*3/2, 2*assumedSpeed)
+	l.Up = max(l.Up*3/2, l.Down/4) / l.Sharers // short paddings say little, and few lines are more lopsided
+	l.Down /= l.Sharers
 	return l
 }
 

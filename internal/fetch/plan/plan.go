@@ -116,8 +116,8 @@ type Actions struct {
 	Lost bool
 	// Beyond asks for the next peers outward: the item exists, and nobody in its region offers it.
 	Beyond bool
-	// Repeat is the chance with which an unanswered call should be sent again.
-	Repeat float64
+	// An unanswered call should be sent again at one in RepeatEvery of the times that the transport would.
+	RepeatEvery int
 }
 
 // Parts is the driver's account of what has come.
@@ -244,7 +244,7 @@ func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 		}
 	}
 	p.out.Absent = p.absent()
-	p.out.Repeat = p.repeatChance()
+	p.out.RepeatEvery = p.repeatEvery()
 	return p.out
 }
 

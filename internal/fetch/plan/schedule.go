@@ -10,6 +10,8 @@ const (
 	// farRTT is the round trip from which a second holder is asked for the same parts
 	// at once. Nearer, it costs less to find out first whether the one will deliver.
 	farRTT = 100 * time.Millisecond
+	// The parts must also take under a farShare of that round trip, since they will take twice as long.
+	farShare = 6
 )
 
 // trim moves each call past the parts that have come, and stops those with none left.
@@ -143,7 +145,7 @@ func (p *Planner) fill(gap Span) bool {
 	p.read(best, gap)
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
 	copies := p.letDowns
-	if p.rtt(best.peer) >= max(farRTT, 2*timeFor(p.size(best.peer, gap), p.line.Down)) {
+	if p.rtt(best.peer) >= max(farRTT, farShare*timeFor(size, p.intake(best.peer))) {
 		copies = max(copies, 2)
 	}
 	for _, b := range bids[1:min(max(copies, 1), len(bids))] {
@@ -269,7 +271,8 @@ func (p *Planner) send(c *call) Call {
 	}
 	q := c.peer
 	if c.Expect = p.size(q, c.Parts); c.Mode == Eager {
-		c.Expect += c.Expect / 2 // too little costs a round trip, and too much only some padding
+		// Too little costs a round trip, and too much only some padding.
+		c.Expect += int(float64(c.Expect) * min(max(p.rtt(q).Seconds()/farRTT.Seconds(), 0.5), 1))
 	}
 	return c.Call
 }

@@ -159,10 +159,10 @@ func (p *Planner) WrittenOff() (peers []transport.Contact) {
 	return peers
 }
 
-// repeatChance lets every lost datagram be made good while the line works, and about two a wait while it may not.
-func (p *Planner) repeatChance() float64 {
+// repeatEvery lets every lost datagram be made good while the line works, and about two a wait while it may not.
+func (p *Planner) repeatEvery() int {
 	if p.silence.trials <= 1 {
 		return 1
 	}
-	return min(1, 2/float64(len(p.calls)))
+	return max(len(p.calls)/2, 1)
 }
