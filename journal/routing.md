@@ -64,7 +64,7 @@ The first plan was to gossip signed joins. It was dropped on this reasoning, and
 - A hint needs no proof. A call proves who answers it, and an item proves itself, so a false hint costs only time.
 
 So each peer pings the slice of the space that it lives in, and other peers copy that slice from its members, who know it
-at first hand. A table comes from many sources, so one liar spoils little of it. [The protocol](../docs/protocol/reading.md#finding-peers)
+at first hand. A table comes from many sources, so one liar spoils little of it. [The protocol](../docs/protocol/routing.md)
 has the rules.
 
 ## A bug on the way
@@ -123,3 +123,17 @@ A client copied all 16 slices just after its first trace. A command ends at that
 each fetch, and the rest only if the client is still running 100 ms later (`f0b949e`). In a test, 20 such runs know all of 200 peers. Waiting for the copies before ending
 was not built, since it would delay every command. That left a gap, which the outside check found in 11 of 40 tries: a quick trace through one bootstrap peer ended
 knowing no other. So a client that knows under 8 peers does wait, for a second at most (`94522fe`).
+
+## Crowds
+
+A far bucket kept its first 192 contacts and a `nearest` reply its first few, so 300 ground identities hid a key's honest holders. They also made a network of 60 look like 360.
+
+The size is now a mean over buckets and over sixteenths that leaves out counts which chance cannot explain. A plain median was not built: with under one peer a bucket it is zero.
+In the tests the size is exact from 0 to 20,000 peers, and within 30% with 20 crowds among 60. A short list prefers peers that stand apart, which a crowd spread over the
+whole radius defeats. So buckets hold 1,024, and a search asks for the whole region.
+
+## One measure of strain
+
+A member had separate rules for a [crowded machine](small-machines.md#a-storm-of-pings), and six maps of peers. It now has one record for each peer, and one factor that stretches the pings and the patience.
+On the test's overloaded network, traffic is 1.0 to 1.1 times that of calm in place of 1.5, and tables stay 99.4% full in place of 99.9. Pacing new flows to 40 a second has a cost:
+300 peers that start together have tables 92% full after 5 s in place of 98.7%, and full after 10.
