@@ -7,21 +7,21 @@
 The gateway counted requests, not what they cost. Gas bounds neither memory nor output: 100 gas passes on a megabyte, 30 million fill 90 MB of transient storage, and one block's transactions can return 400 MB.
 
 `BenchmarkHeavyCallers` runs a real gateway with `GOMAXPROCS=2`, sends it one kind of heavy request from many callers, and traces an ordinary block every 200 ms beside them.
-Each figure is one run, on a machine whose load was 40 to 120, so only large differences count.
+Each figure is one run, on a machine whose load was 15 to 200, so only large differences count.
 
 | callers | b6ef0fa: peak MB | slowest ordinary, s | now: peak MB | slowest ordinary, s | the heavy ones, before; now |
 | --- | --- | --- | --- | --- | --- |
-| 64 of 140 calls with 1 MB of input | 8,697 | 3.9 | 349 | 0.34 | all refused; all get their 280 MB |
-| 64 of the same, explained | 8,694 | 4.1 | 47 | 0.03 | refused after 6 s; after 0.07 s |
-| 256 of 30 million gas of hashing | 39 | 23, all refused | 72 | 0.27 | none in a minute; 17 answered, the rest refused in 0.9 s |
-| the same, in 16 blocks | 53 | 8.2, one refused | 86 | 0.25 | 16 after 20 s, and the peers blamed for the rest; 6, and the gateway blamed |
-| 256 that never read | 27,107 | 17, all refused | 348 | 0.28 | |
-| 64 of transient storage | 8,249 | 5.1 | 340 | 0.06 | all after 22 s; 18, the rest refused at 7.5 s |
-| 16 of 650,000 logs | 13,629 | 4.4 | 338 | 0.19 | all answered |
-| 4 of a block with 380 MB of outputs | 526 | 0.03 | 133 | 0.11 | all answered |
-| 64 of 32 blocks of 12 MB | 1,013 | 2.8 | 353 | **4.9** | all; 13. Other runs answered 38 and 47 |
-| 64 of 5 MB of `params` | 848 | 0.50 | 139 | 0.11 | 56 got HTTP 503; all get their error |
-| 1,000 batches of 16 ranges of logs | not run | | 333 | 0.17; 0.57 | all refused, the last at 9.6 s |
+| 64 of 140 calls with 1 MB of input | 8,697 | 3.9 | 349 | 0.58 | all refused; all get their 280 MB |
+| 64 of the same, explained | 8,694 | 4.1 | 47 | 0.05 | refused after 6 s; after 0.07 s |
+| 256 of 30 million gas of hashing | 39 | 23, all refused | 74 | 0.34 | none in a minute; 12 answered, and most others refused in 0.9 s |
+| the same, in 16 blocks | 53 | 8.2, one refused | 79 | 0.30 | 16 after 20 s, and the peers blamed for the rest; 3, and the gateway blamed |
+| 256 that never read | 27,107 | 17, all refused | 348 | 0.57 | |
+| 64 of transient storage | 8,249 | 5.1 | 335 | 0.05 | all after 22 s; 20, the rest refused at 7.5 s |
+| 16 of 650,000 logs | 13,629 | 4.4 | 334 | 0.25 | all answered |
+| 4 of a block with 380 MB of outputs | 526 | 0.03 | 77 | 0.03 | all answered |
+| 64 of 32 blocks of 12 MB | 1,013 | 2.8 | 388 | 0.28 | all; 31. Earlier runs answered 13 to 47 |
+| 64 of 5 MB of `params` | 848 | 0.50 | 180 | 0.16 | 56 got HTTP 503; all get their error |
+| 1,000 batches of 16 ranges of logs | not run | | 316 | 0.51 | all refused, the last at 9.3 s |
 
 Most peaks are now the collector's limit of 320 MiB, not what is alive.
 
@@ -52,11 +52,12 @@ A paused caller is cut off only when someone waits.
 | a body is paid for, and later its arguments | 64 long bodies held everything, and all waited until the deadline | pay once | all answered |
 | a block that is pinned is not a waiter's | 58 of 64 waited until the deadline | it is | 38 answered |
 | each part of a batch is a light task | 1,000 batches of ranges took 2.2 GB of goroutines, and the gateway was still at work two minutes later | a batch pays for them, and weighs as much as they may | 333 MB |
+| cores and memory are all that requests share | an ordinary one waited 0.3 to 5 s on the line, beside 32 fetches of 12 MB | the transport ranks long reads lower | 0.28 s |
 | ordinary waiters are never refused | 200 that grew together deadlocked, in the package's test | they have a sixteenth of their own | |
 
 ## What is left
 
-- An ordinary request can wait 0.3 to 5 s beside 32 fetches of 12 MB. It waits for neither cores nor memory, but on the line, where transfers of one class are not ranked by size.
+- Under the flood of batches, refusals reached their callers after 9 s, not 8.
 - A replay's work is not known before it runs. So callers of many heavy blocks share the cores evenly, few finish, and the refusals come at the deadline. So do those of tasks that wait for memory.
 - The archive node replays outside its budget.
 

@@ -45,8 +45,7 @@ func (t *trial) methods(ctx context.Context) {
 		t.agrees(ctx, call)
 	}
 	for _, call := range []drive.Call{drive.NewCall("eth_getBlockByNumber", "earliest", false), drive.NewCall("eth_getBlockReceipts", "0x0")} {
-		got := t.RPC.Ask(ctx, call)
-		t.expect("block 0 is answered, or refused for good: "+string(call), got.Digest != "" || got.Refused == "unsupported", got)
+		t.agrees(ctx, call)
 	}
 	var newest string
 	err := t.RPC.Do(ctx, drive.NewCall("eth_blockNumber"), &newest)
