@@ -78,5 +78,6 @@ Six blocks that each load 500 contracts of 24 KB, and then an ordinary one, on 8
 | left to the backfill; one long item at a time; not passed on | 80 | 357 | 0.57 |
 | the store commits their code in pieces | 117, 91 | 348 | 0.55 |
 | packed code is freed once read; the new repair and read path | 58 | 393 | 0.51 |
+| three more runs, with mirrors | 77, 59, 59 | 399 to 418 | 0.5 to 1.2 |
 
-The peaks of the fourth row were audits that read a whole 12 MB part. The price is that the bridge sends all eight copies: 96 MB for such a block.
+The peaks of the fourth row were reads of a whole 12 MB part, probably by audits. The 77 was not traced, and misses the limit of 60. The price is that the bridge sends all eight copies: 96 MB for such a block.

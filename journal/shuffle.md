@@ -35,6 +35,9 @@ The new build also has the new transport, store and repair.
 The aim was half. **An eighth of the offers bought no time that this machine could show.** The wrong guess was that offers cost here what they did on the small machines, 7.7 ms each
 with their tunnels. Whether the shuffle pays there has not been measured.
 
+A short load came out worse. With 288 blocks at `dbd4fcf`, and a load average of 180 to 290, 12 partners took 98, 97 (no mirrors) and 116 (profiled) CPU-seconds, and `b6ef0fa` 59.
+Repair's first audits were 12% of that, and each replay took twice its usual time, perhaps because all 60 peers were at work at once. It was not traced further.
+
 A peer's profile is flat: verifying 24%, the collector and allocation about 28%, the store 11%, passing items on 6%. It allocates 21 MB for each block in the network, and collects after every 6.
 
 | change | its gain alone |

@@ -38,6 +38,7 @@ var (
 	blocks  = flag.Int("blocks", 1998, "in all")
 	bridges = flag.Int("bridges", 333, "with equal ranges")
 	atOnce  = flag.Int("at-once", 8, "bridges that run together, unless they shuffle")
+	extra   = flag.String("peer-flags", "", "more options for each peer, such as --no-mirrors")
 	shuffle = flag.Bool("shuffle", false, "make the bridges partners")
 )
 
@@ -97,7 +98,9 @@ func (r *run) start() error {
 		return fmt.Errorf("the archive node did not start: %w", err)
 	}
 	for i := range *peers {
-		if err := r.serve(r.command("peer", "--root", "root.json", "--data", fmt.Sprint("peer", i), "--listen", peerAddr(i), "--http", peerAddr(i))); err != nil {
+		peer := r.command("peer", "--root", "root.json", "--data", fmt.Sprint("peer", i), "--listen", peerAddr(i), "--http", peerAddr(i))
+		peer.Args = append(peer.Args, strings.Fields(*extra)...)
+		if err := r.serve(peer); err != nil {
 			return err
 		}
 	}
