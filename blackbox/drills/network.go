@@ -70,7 +70,7 @@ func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan
 	if err := n.startArchive(ctx, "--root-out root.json"); err != nil {
 		return nil, err
 	}
-	if err := n.startPeers(); err != nil {
+	if err := n.startPeers(ctx, 0); err != nil {
 		return nil, err
 	}
 	return n, n.awaitPeers(ctx, "joining", "serving") // They serve once a bridge has brought the history.
@@ -95,8 +95,11 @@ func (n *network) startArchive(ctx context.Context, flags string) (err error) {
 	})
 }
 
-func (n *network) startPeers() (err error) {
-	for _, p := range n.peers {
+// startPeers starts all peers in random order, with a gap before each.
+func (n *network) startPeers(ctx context.Context, gap time.Duration) (err error) {
+	for _, i := range n.random.Perm(len(n.peers)) {
+		drive.Sleep(ctx, gap)
+		p := n.peers[i]
 		command := "peer"
 		if p.behaviour != plan.Honest {
 			command = "lab dishonest-peer --accomplices devnet.json --as " + string(p.behaviour)

@@ -13,8 +13,8 @@ import (
 	"github.com/larchain/tracewell/blackbox/record"
 )
 
-// Restart ends every peer at once under load, and starts them all again: after a kill, after a stop, and after
-// an outage that outlasts a client's timeout. No bridge runs.
+// Restart ends every peer at once under load, and starts them all again: after a kill, after a stop, after
+// an outage that outlasts a client's timeout, and one by one. No bridge runs.
 func Restart(ctx context.Context, c drive.Setup) error {
 	const blocks, peers, calm = 60, 40, 15 * time.Second
 	n, err := create(ctx, c, blocks, peers, plan.Junk, plan.Misroute, "deny", "deny", "forget", "stall", "drip", "sly")
@@ -29,17 +29,18 @@ func Restart(ctx context.Context, c drive.Setup) error {
 		return err
 	}
 	defer stop()
+	kill := (*machine.Process).Kill
 	for _, round := range []struct {
-		end  func(*machine.Process) error
-		down time.Duration
-	}{{(*machine.Process).Kill, 0}, {(*machine.Process).Stop, 0}, {(*machine.Process).Kill, 12 * time.Second}} {
+		end       func(*machine.Process) error
+		down, gap time.Duration
+	}{{end: kill}, {end: (*machine.Process).Stop}, {end: kill, down: 12 * time.Second}, {end: kill, gap: 500 * time.Millisecond}} {
 		drive.Sleep(ctx, calm)
 		from := time.Now()
 		if err := n.endPeers(round.end); err != nil {
 			return err
 		}
 		drive.Sleep(ctx, round.down)
-		if err := errors.Join(n.startPeers(), n.awaitPeers(ctx, "serving")); err != nil {
+		if err := errors.Join(n.startPeers(ctx, round.gap), n.awaitPeers(ctx, "serving")); err != nil {
 			return err
 		}
 		n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Blackout}})

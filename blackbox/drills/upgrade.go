@@ -53,7 +53,7 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	n.expect("old evidence gives the same trace", r == drive.Result{Stdout: traced.Stdout}, r)
 	r = n.run(ctx, "receipts --root root.json --data bridge")
 	n.expect("old receipts are all listed", r.Code == 0 && r.Stdout == receipts.Stdout, r)
-	if err := errors.Join(n.startPeers(), n.awaitPeers(ctx, "serving"), n.sweep(ctx, 8601)); err != nil {
+	if err := errors.Join(n.startPeers(ctx, 0), n.awaitPeers(ctx, "serving"), n.sweep(ctx, 8601)); err != nil {
 		return err
 	}
 	n.keepsBans(ctx, banned)

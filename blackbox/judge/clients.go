@@ -50,16 +50,18 @@ func (h history) refusals() Verdict {
 	return v
 }
 
-// available: while the network is whole, at most 0.1% of requests for stored blocks are refused.
+// available: while the network is whole, at most 0.1% of requests for stored blocks are refused, and none as not found.
 func (h history) available() Verdict {
 	v := Verdict{Promise: "available"}
 	partitions, orphans := h.faultsOf(plan.Partition), h.orphans()
 	var waits []time.Duration
+	denied := false
 	h.requests(func(e record.Event, r record.Request) {
 		if !r.Stored || overlap(e, partitions) > 0 || r.Sweep && orphans[r.Block] {
 			return
 		}
 		waits = append(waits, e.To.Sub(e.From).Round(time.Millisecond))
+		denied = denied || r.Refused == "not_found"
 		if r.Digest == "" {
 			v.breach(e, "%s, block %d, after %v: %s", r.Via, r.Block, waits[len(waits)-1], r.Message)
 		}
@@ -71,7 +73,7 @@ func (h history) available() Verdict {
 	slices.Sort(waits)
 	v.Figures = fmt.Sprintf("%d of %d refused outside partitions; p50 %v, p99 %v",
 		len(v.Breaches), len(waits), waits[len(waits)/2], waits[len(waits)*99/100])
-	if len(v.Breaches)*1000 <= len(waits) {
+	if len(v.Breaches)*1000 <= len(waits) && !denied {
 		v.Breaches = nil
 	}
 	return v

@@ -135,3 +135,41 @@ func TestRecoveriesNeedEverySignedItemAndReusedLaps(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageExcusesOnlyUnavailable(t *testing.T) {
+	start := time.Now()
+	outage := record.Event{From: start, To: start.Add(time.Minute), Fault: &plan.Fault{Kind: plan.Blackout}}
+	for name, c := range map[string]struct {
+		at      time.Duration
+		outcome record.Outcome
+		held    bool
+	}{
+		"an answer":             {time.Hour, record.Outcome{Digest: "a"}, true},
+		"unavailable during it": {time.Second, record.Outcome{Refused: "unavailable"}, true},
+		"not found during it":   {time.Second, record.Outcome{Refused: "not_found"}, false},
+		"unavailable after it":  {time.Hour, record.Outcome{Refused: "unavailable"}, false},
+	} {
+		request := record.Event{From: start.Add(c.at), To: start.Add(c.at + time.Second), Request: &record.Request{Outcome: c.outcome}}
+		if v := judge.Found([]record.Event{outage, request}); (len(v.Breaches) == 0) != c.held {
+			t.Errorf("%s: the breaches are %q", name, v.Breaches)
+		}
+	}
+}
+
+func TestARescueNeedsALastCopyAndFiveInTime(t *testing.T) {
+	start := time.Now()
+	for name, c := range map[string]struct {
+		rescue record.Rescue
+		took   time.Duration
+		held   bool
+	}{
+		"in time":      {record.Rescue{Before: 1, After: 5}, 45 * time.Second, true},
+		"late":         {record.Rescue{Before: 1, After: 5}, 46 * time.Second, false},
+		"too few":      {record.Rescue{Before: 1, After: 4}, time.Second, false},
+		"no last copy": {record.Rescue{Before: 2, After: 5}, time.Second, false},
+	} {
+		if v := judge.Rescues([]record.Event{{From: start, To: start.Add(c.took), Rescue: &c.rescue}}); (len(v.Breaches) == 0) != c.held {
+			t.Errorf("%s: the breaches are %q", name, v.Breaches)
+		}
+	}
+}
