@@ -1,5 +1,5 @@
 // Blackbox checks Tracewell's promises from outside. It imports nothing of the product, and knows only what
-// the docs say. docs/guarantees.md describes it.
+// the docs say. README.md describes it.
 package main
 
 import (
