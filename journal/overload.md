@@ -60,7 +60,7 @@ built: it would cost a client on a lossy line most of its tries. With the whole 
 ## A fetch that gets cheaper
 
 **Decision.** A fetch that meets a queue, or whose own process waits for a processor, asks three hosts in place of thirteen, repeats few probes and
-hedges late. [reading.md](../docs/protocol/reading.md#a-crowded-machine-or-line) has the rules.
+hedges late. Those rules were [replaced](fetch-planner.md).
 
 The collapse reproduces in a minute and a half. Run this under `taskset` on three threads, with `settle_s` 1 and `load_settle_s` 15:
 

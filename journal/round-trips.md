@@ -20,7 +20,7 @@ client having met a holder before.
 - **Regional copies.** A peer among a shard's nearest 24 hosts also holds it, if no sound holder is within 90 ms. Remote clients probe 24 hosts.
 - **A paid first flight.** If all likely holders are far, the client reads from the nearest at once, and pads the read to a third of the reply.
 - **Introductions.** The locator's holders send notes to the bundle's, who send their offers and tokens
-  [straight to the client](../docs/protocol/reading.md#introductions). This is the product, since `e7275f3`.
+  straight to the client. This was the product from `e7275f3` until [paid flights](paid-flights.md) replaced it.
 
 The first two are `regional-copies.patch` and `paid-flight.patch` in `experiments/variants`, and cut corners in their own favour.
 Both get round trips from the simulator. Regional holders know who is sound, and read from another's store, so nothing is copied

@@ -1,0 +1,96 @@
+# Journal
+
+Each entry is one decision: the problem, the options with their numbers, and what failed. Its figures are of the code at that time.
+[The docs](../docs/architecture.md) describe today's product. Where a design has been replaced, the last column says by what; the entry stays for its measurements and its reasons.
+
+## Reading
+
+| entry | decision | replaced |
+| --- | --- | --- |
+| [fetch-planner](fetch-planner.md) | A pure planner widens a search by one peer for each failure, so no crowd stops it | |
+| [pointers](pointers.md) | A holder that growth has left behind tells keepers at four points | |
+| [places](places.md) | Peers fit their own network coordinates, so clients can ask a few near ones | |
+| [routing](routing.md) | Everyone keeps a table of all peers, copied in slices | |
+| [routers](routers.md) | A peer counts only once a stranger gets through to it | |
+| [bans-by-key](bans-by-key.md) | Bans are by whole key, and those for a false history proof are kept for each pin | |
+| [crowds](crowds.md) | The holders of a hot item name enough caches at once. "Crowd" means clients here | |
+| [refusal-reasons](refusal-reasons.md) | `invalid_proof` needs both lies and a network that answers | |
+| [auditor-parallelism](auditor-parallelism.md) | A range of blocks steers its own parallelism | its turns on the line, by [one-queue](one-queue.md) |
+| [unknown-hashes](unknown-hashes.md) | `not_found` needs denials from most of the nearest peers | its search, by [fetch-planner](fetch-planner.md) |
+| [racing](racing.md) | Race the holders, hedge, and send parity | by [fetch-planner](fetch-planner.md) and [paid-flights](paid-flights.md) |
+| [round-trips](round-trips.md) | A locator's holders introduce a far client to the bundle's | by [paid-flights](paid-flights.md) |
+| [overload](overload.md) | A client that sees signs of overload asks less | by [fetch-planner](fetch-planner.md) and [one-queue](one-queue.md) |
+
+## Transport
+
+| entry | decision | replaced |
+| --- | --- | --- |
+| [transport](transport.md) | Our own transport, and not QUIC | |
+| [paid-flights](paid-flights.md) | A caller pays for a first flight with padding, and a token draws only one | |
+| [one-queue](one-queue.md) | A peer ranks all work in one queue, and a caller shares one measured line | |
+| [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
+| [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
+
+## Writing and repair
+
+| entry | decision | replaced |
+| --- | --- | --- |
+| [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
+| [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
+| [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | |
+| [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
+| [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
+| [pull-bytes](pull-bytes.md) | A pull names its code by hash, and shares stubs | |
+| [status-check](status-check.md) | `status --check` takes the checkpoint's age from the peers | |
+| [write-path](write-path.md) | One offer for each peer, and peers pass bundles on | its pacing, by [placer](placer.md) and [shuffle](shuffle.md) |
+| [repair](repair.md) | Holders watch, audit and nudge, and the next peer pulls | its rules, by [repair-planner](repair-planner.md) |
+| [calm-repair](calm-repair.md) | Repair waits by the copies left, and uses idle processor time | by [repair-planner](repair-planner.md) |
+| [slow-holders](slow-holders.md) | A slow last copy has slots and turns of its own | by [repair-planner](repair-planner.md) |
+| [tight-disks](tight-disks.md) | Shards spill to the nearest 88 hosts, and liars' receipts alone store nothing | that limit, by [repair-planner](repair-planner.md) |
+| [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
+
+## A peer's disk and memory
+
+| entry | decision |
+| --- | --- |
+| [store](store.md) | Two append-only files for each shard and a shared journal, and not Pebble |
+| [disk-faults](disk-faults.md) | Never check a write by reading it back, and check the folder before each receipt |
+| [write-once](write-once.md) | Only large batches of bundles skip the journal |
+| [peer-footprint](peer-footprint.md) | Two processors, and about 6 MB of garbage at any size |
+
+## Proofs and the chain
+
+| entry | decision |
+| --- | --- |
+| [bundle-shape](bundle-shape.md) | The witness is a tape in touch order, cut at transactions |
+| [code-placement](code-placement.md) | A peer keeps each contract once, and sends it with the bundle |
+| [locator-form](locator-form.md) | A locator is a full proof |
+| [header-proofs](header-proofs.md) | A header is proved to one of the asker's own peaks |
+| [skipping-proofs](skipping-proofs.md) | Earlier transactions' proofs are not skipped: it would save 6% |
+| [replay-speed](replay-speed.md) | What made replay faster, pass by pass, beside geth |
+| [state-tree](state-tree.md) | The full tree is immutable, and made of Go pointers |
+| [vm-gas-and-weight](vm-gas-and-weight.md) | Ethereum's gas prices, and a separate limit on a block's weight |
+| [ledger](ledger.md) | A model beside the contracts lets a small machine start at any block |
+
+## The gateway and the command line
+
+| entry | decision | replaced |
+| --- | --- | --- |
+| [gateway-budget](gateway-budget.md) | Requests share one budget of cores and memory, the smallest first | |
+| [verdicts](verdicts.md) | A comparison names what it passes over, a timeout is an error, and keys are secret | |
+| [client-timing](client-timing.md) | Responses stream behind a hold-back of 1 MiB | |
+| [gateway-requests](gateway-requests.md) | Long bodies share a fixed room, and connections are bounded | that room, by [gateway-budget](gateway-budget.md) |
+
+## Measuring and checking
+
+| entry | decision or finding | replaced |
+| --- | --- | --- |
+| [lab-design](lab-design.md) | One runner for real and simulated worlds, and a checker that does not use the verifier | |
+| [harder-lab](harder-lab.md) | The lab fails on refusals, and has subtler liars, cities and routers | |
+| [simulator](simulator.md) | An overlay of Go's runtime lets a simulation use many cores, or repeat | |
+| [lab-simulation-speed](lab-simulation-speed.md) | What made twelve simulated hours affordable | in part, by [simulator](simulator.md) |
+| [stock-dht](stock-dht.md) | The comparison with go-libp2p-kad-dht | |
+| [outside-check](outside-check.md) | A checker written from the docs alone, and what it found | |
+| [review](review.md) | Faults that readings of the code found before the first release | |
+| [first-version](first-version.md) | The baseline | |
+| [versions](versions.md) | Old against new, up to the first release | |
