@@ -15,7 +15,7 @@ These runs have 400 peers and no network: round trips come from the lab's models
 | --- | --- | --- |
 | 24 random landmarks, Cauchy's loss, a fixed bar for moving | 2% / 11% | 8 to 13% on `wan` |
 | height at most 0.6 of the shortest round trip | the same; pairs wrongly near fell from 4% to 0 | the same |
-| 8 near landmarks too | 2 to 3% / 10%; the worst tenth on `cities` fell from 34% to 27% | 16 to 24% |
+| 8 near landmarks too, and half the bar | 2 to 3% / 10%; the worst tenth on `cities` fell from 34% to 27% | 16 to 24% |
 | the bar rises with each step | 3% / 10% | 0 on `wan`, 0.5% on `cities` |
 
 Liars who follow the others drag a frame along for ever, unless it cools.

@@ -86,10 +86,16 @@ func (p *Peer) noteReach(ctx context.Context) {
 func (p *Peer) forward(ctx context.Context, f Forward) {
 	for beat.Sleep(ctx, beat.Align(time.Second)) == nil {
 		ip := p.member.Addr().Addr()
-		if ip.Is4() && transport.IsPublic(ip) && !slices.Contains(localAddrs(p.bound.Addr()), ip) {
+		if ip.Is4() && transport.IsPublic(ip) && !p.mayBeAt(ip) {
 			f.Keep(ctx)
 		} else if ip.IsValid() && beat.Sleep(ctx, beat.Align(time.Minute)) != nil {
 			return
 		}
 	}
+}
+
+// mayBeAt reports whether an address is the machine's own, or that cannot be told.
+func (p *Peer) mayBeAt(ip netip.Addr) bool {
+	local := localAddrs(p.bound.Addr())
+	return len(local) == 0 || slices.Contains(local, ip)
 }

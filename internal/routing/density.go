@@ -85,24 +85,16 @@ func Covering(point, radius uint64) wire.Slice {
 
 // Within returns all contacts no further than radius from point, nearest first.
 func (t *Table) Within(point, radius uint64) []transport.Contact {
-	return within(t.In(Covering(point, radius)), point, radius)
-}
-
-func within(contacts []transport.Contact, point, radius uint64) []transport.Contact {
+	contacts := t.In(Covering(point, radius))
 	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool { return uint64(c.ID)^point > radius })
 	SortByDistance(contacts, point)
 	return contacts
 }
 
-// Around returns n contacts for someone who looks for a point, nearest first.
+// EntriesAround returns n entries for someone who looks for a point, nearest first.
 // They are the nearest, unless a crowd has taken those places. Then a quarter
 // are the nearest, and the others are those of the region that stand apart from
 // the crowd. No short list can be proof against every crowd: [Table.Within] is.
-func (t *Table) Around(point uint64, n int) []transport.Contact {
-	return Contacts(t.EntriesAround(point, n))
-}
-
-// EntriesAround is [Table.Around] with hints.
 func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	expected := (n + 1) / 2
 	radius := t.Radius(expected)

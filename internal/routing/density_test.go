@@ -80,7 +80,7 @@ func TestACrowdPushesNobodyOut(t *testing.T) {
 		key, radius := rng.Uint64(), routing.Radius(c.size, 8)
 		honest := scatter(rng, c.size, 0, math.MaxUint64, 0)
 		table := tableOf(scatter(rng, c.crowd, key, radius/uint64(c.tighter), 30_000), honest)
-		region, around := table.Within(key, radius), table.Around(key, 32)
+		region, around := table.Within(key, radius), routing.Contacts(table.EntriesAround(key, 32))
 		for _, h := range tableOf(honest).Within(key, radius) {
 			if !slices.Contains(region, h) {
 				t.Errorf("%+v: the table lacks %v", c, h)
@@ -96,7 +96,7 @@ func TestAroundIsNearestWithoutACrowd(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
 	table := tableOf(scatter(rng, 3000, 0, math.MaxUint64, 0))
 	for range 500 {
-		if point, n := rng.Uint64(), rng.IntN(100); !slices.Equal(table.Around(point, n), table.Nearest(point, n)) {
+		if point, n := rng.Uint64(), rng.IntN(100); !slices.Equal(table.EntriesAround(point, n), table.Walk(point, n)) {
 			t.Fatalf("the %d round %x differ", n, point)
 		}
 	}
@@ -113,9 +113,9 @@ func TestACrowdThatNamesOnlyItselfIsNotBelieved(t *testing.T) {
 	rng := rand.New(rand.NewPCG(6, 6))
 	honest, ground := scatter(rng, 30, 0, 1<<60, 0), scatter(rng, 300, 1<<58, 1<<50, 100)
 	lists := tellers{ground[0]: ground, honest[0]: slices.Concat(honest, ground)}
-	got, _ := tableOf(honest, ground).Copy(t.Context(), lists, wire.SliceOf(0, 4), []transport.Contact{ground[0], honest[0]})
+	got, _ := tableOf(honest, ground).CopyEntries(t.Context(), lists, wire.SliceOf(0, 4), []transport.Contact{ground[0], honest[0]})
 	for _, h := range honest {
-		if !slices.Contains(got, h) {
+		if !slices.Contains(routing.Contacts(got), h) {
 			t.Fatalf("the copy lacks %v", h)
 		}
 	}

@@ -64,7 +64,7 @@ func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (
 	return reply.Key, pong, err
 }
 
-// AskNearest asks a peer for n peers round a point, as [Table.Around] picks them. It also returns who answered.
+// AskNearest asks a peer for n peers round a point, as [Table.EntriesAround] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
 	from, entries, err := AskNearestEntries(ctx, c, to, point, n)
 	return from, Contacts(entries), err
@@ -97,13 +97,6 @@ func AskSliceEntries(ctx context.Context, c Caller, to transport.Contact, s wire
 		entries = append(entries, hint.Entry{Contact: from})
 	}
 	return slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) }), nil
-}
-
-// AskWithin asks a peer for all the peers no further than radius from point,
-// and returns them nearest first. No crowd pushes anyone out of this answer.
-func AskWithin(ctx context.Context, c Caller, to transport.Contact, point, radius uint64) ([]transport.Contact, error) {
-	contacts, err := AskSlice(ctx, c, to, Covering(point, radius))
-	return within(contacts, point, radius), err
 }
 
 // Resolve turns a root file's bootstrap entries into contacts of unknown

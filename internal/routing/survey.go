@@ -23,17 +23,11 @@ const (
 	loners = 8
 )
 
-// Copy fetches what a slice holds now, from up to three of sources in order.
+// CopyEntries fetches what a slice holds now, from up to three of sources in order.
 // It stops at one that confirms most of what the table has; otherwise it
 // takes all that they say, since leaving a peer out does more harm than naming
 // one that is not there. It reports false if nobody answered, and does not
 // change the table. Hints need a second opinion too: see opinion.go.
-func (t *Table) Copy(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]transport.Contact, bool) {
-	entries, ok := t.CopyEntries(ctx, c, s, sources)
-	return Contacts(entries), ok
-}
-
-// CopyEntries is [Table.Copy] with hints.
 func (t *Table) CopyEntries(ctx context.Context, c Caller, s wire.Slice, sources []transport.Contact) ([]hint.Entry, bool) {
 	return t.copyVetted(ctx, c, s, sources, func([]hint.Entry) bool { return true })
 }

@@ -8,6 +8,7 @@
 // A table holds hints, which may be stale or false. Nothing depends on them
 // but speed: a call proves who answers it. Each peer checks by ping the slice
 // of the space that it lives in, and others copy that slice from it.
+// docs/protocol/routing.md has the rules.
 package routing
 
 import (

@@ -1,5 +1,5 @@
 // Package wire defines the requests and replies with which items are read and
-// peers are found. docs/protocol/reading.md specifies them.
+// peers are found. docs/protocol/reading.md and routing.md specify them.
 package wire
 
 import (
