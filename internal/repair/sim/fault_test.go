@@ -143,6 +143,9 @@ func (n *node) damage(shard item.Shard, lost items) {
 	n.w.disturb(shard, 0)
 }
 
+// slowLineTime is what the slowest line needs to send all that a node has, to an honest peer and to a liar.
+func (n *node) slowLineTime() time.Duration { return 2 * time.Duration(n.used/slowSpeed) * time.Second }
+
 // faults lists what can go wrong besides churn.
 var faults = []func(*world){
 	func(w *world) { w.any().restart(w.between(time.Second, 10*time.Minute)) },
@@ -190,9 +193,12 @@ var faults = []func(*world){
 		})
 	},
 	func(w *world) {
-		_, killed := w.strand(w.anyShard())
+		survivor, killed := w.strand(w.anyShard())
 		for range killed {
 			w.recruit()
+		}
+		if survivor != nil && survivor.speed == slowSpeed { // from an earlier fault
+			w.excuseAll(survivor.slowLineTime())
 		}
 	},
 	func(w *world) { // a last copy on the slowest line
@@ -201,10 +207,10 @@ var faults = []func(*world){
 			w.recruit()
 		}
 		if survivor != nil {
-			speed, line := survivor.speed, time.Duration(survivor.used/slowSpeed)*time.Second
+			speed := survivor.speed
 			survivor.speed = slowSpeed
-			w.excuseAll(2 * line)
-			w.after(2*line+repairTime, func() { survivor.speed = speed })
+			w.excuseAll(survivor.slowLineTime())
+			w.after(survivor.slowLineTime()+repairTime, func() { survivor.speed = speed })
 		}
 	},
 	func(w *world) { // a crowd takes what it can, and leaves with it
