@@ -1,5 +1,7 @@
 # Repair that stays calm
 
+[The planner](repair-planner.md) has since replaced the pacing, the patience and the turns on this page.
+
 **Decision.** Repair waits in proportion to the copies left, stops when its reason ends, and uses idle processor time,
 with a floor for machines that have none. [The protocol](../docs/protocol/repair.md) has the rules.
 

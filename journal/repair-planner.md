@@ -1,0 +1,102 @@
+# Repair round a pure planner
+
+**Decision.** One package decides, with no goroutine, clock, disk or map order, and a driver does the I/O. Holders do all the waiting, and a
+nudged peer does none. One ranking by copies replaces the backfill put-off and the pacing by idle time. The holder's line, and not the pullers, says who is served.
+[The protocol](../docs/protocol/repair.md) has the rules. They replace those of [repair](repair.md), [calm repair](calm-repair.md) and [slow holders](slow-holders.md).
+
+## The problem
+
+At `b6ef0fa`, decisions, 54 named durations and I/O were mixed, and a failing seed could not be run again. Each symptom had had its own cure, and the cures made faults:
+
+| fault | the cure behind it | now |
+| --- | --- | --- |
+| A last copy waited 30 minutes during a backfill | all repair stood aside for bridges | only differences that a bridge may be delivering wait, and not if a holder of a scarce shard is lost |
+| Items were on 2 hosts after 85 s under load | repair waited for idle processors | rank alone |
+| Tricklers held rescue slots for two hours | salvage had its own slots, turns and deadline | a sync that falls behind leaves the budget, and the slowest gives way |
+| 20 ground identities held all 8 places | the radius only added holders | a crowd gets no place |
+| A rebuild took errors for success | | a record of unread blocks, on disk |
+
+## What it gains
+
+Real peers on the simulated clock and `wan`, one run each unless two are given. The release's times for the lone survivor are from [its journal](repair.md#the-last-holder).
+
+| | `b6ef0fa` | now |
+| --- | --- | --- |
+| last copy to 5, in a backfill | 30 min to a second copy | 12 and 15 s |
+| `aimed/last-copy-among-misroute` | one honest copy after 2 min | 5 after 9 s, 8 after 53 s |
+| survivor at 10 Mbit/s with 8 MB of last copies (its line needs 6 s): all at 5 | 52 s | 29 s |
+| with 32 MB (26 s) | 64 s | 44 and 46 s |
+| growth from a partition of 30 s, three sides | 1 to 5% | 1 to 4% |
+| shares pulled for 8 deaths and joins, seeds 2 to 4 | 16.2, 12.9, 12.7 | 16.2, 13.6, 13.1 |
+| of those, by honest peers | 14.8, 11.2, 11.0 | 14.9, 11.1, 11.0 |
+| other traffic then, kbit/s | 10, 9, 9 | 11, 10, 10 |
+| named durations in repair | 54 | 22, of which the planner has 8 |
+| lines, without tests | 3,640 | 3,561 at `7307a34`: 2,300 that decide, and the driver |
+
+    cd experiments && go test ./repairtime -run Lone -v -args -seed 3
+    go test ./upkeep -v -args -seed 2 -blocks 1024 -bundle 40000 -deaths 8 -gap 3m
+
+Upkeep is 0 to 6% higher, and nearly all of that is stallers and drippers, which copy until a first audit has timed out. On seed 1, with three deaths, it was 8% higher, with 9.4 copies against 9.1.
+**The code is not much shorter.** Pacing, turns and salvage went, and crowds, the sample, peers behind routers and the rebuild's record came.
+
+## Choices
+
+**Who waits.** Before, a nudged peer repeated the holder's whole walk, with a quartered patience, and a rule against recruiting too early. Now it counts only nearer peers that
+hold the shard and pass audits. A false nudge can make it start a pull that it stops within seconds. With 3 s for that, peers whose first packets were slow took shards wrongly (1,637 items copied for a
+share of 614). The cause was not the 3 s, as first guessed, but newcomers that nudged from a table of five. So a peer only answers nudges until its table is steady.
+Holding every new peer for 45 s also cured that, but left `small/junk` at 4 copies.
+
+**Deaths or a partition.** Waiting by the copies left cannot meet both 45 s for five copies and a calm partition of 30 s. The silent share of a peer's partners does not tell them apart either, since holders that die together
+are most of them. A sample of strangers does, in one round trip. With 16 peers and a fallback of 25 s, a side of 14 in 40 grew by 18%; with 24 and 30 s, and the dead that a recruit meets counted as awaited, 4% at most.
+Those three were changed together.
+
+**Crowds.** Routing's test passes 27 in the radius, and the attack needs 20, so repair has a lower bar: a false alarm here costs only copies. Giving a crowd two places was rejected on paper, since finding two sound ones among 300 takes 300 audits.
+
+| test | false alarms, 48 and 200 peers | 20 spread among 56, real peers |
+| --- | --- | --- |
+| by shells | 0.1%, 0.26% | missed: the crowd swelled the size to 76, and 6 of it lay past the radius and filled five places |
+| and held against the rest of the network | 1.8%, 0.38% | missed, the same way |
+| **by shells, and half a shell more** | 0.1%, 0.26% | 5 honest copies in 15 s |
+
+Among 48 peers a spread crowd of 20 still hides one time in 20, and among 160 in none of 2,000.
+
+**The last holder's line.** Pullers used to take turns by guessing at each other's progress. Now the holder refuses all but the best rank. For the survivor with 32 MB, seconds until all had 5 copies:
+
+| | |
+| --- | --- |
+| rank by copies and other pullers | 67, 61 |
+| and begun shards first | 75, 64 |
+| and the transport's real queue in place of a model | 67, 66, 71 |
+| **and the line's speed believed only up to 2 MB/s** | **46, 44** |
+
+The guess had been that too many shards were begun at once. A log of each booking showed that the estimate of the line was still the load's 170 MB/s, so 13 MB were taken on in four seconds, and the transport
+then crawled for half a minute. The middle two rows gain nothing by themselves here, and were not taken out again to see what they add to the last.
+
+An earlier rank counted all bytes sent of a shard, whoever had them. One peer that pulled without end then made a last copy rank as any other.
+
+**Slow lines.** The first planner blamed others for its own line: at 100 KB/s it ran 8 audits and 3 syncs, failed every holder, and stopped each sync before an item had come.
+It now runs one of each for 64 KB/s that it has seen.
+
+**Audits.** Time is earned only by bytes that have passed their checks, unless the auditor has the item. So an honest peer gets a strike if one part of a bundle that the auditor lacks takes it over 13 s.
+A size is judged by what came, so a dripper gains nothing by understating its claim.
+
+## What the simulation found
+
+| run | cause |
+| --- | --- |
+| a slow last holder among seven tricklers had one copy after 12 minutes, in 3 seeds of 12 | a salvage ended its turn after each batch, and tried the tricklers again; it now has no turns. An honest source that found the slots full was also stopped, and now evicts one that is half as fast. 12 seeds then took 2 to 6 minutes |
+| 7 copies for good, in a network of 24 beside a crowd | too few hosts lay outside it; peers in it are now asked as well |
+| a peer that claimed one item too many was audited after every failed sync | only the first failure is a reason now |
+
+Two planted faults at first went unnoticed. The checker had counted the disks of peers that died before a proof, and a shard with no copy in reach as whole. Both checks were tightened.
+
+A plan takes about 28 µs in the simulation on a busy machine, after `time.Time` gave way to an integer. The profile is flat, so a day's cost is its 200,000 plans. Liars cause most of those.
+
+RESULTS
+
+## Left open
+
+- A peer that holds other shards soundly, claims a scarce one and copies none of it keeps its place for 200 s while its other holdings grow. Four of those among seven recruits would pass the 45 s.
+- Where over a quarter of the network dies at once, or a small network's sample is unlucky, a third to fifth copy waits 30 s more.
+- If a rebuilding peer dies for good when the shard is no longer thin, the rest of its locators are not rebuilt.
+- The tests on real peers are no quicker. Their time goes to the transport and to loading, and they were kept as they were.
