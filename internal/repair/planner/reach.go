@@ -16,8 +16,8 @@ const sampleSize = 24
 type reach struct {
 	sample  []*partner
 	drawnAt Time // zero while there is no sample
-	// clear says that three quarters have answered, and cutOff that under a third have.
-	clear, cutOff bool
+	// certain says that nine tenths have answered, clear three quarters, and cutOff under a third.
+	certain, clear, cutOff bool
 	// needed says that a shard has gone by it since the last plan began.
 	needed bool
 }
@@ -43,6 +43,7 @@ func (p *Planner) countReach() {
 		}
 	}
 	// A small network has few to draw from, and a few dead ones prove nothing.
+	r.certain = missing <= len(r.sample)/10
 	r.clear = missing <= max(len(r.sample)/4, 2)
 	r.cutOff = missing > max(2*len(r.sample)/3, sampleSize/4)
 }
@@ -86,7 +87,10 @@ func (p *Planner) want(s *shard) int {
 		if r.needed = true; r.drawnAt == 0 {
 			p.drawSample()
 		}
-		if r.clear || !p.waitUntil(s.lostAt.Add(hesitation)) {
+		// Of just five, some would be liars that pass audits, or have yet to fail them.
+		if r.certain {
+			want = item.Copies
+		} else if r.clear || !p.waitUntil(s.lostAt.Add(hesitation)) {
 			want = safeCopies
 		}
 	}

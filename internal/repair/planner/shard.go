@@ -90,6 +90,8 @@ type tie struct {
 	// says that its tallies are of the same blocks as this peer's.
 	claim          *holdings.Claim
 	current, whole bool
+	// most says that it has three quarters of the largest claim.
+	most bool
 	// met is the last round in which the walk came to it, and asked the last in
 	// which it was among those that should have the shard now.
 	met, asked uint64
@@ -202,6 +204,7 @@ func (p *Planner) weigh(s *shard) {
 		}
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.claim.Contents, usual) || t.whole && !t.current
+		t.most = hasMost(t.claim.Contents, largest) || t.whole && !t.current
 		s.filling = s.filling || t.claim.Filling && t.record.Sound()
 		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
@@ -211,7 +214,7 @@ func (p *Planner) weigh(s *shard) {
 				kept.add(t.host)
 			}
 		}
-		if !t.record.Faulted() && t.misses == 0 && (hasMost(t.claim.Contents, largest) || t.whole && !t.current) {
+		if !t.record.Faulted() && t.misses == 0 && t.most {
 			likely.add(t.host)
 		}
 	}

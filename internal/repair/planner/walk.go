@@ -194,9 +194,18 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 		}
 		// Before it begins, a peer gives its first audits a moment more.
 		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.waitUntil(s.since.Add(haste))
-		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && (t.whole || !s.whole && t.placed) {
+		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) {
 			nearer.add(t.host)
 		}
 	}
 	return nearer.len >= item.Copies || nearer.has(p.host)
+}
+
+// suffices reports whether a nearer owner's copy makes this peer's needless. Where most
+// holders are stuck with a part, that passes for whole, and must keep nobody from the rest.
+func (s *shard) suffices(t *tie) bool {
+	if t.whole {
+		return t.most || s.mostHere
+	}
+	return !s.whole && t.placed
 }
