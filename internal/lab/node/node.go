@@ -163,7 +163,10 @@ func (n *Node) behave(c Conduct) {
 }
 
 func (n *Node) holds(key item.Key, cached bool) bool {
-	read := wire.Read{Key: key, Known: n.root.Anchor().Size(), To: 1, Probe: true, Upkeep: !cached}
+	read := wire.Read{Key: key, Known: n.root.Anchor().Size(), To: 1, Probe: true}
+	if !cached { // a probe reads too little of the disk to find damage
+		read.To, read.Probe, read.Upkeep = item.MaxParts, false, true
+	}
 	reply := n.handler.Serve(context.Background(), transport.Request{Proved: true, Room: transport.MaxReply, Body: read.Encode()})
 	return len(reply.Body) > 0 && wire.Status(reply.Body[0]) != wire.StatusNotHere
 }
