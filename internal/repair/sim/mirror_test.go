@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -303,51 +304,62 @@ func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
 	}
 }
 
-// TestUpkeep prints what is copied, as a share of the durable data an hour, and scaled to 1.35 GB a peer.
+// TestUpkeep prints what is copied at 15% churn, scaled to 1.35 GB of durable data a peer.
 func TestUpkeep(t *testing.T) {
 	if *upkeepFlag == 0 {
-		t.Skip("a measurement: give -upkeep 12h")
+		t.Skip("a measurement: give -upkeep 8h")
 	}
-	for _, c := range []struct {
-		shape  float64
-		spread bool
-	}{{1, false}, {1, true}, {0.5, false}, {0.5, true}} {
-		w := newWorld(options{seed: *firstFlag, peers: 300, shardBits: 9, bundleSize: 20_000, spread: c.spread})
-		var mortal func(*node, bool)
-		mortal = func(n *node, founder bool) {
-			draw := func() float64 { return math.Pow(w.random.ExpFloat64(), 1/c.shape) / math.Gamma(1+1/c.shape) / 0.15 }
-			hours := draw()
-			// A founder is met at a random moment, which is likelier to fall in a long life.
-			for founder {
-				if hours, founder = draw(), true; w.random.Float64()*500 < hours {
-					hours, founder = hours*w.random.Float64(), false
+	for _, shape := range []float64{1, 0.5} {
+		for _, spread := range []bool{false, true} {
+			t.Run(fmt.Sprintf("shape %v, mirrors %v", shape, spread), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(options{seed: *firstFlag, peers: 160, shardBits: 7, bundleSize: 20_000, spread: spread})
+				for _, n := range slices.Clone(w.nodes) {
+					w.doom(n, shape, true)
 				}
-			}
-			w.after(time.Duration(hours*float64(time.Hour)), func() { n.die(); mortal(w.join(w.draw()), false) })
+				w.run(2 * time.Hour)
+				t.Log(w.upkeep(*upkeepFlag))
+			})
 		}
-		for _, n := range slices.Clone(w.nodes) {
-			mortal(n, true)
-		}
-		w.run(2 * time.Hour)
-		pulled, born, watched, lacking, all := w.pulled, w.born, 0, 0, 0
-		const samples = 24
-		for range samples {
-			w.run(*upkeepFlag / samples)
-			l, a := w.lacking()
-			lacking, all = lacking+l, all+a
-			for _, n := range w.nodes {
-				watched += len(n.watch)
-			}
-		}
-		var used int64
-		for _, c := range w.table {
-			used += w.byID[c.ID].used
-		}
-		durable := float64(w.bytes(firstItems)) * float64(len(w.shards)) * item.Copies
-		churn := float64(w.born-born) / float64(w.peers) / upkeepFlag.Hours()
-		share := float64(w.pulled-pulled) / durable / upkeepFlag.Hours() * 0.15 / churn
-		t.Logf("%+v: churn %.3f; at 0.15, %.3f an hour, or %.2f Mbit/s; %.1f copies on disk; %.1f mirrors expected, %d of %d not whole; watches %d; %v",
-			c, churn, share, share*1.35e9*8/3600/1e6, float64(used)/durable*item.Copies,
-			float64(all)/samples/float64(len(w.shards)), lacking, all, watched/samples/w.peers, w.violation)
 	}
+}
+
+// doom has a node replaced at the end of a Weibull lifetime, whose mean makes churn 15% an hour.
+func (w *world) doom(n *node, shape float64, founder bool) {
+	draw := func() float64 { return math.Pow(w.random.ExpFloat64(), 1/shape) / math.Gamma(1+1/shape) / 0.15 }
+	hours := draw()
+	if founder { // it is met at a random moment, which is likelier to fall in a long life
+		const longest = 500
+		for w.random.Float64()*longest > hours {
+			hours = draw()
+		}
+		hours *= w.random.Float64()
+	}
+	w.after(time.Duration(hours*float64(time.Hour)), func() {
+		n.die()
+		w.doom(w.join(w.draw()), shape, false)
+	})
+}
+
+func (w *world) upkeep(span time.Duration) string {
+	const samples = 24
+	pulled, born, watched, lacking, all := w.pulled, w.born, 0, 0, 0
+	for range samples {
+		w.run(span / samples)
+		l, a := w.lacking()
+		lacking, all = lacking+l, all+a
+		for _, n := range w.nodes {
+			watched += len(n.watch)
+		}
+	}
+	var used int64
+	for _, c := range w.table {
+		used += w.byID[c.ID].used
+	}
+	durable := float64(w.bytes(firstItems)) * float64(len(w.shards)) * item.Copies
+	churn := float64(w.born-born) / float64(w.peers) / span.Hours()
+	hourly := float64(w.pulled-pulled) / durable / span.Hours() * 0.15 / churn
+	return fmt.Sprintf("%.2f Mbit/s, from churn of %.3f; %.1f copies on disks; %.1f mirrors expected, %d of %d not whole; a peer watches %d; violation: %v",
+		hourly*1.35e9*8/3600/1e6, churn, float64(used)/durable*item.Copies,
+		float64(all)/samples/float64(len(w.shards)), lacking, all, watched/samples/w.peers, w.violation)
 }
