@@ -24,7 +24,7 @@ const mirrorRank = item.Copies + 1
 
 // probation is how long an empty peer waits to offer mirrors, if it joins a network
 // that has them. Those who leave mostly leave early, and each costs its mirrors twice.
-const probation = time.Hour
+const probation = 2 * time.Hour
 
 // Hints tells where the other peers are, and how they stand. No method may block.
 type Hints interface {

@@ -49,7 +49,8 @@ func (p *Planner) follow(s *shard) bool {
 		s.trustUntil = p.now
 	}
 	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.waitUntil(s.trustUntil)
-	if s.followed = safe && s.point^uint64(p.Self.ID) > p.radius && !p.waitUntil(s.consideredUntil); s.followed {
+	mayOwn := s.point^uint64(p.Self.ID) <= p.radius || s.choice != nil && s.choice.standIn || p.waitUntil(s.consideredUntil)
+	if s.followed = safe && !mayOwn; s.followed {
 		s.likely, s.places, s.duty, s.spared = item.Copies, s.places[:0], placement.None, false
 		for _, t := range s.ties {
 			t.placed, t.waitingSince = false, 0

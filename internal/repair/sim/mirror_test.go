@@ -232,6 +232,16 @@ func TestWobblesAndRestartsMoveNoBytes(t *testing.T) {
 	})
 }
 
+func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
+	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.restart(time.Second)
+		}
+		w.run(10 * time.Second) // before anyone nudges
+		w.await(t, item.Copies, 0)
+	})
+}
+
 func TestMirrorsGiveWayToDurableData(t *testing.T) {
 	each(t, 2, options{peers: 60, shardBits: 7, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
@@ -271,10 +281,10 @@ func TestTightDisksKeepNoMirrors(t *testing.T) {
 	})
 }
 
-func TestANewcomerWaitsAnHourToMirror(t *testing.T) {
+func TestANewcomerWaitsTwoHoursToMirror(t *testing.T) {
 	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		n := w.join(w.draw())
-		if w.run(55 * time.Minute); n.notice.Mirrors {
+		if w.run(115 * time.Minute); n.notice.Mirrors {
 			t.Error("it offers mirrors early")
 		}
 		if w.run(10 * time.Minute); !n.notice.Mirrors {
