@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	leastHosts = 5
-	poll       = time.Second
-	forever    = time.Duration(math.MaxInt64)
+	leastHosts  = 5
+	poll        = time.Second
+	reportEvery = 10 * time.Second
+	forever     = time.Duration(math.MaxInt64)
 	// joinPatience bounds the wait for tables of peers to fill.
 	joinPatience = 2 * time.Minute
 	// loadPatience is how long the load may go without progress before it has failed.
@@ -63,6 +64,7 @@ func (r *run) awaitMirrors(ctx context.Context) error {
 	r.setWeather(unlimited)
 	limit := cmp.Or(r.plan.LoadSettle.Duration(), forever)
 	var least int64
+	reported := time.Now()
 	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < loadPatience; {
 		if err := beat.Sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
 			return err
@@ -71,6 +73,10 @@ func (r *run) awaitMirrors(ctx context.Context) error {
 		now := r.fleet.Measure()
 		if time.Since(began) < placeTime || now.MirrorsDue < least {
 			least, fell = now.MirrorsDue, time.Now()
+		}
+		if time.Since(reported) >= reportEvery {
+			r.log.Info("waiting for mirrors", "due", now.MirrorsDue, "copies", now.Items)
+			reported = time.Now()
 		}
 		if time.Since(began) >= placeTime && now.MirrorsDue == 0 {
 			break
@@ -94,7 +100,6 @@ func (r *run) awaitJoins(ctx context.Context) error {
 }
 
 func (r *run) awaitStored(ctx context.Context) error {
-	const reportEvery = 10 * time.Second
 	var stored uint64
 	for grew, reported := time.Now(), time.Now(); stored < r.plan.Blocks; {
 		if err := beat.Sleep(ctx, poll); err != nil {

@@ -76,7 +76,7 @@ func (p *Planner) observeMirrors() {
 	for _, c := range m.chosen {
 		s, _ := p.find(c.shard)
 		// A shard that has no items yet is left for a bridge to give to its owners.
-		if s != nil && s.state == Owned || c.standIn && (s == nil || s.size == 0) && !p.isOwnedNearby(c.shard) {
+		if s != nil && s.state == Owned || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard) {
 			continue
 		}
 		size := m.size
@@ -189,7 +189,7 @@ func (c *Counts) countMirror(s *shard) {
 	if s.held.All.Count() > 0 {
 		c.Mirrors, c.MirrorBytes = c.Mirrors+1, c.MirrorBytes+s.held.All.Bytes()
 	}
-	if s.choice != nil && s.size > 0 && !s.whole {
+	if s.choice != nil && !s.whole && s.hasItems() {
 		c.MirrorsDue++
 	}
 }

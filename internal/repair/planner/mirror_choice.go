@@ -105,7 +105,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 			}
 		}
 		if rank < item.Copies/2 {
-			nearest, filled = nearest+1, filled+int(bit(p.hasItems(id)))
+			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
 		}
 	}
 	// Where many shards have no items, a mirror that is not claimed proves nothing.
@@ -115,7 +115,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 	return expected
 }
 
-func (p *Planner) hasItems(id item.Shard) bool {
+func (p *Planner) holdsAny(id item.Shard) bool {
 	s, _ := p.find(id)
 	return s != nil && s.held.Settled.Count() > 0
 }

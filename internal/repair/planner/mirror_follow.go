@@ -66,12 +66,19 @@ func (p *Planner) shuns(s *shard, t *tie) bool {
 		return false
 	}
 	// An owner claims nothing of a shard that has no items yet.
-	lacks := p.believed(t.partner) && !t.owns() && (s.size > 0 || len(t.summary.Claims) == 0)
+	lacks := p.believed(t.partner) && !t.owns() && (len(t.summary.Claims) == 0 || s.hasItems())
 	if lacks || t.liveness == silent || t.failing() || t.record.Faulted() || t.letdowns > 0 && p.now < t.nextSync {
 		t.shunnedUntil = p.now.Add(term)
 		return true
 	}
 	return p.now < t.shunnedUntil && !t.counts()
+}
+
+// hasItems reports whether a shard is known to have any. A claim of a mirror does not show that.
+func (s *shard) hasItems() bool {
+	return s.held.All.Count() > 0 || slices.ContainsFunc(s.ties, func(t *tie) bool {
+		return t.owns() && t.record.Sound() && t.claim.Contents.Count() > 0
+	})
 }
 
 // findSources takes those that the hints expect to own a shard, or that a walk has found.
