@@ -16,8 +16,8 @@ type Totals struct {
 	Items int64
 	// Known counts the entries in their tables of peers.
 	Known int64
-	// MirrorsDue counts the mirrors that they have yet to fill.
-	MirrorsDue int64
+	// Mirrors counts those that they keep, and MirrorsDue those that they have yet to fill.
+	Mirrors, MirrorsDue int64
 	// Upkeep and CPU are what peers of every kind have used since the start.
 	Upkeep uint64
 	CPU    record.MS
@@ -25,15 +25,16 @@ type Totals struct {
 
 // Measure takes the usage and the folder's size of every running peer.
 func (f *Fleet) Measure() Totals {
-	var items, known, due atomic.Int64
+	var items, known, mirrors, due atomic.Int64
 	f.eachRunning(f.All(), func(m *member) {
 		if f.measure(m); m.life != nil && f.serves(m) {
 			items.Add(int64(m.life.last.Items))
 			known.Add(int64(m.life.last.Known))
+			mirrors.Add(int64(len(m.life.last.Mirrors)))
 			due.Add(int64(m.life.last.MirrorsDue))
 		}
 	})
-	return Totals{items.Load(), known.Load(), due.Load(), f.upkeep.Load(), record.MS(f.cpuMS.Load())}
+	return Totals{items.Load(), known.Load(), mirrors.Load(), due.Load(), f.upkeep.Load(), record.MS(f.cpuMS.Load())}
 }
 
 func (f *Fleet) measure(m *member) {

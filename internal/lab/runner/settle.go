@@ -56,7 +56,7 @@ func (r *run) load(ctx context.Context) error {
 }
 
 // awaitMirrors applies the scenario's delays without its rate limits, so that peers
-// can measure each other and make mirrors, until none is due or they have stopped making any.
+// can measure each other and make mirrors, until hardly any is due or they have stopped making any.
 func (r *run) awaitMirrors(ctx context.Context) error {
 	if r.plan.Network == workload.LAN {
 		return nil
@@ -78,7 +78,7 @@ func (r *run) awaitMirrors(ctx context.Context) error {
 			r.log.Info("waiting for mirrors", "due", now.MirrorsDue, "copies", now.Items)
 			reported = time.Now()
 		}
-		if time.Since(began) >= placeTime && now.MirrorsDue == 0 {
+		if time.Since(began) >= placeTime && 100*now.MirrorsDue <= now.Mirrors { // a few hints are always moving
 			break
 		}
 	}

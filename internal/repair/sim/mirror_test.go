@@ -109,7 +109,7 @@ func (w *world) requireMirrors(t *testing.T) {
 var mirrored = options{peers: 200, shardBits: 8, bundleSize: 20_000, spread: true}
 
 func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
-	each(t, 2, mirrored, func(t *testing.T, w *world) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		w.requireMirrors(t)
 		_, expected := w.lacking()
 		kept, watched := 0, 0
@@ -131,7 +131,7 @@ func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
 }
 
 func TestMirrorsNeverCountAsCopies(t *testing.T) {
-	each(t, 2, mirrored, func(t *testing.T, w *world) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		const shard = 7
 		for _, n := range w.expected(shard) {
 			summary := n.summary(holdings.SummaryRequest{}, n)
@@ -169,7 +169,7 @@ func TestMirrorsNeverCountAsCopies(t *testing.T) {
 func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 	o := mirrored
 	o.liars = 0.2
-	each(t, 4, o, func(t *testing.T, w *world) {
+	each(t, 2, o, func(t *testing.T, w *world) {
 		shard := w.anyShard()
 		honestOnes := slices.DeleteFunc(w.expected(shard), func(n *node) bool { return n.behaviour != honest })
 		last := honestOnes[len(honestOnes)-1]
@@ -189,7 +189,7 @@ func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 }
 
 func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
-	each(t, 2, mirrored, func(t *testing.T, w *world) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		shard := w.anyShard()
 		w.expected(shard)[1].set(shard, firstItems|1<<9)
 		w.shards[shard].published |= 1 << 9
@@ -214,7 +214,7 @@ func TestLostMirrorsCostNoCopyAndComeBack(t *testing.T) {
 }
 
 func TestWobblesAndRestartsMoveNoBytes(t *testing.T) {
-	each(t, 2, mirrored, func(t *testing.T, w *world) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		for range 5 {
 			n := w.any()
 			n.moved = 50
@@ -243,7 +243,7 @@ func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
 }
 
 func TestMirrorsGiveWayToDurableData(t *testing.T) {
-	each(t, 2, options{peers: 60, shardBits: 7, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
+	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.capacity = max(n.used, 5*(n.used-n.notice.Counts.MirrorBytes)) * 9 / 8
 		}

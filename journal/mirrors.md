@@ -1,0 +1,65 @@
+# Mirrors
+
+**Problem.** The slowest 1% of traces belong to clients with no good holder near them. The durable 8 must stay blind to where
+peers are, so a site with a twentieth of the peers has no copy of two shards in three. Volunteers leave most of their disk idle.
+
+**Decision.** Peers keep extra copies where `hint.Holders` expects them, through repair's planner and sync.
+[The rules](../docs/protocol/mirrors.md). All figures below are from simulations, on a busy machine.
+
+## A mirror is surplus that is kept current
+
+Repair already had a state for a copy that nobody may count, and that goes only on the proof of 8 owners. A mirror is claimed as
+that, with one more flag. So "never counts toward a proof" and "is handed on while scarce" needed no new code, and the folder needs no mark.
+The flag is needed because surplus does count toward a shard's rank, and toward the median that defines a whole copy: a half-filled mirror would lower it.
+
+The price: a retiring peer proves its mirrors too, and a mirror's room is freed only when its shard has 8 audited copies.
+Mirrors stop at 70% of the capacity, so durable data has 30% in hand meanwhile.
+
+## Following two owners
+
+Surplus is walked: all 8 owners are pinged, polled and audited. A peer at a small site mirrors shards of up to 128 peers.
+A mirror follows two owners instead, preferring those already watched, and walks only if neither vouches for it. A peer watches 13 to 16
+others, with mirrors or without. Walking every mirror was not built. When every other copy is killed, whole peers are back at 5 copies
+in 15 s and at 8 in 48 s (`TestAMirrorIsRescuedWhenEveryOtherCopyIsLost`).
+
+## What they gain
+
+120 peers on `wan`, a fifth of them liars, with a real load and real copying, and blocks a tenth of the usual size: the median trace took 111 ms against 113, and
+the p99 of 100 traces 218 against 353. That is one run of each. The mirrors were 99% filled 90 s after the delays began.
+
+## What they cost
+
+**Copying.** `go test ./internal/repair/sim -v -run Upkeep -args -upkeep 8h`: 160 planners, four sites, no liars, and hints that spread at once. It counts item bytes only,
+scaled to 1.35 GB a peer and 15% churn. A run has about 180 deaths, so differences under 0.07 are noise.
+
+| Mbit/s a peer | lifetimes with no memory | Weibull shape 0.5 | mirrors a shard |
+| --- | --- | --- | --- |
+| no mirrors | 0.57 | 0.57 | 0 |
+| newcomers mirror at once | 0.96 | 0.88 | 3.3 to 3.6 |
+| after 1 hour | 0.96 | 0.80 | 3.2 to 3.5 |
+| after 1 hour, and no stand-ins | 0.93 | 0.69 | 3.2 to 3.4 |
+| **after 2 hours**, three runs of which two are of the final code | 0.88 to 0.90 | 0.74 to 0.77 | 3.0 to 3.7 |
+
+Headers, pings and audits come on top. If they add a tenth and 0.06, the totals are about 1.05 and 0.9: inside the limits of 1.25 and 1, and short of the aims of 0.9
+and 0.6. That is an extrapolation. **No run of whole peers at this size was made.** About 1% of the expected mirrors are not whole at any moment.
+
+The wait applies only to an empty peer that joins a network which has mirrors. A fixed uptime would leave a new network with none.
+
+**Disk.** 4.0 to 4.5 honest mirrors a shard on `wan`, which took the lab's folders from 240 to 329 MB. After ten hours of churn the planners' disks have 15 to 16 copies,
+against 10 without mirrors, since unwanted ones stay while there is room. On `cities` the same rule gives **11.9** mirrors, so about three times the copying
+that it adds on `wan`. That was not measured, and would be over the limit. `hint.Near` and the depths are what to change.
+
+**Traffic and CPU when nothing changes.** 200 peers with a head start, in their first 50 s: 191 kbit/s against 187, and 129 CPU-s against 115.
+Choosing was 11% of that run at first. It is 4% since a look is skipped unless the peer's own region has changed, a far shard is ruled out by its first 16 peers, and nearness takes no root.
+
+**The head start** agrees with real copying at 200 peers: 4.5 mirrors against 4.3, and a median of 113 ms against 111. It has not been compared at 2,000.
+
+## What went wrong
+
+- **Hints and repair disagree about the 8.** A peer that is failing in the hints, or a newcomer left in reserve, moves the rule's eighth owner to a peer that has nothing.
+  Such a peer now stands in with a mirror. At first stand-ins followed like other mirrors, and true owners stayed uncounted until nudged: 6.9 durable copies in the lab, against 7.7 once they walk.
+- **A shirker cleared itself.** Once failing, it is expected to mirror nothing, so it lacked nothing. What was expected of it is now frozen while it fails.
+- **False mirrors.** Mirrors are audited apart, since a peer with many could otherwise pass while it discards what it owns. But then a false mirror never made its claimant fail, and
+  could make true copies look partial for good, or hide a loss from `status`. A claim now falls with the audits that cover it. The lab's `misroute` makes such claims.
+- **Wrong guess:** a run with 15 durable copies and 1 Mbit/s of upkeep looked like mirrors wobbling. It was the same without them: tables collapsed when all peers started at once.
+- **Not built:** filling before offering. A newcomer is asked for its mirrors while it fills them. Offering later would make all peers of a new network choose as if alone.
