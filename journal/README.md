@@ -36,6 +36,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision | replaced |
 | --- | --- | --- |
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
+| [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
