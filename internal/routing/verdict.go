@@ -78,10 +78,13 @@ type misses struct {
 	count int
 	// apart holds those that have no host in common, nor a dialer's cell. Each takes a liar of its own to explain.
 	apart []result
+	// dialers are the hosts that were to send the latest of them.
+	dialers []netip.Prefix
 }
 
 func (m *misses) add(r result) {
 	m.count++
+	m.dialers = append(m.dialers[max(0, len(m.dialers)+1-missesToFail):], hostOf(r.dialer))
 	sameCell := func(old result) bool { return (old.dialer.ID^r.dialer.ID)>>(64-cellBits) == 0 }
 	if len(m.apart) < missesToFail && !m.involve(r.relay) && !m.involve(r.dialer) && !slices.ContainsFunc(m.apart, sameCell) {
 		m.apart = append(m.apart, r)
@@ -104,9 +107,7 @@ func (v *verdict) doubted() bool { return len(v.strangers.apart) > 1 && !v.visit
 
 // suspected reports whether a host that is known to exist was kept out as a stranger. That takes only one liar.
 func (v *verdict) suspected() bool {
-	return !v.visited && slices.ContainsFunc(v.strangers.apart, func(r result) bool {
-		return slices.ContainsFunc(v.votes, func(vote vote) bool { return vote.by == hostOf(r.dialer) })
-	})
+	return !v.visited && slices.ContainsFunc(v.votes, func(vote vote) bool { return slices.Contains(v.strangers.dialers, vote.by) })
 }
 
 // A step is what a check does next.
