@@ -68,6 +68,12 @@ func ask(id uint64, request []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(packet, uint16(len(request))), request...)
 }
 
+// requestTypes are the first bytes of the requests that a peer or a bridge takes.
+var requestTypes = []byte{
+	0x01, 0x02, 0x03, 0x04, 0x05, 0x0d, 0x0e, 0x0f, 0x20, 0x21, 0x22, 0x23, 0x24,
+	0x28, 0x29, 0x2a, 0x2b, 0x2c, 0x2d, 0x30, 0x31, 0x32, 0x33, 0x40, 0x41, 0x42,
+}
+
 // datagrams sends one of the devnet's peers junk, and then asks for more than it may send to a stranger.
 func (t *trial) datagrams(ctx context.Context) {
 	target, random := t.honest[0], t.rand()
@@ -82,7 +88,7 @@ func (t *trial) datagrams(ctx context.Context) {
 			packet[j] = byte(random.Uint32() >> (24 + 7*random.IntN(2)))
 		}
 		if packet[0] = byte(0x20 + random.IntN(10)); i%2 == 0 {
-			packet[0] = []byte{0x02, 0x03, 0x04, 0x20, 0x21, 0x22, 0x23, 0x24, 0x28, 0x29, 0x2a, 0x30, 0x31, 0x32, 0x33}[random.IntN(15)]
+			packet[0] = requestTypes[random.IntN(len(requestTypes))]
 			packet = ask(random.Uint64(), packet)
 		}
 		if _, err := junk.Write(packet); !t.ready(err) {
@@ -98,9 +104,9 @@ func (t *trial) datagrams(ctx context.Context) {
 		return
 	}
 	defer conn.Close()
-	answered := 0
+	tried := false
 	for block := range byte(8) {
-		packet := append(ask(random.Uint64(), []byte{0x04, 0, 0x01, block + 1, 0, 0, 0x80, 0x20, 0}), make([]byte, 160*int(block))...)
+		packet := append(ask(random.Uint64(), []byte{0x04, 0, 0x01, block + 1, 0, 0, 0x80, 0x20, 0, 0}), make([]byte, 160*int(block))...)
 		_, err := conn.Write(packet)
 		t.ready(err, conn.SetReadDeadline(time.Now().Add(500*time.Millisecond)))
 		received, longest := 0, 0
@@ -109,10 +115,10 @@ func (t *trial) datagrams(ctx context.Context) {
 			n, err = conn.Read(reply)
 			received, longest = received+n, max(longest, n)
 		}
-		answered += received
+		tried = tried || received > len(packet) // and not just a reset
 		t.expect("a stranger gets at most three times what it sent", received <= 3*len(packet) && longest <= 1232, received, "for", len(packet))
 	}
-	t.expect("a peer answers after junk", answered > 0, "nothing")
+	t.expect("a peer answers after junk", tried, "no read drew more than it sent")
 	for _, path := range []string{"/", "/health", "/ready", "/status", "/metrics"} {
 		status, _, err := drive.HTTP(ctx, http.MethodGet, target.HTTP+path, "")
 		t.expect("a peer serves "+path, status == http.StatusOK, status, err)
