@@ -23,12 +23,13 @@ func TestOnlyFetchesThatShareALineAreBulk(t *testing.T) {
 		}
 		w := newWorld(t, steady, 12, listItem(0, 1000, blobs...))
 		var bulkReads atomic.Int32
+		var hasBlobs atomic.Bool
 		for _, p := range w.place(0, w.ranked(0)[:8]) {
 			p.behave(func(_ context.Context, q wire.Read, honest []byte) []byte {
 				if q.Bulk && !q.Probe {
 					bulkReads.Add(1)
 				}
-				if len(q.Have) > 0 && (len(q.Have) == len(blobs)) == q.Probe {
+				if hasBlobs.Load() && (len(q.Have) == 0 || (len(q.Have) == len(blobs)) == q.Probe) {
 					t.Errorf("a read names %d blobs; probe: %v", len(q.Have), q.Probe)
 				}
 				return honest
@@ -37,6 +38,7 @@ func TestOnlyFetchesThatShareALineAreBulk(t *testing.T) {
 		c := w.client()
 		for range 20 {
 			w.mustGet(c, 0, 0)
+			hasBlobs.Store(true)
 		}
 		if n := bulkReads.Load(); n > 0 {
 			t.Errorf("%d reads were bulk, of fetches made one by one", n)
@@ -75,21 +77,26 @@ func TestABulkReadGetsNoSparePieces(t *testing.T) {
 func TestOffersOfUnknownHashesDoNotHoldTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, c := warmClient(t)
+		var asked atomic.Int32
 		w.rankedFor(unknownHash)[0].behave(func(ctx context.Context, q wire.Read, honest []byte) []byte {
 			if q.Key != unknownHash {
 				return honest
 			}
-			if !q.Probe {
+			// A fetch begins with a read, so half of those must bring the offer.
+			if stalls := asked.Add(1)%2 == 0; !q.Probe && (stalls || q.Describe == 0) {
 				_ = late(20*time.Second)(ctx, q, honest)
 			}
 			return wire.Answer{Status: wire.StatusOffer, Offer: wire.Offer{Speed: 5 << 20, Sizes: []int{400_000}}}.Encode()
 		})
 		var asks sync.WaitGroup
 		defer asks.Wait()
-		for range 16 { // as one batch at the gateway
+		for range 32 { // as two batches at the gateway
 			asks.Go(func() { _ = refusalAfter(t, c, unknownHash, 7500*time.Millisecond) })
 		}
 		time.Sleep(500 * time.Millisecond)
+		if asked.Load() < 32 {
+			t.Errorf("the liar was asked only %d times", asked.Load())
+		}
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 7500*time.Millisecond)
 		defer cancel()

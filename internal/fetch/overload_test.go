@@ -49,8 +49,8 @@ func TestAQueueMakesAFetchCheaper(t *testing.T) {
 		before, size := c.ep.Stats().Received, item.Size(w.items[0].Parts)
 		w.mustGet(c, 0, 0)
 		time.Sleep(2 * time.Second)
-		// Headers, spare pieces and the answers of other peers add a third at most.
-		if got := int(c.ep.Stats().Received - before); got > size*4/3 {
+		// Headers, spare pieces and the answers of other peers add a fifth at most.
+		if got := int(c.ep.Stats().Received - before); got > size*6/5 {
 			t.Errorf("%d bytes came for an item of %d, though all holders were as late", got, size)
 		}
 		if w.mustGet(c, 0, 0); c.last.Asked > 4 {

@@ -53,8 +53,8 @@ func catch(t *testing.T, n *lighttest.Network, c *light.Client, liar int) {
 		defer p.Silent.Store(false)
 	}
 	for range 20 {
-		if _, err := query.FindWithin(t.Context(), 500*time.Millisecond, c, query.ByBlock(4)); err == nil {
-			t.Fatal("a block came from a liar")
+		if _, err := query.FindWithin(t.Context(), 500*time.Millisecond, c, query.ByBlock(4)); !errors.Is(err, query.Unavailable) && !errors.Is(err, query.InvalidProof) {
+			t.Fatalf("with a liar among the silent: %v", err)
 		} else if c.Fetcher().Banned(n.Peers[liar].Contact) {
 			return
 		}
@@ -147,10 +147,16 @@ func TestAKilledClientRejoinsWithoutTheBootstrapPeers(t *testing.T) {
 }
 
 func TestRootFileOfAnotherHistoryBansNobodyForTheRightOne(t *testing.T) {
+	t.Run("pins that contradict each other", func(t *testing.T) { misleadOnce(t, lighttest.SmallChain.Blocks) })
+	t.Run("pins that share no peak", func(t *testing.T) { misleadOnce(t, lighttest.SmallChain.Blocks/2) })
+}
+
+// misleadOnce uses a state folder with the root file of a fork of so many blocks, and then with the right one.
+func misleadOnce(t *testing.T, blocks uint64) {
 	n, dir := onLoopback(t), t.TempDir()
 	config := lighttest.SmallChain
 	config.BlockScale /= 2
-	config.Blocks /= 2 // so that the two pins share no peak, and neither contradicts the other
+	config.Blocks = blocks
 	fork, err := archive.Open(t.Context(), config)
 	must(t, err)
 	defer fork.Close()

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,17 +53,31 @@ func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
 	})
 }
 
+// A new holder is in the middle of a pull when all its sources but one die.
 func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
-	simulate(t, heavy(53), func(t *testing.T, n *peertest.Network) {
-		key := item.BundleKey(1)
-		n.Kill(n.Sweep()[key][item.Copies-1:]...)
-		for before := n.Total(pulled); n.Total(pulled) == before; {
-			time.Sleep(100 * time.Millisecond) // until a new holder is in the middle of a pull
-		}
-		n.Kill(n.Sweep()[key][1:]...)
-		two := n.AwaitCopies(2, 30*time.Second)
-		five := two + n.AwaitCopies(5, 45*time.Second-two)
-		t.Logf("2 copies after %v, 5 after %v", two, five)
-		n.AwaitCopies(item.Copies, 5*time.Minute)
-	})
+	eightMB := heavy(58)
+	eightMB.ShardBits = 2
+	for name, o := range map[string]peertest.Options{"4 MB": heavy(53), "8 MB": eightMB} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, o, func(t *testing.T, n *peertest.Network) {
+				key := item.BundleKey(1)
+				n.Kill(n.Sweep()[key][item.Copies-1:]...)
+				sources := n.Sweep()[key]
+				isPulling := func(node *peertest.Node) bool { return !slices.Contains(sources, node) && node.Peer.Has(key) }
+				for began := time.Now(); !slices.ContainsFunc(n.Live(), isPulling); time.Sleep(10 * time.Millisecond) {
+					if time.Since(began) > 3*time.Minute {
+						t.Fatal("nobody replaces the eighth copy")
+					}
+				}
+				n.Kill(sources[1:]...)
+				if _, fewest := n.Fewest(); fewest != 1 {
+					t.Fatalf("the deaths have left %d copies", fewest)
+				}
+				two := n.AwaitCopies(2, 30*time.Second)
+				five := two + n.AwaitCopies(5, 45*time.Second-two)
+				t.Logf("2 copies after %v, 5 after %v", two, five)
+				n.AwaitCopies(item.Copies, 5*time.Minute)
+			})
+		})
+	}
 }
