@@ -374,3 +374,63 @@ for a hash. 4a covers the bytes that a client reads.
 - Power loss is an ext4 shutdown on a virtual disk. No drive tears a sector or lies about a flush.
 - It drives the command line and the gateway, not the Go API or a browser, and only on Linux over IPv4. Rows of guarantees.md with no name in italics rest on the product's own tests.
 - A fault that needs a certain draw of keys or timing can pass many runs. [The one at `086420e`](#the-failure) showed in one run of four.
+
+## After the rebuild
+
+Repair, the read path, the bridge, the transport, routing and the store were rebuilt, and mirrors were added. A model that wrote none of that ran
+the check while fixes were still landing, so the commits differ. These are all the runs, once each, on one machine of 32 threads at a load of 30 to 365.
+The waits therefore say little. Every answer equalled the archive's, and no honest peer was banned in `faults`.
+
+| commit | mode, seed | answers | stored, refused | blocks kept | all copies back | slowest new block | peak memory | wall time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1d22bf0 | short, 803533456: **failed** [the idle probe](#changes-to-the-checker) | 1,111 | 0 of 784 | 129 | 50 s | 11.3 s | 45 MB | |
+| 34bebaa | short, 309486192 | 870 | 0 of 735 | 114 | 44 s | 10.9 s | 42 MB | 145 s |
+| 34bebaa | full, 447877638 | 11,706 | 0 of 8,870 | 606 | 65 s | 16.1 s | 46 MB | 399 s |
+| dbd4fcf | half, 77909010 | 8,809 | 0 of 6,035 | 347 | 41 s | 18.3 s | 44 MB | 300 s |
+| dbd4fcf | tight, 850115793 | 8,343 | 0 of 5,911 | 605 | 70 s | 13.9 s | 45 MB | 309 s |
+| 524e183 | backfill, 108376290: **failed** one probe | 6,901 | 0 of 5,707 | 2,175 | 204 s | 18.6 s | 46 MB | 455 s |
+| cc49037 | short, 570816252 | 1,126 | 0 of 745 | 133 | 37 s | 8.9 s | 38 MB | 249 s with `surface` |
+| 4c9370e | half, 253414853 | 13,074 | 0 of 8,282 | 390 | 37 s | 13.1 s | 53 MB | 247 s |
+
+| commit | part, seed | outcome |
+| --- | --- | --- |
+| 1d22bf0 | `surface`, 510202557 | **failed** 3 of 327: the forked root file, the batch, and a limit that had been lifted |
+| 34bebaa | `surface`, 126534423 | **failed** 1 of 328: the forked root file |
+| dbd4fcf | `surface`, 648911391 | **failed** 1: the batch |
+| cc49037 | `surface`, 776614130 | **failed** 1: one live bootstrap peer |
+| dbd4fcf | `disks`, 956762959 | 25 power losses, 19 in a reused lap; 28,075 reads of signed items, none missing; 485 s |
+| 41052e0 | `upgrade` from b6ef0fa, 501981195 | 1,678 answers, none refused; 200 blocks traced with no bridge; receipts, bans, evidence and the chain's folder kept |
+| 41052e0 | `restart` with three rounds, 611524337 | 2,162 requests, no `not_found`; 36 of the 767 in outages were `unavailable` |
+| dbd4fcf | `restart`, 450746498 | 2,642 requests, no `not_found`; 30 of the 907 in outages were `unavailable` |
+| 41052e0 | `rescue`, 478141296 | 128 scarce shards, 8 of them with one copy; all on 5 hosts within 26.6 s; none of 774 requests refused |
+| b6ef0fa | `rescue`, 398179733 | **failed**, as it should: none of 64 scarce shards had gained its fifth copy after 2 minutes, and 56 still had one |
+| cb8a77d | `rescue`, 326471528 | 128 scarce shards, 45 with one copy; all on 5 hosts within 14.7 s; none of 422 requests refused |
+| cb8a77d | `upgrade` from b6ef0fa, 45416330 | 1,714 answers, none refused; all kept |
+| 1d22bf0 | `lab run workloads/aimed/outgrown` | **failed**: 1 of 128 `unavailable`, and one more took 7.9 s; no `not_found` |
+| 2dd77be | the same | 128 of 128 answered; p99 1.2 s |
+| 1d22bf0 | `lab run workloads/crowd/deny-locator` | 40 of 40 answered, with 300 deniers round the key |
+| 524e183 | `lab run workloads/crowd/stall-bundle` | 40 of 40 answered, with 300 stallers |
+| 1d22bf0 | `e2e/run`, `packaging/test`, `devnet --once --blocks 100` | passed, in 111, 60 and 24 s |
+
+### Findings
+
+| finding | state |
+| --- | --- |
+| One trace with a forked root file banned the honest holders under the right root file too, as [once before](#what-it-found). Bans passed between root files unless the pins were seen to conflict, and pins of 21 and 41 blocks share no peak | fixed in 98b3287; the probe has passed since |
+| In `outgrown`, two new clients whose bootstrap list had one live entry in 8 heard nothing for 7.5 and 10 s | not seen after 5109fa7, in one run. That this was the cause is inferred |
+| With one live entry in 16, 2 of 40 new clients were refused after 10 s, on loopback with no liars. The release refused none of 40, and took up to 8.9 s. Silent entries are given up one at a time, every 1.6 s | **open** |
+| With every peer dead, a batch of 100 was refused after 8.6 and 8.9 s, not within 8. By hand, at a load of 216, it took 7.6 to 7.9 s, and the release 7.6 to 7.8 | open. Probably a starved process; not shown |
+| In the first `half` run, 33 of 280 mistyped hashes outside partitions got `unavailable` after the whole timeout, and not `not_found`. All fell in its last 40 s, when the load passed 300. In `full` it was 1 of 440, and in `tight` none of 262 | probably the machine: none of 427 in the second `half` run, at a lower load |
+| In `backfill`, `tracewell receipts` did not list 2,175 blocks within the checker's minute, at a load of 365. On a small folder it takes the same CPU as the release's | probably the machine; not run again |
+
+In `tight`, 43 requests for stored blocks got `not_found` during a partition. All were for the newest blocks, 481 to 491, and came 9 s or more into it,
+so those were very likely stored on the far side after the split.
+
+### Changes to the checker
+
+- `--json` has no limit on a trace's size any more. The probe wanted `too_large`. It now wants that of the readable tree, and the archive's 280 MB from `--json`.
+- The idle probe took any high port of a host for its client. Peers now call from spare ports, and 9 of 14 hosts failed. It counts the gateway's own port now.
+  For the same reason a client is cut off by its unbound socket, and no longer by its port.
+- One `not_found` for a stored block outside a partition now fails `faults`. It used to count only toward the 0.1%.
+- The three drills are new. Their first runs were stopped while they set up, since they waited for peers to serve before any bridge had run.
+  Only `rescue` has been shown to fail on a faulty program. It cannot tell a mirror from a durable copy.
