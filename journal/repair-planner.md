@@ -92,7 +92,30 @@ Two planted faults at first went unnoticed. The checker had counted the disks of
 
 A plan takes about 28 µs in the simulation on a busy machine, after `time.Time` gave way to an integer. The profile is flat, so a day's cost is its 200,000 plans. Liars cause most of those.
 
-RESULTS
+### The long runs
+
+**The 1,000 seeds have not been run to the end.** A day takes 5 to 14 s of a core on a machine that is several times oversubscribed, which this one was.
+
+| days | code | outcome |
+| --- | --- | --- |
+| about 290, from seed 1 | `9adcf8f` | 4 failed. Each had a survivor whose line an earlier fault had left at 100 kbit/s, for which the checker allowed no time. Three were run again with that allowance, and the fourth in the next row; all passed |
+| 80, from 281 | the same | seed 312 stayed at 5 copies. Most holders had room for only a part, that passed for whole by the median, and peers with room took themselves for displaced. A part now displaces nobody who lacks the rest |
+| 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 about 20 s; the longest were under a minute, and about 3 minutes |
+
+In the last row, faults destroyed every copy of 171 items before their repair was due. They were not traced one by one; a last holder on the slowest line is exposed for ten minutes or more.
+2,000 planners that lost a fifth of their number had 5 copies of everything in 37 s and 8 in under 4 minutes, at `7307a34`. `long/twelve-hours` passed there too, with 8 copies or more at the sweep, in 138 minutes of CPU.
+
+### On real processes
+
+48 peers on `wan` with 400 blocks and 20 requests a second. A fifth lied, three of them by pulling without end. All honest holders of a block but one were killed.
+
+| | 5 honest copies, real | simulated |
+| --- | --- | --- |
+| five places at once, and the rest after 45 s | 97 s | 97 s |
+| eight at once if three quarters of the sample answer; a short partition then grew by 27%, and failed its test | | 8 s |
+| **eight at once if nine tenths answer** | **17 s** | 10 s |
+
+The machine's load was the first guess, until the simulation gave the same figure. Some of the five places had gone to liars. The block never had 8 honest copies, probably because the pullers serve what they hold and so count.
 
 ## Left open
 
