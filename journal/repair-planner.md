@@ -100,7 +100,7 @@ A plan takes about 28 µs in the simulation on a busy machine, after `time.Time`
 | --- | --- | --- |
 | about 290, from seed 1 | `9adcf8f` | 4 failed. Each had a survivor whose line an earlier fault had left at 100 kbit/s, for which the checker allowed no time. Three were run again with that allowance, and the fourth in the next row; all passed |
 | 80, from 281 | the same | seed 312 stayed at 5 copies. Most holders had room for only a part, that passed for whole by the median, and peers with room took themselves for displaced. A part now displaces nobody who lacks the rest |
-| 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 about 20 s; the longest were under a minute, and about 3 minutes |
+| 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 from 19 to 47 s; the longest were under a minute, and about 3 minutes |
 
 In the last row, faults destroyed every copy of 171 items before their repair was due. They were not traced one by one; a last holder on the slowest line is exposed for ten minutes or more.
 2,000 planners that lost a fifth of their number had 5 copies of everything in 37 s and 8 in under 4 minutes, at `7307a34`. `long/twelve-hours` passed there too, with 8 copies or more at the sweep, in 138 minutes of CPU.
