@@ -99,10 +99,10 @@ func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
 	})
 }
 
-// Seven of the root file's eight peers have left, and the first datagram to the last one is lost.
+// All but one of the root file's 32 peers have left, and the first datagram to the last one is lost.
 func TestOneLossDoesNotHideTheOnlyLiveBootstrapPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, delayed(50*time.Millisecond), 30, listItem(0, 2000, someBlobs(10)...))
+		w := newWorld(t, delayed(50*time.Millisecond), 54, listItem(0, 2000, someBlobs(10)...))
 		ranked := w.ranked(0)
 		w.place(0, ranked[:8])
 		w.root.Bootstrap = nil

@@ -169,6 +169,7 @@ type peer struct {
 	likely  bool // it is on a shortlist whose round trips are known, so it may be asked for parts unseen
 	guide   bool
 	entry   bool // the root file names it
+	hoped   bool // nothing else does, so its round trip is only a hope
 	gaveWay bool // or has been asked to
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
@@ -221,6 +222,7 @@ type Planner struct {
 func New(goal Goal, seed uint64) *Planner {
 	p := &Planner{goal: goal, random: rand.New(rand.NewPCG(seed, 0)), byAddr: map[netip.AddrPort]*peer{}}
 	p.search.window, p.silence.queue = leastWindow, goal.Queue
+	p.silence.testLine = goal.Queue > 0 // or it would take two waits in that queue to find the dead
 	p.addShortlist(goal.Shortlist)
 	p.addGuides(goal.Guides)
 	return p

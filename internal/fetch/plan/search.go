@@ -155,11 +155,13 @@ func (p *Planner) addCaches(named []Peer, standIn bool) {
 
 // AddEntries answers [Actions.Lost] with the root file's peers.
 func (p *Planner) AddEntries(entries []Peer) {
+	for _, entry := range entries {
+		known := p.byAddr[entry.Addr] != nil
+		q := p.learn(entry)
+		q.entry, q.hoped = true, q.hoped || !known
+	}
 	p.addGuides(entries)
 	p.search.hasEntries = true
-	for _, entry := range entries {
-		p.byAddr[entry.Addr].entry = true
-	}
 }
 
 func (p *Planner) addGuides(guides []Peer) {
@@ -286,6 +288,16 @@ func (p *Planner) askGuides() {
 	}
 	if p.silence.testLine {
 		wanted = max(wanted, 0) + 1
+	}
+	if p.silence.testLine && !p.silence.heardAny {
+		// Most of an old root file's peers may be gone, and a new client has no others.
+		batch := 1 << min(p.silence.trials, 4)
+		for _, q := range s.guides {
+			if q.entry && q.wayless() && batch > 0 {
+				p.askGuide(q)
+				batch, wanted = batch-1, wanted-1
+			}
+		}
 	}
 	for ; wanted > 0; wanted-- {
 		q := p.nextGuide(p.silence.testLine)
