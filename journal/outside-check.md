@@ -378,7 +378,7 @@ for a hash. 4a covers the bytes that a client reads.
 ## After the rebuild
 
 Repair, the read path, the bridge, the transport, routing and the store were rebuilt, and mirrors were added. A model that wrote none of that ran
-the check while fixes were still landing, so the commits differ. These are all the runs, once each, on one machine of 32 threads at a load of 30 to 365.
+the check while fixes were still landing, so the commits differ. These are all the runs, once each, on one machine of 32 threads at a load of 19 to 365.
 The waits therefore say little. Every answer equalled the archive's, and no honest peer was banned in `faults`.
 
 | commit | mode, seed | answers | stored, refused | blocks kept | all copies back | slowest new block | peak memory | wall time |
@@ -391,6 +391,7 @@ The waits therefore say little. Every answer equalled the archive's, and no hone
 | 524e183 | backfill, 108376290: **failed** one probe | 6,901 | 0 of 5,707 | 2,175 | 204 s | 18.6 s | 46 MB | 455 s |
 | cc49037 | short, 570816252 | 1,126 | 0 of 745 | 133 | 37 s | 8.9 s | 38 MB | 249 s with `surface` |
 | 4c9370e | half, 253414853 | 13,074 | 0 of 8,282 | 390 | 37 s | 13.1 s | 53 MB | 247 s |
+| acb3802 | backfill, 644922903: **failed** one refusal's time | 8,370 | 0 of 7,201 | 2,156 | 59 s | 12.6 s | 45 MB | 221 s |
 
 | commit | part, seed | outcome |
 | --- | --- | --- |
@@ -398,6 +399,8 @@ The waits therefore say little. Every answer equalled the archive's, and no hone
 | 34bebaa | `surface`, 126534423 | **failed** 1 of 328: the forked root file |
 | dbd4fcf | `surface`, 648911391 | **failed** 1: the batch |
 | cc49037 | `surface`, 776614130 | **failed** 1: one live bootstrap peer |
+| acb3802 | `surface`, 170931795 | passed its 328 probes |
+| 3fbc681 | `surface`, 832920591 | passed |
 | dbd4fcf | `disks`, 956762959 | 25 power losses, 19 in a reused lap; 28,075 reads of signed items, none missing; 485 s |
 | 41052e0 | `upgrade` from b6ef0fa, 501981195 | 1,678 answers, none refused; 200 blocks traced with no bridge; receipts, bans, evidence and the chain's folder kept |
 | 41052e0 | `restart` with three rounds, 611524337 | 2,162 requests, no `not_found`; 36 of the 767 in outages were `unavailable` |
@@ -418,10 +421,11 @@ The waits therefore say little. Every answer equalled the archive's, and no hone
 | --- | --- |
 | One trace with a forked root file banned the honest holders under the right root file too, as [once before](#what-it-found). Bans passed between root files unless the pins were seen to conflict, and pins of 21 and 41 blocks share no peak | fixed in 98b3287; the probe has passed since |
 | In `outgrown`, two new clients whose bootstrap list had one live entry in 8 heard nothing for 7.5 and 10 s | not seen after 5109fa7, in one run. That this was the cause is inferred |
-| With one live entry in 16, 2 of 40 new clients were refused after 10 s, on loopback with no liars. The release refused none of 40, and took up to 8.9 s. Silent entries are given up one at a time, every 1.6 s | **open** |
-| With every peer dead, a batch of 100 was refused after 8.6 and 8.9 s, not within 8. By hand, at a load of 216, it took 7.6 to 7.9 s, and the release 7.6 to 7.8 | open. Probably a starved process; not shown |
+| With one live entry in 16, 2 of 40 new clients were refused after 10 s, on loopback with no liars. The release refused none of 40, and took up to 8.9 s. Silent entries are given up one at a time, every 1.6 s | fixed in 3fbc681: none of 80, and 0.3 s at most |
+| With every peer dead, a batch of 100 was refused after 8.6 and 8.9 s, not within 8. By hand, at a load of 216, it took 7.6 to 7.9 s, and the release 7.6 to 7.8 | probably a starved process: it passed in the four other runs, two of them at a load under 40 |
 | In the first `half` run, 33 of 280 mistyped hashes outside partitions got `unavailable` after the whole timeout, and not `not_found`. All fell in its last 40 s, when the load passed 300. In `full` it was 1 of 440, and in `tight` none of 262 | probably the machine: none of 427 in the second `half` run, at a lower load |
-| In `backfill`, `tracewell receipts` did not list 2,175 blocks within the checker's minute, at a load of 365. On a small folder it takes the same CPU as the release's | probably the machine; not run again |
+| In `backfill`, `tracewell receipts` did not list 2,175 blocks within the checker's minute, at a load of 365. On a small folder it takes the same CPU as the release's | probably the machine: it passed in the second `backfill` run |
+| In that second run, `trace --timeout 1s` took 2.008 s to refuse, where 2 are allowed. The client could reach only a liar that it had banned. The machine was calm, and the seven like it were under 0.1 s over their timeouts | **open**. One second exactly suggests [the wait for a table](#what-looping-the-short-mode-found) again; not traced |
 
 In `tight`, 43 requests for stored blocks got `not_found` during a partition. All were for the newest blocks, 481 to 491, and came 9 s or more into it,
 so those were very likely stored on the far side after the split.
