@@ -65,7 +65,7 @@ func readFor(t *testing.T, span time.Duration, client *transport.Endpoint, serve
 }
 
 func TestManyCallsFillTheDownlinkAndNoMore(t *testing.T) {
-	for _, mbit := range []netsim.Rate{5, 15, 50, 100} {
+	for _, mbit := range []netsim.Rate{5, 15, 50, 100, 200} {
 		run(t, fmt.Sprint(mbit, " Mbit"), func(t *testing.T) {
 			client, servers, to := peers(t, home(mbit), 32)
 			line, span := float64(mbit)*1e6/8, 250*time.Second/time.Duration(max(mbit, 25))

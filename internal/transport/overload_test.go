@@ -84,8 +84,11 @@ func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
 			served := len(waits)
 			t.Logf("%v times capacity: %.2f of the uplink useful; %d offered, %d handled, %d served; waits %v and %v; sent %.2f times that, and expects %.1f Mbit/s",
 				load, useful, offered, handled.Load(), served, waits[served/2], waits[served*99/100], float64(server.Stats().Sent)/float64(served*size), float64(speed)*8/1e6)
-			// A dozen replies are lost while a new peer finds out that its link is slow.
-			if load > 1 && useful < 0.8 || int(handled.Load()) > served*5/4 {
+			unread := served / 10
+			if c.up < 10 { // a dozen replies are lost while a new peer finds out that its link is slow
+				unread = served / 4
+			}
+			if load > 1 && useful < 0.8 || int(handled.Load()) > served+unread {
 				t.Fail()
 			}
 			time.Sleep(time.Second)
