@@ -49,6 +49,8 @@ type batchSource struct {
 	batch []byte
 	blobs shelf
 	asked atomic.Int32 // blobs
+	// places caps the requests that it answers at once, unless it is zero.
+	places int
 }
 
 func (s *batchSource) Serve(_ context.Context, req transport.Request) transport.Response {
@@ -75,7 +77,7 @@ func (w *world) pullBatch(source *batchSource, stored shelf, sent ...item.Item) 
 	source.batch = writer.Bytes()
 	key := ed25519.NewKeyFromSeed(slices.Repeat([]byte{7}, ed25519.SeedSize))
 	from := transport.Contact{ID: transport.PublicKey(key[32:]).ID(), Addr: netip.MustParseAddrPort("127.3.0.1:1")}
-	theirs := transport.New(w.listen(from.Addr, netsim.Peer), transport.Config{Key: key, Handler: source})
+	theirs := transport.New(w.listen(from.Addr, netsim.Peer), transport.Config{Key: key, Handler: source, MaxTransfers: source.places})
 	defer theirs.Close()
 	ours := transport.New(w.listen(netip.MustParseAddrPort("127.3.0.2:1"), netsim.Peer), transport.Config{})
 	defer ours.Close()
@@ -134,11 +136,11 @@ func TestABatchBringsOnlyTheBlobsThatAreLacking(t *testing.T) {
 	}
 }
 
-// Until the batch has been sent, its source has no more memory for this asker.
+// Until the batch has been sent, its source has no more room for this asker.
 func TestALargeBatchDoesNotKeepOutItsOwnBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		blob := item.NewBlob(listItem(9, 5000, item.Blob{}).Parts[1].Data)
-		it, source := listItem(0, 4<<20, blob), &batchSource{blobs: shelve(blob)}
+		it, source := listItem(0, 4<<20, blob), &batchSource{blobs: shelve(blob), places: 1}
 		got, _, err := newWorld(t, steady, 4, it).pullBatch(source, nil, it)
 		if err != nil || len(got) != 1 || source.asked.Load() == 0 {
 			t.Errorf("took %d items after %d requests for the blob: %v", len(got), source.asked.Load(), err)

@@ -147,6 +147,32 @@ func TestBegunRepliesEndOneByOne(t *testing.T) {
 	})
 }
 
+func TestAReplyThatGoesAheadPassesAnOlderOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{UploadLimit: 1_000_000, Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			resp := serveClass(ctx, req)
+			resp.Ahead = req.From == callerAddr(1)
+			return resp
+		})}, nil)
+		var tasks sync.WaitGroup
+		var ended [2]time.Time
+		for i := range ended {
+			caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+			tasks.Go(func() {
+				if _, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(400_000), Class: transport.Urgent}); err != nil {
+					t.Error(err)
+				}
+				ended[i] = time.Now()
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		if tasks.Wait(); !ended[1].Before(ended[0]) {
+			t.Errorf("it ended %v after the older one", ended[1].Sub(ended[0]))
+		}
+	})
+}
+
 func TestForgedAsksDoNotCrowdOutRealOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 500_000
