@@ -92,6 +92,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [lab-simulation-speed](lab-simulation-speed.md) | What made twelve simulated hours affordable | in part, by [simulator](simulator.md) |
 | [stock-dht](stock-dht.md) | The comparison with go-libp2p-kad-dht | |
 | [outside-check](outside-check.md) | A checker written from the docs alone, and what it found | |
-| [review](review.md) | Faults that readings of the code found before the first release | |
+| [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |

@@ -210,3 +210,72 @@ No line left a workload.
 - From a lone holder with an upload limit of 150 kbit/s, nothing was copied in 20 minutes, at `96cc2d0` too. At 300 kbit/s it was. The flag allows 100. [Since mended](slow-holders.md).
 - A wrong answer to a handover's spot check brings an audit, and no ban. A holder could already put a handover off by saying "busy".
 - If no peer passes the bridge's spot checks, one that says "full" keeps an item from counting as stored. [That stays](tight-disks.md#one-full-peer).
+
+## The tests that changed after the first release
+
+A reader who had written none of the changes went through every test of `b6ef0fa` that was changed or removed, and the new ones that were loosened after
+they had failed. Stricter forms were run again. To find liars that no longer lie, the test files of ten packages were themselves run under coverage.
+That found nothing: each idle liar's code did run, but too late or to no effect. Logging what each was asked found them.
+
+### Faults behind the tests
+
+| test | fault | measured | now |
+| --- | --- | --- | --- |
+| `fetch.TestAQueueMakesAFetchCheaper` | If the first late answer came from a known peer that the root file also names, the queue was never learnt | 5 of 100 runs failed, with up to 210 KB for an item of 83; none in the release | mended in `3fbc681`: 0 of 200 |
+| `census.TestAPeerBehindARouterIsNoCopy`, wanting exactly 4 | Only the first missed dial through each relay could raise suspicion, so a peer that had missed five took itself for reachable | 5 of 118 runs | 3 of 250, see below. `routing.TestAnyKnownHostThatWasKeptOutRaisesSuspicion` |
+
+### Made strict again
+
+| test | what had slipped |
+| --- | --- |
+| `blackbox`, the limit on amplification | A read had gained a field, so each request drew a reset of 9 bytes. Now 863 bytes draw 2,543, and a reset does not pass. The junk lacked eleven request types |
+| `fetch.TestOffersOfUnknownHashesDoNotHoldTheLine` | The liar never made its offer, since a fetch now begins with a read |
+| `fetch.TestFalseSizesDoNotHoldAFetch`, `FuzzReplies` | The false sizes came too late if the liar was read first; a seed was in the old format |
+| `fetch.TestALargeBatchDoesNotKeepOutItsOwnBlobs` | It passed with the wait for a busy source removed. Now it fails then |
+| `fetch.TestOnlyFetchesThatShareALineAreBulk` | A client that named no blobs would have passed |
+| `fetch.TestAQueueMakesAFetchCheaper` | It counts bytes in place of transfers, which is what a line feels. The release draws 1.12 times the item and this code 1.13, so the limit is 1.2, not 1.33 |
+| `light`, `catch` and the forked root file | Any error would do; the fork of equal length had been replaced, not added to |
+| `repair.TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | The pull that it waited for was of another shard, and the seed and 8 MB shard of `TestARescueDoesNotWaitOnDeadSources` were gone |
+| `transport.TestManyCallsFillTheDownlinkAndNoMore`, `TestGoodputStaysFlatWhenTheUplinkIsTheLimit` | 200 Mbit/s, and 10% unread at 10 Mbit/s, hold again in 25 of 25 runs |
+| `transport.TestAReplyThatGoesAheadPassesAnOlderOne` | `Response.Ahead` had lost its test |
+
+### Still looser
+
+| test | how | its strict form |
+| --- | --- | --- |
+| `census.TestAPeerBehindARouterIsNoCopy` | From beside a peer, copies are bounded by the peers' own verdicts | fails 3 of 250. In one, a peer missed two dials from hosts that it never heard from, and took itself for reachable. In two, a peer had no verdict after 5 minutes, and a census counts such a peer |
+| `audit.TestAListedSizeBuysNoTime` | An honest holder fails if one part takes it over 13 s, unless the auditor has the item. That is 830 KB at 64 KB/s, or 8 MB at 5 Mbit/s | cannot hold while junk must end in 13 s. The holder's copies then do not count for that auditor, and a census never has the item |
+| `bridge.TestABackfillIsNotSentToInventedPeers` | It waits until all have joined, and 10 s more. Its checks of the bridge are the same | fails 5 of 10: items go past a peer that has not joined. Among misrouters the last joined within 16 s, in 16 runs |
+| `transport.TestSlowHandlerKeepsItsCallerAndOverloadIsRefused` | The caller has a token | without one a host gets 113 of 256 places, not 65, since unproved calls have an account of their own |
+| `routing.TestLiarsCannotTalkAPeerOutOfBeingReachable`, `TestAFewPeersSufficeToFindARouter`, `TestStandingSpreads` | 3, 6 and 4 minutes, for 0.5, 1 and 2 | fail 2 of 20, 7 of 20 and 1 of 20 |
+| `light.TestBansForAFalseHistoryProofHoldUnderEveryRootFileWithThatPin` | A newer pin lifts such a ban, as in the release | banned honest peers after one use of a fork's root file |
+| `gateway.TestLongBodiesShareBoundedRoom` | Bytes read are counted at 0.4 s, not 1 s | would count refused bodies, which are now read to their end |
+| `disk.TestAFileStaysOpenUntilItIsSynced` | 1,100 open files, not 512, and more while they are not synced | not run: closing such a file could lose its error |
+| `vm`, `checkRerun` | An output is compared between two reruns | the first run no longer keeps it |
+| `fetch.TestADripIsTakenOverWholeAndASlowLineInPart` | Removed. The planner's tests have drippers, but none asserts that a slow line keeps a part | not rebuilt |
+| every test on `peertest` | Peers keep no mirrors there, though by default they do | see below |
+
+With mirrors on, 7 of `repair`'s 44 tests fail. Four count mirrors as needless copies. Given four minutes to fill them, three of those pass, and a restart of all
+adds 38 mirrored items and no others. One counts mirrors' pulls as repair, and in one the mirrors save the shard that it means to lose. In
+`TestAFullRegionSpillsIntoTheNext`, for a minute after the load some items have 6 or 7 copies that count (3 of 3 runs). With mirrors they had 8, in the one run that counted those.
+
+The other changes are as strict, or went with their mechanisms: introductions, the fetcher's line, idle-time pacing, the bridge's throttle and lags, and the brief cache.
+`fetch.TestAbandonedFetchesLeaveNothing` still abandons 8,500 of its 10,000. `light`'s `catch` gets `unavailable` for one liar among the silent, which is the documented refusal.
+
+### The cases that the release failed
+
+One simulated run each of the original inputs, at `d5917ae`.
+
+| case | the release | now | test |
+| --- | --- | --- | --- |
+| a rescue during a backfill | a second copy after 30 min | 5 within 20 s | `repair.TestALastCopyIsRescuedDuringABackfill` |
+| a rebuild across a partition | 43 locators lost | none | `repair.TestARebuildOfLocatorsOutlastsFaults` |
+| one seed, three runs of whole peers | three byte counts | **still three**: 12.7, 13.1 and 13.4 MB, for the same 341 items | only the planners repeat (`sim.TestASeedFixesTheRun`), and a workload on the overlaid runtime (`workloads.TestASeedGivesTheSameRun`) |
+| a forwarder | 780 of 800 entries | none, and nothing refused | `routing.TestAForwarderEntersNoTable` |
+| a failed fsync | 0 of 16 items | 16 | `store.TestAFailedFsyncLosesNothingConfirmed` |
+| an unread reply | 16 MiB | 1.2 MB | `transport.TestASlowReaderHoldsItsReplyBack` |
+| `aimed/stallers-24` | a fifth refused | 0 of 40 | `workloads.TestSimulate` |
+| `aimed/surround-deny-150-locator` | 40 of 100 `not_found` | 0 | by `-workload` only; `crowd/deny-locator` is always run |
+| `aimed/surround-forget-200-bundle` | 31 of 50 refused | 0 | by `-workload` only |
+| `aimed/last-copy-among-misroute` | one copy after 2 min | 5 after 8 s | by `-workload` only |
+| `aimed/hot-last-copy` | 224 of 1,200 refused in one run of four | 0, with a p99 of 813 ms | by `-workload` only |
