@@ -130,5 +130,5 @@ func IsExcuse(err error) bool {
 
 // IsLate reports whether one ran out of time.
 func IsLate(err error) bool {
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transport.ErrTimeout)
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transport.ErrTimeout) || errors.Is(err, ErrTooSlow)
 }

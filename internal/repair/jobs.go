@@ -19,6 +19,9 @@ import (
 // whole bundles would be over half of what it lets go.
 const fewBundles = 2 * item.Copies
 
+// longItem is the mean size from which a routine audit is a spot check: it then reads a third as much at most.
+const longItem = 48 << 10
+
 var (
 	errLacking   = errors.New("the holder lacks items that this peer has")
 	errUnwritten = errors.New("this peer's disk has refused")
@@ -87,6 +90,18 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 			a.Probes[k].Own = r.cfg.Store
 		}
 	}
+	for k, probe := range a.Probes {
+		if !j.Routine || probe.Own == nil || probe.Claim.Bytes < longItem*int64(max(probe.Claim.Count, 1)) {
+			continue
+		}
+		// A fault of this peer's own disk leaves the whole read to be made.
+		if spot, err := r.drawSpot(probe.Slice); err == nil {
+			if err := spot.Check(ctx, r.cfg.Endpoint, j.Peer); err != nil {
+				return err
+			}
+			a.Probes[k] = audit.Probe{}
+		}
+	}
 	return a.Run(ctx, r.cfg.Fetcher, r.remote(j.Peer))
 }
 
@@ -144,19 +159,23 @@ func (r *Repairer) serves(ctx context.Context, remote holdings.Remote, ours hold
 
 // spotCheck checks that a peer serves a random piece of a random item of ours.
 func (r *Repairer) spotCheck(ctx context.Context, remote holdings.Remote, ours holdings.Slice) error {
-	entry, err := r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
-	if err != nil {
-		return err
-	}
-	rec, err := r.cfg.Store.Get(entry.Key)
-	if err != nil {
-		return err
-	}
-	spot, err := audit.DrawSpot(r.cfg.Log, rec)
+	spot, err := r.drawSpot(ours)
 	if err != nil {
 		return err
 	}
 	return spot.Check(ctx, remote.Endpoint, remote.Peer)
+}
+
+func (r *Repairer) drawSpot(ours holdings.Slice) (audit.Spot, error) {
+	entry, err := r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
+	if err != nil {
+		return audit.Spot{}, err
+	}
+	rec, err := r.cfg.Store.Get(entry.Key)
+	if err != nil {
+		return audit.Spot{}, err
+	}
+	return audit.DrawSpot(r.cfg.Log, rec)
 }
 
 func (r *Repairer) whole(shard item.Shard, kind item.Kind) holdings.Slice {

@@ -24,6 +24,8 @@ type Audit struct {
 	Below  uint64
 	// Mirrors says that they are of mirrors, for which the start of an item is enough.
 	Mirrors bool
+	// Routine says that the peer has passed before and is in no doubt, so a random piece of a long item is enough.
+	Routine bool
 
 	of *partner
 }
@@ -99,9 +101,10 @@ func (p *Planner) audit(q *partner) {
 			}
 		}
 	}
+	_, inDoubt := q.record.Retry()
 	q.auditing = true
 	p.audits++
-	p.start(&Audit{Peer: q.Contact, Claims: claims, Below: q.below, of: q})
+	p.start(&Audit{Peer: q.Contact, Claims: claims, Below: q.below, Routine: q.record.Sound() && !inDoubt && q.suspectedAt <= q.auditedAt && !q.hasUnshownKind(), of: q})
 }
 
 func (j *Audit) finish(p *Planner, r Result) bool {
