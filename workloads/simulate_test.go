@@ -21,8 +21,8 @@ import (
 	"github.com/larchain/tracewell/internal/lab/world"
 )
 
-// usual is what every `go test` simulates. The other aimed and crowd workloads take minutes each.
-const usual = "small/*,aimed/stallers-24,aimed/routers,aimed/outgrown,crowd/deny-locator"
+// usual is what every `go test` simulates. The other crowds take minutes each.
+const usual = "small/*,aimed/*,crowd/deny-locator"
 
 // roomless is the workload that leaves no room for a second copy.
 const roomless = "outgrown"
