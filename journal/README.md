@@ -7,6 +7,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 | entry | decision | replaced |
 | --- | --- | --- |
+| [near-holders](near-holders.md) | Ask three near holders, for the parts at once. What each step gains | |
 | [fetch-planner](fetch-planner.md) | A pure planner widens a search by one peer for each failure, so no crowd stops it | |
 | [pointers](pointers.md) | A holder that growth has left behind tells keepers at four points | |
 | [places](places.md) | Peers fit their own network coordinates, so clients can ask a few near ones | |

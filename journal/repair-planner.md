@@ -94,13 +94,14 @@ A plan takes about 28 µs in the simulation on a busy machine, after `time.Time`
 
 ### The long runs
 
-**The 1,000 seeds have not been run to the end.** A day takes 5 to 14 s of a core on a machine that is several times oversubscribed, which this one was.
+A day takes about 7 s of a core.
 
 | days | code | outcome |
 | --- | --- | --- |
 | about 290, from seed 1 | `9adcf8f` | 4 failed. Each had a survivor whose line an earlier fault had left at 100 kbit/s, for which the checker allowed no time. Three were run again with that allowance, and the fourth in the next row; all passed |
 | 80, from 281 | the same | seed 312 stayed at 5 copies. Most holders had room for only a part, that passed for whole by the median, and peers with room took themselves for displaced. A part now displaces nobody who lacks the rest |
 | 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 from 19 to 47 s; the longest were under a minute, and about 3 minutes |
+| 1,000, from 1001 | `8878de1` | **two failed, and neither is mended.** In seed 1851 a crowd of 27 among 13 others was not seen as one, and the shard stayed at two copies outside it. In seed 1646 a shard stayed at 7. No copy was dropped without proof. Five copies took 7 s in the median and 58 s at most, and 8 took 19 s and under 4 minutes. Faults took the last copy of 202 items before repair was due |
 
 In the last row, faults destroyed every copy of 171 items before their repair was due. They were not traced one by one; a last holder on the slowest line is exposed for ten minutes or more.
 2,000 planners that lost a fifth of their number had 5 copies of everything in 37 s and 8 in under 4 minutes, at `7307a34`. `long/twelve-hours` passed there too, with 8 copies or more at the sweep, in 138 minutes of CPU.
