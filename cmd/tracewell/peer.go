@@ -104,11 +104,12 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 		return err
 	}
 	p, err := peer.Start(config)
-	if errors.Is(err, store.ErrOtherNetwork) {
+	switch {
+	case errors.Is(err, store.ErrOtherNetwork):
 		return fmt.Errorf("%s: %w: use that network's root file, or another --data", c.Data, err)
-	} else if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS):
 		return fmt.Errorf("the peer cannot write in its folder %s: %w", c.Data, err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	logger.Info("started", "id", p.Contact().ID, "listen", conn.LocalAddr(), "data", c.Data, "capacity", c.Capacity)

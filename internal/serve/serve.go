@@ -135,10 +135,10 @@ func (s *Server) answer(q wire.Read, req transport.Request, view View) (resp tra
 			a.Status = wire.StatusBehind
 		} else if err != nil {
 			a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
-		// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
-		if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
-			a.Offer = wire.Offer{Speed: speed, Wait: wait}
-		}
+			// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
+			if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
+				a.Offer = wire.Offer{Speed: speed, Wait: wait}
+			}
 		} else {
 			s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
 		}
