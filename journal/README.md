@@ -96,3 +96,4 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |
+| [first-release](first-release.md) | The figures of the first release | |

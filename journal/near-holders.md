@@ -39,6 +39,7 @@ The last three rows are one-line changes: `likely` is never set in `plan.addShor
 | case | measured | must | cause |
 | --- | --- | --- | --- |
 | seeds 2 and 3, used in tuning | p99 377 and 390 | 320 | 500 peers are 125 hosts. Seed 2 has one or two hosts in `south` and seed 3 has three, so 5% of clients often have no near holder, and two far round trips are 300 ms. Deeper mirrors (4.5 to 5.1 a shard) gave 373 and 398 |
+| real processes | p99 339, 359, 308 | 320 | The slowest 1% spend 124 to 177 ms on each of the two round trips, so they had no near holder that answered. Why is not traced: the wait for mirrors was cut short, and hosts leave at 100% an hour |
 | the 30 s after a fifth of the hosts die | 479, 475, 440 | 450 | not traced. Clients' tables still name the dead, and new mirrors wait 45 s |
 | one transaction with half the traffic | 723, 685, 515 | 700 | not traced |
 | the aim of 100 / 240 | 152 / 304 | | two round trips are 107 ms of the median, and the transfer 40 |

@@ -146,7 +146,7 @@ Cells are old, then new.
 | 1532 | 205, 203 | 507, 507 | 827, 814 | 38, 35 | 0, 0 |
 | 1533 | 202, 202 | 529, 531 | 861, 867 | 38, 39 | 0, 0 |
 
-| the [death run](../docs/performance.md#targets) | p99, ms | after the deaths | auditor, blocks/s | worst freshness, s | refused of 48,000 | lab kept up | whole run, s |
+| the [death run](first-release.md#targets) | p99, ms | after the deaths | auditor, blocks/s | worst freshness, s | refused of 48,000 | lab kept up | whole run, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | seed 1511 | 1,384, 535 | 549, 534 | 32.7, 33.9 | 21.1, 17.0 | 103, 0 | no, yes | 213, 232 |
 | 1512 | 1,580, 1,231 | 596, 704 | 32.3, 31.6 | 13.8, 13.9 | 124, 4 | no, no | 215, 246 |
@@ -174,3 +174,50 @@ The first runs of `f6ae444` looked like a bad regression. The lab fell behind in
 | | `f6ae444` | 99 | 386 / 6,526 | 3.4% |
 
 The old code did as badly there, once with nothing stolen, so stolen time does not show all of a machine's slowness. This is the [collapse](overload.md) of a lab that is short of CPU. A hot run was broken off.
+
+## Near holders
+
+`b6ef0fa` against `524e183` on real processes, in turns, the release first, on an idle machine of 32 threads. [performance.md](../docs/performance.md#on-real-processes) has the commands.
+Spot checks for routine audits came after `524e183`. No run was repeated or dropped.
+
+| seed | commit | p50 | p99 | p99.9 | first p50 | first p99 | upkeep, kbit/s | peer CPU, % | worst peer, MB | load, s | stolen, s | kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7101 | b6ef0fa | 202 | 495 | 627 | 334 | 787 | 190 | 0.98 | 34.5 | 73 | 5 | yes |
+| 7101 | 524e183 | 158 | 339 | 708 | 246 | 554 | 217 | 1.05 | 37.1 | 262 | 15 | yes |
+| 7102 | b6ef0fa | 208 | 566 | 765 | 343 | 896 | 415 | 1.16 | 38.4 | 25 | 11 | yes |
+| 7102 | 524e183 | 161 | 359 | 614 | 253 | 596 | 81 | 0.85 | 39.3 | 264 | 89 | NO |
+| 7103 | b6ef0fa | 199 | 490 | 663 | 328 | 802 | 149 | 0.96 | 35.1 | 70 | 159 | yes |
+| 7103 | 524e183 | 154 | 308 | 628 | 251 | 480 | 99 | 0.81 | 46.0 | 262 | 113 | yes |
+| median | b6ef0fa | 202 | 495 | 663 | 334 | 802 | 190 | 0.98 | 35.1 | 70 | | |
+| median | 524e183 | 158 | 339 | 628 | 251 | 554 | 99 | 0.85 | 39.3 | 262 | | |
+
+| seed | commit | checked | mean copies | mirrors | asked_mean | peers sent, KB | client sent, KB | client state, KB | invalid | send lag p99, ms | wall, s | CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7101 | b6ef0fa | 22,359 | 8.31 | - | - | - | - | 8.8 | 3,219 | 1.8 | 200 | 1,581 |
+| 7101 | 524e183 | 22,359 | 7.91 | 4.34 | 8.16 | 132 | 41 | 16.3 | 216 | 2.2 | 389 | 2,674 |
+| 7102 | b6ef0fa | 22,132 | 8.11 | - | - | - | - | 8.5 | 3,170 | 2.5 | 149 | 1,348 |
+| 7102 | 524e183 | 22,132 | 8.08 | 4.27 | 7.58 | 144 | 43 | 15.6 | 138 | 28.9 | 389 | 2,625 |
+| 7103 | b6ef0fa | 22,579 | 8.19 | - | - | - | - | 8.2 | 2,326 | 2.1 | 188 | 1,599 |
+| 7103 | 524e183 | 22,579 | 8.00 | 3.69 | 7.92 | 135 | 40 | 15.1 | 212 | 2.2 | 383 | 2,642 |
+
+Breakdowns: total / locator / holders / first byte / transfer / verify in ms; KB; peers asked.
+
+| seed | commit | median | slowest 1% | p99 in each 10 s |
+| --- | --- | --- | --- | --- |
+| 7101 | b6ef0fa | 202/62/49/60/28/3; 112; 31.3 | 552/156/100/174/117/5; 294; 38.1 | 513 489 516 482 500 490 513 479 |
+| 7101 | 524e183 | 158/56/56/6/36/3; 109; 8.2 | 496/177/175/56/84/3; 157; 25.5 | 386 306 379 432 301 321 302 301 |
+| 7102 | b6ef0fa | 208/61/50/61/32/3; 125; 31.6 | 647/154/112/185/190/7; 365; 41.0 | 626 549 555 543 564 598 574 584 |
+| 7102 | 524e183 | 161/57/58/4/39/3; 115; 7.8 | 470/153/128/36/98/54; 217; 20.6 | 349 332 351 325 453 325 324 328 |
+| 7103 | b6ef0fa | 199/61/50/58/27/3; 123; 30.9 | 564/148/92/159/158/7; 315; 39.5 | 488 536 512 481 488 478 474 483 |
+| 7103 | 524e183 | 155/54/55/3/39/3; 112; 8.1 | 430/135/124/34/131/6; 273; 20.4 | 318 405 297 312 299 307 302 302 |
+
+What weakens it:
+
+- The lab fell behind the new code on seed 7102: requests were 29 ms late at p99, against a limit of 20. Where both kept up, the p99 fell by 31 and 37%.
+- The p99.9 shows no clear gain, and was worse on seed 7101. It rests on about 15 requests.
+- `load_settle_s` 120 bounds the run. It caps the wait for last copies, and then again the wait for mirrors; the default has no cap.
+  The new code's load took 262 to 264 s each time, which suggests that both waits ran to the cap. The logs were not kept, so this is an inference.
+- The new code's network was therefore 190 to 240 s older when traffic began. Its lower upkeep may come partly from that:
+  the release's highest upkeep and p99 followed its shortest load. On seed 7101 the new code's upkeep was the higher.
+- The worst peer's memory was higher in all three pairs, and a client's state nearly doubled.
+- Three pairs, the release always first, with 1,500 of the reference's 10,000 blocks and half of its clients, rate and duration.
