@@ -52,11 +52,13 @@ func (p *Planner) look(s *shard, count int) {
 	for _, c := range near {
 		distances = append(distances, distance(c))
 	}
-	n.crowds = placement.FindCrowds(distances, p.radius)
+	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
+	shell := placement.Radius(p.peers, item.Copies)
+	n.crowds = placement.FindCrowds(distances, shell)
 	n.candidates, n.bystanders, n.crowded = n.candidates[:0], n.bystanders[:0], n.crowded[:0]
-	lastShell := distances[len(distances)-1] / p.radius
+	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {
-		if !n.complete && distances[i]/p.radius+1 >= lastShell {
+		if !n.complete && distances[i]/shell+1 >= lastShell {
 			break // the peers that would show a crowd here are beyond the look
 		}
 		if !n.crowds.Has(distances[i]) {

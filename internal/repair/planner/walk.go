@@ -49,8 +49,8 @@ func (p *Planner) walk(s *shard) {
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
 	}
-	if p.ask(s, s.near.bystanders); w.hosts.len < want {
-		p.ask(s, s.near.crowded)
+	if p.ask(s, s.near.bystanders, 0); w.hosts.len < want {
+		p.ask(s, s.near.crowded, maxPassed)
 	}
 	for _, t := range s.ties {
 		if t.met != p.round {
@@ -61,8 +61,15 @@ func (p *Planner) walk(s *shard) {
 }
 
 // ask has the farthest of some peers nudged to hold a shard, without a place.
-func (p *Planner) ask(s *shard, peers []transport.Contact) {
-	for _, c := range peers[max(len(peers)-maxBystanders, 0):] {
+// It goes one nearer for each that is known not to deliver, up to so many further.
+func (p *Planner) ask(s *shard, peers []transport.Contact, further int) {
+	count := maxBystanders
+	for i := 1; i <= min(count, len(peers)) && count < maxBystanders+further; i++ {
+		if q := p.byID[peers[len(peers)-i].ID]; q != nil && (q.failing() || p.denies(q)) {
+			count++
+		}
+	}
+	for _, c := range peers[max(len(peers)-count, 0):] {
 		t := s.tie(p.partner(c))
 		if p.watch(t.partner); t.met != p.round {
 			t.met, t.asked, t.placed = p.round, p.round, false

@@ -97,6 +97,42 @@ func TestACrowdNeverCountsAsAllEight(t *testing.T) {
 	}
 }
 
+// Peers that are replaced stay in the table for a while, so the network is remembered as larger than it is.
+func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
+	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard = 2
+		var visitors []*node
+		for range w.peers {
+			visitors = append(visitors, w.join(w.draw()))
+		}
+		w.run(time.Minute)
+		for _, n := range visitors {
+			n.die()
+		}
+		w.run(repairTime)
+		w.surround(shard, 20, 1, honest)
+		w.run(2 * time.Minute)
+		_, killed := w.strand(shard)
+		for range killed {
+			w.recruit()
+		}
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+// In a small network, a crowd at the far end from a shard leaves too few hosts outside crowded shells.
+func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
+	each(t, 4, options{peers: 16, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard, opposite = 2, 5
+		w.surround(opposite, 30, 1e-3, forget)
+		w.run(2 * time.Minute)
+		for _, n := range slices.Clone(w.shards[shard].holders[:4]) {
+			n.die()
+		}
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
 func TestFullPeersUseUpNoPlace(t *testing.T) {
 	each(t, 2, options{peers: item.Copies, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		first := slices.Clone(w.nodes)

@@ -64,6 +64,18 @@ func TestDays(t *testing.T) {
 	t.Logf("items whose last copy a fault took before repair was due: %d", total.lost)
 }
 
+// Each of these once left a shard short beside a crowd.
+func TestDaysThatOnceFailed(t *testing.T) {
+	for seed, span := range map[uint64]time.Duration{1646: 24 * time.Hour, 1851: 4 * time.Hour} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if w := day(seed, span); w.violation != nil {
+				t.Error(w.violation)
+			}
+		})
+	}
+}
+
 func TestASeedFixesTheRun(t *testing.T) {
 	first, again, other := day(1, 6*time.Hour), day(1, 6*time.Hour), day(2, 6*time.Hour)
 	if first.digest != again.digest || first.pulled != again.pulled || first.digest == other.digest {
