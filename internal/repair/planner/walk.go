@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/placement"
 	"github.com/larchain/tracewell/internal/transport"
@@ -201,7 +203,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 		}
 		// Before it begins, a peer gives its first audits a moment more.
 		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.waitUntil(s.since.Add(haste))
-		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) {
+		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}
 	}
@@ -215,4 +217,13 @@ func (s *shard) suffices(t *tie) bool {
 		return t.most || s.mostHere
 	}
 	return !s.whole && t.placed
+}
+
+// rescuing reports whether this peer is being sent more of a shard than a partner has, by what may
+// be its last holder. The partner then waits for the same line, and to give way would waste it.
+func (s *shard) rescuing(t *tie) bool {
+	return slices.ContainsFunc(s.ties, func(from *tie) bool {
+		j := from.sync
+		return j != nil && (j.salvage || j.Copies <= 1) && j.received > 0 && t.claim.Contents.Fewer(j.Claim.Contents)
+	})
 }

@@ -99,7 +99,7 @@ func TestACrowdNeverCountsAsAllEight(t *testing.T) {
 
 // Peers that are replaced stay in the table for a while, so the network is remembered as larger than it is.
 func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
-	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+	each(t, 4, options{peers: 48, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 2
 		var visitors []*node
 		for range w.peers {
@@ -112,10 +112,7 @@ func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
 		w.run(repairTime)
 		w.surround(shard, 20, 1, honest)
 		w.run(2 * time.Minute)
-		_, killed := w.strand(shard)
-		for range killed {
-			w.recruit()
-		}
+		w.strand(shard)
 		w.await(t, item.Copies, repairTime)
 	})
 }
@@ -165,6 +162,32 @@ func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
 			w.run(time.Second)
 		}
 		w.await(t, holdings.Plenty, w.lineTime()+10*time.Minute)
+	})
+}
+
+// The last holder fails audits for its speed, so the recruits that wait for it seem to have all that there is.
+func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
+	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		survivor, killed := w.strand(w.anyShard())
+		for range killed {
+			w.recruit()
+		}
+		survivor.speed = slowSpeed
+		w.excuseAll(survivor.slowLineTime())
+		for end := w.now + w.lineTime() + repairTime; w.now < end; {
+			var pulls []*job
+			for _, n := range w.nodes {
+				pulls = append(pulls, slices.DeleteFunc(slices.Clone(n.jobs), func(j *job) bool { return j.flow != slowSpeed })...)
+			}
+			w.run(100 * time.Millisecond)
+			for _, j := range pulls {
+				shard := j.Job.(*planner.Sync).Claim.Shard
+				if j.ended && j.flow != 0 && w.shards[shard].copies == 1 && j.n.notice.Standing(shard).State != planner.Owned {
+					t.Fatalf("at %v, %v gave shard %d up while its last copy was coming", w.now, j.n, shard)
+				}
+			}
+		}
+		w.await(t, holdings.Plenty, 0)
 	})
 }
 
