@@ -103,8 +103,39 @@ A day takes about 7 s of a core.
 | 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 from 19 to 47 s; the longest were under a minute, and about 3 minutes |
 | 1,000, from 1001 | `8878de1` | **two failed, and neither is mended.** In seed 1851 a crowd of 27 among 13 others was not seen as one, and the shard stayed at two copies outside it. In seed 1646 a shard stayed at 7. No copy was dropped without proof. Five copies took 7 s in the median and 58 s at most, and 8 took 19 s and under 4 minutes. Faults took the last copy of 202 items before repair was due |
 
-In the last row, faults destroyed every copy of 171 items before their repair was due. They were not traced one by one; a last holder on the slowest line is exposed for ten minutes or more.
 2,000 planners that lost a fifth of their number had 5 copies of everything in 37 s and 8 in under 4 minutes, at `7307a34`. `long/twelve-hours` passed there too, with 8 copies or more at the sweep, in 138 minutes of CPU.
+
+### What the 1,000 days left
+
+**Seed 1851: a crowd hid behind an old size.** The first guess was that the crowd had swelled the estimate, but the simulation gives the size without it. The crowd had 25 among 24 others; the report lists only the nearest 40.
+Then 16 peers were replaced at once. The dead stay in the table for 90 s, so the size touched 39, and that is remembered for hours. Against 39, the 27 peers in a third of the space were just short of a crowd.
+Crowds are now judged by the present size, as the census does. `TestACrowdDoesNotHideBehindAnOldSize` failed on 8 seeds of 12 before, and on none after.
+
+**Seed 1646: only liars were asked.** A crowd of 24 that served nothing lay at the far end from shard 2. Among 24 peers there are three shells, so it made two of them crowded, and left 6 candidates.
+The fallback asked the 24 farthest in crowds, which were nearly all that crowd. It now goes past those that fail. `TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked` failed on 11 seeds of 12 before, and on none after.
+Any change alters the rest of a day, so those two tests show more than the seeds do.
+
+**Lost items.** All 77 of seeds 1781 to 2000 were traced, at `852d6f0`. Each time a fault had left one holder on a line of 100 kbit/s, which needs 109 s or more for a shard, and churn then killed it.
+Where a liar still had the items, the checker counted the loss only when that died too, hours later. The other 125, and the 171 of the row before, were not traced.
+
+| seed | items | the last holder lived | its line | could repair have met it? |
+| --- | --- | --- | --- | --- |
+| 1984 | 16 | 19 s | a batch of another shard, taken on before the deaths showed | no |
+| 1948 | 15 | 48 s | this shard, from the fourth second | no |
+| 1941 | 16 | 69 s | 41 s for another shard, and then this one | no |
+| 1791 | 13 | 148 s | 41 s for another shard, and 54 s lost to a puller that gave up | only with neither delay |
+| 1905 | 17 | 207 s | three batches of four went to pullers that gave up | **yes** |
+
+Giving up was the planner's fault. So slow a holder fails audits, and its claim then sets no measure of a whole copy. The recruits that waited for it seemed whole with nothing, and displaced the one peer that was being served.
+A first cure, in the rule for partial copies, therefore gained nothing. Now a peer to which a last copy is coming gives way to nobody who has less than the source. For 60 such survivors, a fifth of the peers lying:
+
+| | pulls given up | a second copy, beyond the line's own time: median | second longest | longest |
+| --- | --- | --- | --- | --- |
+| before | 33 | 45 s | 192 s | 198 s |
+| after | 0 | 45 s | 119 s | 192 s |
+
+With all three changes, seeds 1781 to 2000 passed. Five copies took 7 s in the median and 49 s at most, and 8 took 19 s and under 4 minutes, as before. They pulled 246 GB, against 239.
+**They lost no fewer items: 85, against 77.** The days differ once a decision does, and a handful of deaths makes the whole count. Those 85 were not traced.
 
 ### On real processes
 
@@ -124,3 +155,7 @@ The machine's load was the first guess, until the simulation gave the same figur
 - Where over a quarter of the network dies at once, or a small network's sample is unlucky, a third to fifth copy waits 30 s more.
 - If a rebuilding peer dies for good when the shard is no longer thin, the rest of its locators are not rebuilt.
 - The tests on real peers are no quicker. Their time goes to the transport and to loading, and they were kept as they were.
+- A holder at 100 kbit/s still wastes its line. A batch takes 41 s, and one that was taken on before the deaths showed is not cut short. The same batch may go to two pullers, one after the other, and whole shards to liars.
+- Seed 2045 fails, at `852d6f0` too: a shard stays at 7 copies. Eight stale surplus copies pull the median down, so a holder that lacks the newest block passes for whole with the peers that are nudged, and they stay out.
+  Leaving surplus out of the median mended that seed. It was not kept, since a shard that is held only as surplus would then have no measure, and it was tried on no other seed.
+- On real peers a loose crowd also swells the present size of a small network. The simulation does not model that.
