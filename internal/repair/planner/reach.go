@@ -7,8 +7,8 @@ import (
 )
 
 // sampleSize tells four fifths from a half: of a network that has lost a fifth,
-// three quarters answer four times in five, and of one that is halved, once in a hundred.
-const sampleSize = 24
+// three quarters answer four times in five, and of one that is halved, once in 300.
+const sampleSize = 32
 
 // A reach tells the death of a shard's holders from a partition. When a shard
 // is scarce for its silent holders, peers are drawn from the whole table and
@@ -48,13 +48,17 @@ func (p *Planner) countReach() {
 	r.cutOff = missing > max(2*len(r.sample)/3, sampleSize/4)
 }
 
-// drawSample takes peers of which nothing is known, since the rest are neighbours.
-func (p *Planner) drawSample() {
+// drawSample takes any peers but a shard's own holders. To leave out all that are
+// already known to be silent would hide most of the far side of a small network.
+func (p *Planner) drawSample(s *shard) {
 	r := &p.reach
 	r.drawnAt = p.now
-	for tries := 0; tries < 4*sampleSize && len(r.sample) < sampleSize; tries++ {
+	holds := func(q *partner) bool {
+		return slices.ContainsFunc(s.ties, func(t *tie) bool { return t.partner == q && (t.owned || t.placed) })
+	}
+	for tries := 0; tries < 16*sampleSize && len(r.sample) < sampleSize; tries++ {
 		for _, c := range p.Overlay.Nearest(p.random.Uint64(), 1) {
-			if q := p.partner(c); q.liveness == unknown && !slices.Contains(r.sample, q) {
+			if q := p.partner(c); !holds(q) && !slices.Contains(r.sample, q) {
 				r.sample = append(r.sample, q)
 			}
 		}
@@ -85,7 +89,7 @@ func (p *Planner) want(s *shard) int {
 	r, want := &p.reach, item.Copies-s.awaited
 	if want < safeCopies {
 		if r.needed = true; r.drawnAt == 0 {
-			p.drawSample()
+			p.drawSample(s)
 		}
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
 		if r.certain {
