@@ -136,6 +136,8 @@ A first cure, in the rule for partial copies, therefore gained nothing. Now a pe
 
 With all three changes, seeds 1781 to 2000 passed. Five copies took 7 s in the median and 49 s at most, and 8 took 19 s and under 4 minutes, as before. They pulled 246 GB, against 239.
 **They lost no fewer items: 85, against 77.** The days differ once a decision does, and a handful of deaths makes the whole count. Those 85 were not traced.
+On real peers, `TestAShortPartitionCopiesLittleAndLeavesTablesWhole/20` then failed once, with growth of 12.9% against a limit of 12.5%. Its runs vary: in 14 more it grew by 5.6% at most, and in 15 without these changes by 8.6%.
+So the changes are not shown to be the cause, nor cleared.
 
 ### On real processes
 
