@@ -101,7 +101,7 @@ A day takes about 7 s of a core.
 | about 290, from seed 1 | `9adcf8f` | 4 failed. Each had a survivor whose line an earlier fault had left at 100 kbit/s, for which the checker allowed no time. Three were run again with that allowance, and the fourth in the next row; all passed |
 | 80, from 281 | the same | seed 312 stayed at 5 copies. Most holders had room for only a part, that passed for whole by the median, and peers with room took themselves for displaced. A part now displaces nobody who lacks the rest |
 | 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 from 19 to 47 s; the longest were under a minute, and about 3 minutes |
-| 1,000, from 1001 | `8878de1` | **two failed, and neither is mended.** In seed 1851 a crowd of 27 among 13 others was not seen as one, and the shard stayed at two copies outside it. In seed 1646 a shard stayed at 7. No copy was dropped without proof. Five copies took 7 s in the median and 58 s at most, and 8 took 19 s and under 4 minutes. Faults took the last copy of 202 items before repair was due |
+| 1,000, from 1001 | `8878de1` | **two failed,** and both are mended below. In seed 1851 a crowd of 25 among 24 others was not seen as one, and the shard stayed at two copies outside it. In seed 1646 a shard stayed at 7. No copy was dropped without proof. Five copies took 7 s in the median and 58 s at most, and 8 took 19 s and under 4 minutes. Faults took the last copy of 202 items before repair was due |
 
 2,000 planners that lost a fifth of their number had 5 copies of everything in 37 s and 8 in under 4 minutes, at `7307a34`. `long/twelve-hours` passed there too, with 8 copies or more at the sweep, in 138 minutes of CPU.
 
@@ -138,6 +138,11 @@ With all three changes, seeds 1781 to 2000 passed. Five copies took 7 s in the m
 **They lost no fewer items: 85, against 77.** The days differ once a decision does, and a handful of deaths makes the whole count. Those 85 were not traced.
 On real peers, `TestAShortPartitionCopiesLittleAndLeavesTablesWhole/20` then failed once, with growth of 12.9% against a limit of 12.5%. Its runs vary: in 14 more it grew by 5.6% at most, and in 15 without these changes by 8.6%.
 So the changes are not shown to be the cause, nor cleared.
+
+The same test then failed in CI, with 14 of 40 peers cut off, and in 5 of 24 runs after it: 1,360 copies became 1,396 to 1,621, against a limit of 1,530.
+The sample that tells a partition from deaths left out every peer already known to be silent. In a small network those are most of the far side, so nearly all of the sample answered and eight copies were made at once.
+It now leaves out only the shard's own holders, and takes 32 peers for 24. The test is unchanged, and about 80 runs of its cases passed: 1,380 to 1,461 copies with 14 cut off, and 1,414 at most with 20.
+With 8 cut off it reached 1,518 once, which leaves little slack: a fifth cut off looks like a fifth dead. Seeds 3001 to 3056 passed. The 1,000 days were not run again.
 
 ### On real processes
 
