@@ -438,3 +438,19 @@ so those were very likely stored on the far side after the split.
 - One `not_found` for a stored block outside a partition now fails `faults`. It used to count only toward the 0.1%.
 - The three drills are new. Their first runs were stopped while they set up, since they waited for peers to serve before any bridge had run.
   Only `rescue` has been shown to fail on a faulty program. It cannot tell a mirror from a durable copy.
+
+### A rescue that failed
+
+The check was repeated at `df0ea40`, on machines of 8 cores and on seeds that it drew. `surface`, `faults` in the modes `short`, `full` and `half`, `disks`, `restart` and `upgrade` passed.
+**`rescue` failed** on seed 470741898: 74 of 396 scarce shards were still on one or two hosts after 2 minutes. No answer was wrong or refused, and nothing was lost.
+
+A copy of the drill that prints the holders, and stops after a minute, failed twice more on that seed. It showed three things.
+
+| what it showed | state |
+| --- | --- |
+| In the network's first seconds, the bridge had put a large share of the blocks on about ten hosts, many of them far from the shards | **open**. Probably few peers had yet been vouched for; not traced |
+| Those hosts held surplus that the owners lacked. The backfill gave the owners far more items, so they looked whole, and the surplus was left to a bridge that would never write it | fixed: surplus to which no bridge is adding does not wait. `TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill` fails on 8 of 8 seeds without that |
+| Three owners had the old items and five lacked them, which was 7% of the shard. By counts that is 8 copies, so the five waited 3 minutes for the bridge | **open**. Counts cannot tell an old gap from items in flight. Comparing only the blocks outside the range that is being written would |
+
+With the fix, the same copy and seed gave 19 s, 61 s, and 40 of 195 shards late or unfinished when it stopped at 69 s. **So the drill still fails about two times in three.** In the lines that were read, no item stayed at one copy.
+The earlier passes, of 15 and 27 s, were single runs.

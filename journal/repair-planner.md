@@ -103,6 +103,7 @@ A day takes about 7 s of a core.
 | 210, from 401 | `f7b7b67` | none failed. In each batch the median time to 5 copies was under 10 s, and to 8 from 19 to 47 s; the longest were under a minute, and about 3 minutes |
 | 1,000, from 1001 | `8878de1` | **two failed,** and both are mended below. In seed 1851 a crowd of 25 among 24 others was not seen as one, and the shard stayed at two copies outside it. In seed 1646 a shard stayed at 7. No copy was dropped without proof. Five copies took 7 s in the median and 58 s at most, and 8 took 19 s and under 4 minutes. Faults took the last copy of 202 items before repair was due |
 
+With mirrors, `long/twelve-hours` passed on code near `8878de1`: none of 2,000 blocks lost, 8 copies or more, and none of 473 answers wrong.
 2,000 planners that lost a fifth of their number had 5 copies of everything in 37 s and 8 in under 4 minutes, at `7307a34`. `long/twelve-hours` passed there too, with 8 copies or more at the sweep, in 138 minutes of CPU.
 
 ### What the 1,000 days left
@@ -158,6 +159,7 @@ The machine's load was the first guess, until the simulation gave the same figur
 
 ## Left open
 
+- In a backfill, old items that most owners lack [wait for the bridge](outside-check.md#a-rescue-that-failed).
 - A peer that holds other shards soundly, claims a scarce one and copies none of it keeps its place for 200 s while its other holdings grow. Four of those among seven recruits would pass the 45 s.
 - Where over a quarter of the network dies at once, or a small network's sample is unlucky, a third to fifth copy waits 30 s more.
 - If a rebuilding peer dies for good when the shard is no longer thin, the rest of its locators are not rebuilt.

@@ -111,7 +111,15 @@ func (s *shard) scarce() bool               { return s.likely < safeCopies }
 
 // leftToBridge reports whether differences between holders are probably items
 // on their way from a bridge. The loss of a holder of a scarce shard overrules that.
-func (s *shard) leftToBridge() bool { return s.filling && (!s.scarce() || s.awaited == 0) }
+func (s *shard) leftToBridge() bool {
+	return s.filling && !s.stranded() && (!s.scarce() || s.awaited == 0)
+}
+
+// stranded reports whether this peer has surplus to which no bridge is adding. What the
+// owners lack of that is not on its way, however full their copies look.
+func (s *shard) stranded() bool {
+	return s.state <= Yielded && s.held.All.Count() > 0 && !s.held.Filling
+}
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
 func (s *shard) urgent() bool { return s.scarce() && !s.leftToBridge() }

@@ -282,3 +282,36 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 		t.Logf("back to 5 copies: %s; to 8: %s", spread(w.rescues), spread(w.repairs))
 	})
 }
+
+func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
+	each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		const stranded, written = 1 << 9, 1<<10 | 1<<11
+		shard := w.anyShard()
+		owners := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.has(shard) == 0 })
+		far := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
+		far.set(shard, firstItems)
+		w.run(3 * time.Minute)
+
+		var fill func()
+		fill = func() {
+			for _, n := range owners {
+				n.set(shard, n.has(shard)|written)
+				n.disk[shard].filledAt = w.now
+				n.changed()
+			}
+			w.after(fillingFor/2, fill)
+		}
+		w.shards[shard].published |= written
+		w.disturb(shard, 0)
+		fill()
+		w.run(2 * fillingFor)
+
+		far.set(shard, firstItems|stranded)
+		w.shards[shard].published |= stranded
+		w.disturb(shard, 0)
+		w.run(rescueTime)
+		if owners = slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&stranded == 0 }); len(owners) < holdings.Plenty {
+			t.Errorf("%d owners have the item%s", len(owners), w.describe(shard))
+		}
+	})
+}
