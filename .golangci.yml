@@ -5,50 +5,88 @@ linters:
   settings:
     depguard:
       rules:
+        # Each layer may import only those that its rule names. docs/architecture.md has the picture.
+        base:
+          list-mode: lax
+          files: ["!$test", "**/internal/base/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+        proof:
+          list-mode: lax
+          files: ["!$test", "**/internal/proof/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+        storage:
+          list-mode: lax
+          files: ["!$test", "**/internal/storage/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage
         overlay:
-          files:
-            - "!$test"
-            - "**/internal/item/*.go"
-            - "**/internal/history/*.go"
-            - "**/internal/transport/*.go"
-            - "**/internal/wire/*.go"
-            - "**/internal/routing/*.go"
-            - "**/internal/fetch/*.go"
-            - "**/internal/serve/*.go"
-            - "**/internal/store/*.go"
-            - "**/internal/disk/*.go"
-            - "**/internal/peer/*.go"
-            - "**/internal/bridge/*.go"
-            - "**/internal/census/*.go"
-            - "**/internal/pointer/*.go"
-            - "**/internal/repair/*.go"
-            - "**/internal/placement/*.go"
-            - "**/internal/holdings/*.go"
-            - "**/internal/audit/*.go"
-            - "**/internal/admit/*.go"
-            - "**/internal/logsync/*.go"
-          deny:
-            - {pkg: github.com/larchain/tracewell/internal/larchain, desc: the overlay knows no chain}
-            - {pkg: github.com/larchain/tracewell/internal/smt, desc: the overlay knows no chain}
-            - {pkg: github.com/larchain/tracewell/internal/light, desc: the overlay knows no chain}
-            - {pkg: github.com/larchain/tracewell/internal/query, desc: the overlay knows no chain}
-            - {pkg: github.com/larchain/tracewell/internal/lab, desc: the lab wraps the product from outside}
-            - {pkg: github.com/larchain/tracewell/internal/netsim, desc: the lab wraps the product from outside}
-        chain:
-          files:
-            - "!$test"
-            - "**/internal/smt/*.go"
-            - "**/internal/larchain/*.go"
-            - "**/internal/larchain/vm/*.go"
-            - "**/internal/larchain/tracer/*.go"
-            - "**/internal/larchain/bundle/*.go"
-            - "**/internal/evidence/*.go"
-          deny:
-            - {pkg: github.com/larchain/tracewell/internal/transport, desc: proofs and the VM do no I/O}
-            - {pkg: github.com/larchain/tracewell/internal/wire, desc: proofs and the VM do no I/O}
-            - {pkg: github.com/larchain/tracewell/internal/fetch, desc: proofs and the VM do no I/O}
-            - {pkg: github.com/larchain/tracewell/internal/store, desc: proofs and the VM do no I/O}
-            - {pkg: github.com/larchain/tracewell/internal/disk, desc: proofs and the VM do no I/O}
+          list-mode: lax
+          files: ["!$test", "**/internal/overlay/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage
+            - github.com/larchain/tracewell/internal/overlay
+        replica:
+          list-mode: lax
+          files: ["!$test", "**/internal/replica/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage
+            - github.com/larchain/tracewell/internal/overlay
+            - github.com/larchain/tracewell/internal/replica
+        peer:
+          list-mode: lax
+          files: ["!$test", "**/internal/peer/**", "!**/peertest/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage
+            - github.com/larchain/tracewell/internal/overlay
+            - github.com/larchain/tracewell/internal/replica
+            - github.com/larchain/tracewell/internal/peer
+        bridge:
+          list-mode: lax
+          files: ["!$test", "**/internal/bridge/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage
+            - github.com/larchain/tracewell/internal/overlay
+            - github.com/larchain/tracewell/internal/replica
+            - github.com/larchain/tracewell/internal/bridge
+        larchain:
+          list-mode: lax
+          files: ["!$test", "**/internal/larchain/**", "!**/archive/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/larchain
+        client:
+          list-mode: lax
+          files: ["!$test", "**/internal/client/**", "!**/lighttest/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage
+            - github.com/larchain/tracewell/internal/overlay
+            - github.com/larchain/tracewell/internal/larchain
+            - github.com/larchain/tracewell/internal/client
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
   exclusions:

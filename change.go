@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math/big"
 
-	"github.com/larchain/tracewell/internal/view"
+	"github.com/larchain/tracewell/internal/larchain/view"
 )
 
 // A Change is how one account differs after a transaction. What was rolled

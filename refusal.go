@@ -1,6 +1,6 @@
 package tracewell
 
-import "github.com/larchain/tracewell/internal/query"
+import "github.com/larchain/tracewell/internal/larchain/query"
 
 // A Refusal is the error given in place of a trace that could not be verified.
 // It has a Reason for programs, which [errors.Is] matches, and a Detail for people.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
-	"github.com/larchain/tracewell/internal/light/lighttest"
 )
 
 var network *lighttest.Network

@@ -14,12 +14,12 @@ import (
 	"errors"
 	"time"
 
-	"github.com/larchain/tracewell/internal/evidence"
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/light"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/larchain/evidence"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A Hash is the 32 bytes that name a transaction or a block, or a log's topic.

@@ -12,10 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/larchain/tracewell/internal/gateway"
-	"github.com/larchain/tracewell/internal/light"
-	"github.com/larchain/tracewell/internal/light/lighttest"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/client/gateway"
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 func must[T any](v T, err error) T {

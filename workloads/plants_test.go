@@ -33,18 +33,18 @@ func unless(file, condition string) edit {
 
 var plants = []plant{
 	{"skipped-hash-checks", "small/junk", []edit{
-		unless("smt/reader.go", "*tops[i].hash != *e.top"),
+		unless("proof/smt/reader.go", "*tops[i].hash != *e.top"),
 		unless("larchain/bundle/replay.go", "tx.Hash() != r.head.txHashes[index]"),
 		unless("larchain/bundle/replay.go", "receipt != r.head.receiptHashes[index]"),
 	}, "answers differed"},
 	{"receipt-before-fsync", "small/blackout", []edit{
-		{"store/journal.go", "err = j.fs.Sync(j.journalFile)", "if !PLANTED { err = j.fs.Sync(j.journalFile) }"},
+		{"storage/store/journal.go", "err = j.fs.Sync(j.journalFile)", "if !PLANTED { err = j.fs.Sync(j.journalFile) }"},
 	}, "no sound honest copy"},
 	{"repair-off", "small/attrition", []edit{
 		{"peer/peer.go", "repairer.Run(ctx)", "if !PLANTED { repairer.Run(ctx) }"},
 	}, "no sound honest copy"},
 	{"no-ban", "small/junk", []edit{
-		{"fetch/bans.go", "b.ids.Put(id, list)", "if PLANTED { return }; b.ids.Put(id, list)"},
+		{"overlay/fetch/bans.go", "b.ids.Put(id, list)", "if PLANTED { return }; b.ids.Put(id, list)"},
 	}, "a peer that the client had dropped"},
 }
 

@@ -3,9 +3,9 @@ package main
 import (
 	"strings"
 
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/overlay/host"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // bootstrapFlag is for every command that joins a network.

@@ -13,17 +13,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/addressbook"
+	"github.com/larchain/tracewell/internal/base/metrics"
+	"github.com/larchain/tracewell/internal/base/progress"
+	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/metrics"
-	"github.com/larchain/tracewell/internal/progress"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/textfile"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/addressbook"
+	"github.com/larchain/tracewell/internal/overlay/host"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func init() { register("bridge", "Publish an archive node's blocks to the peers.", &bridgeCmd{}) }

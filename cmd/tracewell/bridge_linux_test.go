@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // BenchmarkLargestBlocks has a bridge store six blocks that each load 500 contracts of 24 KB, on eight

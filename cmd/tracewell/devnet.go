@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/lab/devnet"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func init() { register("devnet", "Run a whole network on this machine.", &devnetCmd{}) }

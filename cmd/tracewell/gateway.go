@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/gateway"
-	"github.com/larchain/tracewell/internal/host"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/client/gateway"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/overlay/host"
 )
 
 func init() {

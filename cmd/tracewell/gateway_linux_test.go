@@ -19,9 +19,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
-	"github.com/larchain/tracewell/internal/light/lighttest"
 )
 
 // A trial is many callers who each send a heavy request at once.

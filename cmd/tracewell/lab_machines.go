@@ -16,14 +16,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/progress"
+	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/merge"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/progress"
-	"github.com/larchain/tracewell/internal/textfile"
 )
 
 const recordSuffix = ".record"

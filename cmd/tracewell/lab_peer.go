@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/peer"
 )
 

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
-	"github.com/larchain/tracewell/internal/progress"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func init() { register("larchain", "Work with Larchain, the chain that is traced.", &larchainCmd{}) }

@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchain/tracewell/internal/gateway"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/host"
+	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/overlay/host"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 type larchainNodeCmd struct {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/larchain/tracewell/internal/admit"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func init() {

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/larchain/tracewell/internal/progress"
-	"github.com/larchain/tracewell/internal/retirement"
+	"github.com/larchain/tracewell/internal/base/progress"
+	"github.com/larchain/tracewell/internal/peer/retirement"
 )
 
 func init() {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchain/tracewell/internal/census"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
 )
 
 func init() { register("status", "Show a network's peers, copies and lost blocks.", &statusCmd{}) }

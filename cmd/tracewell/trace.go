@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchain/tracewell/internal/batch"
-	"github.com/larchain/tracewell/internal/progress"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/base/progress"
+	"github.com/larchain/tracewell/internal/client/batch"
+	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 func init() { register("trace", "Trace a transaction or blocks through the peers.", &traceCmd{}) }

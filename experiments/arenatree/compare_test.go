@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/smt"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 func key(n int) Path { return sha256.Sum256(binary.AppendUvarint(nil, uint64(n))) }

@@ -1,4 +1,4 @@
-// Package arenatree is a rival to internal/smt: the same tree and hashes, kept
+// Package arenatree is a rival to internal/proof/smt: the same tree and hashes, kept
 // in arenas of bytes with no pointers, and changed in place.
 // journal/state-tree.md compares them.
 package arenatree

@@ -16,15 +16,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/batch"
-	"github.com/larchain/tracewell/internal/fetch"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/client/batch"
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
-	"github.com/larchain/tracewell/internal/light"
-	"github.com/larchain/tracewell/internal/light/lighttest"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 var (

@@ -23,12 +23,12 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/experiments/simkit"
-	"github.com/larchain/tracewell/internal/host"
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/generate"
 	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
+	"github.com/larchain/tracewell/internal/overlay/host"
 )
 
 var (

@@ -5,17 +5,17 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/disk/disktest"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/history/historydisk"
-	"github.com/larchain/tracewell/internal/history/historytest"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/vm"
-	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+	"github.com/larchain/tracewell/internal/storage/historydisk"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 const capacity = 20 << 30

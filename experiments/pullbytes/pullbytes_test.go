@@ -16,13 +16,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/disk/disktest"
-	"github.com/larchain/tracewell/internal/holdings"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 var (

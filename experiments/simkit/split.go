@@ -5,7 +5,7 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 const (

@@ -29,7 +29,7 @@ import (
 
 	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 const prefix, namespace = "/stock", "blob"

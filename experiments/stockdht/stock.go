@@ -20,8 +20,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/routing"
 	manet "github.com/multiformats/go-multiaddr/net"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 const (

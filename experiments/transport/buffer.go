@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // buffer has a caller with one processor read from 16 peers at once, and hash a megabyte after each read.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/experiments/simkit"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // A cost is what a process has used.

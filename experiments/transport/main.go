@@ -1,4 +1,4 @@
-// Command transport compares internal/transport with rivals on quic-go.
+// Command transport compares internal/overlay/transport with rivals on quic-go.
 // journal/transport.md has the results.
 package main
 

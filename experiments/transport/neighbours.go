@@ -15,8 +15,8 @@ import (
 
 	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/experiments/transport/overquic"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/experiments/simkit"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // working has each request take a processor for so long, as on a small machine.

@@ -11,9 +11,9 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/experiments/transport/overquic"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // meanTrace is about what a trace of the reference workload reads, in bytes.

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // chainLength is the number of blocks at full scale.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/smt"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 // The rival of the tape is a minimal multiproof: the opened part of the tree,

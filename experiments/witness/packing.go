@@ -4,7 +4,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // reportPacking weighs, for each way to pack code, the bytes that a client with

@@ -4,13 +4,13 @@ import (
 	"context"
 	"io"
 
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
-	"github.com/larchain/tracewell/internal/smt"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 func reportShape(samples []sample, code codeSet) {

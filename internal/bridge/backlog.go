@@ -3,7 +3,7 @@ package bridge
 import (
 	"sync"
 
-	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/base/beat"
 )
 
 // A backlog is read in stretches from the newest back, but each stretch rises,

@@ -15,16 +15,16 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/disk/disktest"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/store"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 func simulate(t *testing.T, l layout, test func(*testing.T, *network)) {

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 // gatherFor is how long the first items of an owner's wave wait for others, unless it fills.

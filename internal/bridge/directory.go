@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/placement"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 const (

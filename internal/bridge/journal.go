@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/pipeline"
-	"github.com/larchain/tracewell/internal/recent"
+	"github.com/larchain/tracewell/internal/base/pipeline"
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 // longestWait is how long a peer may stay too busy before its lots go to others.

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // Receipts are kept in numbered files: their form as a byte, and then each receipt

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A bridge with a block for every ten peers has a few locators for each, and a bundle for most.

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 const (

@@ -5,8 +5,8 @@ package bridge
 import (
 	"context"
 
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A Source is a node that has the chain. A bridge trusts nothing that it says.

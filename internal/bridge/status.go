@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/metrics"
+	"github.com/larchain/tracewell/internal/base/metrics"
 )
 
 const (

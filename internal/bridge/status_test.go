@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/metrics"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // A switched source can be turned off.

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 // A group is items that count only together, such as a block's. It is safe for concurrent use.

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/lab/merge"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -23,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // MachinesFile is where a merge leaves the figures that only a run on several machines has.

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/base/codec"
 )
 
 // A Block is a header and the transactions that it commits to.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/base/codec"
 )
 
 func sampleBlock() *Block {

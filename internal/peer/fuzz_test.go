@@ -7,16 +7,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/holdings"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/logsync"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer/peertest"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/store"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // FuzzRequests has a stranger send a whole peer a list of requests, and answer

@@ -10,7 +10,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const (

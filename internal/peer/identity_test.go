@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 func TestIdentitySurvivesPowerLossAndAnyOneDamagedByte(t *testing.T) {

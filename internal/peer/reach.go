@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/larchain/tracewell/internal/repair"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/store"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/repair"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // Stats describes a peer at one moment.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/addressbook"
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/addressbook"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 const (

@@ -18,14 +18,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/core"
 
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/history/historytest"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/oracle"
 )
 

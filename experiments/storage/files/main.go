@@ -3,9 +3,9 @@ package main
 
 import (
 	"github.com/larchain/tracewell/experiments/storage/trial"
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 type engine struct{ *store.Store }

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchain/tracewell/experiments/storage/trial"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 type engine struct{ *pebble.DB }

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/experiments/transport/overquic"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // Stream replaces *transport.Stream.

@@ -1,5 +1,5 @@
 // Package overquic carries Tracewell's long replies over quic-go, in each of
-// the ways that lost to internal/transport. Probes, locators and upkeep stay on
+// the ways that lost to internal/overlay/transport. Probes, locators and upkeep stay on
 // datagrams, and share the socket.
 package overquic
 
@@ -16,9 +16,9 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/larchain/tracewell/experiments/simkit"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A Mode is a way to carry a long reply.
@@ -26,7 +26,7 @@ type Mode string
 
 // The modes.
 const (
-	// Tracewell is internal/transport, with no QUIC.
+	// Tracewell is internal/overlay/transport, with no QUIC.
 	Tracewell Mode = "tracewell"
 	// Handshake connects to a holder once it has been chosen.
 	Handshake Mode = "handshake"

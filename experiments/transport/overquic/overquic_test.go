@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/experiments/transport/overquic"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A rival that took a round trip more than it is said to would lose unfairly.

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
-// A Stream is what internal/fetch needs of a *transport.Stream.
+// A Stream is what internal/overlay/fetch needs of a *transport.Stream.
 type Stream interface {
 	io.Reader
 	Progress() transport.Progress

@@ -13,8 +13,8 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/larchain/tracewell/experiments/simkit"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // sharedKey seals every peer's tickets and tokens, so one of each opens every

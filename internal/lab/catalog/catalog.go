@@ -8,7 +8,7 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // An ID numbers an item within one catalog, from 0.

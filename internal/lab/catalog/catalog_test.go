@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestOnlyATrueAndWholeCopyMatches(t *testing.T) {

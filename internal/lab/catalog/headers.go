@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // Headers knows the true proofs of a chain's headers. It is safe for concurrent use.

@@ -17,7 +17,7 @@ import (
 	"github.com/larchain/tracewell"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/monitor"
+	"github.com/larchain/tracewell/internal/peer/monitor"
 )
 
 func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"net/netip"
 	"syscall"
 
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const layoutFile = "layout.json"

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/monitor"
-	"github.com/larchain/tracewell/internal/progress"
+	"github.com/larchain/tracewell/internal/peer/monitor"
 )
 
 // joinLimit is how long the peers may go without finding more of each other

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/progress"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // bootstrapPeers is enough for the root file to outlast the death of most peers.

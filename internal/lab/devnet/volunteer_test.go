@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/lab/devnet"
-	"github.com/larchain/tracewell/internal/monitor"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/peer/monitor"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A volunteer is a peer that was started by hand.

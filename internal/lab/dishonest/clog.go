@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/admit"
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/holdings"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/store"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/lab/packet"
-	"github.com/larchain/tracewell/internal/recent"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 const (

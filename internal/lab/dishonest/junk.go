@@ -6,9 +6,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // boastedSpeed, in bytes a second, is that of the fastest honest line.

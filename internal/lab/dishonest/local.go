@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/transport"
 )
 
 // InfectLocal gives a behaviour, from the start, to a peer of a network on

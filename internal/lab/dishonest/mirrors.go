@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/holdings"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // feignMirrors adds to a summary, beside each shard that it claims, a mirror that

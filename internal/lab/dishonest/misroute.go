@@ -5,12 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/hint"
-	"github.com/larchain/tracewell/internal/holdings"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // misroute replaces the contacts in every reply that has some.

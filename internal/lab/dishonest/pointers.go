@@ -7,13 +7,13 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/larchain/tracewell/internal/census"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/pointer"
-	"github.com/larchain/tracewell/internal/recent"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
 )
 
 // falseHolders is how many a misrouter invents when it is asked for all.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/lab/packet"
-	"github.com/larchain/tracewell/internal/recent"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // A sharedConn is a peer's socket, on which a guest makes calls of its own.

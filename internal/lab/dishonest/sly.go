@@ -5,11 +5,11 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/holdings"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/routing"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // sly gives other peers all the data that they ask for. It makes clients the best

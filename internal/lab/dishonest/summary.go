@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/holdings"
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // restated returns the honest peer's summary as change leaves it.

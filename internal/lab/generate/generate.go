@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A Variant is a twist on the reference workload.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // repairs follows the copies of the blocks that the machines watched. Each time

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // A machine and whoever directs it signal each other with small files in its folder.

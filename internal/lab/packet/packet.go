@@ -5,8 +5,8 @@ package packet
 import (
 	"encoding/binary"
 
-	"github.com/larchain/tracewell/internal/transport"
-	"github.com/larchain/tracewell/internal/wire"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // The first bytes of datagrams.

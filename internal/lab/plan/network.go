@@ -3,8 +3,8 @@ package plan
 import (
 	"net/netip"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // Links is the part of a scenario that decides its lines and paths.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // lasting returns a workload of 400 peers on 100 hosts, and 50 clients.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/catalog"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // Version is the version of the format, which a history's first entry gives.

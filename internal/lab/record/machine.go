@@ -1,8 +1,8 @@
 package record
 
 import (
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/catalog"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // The entries in this file come from one of several machines that share a run.

@@ -8,7 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 // Latency covers requests for one stored transaction by hash, after the

@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/routing"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // aim returns the key that an event names, and notes its block for the sweep.

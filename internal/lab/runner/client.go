@@ -10,14 +10,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/fetch"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
-	"github.com/larchain/tracewell/internal/light"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/query"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A client is the product's light client, and the [fetch.Observer] that watches it.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/record"
 )
 

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // A meter is a client's socket, which counts what passes it.

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/beat"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"

@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/fetch"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // suspect notes a part that cannot be compared with the chain's own until the

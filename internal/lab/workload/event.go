@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 )
 
 // An Action is what an event does.

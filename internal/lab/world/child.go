@@ -6,10 +6,10 @@ import (
 	"io"
 	"log/slog"
 
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/node"
-	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 // The lab and a peer's process talk in lines of JSON over its standard input

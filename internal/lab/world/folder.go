@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // A folder is a [Disk] at a path.

@@ -6,9 +6,9 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/netsim"
-	"github.com/larchain/tracewell/internal/transport"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // A loopback puts a plan's addresses on this machine: 10.a.b.c:p becomes

@@ -16,11 +16,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // RealConfig describes a [Real] world.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/disk"
-	"github.com/larchain/tracewell/internal/disk/disktest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 // Sim is a [World] whose network and disks are in memory. Made inside a

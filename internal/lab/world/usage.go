@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/netsim"
 )
 
 // measureProcess returns what this process has used. A figure that the system

@@ -7,11 +7,11 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/netsim"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // A World has a network, disks, and peers that use them. It is safe for concurrent use.

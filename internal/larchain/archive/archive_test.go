@@ -14,12 +14,12 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // An Extract has the items of some blocks ready built, for a bridge. Without the

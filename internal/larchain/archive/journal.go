@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const journalFile = "chain.jsonl"

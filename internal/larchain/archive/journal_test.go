@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/disk"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // saved returns a closed archive that has grown, taken transactions and been reorganised, and its configuration.

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/larchain/tracewell/internal/disk"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // attesters is the number of a chain's attesters. Three of four are a quorum, so one may be down.

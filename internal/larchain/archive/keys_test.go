@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // network opens and closes an archive, and names its attesters.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 )

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/query"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func buildIndex(t testing.TB, blocks uint64) *Index {

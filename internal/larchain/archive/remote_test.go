@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func serve(t *testing.T, h http.Handler) *httptest.Server {

@@ -7,12 +7,12 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/larchain/tracewell/internal/gateway"
-	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/larchain/view"
 	"github.com/larchain/tracewell/internal/larchain/vm"
-	"github.com/larchain/tracewell/internal/view"
 )
 
 // maxMined bounds the blocks that one request may add.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/jsonrpc"
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/vm"
-	"github.com/larchain/tracewell/internal/smt"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 // Versions is the state after every block of a chain: a base, and each value

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/codec"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 

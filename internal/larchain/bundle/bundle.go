@@ -19,11 +19,11 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/larchain/tracewell/internal/budget"
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A Verifier checks Larchain's bundles and locators.

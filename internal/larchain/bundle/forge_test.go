@@ -8,11 +8,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/bundle/bundletest"
-	"github.com/larchain/tracewell/internal/smt"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 // changes yields data with each bit flipped, each byte dropped, each cut, and padding.

@@ -3,9 +3,9 @@ package bundle
 import (
 	"errors"
 
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/history"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A head is a bundle's first part: all that the later parts are checked against.

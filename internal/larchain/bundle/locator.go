@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/larchain/tracewell/internal/codec"
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // Locators returns the locator of a block's hash, and then one for each of its

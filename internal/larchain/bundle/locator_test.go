@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // listing returns the header of a block with n made-up transactions.

@@ -3,8 +3,8 @@ package bundle
 import (
 	"fmt"
 
-	"github.com/larchain/tracewell/internal/history"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // LoadRoot is [history.LoadRoot] for Larchain's root files only. A header does not

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func start(t testing.TB, c Config) *Ledger {

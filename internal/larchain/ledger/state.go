@@ -8,7 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
-	"github.com/larchain/tracewell/internal/smt"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 // A cell is the index of one of the model's numbers. Cell 0 is always zero.

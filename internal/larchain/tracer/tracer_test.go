@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/budget"
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"

@@ -13,7 +13,7 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/larchain/tracewell/internal/budget"
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 

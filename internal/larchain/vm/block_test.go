@@ -11,10 +11,10 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // The oracle module checks what instructions do, against geth. These tests are

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/slab"
 )
 
 // A state holds the present value of every key that a block has touched.

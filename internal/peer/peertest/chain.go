@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/history"
-	"github.com/larchain/tracewell/internal/history/historytest"
-	"github.com/larchain/tracewell/internal/item"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A Chain is a stand-in for Larchain whose items follow from their block's

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/item"
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/store"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // Sweep reads the disks of live, honest nodes, and returns the holders of each item.

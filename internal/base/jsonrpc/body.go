@@ -1,0 +1,94 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+)
+
+const (
+	// firstRead is read before a body's announced length is believed.
+	firstRead = 32 << 10
+	// bodyCopies bounds all that is made of a body: itself, a batch's entries, their
+	// params and arguments, and those decoded, where "[]," becomes 16 bytes.
+	bodyCopies = 4 + 6
+)
+
+var errTooLong = fmt.Errorf("a request may have at most %d bytes", maxBodySize)
+
+// readBody returns a request's body, which must arrive by ctx's deadline, and which ctx's task pays for.
+//
+// A long body takes all that it may need in one step, so that no two wait for each other half done.
+func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	if r.ContentLength > maxBodySize {
+		return nil, errTooLong
+	}
+	// A writer without deadlines, such as a test's recorder, has no sender to wait for.
+	conn, task := http.NewResponseController(w), budget.From(ctx)
+	deadline, _ := ctx.Deadline()
+	_ = conn.SetReadDeadline(deadline)
+	hangUp := func() { _ = conn.SetReadDeadline(time.Now()) }
+
+	most := int(r.ContentLength)
+	if most < 0 {
+		most = maxBodySize
+	}
+	var body []byte
+	for taken := 0; len(body) <= most; {
+		if len(body) == taken {
+			more, copies := most+1-taken, bodyCopies // one byte more shows that a body is too long
+			if taken == 0 && more > firstRead {
+				more, copies = firstRead, 1
+			}
+			if err := task.Take(copies * more); err != nil {
+				return nil, err
+			}
+			body, taken = slices.Grow(body, more), taken+more
+		}
+		err := task.AwaitCaller(hangUp, func() error {
+			n, err := r.Body.Read(body[len(body):taken])
+			body = body[:len(body)+n]
+			return err
+		})
+		if errors.Is(err, io.EOF) && len(body) <= most {
+			_ = conn.SetReadDeadline(time.Time{}) // passing it would end a response that is being streamed
+			return body, nil
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+	}
+	return nil, errTooLong
+}
+
+// refuseBody answers a request whose body was not kept. Then it discards the rest for a
+// while: a caller that is still sending would get a reset, and never read the answer.
+func refuseBody(w http.ResponseWriter, r *http.Request, err error, linger time.Duration) {
+	status := http.StatusBadRequest
+	switch {
+	case errors.Is(err, errTooLong):
+		status = http.StatusRequestEntityTooLarge
+	case errors.Is(err, budget.ErrBusy):
+		status = http.StatusServiceUnavailable
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		status, err = http.StatusRequestTimeout, errors.New("its body did not arrive in time")
+	}
+	text, conn := fmt.Sprintf("reading the request: %v\n", err), http.NewResponseController(w)
+	_ = conn.EnableFullDuplex()
+	_ = conn.SetReadDeadline(time.Now().Add(linger))
+	_ = conn.SetWriteDeadline(time.Now().Add(linger))
+	w.Header().Set("Connection", "close")
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, text)
+	_ = conn.Flush()
+	_, _ = io.Copy(io.Discard, r.Body)
+}

@@ -1,0 +1,100 @@
+package jsonrpc
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+)
+
+const (
+	// sendSize is how much goes to the caller at a time, and writeTimeout how long that may take.
+	sendSize     = 32 << 10
+	writeTimeout = 30 * time.Second
+	// leastCompressed is about one packet. A shorter response would arrive no sooner.
+	leastCompressed = 1400
+	// compressorSize is the memory of a gzip.Writer at its fastest level.
+	compressorSize = 1 << 20
+)
+
+var compressors = sync.Pool{New: func() any {
+	z, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+	return z
+}}
+
+// A sender writes a response's body, compressed if the caller allows it and there is the memory.
+type sender struct {
+	w        http.ResponseWriter
+	request  *budget.Task
+	compress bool // until the first bytes are sent
+	zip      *gzip.Writer
+	task     *budget.Task // that is sending
+}
+
+// acceptsGzip reads an Accept-Encoding header.
+func acceptsGzip(header string) bool {
+	for entry := range strings.SplitSeq(strings.ToLower(strings.ReplaceAll(header, " ", "")), ",") {
+		if name, weight, weighted := strings.Cut(entry, ";q="); name == "gzip" {
+			return !weighted || strings.Trim(weight, "0.") != ""
+		}
+	}
+	return false
+}
+
+// send has a task send some pieces of the body.
+func (s *sender) send(task *budget.Task, pieces ...[]byte) error {
+	s.task = task
+	size := 0
+	for _, p := range pieces {
+		size += len(p)
+	}
+	if s.compress && size >= leastCompressed && s.request.TryTake(compressorSize) {
+		s.w.Header().Set("Content-Encoding", "gzip")
+		s.zip = compressors.Get().(*gzip.Writer)
+		s.zip.Reset(s)
+	}
+	s.compress = false
+	write := s.Write
+	if s.zip != nil {
+		write = s.zip.Write
+	}
+	for _, p := range pieces {
+		if _, err := write(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Write passes p to the caller as it is.
+func (s *sender) Write(p []byte) (int, error) {
+	// A writer without deadlines, such as a test's recorder, cannot stall.
+	conn := http.NewResponseController(s.w)
+	hangUp := func() { _ = conn.SetWriteDeadline(time.Now()) }
+	for piece := range slices.Chunk(p, 2*sendSize) {
+		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err := s.task.AwaitCaller(hangUp, func() error {
+			_, err := s.w.Write(piece)
+			return err
+		}); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// close sends the last of the body.
+func (s *sender) close(task *budget.Task, rest []byte) error {
+	if err := s.send(task, rest); err != nil || s.zip == nil {
+		return err
+	}
+	err := s.zip.Close()
+	s.zip.Reset(nil)
+	compressors.Put(s.zip)
+	return err
+}

@@ -1,0 +1,199 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/pipeline"
+)
+
+// Limits on one HTTP request. They are go-ethereum's.
+const (
+	maxBodySize      = 5 << 20
+	maxBatch         = 1000
+	maxBatchResponse = 25_000_000
+)
+
+const (
+	// maxArguments is more than any method takes.
+	maxArguments = 16
+	// requestSize is for a request's goroutines, its connection's buffers, and sendSize of its response.
+	requestSize = 2 * sendSize
+)
+
+// A Server is an [http.Handler] for JSON-RPC. Each call is a [budget.Task], which its context carries.
+type Server struct {
+	Methods Methods
+	Budget  *budget.Budget
+	// Timeout is how long the methods of one HTTP request have, between them, to begin their answers.
+	Timeout time.Duration
+	// Window is how many entries of a batch run at once.
+	Window int
+	// Describe, if it is set, gives errors their JSON-RPC form.
+	Describe func(error) error
+}
+
+// A call is one request, or why it is none.
+type call struct {
+	Version string          `json:"jsonrpc"`
+	ID      json.RawMessage `json:"id"` // nil for a notification, which gets no answer
+	Method  string          `json:"method"`
+	Params  json.RawMessage `json:"params"`
+
+	arguments Params
+	err       error
+}
+
+func invalid(code int, message string) call {
+	return call{ID: null, err: &Error{Code: code, Message: message}}
+}
+
+// An outcome is the answer to one call, not yet written.
+type outcome struct {
+	id     json.RawMessage
+	task   *budget.Task
+	result any
+	err    error
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	deadline := time.Now().Add(s.Timeout)
+	open, task := s.Budget.Start(r.Context(), hostOf(r), deadline)
+	defer task.End()
+	ctx, cancel := context.WithDeadline(open, deadline)
+	defer cancel()
+
+	calls, batch, err := readCalls(ctx, w, r)
+	if err == nil && batch {
+		err = task.Spread(min(len(calls), s.Window))
+	}
+	if err != nil {
+		task.End()
+		refuseBody(w, r, err, s.Timeout)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Add("Vary", "Accept-Encoding")
+	out := &response{
+		ctx: open, batch: batch, describe: s.describe,
+		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
+	}
+	if batch {
+		for o := range pipeline.Map(ctx, slices.Values(calls), s.Window, s.call) {
+			if out.size() > maxBatchResponse {
+				o.err = Errorf(CodeResponseTooLarge, "response too large")
+			}
+			out.add(o)
+		}
+	} else {
+		out.add(s.call(ctx, calls[0]))
+	}
+	out.close()
+}
+
+// hostOf names the sender of a request: its address, or for IPv6 the /64 that one machine can have to itself.
+func hostOf(r *http.Request) string {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	host, _ := from.Addr().Unmap().Prefix(min(from.Addr().Unmap().BitLen(), 64))
+	return host.String()
+}
+
+func (s *Server) describe(err error) error {
+	if s.Describe == nil {
+		return err
+	}
+	return s.Describe(err)
+}
+
+func readCalls(ctx context.Context, w http.ResponseWriter, r *http.Request) (calls []call, batch bool, err error) {
+	body, err := readBody(ctx, w, r)
+	if err == nil {
+		err = budget.From(ctx).Take(requestSize)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	// Parsing cannot give way, so it takes no core. The memory that bodies take bounds how much of it there is.
+	calls, batch = parse(body)
+	return calls, batch, nil
+}
+
+// parse returns at least one call.
+func parse(body []byte) (calls []call, batch bool) {
+	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff")))
+	if !json.Valid(body) {
+		return []call{invalid(CodeParse, "parse error")}, false
+	}
+	if body[0] != '[' {
+		return []call{parseCall(body)}, false
+	}
+	entries, err := split(body, maxBatch)
+	if err != nil {
+		return []call{invalid(CodeInvalidRequest, "batch too large")}, false
+	} else if len(entries) == 0 {
+		return []call{invalid(CodeInvalidRequest, "empty batch")}, false
+	}
+	for _, entry := range entries {
+		calls = append(calls, parseCall(entry))
+	}
+	return calls, true
+}
+
+var errTooMany = errors.New("too many elements")
+
+// split returns the elements of a valid JSON array, if it has at most limit.
+func split(array []byte, limit int) (elements []json.RawMessage, err error) {
+	dec := json.NewDecoder(bytes.NewReader(array))
+	for _, err = dec.Token(); err == nil && dec.More(); {
+		if len(elements) == limit {
+			return nil, errTooMany
+		}
+		elements = append(elements, nil)
+		err = dec.Decode(&elements[len(elements)-1])
+	}
+	return elements, err
+}
+
+func parseCall(raw []byte) (c call) {
+	err := json.Unmarshal(raw, &c)
+	if c.ID != nil && bytes.ContainsAny(c.ID[:1], "[{tf") {
+		c.ID, err = nil, errors.ErrUnsupported
+	}
+	if err != nil || c.Version != "2.0" || c.Method == "" {
+		if c.err = Errorf(CodeInvalidRequest, "invalid request"); c.ID == nil {
+			c.ID = null
+		}
+	} else if c.Params != nil && !bytes.Equal(c.Params, null) {
+		c.arguments, c.err = parseArguments(c.Params)
+	}
+	return c
+}
+
+func parseArguments(params json.RawMessage) (Params, error) {
+	if params[0] != '[' {
+		return nil, Errorf(CodeInvalidParams, "non-array args")
+	}
+	arguments, err := split(params, maxArguments)
+	if err != nil {
+		return nil, Errorf(CodeInvalidParams, "too many arguments")
+	}
+	return arguments, nil
+}
+
+func (s *Server) call(ctx context.Context, c call) outcome {
+	ctx, task := budget.Fork(ctx)
+	o := outcome{id: c.ID, task: task, err: c.err}
+	if method := s.Methods[c.Method]; o.err == nil && method == nil {
+		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", c.Method)
+	} else if o.err == nil {
+		o.result, o.err = method(ctx, c.arguments)
+	}
+	return o
+}

@@ -1,0 +1,164 @@
+package batch
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/larchain/tracewell/internal/base/textfile"
+	"github.com/larchain/tracewell/internal/larchain/query"
+)
+
+const (
+	hashDigits    = 64
+	addressDigits = 40
+	// nearlyAHash is the length from which a word is taken for a damaged hash.
+	nearlyAHash = 48
+)
+
+// hashHeading matches the heading of a column of transaction hashes.
+var hashHeading = regexp.MustCompile(`(?i)^\PL*(tx|txn|transaction)?[ _-]?hash\PL*$`)
+
+// parseHashes finds the hashes in a text, and drops repeats. No line is skipped
+// silently, but for comments, lines without words, and titles before the first hash.
+func parseHashes(text string) ([]query.Target, error) {
+	l := hashList{seen: map[query.Target]bool{}}
+	lines := textfile.Lines(text)
+	for i, line := range lines {
+		if line = withoutComment(line); !strings.ContainsFunc(line, inWord) {
+			continue
+		}
+		if len(l.targets) == 0 {
+			if separator, column, ok := headings(line); ok {
+				return l.withColumn(table(strings.Join(lines[i+1:], "\n"), separator), column, i+1)
+			}
+		}
+		if err := l.add(line, i+1, len(l.targets) > 0); err != nil {
+			return nil, err
+		}
+	}
+	return l.result()
+}
+
+type hashList struct {
+	targets []query.Target
+	seen    map[query.Target]bool
+}
+
+// add takes in the hashes of a line, or of a cell on that line.
+func (l *hashList) add(text string, line int, required bool) error {
+	found, err := hashesIn(text)
+	if err != nil {
+		return fmt.Errorf("line %d: %w", line, err)
+	} else if len(found) == 0 && required {
+		return fmt.Errorf("line %d has no hash, but %.80q; start a comment with #", line, text)
+	}
+	for _, t := range found {
+		if !l.seen[t] {
+			l.seen[t], l.targets = true, append(l.targets, t)
+		}
+	}
+	return nil
+}
+
+// withColumn reads the rows of a spreadsheet, which start after some lines.
+func (l *hashList) withColumn(rows *csv.Reader, column, after int) ([]query.Target, error) {
+	for {
+		row, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			return l.result()
+		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", after+bad.StartLine, bad.Err)
+		}
+		if !slices.ContainsFunc(row, func(cell string) bool { return strings.ContainsFunc(cell, inWord) }) {
+			continue
+		}
+		line, _ := rows.FieldPos(0)
+		cell := ""
+		if column < len(row) {
+			cell = row[column]
+		}
+		if err := l.add(cell, after+line, true); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (l *hashList) result() ([]query.Target, error) {
+	if len(l.targets) == 0 {
+		return nil, errors.New("no hash found: a hash is 0x and 64 hex digits")
+	}
+	return l.targets, nil
+}
+
+// withoutComment drops a line that starts with # or //, and such an ending from
+// a line that starts with a hash. Elsewhere they may be part of a link or a cell.
+func withoutComment(line string) string {
+	for _, mark := range []string{"#", "//"} {
+		before, _, found := strings.Cut(line, mark)
+		if found && (strings.TrimSpace(before) == "" || len(words(before)) == 1 && len(before) > hashDigits) {
+			line = before
+		}
+	}
+	return line
+}
+
+// hashesIn returns the hashes in a line or a cell.
+func hashesIn(text string) ([]query.Target, error) {
+	var found []query.Target
+	all := words(text)
+	for _, word := range all {
+		digits := len(word)
+		if strings.HasPrefix(word, "0x") || strings.HasPrefix(word, "0X") {
+			digits -= 2
+		}
+		// Among others, a longer word may be a transaction's input, and a shorter one an address.
+		if alone := len(all) == 1 && digits < len(word); !alone && (digits < nearlyAHash || digits > hashDigits+2) {
+			continue
+		}
+		if digits == addressDigits {
+			return nil, fmt.Errorf("%s is an address, not a transaction hash", word)
+		} else if digits < nearlyAHash {
+			return nil, fmt.Errorf("%s is too short for a hash, which has %d hex digits", word, hashDigits)
+		}
+		t, err := query.ParseTarget(word)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, t)
+	}
+	if len(found) > 1 && len(found) < len(all) {
+		return nil, errors.New(`it has several hashes among other things; head the right column "hash", or keep only that one`)
+	}
+	return found, nil
+}
+
+func inWord(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+
+func words(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return !inWord(r) })
+}
+
+// headings reports whether a line heads a spreadsheet that has a column of hashes.
+func headings(line string) (separator rune, column int, ok bool) {
+	for _, separator := range ",;\t|" {
+		if row, _ := table(line, separator).Read(); len(row) > 1 {
+			if column = slices.IndexFunc(row, hashHeading.MatchString); column >= 0 {
+				return separator, column, true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+func table(text string, separator rune) *csv.Reader {
+	r := csv.NewReader(strings.NewReader(text))
+	r.Comma, r.Comment, r.FieldsPerRecord, r.ReuseRecord = separator, '#', -1, true
+	r.TrimLeadingSpace = separator != '\t'
+	return r
+}

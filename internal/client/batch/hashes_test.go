@@ -1,0 +1,89 @@
+package batch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/query"
+)
+
+var hashA, hashB, hashC = larchain.Hash{0xaa, 31: 1}, larchain.Hash{0xbb, 31: 2}, larchain.Hash{0xcc, 31: 3}
+
+// spell puts hashes in place of <A>, <B> and <C>, and an address in place of <from>.
+var spell = strings.NewReplacer("<A>", hashA.String(), "<B>", hashB.String(), "<C>", hashC.String(),
+	"<from>", larchain.Address{1}.String(), "<short>", hashB.String()[:65]).Replace
+
+var lists = []string{
+	"<A>\n<B>\n",
+	"<A>\r\n\r\n  <B> \r\n<A>",
+	"<A>\r<B>",
+	"# <C> is done\n<A> # the exploit\n<B> // unlike <C>\n",
+	strings.ToUpper(hashA.String()) + "\n" + hashB.String()[2:],
+	`["<A>", "<B>"]`,
+	"[\n  \"<A>\",\n  \"<B>\"\n]\n",
+	"<A>, <B>",
+	"https://explorer.example/tx/<A>#logs\n- <B>",
+	"Export of 5 May\n\nTxhash;From;Value\n<A>;<from>;1,5\n;;\n<B>;<from>;2\n",
+	"\"Block Hash\",\"Note\",\"Transaction Hash\"\n\"<C>\",\"one,\ntwo\",\"<A>\"\n\"<C>\",\"\",\"<B>\"\n",
+	"n\tblock_hash\ttx_hash\n\t<C>\t<A>\n2\t<C>\t<B>\n",
+}
+
+func TestListsAsPeopleSaveThem(t *testing.T) {
+	for _, text := range lists {
+		if got, err := parseHashes(spell(text)); err != nil || !slices.Equal(got, []query.Target{query.ByHash(hashA), query.ByHash(hashB)}) {
+			t.Errorf("%q: got %v, %v", text, got, err)
+		}
+	}
+}
+
+func TestBadListsNameTheLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                          "no hash found",
+		"hash\n":                    "no hash found",
+		"<short>\n<A>":              "line 1: ",
+		"<A>\n1,<short>":            "64 hex digits, not 63",
+		"<A>\n<short>g":             `"g" is not a hex digit`,
+		"0x1234\n<A>":               "line 1: 0x1234 is too short",
+		"<A>\n<from>":               "is an address",
+		"<A>\n\n7.69E+76\n":         "line 3 has no hash",
+		"block,tx id\n5,<C>,<A>":    "line 2: it has several hashes",
+		"hash,block\n,<C>\n<A>,<C>": "line 2 has no hash",
+	} {
+		if _, err := parseHashes(spell(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func FuzzParseHashes(f *testing.F) {
+	for _, text := range lists {
+		f.Add(spell(text))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		targets, _ := parseHashes(text)
+		for _, target := range targets {
+			if hash := target.String(); len(hash) != 2+hashDigits || !strings.Contains(strings.ToLower(text), hash[2:]) {
+				t.Errorf("%v is not a hash in the text", target)
+			}
+		}
+	})
+}
+
+func BenchmarkParseHashes(b *testing.B) {
+	for _, n := range []int{10, 100_000} {
+		text := []byte("block,hash,from\n")
+		for i := range n {
+			text = fmt.Appendf(text, "%d,0x%064x,0x%040x\n", i, i, i)
+		}
+		b.Run(fmt.Sprint(n, " rows"), func(b *testing.B) {
+			for b.Loop() {
+				if targets, err := parseHashes(string(text)); len(targets) != n {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

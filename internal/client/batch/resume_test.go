@@ -1,0 +1,143 @@
+package batch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newJob returns a job on an archive, and a list of its blocks 1 to 6.
+func newJob(t testing.TB, name string) (Job, List) {
+	t.Helper()
+	a, err := archive.Open(t.Context(), archive.Config{Seed: 1, Blocks: 6, BlockScale: 0.05, StateScale: 0.01})
+	must(t, err)
+	t.Cleanup(func() { a.Close() })
+	with, err := tracer.New(name, nil)
+	must(t, err)
+	list, _, err := ParseRange("1..6")
+	must(t, err)
+	return Job{Backend: a, Tracer: with, Label: name, Parallel: 2, Timeout: time.Minute, Report: func(query.Target, *query.Refusal) {}}, list
+}
+
+func resume(t *testing.T, job Job, list List, path string) []byte {
+	t.Helper()
+	f, done, err := Resume(path, job.Label)
+	must(t, err)
+	job.Done = done
+	must(t, job.Run(t.Context(), list, f))
+	must(t, f.Close())
+	lines, err := os.ReadFile(path)
+	must(t, err)
+	return lines
+}
+
+func TestResumingAfterAnyCutGivesTheSameFile(t *testing.T) {
+	job, list := newJob(t, "structLogger") // whose lines are longer than the reader's buffer
+	path := filepath.Join(t.TempDir(), "out.jsonl")
+	whole := resume(t, job, list, path)
+	firstEnd := bytes.IndexByte(whole, '\n') + 1
+	cuts := []int{len(whole) / 2, len(whole) - 1, len(whole)}
+	for i := range 50 {
+		cuts = append(cuts, firstEnd-5+i)
+	}
+	for _, cut := range cuts {
+		must(t, os.Truncate(path, int64(cut)))
+		if !bytes.Equal(resume(t, job, list, path), whole) {
+			t.Fatalf("after a cut at %d the file differs", cut)
+		}
+	}
+}
+
+func TestOtherFilesAreLeftAlone(t *testing.T) {
+	for _, content := range []string{"my notes", "my notes\n", `{"target":"1","tracer":"4byteTracer","block":1,"result":[]}` + "\n"} {
+		path := filepath.Join(t.TempDir(), "file")
+		must(t, os.WriteFile(path, []byte(content), 0o600))
+		_, createErr := Create(path)
+		_, _, resumeErr := Resume(path, "callTracer")
+		if now, _ := os.ReadFile(path); createErr == nil || resumeErr == nil || string(now) != content {
+			t.Errorf("%q became %q; errors: %v, %v", content, now, createErr, resumeErr)
+		}
+	}
+}
+
+// A gapped backend refuses the blocks from first to last.
+type gapped struct {
+	query.Backend
+	first, last uint64
+}
+
+func (g gapped) Replay(ctx context.Context, block uint64, txs int) (*query.Block, error) {
+	if g.first <= block && block <= g.last {
+		return nil, query.Refuse(query.Unavailable, "gone")
+	}
+	return g.Backend.Replay(ctx, block, txs)
+}
+
+func TestRefusedTargetIsReportedAndLaterAdded(t *testing.T) {
+	job, list := newJob(t, "callTracer")
+	path := filepath.Join(t.TempDir(), "out.jsonl")
+	var refused []query.Target
+	first := job
+	first.Backend = gapped{job.Backend, 3, 3}
+	first.Report = func(t query.Target, r *query.Refusal) {
+		if r != nil {
+			refused = append(refused, t)
+		}
+	}
+	before := resume(t, first, list, path)
+	if !slices.Equal(refused, []query.Target{query.ByBlock(3)}) || bytes.Count(before, []byte("\n")) != 5 {
+		t.Errorf("refused %v, and wrote %d lines", refused, bytes.Count(before, []byte("\n")))
+	}
+	added, kept := bytes.CutPrefix(resume(t, job, list, path), before)
+	if !kept || !bytes.HasPrefix(added, []byte(`{"target":"3",`)) || bytes.Count(added, []byte("\n")) != 1 {
+		t.Errorf("resuming added %.100s", added)
+	}
+}
+
+func TestDeadNetworkEndsALongRange(t *testing.T) {
+	job, _ := newJob(t, "callTracer")
+	job.Backend = gapped{job.Backend, 2, 1 << 40}
+	list, _, err := ParseRange("1..1000000000000")
+	must(t, err)
+	var lines bytes.Buffer
+	if err := job.Run(t.Context(), list, &lines); !errors.Is(err, query.Unavailable) || bytes.Count(lines.Bytes(), []byte("\n")) != 1 {
+		t.Errorf("got %v after %d bytes", err, lines.Len())
+	}
+}
+
+func FuzzScan(f *testing.F) {
+	f.Add([]byte(`{"target":"1:2","tracer":"callTracer","block":1,"result":{}}` + "\n" + `{"tar`))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if _, size, err := scan(bytes.NewReader(file), "callTracer"); err == nil && int(size) != bytes.LastIndexByte(file, '\n')+1 {
+			t.Errorf("would keep %d bytes of %q", size, file)
+		}
+	})
+}
+
+func BenchmarkScan(b *testing.B) {
+	job, list := newJob(b, "callTracer")
+	var lines bytes.Buffer
+	must(b, job.Run(b.Context(), list, &lines))
+	file := bytes.Repeat(lines.Bytes(), 100<<20/lines.Len())
+	b.SetBytes(int64(len(file)))
+	for b.Loop() {
+		_, _, err := scan(bytes.NewReader(file), job.Label)
+		must(b, err)
+	}
+}

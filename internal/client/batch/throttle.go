@@ -1,0 +1,105 @@
+package batch
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/larchain/query"
+)
+
+const (
+	// patience is the time that a usual fetch may take. It is several round
+	// trips on a long path, so a slower one has been waiting for the line.
+	patience = time.Second
+	// leastSlots fetches at once keep a slow line busy between round trips.
+	leastSlots = 3
+	// damping is the lead of quick fetches over slow ones, or the reverse, that
+	// moves a slot. News of a change takes a second, and without it slots swing.
+	damping = 4
+)
+
+// A throttle finds how many fetches at once fill the line and no more. Too few
+// leave it idle between round trips; too many are dropped, sent twice, and at
+// last time out. It steers so that half of the fetches are slow, but starts
+// faster: until a few are, each quick one adds a slot.
+type throttle struct {
+	free chan struct{}
+
+	mu    sync.Mutex
+	slots int
+	slow  int // fetches so far
+	lead  int // of quick fetches over slow ones, since the last move
+}
+
+func newThrottle(most int) *throttle {
+	t := &throttle{free: make(chan struct{}, most), slots: min(leastSlots, most)}
+	for range t.slots {
+		t.free <- struct{}{}
+	}
+	return t
+}
+
+// A turn is a target's place in the queue for slots. Goroutines start in any
+// order, and without one the target whose line is due could wait behind all others.
+type turn struct {
+	query.Target
+	previous <-chan struct{} // closed once the target before it has a slot
+	taken    chan struct{}
+}
+
+// inTurn gives each target that is not done its turn.
+func inTurn(targets iter.Seq[query.Target], done map[query.Target]bool) iter.Seq[turn] {
+	return func(yield func(turn) bool) {
+		previous := make(chan struct{})
+		close(previous)
+		for target := range targets {
+			next := turn{target, previous, make(chan struct{})}
+			if !yield(next) {
+				return
+			}
+			if !done[target] {
+				previous = next.taken
+			}
+		}
+	}
+}
+
+// do calls fetch once its turn has come and a slot is free, unless ctx ends first.
+func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error {
+	for _, ready := range [...]<-chan struct{}{place.previous, t.free} {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	close(place.taken)
+	start := time.Now()
+	err := fetch()
+	for range 1 + t.move(time.Since(start) > patience) {
+		t.free <- struct{}{}
+	}
+	return err
+}
+
+// move counts a fetch, and returns the change in slots: -1, 0 or 1.
+func (t *throttle) move(slow bool) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	step := 1
+	if slow {
+		step = -1
+		t.slow++
+	}
+	if t.lead += step; (slow || t.slow > damping) && t.lead != step*damping {
+		return 0
+	}
+	t.lead = 0
+	if slots := t.slots + step; slots < leastSlots || slots > cap(t.free) {
+		return 0
+	}
+	t.slots += step
+	return step
+}

@@ -1,0 +1,148 @@
+// Package compare finds where another provider's trace departs from a verified one.
+//
+// Providers spell the same trace differently, so what every JSON reader reads
+// alike is set aside: the case of hex digits, leading zeros in numbers, and empty
+// fields left out. Whatever else is passed over is named in the [Report].
+package compare
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/base/textfile"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+)
+
+// maxSize bounds each side's JSON, since both are held decoded.
+const maxSize = 128 << 20
+
+type (
+	object = map[string]any
+	list   = []any
+)
+
+// A Claim is another provider's trace.
+type Claim struct {
+	trace    any
+	envelope object // the other members of its JSON-RPC response, if it came in one
+}
+
+// Load reads a file with a trace, bare or in its JSON-RPC response.
+func Load(path string) (Claim, error) {
+	text, err := textfile.Read(path, maxSize)
+	if err != nil {
+		return Claim{}, err
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return Claim{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Parse is [Load] for a file's text.
+func Parse(text []byte) (Claim, error) {
+	var c Claim
+	if err := textfile.UnmarshalJSON(text, &c.trace); err != nil {
+		return Claim{}, err
+	}
+	if err := textfile.CheckNames(text); err != nil {
+		return Claim{}, err
+	}
+	if o, _ := c.trace.(object); o["jsonrpc"] != nil || o["result"] != nil {
+		if c.trace, c.envelope = o["result"], o; c.trace == nil {
+			return Claim{}, errors.New("this JSON-RPC response has no result")
+		}
+		for _, name := range []string{"jsonrpc", "id", "result"} {
+			delete(o, name)
+		}
+		if _, isLine := o["target"].(string); isLine {
+			delete(o, "index") // of a line from "tracewell trace --out", whose target says the same
+		}
+	}
+	switch c.trace.(type) {
+	case object, list:
+		return c, nil
+	}
+	return Claim{}, errors.New("a trace is a JSON object or list")
+}
+
+// A Difference is the first place where two traces differ.
+type Difference struct {
+	// Where names a call, a step or an account, and then a field.
+	Where string `json:"where"`
+	// Verified and Claimed are the two values, safe to print.
+	Verified string `json:"verified"`
+	Claimed  string `json:"claimed"`
+}
+
+// A Report is the outcome of a comparison.
+type Report struct {
+	// Difference is the first, in the order in which things happened, or nil if there is none.
+	Difference *Difference
+	// NotCompared says, in words that are safe to print, what a report without a difference does not vouch for.
+	NotCompared []string
+}
+
+// Compare compares the claim with the result's trace under t.
+func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (Report, error) {
+	var text boundedBuffer
+	if err := r.WriteTrace(ctx, &text, t); err != nil {
+		return Report{}, err
+	}
+	var verified any
+	dec := json.NewDecoder(&text.Buffer)
+	dec.UseNumber()
+	if err := dec.Decode(&verified); err != nil {
+		return Report{}, err
+	}
+	compare := traceRule(t)
+	if r.Index == query.WholeBlock {
+		compare = blockRule(compare)
+	}
+	w := &walk{map[string]bool{}, map[string]bool{}}
+	d := compare(w, "", verified, c.trace)
+	if d == nil && c.envelope != nil {
+		d = w.members("the response", object{}, c.envelope, nil)
+	}
+	if d != nil {
+		return Report{Difference: d}, nil
+	}
+	return Report{NotCompared: append(t.Omits(r.Executions()), w.passedOver()...)}, nil
+}
+
+func (w *walk) passedOver() (notes []string) {
+	note := func(what string, set map[string]bool) {
+		const most = 20
+		maps.DeleteFunc(set, func(_ string, is bool) bool { return !is })
+		names := slices.Sorted(maps.Keys(set))
+		for i, name := range names {
+			names[i] = show(name)
+		}
+		if len(names) > most {
+			names = append(names[:most], fmt.Sprintf("and %d more", len(names)-most))
+		}
+		if len(names) > 0 {
+			notes = append(notes, what+strings.Join(names, ", "))
+		}
+	}
+	note("fields that the other trace leaves out: ", w.leftOut)
+	note("fields of the provider's own: ", w.extra)
+	return notes
+}
+
+type boundedBuffer struct{ Buffer bytes.Buffer }
+
+func (b *boundedBuffer) Write(p []byte) (int, error) {
+	if b.Buffer.Len()+len(p) > maxSize {
+		return 0, query.Refuse(query.TooLarge, "a trace of over %d bytes cannot be compared", maxSize)
+	}
+	return b.Buffer.Write(p)
+}

@@ -1,0 +1,107 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// reads returns a call for each account field and slot that a block touched, to be completed with a block's number.
+func (p pair) reads(t *testing.T, block uint64) (calls []string) {
+	b, err := p.Archive.Replay(t.Context(), block, query.AllTransactions)
+	must(t, err)
+	for _, x := range b.Executions {
+		for _, a := range x.Accounts {
+			for _, method := range []string{"eth_getBalance", "eth_getTransactionCount", "eth_getCode"} {
+				calls = append(calls, fmt.Sprintf(`%s "%v","%%#x"`, method, a.Address))
+			}
+		}
+		for _, s := range x.Slots {
+			calls = append(calls, fmt.Sprintf(`eth_getStorageAt "%v","%v","%%#x"`, s.Address, s.Slot))
+		}
+	}
+	return calls
+}
+
+func TestStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		archive, answered := p.Archive.Handler(), 0
+		for _, touched := range []uint64{1, 5, p.Archive.Final()} {
+			reads := p.reads(t, touched)
+			if touched == p.Archive.Final() {
+				reads = reads[:2] // each asks the network whether there is a next block
+			}
+			for _, read := range reads {
+				for _, block := range []uint64{touched - 1, touched, 10} {
+					call := fmt.Sprintf(read, block)
+					if got, want := ask(t, p.light, call), ask(t, archive, call); got.String() == want.String() && want.Error == nil {
+						answered++
+					} else if block != 10 || got.String() != "unsupported" {
+						t.Fatalf("%s: got %.100s, want %.100s", call, got, want)
+					}
+				}
+			}
+		}
+		if answered < 100 {
+			t.Errorf("only %d reads were answered", answered)
+		}
+		p.Lose(item.BundleKey(14))
+		for call, want := range map[string]string{
+			`eth_getBalance NOBODY,"0xd"`: "unavailable", `eth_getBalance NOBODY,"0x99"`: "too_recent",
+			`eth_getStorageAt NOBODY,"0x0","latest"`: "unsupported", `eth_getBalance NOBODY,"0xffffffffffffffff"`: "too_recent",
+		} {
+			if got := ask(t, p.light, p.fill(call)).String(); got != want {
+				t.Errorf("%s: got %.100s, want %s", call, got, want)
+			}
+		}
+	})
+}
+
+func TestOnlyFoundrysPathDeclaresTheMinerEmpty(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		foundry := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.URL.Path = "/foundry"
+			p.light.ServeHTTP(w, r)
+		})
+		miner := fmt.Sprintf(`"%v"`, larchain.Address{})
+		for call, want := range map[string]string{
+			`eth_getBalance ` + miner + `,"0x4"`: `"0x0"`, `eth_getCode ` + miner + `,"0x4"`: `"0x"`,
+			`eth_getBalance NOBODY,"0x4"`: "unsupported", `eth_getStorageAt ` + miner + `,"0x0","0x4"`: "unsupported",
+		} {
+			if got, plain := ask(t, foundry, p.fill(call)).String(), ask(t, p.light, p.fill(call)).String(); got != want || plain != "unsupported" {
+				t.Errorf("%s: got %s, want %s; at the root, %s", call, got, want, plain)
+			}
+		}
+	})
+}
+
+func TestParitysTracesAreOneListWithNetGas(t *testing.T) {
+	type frame struct {
+		Action          struct{ Gas larchain.Quantity }
+		TransactionHash string
+		TraceAddress    []int
+	}
+	withPair(t, func(t *testing.T, p pair) {
+		var block, each []frame
+		var listed struct{ Transactions []string }
+		must(t, json.Unmarshal(ask(t, p.light, `trace_block "0x4"`).Result, &block))
+		must(t, json.Unmarshal(ask(t, p.light, `eth_getBlockByNumber "0x4"`).Result, &listed))
+		for _, hash := range listed.Transactions {
+			var parity, geth []frame
+			must(t, json.Unmarshal(ask(t, p.light, `trace_transaction "`+hash+`"`).Result, &parity))
+			must(t, json.Unmarshal(ask(t, p.light, `debug_traceTransaction "`+hash+`",{"tracer":"flatCallTracer"}`).Result, &geth))
+			if parity[0].Action.Gas+21_000 > geth[0].Action.Gas || fmt.Sprint(parity[1:]) != fmt.Sprint(geth[1:]) {
+				t.Errorf("got %v, and geth's is %v", parity, geth)
+			}
+			each = append(each, parity...)
+		}
+		if len(block) == 0 || fmt.Sprint(block) != fmt.Sprint(each) {
+			t.Errorf("the block has %v, and its transactions %v", block, each)
+		}
+	})
+}

@@ -1,0 +1,154 @@
+// Package light is the light client: a [query.Backend] that trusts only a root
+// file, and verifies all that peers give it.
+package light
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/evidence"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Config sets up a client that keeps nothing on disk.
+type Config struct {
+	Root *history.Root
+	// Conn belongs to the client from then on.
+	Conn transport.Conn
+	// Observer, if not nil, is told what each request does.
+	Observer fetch.Observer
+}
+
+// A Client is safe for concurrent use. It shares nothing with other clients,
+// and has no traffic or timers while it is not asked anything.
+//
+// A request goes on until its context's deadline, and is then refused. So every
+// error is a [*query.Refusal], unless the context was cancelled.
+type Client struct {
+	endpoint *transport.Endpoint
+	fetcher  *fetch.Fetcher
+	folder   *folder // nil if nothing is kept
+}
+
+// New returns a client that knows only the root file.
+func New(c Config) *Client {
+	endpoint := transport.New(c.Conn, transport.Config{})
+	return &Client{
+		endpoint: endpoint,
+		fetcher:  fetch.New(fetch.Config{Root: c.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Observer: c.Observer}),
+	}
+}
+
+// Close saves the client's state, if it has a folder, and closes its socket.
+func (c *Client) Close() error {
+	c.fetcher.Close()
+	err := c.endpoint.Close()
+	if c.folder != nil {
+		err = errors.Join(err, c.folder.save(c.fetcher))
+	}
+	return err
+}
+
+// RoutingSize returns the bytes that the client's addresses and bans take when saved.
+func (c *Client) RoutingSize() int {
+	return len(c.fetcher.SaveRoutes()) + len(c.fetcher.SaveBans(fetch.ThisChain)) + len(c.fetcher.SaveBans(fetch.ThisRoot))
+}
+
+// Locate implements [query.Backend].
+func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position, error) {
+	defer c.keep()
+	result, err := c.fetcher.Get(ctx, fetch.Want{Key: item.LocatorKey(hash)})
+	if errors.Is(err, fetch.ErrNotFound) && !errors.Is(err, context.Canceled) {
+		return query.Position{}, query.Refuse(query.NotFound,
+			"the peers do not know %v; a new transaction can be traced once 128 blocks have followed it", hash)
+	} else if err != nil {
+		return query.Position{}, refusal(err, "the position of %v", hash)
+	}
+	at, _ := bundle.Located(result.Check)
+	if at.WholeBlock {
+		at.Index = query.WholeBlock
+	}
+	return query.Position{Block: at.Block, Index: at.Index}, nil
+}
+
+// Replay implements [query.Backend].
+func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	if number == 0 {
+		return nil, query.Refuse(query.Unsupported, "block 0 has no transactions, and peers do not store it")
+	}
+	defer c.keep()
+	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: usualPartSize}
+	if txs == query.AllTransactions {
+		want.Parts = 0
+	}
+	task := budget.From(ctx)
+	want.Verifier, want.Room = bundle.Verifier{Task: task}, task.Reserve
+	get := c.getCovered
+	if number >= c.fetcher.Anchor().Size() {
+		get = c.getUncovered
+	}
+	result, err := get(ctx, want)
+	if err != nil {
+		return nil, err
+	}
+	b, _ := bundle.Replayed(result.Check)
+	return blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(result.Header, b, index) }), nil
+}
+
+// usualPartSize returns the bytes that a bundle's part usually takes on the wire.
+func usualPartSize(index int) int {
+	if index == 0 {
+		return 8000
+	}
+	return 1700 + 16000/(index+4)
+}
+
+// getCovered fetches a block that the client's checkpoint covers.
+func (c *Client) getCovered(ctx context.Context, want fetch.Want) (fetch.Result, error) {
+	result, err := c.fetcher.Get(ctx, want)
+	if err != nil {
+		return result, refusal(err, "block %d", want.Key.Block())
+	}
+	return result, nil
+}
+
+// getUncovered fetches a block that may be still to come. Only a checkpoint can tell that
+// from one that is missing, so the newest is asked for meanwhile: the search may take all the time.
+func (c *Client) getUncovered(ctx context.Context, want fetch.Want) (fetch.Result, error) {
+	var asking sync.WaitGroup
+	var unknown error
+	askCtx, cancel := context.WithCancel(ctx)
+	defer asking.Wait()
+	defer cancel()
+	asking.Go(func() { _, unknown = c.Newest(askCtx) })
+	result, err := c.fetcher.Get(ctx, want)
+	if err == nil {
+		return result, nil
+	}
+	asking.Wait()
+	number, newest := want.Key.Block(), c.fetcher.Anchor().Size()-1
+	missing := errors.Is(err, fetch.ErrNotFound) || errors.Is(err, fetch.ErrUnavailable)
+	switch {
+	case !missing || errors.Is(err, context.Canceled):
+	case unknown != nil && (errors.Is(err, fetch.ErrNotFound) || errors.Is(unknown, query.ConflictingCheckpoints)):
+		return result, unknown
+	case unknown == nil && number > newest:
+		return result, query.Refuse(query.TooRecent,
+			"the newest checkpoint ends at block %d; block %d can be traced once 128 blocks have followed it", newest, number)
+	case unknown == nil && ctx.Err() == nil:
+		return c.getCovered(ctx, want)
+	}
+	return result, refusal(err, "block %d", number)
+}
+
+func blockOf(b bundle.Block, evidence func(index int) ([]byte, error)) *query.Block {
+	return &query.Block{Header: b.Header(), Parent: b.Parent(), TxHashes: b.TxHashes(), Executions: b.Executions(), Size: item.Size(b.Parts()), Evidence: evidence}
+}

@@ -1,0 +1,239 @@
+package light_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const timeout = 10 * time.Second
+
+type world struct {
+	*lighttest.Network
+	client *light.Client
+	conn   *netsim.Conn
+	sim    *netsim.Network
+}
+
+// onWAN runs a test with a new client and 16 peers, on simulated lines and time.
+func onWAN(t *testing.T, test func(*testing.T, world)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		sim := netsim.New(netsim.WAN{Seed: 1}, 1)
+		n, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(sim, 16))
+		must(t, err)
+		defer n.Close()
+		client, conn := n.NewClient(sim)
+		defer client.Close()
+		test(t, world{n, client, conn, sim})
+	})
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func traceOf(t *testing.T, b query.Backend, target query.Target, name string) []byte {
+	t.Helper()
+	r, err := query.FindWithin(t.Context(), timeout, b, target)
+	must(t, err)
+	return written(t, r, name)
+}
+
+func written(t *testing.T, r *query.Result, name string) []byte {
+	t.Helper()
+	with, err := tracer.New(name, nil)
+	must(t, err)
+	var text bytes.Buffer
+	must(t, r.WriteTrace(t.Context(), &text, with))
+	return text.Bytes()
+}
+
+// wantRefusal checks a target's refusal, and how long it took.
+func wantRefusal(t *testing.T, c *light.Client, target query.Target, reason query.Reason, within time.Duration) {
+	t.Helper()
+	start := time.Now()
+	if _, err := query.FindWithin(t.Context(), timeout, c, target); !errors.Is(err, reason) {
+		t.Errorf("%v: got %v, want %s", target, err, reason)
+	}
+	if took := time.Since(start); took > within {
+		t.Errorf("%v: refused after %v, want at most %v", target, took, within)
+	}
+}
+
+func TestEveryTargetEqualsTheArchive(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		for number := uint64(1); number <= w.Archive.Final(); number++ {
+			b, err := w.Archive.Replay(t.Context(), number, 0)
+			must(t, err)
+			targets := []query.Target{query.ByBlock(number), query.ByHash(b.Header.Hash())}
+			for i, hash := range b.TxHashes {
+				targets = append(targets, query.ByHash(hash), query.ByPosition(number, i))
+			}
+			for i, target := range targets {
+				name := tracer.Names[i%len(tracer.Names)]
+				if !bytes.Equal(traceOf(t, w.client, target, name), traceOf(t, w.Archive, target, name)) {
+					t.Fatalf("%s of %v differs from the archive's", name, target)
+				}
+			}
+		}
+	})
+}
+
+func TestRefusalsThatNeedNoWaiting(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		const promptly = 4 * time.Second
+		wantRefusal(t, w.client, query.ByHash(larchain.Hash{1}), query.NotFound, promptly)
+		wantRefusal(t, w.client, query.ByPosition(3, 3999), query.NotFound, promptly)
+		wantRefusal(t, w.client, query.ByPosition(3, 1<<30), query.NotFound, promptly)
+		wantRefusal(t, w.client, query.ByBlock(w.Archive.Final()+1), query.TooRecent, promptly)
+		wantRefusal(t, w.client, query.ByBlock(1<<64-1), query.TooRecent, promptly)
+		wantRefusal(t, w.client, query.ByBlock(0), query.Unsupported, 0)
+	})
+}
+
+func TestBlockNewerThanTheRootFile(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		must(t, w.Archive.Mine(3))
+		must(t, w.Publish())
+		final := w.Archive.Final()
+		traceOf(t, w.client, query.ByBlock(final-1), "callTracer")
+
+		must(t, w.Archive.Mine(2))
+		must(t, w.Publish())
+		// The client's checkpoint does not cover this block, and yet it is not too recent.
+		w.Lose(item.BundleKey(final + 1))
+		wantRefusal(t, w.client, query.ByBlock(final+1), query.Unavailable, timeout)
+		if newest, err := w.client.Newest(t.Context()); newest != final+2 || err != nil {
+			t.Errorf("Newest = %d, %v; want %d", newest, err, final+2)
+		}
+	})
+}
+
+func TestDeadNetworkIsUnavailable(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		for _, p := range w.Peers {
+			p.Stop()
+		}
+		wantRefusal(t, w.client, query.ByHash(larchain.Hash{1}), query.Unavailable, timeout)
+		wantRefusal(t, w.client, query.ByBlock(1), query.Unavailable, timeout)
+		wantRefusal(t, w.client, query.ByBlock(1000), query.Unavailable, timeout)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if _, err := w.client.Newest(ctx); !errors.Is(err, query.Unavailable) {
+			t.Errorf("Newest: got %v, want unavailable", err)
+		}
+	})
+}
+
+func TestOnlyLiars(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		for _, p := range w.Peers {
+			p.Lies.Store(true)
+		}
+		wantRefusal(t, w.client, query.ByBlock(5), query.InvalidProof, timeout)
+	})
+}
+
+func TestForgedCheckpointBansItsSender(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		must(t, errors.Join(w.Archive.Mine(3), w.Publish()))
+		for _, p := range w.Peers {
+			p.Lies.Store(true)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if newest, err := w.client.Newest(ctx); err == nil {
+			t.Errorf("liars moved the checkpoint to block %d", newest)
+		}
+		if !w.client.Fetcher().Banned(transport.Contact{ID: w.Peers[0].ID}) {
+			t.Error("the identity of a bootstrap peer that lied is not banned")
+		}
+	})
+}
+
+func TestAttestersWhoSignTwoHistories(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		must(t, errors.Join(w.Archive.Mine(archive.Depth+2), w.Publish()))
+		traceOf(t, w.client, query.ByBlock(w.Archive.Final()), "callTracer")
+		must(t, w.Close())
+
+		// The same attesters and peers come back with another end to the chain.
+		fork, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(w.sim, len(w.Peers)))
+		must(t, err)
+		defer fork.Close()
+		must(t, errors.Join(fork.Archive.Reorg(5), fork.Archive.Mine(archive.Depth+4), fork.Publish()))
+		wantRefusal(t, w.client, query.ByBlock(fork.Archive.Final()), query.ConflictingCheckpoints, timeout)
+		if w.client.Fetcher().Banned(w.Peers[0].Contact) {
+			t.Error("a peer is banned for what the attesters did")
+		}
+	})
+}
+
+func TestCancellingIsNoRefusal(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, cancel)
+		_, byHash := query.Find(ctx, w.client, query.ByHash(larchain.Hash{1}))
+		_, byBlock := query.Find(ctx, w.client, query.ByBlock(1000))
+		_, newest := w.client.Newest(ctx)
+		for _, err := range []error{byHash, byBlock, newest} {
+			if _, refused := errors.AsType[*query.Refusal](err); refused || !errors.Is(err, context.Canceled) {
+				t.Errorf("got %v, want only the cancellation", err)
+			}
+		}
+	})
+}
+
+func TestIdleClientIsSilent(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		time.Sleep(time.Hour)
+		if sent := w.conn.Stats().SentPackets; sent != 0 {
+			t.Errorf("sent %d packets before any request", sent)
+		}
+		traceOf(t, w.client, query.ByBlock(2), "callTracer")
+		time.Sleep(time.Minute)
+		before := w.conn.Stats().SentPackets
+		time.Sleep(24 * time.Hour)
+		if sent := w.conn.Stats().SentPackets - before; sent != 0 {
+			t.Errorf("sent %d packets in an idle day", sent)
+		}
+	})
+}
+
+func TestEvidenceGivesTheSameTrace(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		// The cache hands out more of the block than the second target needs.
+		cached := query.Cached(w.client)
+		for _, target := range []query.Target{query.ByBlock(4), query.ByPosition(4, 1)} {
+			r, err := query.FindWithin(t.Context(), timeout, cached, target)
+			must(t, err)
+			file, err := r.Block.Evidence(r.Index)
+			must(t, err)
+			verified, err := light.Verify(w.Root, file)
+			must(t, err)
+			if !bytes.Equal(written(t, verified, "structLogger"), traceOf(t, w.Archive, target, "structLogger")) {
+				t.Errorf("the evidence for %v gives another trace", target)
+			}
+			if _, err := light.Verify(w.Root, file[:len(file)-1]); !errors.Is(err, query.InvalidProof) {
+				t.Errorf("cut evidence: got %v, want invalid_proof", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,228 @@
+package light
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+// The files of a state folder. Each carries a checksum or signatures, and one
+// that fails them is as good as absent, so none is synced.
+const (
+	checkpointFile = "checkpoint"
+	routesFile     = "routes"
+	codeFile       = "code"
+	// Bans are the union of the files with this prefix. A process writes all
+	// that it knows to a new one, and only then removes those that it has read,
+	// so processes need no lock to keep each other's bans.
+	bansPrefix = "bans-"
+
+	// codeFresh is the age up to which the code file is good enough.
+	codeFresh = 10 * time.Second
+	// routesFresh is the same for the routes, of which a minute outdates one in 400.
+	routesFresh = time.Minute
+	// settleTime is how long after a request the table has taken in what that set off.
+	settleTime = 3 * time.Second
+)
+
+// Open returns a client on a new UDP socket, which keeps its state below a
+// folder; or below the user's cache folder, if that is empty. Nothing in the
+// folder is trusted, and other processes may use it at the same time. A folder
+// that cannot be written is an error of [Client.Close] alone.
+//
+// The client also joins through the peers in bootstrap, given as HOST:PORT.
+func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, error) {
+	joining, err := root.WithBootstrap(bootstrap...)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := transport.Listen(":0")
+	if err != nil {
+		return nil, err
+	}
+	c := New(Config{Root: joining, Conn: conn})
+	if stateDir == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return c, nil //nolint:nilerr // A user without a home needs no state.
+		}
+		stateDir = filepath.Join(cache, "tracewell")
+	}
+	// No ban for wrong data is taken to another network: the honest peers of one
+	// would look like liars to a client of the other. Nor is a ban for a false history
+	// proof taken to another pin, since nothing here can show that two pins are of one history.
+	c.folder = &folder{
+		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
+		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
+	}
+	c.folder.load(c.fetcher)
+	return c, nil
+}
+
+// Join learns and saves the addresses of some peers, before any request needs
+// them. A client that runs for long can then lose its bootstrap peers at any time.
+func (c *Client) Join(ctx context.Context) {
+	const peers = 32
+	if c.folder != nil {
+		table := c.fetcher.Table()
+		table.Merge(wire.Slice{}, routing.Lookup(ctx, c.fetcher, table, c.folder.bootstrap, mathrand.Uint64(), peers))
+		c.keep()
+	}
+}
+
+// keep saves what a request has taught, so that it survives a process that is killed.
+func (c *Client) keep() {
+	if c.folder != nil {
+		c.folder.keep(c.fetcher)
+	}
+}
+
+// A folder keeps a fetcher's state.
+type folder struct {
+	// own is for one root file, pin for all those with its checkpoint, and chain for all those of its network.
+	own, pin, chain dir
+	codeSound       bool // as loaded
+	bootstrap       []string
+
+	mu          sync.Mutex // held while saving, and for the rest
+	bansVersion uint64     // as saved
+	routes      struct {   // as saved
+		version uint64
+		peers   int
+		at      time.Time
+	}
+	settling *time.Timer // nil unless a save is pending
+	closed   bool
+}
+
+// load takes in whatever is sound. The rest is written afresh on saving.
+func (f *folder) load(into *fetch.Fetcher) {
+	f.loadCheckpoint(into)
+	loadBans(f.chain, fetch.ThisChain, into)
+	loadBans(f.pin, fetch.ThisRoot, into)
+	if len(loadBans(f.own, fetch.ThisRoot, into)) > 0 { // where version 1 of the bans was kept
+		_ = mergeBans(f.pin, fetch.ThisRoot, into)
+	}
+	_ = into.LoadRoutes(f.own.read(routesFile))
+	f.noteRoutes(into.Table())
+	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
+}
+
+// keep saves what is new, now and once more when the table has settled. It
+// leaves failures for save to meet and report.
+func (f *folder) keep(from *fetch.Fetcher) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saveNews(from); f.settling == nil && !f.closed {
+		f.settling = time.AfterFunc(settleTime, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.settling = nil
+			f.saveNews(from)
+		})
+	}
+}
+
+// saveNews saves bans at once, and routes if they have grown by half or are no longer fresh.
+func (f *folder) saveNews(from *fetch.Fetcher) {
+	if f.closed {
+		return
+	}
+	_ = f.saveBans(from)
+	t := from.Table()
+	if t.Version() != f.routes.version && (2*t.Len() > 3*f.routes.peers || time.Since(f.routes.at) > routesFresh) {
+		f.noteRoutes(t)
+		_ = f.own.write(routesFile, from.SaveRoutes())
+	}
+}
+
+func (f *folder) noteRoutes(t *routing.Table) {
+	f.routes.version, f.routes.peers, f.routes.at = t.Version(), t.Len(), time.Now()
+}
+
+func (f *folder) loadCheckpoint(into *fetch.Fetcher) {
+	if saved, err := into.Anchor().Restore(f.own.read(checkpointFile)); err == nil {
+		_ = into.Advance(saved) // Restore has just found that the two agree.
+	}
+}
+
+// loadBans returns the files that it has read.
+func loadBans(d dir, scope fetch.Scope, into *fetch.Fetcher) []string {
+	names := d.list(bansPrefix)
+	for _, name := range names {
+		_ = into.LoadBans(scope, d.read(name))
+	}
+	return names
+}
+
+func (f *folder) saveBans(from *fetch.Fetcher) error {
+	version := from.BansVersion()
+	if version == f.bansVersion {
+		return nil
+	}
+	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.pin, fetch.ThisRoot, from))
+	if err == nil {
+		f.bansVersion = version
+	}
+	return err
+}
+
+func (f *folder) saveCheckpoint(from *fetch.Fetcher) error {
+	f.loadCheckpoint(from) // another process may have saved a newer one
+	return f.own.write(checkpointFile, from.Anchor().Marshal())
+}
+
+func mergeBans(d dir, scope fetch.Scope, from *fetch.Fetcher) error {
+	merged := loadBans(d, scope, from)
+	if err := d.write(bansPrefix+rand.Text(), from.SaveBans(scope)); err != nil {
+		return err
+	}
+	for _, name := range merged {
+		_ = os.Remove(d.path(name)) // Another process may have been first.
+	}
+	return nil
+}
+
+// save saves everything, for the last time.
+func (f *folder) save(from *fetch.Fetcher) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed = true; f.settling != nil {
+		f.settling.Stop()
+	}
+	f.own.tidy()
+	f.pin.tidy()
+	f.chain.tidy()
+	err := cmp.Or(
+		f.saveBans(from),
+		f.saveCheckpoint(from),
+		f.own.write(routesFile, from.SaveRoutes()),
+		f.saveCode(from),
+	)
+	if err != nil {
+		return fmt.Errorf("the client's state was not saved: %w", err)
+	}
+	return nil
+}
+
+// saveCode leaves a sound file as it is while it is fresh. It is by far the
+// largest, and a script that runs one trace after another would pay for it each time.
+func (f *folder) saveCode(from *fetch.Fetcher) error {
+	info, err := os.Stat(f.own.path(codeFile))
+	if err == nil && f.codeSound && time.Since(info.ModTime()).Abs() < codeFresh {
+		return nil
+	}
+	return f.own.write(codeFile, from.SaveBlobs())
+}

@@ -1,0 +1,243 @@
+package light_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+func onLoopback(t *testing.T) *lighttest.Network {
+	t.Helper()
+	conns, err := lighttest.Loopback(4)
+	must(t, err)
+	n, err := lighttest.Start(lighttest.SmallChain, conns)
+	must(t, err)
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func open(t *testing.T, n *lighttest.Network, dir string) *light.Client {
+	t.Helper()
+	c, err := light.Open(n.Root, dir)
+	must(t, err)
+	return c
+}
+
+// useOnce traces a block with a new client on a state folder.
+func useOnce(t *testing.T, n *lighttest.Network, dir string) error {
+	t.Helper()
+	c := open(t, n, dir)
+	if target := query.ByBlock(4); !bytes.Equal(traceOf(t, c, target, "callTracer"), traceOf(t, n.Archive, target, "callTracer")) {
+		t.Error("the trace differs from the archive's")
+	}
+	return c.Close()
+}
+
+// catch has a client find one peer lying, while the others seem not to be there.
+func catch(t *testing.T, n *lighttest.Network, c *light.Client, liar int) {
+	t.Helper()
+	for i, p := range n.Peers {
+		p.Lies.Store(i == liar)
+		p.Silent.Store(i != liar)
+		defer p.Silent.Store(false)
+	}
+	for range 20 {
+		if _, err := query.FindWithin(t.Context(), 500*time.Millisecond, c, query.ByBlock(4)); !errors.Is(err, query.Unavailable) && !errors.Is(err, query.InvalidProof) {
+			t.Fatalf("with a liar among the silent: %v", err)
+		} else if c.Fetcher().Banned(n.Peers[liar].Contact) {
+			return
+		}
+	}
+	t.Fatal("the liar was not caught")
+}
+
+func TestBansOfClientsThatShareAFolderAllLast(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	// Neither is closed before the third starts, as if both had been killed.
+	first, second := open(t, n, dir), open(t, n, dir)
+	defer first.Close()
+	defer second.Close()
+	catch(t, n, first, 0)
+	catch(t, n, second, 1)
+
+	third := open(t, n, dir)
+	defer third.Close()
+	for _, liar := range n.Peers[:2] {
+		if !third.Fetcher().Banned(liar.Contact) {
+			t.Errorf("%v is not banned after a restart", liar.Contact)
+		}
+	}
+	if third.Fetcher().Banned(n.Peers[2].Contact) {
+		t.Error("an honest peer is banned")
+	}
+}
+
+func TestBansOutlastANewerRootFile(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	old := open(t, n, dir)
+	catch(t, n, old, 0)
+	must(t, errors.Join(old.Close(), n.Archive.Mine(5), n.Publish()))
+
+	n.Root = n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap[1:])
+	newer := open(t, n, dir)
+	defer newer.Close()
+	if !newer.Fetcher().Banned(n.Peers[0].Contact) {
+		t.Error("a newer root file has lifted the ban")
+	}
+
+	n.Root.ChainID++
+	other := open(t, n, dir)
+	defer other.Close()
+	if other.Fetcher().Banned(n.Peers[0].Contact) {
+		t.Error("the ban holds on another chain")
+	}
+}
+
+func TestBansForAFalseHistoryProofHoldUnderEveryRootFileWithThatPin(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	killed, liar := open(t, n, dir), n.Peers[0].Contact
+	defer killed.Close()
+	killed.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
+	_, err := killed.Newest(t.Context())
+	must(t, err)
+
+	fewer := *n.Root
+	fewer.Bootstrap = fewer.Bootstrap[1:]
+	c, err := light.Open(&fewer, dir)
+	must(t, err)
+	defer c.Close()
+	if !c.Fetcher().Banned(liar) {
+		t.Error("another bootstrap list has lifted the ban")
+	}
+}
+
+func TestAKilledClientRejoinsWithoutTheBootstrapPeers(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	n.Root.Bootstrap = n.Root.Bootstrap[:1]
+	killed := open(t, n, dir)
+	defer killed.Close()
+	traceOf(t, killed, query.ByBlock(4), "callTracer")
+	// It may learn of the others only just after its trace.
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
+		saved := open(t, n, t.TempDir())
+		defer saved.Close()
+		if paths, _ := filepath.Glob(filepath.Join(dir, "*", "routes")); len(paths) == 1 {
+			data, _ := os.ReadFile(paths[0])
+			if saved.Fetcher().LoadRoutes(data) == nil && saved.Fetcher().Table().Len() > 1 {
+				break
+			}
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("no addresses were saved")
+		}
+	}
+	n.Peers[0].Stop()
+	must(t, useOnce(t, n, dir))
+}
+
+func TestRootFileOfAnotherHistoryBansNobodyForTheRightOne(t *testing.T) {
+	t.Run("pins that contradict each other", func(t *testing.T) { misleadOnce(t, lighttest.SmallChain.Blocks) })
+	t.Run("pins that share no peak", func(t *testing.T) { misleadOnce(t, lighttest.SmallChain.Blocks/2) })
+}
+
+// misleadOnce uses a state folder with the root file of a fork of so many blocks, and then with the right one.
+func misleadOnce(t *testing.T, blocks uint64) {
+	n, dir := onLoopback(t), t.TempDir()
+	config := lighttest.SmallChain
+	config.BlockScale /= 2
+	config.Blocks = blocks
+	fork, err := archive.Open(t.Context(), config)
+	must(t, err)
+	defer fork.Close()
+	misled, err := light.Open(fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), dir)
+	must(t, err)
+	catch(t, n, misled, 0) // whose proof misses the pin, before its data is looked at
+	must(t, misled.Close())
+
+	c := open(t, n, dir)
+	defer c.Close()
+	if c.Fetcher().Banned(n.Peers[0].Contact) {
+		t.Error("an honest peer is banned")
+	}
+}
+
+func TestDamagedStateCostsNothing(t *testing.T) {
+	n := onLoopback(t)
+	for name, damage := range map[string]func(path string, data []byte) error{
+		"emptied": func(path string, _ []byte) error { return os.WriteFile(path, nil, 0o600) },
+		"cut":     func(path string, data []byte) error { return os.WriteFile(path, data[:len(data)/2], 0o600) },
+		"changed": func(path string, data []byte) error {
+			data[len(data)/2] ^= 1
+			return os.WriteFile(path, data, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, useOnce(t, n, dir))
+			paths, err := filepath.Glob(filepath.Join(dir, "*", "*"))
+			if err != nil || len(paths) == 0 {
+				t.Fatalf("no state was saved: %v", err)
+			}
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				must(t, err)
+				must(t, damage(path, data))
+			}
+			must(t, useOnce(t, n, dir))
+		})
+	}
+}
+
+func TestUnwritableStateOnlyFailsClose(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	if err := useOnce(t, onLoopback(t), file); err == nil {
+		t.Error("Close hid that nothing was saved")
+	}
+}
+
+func TestClientsShareAFolderAtOnce(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	var users sync.WaitGroup
+	for range 8 {
+		c := open(t, n, dir)
+		users.Go(func() {
+			_, err := query.FindWithin(t.Context(), timeout, c, query.ByBlock(4))
+			if err = errors.Join(err, c.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	users.Wait()
+	if left, _ := filepath.Glob(filepath.Join(dir, "*", "temp-*")); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
+func TestCheckpointLastsAcrossRestarts(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	stale := open(t, n, dir)
+	must(t, n.Archive.Mine(5))
+	must(t, n.Publish())
+	c := open(t, n, dir)
+	traceOf(t, c, query.ByBlock(n.Archive.Final()), "callTracer")
+	must(t, c.Close())
+	must(t, stale.Close()) // which must not put the older checkpoint back
+
+	c = open(t, n, dir)
+	defer c.Close()
+	if got, want := c.Fetcher().Anchor().Size(), n.Archive.Final()+1; got != want {
+		t.Errorf("the checkpoint covers %d blocks, want %d", got, want)
+	}
+}

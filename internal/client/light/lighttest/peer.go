@@ -1,0 +1,105 @@
+package lighttest
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"io/fs"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/serve"
+)
+
+// A Peer is one peer of a [Network].
+type Peer struct {
+	transport.Contact
+	// Lies makes it change a byte of every item and checkpoint that it sends.
+	Lies atomic.Bool
+	// Silent makes it reset every call.
+	Silent atomic.Bool
+	// Stop ends the peer. It may be called more than once.
+	Stop func()
+
+	network *Network
+	key     ed25519.PrivateKey
+	conn    transport.Conn
+}
+
+func newPeer(n *Network, index int, conn transport.Conn) *Peer {
+	seed := sha256.Sum256([]byte{byte(index)})
+	p := &Peer{network: n, key: ed25519.NewKeyFromSeed(seed[:]), conn: conn}
+	p.ID = transport.PublicKey(p.key.Public().(ed25519.PublicKey)).ID()
+	p.Addr = netip.MustParseAddrPort(conn.LocalAddr().String())
+	return p
+}
+
+// start must return before any client sends.
+func (p *Peer) start() {
+	n := p.network
+	var routes atomic.Pointer[wire.Mux]
+	endpoint := transport.New(p.conn, transport.Config{
+		Key: p.key,
+		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if p.Silent.Load() {
+				return transport.Response{}
+			}
+			response := routes.Load().Serve(ctx, req)
+			if p.Lies.Load() && len(response.Body) > 0 && wire.Type(req.Body[0]) == logsync.TypeNewest {
+				response.Body = changed(response.Body)
+			}
+			return response
+		}),
+	})
+	table := routing.NewTable(p.ID, n.Root.Hosts)
+	for _, c := range n.contacts() {
+		table.Add(c)
+	}
+	fetcher := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Table: table, Log: n.log})
+	keeper := pointer.NewKeeper(item.Sharding(n.Root.ShardBits), n.Root.Hosts)
+	member := routing.NewMember(routing.MemberConfig{Table: table})
+	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Self: member.Hint, Load: endpoint.Load})
+	mux := &wire.Mux{}
+	mux.Handle(reads, wire.TypeRead)
+	mux.Handle(member, routing.Types...)
+	mux.Handle(logsync.New(logsync.Config{Log: n.log, Table: table}), logsync.Types...)
+	routes.Store(mux)
+	p.Stop = sync.OnceFunc(func() {
+		endpoint.Close()
+		reads.Close()
+	})
+}
+
+func (p *Peer) get(key item.Key) (*item.Record, error) {
+	stored, ok := p.network.records.Load(key)
+	if !ok || !p.network.holds(p, key) {
+		return nil, fs.ErrNotExist
+	}
+	record := *stored.(*item.Record)
+	if p.Lies.Load() {
+		record.Parts = slices.Clone(record.Parts)
+		record.Parts[0].Data = changed(record.Parts[0].Data)
+	}
+	return &record, nil
+}
+
+// changed returns a copy of data whose last byte is wrong, or is one too many.
+func changed(data []byte) []byte {
+	if len(data) == 0 {
+		return []byte{0}
+	}
+	data = bytes.Clone(data)
+	data[len(data)-1] ^= 1
+	return data
+}

@@ -1,0 +1,36 @@
+package light
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// refusal says why something could not be had, in the terms that users rely on.
+func refusal(err error, format string, args ...any) error {
+	if errors.Is(err, context.Canceled) {
+		return context.Canceled
+	}
+	why := strings.Replace(err.Error(), context.DeadlineExceeded.Error(), "time ran out", 1)
+	return query.Refuse(reasonFor(err), "%s: %s", fmt.Sprintf(format, args...), why)
+}
+
+func reasonFor(err error) query.Reason {
+	switch {
+	case errors.Is(err, history.ErrConflict):
+		return query.ConflictingCheckpoints
+	case errors.Is(err, history.ErrBeyondPin):
+		return query.TooRecent
+	case errors.Is(err, item.ErrUnsupported):
+		return query.Unsupported
+	case fetch.IsLie(err):
+		return query.InvalidProof
+	}
+	return query.Unavailable
+}

@@ -1,0 +1,166 @@
+// Package evidence reads and writes evidence files. One holds all that it takes
+// to replay a transaction or a block offline, and prove the result against the
+// reader's own root file.
+//
+// A file holds no trace: the reader computes that, with any tracer.
+// docs/protocol/evidence.md specifies the format.
+package evidence
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	magic   = "tracewell evidence\n"
+	version = 1
+
+	// MaxSize bounds a file: the largest bundle, and room for its framing and proof.
+	MaxSize = item.MaxSize + 1<<20
+
+	// WholeBlock is the index that stands for all of a block's transactions.
+	WholeBlock = -1
+)
+
+// A Claim is what a file proves.
+type Claim struct {
+	// Block has run up to the transaction, or to its end.
+	Block bundle.Block
+	// Index is the transaction's position, or [WholeBlock].
+	Index int
+}
+
+// Encode returns the evidence for transaction index of a block, or for the
+// [WholeBlock]. The header must have been proved by a [history.Anchor].
+func Encode(header history.Proven, b bundle.Block, index int) ([]byte, error) {
+	proof := header.Portable()
+	if proof == nil || b.Header().Hash() != header.Hash() {
+		return nil, errors.New("evidence needs a checkpoint's proof of the block's own header")
+	}
+	if index < WholeBlock || index >= len(b.TxHashes()) {
+		return nil, fmt.Errorf("block %d has no transaction %d", header.Number(), index)
+	}
+	subject, count := header.Hash(), len(b.TxHashes())
+	if index != WholeBlock {
+		subject, count = b.TxHashes()[index], index+1
+	}
+	if count > len(b.Executions()) {
+		return nil, fmt.Errorf("evidence needs %d transactions of block %d, and %d were run", count, header.Number(), len(b.Executions()))
+	}
+
+	const framing = 1 << 12 // of an ordinary file, so that it seldom has to grow
+	file := make([]byte, 0, item.Size(b.Parts()[:1+count])+len(proof)+framing)
+	file = append(append(append(file, magic...), version), subject[:]...)
+	file = codec.AppendBytes(file, proof)
+	for _, part := range b.Parts()[:1+count] {
+		file = binary.AppendUvarint(codec.AppendBytes(file, part.Data), uint64(len(part.Blobs)))
+		for _, blob := range part.Blobs {
+			// Not compressed, so that the same claim always has the same bytes.
+			file = codec.AppendBytes(file, blob.Bytes())
+		}
+	}
+	return binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file)), nil
+}
+
+// Verify checks a file against a root, which may be older or newer than the
+// file. The claim shares the file's memory. An error is [item.ErrInvalid],
+// [item.ErrUnsupported], [history.ErrConflict] or [history.ErrBeyondPin].
+func Verify(root *history.Root, file []byte) (Claim, error) {
+	body, err := unwrap(file)
+	if err != nil {
+		return Claim{}, err
+	}
+	r := codec.NewReader(body)
+	subject, proof := larchain.Hash(r.Hash()), r.Bytes()
+	if err := r.Err(); err != nil {
+		return Claim{}, invalid(err)
+	}
+	header, err := root.Anchor().VerifyPortable(proof)
+	if errors.Is(err, history.ErrInvalid) {
+		err = invalid(fmt.Errorf("the root file does not vouch for this evidence, which may be of another chain: %w", err))
+	}
+	if err != nil {
+		return Claim{}, err
+	}
+	return replay(r, header, subject)
+}
+
+// unwrap returns what lies between the version and the checksum. The checksum
+// proves nothing, but it tells an accident from a forgery.
+func unwrap(file []byte) ([]byte, error) {
+	rest, ok := bytes.CutPrefix(file, []byte(magic))
+	if !ok && bytes.HasPrefix(file, []byte(magic[:len(magic)-1]+"\r")) {
+		return nil, invalid(errors.New("the file's line ends were converted: copy evidence as binary, not as text"))
+	}
+	end := len(file) - crc32.Size
+	switch {
+	case !ok:
+		return nil, invalid(errors.New("this is not an evidence file"))
+	case len(file) > MaxSize:
+		return nil, invalid(errors.New("the file is larger than any evidence"))
+	case len(rest) <= crc32.Size || crc32.ChecksumIEEE(file[:end]) != binary.BigEndian.Uint32(file[end:]):
+		return nil, invalid(errors.New("the evidence file is damaged or cut short"))
+	case rest[0] != version:
+		return nil, fmt.Errorf("%w: the evidence file has format %d, and this program reads only %d", item.ErrUnsupported, rest[0], version)
+	}
+	return rest[1 : len(rest)-crc32.Size], nil
+}
+
+// replay verifies the parts in r, which must be just those that the subject needs.
+func replay(r *codec.Reader, header history.Proven, subject larchain.Hash) (Claim, error) {
+	head, err := readPart(r)
+	if err != nil {
+		return Claim{}, err
+	}
+	check, err := bundle.Verifier{}.Open(item.BundleKey(header.Number()), header, head)
+	if err != nil {
+		return Claim{}, err
+	}
+	block, _ := bundle.Replayed(check)
+	index, count := WholeBlock, len(block.TxHashes())
+	if subject != header.Hash() {
+		if index = slices.Index(block.TxHashes(), subject); index < 0 {
+			return Claim{}, invalid(fmt.Errorf("block %d has no transaction %v", header.Number(), subject))
+		}
+		count = index + 1
+	}
+	for range count {
+		part, err := readPart(r)
+		if err != nil {
+			return Claim{}, err
+		}
+		if err := check.Feed(part); err != nil {
+			return Claim{}, err
+		}
+	}
+	if err := r.Finish(); err != nil {
+		return Claim{}, invalid(err)
+	}
+	block, _ = bundle.Replayed(check)
+	return Claim{block, index}, nil
+}
+
+func readPart(r *codec.Reader) (item.Part, error) {
+	// No transaction has the gas to load more contracts than this.
+	const maxBlobs = 1 << 14
+	part := item.Part{Data: r.Bytes()}
+	for range r.Int(maxBlobs) {
+		part.Blobs = append(part.Blobs, item.NewBlob(r.Bytes()))
+	}
+	if err := r.Err(); err != nil {
+		return item.Part{}, invalid(err)
+	}
+	return part, nil
+}
+
+func invalid(err error) error { return fmt.Errorf("%w: %w", item.ErrInvalid, err) }

@@ -1,0 +1,194 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// ErrGenesis refuses to trace block 0, which has no parent state.
+var ErrGenesis = Refuse(Unsupported, "genesis is not traceable")
+
+// A Result is a transaction or a whole block, replayed and ready to be traced.
+// Tracing it needs no network, and may be done many times and concurrently.
+type Result struct {
+	Block *Block
+	// Index is the transaction's place in the block, or [WholeBlock].
+	Index int
+}
+
+// Find replays all that a target needs.
+func Find(ctx context.Context, b Backend, t Target) (*Result, error) {
+	at := t.position
+	if t.byHash {
+		var err error
+		if at, err = b.Locate(ctx, t.hash); err != nil {
+			return nil, err
+		}
+	}
+	return At(ctx, b, at)
+}
+
+// FindWithin is [Find] with a time limit.
+func FindWithin(ctx context.Context, limit time.Duration, b Backend, t Target) (*Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return Find(ctx, b, t)
+}
+
+// At replays all that a position needs.
+func At(ctx context.Context, b Backend, at Position) (*Result, error) {
+	if at.Block == 0 {
+		return nil, ErrGenesis
+	}
+	txs := AllTransactions
+	if at.Index != WholeBlock {
+		txs = min(at.Index, AllTransactions-1) + 1
+	}
+	block, err := b.Replay(ctx, at.Block, txs)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(block.TxHashes); at.Index < WholeBlock || at.Index >= count {
+		return nil, Refuse(NotFound, "block %d has %d transactions, so none has index %d", at.Block, count, at.Index)
+	}
+	return &Result{block, at.Index}, nil
+}
+
+// String says what the result is of.
+func (r *Result) String() string {
+	h := r.Block.Header
+	if r.Index == WholeBlock {
+		return fmt.Sprintf("block %d (%v)", h.Number, h.Hash())
+	}
+	return fmt.Sprintf("transaction %d:%d (%v)", h.Number, r.Index, r.Block.TxHashes[r.Index])
+}
+
+// Narrow returns the result for a target, if the result is of that target or of the whole block that has it.
+func (r *Result) Narrow(t Target) (*Result, bool) {
+	at, number := t.position, r.Block.Header.Number
+	if t.byHash {
+		if i := slices.Index(r.Block.TxHashes, t.hash); i >= 0 {
+			at = Position{number, i}
+		} else if at = (Position{number, WholeBlock}); t.hash != r.Block.Header.Hash() {
+			return nil, false
+		}
+	}
+	if at.Block != number || at.Index >= len(r.Block.TxHashes) || at.Index != r.Index && r.Index != WholeBlock {
+		return nil, false
+	}
+	return &Result{r.Block, at.Index}, true
+}
+
+// Executions returns the one transaction of the result, or all of its block.
+func (r *Result) Executions() []*vm.Execution {
+	if r.Index == WholeBlock {
+		return r.Block.Executions
+	}
+	return r.Block.Executions[r.Index : r.Index+1]
+}
+
+// Work returns the work of running the result's transactions once, as a [budget.Task] counts it.
+func (r *Result) Work() (work int) {
+	for _, x := range r.Executions() {
+		work += x.Work
+	}
+	return work
+}
+
+// WriteTrace streams the JSON that debug_traceTransaction gives, or for a whole
+// block debug_traceBlockByNumber. [tracer.ErrTimeout] comes before any output.
+func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
+	return budget.From(ctx).Run(r.Work(), func() error {
+		// Output cannot be taken back, and a slow reader is not the tracer's fault. So a
+		// trace that has a timeout is made once against the clock, and again if it is long.
+		if untimed := t.Untimed(); untimed != t {
+			var trial shortBuffer
+			if err := budget.From(ctx).Take(shortTrace); err != nil {
+				return err
+			}
+			if err := r.writeTrace(ctx, &trial, t); err != nil {
+				return err
+			}
+			if !trial.overflowed {
+				_, err := w.Write(trial.text)
+				return err
+			}
+			t = untimed
+		}
+		return r.writeTrace(ctx, w, t)
+	})
+}
+
+// shortTrace holds the call trees of nearly every block.
+const shortTrace = 256 << 10
+
+// A shortBuffer keeps what is written to it, unless that passes shortTrace.
+type shortBuffer struct {
+	text       []byte
+	overflowed bool
+}
+
+func (b *shortBuffer) Write(p []byte) (int, error) {
+	if b.overflowed = b.overflowed || len(b.text)+len(p) > shortTrace; !b.overflowed {
+		b.text = append(b.text, p...)
+	}
+	return len(p), nil
+}
+
+func (r *Result) writeTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
+	blockHash := r.Block.Header.Hash()
+	if r.Index != WholeBlock {
+		return t.Write(ctx, w, blockHash, r.Block.Executions[r.Index])
+	}
+	if _, err := io.WriteString(w, "["); err != nil {
+		return err
+	}
+	for i, x := range r.Block.Executions {
+		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v","result":`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
+			return err
+		}
+		if err := t.Write(ctx, w, blockHash, x); err != nil {
+			return err
+		}
+		if _, err := io.WriteString(w, "}"); err != nil {
+			return err
+		}
+	}
+	_, err := io.WriteString(w, "]")
+	return err
+}
+
+// RefuseLarge turns a tracer's complaint about size into a refusal.
+func RefuseLarge(err error) error {
+	if errors.Is(err, tracer.ErrTooLarge) {
+		return Refuse(TooLarge, "%v; the JSON of callTracer has no limit", err)
+	}
+	return err
+}
+
+// Prefixed returns a writer that sends prefix to w only if something follows it,
+// so that a trace which times out leaves nothing behind.
+func Prefixed(w io.Writer, prefix string) io.Writer { return &prefixWriter{w, prefix} }
+
+type prefixWriter struct {
+	w      io.Writer
+	prefix string
+}
+
+func (p *prefixWriter) Write(b []byte) (int, error) {
+	if p.prefix != "" {
+		if _, err := io.WriteString(p.w, p.prefix); err != nil {
+			return 0, err
+		}
+		p.prefix = ""
+	}
+	return p.w.Write(b)
+}

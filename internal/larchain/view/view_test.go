@@ -1,0 +1,272 @@
+package view
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/abi"
+	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+)
+
+var asm, call = vmtest.Asm, vmtest.Call
+
+var user, a, b, c = vmtest.Address(0), vmtest.Address(1), vmtest.Address(2), vmtest.Address(3)
+
+var names = Names{abi.NewDictionary(), map[larchain.Address]string{user: "user", a: "A", b: "B", c: "C"}}
+
+// run has the user send 5 to A, with programs at A, B and C.
+func run(t testing.TB, programs ...[]byte) *query.Result {
+	t.Helper()
+	state := vm.NewMemoryState()
+	vmtest.Put(state, user, 100, nil)
+	for i, code := range programs {
+		vmtest.Put(state, vmtest.Address(i+1), 0, code)
+	}
+	tx := &larchain.Transaction{From: user, To: &a, Gas: larchain.MaxTransactionGas, Value: *uint256.NewInt(5)}
+	x, err := vm.NewBlock(vm.Env{Number: 1}, state).Apply(tx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &query.Result{Block: &query.Block{Header: larchain.Header{Number: 1, TxCount: 1}, Executions: []*vm.Execution{x}}}
+}
+
+func revertWith(signature string, words ...larchain.Hash) []byte {
+	id := vm.Keccak([]byte(signature))
+	data := id[:4]
+	for _, w := range words {
+		data = append(data, w[:]...)
+	}
+	return asm(vmtest.Store(data), len(data), 0, vm.REVERT)
+}
+
+func revertText(text string) []byte {
+	var word larchain.Hash
+	copy(word[:], text)
+	return revertWith("Error(string)", vmtest.Word(32), vmtest.Word(len(text)), word)
+}
+
+var passUp = asm(vm.RETURNDATASIZE, 0, 0, vm.RETURNDATACOPY, vm.RETURNDATASIZE, 0, vm.REVERT)
+
+func transferEvent(from, to larchain.Address, amount int) []byte {
+	return asm(amount, 0, vm.MSTORE, to, from, new(uint256.Int).SetBytes(transferTopic[:]), 32, 0, vm.LOG0+3)
+}
+
+// wantText checks what is printed from the status on, with figures of gas left out.
+func wantText(t *testing.T, options Text, r *query.Result, want string) {
+	t.Helper()
+	var out strings.Builder
+	if err := options.Write(&out, r, "root.json"); err != nil {
+		t.Fatal(err)
+	}
+	got := out.String()
+	if !strings.HasPrefix(got, "Verified     ✓ against root.json\n") {
+		t.Errorf("the verdict does not come first:\n%s", got)
+	}
+	got = noise.ReplaceAllString(got, "")
+	if got != strings.TrimPrefix(want, "\n") {
+		t.Errorf("got:\n%s\nwant:%s", got, want)
+	}
+}
+
+var noise = regexp.MustCompile(`(?m)^(Verified|Block| {12}|Transaction|From|Gas|Calls) .*\n|  [0-9,]+ gas|0x[0-9a-f]{40} `)
+
+func TestFailureIsTracedToItsOrigin(t *testing.T) {
+	r := run(t,
+		asm(call(c, 2), call(b, 0), passUp),
+		revertText("no\x1b[2J\n"),
+		asm(1, 1, vm.SSTORE))
+	wantText(t, Text{Names: names}, r, `
+Status       failed in call 0.1: reverted with Error(reason: "no\x1b[2J\n")
+
+CALL A value 5
+├─ CALL C value 2  [rolled back]
+├─ CALL B
+│  └─ ✗ reverted with Error(reason: "no\x1b[2J\n")  [origin: call 0.1]
+└─ ✗ passed the failure up
+
+Net changes
+(user)
+  nonce    0 → 1
+`)
+}
+
+func TestFailureThatIsReplacedHasTwoOrigins(t *testing.T) {
+	r := run(t, asm(call(b, 0), revertWith("Panic(uint256)", vmtest.Word(0x12))), asm(vm.ADD))
+	wantText(t, Text{Names: names}, r, `
+Status       failed in call 0: reverted with Panic(code: 18 (division or modulo by zero))
+
+CALL A value 5
+├─ CALL B
+│  └─ ✗ stack underflow (0 <=> 2)  [origin: call 0.0]
+└─ ✗ reverted with Panic(code: 18 (division or modulo by zero))  [origin: call 0]
+
+Net changes
+(user)
+  nonce    0 → 1
+`)
+}
+
+func TestOnlyWhatSurvivesIsAChange(t *testing.T) {
+	r := run(t,
+		asm(
+			transferEvent(user, b, 9),
+			call(b, 1),                             // fails
+			0, 0, 0, 0, c, vm.GAS, vm.DELEGATECALL, // moves nothing
+			transferEvent(b, c, 9),
+			7, 2, vm.SSTORE, 0, 2, vm.SSTORE), // restored
+		asm(1, 1, vm.SSTORE, transferEvent(b, c, 1), 0, 0, vm.REVERT),
+		asm(3, 1, vm.SSTORE))
+	wantText(t, Text{Names: names}, r, `
+Status       succeeded
+
+CALL A value 5
+├─ emit Transfer(from: user, to: B, amount: 9)
+├─ CALL B value 1
+│  └─ ✗ execution reverted  [origin: call 0.0]
+├─ DELEGATECALL C
+└─ emit Transfer(from: B, to: C, amount: 9)
+
+Net changes
+(user)
+  balance  -5
+  nonce    0 → 1
+  token    -9 of A (by its events)
+(A)
+  balance  +5
+  storage  0x1: 0x0 → 0x3
+(C)
+  token    +9 of A (by its events)
+`)
+}
+
+func TestWrappedCoinsAreCountedOnce(t *testing.T) {
+	event := func(topic larchain.Hash, amount int) []byte {
+		return asm(amount, 0, vm.MSTORE, user, new(uint256.Int).SetBytes(topic[:]), 32, 0, vm.LOG0+2)
+	}
+	// The user sends 5 coins.
+	for name, c := range map[string]struct {
+		code []byte
+		want string
+	}{
+		"deposit":                    {event(depositTopic, 5), "+5"},
+		"deposit, then withdrawal":   {asm(event(depositTopic, 5), call(user, 2), event(withdrawalTopic, 2)), "+3"},
+		"deposit that also mints":    {asm(event(depositTopic, 5), transferEvent(larchain.Address{}, user, 5)), "+5"},
+		"deposit of something else":  {event(depositTopic, 9), ""},
+		"deposit that is then spent": {asm(event(depositTopic, 5), transferEvent(user, b, 1)), "+4"},
+	} {
+		got := ""
+		for _, token := range changes(run(t, c.code).Executions()[0])[0].Tokens {
+			got += token.Amount
+		}
+		if got != c.want {
+			t.Errorf("%s: the user's tokens change by %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAnNFTsNumberIsNoAmount(t *testing.T) {
+	id := vm.Keccak([]byte("transferFrom(address,address,uint256)"))
+	input := slices.Concat(id[:4], make([]byte, 12), user[:], make([]byte, 12), c[:], make([]byte, 31), []byte{77})
+	r := run(t,
+		asm(vmtest.Store(input), 0, 0, len(input), 0, 0, b, vm.GAS, vm.CALL),
+		asm(77, c, user, new(uint256.Int).SetBytes(transferTopic[:]), 0, 0, vm.LOG4))
+	wantText(t, Text{Names: names}, r, `
+Status       succeeded
+
+CALL A value 5
+└─ CALL B.transferFrom(from: user, to: C, tokenId: 77)
+   └─ emit Transfer(from: user, to: C, tokenId: 77)
+
+Net changes
+(user)
+  balance  -5
+  nonce    0 → 1
+  NFT      lost #77 of B (by its events)
+(A)
+  balance  +5
+(C)
+  NFT      gained #77 of B (by its events)
+`)
+}
+
+func TestWhatIsLeftOutIsDeclared(t *testing.T) {
+	r := run(t, asm(call(b, 0), 200, 0, vm.REVERT), asm(call(c, 0), call(c, 0)))
+	cut := "reverted with 0x" + strings.Repeat("0", 118) + "… (282 characters more)"
+	wantText(t, Text{Names: names, Depth: 2}, r, `
+Status       failed in call 0: `+cut+`
+
+CALL A value 5
+├─ CALL B  [rolled back]
+│  └─ … 2 calls or logs not shown
+└─ ✗ `+cut+`  [origin: call 0]
+
+Net changes
+(user)
+  nonce    0 → 1
+`)
+}
+
+func TestStepsArePagedByCall(t *testing.T) {
+	x := run(t, asm(call(b, 0), call(c, 0)), asm(call(c, 0), vm.STOP), slices.Repeat(asm(vm.PC), pageSize+1)).Block.Executions[0]
+	for _, want := range []struct {
+		path        string
+		skip, steps int
+		more        bool
+	}{{"0.0", 0, 9, false}, {"0.0.0", 0, pageSize, true}, {"0.1", pageSize, 2, false}, {"0", 1000, 0, false}} {
+		page, err := Steps(t.Context(), x, want.path, want.skip)
+		if err != nil || len(page.Steps) != want.steps || page.More != want.more {
+			t.Errorf("%+v: got %d steps, more %v, error %v", want, len(page.Steps), page.More, err)
+		}
+	}
+	if page, _ := Steps(t.Context(), x, "0.1", 6); !slices.Equal(page.Steps[0].Stack, []string{"0x5", "0x4", "0x3", "0x2"}) || page.Steps[0].Below != 2 {
+		t.Errorf("step 6 is %+v", page.Steps[0])
+	}
+	for _, path := range []string{"", "1", "0.2", "0.x"} {
+		if _, err := Steps(t.Context(), x, path, 0); err == nil {
+			t.Errorf("path %q has steps", path)
+		}
+	}
+}
+
+func TestRandomProgramsAreExplained(t *testing.T) {
+	for seed := range uint64(200) {
+		state, txs := vmtest.Random(seed)
+		block := vm.NewBlock(vm.Env{Number: 1}, state)
+		r := &query.Result{Block: &query.Block{}, Index: query.WholeBlock}
+		for _, tx := range txs {
+			if x, err := block.Apply(tx); err == nil {
+				r.Block.Executions = append(r.Block.Executions, x)
+			}
+		}
+		var out strings.Builder
+		if err := (Text{Names: names}).Write(&out, r, ""); err != nil {
+			t.Fatal(err)
+		}
+		if strings.Count(out.String(), "\nStatus") != len(r.Block.Executions) || strings.ContainsFunc(out.String(), func(r rune) bool { return r < ' ' && r != '\n' }) {
+			t.Fatalf("seed %d:\n%s", seed, &out)
+		}
+	}
+}
+
+func BenchmarkText(bench *testing.B) {
+	for _, calls := range []int{1, 10_000} {
+		loop := asm(calls, vm.JUMPDEST, call(b, 0), vm.POP, 1, vm.SWAP1, vm.SUB, vm.DUP1, len(asm(calls)), vm.JUMPI)
+		r := run(bench, loop, transferEvent(user, c, 1))
+		bench.Run(fmt.Sprint(calls, " calls"), func(bench *testing.B) {
+			for bench.Loop() {
+				if err := (Text{Names: names}).Write(io.Discard, r, ""); err != nil {
+					bench.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,6 +1,0 @@
-package light
-
-import "github.com/larchain/tracewell/internal/fetch"
-
-// Fetcher shows tests what a client has learnt.
-func (c *Client) Fetcher() *fetch.Fetcher { return c.fetcher }

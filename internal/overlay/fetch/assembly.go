@@ -1,0 +1,145 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// errCollision means that a short hash in the request stood for another blob than the one needed.
+var errCollision = errors.New("two blobs have the same short hash")
+
+// An assembly takes the parts of one item in any order and from anyone, and checks them in order.
+type assembly struct {
+	f      *Fetcher
+	want   Want
+	anchor history.Anchor // every proof is asked for, and checked, against this one
+
+	result  Result
+	end     int                // the number of parts wanted; exact once the head is checked
+	waiting map[int][]delivery // by index
+}
+
+func (f *Fetcher) newAssembly(want Want) assembly {
+	return assembly{
+		f: f, want: want, anchor: f.Anchor(),
+		end: min(cmp.Or(want.Parts, item.MaxParts), item.MaxParts), waiting: map[int][]delivery{},
+	}
+}
+
+// End, Next and Has implement plan.Parts.
+
+func (a *assembly) End() int           { return a.end }
+func (a *assembly) Next() int          { return len(a.result.Parts) }
+func (a *assembly) Has(index int) bool { return index < a.Next() || len(a.waiting[index]) > 0 }
+
+func (a *assembly) complete() bool { return a.Next() == a.end }
+
+// exists reports whether the item is known to exist: a block that the checkpoint covers does.
+func (a *assembly) exists() bool {
+	return a.want.Key.Kind == item.Bundle && a.want.Key.Block() < a.anchor.Size()
+}
+
+// request returns a read of some parts.
+func (a *assembly) request(from, to int, have []item.Blob) wire.Read {
+	q := wire.Read{Key: a.want.Key, Known: a.anchor.Size(), From: from, To: to, Upkeep: a.want.Upkeep, ForCache: a.want.ForCache}
+	q.Have = make([]wire.ShortHash, len(have))
+	for i, blob := range have {
+		q.Have[i] = wire.Short(blob.Hash())
+	}
+	return q
+}
+
+// add keeps a part until those before it have been checked.
+func (a *assembly) add(d delivery) {
+	if a.Next() <= d.index && d.index < a.end {
+		a.waiting[d.index] = append(a.waiting[d.index], d)
+	}
+}
+
+// discard drops the unchecked parts that match.
+func (a *assembly) discard(match func(delivery) bool) {
+	for i, ds := range a.waiting {
+		a.waiting[i] = slices.DeleteFunc(ds, match)
+	}
+}
+
+// advance checks all that can now be checked. It stops at a part that fails, which it drops and returns.
+func (a *assembly) advance(ctx context.Context) (delivery, error) {
+	for !a.complete() && len(a.waiting[a.Next()]) > 0 {
+		d := a.waiting[a.Next()][0]
+		a.waiting[d.index] = a.waiting[d.index][1:]
+		if err := a.check(ctx, d); err != nil {
+			return d, err
+		}
+		delete(a.waiting, d.index)
+	}
+	return delivery{}, nil
+}
+
+func (a *assembly) check(ctx context.Context, d delivery) error {
+	var part item.Part
+	var own []bool
+	err := d.broken
+	if err == nil {
+		part, own, err = wire.DecodePart(d.frame, d.have)
+	}
+	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, d.proof, a.anchor.Size(), part, err != nil})
+	switch {
+	case err != nil:
+	case d.index == 0:
+		err = a.checkHead(d, part)
+	default:
+		err = a.result.Check.Feed(part)
+	}
+	var wrong *item.WrongBlobError
+	if errors.As(err, &wrong) && wrong.Index < len(own) && own[wrong.Index] &&
+		wire.Short(wrong.Want) == wire.Short(part.Blobs[wrong.Index].Hash()) {
+		return errCollision
+	}
+	if err != nil {
+		return fmt.Errorf("part %d of %v: %w", d.index, a.want.Key, err)
+	}
+	a.result.Parts = append(a.result.Parts, part)
+	return nil
+}
+
+func (a *assembly) checkHead(d delivery, head item.Part) error {
+	header, anchor, err := a.anchor.Verify(d.proof)
+	if errors.Is(err, history.ErrBeyondPin) && a.exists() {
+		return fmt.Errorf("%w: the proof is of a block past the pin", history.ErrInvalid)
+	} else if err != nil {
+		return err
+	}
+	if err := a.f.Advance(anchor); err != nil {
+		return err
+	}
+	check, err := cmp.Or(a.want.Verifier, a.f.cfg.Verifier).Open(a.want.Key, header, head)
+	if err != nil {
+		return err
+	}
+	a.result = Result{Header: header, Check: check, From: d.from.Contact}
+	a.end = min(a.end, check.Parts())
+	return nil
+}
+
+// blame bans the sender of a lie, and returns the error as one that matches item.ErrInvalid.
+func (a *assembly) blame(ctx context.Context, liar sender, why error) error {
+	if !errors.Is(why, item.ErrInvalid) {
+		why = fmt.Errorf("%w: %w", item.ErrInvalid, why)
+	}
+	a.f.Ban(ctx, liar.Contact, liar.key, why)
+	return why
+}
+
+// blameAnswer bans the sender of a reply whose start is malformed.
+func (a *assembly) blameAnswer(ctx context.Context, liar sender, why error) error {
+	a.f.cfg.Observer.Consumed(ctx, Consumption{From: liar.Contact, Key: a.want.Key, Broken: true})
+	return a.blame(ctx, liar, why)
+}

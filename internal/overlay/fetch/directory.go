@@ -1,0 +1,164 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	sliceCount = 1 << routing.SurveyBits
+	// staleAfter is the age at which a slice is copied again. At 15% churn an
+	// hour, a table of that age still has 19 of 20 peers right.
+	staleAfter = 20 * time.Minute
+	// recopyPause is the least time between two copies of one slice.
+	recopyPause = 30 * time.Second
+	// alongside slices that were never copied come during a fetch.
+	alongside = 2
+	// linger is how long a client outlives a trace before it copies the rest. A
+	// command that ends with its trace would throw those copies away half done.
+	linger = 100 * time.Millisecond
+	// maxHeardOf peers give each of the slices sources of its own.
+	maxHeardOf = 4 * sliceCount
+	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
+	lastCopies = time.Second
+)
+
+// A directory keeps a light client's table. It works only during and just after
+// a fetch, so an idle client is silent. The first trace fills the table, and each
+// later fetch renews a slice at most. A client that ends with each trace gets a few slices each time.
+type directory struct {
+	f     *Fetcher
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu      sync.Mutex
+	closing bool
+	failed  bool                  // the latest fetch did, so its caller may be out of time
+	copied  [sliceCount]time.Time // zero if never
+	tried   [sliceCount]time.Time
+	// heardOf are the peers that the latest searches were told of, while the table is not complete.
+	heardOf []transport.Contact
+}
+
+func newDirectory(f *Fetcher) *directory {
+	d := &directory{f: f}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	return d
+}
+
+func sliceOf(point uint64) int { return int(point >> (64 - routing.SurveyBits)) }
+
+// covers reports whether the slice in which a point lies has been copied. In a small
+// network the nearest peers lie in others too, so there it takes the whole table.
+func (d *directory) covers(point uint64) bool {
+	d.mu.Lock()
+	copied := !d.copied[sliceOf(point)].IsZero()
+	d.mu.Unlock()
+	return copied && (d.complete() || len(d.f.table.In(wire.SliceOf(point, routing.SurveyBits))) >= 2*item.Copies)
+}
+
+// complete reports whether every slice has been copied.
+func (d *directory) complete() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !slices.ContainsFunc(d.copied[:], time.Time.IsZero)
+}
+
+// sparse reports whether the client could be cut off by the loss of a few peers.
+func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
+
+func (d *directory) close() {
+	d.mu.Lock()
+	d.closing = true
+	wait := d.sparse() && !d.failed
+	d.mu.Unlock()
+	defer d.stop()
+	if wait {
+		defer time.AfterFunc(lastCopies, d.stop).Stop()
+	} else {
+		d.stop()
+	}
+	d.tasks.Wait()
+}
+
+// beforeFetch has near peers send a little of the table, if any needs it.
+func (d *directory) beforeFetch() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	guides := d.f.experience.guides()
+	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1 && !d.failed; i++ {
+		if time.Since(d.copied[i]) > staleAfter && d.claim(i) {
+			d.copy(i, 0, byPlace(guides, copySources))
+			if started++; !d.copied[i].IsZero() {
+				break
+			}
+		}
+	}
+}
+
+// afterFetch adds the peers that have answered to the table. After a bundle, it copies
+// the slices that it lacks, and the one round the point if that has proved wrong.
+func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, succeeded bool) {
+	entries := slices.DeleteFunc(met.entries, func(c transport.Contact) bool { return c.ID == 0 })
+	for _, c := range slices.Concat(met.answered, entries) {
+		if !d.f.table.Has(c) && !d.f.Banned(c) {
+			d.f.table.Add(c)
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.heardOf = slices.Concat(met.named, d.heardOf)
+	d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
+	// A locator is followed at once by its bundle, which needs the line more.
+	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || len(met.answered)+len(entries) == 0 {
+		return
+	}
+	delay, known := linger, slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
+	if d.sparse() {
+		delay = 0
+	}
+	for i := range sliceCount {
+		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
+			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
+			d.copy(i, delay, append(byPlace(known, copySources), entries...))
+		}
+	}
+}
+
+// claim reports whether a slice may be copied now, which it may not if that was tried lately. The caller holds d.mu.
+func (d *directory) claim(i int) bool {
+	if d.closing || time.Since(d.tried[i]) <= recopyPause {
+		return false
+	}
+	d.tried[i] = time.Now()
+	return true
+}
+
+// copy renews a slice in the background, after a delay. The caller holds d.mu.
+func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact) {
+	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
+	renewal := !d.copied[i].IsZero()
+	d.tasks.Go(func() {
+		if beat.Sleep(d.ctx, delay) != nil {
+			return
+		}
+		entries, ok := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
+		if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
+			return
+		}
+		d.f.table.ReplaceEntries(slice, entries)
+		d.f.experience.rehinted()
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.copied[i] = time.Now()
+	})
+}

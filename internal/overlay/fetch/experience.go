@@ -1,0 +1,150 @@
+package fetch
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+const (
+	// maxGuides peers with the shortest round trips are kept whatever their age. Any peer's
+	// table can stand in for the node's own, so these are the cheapest to ask the way.
+	maxGuides = 12
+	// maxTimed round trips fix a place well, though a fifth of the peers lie about theirs.
+	maxTimed = 48
+	// With fewer than leastTimed, a place may be on the wrong continent.
+	leastTimed = 8
+	// A node with no near peer asks all the holders in one search of exploreEvery.
+	exploreEvery = 3
+	// If one likely holder in ten fails, all of leastWidth do once in a thousand searches.
+	leastWidth, mostWidth = 3, 6
+	// A place is fitted anew once this share of its round trips are new.
+	refitShare = 4
+	// A peer that has let the node down is asked last for grudgeLife, by when its hint may say why.
+	grudgeLife = 10 * time.Minute
+	maxGrudges = 512
+)
+
+// experience is what a node has found out for itself about peers. It outranks their hints.
+type experience struct {
+	table *routing.Table
+
+	mu    sync.Mutex
+	timed []timing // oldest first
+	place hint.Place
+	unfit int // timings that are newer than place
+	// failures is a running mean of the peers that fail in a search.
+	failures float64
+	grudges  *recent.Map[transport.Contact, time.Time]
+}
+
+type timing struct {
+	transport.Contact
+	rtt time.Duration
+	// claimed is where the peer said that it is, which stands in while the table does not know.
+	claimed hint.Place
+	// guide is unset for the root file's peers, whom every new client meets, and for those that have failed since.
+	guide bool
+}
+
+func newExperience(table *routing.Table) *experience {
+	return &experience{table: table, grudges: recent.New[transport.Contact, time.Time](maxGrudges)}
+}
+
+// time records a round trip, in place of any other to the same address.
+func (e *experience) time(t timing) {
+	if t.rtt <= 0 {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if i := slices.IndexFunc(e.timed, func(old timing) bool { return old.Addr == t.Addr }); i >= 0 {
+		t.claimed = cmp.Or(t.claimed, e.timed[i].claimed)
+		e.timed = slices.Delete(e.timed, i, i+1)
+	}
+	if e.timed, e.unfit = append(e.timed, t), e.unfit+1; len(e.timed) > maxTimed {
+		guides := e.nearest()
+		oldest := slices.IndexFunc(e.timed, func(t timing) bool { return !slices.Contains(guides, t.Contact) })
+		e.timed = slices.Delete(e.timed, oldest, oldest+1)
+	}
+}
+
+// rehinted says that the table's hints have changed.
+func (e *experience) rehinted() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.unfit = maxTimed
+}
+
+// where returns the node's own place, and whether enough round trips bear it out.
+func (e *experience) where() (place hint.Place, sure bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.unfit > len(e.timed)/refitShare {
+		samples := make([]hint.Sample, len(e.timed))
+		for i, t := range e.timed {
+			samples[i] = hint.Sample{Place: cmp.Or(e.table.Hint(t.Contact).Place, t.claimed), RTT: t.rtt}
+		}
+		e.place, e.unfit = hint.Fit(samples), 0
+	}
+	// A node that seems far from everyone may only never have asked its neighbours.
+	remote := e.place.RTT(e.place) > 3*hint.Near && rand.N(exploreEvery) == 0
+	return e.place, e.place.Known() && len(e.timed) >= leastTimed && !remote
+}
+
+// guides returns the peers with the shortest round trips, nearest first.
+func (e *experience) guides() []transport.Contact {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.nearest()
+}
+
+func (e *experience) nearest() (guides []transport.Contact) {
+	for _, t := range slices.SortedFunc(slices.Values(e.timed), func(a, b timing) int { return cmp.Compare(a.rtt, b.rtt) }) {
+		if t.guide && len(guides) < maxGuides {
+			guides = append(guides, t.Contact)
+		}
+	}
+	return guides
+}
+
+// searched takes the peers that a search has written off.
+func (e *experience) searched(failed []transport.Contact) {
+	for _, c := range failed {
+		e.letDown(c)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.failures += (float64(min(len(failed), mostWidth)) - e.failures) / 4
+}
+
+// width returns how many likely holders to ask at once: four more for each that fails in a usual search.
+func (e *experience) width() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return min(leastWidth+int(4*e.failures+0.5), mostWidth)
+}
+
+// letDown records that a peer has lied, or has not answered or delivered in time.
+func (e *experience) letDown(c transport.Contact) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.grudges.Put(c, time.Now())
+	for i := range e.timed {
+		e.timed[i].guide = e.timed[i].guide && e.timed[i].Addr != c.Addr
+	}
+}
+
+func (e *experience) distrusts(c transport.Contact) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	at, ok := e.grudges.Get(c)
+	return ok && time.Since(at) < grudgeLife
+}

@@ -1,0 +1,194 @@
+// Package fetch gets verified items from untrusted peers.
+//
+// A finding works out whom to ask, package plan decides what to ask of them and
+// when, and a run makes the calls. Parts are checked in order as they come. The
+// sender of a wrong one is banned, and nobody else is: silence, a reset, "busy"
+// and "behind" are not lies.
+package fetch
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Why an item was not fetched. A fetch can also end with history.ErrConflict,
+// history.ErrBeyondPin or item.ErrUnsupported.
+var (
+	// ErrNotFound means that the peers who should hold the item say that they do not.
+	ErrNotFound = errors.New("no peer has it")
+	// ErrUnavailable means that nobody delivered the item in time. It also
+	// matches item.ErrInvalid if all who offered to do so lied.
+	ErrUnavailable = errors.New("no peer delivered it")
+	// ErrBanned means that a call was not made, or its reply not used, because the peer has lied.
+	ErrBanned = plan.ErrBanned
+)
+
+// Config sets up a [Fetcher].
+type Config struct {
+	Root     *history.Root
+	Endpoint *transport.Endpoint
+	Verifier item.Verifier
+	// Table is the table of a node that keeps one fresh itself. Without it,
+	// the Fetcher keeps its own, and a cache of blobs, as a light client needs.
+	Table *routing.Table
+	// Log is the node's history, if it keeps one. Items are then asked for
+	// against its checkpoint. [Fetcher.Items] needs it.
+	Log *history.Log
+	// Observer, if not nil, is told what the Fetcher does.
+	Observer Observer
+}
+
+// A Fetcher is safe for concurrent use. It sends nothing while no call is made.
+type Fetcher struct {
+	cfg        Config
+	table      *routing.Table
+	directory  *directory // nil if the table is not the Fetcher's own
+	blobs      *BlobCache
+	experience *experience
+	bans       *bans
+	sharers    atomic.Int32  // searches for bundles, which share the line
+	checking   chan struct{} // has a value for each item of a batch that is being verified
+
+	mu     sync.Mutex
+	anchor history.Anchor
+	// late is the queue that the last search met, at lateAt.
+	late   time.Duration
+	lateAt time.Time
+	onward *recent.Map[item.Key, []hint.Entry]
+}
+
+// onwardKept is more locators than are ever waiting for their bundles to be asked for.
+const onwardKept = 64
+
+// New returns a Fetcher that knows only the root file.
+func New(cfg Config) *Fetcher {
+	if cfg.Observer == nil {
+		cfg.Observer = Unobserved{}
+	}
+	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
+	f.onward = recent.New[item.Key, []hint.Entry](onwardKept)
+	f.checking = make(chan struct{}, parallelChecks)
+	if cfg.Table == nil {
+		f.table = routing.NewTable(0, cfg.Root.Hosts)
+		f.directory = newDirectory(f)
+		f.blobs = NewBlobCache(clientBlobCache)
+	}
+	f.experience = newExperience(f.table)
+	return f
+}
+
+// Close waits for the upkeep that follows a fetch. It does not close the endpoint.
+func (f *Fetcher) Close() {
+	defer f.bans.close()
+	if f.directory != nil {
+		f.directory.close()
+	}
+}
+
+// Table returns the peers that the Fetcher knows of.
+func (f *Fetcher) Table() *routing.Table { return f.table }
+
+// Anchor returns the newest checkpoint accepted.
+func (f *Fetcher) Anchor() history.Anchor {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.cfg.Log != nil {
+		if a := f.cfg.Log.Anchor(); a.Size() > f.anchor.Size() {
+			f.anchor = a
+		}
+	}
+	return f.anchor
+}
+
+// Advance accepts a checkpoint if it is newer. It fails with history.ErrConflict.
+func (f *Fetcher) Advance(a history.Anchor) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.anchor, err = f.anchor.Newer(a)
+	return err
+}
+
+// A Want names the first parts of an item.
+type Want struct {
+	Key item.Key
+	// Parts is how many, the head included. Zero, or more than there are, means all.
+	Parts int
+	// Upkeep marks a read that serves no client: see wire.Read.
+	Upkeep bool
+	// ForCache marks a read that fills a cache: see wire.Read. It gives up once
+	// the item's region has denied it, even if the item is known to exist.
+	ForCache bool
+	// Allowance, if not nil, returns how long [Fetcher.From] may take once so many bytes have
+	// come, and so many of those have passed their checks. Past that it fails with context.DeadlineExceeded. It must not fall as they grow.
+	Allowance func(received, checked int64) time.Duration
+	// Guess, if not nil, returns the bytes that a part usually takes. The first holders
+	// are asked for parts before any has told their sizes.
+	Guess func(index int) int
+	// Verifier, if not nil, stands in for the Fetcher's own. It may block.
+	Verifier item.Verifier
+	// Room, if not nil, is called before more bytes of a reply are kept. It may block,
+	// which holds the reply back and is not held against its sender. Its error ends the fetch.
+	Room func(bytes int) error
+}
+
+// class returns the rank of the read's calls.
+func (w Want) class() transport.Class {
+	if w.Upkeep || w.ForCache {
+		return transport.Urgent // an audit that is turned away fails an honest peer, and a cache relieves its source
+	}
+	return transport.Client
+}
+
+// A Result is the verified first parts of an item.
+type Result struct {
+	Header history.Proven
+	// Check has been fed Parts.
+	Check item.Check
+	Parts []item.Part
+	// From sent the head.
+	From transport.Contact
+}
+
+// queueLife is how long one search's queue is expected of the next. Overload seldom passes sooner.
+const queueLife = 5 * time.Second
+
+func (f *Fetcher) queue() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.lateAt) > queueLife {
+		return 0
+	}
+	return f.late
+}
+
+func (f *Fetcher) setQueue(late time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.late, f.lateAt = late, time.Now()
+}
+
+func (f *Fetcher) line() plan.Line {
+	return plan.Line{Down: f.cfg.Endpoint.Downlink(), Up: f.cfg.Endpoint.Uplink(), Sharers: int(f.sharers.Load())}
+}
+
+// Timing says where the time of one fetch went. Times count from its start.
+type Timing struct {
+	// Found is when the first holder answered, and FirstByte when parts began to come.
+	Found, FirstByte, Done time.Duration
+	// Verifying is the time spent on checks, which overlaps the transfer.
+	Verifying time.Duration
+	// Asked counts the calls, and Transfers those of them that asked for parts outright.
+	Asked, Transfers int
+	// Bytes counts what came in replies, wanted or not.
+	Bytes int
+}

@@ -1,0 +1,263 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// entryRTT is what is hoped of a bootstrap peer. A new client asks more of them
+	// once that has passed, since all that follows waits for the nearest.
+	entryRTT = 40 * time.Millisecond
+	// farGuides are drawn from the table, in case the near ones are gone.
+	farGuides = 3
+	// The nearest beyond peers are asked for an item that is known to exist, in case its
+	// holder has left no pointers yet. Without a table, beyondSources peers say who they are.
+	beyond        = 128
+	beyondSources = 3
+	// A bundle of unknown length is guessed to have typicalParts.
+	typicalParts = 100
+)
+
+// A finding is what one search learns of peers: it turns tables and answers into
+// what a planner needs, and afterwards leaves what it has learnt to later searches.
+type finding struct {
+	f     *Fetcher
+	key   item.Key
+	shard item.Shard
+	point uint64
+	size  int // the bytes that are expected
+
+	bootstrapped bool
+	met          acquaintances
+	onward       map[transport.Contact][]hint.Entry // what each holder of a locator says of its block
+}
+
+// acquaintances are the peers that a search has come across.
+type acquaintances struct {
+	// answered has those who did, but for the bootstrap entries.
+	answered, entries []transport.Contact
+	// named have only been heard of.
+	named []transport.Contact
+	// unlisted is set if a holder was missing from the table.
+	unlisted bool
+}
+
+func (f *Fetcher) find(key item.Key) *finding {
+	shard := f.sharding().Of(key)
+	if f.directory != nil {
+		f.directory.beforeFetch()
+	}
+	return &finding{f: f, key: key, shard: shard, point: f.sharding().Point(shard)}
+}
+
+func (f *Fetcher) sharding() item.Sharding { return item.Sharding(f.cfg.Root.ShardBits) }
+
+// covered reports whether the table knows the peers round the key.
+func (n *finding) covered() bool { return n.f.directory == nil || n.f.directory.covers(n.point) }
+
+// needsOnward reports whether the table may not know the peers round the next key.
+func (n *finding) needsOnward() bool { return n.f.directory != nil && !n.f.directory.complete() }
+
+func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
+	g := plan.Goal{
+		Point: n.point, Sizes: guessSizes(want, parts), Exists: exists && !want.ForCache,
+		Region: n.region, Queue: n.f.queue(),
+	}
+	for _, size := range g.Sizes {
+		n.size += size
+	}
+	if n.covered() {
+		g.Shortlist = n.shortlist(way.Shortlist(n.f.table, n.point))
+	} else {
+		g.Shortlist = n.shortlist(n.f.takeOnward(n.key))
+		g.Shortlist.Hearsay = true
+	}
+	guides := byPlace(n.f.experience.guides(), maxGuides)
+	for range farGuides {
+		if c, ok := n.f.table.Random(); ok {
+			guides = append(guides, c)
+		}
+	}
+	g.Guides = n.peers(guides)
+	return g
+}
+
+// guessSizes returns the bytes that are expected in each part.
+func guessSizes(want Want, parts int) []int {
+	if want.Key.Kind == item.Locator {
+		return []int{transport.MaxDatagram}
+	}
+	if parts == item.MaxParts {
+		parts = typicalParts
+	}
+	sizes := make([]int, parts)
+	for i := range sizes {
+		if sizes[i] = transport.MaxDatagram; want.Guess != nil {
+			sizes[i] = want.Guess(i)
+		}
+	}
+	return sizes
+}
+
+func (n *finding) region() (r plan.Region) {
+	t := n.f.table
+	if n.f.directory == nil || n.f.directory.complete() {
+		r.Members, r.Keepers = n.peers(way.Members(t, n.point, t.Size())), n.peers(pointer.Keepers(t, n.f.sharding(), n.shard))
+	}
+	return r
+}
+
+// shortlist ranks likely holders by when each would deliver. Few are asked at once if
+// the node knows where it is, and where they are. Otherwise it takes asking all to find out.
+func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
+	place, sure := n.f.experience.where()
+	var sound, doubtful []plan.Peer
+	for _, e := range entries {
+		switch p := n.peer(e, place); {
+		case e.ID == n.f.cfg.Endpoint.ID():
+		case e.Sound() && p.RTT > 0 && !n.f.experience.distrusts(e.Contact):
+			sound = append(sound, p)
+		default:
+			doubtful = append(doubtful, p)
+		}
+	}
+	plan.Rank(sound, n.size)
+	plan.Rank(doubtful, n.size)
+	list := plan.Shortlist{Peers: append(sound, doubtful...), Width: len(entries)}
+	if 2*len(sound) >= item.Copies {
+		if list.Width = len(sound); sure {
+			list.Width = n.f.experience.width()
+		}
+	}
+	return list
+}
+
+func (n *finding) peer(e hint.Entry, from hint.Place) plan.Peer {
+	measured, _ := n.f.cfg.Endpoint.RTT(e.Addr)
+	return plan.Peer{
+		Contact: e.Contact, RTT: cmp.Or(measured, from.RTT(e.Place)), Speed: e.Uplink.Bytes(),
+		Proved: n.f.cfg.Endpoint.HasToken(e.Addr), Banned: n.f.surelyBanned(e.Contact),
+	}
+}
+
+// peers returns what is known of some contacts. It leaves out the node itself.
+func (n *finding) peers(contacts []transport.Contact) (peers []plan.Peer) {
+	for _, c := range contacts {
+		if c.ID != n.f.cfg.Endpoint.ID() {
+			place, _ := n.f.experience.where()
+			peers = append(peers, n.peer(hint.Entry{Contact: c, Hint: n.f.table.Hint(c)}, place))
+		}
+	}
+	return peers
+}
+
+// lookups returns the ways to learn of the peers beyond the region: from the table,
+// and from some peers that have answered if the table does not know.
+func (n *finding) lookups(ctx context.Context) []func() []transport.Contact {
+	if n.covered() {
+		return []func() []transport.Contact{func() []transport.Contact { return n.f.table.Nearest(n.point, beyond) }}
+	}
+	var lookups []func() []transport.Contact
+	for _, source := range byPlace(n.met.answered, beyondSources) {
+		lookups = append(lookups, func() []transport.Contact {
+			_, contacts, _ := routing.AskNearest(ctx, n.f, source, n.point, beyond)
+			return contacts
+		})
+	}
+	return lookups
+}
+
+// bootstraps reports, once, that the root file's peers should be asked.
+func (n *finding) bootstraps() bool {
+	defer func() { n.bootstrapped = true }()
+	return !n.bootstrapped
+}
+
+func (n *finding) entryGuides(entries []transport.Contact) []plan.Peer {
+	n.met.entries = entries
+	guides := n.peers(entries)
+	for i := range guides {
+		if guides[i].RTT == 0 {
+			guides[i].RTT = entryRTT
+		}
+	}
+	return guides
+}
+
+// heard takes in a peer's answer, and returns it for the planner.
+func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
+	entry := slices.IndexFunc(n.met.entries, func(c transport.Contact) bool { return c.Addr == from.Addr })
+	if entry >= 0 {
+		n.met.entries[entry] = from
+	} else if !slices.Contains(n.met.answered, from) {
+		n.met.answered = append(n.met.answered, from)
+	}
+	rtt := n.f.timeCall(from, a.Place, entry < 0)
+	if a.Status == wire.StatusOffer && n.key.Kind == item.Locator {
+		a.Status, a.Contacts = wire.StatusNotHere, nil // a holder would have sent it
+	}
+	if a.Status == wire.StatusOffer || a.Status == wire.StatusParts {
+		n.met.unlisted = n.met.unlisted || n.f.directory != nil && !n.f.table.Has(from)
+	}
+	credible := func(contacts []transport.Contact) []transport.Contact { return routing.Credible(from.Addr, contacts) }
+	shortlist := slices.DeleteFunc(a.Shortlist[:min(len(a.Shortlist), way.LongestShortlist)], func(e hint.Entry) bool {
+		return len(credible([]transport.Contact{e.Contact})) == 0
+	})
+	out := plan.Answer{From: from, RTT: rtt, Status: a.Status, Offer: a.Offer, Named: n.peers(credible(a.Contacts))}
+	if len(a.Members) > 0 {
+		out.Shortlist, out.Region = n.shortlist(shortlist), plan.Region{Members: n.peers(credible(a.Members)), Keepers: n.peers(credible(a.Keepers))}
+	} else if len(shortlist) > 0 {
+		if n.onward == nil {
+			n.onward = map[transport.Contact][]hint.Entry{}
+		}
+		n.onward[from] = shortlist
+	}
+	n.met.named = append(n.met.named, routing.Contacts(shortlist)...)
+	return out
+}
+
+// timeCall records the round trip to a peer that has just answered, and returns it.
+func (f *Fetcher) timeCall(to transport.Contact, claimed hint.Place, guide bool) time.Duration {
+	rtt, _ := f.cfg.Endpoint.RTT(to.Addr)
+	f.experience.time(timing{to, rtt, claimed, guide})
+	return rtt
+}
+
+// end leaves what the search has learnt to later ones.
+func (n *finding) end(result Result, failed []transport.Contact, err error) {
+	n.f.experience.searched(failed)
+	if n.f.directory == nil {
+		return
+	}
+	if onward := n.onward[result.From]; err == nil && onward != nil {
+		n.f.putOnward(item.BundleKey(result.Header.Number()), onward)
+	}
+	n.f.directory.afterFetch(n.key, n.point, n.met, err == nil)
+}
+
+// putOnward keeps the likely holders of a bundle, for the fetch that follows its locator.
+func (f *Fetcher) putOnward(key item.Key, holders []hint.Entry) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.onward.Put(key, holders)
+}
+
+func (f *Fetcher) takeOnward(key item.Key) []hint.Entry {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	holders, _ := f.onward.Get(key)
+	f.onward.Delete(key)
+	return holders
+}

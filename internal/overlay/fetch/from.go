@@ -1,0 +1,74 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+// From reads from one peer alone. Its error is ErrNotFound, item.ErrInvalid,
+// history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
+func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want) (Result, error) {
+	a, start := f.newAssembly(want), time.Now()
+	err := a.readFrom(ctx, holder)
+	f.cfg.Observer.Fetched(ctx, want.Key, Timing{Done: time.Since(start), Asked: 1}, err)
+	if err != nil {
+		return Result{}, err
+	}
+	return a.result, nil
+}
+
+func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &reply{q: a.request(0, a.end, nil), room: a.want.Room}
+	var err error
+	if r.stream, err = a.f.open(ctx, holder, transport.Ask{Body: r.q.Encode(), Class: a.want.class(), Expect: expectLocator}); err != nil {
+		return err
+	}
+	defer r.stream.Close()
+	var checked int64
+	if allowance, start := a.want.Allowance, time.Now(); allowance != nil {
+		limit := time.AfterFunc(allowance(0, 0), func() { cancel(context.DeadlineExceeded) })
+		defer limit.Stop()
+		r.waiting = func() { limit.Reset(allowance(int64(r.consumed), checked) - time.Since(start)) }
+	}
+	answer, err := r.answer(a.f)
+	switch {
+	case errors.Is(err, codec.ErrMalformed):
+		return a.blameAnswer(ctx, r.from, err)
+	case err != nil:
+	case answer.Status == wire.StatusNotHere:
+		return ErrNotFound
+	case answer.Status == wire.StatusBehind:
+		return history.ErrBehind
+	case answer.Status != wire.StatusParts:
+		return transport.ErrBusy
+	default:
+		err = r.parts(func(d delivery) {
+			if ctx.Err() != nil {
+				return
+			}
+			a.add(d)
+			switch bad, err := a.advance(ctx); {
+			case IsLie(err):
+				cancel(a.blame(ctx, bad.from, err))
+			case err != nil:
+				cancel(err)
+			default:
+				checked += int64(len(d.frame))
+			}
+		})
+	}
+	if a.complete() {
+		return nil
+	} else if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}

@@ -1,0 +1,49 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+// maxEntries bootstrap entries are asked a question that any peer can answer.
+const maxEntries = 6
+
+// byPlace draws up to n distinct contacts, each the nearest to a random point.
+// So identities that were ground to crowd one spot count as one.
+func byPlace(contacts []transport.Contact, n int) (drawn []transport.Contact) {
+	for contacts = slices.Clone(contacts); len(drawn) < n && len(contacts) > 0; {
+		point := transport.ID(rand.Uint64())
+		next := slices.MinFunc(contacts, func(a, b transport.Contact) int { return cmp.Compare(a.ID^point, b.ID^point) })
+		drawn, contacts = append(drawn, next), slices.DeleteFunc(contacts, func(c transport.Contact) bool { return c == next })
+	}
+	return drawn
+}
+
+// entries returns the root file's bootstrap peers, in random order.
+func (f *Fetcher) entries(ctx context.Context) []transport.Contact {
+	entries := routing.Resolve(ctx, f.cfg.Root.Bootstrap)
+	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	return entries
+}
+
+// Peers returns peers for a question that any can answer: up to n that are
+// near, up to n from the table, and bootstrap entries if those are too few or
+// if the caller has already tried them in vain.
+func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Contact {
+	peers := byPlace(f.experience.guides(), n)
+	for range n {
+		if c, ok := f.table.Random(); ok && !slices.Contains(peers, c) {
+			peers = append(peers, c)
+		}
+	}
+	if len(peers) < n || again {
+		entries := f.entries(ctx)
+		peers = append(peers, entries[:min(len(entries), maxEntries)]...)
+	}
+	return slices.DeleteFunc(peers, f.Banned)
+}

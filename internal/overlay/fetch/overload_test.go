@@ -1,0 +1,124 @@
+package fetch_test
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func delayed(oneWay time.Duration) netsim.Model {
+	return netsim.Uniform{Path: netsim.Path{Delay: oneWay}}
+}
+
+// warmClient returns a client that has filled its table on a quick network.
+func warmClient(t *testing.T) (*world, *client) {
+	w := newWorld(t, delayed(20*time.Millisecond), 100, listItem(0, 2000, someBlobs(40)...))
+	w.place(0, w.ranked(0)[:8])
+	c := w.client()
+	w.mustGet(c, 0, 0)
+	time.Sleep(time.Second)
+	return w, c
+}
+
+func TestSilenceIsNotAnsweredWithAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		var sent atomic.Int64
+		w.net.Block(func(_, _ netip.AddrPort) bool { return sent.Add(1) > 0 })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		// Repeating each probe in each wait takes about 170.
+		if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err == nil || sent.Load() > 80 {
+			t.Errorf("%d datagrams were sent, and the error is %v", sent.Load(), err)
+		}
+	})
+}
+
+func TestAQueueMakesAFetchCheaper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		w.net.SetModel(delayed(400 * time.Millisecond))
+		before, size := c.ep.Stats().Received, item.Size(w.items[0].Parts)
+		w.mustGet(c, 0, 0)
+		time.Sleep(2 * time.Second)
+		// Headers, spare pieces and the answers of other peers add a fifth at most.
+		if got := int(c.ep.Stats().Received - before); got > size*6/5 {
+			t.Errorf("%d bytes came for an item of %d, though all holders were as late", got, size)
+		}
+		if w.mustGet(c, 0, 0); c.last.Asked > 4 {
+			t.Errorf("%d peers were probed through a known queue", c.last.Asked)
+		}
+	})
+}
+
+func TestANarrowSearchGetsPastTheDead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		w.net.SetModel(delayed(400 * time.Millisecond))
+		w.mustGet(c, 0, 0)
+		for _, p := range w.ranked(0)[:7] {
+			p.ep.Close()
+		}
+		if w.mustGet(c, 0, 0); c.last.Done > 5*800*time.Millisecond {
+			t.Errorf("it took %v of simulated time, which is over 5 round trips", c.last.Done)
+		}
+	})
+}
+
+func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(20*time.Millisecond), 100, listItem(0, 2000, someBlobs(40)...))
+		w.place(0, w.ranked(0)[:8])
+		w.root.Bootstrap = nil
+		for _, p := range w.ranked(0)[84:] {
+			w.root.Bootstrap = append(w.root.Bootstrap, p.Addr.String())
+		}
+		var asked atomic.Int64
+		w.net.Block(func(_, to netip.AddrPort) bool {
+			if slices.Contains(w.root.Bootstrap, to.String()) {
+				asked.Add(1)
+			}
+			return false
+		})
+		c := w.client()
+		for range 3 {
+			w.mustGet(c, 0, 0)
+			time.Sleep(time.Second)
+		}
+		if asked.Load() > 3 || c.Table().Len() < len(w.peers) {
+			t.Errorf("bootstrap peers got %d datagrams, and the client knows %d peers", asked.Load(), c.Table().Len())
+		}
+	})
+}
+
+// All but one of the root file's 32 peers have left, and the first datagram to the last one is lost.
+func TestOneLossDoesNotHideTheOnlyLiveBootstrapPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(50*time.Millisecond), 54, listItem(0, 2000, someBlobs(10)...))
+		ranked := w.ranked(0)
+		w.place(0, ranked[:8])
+		w.root.Bootstrap = nil
+		for i, p := range ranked[22:] {
+			if w.root.Bootstrap = append(w.root.Bootstrap, p.Addr.String()); i > 0 {
+				p.ep.Close()
+			}
+		}
+		for range 30 {
+			var lost atomic.Bool
+			w.net.Block(func(_, to netip.AddrPort) bool { return to == ranked[22].Addr && !lost.Swap(true) })
+			c := w.client()
+			if w.mustGet(c, 0, 0); c.last.Done > 3*time.Second {
+				t.Errorf("it took %v of simulated time", c.last.Done)
+			}
+			c.Close()
+		}
+	})
+}

@@ -1,0 +1,194 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// An Answer is the start of a peer's reply.
+type Answer struct {
+	From transport.Contact
+	// RTT is the measured round trip, or zero.
+	RTT    time.Duration
+	Status wire.Status
+	// Offer comes with wire.StatusOffer and wire.StatusParts.
+	Offer wire.Offer
+	// Named are caches of the item; or, with wire.StatusNotHere, the holders that the peer has pointers to.
+	Named []Peer
+	// Shortlist and Region answer [Call.Way].
+	Shortlist Shortlist
+	Region    Region
+}
+
+// A Flow says how the bytes of a reply are coming.
+type Flow struct {
+	Received, Total int
+	// Flight is how many of them come before any is pulled.
+	Flight int
+	// First and Last are when the first and the latest of them came.
+	First, Last time.Time
+	// Held is set while the asker's own line or memory keeps them back.
+	Held bool
+}
+
+// Answered takes the start of a reply. Only one with wire.StatusParts leaves its call open.
+func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
+	c := p.call(id)
+	if c == nil {
+		return
+	}
+	q, prompt := c.peer, !now.After(p.due(c))
+	c.begun = true
+	p.timed(now.Sub(c.sent), !prompt && !q.hoped)
+	q.misplaced = q.misplaced || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin
+	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
+	q.answered, q.denied = true, a.Status == wire.StatusNotHere
+	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
+	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
+	prompt = prompt && a.Offer.Wait < loadedWait
+	if a.Status != wire.StatusParts {
+		p.end(c)
+	}
+	switch {
+	case a.Status == wire.StatusNotHere:
+		p.rest(q, lacks, now)
+		q.trouble = trouble{}
+		if prompt && !c.guiding && q.tries == 1 {
+			p.search.widen()
+		}
+		if q.asKeeper > 0 {
+			p.addPointers(a.Named)
+		} else {
+			p.search.pointers = append(p.search.pointers, heardPointers{q, a.Named})
+		}
+	case a.Status == wire.StatusParts, a.Status == wire.StatusOffer && c.Mode != Firm:
+		q.standing, q.claimed, q.trouble = holds, true, trouble{}
+		if len(a.Offer.Sizes) > 0 {
+			q.offer = a.Offer
+		}
+		if a.Status == wire.StatusParts && c.Mode == Probe { // the item is short enough to answer a probe
+			c.wanted, c.spare = c.Parts, true
+		}
+		p.addCaches(a.Named, false)
+	default:
+		p.rest(q, busy, now)
+		q.trouble.begin(c.sent)
+		p.addCaches(a.Named, q.tries == 1)
+		prompt = false
+	}
+	if prompt {
+		p.silence.heard(c.sent)
+	}
+	if c.Way && len(a.Region.Members) > 0 {
+		p.addShortlist(a.Shortlist)
+		p.addRegion(a.Region)
+		p.search.ways++
+	}
+}
+
+// Flowed takes the progress of an open call. The driver reports it before each step.
+func (p *Planner) Flowed(id CallID, flow Flow) {
+	if c := p.call(id); c != nil {
+		c.flow = flow
+	}
+}
+
+// Finished says that all the parts of a call have been handed over.
+func (p *Planner) Finished(id CallID, now time.Time) {
+	if c := p.call(id); c != nil {
+		c.peer.delivered, c.peer.trouble = true, trouble{}
+		if c.peer.shown > 0 {
+			c.peer.shown = max(int(float64(c.flow.Total)/max(now.Sub(c.flow.First), margin).Seconds()), 1)
+		}
+		p.forget(c)
+		for _, next := range p.calls {
+			if next.peer == c.peer && !next.begun {
+				next.ahead = max(next.ahead, now.Sub(next.sent)-p.rtt(c.peer))
+			}
+		}
+	}
+}
+
+// Failed says that a call has ended with one of the transport's errors, or because its peer is banned.
+func (p *Planner) Failed(id CallID, err error, now time.Time) {
+	c := p.call(id)
+	if c == nil {
+		return
+	}
+	p.end(c)
+	switch q := c.peer; {
+	case errors.Is(err, ErrBanned):
+		q.standing = banned
+	case errors.Is(err, transport.ErrWrongPeer) && q.ID != 0:
+		// A stale or invented identity must not hide whoever lives at the address.
+		q.standing = unasked
+		p.search.anyone = append(p.search.anyone, q)
+	case errors.Is(err, transport.ErrBusy):
+		p.rest(q, busy, now)
+		q.denied = false
+		q.trouble.begin(c.sent)
+	default:
+		p.rest(q, silent, now)
+		q.trouble.begin(c.sent)
+	}
+}
+
+// end forgets a call that has not brought its parts.
+func (p *Planner) end(c *call) {
+	if p.forget(c); c.Mode == Firm && !c.peer.trouble.writtenOff {
+		p.letDowns++
+	}
+}
+
+// ErrBanned is the failure of a call that was not made, or whose reply was not used, because the peer has lied.
+var ErrBanned = errors.New("peer is banned")
+
+// Lied drops a peer that was caught in a lie. It returns the calls to stop.
+func (p *Planner) Lied(addr netip.AddrPort) []CallID {
+	q := p.byAddr[addr]
+	q.standing, q.lied, q.answered, q.denied = banned, true, true, false
+	p.search.widen()
+	p.letDowns++
+	return p.drop(func(c *call) bool { return c.peer == q })
+}
+
+// Shun marks the peers that have been banned since the fetch learnt of them.
+func (p *Planner) Shun(isBanned func(transport.Contact) bool) {
+	for _, q := range p.peers {
+		if q.claimed && q.standing != banned && isBanned(q.Contact) {
+			q.standing, q.lied = banned, true
+		}
+	}
+}
+
+// PastPin takes a peer whose proof cannot be checked for one that lacks the item. Anyone
+// can make such a proof, so it must not end the fetch. It returns the calls to stop.
+func (p *Planner) PastPin(addr netip.AddrPort, now time.Time) []CallID {
+	q := p.byAddr[addr]
+	p.rest(q, lacks, now)
+	q.claimed, q.denied, p.pastPin = false, true, true
+	p.search.widen()
+	return p.drop(func(c *call) bool { return c.peer == q })
+}
+
+// Restart gives up every transfer, so that the parts are asked for anew. It returns the calls to stop.
+func (p *Planner) Restart() []CallID {
+	return p.drop(func(c *call) bool { return c.peer.standing == holds })
+}
+
+func (p *Planner) drop(match func(*call) bool) (ids []CallID) {
+	p.calls = slices.DeleteFunc(p.calls, func(c *call) bool {
+		if match(c) {
+			ids = append(ids, c.ID)
+			return true
+		}
+		return false
+	})
+	return ids
+}

@@ -1,0 +1,303 @@
+// Package plan decides whom a fetch asks, for which parts, and when.
+//
+// A [Planner] does no I/O and reads no clock. Its driver tells it what became of
+// each call, and then carries out what [Planner.Step] returns. The same events
+// and the same seed give the same actions.
+//
+// It has three parts.
+//
+//   - The search keeps a window of peers in play: at first the few that are
+//     likely to be near and to hold the item, and one more for each that fails.
+//   - Silence and "busy" count as failures only once a later call has been answered
+//     in time. A crowd round one key then widens the search as fast as denials do,
+//     while an overloaded network or a dead line meets a client that backs off.
+//   - The schedule gives each missing part to the holder that would deliver it
+//     soonest, and moves parts whenever that would finish sooner.
+package plan
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// A Span is the parts from index From up to, but not including, To.
+type Span struct{ From, To int }
+
+func (s Span) empty() bool { return s.From >= s.To }
+
+// A Peer is what is known of a peer before it is asked.
+type Peer struct {
+	transport.Contact
+	// RTT and Speed, in bytes a second, are zero if they are not known.
+	RTT   time.Duration
+	Speed int
+	// Proved is set if the peer will send a long reply without being paid in padding.
+	Proved bool
+	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
+	Banned bool
+}
+
+// A Shortlist is the likely holders of an item, best first.
+type Shortlist struct {
+	Peers []Peer
+	// Width is how many are worth asking at once.
+	Width int
+	// Hearsay is set if it is one peer's word. Guides are then asked the way at once.
+	Hearsay bool
+}
+
+// A Region is everyone who must be asked before an item is called absent.
+type Region struct {
+	// Members lie within the key's radius, however many they are.
+	Members []Peer
+	// Keepers know of holders that lie beyond it.
+	Keepers []Peer
+}
+
+// A Goal says what a fetch wants, and what its own table knows.
+type Goal struct {
+	// Point is the key's place among the peers.
+	Point uint64
+	// Sizes is a guess at the bytes in each part that is wanted.
+	Sizes []int
+	// Exists is set if the item is known to exist. The search then never gives up.
+	Exists bool
+
+	Shortlist Shortlist
+	// Guides are peers that have nothing to do with the key, best first.
+	Guides []Peer
+	// Region is called at most once, and only if the shortlist fails.
+	Region func() Region
+	// Queue is what [Planner.Queue] returned for the last fetch, if that still holds.
+	Queue time.Duration
+}
+
+// A CallID names one call of a fetch.
+type CallID int
+
+// A Mode says what a call asks of a holder.
+type Mode uint8
+
+const (
+	// Probe asks for an offer, or for the parts if they are short.
+	Probe Mode = iota
+	// Eager asks a peer that has made no offer for parts, if it can start on them at once.
+	Eager
+	// Firm takes up an offer.
+	Firm
+)
+
+// A Call is a read that the driver must send.
+type Call struct {
+	ID    CallID
+	To    transport.Contact
+	Mode  Mode
+	Parts Span
+	// Expect is how many bytes of parts should come in the first round trip.
+	Expect int
+	// Way asks for the peer's own shortlist and region too.
+	Way bool
+}
+
+// Actions is what a step has decided.
+type Actions struct {
+	Start []Call
+	Stop  []CallID
+	// Wake is when to step again if nothing happens.
+	Wake time.Time
+	// Absent ends the fetch: all who might have the item have been asked.
+	Absent bool
+	// Lost asks for the root file's peers, as more guides.
+	Lost bool
+	// Beyond asks for the next peers outward: the item exists, and nobody in its region offers it.
+	Beyond bool
+	// An unanswered call should be sent again at one in RepeatEvery of the times that the transport would.
+	RepeatEvery int
+}
+
+// Parts is the driver's account of what has come.
+type Parts interface {
+	// End is the number of parts wanted. It is exact once the first has been checked.
+	End() int
+	// Next is the number of parts that have been checked.
+	Next() int
+	// Has reports whether a part has come, checked or not.
+	Has(index int) bool
+}
+
+// A Line is the asker's own link.
+type Line struct {
+	// Down and Up are the best speeds that it has shown, in bytes a second, or zero.
+	Down, Up int
+	// Sharers counts the fetches that use the link, this one included.
+	Sharers int
+}
+
+// A standing is what a peer has said last.
+type standing uint8
+
+const (
+	unasked standing = iota
+	asked            // and has not answered
+	silent           // its call failed
+	lacks
+	busy // or behind
+	holds
+	banned
+)
+
+type peer struct {
+	Peer
+	standing standing
+	// denied is set while its latest answer is "not here". Asking again does not take that back.
+	denied   bool
+	answered bool // ever
+	claimed  bool // it has said that it holds the item
+	lied     bool // in this fetch
+
+	firstAsked time.Time
+	tries      int
+	retry      time.Time // when it may be asked again, if it is silent, lacks or is busy
+
+	trouble trouble
+
+	likely  bool // it is on a shortlist whose round trips are known, so it may be asked for parts unseen
+	guide   bool
+	entry   bool // the root file names it
+	hoped   bool // nothing else does, so its round trip is only a hope
+	gaveWay bool // or has been asked to
+	// How many regions name it, as a member and as a keeper.
+	asMember, asKeeper int
+
+	offer     wire.Offer
+	shown     int  // the speed at which it was sending when others had to take over, or zero
+	misplaced bool // it is much further away than its hint said
+	delivered bool // it has completed a transfer
+}
+
+type call struct {
+	Call
+	peer    *peer
+	sent    time.Time
+	unsent  bool          // it was made in this step, and may still be changed
+	guiding bool          // it asks the way or tests the line, and takes no place in the window
+	begun   bool          // its reply has
+	ahead   time.Duration // how long its holder needs for what is queued before it
+	flow    Flow
+	// wanted is the parts that the schedule counts on it for. A call that runs on
+	// after they have gone to others, in case it wins, is spare.
+	wanted Span
+	spare  bool
+	// overdue is when, by its holder's account, the wanted parts had all come; or zero.
+	overdue time.Time
+}
+
+// A Planner plans one fetch. It is not safe for concurrent use.
+type Planner struct {
+	goal   Goal
+	random *rand.Rand
+	byAddr map[netip.AddrPort]*peer
+	peers  []*peer // in the order of learning
+	calls  []*call // the open ones
+	lastID CallID
+
+	search   search
+	silence  silence
+	letDowns int  // offers that were taken up, and not kept
+	pastPin  bool // a proof has rested on a checkpoint that cannot be checked
+
+	// These hold for the present step.
+	now   time.Time
+	parts Parts
+	line  Line
+	out   Actions
+}
+
+// New returns a planner that has asked nobody.
+func New(goal Goal, seed uint64) *Planner {
+	p := &Planner{goal: goal, random: rand.New(rand.NewPCG(seed, 0)), byAddr: map[netip.AddrPort]*peer{}}
+	p.search.window, p.silence.queue = leastWindow, goal.Queue
+	p.silence.testLine = goal.Queue > 0 // or it would take two waits in that queue to find the dead
+	p.addShortlist(goal.Shortlist)
+	p.addGuides(goal.Guides)
+	return p
+}
+
+// Step returns what to do now.
+func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
+	p.now, p.parts, p.line = now, parts, line.share()
+	p.out = Actions{Wake: now.Add(never)}
+	p.trim()
+	p.judgeSilence()
+	if !p.schedule() && p.ask() {
+		p.schedule()
+	}
+	for _, c := range p.calls {
+		if c.unsent {
+			p.out.Start = append(p.out.Start, p.send(c))
+		}
+		if !c.begun {
+			p.wake(p.due(c))
+		}
+	}
+	p.out.Absent = p.absent()
+	p.out.RepeatEvery = p.repeatEvery()
+	return p.out
+}
+
+// wake asks for a step at some time, unless that has come.
+func (p *Planner) wake(at time.Time) {
+	if at.After(p.now) && at.Before(p.out.Wake) {
+		p.out.Wake = at
+	}
+}
+
+// learn returns the record of a peer. An address has one, whatever identities are claimed for it.
+func (p *Planner) learn(known Peer) *peer {
+	q := p.byAddr[known.Addr]
+	if q == nil {
+		q = &peer{Peer: known}
+		p.byAddr[known.Addr], p.peers = q, append(p.peers, q)
+		if known.Banned {
+			q.standing = banned
+		}
+	} else if q.standing == banned && !q.lied && !known.Banned {
+		q.Peer, q.standing = known, unasked // only the other identity is banned
+	}
+	return q
+}
+
+// open makes a call, as a probe. The schedule may give it parts before it is sent.
+func (p *Planner) open(to *peer) *call {
+	p.lastID++
+	c := &call{Call: Call{ID: p.lastID, To: to.Contact, Mode: Probe}, peer: to, sent: p.now, unsent: true}
+	p.calls = append(p.calls, c)
+	return c
+}
+
+func (p *Planner) call(id CallID) *call {
+	for _, c := range p.calls {
+		if c.ID == id {
+			return c
+		}
+	}
+	return nil
+}
+
+func (p *Planner) forget(c *call) {
+	p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
+}
+
+func (p *Planner) count(match func(*peer) bool) (n int) {
+	for _, q := range p.peers {
+		if match(q) {
+			n++
+		}
+	}
+	return n
+}

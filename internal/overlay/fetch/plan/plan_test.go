@@ -1,0 +1,143 @@
+package plan_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+)
+
+const seeds = 20
+
+func TestAHealthyFetchAsksThreePeersAndTakesOneRoundTrip(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(11, serves))
+		got, took := w.fetch()
+		// The slowest peer sends the whole item in 80 ms.
+		if limit := w.shortlist[0].rtt + 81*time.Millisecond; !got || took > limit || len(w.log) > 4 {
+			t.Errorf("seed %d: got %t after %v, of %v at most, in calls %v", seed, got, took, limit, w.log)
+		}
+	}
+}
+
+func TestNoCrowdHidesALastCopy(t *testing.T) {
+	for does := denies; does <= lies; does++ {
+		for seed := range uint64(5) {
+			for _, exists := range []bool{false, true} {
+				w := newWorld(seed)
+				w.region(w.add(300, does), w.add(1, serves), w.add(15, denies))
+				w.exists = exists
+				if got, took := w.fetch(); !got {
+					t.Errorf("a crowd that %v, seed %d: nothing came in %v and %d calls", does, seed, took, len(w.log))
+				}
+			}
+		}
+	}
+}
+
+func TestPointersLeadPastAKeepersInventions(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(16, denies))
+		w.keepers[0].pointers = w.add(1000, dead)
+		w.keepers[7].pointers = slices.Concat(w.add(20, dead), w.add(1, serves))
+		if got, took := w.fetch(); !got || took > 3*time.Second {
+			t.Errorf("seed %d: got %t after %v", seed, got, took)
+		}
+	}
+}
+
+func TestAnItemIsAbsentOnlyOnceMostHaveDeniedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		deadMembers, deadKeepers int
+		verdict                  plan.Verdict
+	}{
+		"a few are dead":          {2, 2, plan.NotFound},
+		"most of the nearest are": {6, 0, plan.Unavailable},
+		"most of the keepers are": {0, 7, plan.Unavailable},
+	} {
+		for seed := range uint64(seeds) {
+			w := newWorld(seed)
+			w.region(w.add(c.deadMembers, dead), w.add(16-c.deadMembers, denies))
+			for _, k := range w.keepers[:c.deadKeepers] {
+				k.does = dead
+			}
+			_, took := w.fetch()
+			if v := w.planner.Verdict(); v != c.verdict || (took < 3*time.Second) != (v == plan.NotFound) {
+				t.Errorf("%s, seed %d: verdict %d after %v", name, seed, v, took)
+			}
+			if asked, _ := w.planner.Tally(); asked < 16+12 || len(w.log) > 40 && c.verdict == plan.NotFound {
+				t.Errorf("%s, seed %d: %d peers were asked, in %d calls", name, seed, asked, len(w.log))
+			}
+		}
+	}
+}
+
+func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
+	for _, does := range []behaviour{dead, refuses} {
+		w := newWorld(1)
+		w.region(w.add(300, does))
+		for _, n := range w.nodes {
+			n.does = does
+		}
+		if w.fetch(); len(w.log) > 25 || w.planner.Verdict() != plan.Unavailable {
+			t.Errorf("where every peer %v: verdict %d after %d calls", does, w.planner.Verdict(), len(w.log))
+		}
+	}
+}
+
+func TestAQueueThatDelaysAllHasNoPartSentMoreThanTwice(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(16, serves))
+		w.delay = time.Second
+		if got, _ := w.fetch(); !got || w.partsSent > 2*partCount || w.planner.Queue() < time.Second {
+			t.Errorf("seed %d: got %t, with %d parts sent and a queue of %v", seed, got, w.partsSent, w.planner.Queue())
+		}
+	}
+}
+
+func TestAnyMixOfPeersDeliversAndASeedRepeatsIt(t *testing.T) {
+	run := func(seed uint64) []string {
+		w := newWorld(seed)
+		members := w.add(1, serves)
+		for range 30 {
+			members = append(members, w.add(1, behaviour(w.random.IntN(int(lies)+1)))...)
+		}
+		w.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		w.region(members)
+		if got, took := w.fetch(); !got || took > 3*time.Second {
+			t.Errorf("seed %d: got %t after %v, in calls %v", seed, got, took, w.log)
+		}
+		return w.log
+	}
+	for seed := range uint64(500) {
+		if first := run(seed); !slices.Equal(first, run(seed)) {
+			t.Errorf("seed %d gave two different runs", seed)
+		}
+	}
+}
+
+func TestHoldersThatHaveAllFailedOnceAreAskedAgain(t *testing.T) {
+	for seed := range uint64(300) {
+		w := newWorld(seed)
+		w.region(w.add(3, serves), w.add(13, denies))
+		w.exists, w.breaks = true, 0.4
+		if got, _ := w.fetch(); !got {
+			t.Errorf("seed %d: nothing came in calls %v", seed, w.log)
+		}
+	}
+}
+
+func TestPeersThatKnowHardlyAnyoneEndNoSearch(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(8, serves), w.add(8, denies))
+		w.restarting = 2 * time.Second
+		if got, took := w.fetch(); !got {
+			t.Errorf("seed %d: verdict %d after %v", seed, w.planner.Verdict(), took)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+const (
+	// margin allows for a peer's disk and scheduler. It is also the least gain for which parts are moved.
+	margin = 10 * time.Millisecond
+	// assumedRTT stands in for a round trip that is neither measured nor predicted. Few are longer.
+	assumedRTT = 250 * time.Millisecond
+	// A peer whose replies queue for loadedWait has more than a burst of them.
+	loadedWait = 100 * time.Millisecond
+	// longestBackoff leaves a fetch of 8 s a few tries after its line has come back.
+	longestBackoff = 1600 * time.Millisecond
+)
+
+// A trouble is a peer's failure to answer in time, or its "busy". The peer may be at
+// fault, or the whole network, or the asker's own line; only in the first case does
+// it help to ask more peers. So the peer keeps its place until it is written off.
+type trouble struct {
+	since      time.Time // when the call was sent; zero for no trouble
+	writtenOff bool
+}
+
+func (t *trouble) begin(sent time.Time) {
+	if t.since.IsZero() {
+		t.since = sent
+	}
+}
+
+func (t trouble) open() bool { return !t.since.IsZero() && !t.writtenOff }
+
+// silence tells a peer's trouble from the asker's, as RFC 8985 tells a lost packet
+// from a slow path: by whether something that was sent no earlier has been answered.
+// Failing that, it writes off one peer at a time, at doubling intervals, and has a guide asked.
+type silence struct {
+	// clear is when the latest call was sent that has been answered in time.
+	clear time.Time
+	// trials counts the peers that were written off unproved since then, the last at tried.
+	trials   int
+	tried    time.Time
+	testLine bool
+	// queue is the least time in which any answer is expected. It is set when even
+	// the first answer is late, and falls to that of any quicker one.
+	queue    time.Duration
+	heardAny bool
+}
+
+// Queue returns the least time in which answers have come, if they have all been late; or zero.
+func (p *Planner) Queue() time.Duration { return p.silence.queue }
+
+// timed takes how long an answer took, and whether that was longer than its round trip explains.
+func (p *Planner) timed(took time.Duration, late bool) {
+	s := &p.silence
+	switch {
+	case !s.heardAny && late && s.trials > 1:
+		s.queue, s.trials = took, 0
+		for _, c := range p.calls { // they may all be in the same queue
+			c.peer.trouble = trouble{}
+		}
+	case took < s.queue/2:
+		s.queue = 0
+	}
+	s.heardAny = true
+}
+
+func (s *silence) heard(sent time.Time) {
+	if sent.After(s.clear) {
+		s.clear = sent
+	}
+	if !sent.Before(s.tried) {
+		s.trials = 0
+	}
+}
+
+func (p *Planner) rtt(q *peer) time.Duration { return max(cmp.Or(q.RTT, assumedRTT), p.silence.queue) }
+
+// slack is how much later than expected a byte may be. Other fetches on the line add to that.
+func (p *Planner) slack() time.Duration { return margin * time.Duration(p.line.Sharers) }
+
+// due is when a reply should have begun.
+func (p *Planner) due(c *call) time.Time {
+	wait := p.rtt(c.peer)*9/8 + p.slack()
+	if c.Mode == Firm {
+		wait += min(c.ahead, crawl)
+	}
+	return c.sent.Add(wait)
+}
+
+// judgeSilence notes which peers are in trouble, and writes off those that it may.
+func (p *Planner) judgeSilence() {
+	for _, c := range p.calls {
+		if c.flow.Held && !c.begun {
+			c.sent = p.now
+		}
+		switch {
+		case !c.begun && p.flowing(c.peer): // it waits its turn behind another reply
+		case !c.begun && !p.now.Before(p.due(c)), c.begun && p.drips(c):
+			c.peer.trouble.begin(c.sent)
+		case c.begun && p.now.Sub(c.flow.First) > p.slack():
+			c.peer.trouble = trouble{}
+		}
+	}
+	s := &p.silence
+	var oldest *peer
+	for _, q := range p.peers {
+		switch {
+		case !q.trouble.open() || q.standing == banned:
+		case !q.trouble.since.After(s.clear):
+			p.writeOff(q)
+			p.search.widen()
+		case oldest == nil || q.trouble.since.Before(oldest.trouble.since):
+			oldest = q
+		}
+	}
+	if oldest == nil {
+		return
+	}
+	backoff := func() time.Time {
+		return s.tried.Add(min((max(min(p.rtt(oldest), assumedRTT/2), s.queue)+2*p.slack())<<min(s.trials, 8)/2, longestBackoff))
+	}
+	if s.trials == 0 || !p.now.Before(backoff()) {
+		p.writeOff(oldest)
+		s.trials, s.tried, s.testLine = s.trials+1, p.now, true
+	}
+	p.wake(backoff())
+}
+
+// flowing reports whether some reply of a peer is coming at a useful speed.
+func (p *Planner) flowing(q *peer) bool {
+	return slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q && c.begun && !p.drips(c) })
+}
+
+// writeOff frees a peer's place in the window, and its parts for others. Its calls run on.
+func (p *Planner) writeOff(q *peer) {
+	q.trouble.writtenOff = true
+	for _, c := range p.calls {
+		if c.peer == q && !c.wanted.empty() {
+			c.spare = true
+			if q.standing == holds {
+				p.letDowns++
+			}
+		}
+	}
+}
+
+// WrittenOff returns the peers that were silent or stalled while the line worked, and have not made up for it.
+func (p *Planner) WrittenOff() (peers []transport.Contact) {
+	for _, q := range p.peers {
+		if q.trouble.writtenOff && q.standing != busy && !q.trouble.since.After(p.silence.clear) {
+			peers = append(peers, q.Contact)
+		}
+	}
+	return peers
+}
+
+// repeatEvery lets every lost datagram be made good while the line works, and about two a wait while it may not.
+func (p *Planner) repeatEvery() int {
+	if p.silence.trials <= 1 {
+		return 1
+	}
+	return max(len(p.calls)/2, 1)
+}

@@ -1,0 +1,132 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// inner is how many of the nearest peers speak for the holders: those, and a few liars and newcomers.
+	inner = item.Copies + 3
+	// A peer has had its chance after leastWait, in which a lost call is sent twice more
+	// on any usual path, or after patientHops times the slowest answer.
+	leastWait   = time.Second
+	patientHops = 4
+	// A fetch that hears nobody blames the proofs only if this many peers are banned for each that is not.
+	bansPerSilent = 3
+)
+
+// A Verdict says why a fetch has not got its item.
+type Verdict uint8
+
+const (
+	// Unavailable means that too few have answered, or that someone may have the item.
+	Unavailable Verdict = iota
+	// NotFound means that the region and its pointers have been searched, and that most there have answered.
+	NotFound
+	// Invalid means that lies are why nobody is left who could deliver.
+	Invalid
+	// PastPin means that the only proof rested on a checkpoint that cannot be checked.
+	PastPin
+)
+
+// Verdict returns why the fetch has failed, if it ends now.
+func (p *Planner) Verdict() Verdict {
+	if !p.search.wentWide {
+		p.search.wentWide = true
+		p.addRegion(p.goal.Region())
+	}
+	isBanned := func(q *peer) bool { return q.standing == banned }
+	bans, liars := p.count(isBanned), p.count(func(q *peer) bool { return q.lied })
+	holders := p.nearest(item.Copies, func(q *peer) bool { return q.answered || isBanned(q) || p.believed(q, q.asMember) })
+	holdersBanned := len(holders) > 0 && 2*len(slices.DeleteFunc(slices.Clone(holders), isBanned)) <= len(holders)
+	switch _, answered := p.Tally(); {
+	case answered == 0 && bans > 0 && bans >= bansPerSilent*(len(p.peers)-bans):
+		return Invalid
+	case answered == 0:
+		return Unavailable
+	case p.goal.Exists && holdersBanned: // whatever a staller may have offered
+		return Invalid
+	case p.count(claims) > 0, p.count(isBusy) > 1: // one that is always busy must not hide every unknown hash
+		return Unavailable
+	case p.pastPin:
+		return PastPin
+	case p.denied() && (liars == 0 || !p.goal.Exists):
+		return NotFound // a liar's offer is no sign that there is anything to offer
+	case liars > 0 && (p.denied() || holdersBanned): // and not where the honest ones may just be out of reach
+		return Invalid
+	}
+	return Unavailable
+}
+
+func claims(q *peer) bool { return q.claimed && q.standing != banned && !q.denied }
+func isBusy(q *peer) bool {
+	return q.standing == busy || q.standing == asked && q.answered && !q.denied
+}
+
+// Tally returns how many peers were asked, and how many have answered.
+func (p *Planner) Tally() (asked, answered int) {
+	return p.count(func(q *peer) bool { return q.tries > 0 }), p.count(func(q *peer) bool { return q.answered })
+}
+
+// absent reports whether to give up before the deadline.
+func (p *Planner) absent() bool {
+	s := &p.search
+	if p.goal.Exists || !s.wentFar || !s.hasEntries || p.count(claims)+p.count(isBusy) > 0 {
+		return false
+	}
+	var last time.Time
+	for _, q := range p.peers {
+		if q.tries > 0 && !q.answered && q.standing != banned && q.firstAsked.After(last) {
+			last = q.firstAsked
+		}
+	}
+	for _, c := range p.calls {
+		if c.Way && c.sent.After(last) {
+			last = c.sent
+		}
+	}
+	if over := last.Add(max(leastWait, patientHops*s.slowest)); over.After(p.now) {
+		p.wake(over)
+		return false
+	}
+	return p.denied()
+}
+
+// believed reports whether a peer is known to exist. Hearsay that never answered may be invented,
+// so most regions must name it. Where there are only two, either will do.
+func (p *Planner) believed(q *peer, named int) bool {
+	return named > 0 && (q.answered || 2*named > p.search.regions || p.search.regions == 2)
+}
+
+func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {
+	peers := slices.DeleteFunc(slices.Clone(p.peers), func(q *peer) bool { return !match(q) })
+	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(uint64(a.ID)^p.goal.Point, uint64(b.ID)^p.goal.Point) })
+	return peers[:min(n, len(peers))]
+}
+
+// thin reports whether the regions name so few that their sources cannot know the
+// network, as just after a restart: a quarter more peers than those have answered.
+func (p *Planner) thin() bool {
+	named := p.count(func(q *peer) bool { return q.asMember > 0 })
+	_, answered := p.Tally()
+	return named == 0 || named < inner && 4*answered > 5*named
+}
+
+// denied reports whether the region and its pointers have been searched, and whether most
+// of the nearest peers, of the region and of the keepers each say that they lack the item.
+func (p *Planner) denied() bool {
+	s := &p.search
+	if p.thin() || s.near.next() != nil || s.wide.next() != nil {
+		return false
+	}
+	members := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asMember) })
+	keepers := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asKeeper) })
+	mostDeny := func(peers []*peer) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(peers), func(q *peer) bool { return !q.denied })) > len(peers)
+	}
+	return mostDeny(members[:min(inner, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
+}

@@ -1,0 +1,237 @@
+package plan_test
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// A behaviour is what a modelled peer does with a read.
+type behaviour int
+
+const (
+	serves behaviour = iota
+	denies
+	dead
+	stalls // offers, and sends nothing
+	drips  // sends the start of its reply, and no more
+	refuses
+	reneges // offers, and then says that it is busy
+	lies
+)
+
+func (b behaviour) String() string {
+	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies"}[b]
+}
+
+const (
+	partSize  = 2500
+	partCount = 40
+	lineSpeed = 6_000_000
+	deadline  = 8 * time.Second
+)
+
+var epoch = time.Unix(1e9, 0)
+
+type node struct {
+	plan.Peer
+	does     behaviour
+	rtt      time.Duration
+	speed    int
+	pointers []*node
+}
+
+// A world drives a planner against modelled peers, on a clock of its own.
+type world struct {
+	random *rand.Rand
+	nodes  map[netip.AddrPort]*node
+	// shortlist, members, keepers and guides are what the asker's table has.
+	shortlist, members, keepers, guides []*node
+	exists                              bool
+	// delay is added to every round trip.
+	delay time.Duration
+	// restarting is how long peers know hardly anyone. The asker then has no table either.
+	restarting time.Duration
+	// breaks is the share of replies that stop part of the way.
+	breaks float64
+
+	planner *plan.Planner
+	now     time.Time
+	agenda  agenda
+	open    map[plan.CallID]*plan.Flow
+	has     [partCount]bool
+
+	log       []string // of every call
+	partsSent int
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 1)), nodes: map[netip.AddrPort]*node{}, open: map[plan.CallID]*plan.Flow{}}
+	w.guides, w.keepers = w.add(6, denies), w.add(12, denies)
+	return w
+}
+
+// add makes peers with round trips of 30 to 250 ms, each further from the key than the last.
+func (w *world) add(n int, does behaviour) (added []*node) {
+	for range n {
+		i := len(w.nodes) + 1
+		p := &node{does: does, rtt: time.Duration(30+w.random.IntN(220)) * time.Millisecond, speed: 1_250_000 << w.random.IntN(4)}
+		p.Contact = transport.Contact{ID: transport.ID(i), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(i >> 8), byte(i)}), 1)}
+		p.RTT = p.rtt
+		w.nodes[p.Addr], added = p, append(added, p)
+	}
+	return added
+}
+
+// region sets the peers round the key. The first 11 are its shortlist, nearest by round trip first.
+func (w *world) region(members ...[]*node) {
+	w.members = slices.Concat(members...)
+	w.shortlist = slices.Clone(w.members[:min(11, len(w.members))])
+	slices.SortFunc(w.shortlist, func(a, b *node) int { return int(a.rtt - b.rtt) })
+}
+
+func known(nodes []*node) (peers []plan.Peer) {
+	for _, n := range nodes {
+		peers = append(peers, n.Peer)
+	}
+	return peers
+}
+
+func (w *world) End() int           { return partCount }
+func (w *world) Has(index int) bool { return w.has[index] }
+func (w *world) Next() int {
+	if i := slices.Index(w.has[:], false); i >= 0 {
+		return i
+	}
+	return partCount
+}
+
+func sizes() []int { return slices.Repeat([]int{partSize}, partCount) }
+
+// fetch runs until the item has come, the planner gives up, or the deadline.
+func (w *world) fetch() (got bool, took time.Duration) {
+	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
+	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: known(w.guides), Region: func() plan.Region { return plan.Region{} }}
+	if w.restarting == 0 {
+		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
+	}
+	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
+	entered := false
+	for w.Next() < partCount && w.now.Sub(epoch) < deadline {
+		for id, flow := range w.open {
+			w.planner.Flowed(id, *flow)
+		}
+		next := w.planner.Step(w.now, w, plan.Line{Down: lineSpeed})
+		if next.Absent {
+			break
+		}
+		w.stop(next.Stop)
+		for _, c := range next.Start {
+			w.log = append(w.log, fmt.Sprint(w.now.Sub(epoch), c))
+			w.call(c, region)
+		}
+		if next.Lost && !entered {
+			entered = true
+			w.after(0, func() { w.planner.AddEntries(known(w.guides[4:])) })
+		}
+		if w.now = next.Wake; len(w.agenda) > 0 && w.agenda[0].at.Before(w.now) {
+			w.now = w.agenda[0].at
+		}
+		for len(w.agenda) > 0 && !w.agenda[0].at.After(w.now) {
+			heap.Pop(&w.agenda).(event).do()
+		}
+	}
+	return w.Next() == partCount, min(w.now.Sub(epoch), deadline)
+}
+
+func (w *world) stop(ids []plan.CallID) {
+	for _, id := range ids {
+		delete(w.open, id)
+	}
+}
+
+func (w *world) call(c plan.Call, region func() plan.Region) {
+	n, flow := w.nodes[c.To.Addr], &plan.Flow{}
+	w.open[c.ID] = flow
+	at := func(delay time.Duration, do func()) {
+		w.after(n.rtt+w.delay+delay, func() {
+			if w.open[c.ID] != nil {
+				do()
+			}
+		})
+	}
+	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes()}}
+	if c.Way {
+		a.Region = region()
+		if w.now.Before(epoch.Add(w.restarting)) {
+			a.Region = plan.Region{Members: known(w.guides[:2])}
+		}
+	}
+	switch {
+	case n.does == dead, n.does == stalls && c.Mode != plan.Probe:
+		return
+	case n.does == denies:
+		a.Status, a.Named = wire.StatusNotHere, known(n.pointers)
+	case n.does == refuses, n.does == reneges && c.Mode != plan.Probe:
+		a.Status = wire.StatusBusy
+	case c.Mode == plan.Probe:
+		a.Status = wire.StatusOffer
+	}
+	parts := min(c.Parts.To, partCount) - c.Parts.From
+	at(0, func() {
+		*flow = plan.Flow{Received: transport.MaxDatagram, Total: parts * partSize, Flight: parts * partSize, First: w.now, Last: w.now}
+		if w.planner.Answered(c.ID, a, w.now); a.Status != wire.StatusParts {
+			delete(w.open, c.ID)
+		} else if n.does == lies {
+			w.stop(w.planner.Lied(n.Addr))
+		}
+	})
+	if a.Status != wire.StatusParts || n.does != serves {
+		return
+	}
+	w.partsSent += parts
+	sent := parts
+	if w.random.Float64() < w.breaks {
+		sent = w.random.IntN(parts)
+		at(2*time.Second, func() {
+			delete(w.open, c.ID)
+			w.planner.Failed(c.ID, transport.ErrTimeout, w.now)
+		})
+	}
+	for i := range sent {
+		at(time.Duration(i+1)*partSize*time.Second/time.Duration(min(n.speed, lineSpeed)), func() {
+			if flow.Received, flow.Last, w.has[c.Parts.From+i] = (i+1)*partSize, w.now, true; i == parts-1 {
+				delete(w.open, c.ID)
+				w.planner.Finished(c.ID, w.now)
+			}
+		})
+	}
+}
+
+func (w *world) after(delay time.Duration, do func()) {
+	heap.Push(&w.agenda, event{w.now.Add(delay), do})
+}
+
+type event struct {
+	at time.Time
+	do func()
+}
+
+type agenda []event
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at.Before(a[j].at) }
+func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)        { *a = append(*a, e.(event)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}

@@ -1,0 +1,110 @@
+package fetch
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A sender is a peer that has answered, and the key that its reply has proved.
+type sender struct {
+	transport.Contact
+	key transport.PublicKey
+}
+
+// A delivery is what one peer sent for one part.
+type delivery struct {
+	from  sender
+	index int
+	have  []item.Blob // as named in the request
+	proof []byte      // with part 0
+	frame []byte
+	// broken is set if the reply ended cleanly in place of this part. That is
+	// a lie only if the part exists, which the head will tell.
+	broken error
+}
+
+// A reply is the answer to one read, as it arrives. One goroutine reads it.
+type reply struct {
+	stream *transport.Stream
+	q      wire.Read
+	have   []item.Blob
+	// room, if not nil, is asked before more bytes are kept.
+	room func(bytes int) error
+	// waiting, if not nil, is called before a read that must wait for the network, or else after longestRun.
+	waiting func()
+
+	in       *bufio.Reader
+	consumed int
+	told     int // the bytes that were consumed at the last call of waiting
+	from     sender
+}
+
+// longestRun lets the replay of a reply overlap its reading, and counts progress while a lost piece is awaited.
+const longestRun = 64 << 10
+
+// A roomError is the asker's own refusal to keep more bytes.
+type roomError struct{ error }
+
+func (e roomError) Unwrap() error { return e.error }
+
+func (r *reply) Read(p []byte) (int, error) {
+	if r.waiting != nil {
+		if flow := r.stream.Progress(); r.consumed < flow.Total && (r.consumed >= flow.Received || r.consumed-r.told >= longestRun) {
+			r.told = r.consumed
+			r.waiting()
+		}
+	}
+	n, err := r.stream.Read(p)
+	if r.consumed += n; n > 0 && r.room != nil {
+		if err := r.room(n); err != nil {
+			return 0, roomError{err}
+		}
+	}
+	return n, err
+}
+
+// answer reads the start of the reply. An error that matches codec.ErrMalformed is a lie of r.from.
+func (r *reply) answer(f *Fetcher) (wire.Answer, error) {
+	r.in = bufio.NewReaderSize(r, transport.MaxDatagram)
+	a, err := wire.ReadAnswer(r.in)
+	if err != nil && !errors.Is(err, codec.ErrMalformed) {
+		return a, err
+	}
+	if r.from.Contact, r.from.key = r.stream.Peer(); f.BannedKey(r.from.key, r.from.Addr) {
+		return a, ErrBanned
+	}
+	return a, err
+}
+
+// parts delivers the frames that follow wire.StatusParts. Its error is no lie.
+func (r *reply) parts(deliver func(delivery)) error {
+	for i := r.q.From; i < r.q.To; i++ {
+		d := delivery{from: r.from, index: i, have: r.have}
+		var err error
+		if i == 0 {
+			d.proof, err = wire.ReadFrame(r.in)
+		}
+		if err == nil {
+			d.frame, err = wire.ReadFrame(r.in)
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			d.broken = fmt.Errorf("%w: the reply ends early", item.ErrInvalid)
+		case errors.Is(err, codec.ErrMalformed):
+			d.broken = err
+		case err != nil:
+			return err
+		}
+		if deliver(d); d.broken != nil {
+			return nil //nolint:nilerr // the delivery carries it
+		}
+	}
+	return nil
+}

@@ -1,0 +1,343 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// What a reply takes beside any long parts: a locator with a new checkpoint,
+	// an offer, and the lists of peers that show the way.
+	expectLocator = 2200
+	expectOffer   = 400
+	expectWay     = 1200
+	// probeHave blobs are named in a probe, for which they only make the sizes truer.
+	probeHave = 64
+	// A fetch that shares the line with bulkFetches others is limited by that, and not by round trips.
+	bulkFetches = 8
+)
+
+// A run is the I/O of one search: it makes the calls that a planner decides on, and
+// tells it what comes. Its loop owns all of its state. The goroutines that read
+// replies hand it functions to call.
+type run struct {
+	assembly
+	ctx     context.Context
+	planner *plan.Planner
+	finding *finding
+	have    []item.Blob
+	start   time.Time
+	timing  Timing
+
+	events      chan func() error
+	tasks       sync.WaitGroup
+	calls       map[plan.CallID]*openCall
+	repeatEvery atomic.Int64
+
+	pastPin error // of a proof that rested on a checkpoint that cannot be checked
+}
+
+type openCall struct {
+	stream *transport.Stream
+	// blocked is set while the asker's own memory holds the reply up.
+	blocked atomic.Bool
+}
+
+// Get finds the holders of an item and reads it. It keeps trying until ctx
+// ends, unless the item seems not to exist.
+func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
+	r := &run{
+		assembly: f.newAssembly(want), start: time.Now(),
+		events: make(chan func() error, 64), calls: map[plan.CallID]*openCall{},
+	}
+	var cancel context.CancelFunc
+	r.ctx, cancel = context.WithCancel(ctx)
+	if want.Key.Kind == item.Bundle {
+		r.have = f.blobs.Best(wire.MaxHave)
+		f.sharers.Add(1)
+		defer f.sharers.Add(-1)
+	}
+	r.finding = f.find(want.Key)
+	r.planner = plan.New(r.finding.goal(want, r.end, r.exists()), rand.Uint64())
+	err := r.loop()
+	cancel()
+	for id := range r.calls {
+		r.stop(id)
+	}
+	r.tasks.Wait()
+	r.finding.end(r.result, r.planner.WrittenOff(), err)
+	f.setQueue(r.planner.Queue())
+	r.timing.Done = time.Since(r.start)
+	f.cfg.Observer.Fetched(ctx, want.Key, r.timing, err)
+	if err != nil {
+		return Result{}, err
+	}
+	var blobs []item.Blob
+	for _, p := range r.result.Parts {
+		blobs = append(blobs, p.Blobs...)
+	}
+	f.blobs.Used(blobs)
+	return r.result, nil
+}
+
+func (r *run) loop() error {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for !r.complete() {
+		if len(r.events) == 0 {
+			next := r.step()
+			if next.Absent {
+				return r.verdict()
+			}
+			timer.Reset(time.Until(next.Wake))
+		}
+		select {
+		case event := <-r.events:
+			if err := event(); err != nil {
+				return err
+			}
+		case <-timer.C:
+		case <-r.ctx.Done():
+			return fmt.Errorf("%w (%w)", r.verdict(), r.ctx.Err())
+		}
+	}
+	return nil
+}
+
+// post has the loop call event, unless the run is over.
+func (r *run) post(event func() error) {
+	select {
+	case r.events <- event:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *run) step() plan.Actions {
+	for id, c := range r.calls {
+		p := c.stream.Progress()
+		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load()})
+	}
+	line := r.f.line()
+	next := r.planner.Step(time.Now(), &r.assembly, line)
+	r.repeatEvery.Store(int64(next.RepeatEvery))
+	r.stop(next.Stop...)
+	for _, c := range next.Start {
+		if err := r.begin(c, line); err != nil {
+			if !r.f.surelyBanned(c.To) {
+				err = transport.ErrTimeout // it is asked again once its key has been seen
+			}
+			r.planner.Failed(c.ID, err, time.Now())
+			next.Wake = time.Now()
+		}
+	}
+	if next.Lost && r.finding.bootstraps() {
+		r.background(func() []transport.Contact { return r.f.entries(r.ctx) },
+			func(entries []transport.Contact) { r.planner.AddEntries(r.finding.entryGuides(entries)) })
+	}
+	if next.Beyond {
+		for _, lookup := range r.finding.lookups(r.ctx) {
+			r.background(lookup, func(found []transport.Contact) { r.planner.AddBeyond(r.finding.peers(found)) })
+		}
+	}
+	return next
+}
+
+// background runs a call that yields contacts, and hands them to the loop.
+func (r *run) background(find func() []transport.Contact, use func([]transport.Contact)) {
+	r.tasks.Go(func() {
+		contacts := find()
+		r.post(func() error {
+			use(contacts)
+			return nil
+		})
+	})
+}
+
+func (r *run) stop(ids ...plan.CallID) {
+	for _, id := range ids {
+		c := r.calls[id]
+		delete(r.calls, id)
+		c.stream.Close()
+		r.timing.Bytes += c.stream.Progress().Received
+	}
+}
+
+// begin makes a call, and reads its reply in the background.
+func (r *run) begin(c plan.Call, line plan.Line) (err error) {
+	in := &reply{have: r.have}
+	ask := transport.Ask{Class: r.want.class(), Expect: expectOffer + c.Expect, Repeat: r.repeater(c.Way)}
+	if c.Mode == plan.Probe {
+		in.have = r.have[:min(len(r.have), probeHave)]
+	}
+	in.q = r.request(c.Parts.From, c.Parts.To, in.have)
+	in.q.Probe, in.q.Way, in.q.Bulk = c.Mode == plan.Probe, c.Way, line.Sharers > bulkFetches
+	if c.Mode == plan.Eager {
+		in.q.Describe = r.end
+	}
+	if r.want.Key.Kind == item.Locator {
+		ask.Expect, in.q.Onward = expectLocator, !c.Way && r.finding.needsOnward()
+	}
+	if in.q.Way || in.q.Onward {
+		ask.Expect += expectWay
+	}
+	ask.Body = in.q.Encode()
+	if in.stream, err = r.f.open(r.ctx, c.To, ask); err != nil {
+		return err
+	}
+	call := &openCall{stream: in.stream}
+	r.calls[c.ID] = call
+	if r.timing.Asked++; c.Mode != plan.Probe {
+		r.timing.Transfers++
+	}
+	if r.want.Room != nil {
+		in.room = func(bytes int) error {
+			call.blocked.Store(true)
+			defer call.blocked.Store(false)
+			return r.want.Room(bytes)
+		}
+	}
+	r.tasks.Go(func() { r.receive(c.ID, in) })
+	return nil
+}
+
+// repeater returns a call's turns to be sent again. One that asks the way always
+// has its first, since its peer may be the only one that the client can reach.
+func (r *run) repeater(way bool) func() bool {
+	var passed atomic.Int64
+	if way {
+		passed.Store(math.MaxInt32)
+	}
+	return func() bool {
+		if passed.Add(1) < r.repeatEvery.Load() {
+			return false
+		}
+		passed.Store(0)
+		return true
+	}
+}
+
+// news is what one call has brought since the loop last heard of it.
+type news struct {
+	answer *wire.Answer
+	at     time.Time // when that came
+	parts  []delivery
+	ended  bool
+	err    error
+}
+
+// receive reads a reply, and tells the loop of it whenever it would have to wait for more.
+func (r *run) receive(id plan.CallID, in *reply) {
+	var n news
+	in.waiting = func() {
+		if n.answer != nil || n.parts != nil || n.ended {
+			told, from := n, in.from
+			r.post(func() error { return r.take(id, from, told) })
+			n = news{}
+		}
+	}
+	answer, err := in.answer(r.f)
+	if err == nil {
+		if n.answer, n.at = &answer, time.Now(); answer.Status == wire.StatusParts {
+			err = in.parts(func(d delivery) { n.parts = append(n.parts, d) })
+		}
+	}
+	n.ended, n.err = true, err
+	in.waiting()
+}
+
+// take handles the news of a call. Its error ends the fetch.
+func (r *run) take(id plan.CallID, from sender, n news) error {
+	if r.calls[id] == nil {
+		return nil
+	}
+	if n.answer != nil {
+		r.noteTimes(*n.answer, n.at)
+		r.planner.Answered(id, r.finding.heard(from.Contact, *n.answer), n.at)
+	}
+	for _, d := range n.parts {
+		r.add(d)
+	}
+	if n.ended {
+		r.stop(id)
+		switch _, own := errors.AsType[roomError](n.err); {
+		case own:
+			return n.err
+		case errors.Is(n.err, codec.ErrMalformed):
+			r.planner.Finished(id, time.Now())
+			_ = r.blameAnswer(r.ctx, from, n.err) // others may yet deliver
+			r.caught(from)
+		case n.err != nil:
+			r.planner.Failed(id, n.err, time.Now())
+		default:
+			r.planner.Finished(id, time.Now())
+		}
+	}
+	return r.verify()
+}
+
+func (r *run) noteTimes(a wire.Answer, at time.Time) {
+	if r.timing.Found == 0 && (a.Status == wire.StatusOffer || a.Status == wire.StatusParts) {
+		r.timing.Found = at.Sub(r.start)
+	}
+	if r.timing.FirstByte == 0 && a.Status == wire.StatusParts {
+		r.timing.FirstByte = at.Sub(r.start)
+	}
+}
+
+// verify checks all that can now be checked. Its error ends the fetch.
+func (r *run) verify() error {
+	start := time.Now()
+	defer func() { r.timing.Verifying += time.Since(start) }()
+	for {
+		switch d, err := r.advance(r.ctx); {
+		case err == nil:
+			return nil
+		case errors.Is(err, errCollision): // the rest is sent with all of its blobs
+			r.have = nil
+			r.discard(func(d delivery) bool { return len(d.have) > 0 })
+			r.stop(r.planner.Restart()...)
+		case IsLie(err):
+			_ = r.blame(r.ctx, d.from, err) // others may yet deliver
+			r.caught(d.from)
+		case errors.Is(err, history.ErrBeyondPin) && r.want.Key.Kind == item.Locator:
+			r.pastPin = err
+			r.discard(func(other delivery) bool { return other.from.Addr == d.from.Addr })
+			r.stop(r.planner.PastPin(d.from.Addr, time.Now())...)
+		default:
+			return err
+		}
+	}
+}
+
+// caught undoes all that still rests on a liar.
+func (r *run) caught(liar sender) {
+	r.discard(func(d delivery) bool { return d.from.Addr == liar.Addr })
+	r.stop(r.planner.Lied(liar.Addr)...)
+}
+
+func (r *run) verdict() error {
+	r.planner.Shun(r.f.Banned) // a fetch beside this one may have caught a holder
+	asked, answered := r.planner.Tally()
+	switch r.planner.Verdict() {
+	case plan.NotFound:
+		return ErrNotFound
+	case plan.PastPin:
+		return r.pastPin
+	case plan.Invalid:
+		return fmt.Errorf("%w: the peers that could have it have sent an %w", ErrUnavailable, item.ErrInvalid)
+	}
+	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, answered, asked)
+}

@@ -1,0 +1,183 @@
+package fetch_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+var unknownHash = item.LocatorKey([32]byte{1})
+
+// refusalAfter returns the error of a fetch that is given so long.
+func refusalAfter(t *testing.T, c *client, key item.Key, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err := c.Get(ctx, fetch.Want{Key: key})
+	return err
+}
+
+func answering(status wire.Status) func(context.Context, wire.Read, []byte) []byte {
+	return func(context.Context, wire.Read, []byte) []byte { return wire.Answer{Status: status}.Encode() }
+}
+
+// One busy peer keeps a search going to its deadline, and the others are asked again meanwhile.
+func TestADenialStandsWhileItsPeerIsAskedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		w.rankedFor(unknownHash)[3].behave(answering(wire.StatusBusy))
+		for limit := time.Second; limit < 3*time.Second; limit += 25 * time.Millisecond {
+			if err := refusalAfter(t, c, unknownHash, limit); !errors.Is(err, fetch.ErrNotFound) {
+				t.Errorf("after %v: %v", limit, err)
+			}
+		}
+	})
+}
+
+func TestALaterAnswerTakesADenialBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		nearest := w.rankedFor(unknownHash)
+		nearest[0].behave(answering(wire.StatusBusy))
+		for _, p := range nearest[1:8] {
+			var asked atomic.Bool
+			p.behave(func(_ context.Context, _ wire.Read, denial []byte) []byte {
+				if asked.Swap(true) {
+					return wire.Answer{Status: wire.StatusBehind}.Encode()
+				}
+				return denial
+			})
+		}
+		if err := refusalAfter(t, c, unknownHash, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
+			t.Errorf("error = %v", err)
+		}
+	})
+}
+
+func TestAHashWhoseHoldersAreOutOfReachIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		// The others, the two nearest among them, say "not here".
+		for _, p := range w.rankedFor(unknownHash)[2:8] {
+			p.ep.Close()
+		}
+		for limit := time.Second; limit < 10*time.Second; limit += 450 * time.Millisecond {
+			if err := refusalAfter(t, c, unknownHash, limit); !errors.Is(err, fetch.ErrUnavailable) || fetch.IsLie(err) {
+				t.Errorf("after %v: %v", limit, err)
+			}
+		}
+	})
+}
+
+func TestAFewQuickDenialsDoNotEndANewClientsSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		locator := listItem(0, 0)
+		locator.Key = item.LocatorKey(sha256.Sum256(nil))
+		w := newWorld(t, delayed(10*time.Millisecond), 20, locator)
+		ranked := w.rankedFor(locator.Key)
+		w.place(0, ranked[2:8])
+		w.root.Bootstrap = []string{ranked[0].Addr.String()}
+		for _, p := range ranked[2:] {
+			p.behave(late(4 * time.Second))
+		}
+		if err := refusalAfter(t, w.client(), locator.Key, 8*time.Second); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The first fetch can end when just one peer has answered, besides the bootstrap entry.
+func TestOneLiarDoesNotFillANewClientsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 40, listItem(0, 10))
+		ranked := w.ranked(0)
+		liar := w.place(0, ranked[:8])[0]
+		liar.invents.Store(true)
+		for _, p := range ranked[1:30] {
+			p.behave(late(100 * time.Millisecond))
+		}
+		w.root.Bootstrap = []string{ranked[30].Addr.String()}
+		c := w.client()
+		w.mustGet(c, 0, 0)
+		time.Sleep(5 * time.Second)
+
+		var spoilt []wire.Slice
+		for _, known := range c.Table().In(wire.Slice{}) {
+			if slice := wire.SliceOf(uint64(known.ID), routing.SurveyBits); known.Addr.Port() == inventedPort && !slices.Contains(spoilt, slice) {
+				spoilt = append(spoilt, slice)
+			}
+		}
+		if len(spoilt) > 2 || c.Table().Len() < len(w.peers) {
+			t.Errorf("%d slices have invented peers, in a table of %d", len(spoilt), c.Table().Len())
+		}
+	})
+}
+
+func TestARefusedClientDoesNotWaitForItsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 20, listItem(0, 10))
+		for _, p := range w.peers[3:] {
+			p.ep.Close()
+		}
+		c, start := w.client(), time.Now()
+		err := refusalAfter(t, c, item.BundleKey(0), 2*time.Second)
+		if c.Close(); !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != 2*time.Second {
+			t.Errorf("the client ended after %v of simulated time, with %v", time.Since(start), err)
+		}
+	})
+}
+
+// With a wrong root file every peer that answers seems to lie. Once they are banned, only the dead are left to ask.
+func TestTheDeadDoNotHideThatEveryoneElseIsBanned(t *testing.T) {
+	for _, dead := range []int{1, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, delayed(10*time.Millisecond), 8, listItem(0, 0))
+			w.root.Bootstrap = nil
+			for i, p := range w.peers {
+				w.root.Bootstrap = append(w.root.Bootstrap, p.Addr.String())
+				if p.behave(func(context.Context, wire.Read, []byte) []byte { return []byte{byte(wire.StatusParts)} }); i < dead {
+					p.ep.Close()
+				}
+			}
+			c := w.client()
+			for i, key := range []item.Key{item.BundleKey(0), item.BundleKey(0), unknownHash, item.BundleKey(0)} {
+				if err := refusalAfter(t, c, key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) || !fetch.IsLie(err) {
+					t.Errorf("%d dead, request %d: %v", dead, i+1, err)
+				}
+			}
+		})
+	}
+}
+
+func TestADeadNetworkIsUnavailableThoughHalfOfItIsBanned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 20, listItem(0, 0), listItem(1, 0))
+		c := w.client()
+		w.place(0, w.peers)
+		w.mustGet(c, 0, 0)
+		time.Sleep(5 * time.Second) // the client fills its table
+
+		for i, p := range w.ranked(1) {
+			if p.ep.Close(); i < 10 {
+				c.Ban(t.Context(), p.Contact, transport.PublicKey{}, item.ErrInvalid)
+			}
+		}
+		for _, key := range []item.Key{item.BundleKey(1), unknownHash} {
+			for _, limit := range []time.Duration{200 * time.Millisecond, 8 * time.Second} {
+				if err := refusalAfter(t, c, key, limit); !errors.Is(err, fetch.ErrUnavailable) || fetch.IsLie(err) {
+					t.Errorf("%v after %v: %v", key, limit, err)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package hint
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func FuzzEveryHintHasOneEncoding(f *testing.F) {
+	f.Add([]byte{0x80, 0x7f, 3, 9, 0xa5})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if len(b) == Size && string(From([Size]byte(b)).Append(nil)) != string(b) {
+			t.Errorf("% x came back changed", b)
+		}
+	})
+}
+
+func TestSpeedsAreKeptToAFifth(t *testing.T) {
+	for bytes := slowest; bytes < 500e6; bytes += bytes / 7 {
+		if got := SpeedOf(bytes).Bytes(); got < bytes*4/5 || got > bytes*6/5 {
+			t.Errorf("%d came back as %d", bytes, got)
+		}
+	}
+}
+
+// sites are far apart, and have 40, 35, 20 and 5% of the peers.
+func somewhere(r *rand.Rand) (site int, p Place) {
+	sites := [...][3]float64{{0, 0, 0}, {70, 0, 0}, {150, 90, 0}, {120, -100, 30}}
+	for u := r.IntN(100); u >= [...]int{40, 75, 95, 100}[site]; {
+		site++
+	}
+	return site, point{sites[site], 15 + 15*r.Float64()}.place()
+}
+
+func TestAFifthOfFalseSamplesDoNotMoveAFit(t *testing.T) {
+	r, misplaced := rand.New(rand.NewPCG(1, 1)), 0
+	const trials = 500
+	for range trials {
+		_, self := somewhere(r)
+		samples := make([]Sample, 40)
+		for i := range samples {
+			_, p := somewhere(r)
+			samples[i] = Sample{p, self.RTT(p) + time.Duration(r.ExpFloat64()*3e6)}
+			if i%5 == 0 {
+				_, samples[i].Place = somewhere(r)
+			}
+		}
+		if Fit(samples).Apart(self) > Near/2 {
+			misplaced++
+		}
+	}
+	if misplaced > trials/25 {
+		t.Errorf("%d of %d fits are out", misplaced, trials)
+	}
+}
+
+func TestEverySiteHasAHolderAtLittleCost(t *testing.T) {
+	r := rand.New(rand.NewPCG(2, 2))
+	const shards = 500
+	mirrored, unserved := 0, 0
+	for range shards {
+		walk, sites := make([]Entry, Depth), map[transport.Contact]int{}
+		for i := range walk {
+			walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}), 1)
+			walk[i].Hint = Hint{Settled: true, Mirrors: true, Failing: r.IntN(5) == 0}
+			sites[walk[i].Contact], walk[i].Place = somewhere(r)
+		}
+		durable, mirrors := Holders(walk, func(c transport.Contact) netip.Prefix { return netip.PrefixFrom(c.Addr.Addr(), 32) })
+		served := map[int]bool{}
+		for _, e := range append(durable, mirrors...) {
+			if served[sites[e.Contact]] = true; e.Failing || len(durable) != item.Copies {
+				t.Fatalf("the holders are %v and %v", durable, mirrors)
+			}
+		}
+		mirrored, unserved = mirrored+len(mirrors), unserved+4-len(served)
+	}
+	if t.Logf("%.1f mirrors a shard; %d sites without a holder", float64(mirrored)/shards, unserved); mirrored > 5*shards || unserved > shards/50 {
+		t.Fail()
+	}
+}

@@ -1,0 +1,224 @@
+package logsync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+const (
+	// fanOut is the number of peers that are told of each checkpoint. Four
+	// reach 98% of a network, and the rest hear from a neighbour's status.
+	fanOut = 4
+	// announceGap is the least time between two rounds of announcements.
+	announceGap = 250 * time.Millisecond
+
+	// A pull that is slower than hedgeAfter gets a rival, up to maxPulls.
+	hedgeAfter = 700 * time.Millisecond
+	maxPulls   = 4
+	maxHints   = 16
+	// shunFor is how long the hints of a node are ignored after one came to nothing.
+	shunFor = 10 * time.Second
+
+	// With no hint to go by, a log that lacks something asks a random peer
+	// every eagerPoll at first, and any log every idlePoll.
+	eagerPoll = 500 * time.Millisecond
+	idlePoll  = 30 * time.Second
+)
+
+// Config sets up a [Syncer].
+type Config struct {
+	Log *history.Log
+	// Table supplies the peers to tell and to ask.
+	Table *routing.Table
+	// Source, if not nil, has every epoch. A bridge has one, and answers from it
+	// those peers that missed the end of an epoch while no bridge was running.
+	Source history.Feed
+	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
+	Logger *slog.Logger
+}
+
+// A Syncer keeps one log current, and serves it. Route [Types] to it, and call Run.
+type Syncer struct {
+	cfg  Config
+	wake chan struct{}
+	// unsaved says that the last save failed. Only Run touches it.
+	unsaved bool
+
+	mu      sync.Mutex
+	hints   []hint
+	shunned *recent.Map[netip.AddrPort, time.Time] // until
+}
+
+// A hint is a node's claim to have a log of some size.
+type hint struct {
+	from transport.Contact
+	size uint64
+}
+
+// New returns a Syncer that is not yet running.
+func New(cfg Config) *Syncer {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	return &Syncer{cfg: cfg, wake: make(chan struct{}, 1), shunned: recent.New[netip.AddrPort, time.Time](64)}
+}
+
+// Hint says that a node claims a log of some size. It never blocks.
+func (s *Syncer) Hint(from transport.Contact, size uint64) {
+	if size <= s.cfg.Log.Size() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if until, _ := s.shunned.Get(from.Addr); time.Now().Before(until) {
+		return
+	}
+	// One hint an address, and the oldest makes way, so no few nodes can crowd out the rest.
+	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.from.Addr.Addr() == from.Addr.Addr() })
+	s.hints = append(s.hints[max(len(s.hints)+1-maxHints, 0):], hint{from, size})
+	beat.Signal(s.wake)
+}
+
+// nextHint takes a hint that is still news, at random.
+func (s *Syncer) nextHint() (hint, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.size <= s.cfg.Log.Size() })
+	if len(s.hints) == 0 {
+		return hint{}, false
+	}
+	i := rand.IntN(len(s.hints))
+	h := s.hints[i]
+	s.hints = slices.Delete(s.hints, i, i+1)
+	return h, true
+}
+
+// Run follows hints, polls, announces and saves the log until ctx ends, and
+// then saves it once more.
+func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
+	var tasks sync.WaitGroup
+	defer s.save()
+	defer tasks.Wait()
+	for range fanOut {
+		tasks.Go(func() { s.tell(ctx, c) })
+	}
+
+	slots := make(chan struct{}, maxPulls)
+	start := func(h hint) {
+		done := make(chan struct{})
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		tasks.Go(func() {
+			s.pull(ctx, c, h)
+			<-slots
+			close(done)
+		})
+		select {
+		case <-done:
+		case <-time.After(hedgeAfter):
+		}
+	}
+	poll, pause := time.NewTimer(0), eagerPoll
+	defer poll.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-s.wake:
+			if h, ok := s.nextHint(); ok {
+				start(h)
+				beat.Signal(s.wake)
+			}
+		case <-poll.C:
+			s.save()
+			peer, ok := s.randomPeer()
+			if ok {
+				start(hint{from: peer})
+			}
+			if s.cfg.Log.Size() > 0 && len(s.cfg.Log.Missing()) == 0 && ok {
+				pause = eagerPoll
+				poll.Reset(beat.Align(idlePoll/2 + rand.N(idlePoll)))
+			} else {
+				poll.Reset(beat.Align(pause))
+				pause = min(pause+pause/8, idlePoll)
+			}
+		}
+	}
+}
+
+// save logs only the first of a run of failures, since a dead disk fails for every block.
+func (s *Syncer) save() {
+	err := s.cfg.Log.Sync()
+	if err != nil && !s.unsaved {
+		s.cfg.Logger.Warn("cannot save history", "err", err)
+	}
+	s.unsaved = err != nil
+}
+
+func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
+	log := s.cfg.Log
+	err := Pull(ctx, c, h.from, log)
+	if errors.Is(err, history.ErrConflict) {
+		s.cfg.Logger.Error("refused a checkpoint", "from", h.from.Addr, "err", err)
+	}
+	if log.Size() < h.size {
+		s.mu.Lock()
+		s.shunned.Put(h.from.Addr, time.Now().Add(shunFor))
+		s.mu.Unlock()
+	}
+}
+
+// tell announces each new checkpoint to one partner, until that one fails: a
+// first call costs a key exchange and a round trip more than a later one.
+func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
+	var partner transport.Contact
+	for ctx.Err() == nil {
+		grown := s.cfg.Log.Grown()
+		for tries := 0; tries < 3 && s.cfg.Log.Size() > 0; tries++ {
+			// Changing now and then lets newcomers be told too.
+			if !partner.Addr.IsValid() || rand.IntN(64) == 0 {
+				partner, _ = s.randomPeer()
+			}
+			if !partner.Addr.IsValid() || Announce(ctx, c, partner, s.cfg.Log.Size()) == nil {
+				break
+			}
+			partner = transport.Contact{}
+		}
+		if beat.Sleep(ctx, announceGap) != nil {
+			return
+		}
+		// If nobody has been told, it tries again: no one polls a peer behind a router, which may have the only log.
+		var retry <-chan time.Time
+		if !partner.Addr.IsValid() {
+			retry = time.After(beat.Align(idlePoll))
+		}
+		select {
+		case <-ctx.Done():
+		case <-grown:
+		case <-retry:
+		}
+	}
+}
+
+// randomPeer draws evenly. The peer nearest a random point would not do: those
+// in crowded parts of the space would hardly ever be told anything.
+func (s *Syncer) randomPeer() (transport.Contact, bool) {
+	near := s.cfg.Table.Nearest(rand.Uint64(), 32)
+	if len(near) == 0 {
+		return transport.Contact{}, false
+	}
+	return near[rand.IntN(len(near))], true
+}

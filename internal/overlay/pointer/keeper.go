@@ -1,0 +1,59 @@
+package pointer
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A Keeper keeps other peers' pointers, and tells them to whoever asks. Route
+// [Types] to it. It is safe for concurrent use.
+type Keeper struct {
+	sharding item.Sharding
+
+	mu   sync.Mutex
+	book book
+}
+
+// NewKeeper returns a keeper with no pointers.
+func NewKeeper(sharding item.Sharding, hosts history.HostRule) *Keeper {
+	return &Keeper{sharding: sharding, book: book{rule: hosts, hosts: map[netip.Prefix][]pointer{}}}
+}
+
+// Serve implements [transport.Handler].
+func (k *Keeper) Serve(_ context.Context, req transport.Request) transport.Response {
+	if q, err := DecodeLookup(req.Body); err == nil {
+		if q.All && !req.Proved {
+			return transport.Response{NeedProof: true}
+		}
+		return transport.Response{Body: k.Lookup(q).Encode(), Class: transport.Client}
+	}
+	a, err := DecodeAnnouncement(req.Body)
+	if err != nil {
+		return transport.Response{}
+	}
+	if !req.Proved {
+		return transport.Response{NeedProof: true, Class: transport.Urgent}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.book.put(req.From, a, time.Now()) {
+		return transport.Response{}
+	}
+	return transport.Response{Body: []byte{}, Class: transport.Urgent}
+}
+
+// Lookup returns the holders that have announced a shard, nearest to its point first.
+func (k *Keeper) Lookup(q Lookup) Reply {
+	k.mu.Lock()
+	holders := k.book.holders(q.Shard, time.Now())
+	k.mu.Unlock()
+	routing.SortByDistance(holders, k.sharding.Point(q.Shard))
+	return Reply{Holders: holders[:min(len(holders), q.Limit())], More: len(holders) > q.Limit()}
+}

@@ -1,0 +1,84 @@
+package pointer
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+var everything = Runs{{0, lastShard}}
+
+// announce has a peer announce shards for a minute, and reports whether they are kept.
+func announce(t *testing.T, k *Keeper, c transport.Contact, shards Runs) bool {
+	body := Announcement{Holder: c.ID, Lifetime: time.Minute, Shards: shards}.Encode()
+	return k.Serve(t.Context(), transport.Request{From: c.Addr, Proved: true, Body: body}).Body != nil
+}
+
+func holdersOf(k *Keeper, shard item.Shard) []transport.Contact {
+	return k.Lookup(Lookup{Shard: shard, All: true}).Holders
+}
+
+func TestAPointerNamesOnlyAProvedAddress(t *testing.T) {
+	k := NewKeeper(sharding, history.ByAddress)
+	req := transport.Request{From: address(1, 0), Body: Announcement{Holder: 7, Port: 9, Lifetime: time.Hour, Shards: everything}.Encode()}
+	if resp := k.Serve(t.Context(), req); !resp.NeedProof || len(holdersOf(k, 0)) > 0 {
+		t.Fatalf("a forged source was believed: %+v", resp)
+	}
+	req.Proved = true
+	k.Serve(t.Context(), req)
+	want := []transport.Contact{{ID: 7, Addr: netip.AddrPortFrom(req.From.Addr(), 9)}}
+	if got := holdersOf(k, 0); !slices.Equal(got, want) {
+		t.Errorf("holders %v, want %v", got, want)
+	}
+}
+
+func TestAPointerLastsUntilItExpiresOrItsHolderReplacesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewKeeper(sharding, history.ByAddress)
+		holder := transport.Contact{ID: 7, Addr: address(1, 0)}
+		announce(t, k, holder, Runs{{1, 1}})
+		time.Sleep(50 * time.Second)
+		announce(t, k, holder, Runs{{2, 3}})
+		// Another address, even on the same host, cannot speak for it.
+		announce(t, k, transport.Contact{ID: 7, Addr: address(1, 1)}, nil)
+		time.Sleep(59 * time.Second)
+		if len(holdersOf(k, 1)) > 0 || !slices.Equal(holdersOf(k, 3), []transport.Contact{holder}) {
+			t.Errorf("holders %v and %v, want only the second announcement", holdersOf(k, 1), holdersOf(k, 3))
+		}
+		if time.Sleep(time.Second); len(holdersOf(k, 3)) > 0 || len(k.book.hosts) > 0 {
+			t.Error("a pointer has outlived its lifetime")
+		}
+	})
+}
+
+func TestLiarsNeitherPushAPointerOutNorKeepOneOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewKeeper(sharding, history.ByAddress)
+		early, late := transport.Contact{ID: 1, Addr: address(0, 0)}, transport.Contact{ID: 2, Addr: address(1, 0)}
+		announce(t, k, early, Runs{{5, 5}})
+		for i := range maxPointers / perHost {
+			for port := range perHost + 1 {
+				kept := announce(t, k, transport.Contact{ID: transport.ID(100 + i), Addr: address(100+i, port)}, everything)
+				if kept && port == perHost {
+					t.Fatalf("a host has more than %d pointers", perHost)
+				}
+			}
+		}
+		if !announce(t, k, late, Runs{{5, 5}}) {
+			t.Error("a full keeper refused a new host")
+		}
+		got := holdersOf(k, 5)
+		if len(got) != maxPointers || !slices.Contains(got, early) || !slices.Contains(got, late) {
+			t.Errorf("%d pointers, want %d with both true ones", len(got), maxPointers)
+		}
+		if first := k.Lookup(Lookup{Shard: 5}); len(first.Holders) != FirstHolders || !first.More {
+			t.Errorf("the first reply has %d holders, and More is %v", len(first.Holders), first.More)
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package routing
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// Honest identities fall evenly over the space. Anyone can grind identities that
+// lie round one key, but such a crowd is far denser than chance allows. So the
+// network is measured where it is even, and a region is named by its radius,
+// which a crowd cannot shrink, and not by a count of the nearest, which it can fill.
+
+// Size estimates how many peers the network has, the table's owner included.
+// It is their exact number unless the table has a crowd, which it leaves out.
+//
+// A node that has copied only some slices names them, and the rest of the table
+// is then ignored. Slices of more than [SurveyBits] bits count for nothing.
+func (t *Table) Size(copied ...wire.Slice) int {
+	const perSlice = 1 << (bucketBits - SurveyBits)
+	var fine, coarse []int
+	t.mu.RLock()
+	for i := range uint64(1 << SurveyBits) {
+		s := wire.SliceOf(i<<(64-SurveyBits), SurveyBits)
+		covers := func(c wire.Slice) bool { return c.Bits <= s.Bits && c.Contains(transport.ID(s.Prefix)) }
+		if len(copied) > 0 && !slices.ContainsFunc(copied, covers) {
+			continue
+		}
+		sum := 0
+		for b := bucketOf(s.Prefix); b < bucketOf(s.Prefix)+perSlice; b++ {
+			n := t.buckets[b].len()
+			if t.self != 0 && b == bucketOf(uint64(t.self)) {
+				n++
+			}
+			fine, sum = append(fine, n), sum+n
+		}
+		coarse = append(coarse, sum)
+	}
+	t.mu.RUnlock()
+	// Many tight crowds stand out among buckets, and one loose crowd among slices.
+	return int(math.Round(min(evenMean(fine)*(1<<bucketBits), evenMean(coarse)*(1<<SurveyBits))))
+}
+
+// evenMean returns the mean of counts that should be alike, without those that
+// chance cannot explain. It starts from the lesser half, which holds no crowd,
+// and takes in greater counts for as long as they fit. It sorts counts.
+func evenMean(counts []int) float64 {
+	slices.Sort(counts)
+	sum, mean := 0, 0.0
+	for i, n := range counts {
+		if 2*i >= len(counts) && n > Plausible(mean) {
+			break
+		}
+		sum += n
+		mean = float64(sum) / float64(i+1)
+	}
+	return mean
+}
+
+// Plausible returns the most peers that chance puts in a region where so many
+// are expected. A Poisson count passes it less than once in a million. More is a crowd.
+func Plausible(expected float64) int { return int(expected + 5*math.Sqrt(expected) + 5) }
+
+// Radius returns the distance from any point within which a network of some
+// size is expected to have n peers.
+func Radius(size, n int) uint64 {
+	if size <= n {
+		return math.MaxUint64
+	}
+	return math.MaxUint64 / uint64(size) * uint64(n)
+}
+
+// Radius returns the distance within which n peers are expected, going by [Table.Size].
+func (t *Table) Radius(n int) uint64 { return Radius(t.Size(), n) }
+
+// Covering returns the least slice that holds all within radius of point.
+func Covering(point, radius uint64) wire.Slice {
+	return wire.SliceOf(point, bits.LeadingZeros64(radius))
+}
+
+// Within returns all contacts no further than radius from point, nearest first.
+func (t *Table) Within(point, radius uint64) []transport.Contact {
+	contacts := t.In(Covering(point, radius))
+	contacts = slices.DeleteFunc(contacts, func(c transport.Contact) bool { return uint64(c.ID)^point > radius })
+	SortByDistance(contacts, point)
+	return contacts
+}
+
+// EntriesAround returns n entries for someone who looks for a point, nearest first.
+// They are the nearest, unless a crowd has taken those places. Then a quarter
+// are the nearest, and the others are those of the region that stand apart from
+// the crowd. No short list can be proof against every crowd: [Table.Within] is.
+func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
+	expected := (n + 1) / 2
+	radius := t.Radius(expected)
+	region := slices.DeleteFunc(t.EntriesIn(Covering(point, radius)), func(e hint.Entry) bool { return uint64(e.ID)^point > radius })
+	if len(region) <= max(n, Plausible(float64(expected))) {
+		return t.Walk(point, n)
+	}
+	sortEntries(region, point)
+	nearest := (n + 3) / 4
+	found := slices.Concat(region[:nearest], loneliest(region[nearest:], n-nearest))
+	sortEntries(found, point)
+	return found
+}
+
+// loneliest returns the n entries that have the most empty space round them.
+// It reorders entries.
+func loneliest(entries []hint.Entry, n int) []hint.Entry {
+	if len(entries) <= n {
+		return entries
+	}
+	// Two honest peers are often close by chance, but seldom three.
+	const reach = 2
+	slices.SortFunc(entries, byID)
+	space := make(map[transport.ID]transport.ID, len(entries))
+	for i, c := range entries {
+		least := ^transport.ID(0)
+		for first := max(0, i-reach); first <= i && first+reach < len(entries); first++ {
+			least = min(least, entries[first+reach].ID-entries[first].ID)
+		}
+		space[c.ID] = least
+	}
+	slices.SortStableFunc(entries, func(a, b hint.Entry) int { return cmp.Compare(space[b.ID], space[a.ID]) })
+	return entries[:n]
+}

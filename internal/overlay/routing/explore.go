@@ -1,0 +1,224 @@
+package routing
+
+import (
+	"context"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+const (
+	// A member that keeps finding new peers runs its rounds faster, down to this.
+	firstRound = 250 * time.Millisecond
+	// districtSize is the least number of peers in a member's district, the slice
+	// round it that it keeps freshest. It holds the peers with which it may share a mirror.
+	districtSize = 2 * hint.Depth
+	// lookupEvery is the time between lookups of a settled member's own identity.
+	lookupEvery = 2 * time.Minute
+	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.
+	bootstrapOdds = 4
+	largeTable    = 1024
+)
+
+// explore finds the peers that this one does not know of. While the table
+// changes much, as at the start or after a partition, it copies all of it in
+// quick rounds. Otherwise it takes a few slices in each round.
+func (m *Member) explore(ctx context.Context, c Caller) {
+	lookedUp := time.Now()
+	turn, wait := rand.Uint64(), firstRound
+	for unsettled := m.table.Len() < largeTable; ; {
+		before := m.table.Len()
+		if unsettled || time.Since(lookedUp) > lookupEvery {
+			m.lookUpSelf(ctx, c)
+			lookedUp = time.Now()
+		}
+		grew, brought, ripe := false, news{}, true
+		if unsettled {
+			m.size.Store(0)
+			brought, ripe = m.copyAll(ctx, c)
+		} else {
+			turn++
+			m.size.Store(int64(m.table.Size()))
+			grew = m.copyNext(ctx, c, turn)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.recopy:
+			grew = true
+			if wait = 2 * firstRound; beat.Sleep(ctx, beat.Align(2*time.Second)) != nil { // for the others to move too
+				return
+			}
+		case <-time.After(beat.Align(wait/2 + rand.N(wait))):
+		}
+		// An unreachable peer has little use for its table, and must leave its router time to forget.
+		for m.Reach() == Unreachable && wait == round && time.Since(lookedUp) < 3*RouterMemory {
+			if beat.Sleep(ctx, beat.Align(time.Second)) != nil {
+				return
+			}
+		}
+		m.mu.Lock()
+		joined := m.joined
+		m.joined = 0
+		m.mu.Unlock()
+		busy := grew || brought.fresh+brought.changed > before/8 || joined > homeSize/4 || m.table.Len() > before+before/8
+		if busy && !unsettled {
+			wait = 4 * firstRound
+		}
+		if wait = min(2*wait, round); !ripe {
+			wait = min(wait, round/4)
+		}
+		// A large table is dear to copy, so that stops once a copy brings next to nothing new.
+		filling := before < largeTable || !ripe || brought.fresh > before/256 || brought.changed > before/32
+		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
+	}
+}
+
+func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
+	bootstrap := m.cfg.Bootstrap
+	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
+		bootstrap = nil
+	}
+	heard, depth := lookUp(ctx, c, m.table, bootstrap, uint64(m.table.self), homeSize)
+	heard = heard[:min(len(heard), 4*homeSize)]
+	// A newcomer's table says nothing of where its home ends, and it would ping all that it hears of.
+	home := m.home()
+	if home.Bits == 0 {
+		home = m.homeAmong(heard)
+	}
+	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
+	home = wire.SliceOf(uint64(m.table.self), min(home.Bits, depth))
+	m.learn(home, wire.Slice{}, Entries(heard), m.table.MergeEntries)
+}
+
+// learn takes in hearsay about a slice. What lies in the home slice counts only
+// once it has answered a ping, and so does a peer that has been dropped.
+func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
+	var near []hint.Entry
+	neighbours := m.neighbours()
+	m.mu.Lock()
+	m.weigh(home, neighbours, contacts)
+	far := make([]hint.Entry, 0, len(contacts))
+	for c, p := range m.peers {
+		if p.state == live && s.Contains(c.ID) {
+			far = append(far, hint.Entry{Contact: c})
+		}
+	}
+	for _, c := range contacts {
+		known := m.alive(c.Contact) != nil
+		if !known && home.Contains(c.ID) {
+			near = append(near, c)
+			known = m.table.Has(c.Contact)
+		}
+		if known || !home.Contains(c.ID) && !m.shunned(c.Contact) {
+			far = append(far, c)
+		}
+	}
+	// Only its own pings take a peer out of the home slice.
+	far = append(far, Entries(m.table.In(home))...)
+	sortEntries(near, uint64(m.table.self))
+	m.heardOf(Contacts(near[:min(len(near), 4*homeSize)]))
+	apply(s, far)
+	m.mu.Unlock()
+}
+
+// news counts what a copy has brought: unknown peers, and known ones whose hints have
+// changed or have not. The table's length would not tell, since true contacts may
+// take the place of a liar's false ones.
+type news struct{ fresh, changed, same int }
+
+func (n *news) add(more news) {
+	n.fresh, n.changed, n.same = n.fresh+more.fresh, n.changed+more.changed, n.same+more.same
+}
+
+// copySlice refreshes one slice.
+func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) news {
+	// The last source has answered a ping, in case all that the table has there is false.
+	sources := m.table.Sources(s)
+	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
+		sources = append(sources[:min(len(sources), maxSources-1)], witness)
+	}
+	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []hint.Entry) bool { return m.vet(ctx, c, home, s, answer) })
+	if !ok {
+		return news{}
+	}
+	believed := m.table.EntriesIn(s)
+	m.learn(home, s, append(contacts, m.overlooked(ctx, c, home, contacts, believed)...), m.table.ReplaceEntries)
+	now := m.table.EntriesIn(s)
+	known := shared(now, believed)
+	same, _ := compareHints(now, believed)
+	return news{len(now) - known, known - same, same}
+}
+
+func (m *Member) anyLive() (transport.Contact, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for c, p := range m.peers {
+		if p.state == live {
+			return c, true
+		}
+	}
+	return transport.Contact{}, false
+}
+
+// copyAll refreshes every slice, each from one of its own members: the near ones
+// halving toward home, and the far ones in sixteenths. While this peer's own
+// sixteenth still grows, so do the others, and in a large network it is too soon
+// to copy them. It returns what it brought, and whether it copied all.
+func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
+	home, self := m.home(), uint64(m.table.self)
+	top := min(home.Bits, SurveyBits)
+	own := wire.SliceOf(self, top)
+	var copies sync.WaitGroup
+	var mu sync.Mutex
+	start := func(s wire.Slice) {
+		copies.Go(func() {
+			brought := m.copySlice(ctx, c, home, s)
+			mu.Lock()
+			defer mu.Unlock()
+			sum.add(brought)
+		})
+	}
+
+	before := len(m.table.In(own))
+	start(home)
+	for depth := top + 1; depth <= home.Bits; depth++ {
+		start(wire.SliceOf(self^1<<(64-depth), depth))
+	}
+	if m.table.Len() >= largeTable {
+		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
+			return sum, false
+		}
+	}
+	for i := range uint64(1) << top {
+		if s := wire.SliceOf(i<<(64-top), top); s != own {
+			start(s)
+		}
+	}
+	copies.Wait()
+	return sum, true
+}
+
+// copyNext refreshes two slices. One is as large as a home slice and near it, and comes from
+// a peer that knows it at first hand. The other is a whole district, from one of its members.
+func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool) {
+	home, size := m.home(), m.size.Load()
+	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
+	district := wire.SliceOf(uint64(m.table.self), wide)
+	due := []wire.Slice{wire.SliceOf(district.Prefix|turn<<(64-narrow)<<wide>>wide, narrow)}
+	if far := wire.SliceOf(turn<<(64-wide), wide); far != district {
+		due = append(due, far)
+	}
+	for _, s := range due {
+		brought := m.copySlice(ctx, c, home, s)
+		grew = grew || brought.fresh+brought.changed > brought.same/2+4
+	}
+	return grew
+}

@@ -1,0 +1,122 @@
+package routing
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// Credible drops the contacts that source has no business naming.
+func Credible(source netip.AddrPort, contacts []transport.Contact) []transport.Contact {
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !credible(source, c) })
+}
+
+func credible(source netip.AddrPort, c transport.Contact) bool {
+	return c.ID != 0 && MayName(source, c.Addr)
+}
+
+// MayName reports whether to take an address from source. A peer on the
+// internet must not be able to aim a node at its own machine or network.
+func MayName(source, addr netip.AddrPort) bool {
+	switch from, ip := source.Addr(), addr.Addr(); {
+	case addr.Port() == 0:
+		return false
+	case ip.IsLoopback():
+		return from.IsLoopback()
+	case !ip.IsGlobalUnicast():
+		return false
+	default:
+		return transport.IsPublic(ip) || !transport.IsPublic(from)
+	}
+}
+
+// maxContactsReply bounds a list of contacts: a sixteenth of the widest table, on IPv6.
+const maxContactsReply = 512 << 10
+
+func askEntries(ctx context.Context, c Caller, to transport.Contact, ask transport.Ask) (transport.Contact, []hint.Entry, error) {
+	reply, err := c.Do(ctx, to, ask)
+	if err != nil {
+		return transport.Contact{}, nil, err
+	}
+	entries, err := wire.DecodeEntries(reply.Body)
+	return reply.From, slices.DeleteFunc(entries, func(e hint.Entry) bool { return !credible(to.Addr, e.Contact) }), err
+}
+
+// A Caller makes calls. *transport.Endpoint is one.
+type Caller interface {
+	Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error)
+}
+
+// askPing pings a peer.
+func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (transport.PublicKey, wire.Pong, error) {
+	q.To = to.Addr
+	reply, err := c.Do(ctx, to, transport.Ask{Body: q.Encode(), Expect: 1 + hint.Size + wire.MaxStatus, Limit: 1})
+	if err != nil {
+		return transport.PublicKey{}, wire.Pong{}, err
+	}
+	pong, err := wire.DecodePong(reply.Body)
+	return reply.Key, pong, err
+}
+
+// AskNearest asks a peer for n peers round a point, as [Table.EntriesAround] picks them. It also returns who answered.
+func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
+	from, entries, err := AskNearestEntries(ctx, c, to, point, n)
+	return from, Contacts(entries), err
+}
+
+// AskNearestEntries is [AskNearest] with hints.
+func AskNearestEntries(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []hint.Entry, error) {
+	n = min(n, wire.MaxNearest)
+	from, entries, err := askEntries(ctx, c, to, transport.Ask{
+		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + entrySize*n, Limit: 4 + (26+hint.Size)*n,
+	})
+	sortEntries(entries, point)
+	return from, entries[:min(n, len(entries))], err
+}
+
+// AskSlice asks a peer for all the peers in a slice, itself included.
+func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]transport.Contact, error) {
+	entries, err := AskSliceEntries(ctx, c, to, s)
+	return Contacts(entries), err
+}
+
+// AskSliceEntries is [AskSlice] with hints.
+func AskSliceEntries(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]hint.Entry, error) {
+	from, entries, err := askEntries(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
+	if err != nil {
+		return nil, err
+	}
+	// A member names itself, at the address that it vouches for, which may not be the one that was called.
+	if !slices.ContainsFunc(entries, func(e hint.Entry) bool { return e.ID == from.ID }) {
+		entries = append(entries, hint.Entry{Contact: from})
+	}
+	return slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) }), nil
+}
+
+// Resolve turns a root file's bootstrap entries into contacts of unknown
+// identity. It leaves out the names that do not resolve now.
+func Resolve(ctx context.Context, bootstrap []string) []transport.Contact {
+	var contacts []transport.Contact
+	for _, entry := range bootstrap {
+		if addr, err := netip.ParseAddrPort(entry); err == nil {
+			contacts = append(contacts, transport.Contact{Addr: addr})
+			continue
+		}
+		host, service, _ := net.SplitHostPort(entry)
+		port, err := strconv.ParseUint(service, 10, 16)
+		if err != nil {
+			continue
+		}
+		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		for _, ip := range ips {
+			contacts = append(contacts, transport.Contact{Addr: netip.AddrPortFrom(ip.Unmap(), uint16(port))})
+		}
+	}
+	return contacts
+}

@@ -1,0 +1,170 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// A peer tells its own hint to those in its home slice, who check it against the
+// round trip, add what they have found, and give it to whoever copies the slice.
+
+// hints is the part of a [Member]'s state that has to do with hints. Its lock guards it.
+type hints struct {
+	own, published hint.Hint
+	// findings holds what this peer has itself found of others.
+	findings *recent.Map[transport.Contact, finding]
+	// These bound the pings that publish a change, and those that check a doubtful round trip or hint.
+	publishing, checking *rate.Limiter
+	landmarks            landmarks
+	// surprise is a running share of the answers that showed a new place or a changed path.
+	surprise float64
+}
+
+// A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for findingLife after.
+type finding struct {
+	failing bool
+	at      time.Time
+}
+
+const findingLife = 10 * time.Minute
+
+func newHints(place hint.Place) hints {
+	own := hint.Hint{Place: place, Settled: true}
+	return hints{
+		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
+		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
+	}
+}
+
+// Hint returns what this peer says of itself.
+func (m *Member) Hint() hint.Hint {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.own
+}
+
+// SetStanding says whether this peer holds the shards that it should, and
+// whether it keeps mirrors. Until it is called, the peer is settled and keeps none.
+func (m *Member) SetStanding(settled, mirrors bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.own.Settled != settled || m.own.Mirrors != mirrors {
+		m.own.Settled, m.own.Mirrors = settled, mirrors
+		beat.Signal(m.remeasure)
+	}
+}
+
+// SetFailing says whether this peer has itself found that another does not deliver.
+func (m *Member) SetFailing(c transport.Contact, failing bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.findings.Put(c, finding{failing, time.Now()})
+	m.table.SetHint(c, m.judged(c, m.table.Hint(c), false))
+}
+
+// publish tells the home slice of a change in this peer's hint.
+func (m *Member) publish() {
+	speed := hint.Speed(0)
+	if m.cfg.Uplink != nil {
+		speed = hint.SpeedOf(m.cfg.Uplink())
+	}
+	home := m.table.In(m.home())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if old := m.own.Uplink; old == 0 || max(speed, old)-min(speed, old) > 1 { // not at every rounding
+		m.own.Uplink = speed
+	}
+	if m.own == m.published || !m.publishing.Allow() {
+		return
+	}
+	// If this peer has moved far, the whole frame may have.
+	if from := m.published.Place; from.Known() && !from.Agrees(m.own.Place) {
+		beat.Signal(m.recopy)
+	}
+	m.published = m.own
+	for _, c := range home {
+		if p := m.alive(c); p != nil {
+			p.owed = true
+			m.ping(c)
+		}
+	}
+}
+
+// The methods below run with m.mu held.
+
+// measured takes in a neighbour's answer to a ping.
+func (m *Member) measured(p *peer, said hint.Hint, took time.Duration) {
+	changed := p.rtt.Add(took)
+	if p.said.Place.Known() {
+		m.surprised(changed || !p.said.Place.Agrees(said.Place))
+	}
+	m.described(p, said)
+	// A first sample needs another only if it tells against the peer.
+	rtt, sure := p.rtt.Get()
+	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && m.checking.Allow() {
+		m.pingIfEasy(p.Contact)
+	}
+}
+
+// surprised has the place measured again once a third of answers are news. Liars alone are too few for that.
+func (m *Member) surprised(news bool) {
+	if m.surprise -= m.surprise / 8; news {
+		m.surprise += 1.0 / 8
+	}
+	if m.surprise > mostSurprise {
+		beat.Signal(m.remeasure)
+	}
+}
+
+const mostSurprise = 1.0 / 3
+
+// described takes in a peer's word on itself. Others' word that it fails stands until it has moved.
+func (m *Member) described(p *peer, said hint.Hint) {
+	held := m.table.Hint(p.Contact)
+	said.Place = cmp.Or(said.Place, held.Place) // one that has restarted is where it was
+	p.said = said
+	m.table.SetHint(p.Contact, m.judged(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
+}
+
+// judged returns a peer's hint with this one's findings, which outrank hearsay that it fails.
+func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
+	h.Failing = hearsay
+	if found, ok := m.findings.Get(c); ok && slices.Contains(m.watched, c) {
+		h.Failing = found.failing
+		m.findings.Put(c, finding{found.failing, time.Now()})
+	} else if time.Since(found.at) < findingLife {
+		h.Failing = found.failing
+	}
+	if p := m.alive(c); p != nil && m.landmarks.calm() {
+		rtt, sure := p.rtt.Get()
+		h.Failing = h.Failing || sure && m.landmarks.Contradicts(hint.Sample{Place: h.Place, RTT: rtt})
+	}
+	return h
+}
+
+// weigh puts what this peer knows at first hand in place of the hints in a copy. A
+// peer of which the copy says otherwise is pinged, in case its last word was missed.
+func (m *Member) weigh(home wire.Slice, neighbours []transport.Contact, copied []hint.Entry) {
+	for i, e := range copied {
+		if e.Hint == (hint.Hint{}) {
+			continue
+		}
+		h, hearsay := e.Hint, e.Failing
+		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || time.Since(p.heard) < round) {
+			h, hearsay = p.said, hearsay && !slices.Contains(neighbours, e.Contact)
+			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(p.heard) > round && m.checking.Allow() {
+				m.pingIfEasy(e.Contact)
+			}
+		}
+		copied[i].Hint = m.judged(e.Contact, h, hearsay)
+	}
+}

@@ -1,0 +1,202 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// A peer finds its place from the round trips to some landmarks. They are drawn from
+// the whole table: neighbours alone would tie only small groups to one frame.
+
+const (
+	// FarLandmarks are drawn at random.
+	FarLandmarks = 24
+	// NearLandmarks are the nearest that have been timed. Without them, a small site could not be told from a slow line.
+	NearLandmarks = 8
+	// While places move, a pass over all landmarks follows the last by passGap. It is
+	// calm after calmPasses with no change, which is as many as a longer round trip needs to count.
+	passGap    = time.Second
+	calmPasses = 3
+	// A frame forms in some 15 passes. Beyond a burst of passBurst, nothing can cause more than one in passEvery.
+	passBurst = 48
+	passEvery = 3 * round
+	// landmarkTimeout is twice the longest round trip that a place can stand for.
+	landmarkTimeout = 1500 * time.Millisecond
+)
+
+type landmark struct {
+	transport.Contact
+	place  hint.Place
+	rtt    hint.RoundTrip
+	misses int // in a row
+}
+
+func (l *landmark) delay() time.Duration {
+	rtt, _ := l.rtt.Get()
+	return cmp.Or(rtt, landmarkTimeout)
+}
+
+// landmarks is the state of a peer's measuring. Only [Member.measure] changes it.
+type landmarks struct {
+	hint.Tracker
+	far, near []*landmark // the far ones oldest first
+	// drawnFrom is the table's length when the far ones were drawn.
+	drawnFrom int
+	// passes is how many more are due.
+	passes int
+}
+
+func (ls *landmarks) calm() bool { return ls.passes == 0 }
+
+func (ls *landmarks) all() []*landmark { return slices.Concat(ls.far, ls.near) }
+
+// measure keeps this peer's place and publishes its hint, until ctx ends.
+func (m *Member) measure(ctx context.Context, c Caller) {
+	random, budget := rand.New(rand.NewPCG(rand.Uint64(), 0)), rate.NewLimiter(rate.Every(passEvery), passBurst)
+	ls := &m.landmarks
+	m.mu.Lock()
+	if ls.Tracker = hint.At(m.own.Place); m.own.Place.Known() {
+		ls.drawnFrom = m.table.Len()
+	}
+	m.mu.Unlock()
+	for turn, checked := 0, time.Now(); ; turn++ {
+		member := m.Reach() == Reachable && m.table.Len() > 0
+		m.mu.Lock()
+		if !ls.Place().Known() || m.surprise > mostSurprise || m.table.Len() > 2*ls.drawnFrom {
+			ls.passes, m.surprise = calmPasses, 0
+		}
+		pass := member && !ls.calm() && m.strain() == 1 && budget.Allow()
+		m.mu.Unlock()
+
+		if pass {
+			m.pass(ctx, c, random, m.drawLandmarks())
+		} else if member && time.Since(checked) >= 2*round && len(ls.far) > 0 {
+			checked = time.Now()
+			all := m.drawLandmarks()
+			m.pass(ctx, c, random, all[turn%max(len(all), 1):][:min(len(all), 1)])
+		}
+		if member && (ls.calm() || !pass) {
+			m.publish()
+		}
+		if beat.Sleep(ctx, beat.Align(passGap)) != nil {
+			return
+		}
+		if member && (ls.calm() || !pass) || m.Reach() == Unreachable {
+			select {
+			case <-ctx.Done():
+			case <-m.remeasure:
+			case <-time.After(beat.Align(round)):
+			}
+		}
+	}
+}
+
+// drawLandmarks replaces the landmarks that are gone, tries some that seem nearer, and returns them all.
+func (m *Member) drawLandmarks() []*landmark {
+	ls := &m.landmarks
+	gone := func(l *landmark) bool { return l.misses > 1 }
+	ls.far, ls.near = slices.DeleteFunc(ls.far, gone), slices.DeleteFunc(ls.near, gone)
+	// Those that were drawn from a much smaller table are mostly neighbours.
+	if size := m.table.Len(); size > 2*ls.drawnFrom {
+		ls.far, ls.drawnFrom = nil, size
+	}
+	isNew := func(c transport.Contact) bool {
+		is := func(l *landmark) bool { return l.ID == c.ID }
+		return !slices.ContainsFunc(ls.far, is) && !slices.ContainsFunc(ls.near, is)
+	}
+	for _, c := range m.table.Sample(FarLandmarks - len(ls.far)) {
+		if isNew(c) {
+			ls.far = append(ls.far, &landmark{Contact: c})
+		}
+	}
+
+	slices.SortFunc(ls.near, func(a, b *landmark) int { return cmp.Compare(a.delay(), b.delay()) })
+	ls.near = ls.near[:min(len(ls.near), NearLandmarks)]
+	if ls.calm() {
+		return ls.all()
+	}
+	// The best of so many is at the same site, if that has a twentieth of the peers.
+	type candidate struct {
+		transport.Contact
+		rtt time.Duration
+	}
+	var candidates []candidate
+	for _, e := range m.table.Walk(rand.Uint64(), 2*homeSize) {
+		candidates = append(candidates, candidate{e.Contact, ls.Place().RTT(e.Place)})
+	}
+	m.mu.Lock()
+	for c, p := range m.peers {
+		if rtt, _ := p.rtt.Get(); p.state == live {
+			candidates = append(candidates, candidate{c, rtt})
+		}
+	}
+	m.mu.Unlock()
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rtt, b.rtt) })
+	for _, c := range candidates {
+		if c.rtt > 0 && len(ls.near) < NearLandmarks+2 && isNew(c.Contact) {
+			ls.near = append(ls.near, &landmark{Contact: c.Contact})
+		}
+	}
+	return ls.all()
+}
+
+// pass times some landmarks, and moves this peer if all that is known calls for that.
+func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*landmark) {
+	var pings sync.WaitGroup
+	news := make([]bool, len(due))
+	for i, l := range due {
+		pings.Go(func() {
+			m.pace(ctx, l.Contact)
+			news[i] = l.time(ctx, c)
+		})
+	}
+	pings.Wait()
+	ls, changed := &m.landmarks, 0
+	var samples []hint.Sample
+	for _, l := range ls.all() {
+		if rtt, _ := l.rtt.Get(); rtt > 0 {
+			samples = append(samples, hint.Sample{Place: l.place, RTT: rtt})
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, isNews := range news {
+		if isNews {
+			changed++
+		}
+	}
+	if ls.calm() && len(due) == 1 {
+		ls.Freeze()
+		m.surprised(changed > 0)
+		return
+	}
+	if ls.passes = max(ls.passes-1, 0); ls.Step(samples, random) || 3*changed > len(due) {
+		ls.passes = calmPasses
+	}
+	m.own.Place, m.surprise = ls.Place(), 0
+}
+
+// time pings a landmark, and reports whether it has moved or its path has changed.
+func (l *landmark) time(ctx context.Context, c Caller) (news bool) {
+	ctx, cancel := context.WithTimeout(ctx, landmarkTimeout)
+	defer cancel()
+	start := time.Now()
+	_, pong, err := askPing(ctx, c, l.Contact, wire.Ping{})
+	if l.misses++; err != nil || pong.Reach != Reachable {
+		return false
+	}
+	news = l.rtt.Add(max(time.Since(start), time.Microsecond)) || l.place.Known() && l.place != pong.Hint.Place
+	l.place, l.misses = pong.Hint.Place, 0
+	return news
+}

@@ -1,0 +1,265 @@
+package routing
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// MemberConfig sets up a [Member].
+type MemberConfig struct {
+	Table *Table
+	// Bootstrap holds the root file's entries.
+	Bootstrap []string
+	// Known is other peers to join through.
+	Known []transport.Contact
+	// Sent must be told of all that the peer's endpoint sends.
+	Sent *SentLog
+	// Local is the machine's IP addresses on which the peer listens, at Port.
+	Local []netip.Addr
+	Port  uint16
+	// Advertise is where others reach this peer, if it is not to find that out.
+	Advertise netip.AddrPort
+	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
+	MappedPort func() uint16
+	// NewSocket, if not nil, opens a socket on another port, from which to dial a peer that asks.
+	NewSocket func() (transport.Conn, error)
+	// FilteredUntil is when a router will have forgotten whom the peer called
+	// before it was restarted, if it was unreachable then. It is silent until that time.
+	FilteredUntil time.Time
+	// Place is where the peer is, if that is known at the start.
+	Place hint.Place
+	// Uplink, if not nil, returns the measured speed of the peer's line, in bytes a second, or zero.
+	Uplink func() int
+	// Status returns what to say in answer to a ping: at most wire.MaxStatus bytes.
+	Status func() []byte
+}
+
+// A Neighbour is a peer that has answered its latest ping, and said that strangers reach it at that address.
+type Neighbour struct {
+	transport.Contact
+	Key transport.PublicKey
+	// Status is from that answer.
+	Status []byte
+	// Since is when the present run of answers began.
+	Since time.Time
+}
+
+// A Member keeps a peer's place in the overlay. It joins, makes itself known,
+// pings the peers near it, and keeps the rest of its table fresh. Route
+// [Types] to it, and call Run. It is safe for concurrent use.
+type Member struct {
+	cfg     MemberConfig
+	checker *checker
+	caller  atomic.Pointer[Caller] // set by Run
+	// size is the network's, once the table is full enough to tell.
+	size atomic.Int64
+	// changes is for the member's owner. wake has queued pings sent, remeasure the
+	// peer's place measured, and recopy the whole table copied.
+	changes, wake, remeasure, recopy chan struct{}
+	dials, alarms, flows             *rate.Limiter
+
+	mu sync.Mutex
+	roster
+	hints
+	watched []transport.Contact
+	callers *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
+	alarmed time.Time
+}
+
+// Types lists the requests that a [Member] serves.
+var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
+
+// NewMember returns a member that has not yet joined.
+func NewMember(cfg MemberConfig) *Member {
+	if cfg.Sent == nil {
+		cfg.Sent = NewSentLog()
+	}
+	signal := func() chan struct{} { return make(chan struct{}, 1) }
+	m := &Member{
+		cfg: cfg, changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
+		dials:   rate.NewLimiter(dialsASecond, dialBurst),
+		alarms:  rate.NewLimiter(rate.Every(alarmEvery), 2),
+		flows:   rate.NewLimiter(newFlows, newFlows),
+		hints:   newHints(cfg.Place),
+		callers: recent.New[transport.Contact, time.Time](callersKept),
+	}
+	m.roster = roster{
+		table: cfg.Table, peers: map[transport.Contact]*peer{},
+		changed: func() { beat.Signal(m.changes) }, queued: func() { beat.Signal(m.wake) },
+	}
+	m.checker = newChecker(cfg, m.announce)
+	return m
+}
+
+// maxWatched bounds the peers that are watched; the nearest stay.
+const maxWatched = 256
+
+// Watch sets the peers that are neighbours however far away they are. One that
+// is new to the list is pinged at once, unless it has been within a round, and
+// is no neighbour until it has answered.
+func (m *Member) Watch(contacts []transport.Contact) {
+	contacts = slices.Clone(contacts)
+	SortByDistance(contacts, uint64(m.table.self))
+	contacts = contacts[:min(len(contacts), maxWatched)]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if slices.Equal(contacts, m.watched) {
+		return
+	}
+	for _, c := range contacts {
+		switch p := m.peers[c]; {
+		case slices.Contains(m.watched, c):
+		case p == nil || p.state != live && time.Since(p.pinged) > round:
+			m.ping(c)
+		case p.state == live && time.Since(p.pinged) > round+overdue:
+			if m.pingIfEasy(c); p.busy {
+				p.stale = true
+				continue
+			}
+			fallthrough
+		default:
+			m.changed()
+		}
+	}
+	m.watched = contacts
+}
+
+// Neighbours returns the live peers among the nearest and the watched, nearest
+// first. One that dies leaves this list within 15 seconds.
+func (m *Member) Neighbours() []Neighbour { return m.those(live, m.neighbours()) }
+
+// Guests returns the watched peers that answer this one, though strangers cannot
+// reach them. Their copies can be read from here, and must not be counted.
+func (m *Member) Guests() []Neighbour {
+	m.mu.Lock()
+	watched := m.watched
+	m.mu.Unlock()
+	return m.those(guest, watched)
+}
+
+func (m *Member) those(s state, among []transport.Contact) (found []Neighbour) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range among {
+		if p := m.peers[c]; p != nil && p.state == s && !p.stale {
+			found = append(found, p.Neighbour)
+		}
+	}
+	return found
+}
+
+// Silent reports whether a peer has been pinged and is not live, and since when. A guest is silent too.
+func (m *Member) Silent(c transport.Contact) (since time.Time, is bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[c]; p != nil && (p.state == silent || p.state == guest) {
+		return p.absent, true
+	}
+	return time.Time{}, false
+}
+
+// Changed signals one receiver after a peer near this one has come, gone or
+// changed its status, or [Member.Reach] has changed.
+func (m *Member) Changed() <-chan struct{} { return m.changes }
+
+// Reach returns whether strangers can call this peer. Unless they can, it is in no table.
+func (m *Member) Reach() Reach {
+	_, reach := m.checker.state()
+	return reach
+}
+
+// Checked is closed once [Member.Reach] is no longer [Unchecked].
+func (m *Member) Checked() <-chan struct{} { return m.checker.decided }
+
+// Addr returns the address to which [Member.Reach] applies, if one has been tried.
+func (m *Member) Addr() netip.AddrPort {
+	addr, _ := m.checker.state()
+	return addr
+}
+
+// CalledBy must be told where each request comes from, before it is answered.
+func (m *Member) CalledBy(from netip.AddrPort) { m.checker.calledBy(from) }
+
+// self returns this peer's entry, or the zero one unless strangers can reach it.
+func (m *Member) self() hint.Entry {
+	if addr, reach := m.checker.state(); reach == Reachable {
+		return hint.Entry{Contact: transport.Contact{ID: m.table.self, Addr: addr}, Hint: m.Hint()}
+	}
+	return hint.Entry{}
+}
+
+// announce pings the live peers, who then ping back and learn of this one's new reach or address.
+func (m *Member) announce() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for c, p := range m.peers {
+		if p.state == live || p.busy {
+			p.owed = true
+			m.ping(c)
+		}
+	}
+	m.changed()
+}
+
+// Serve implements [transport.Handler].
+func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Response {
+	if q, err := wire.DecodePing(req.Body); err == nil {
+		return m.pong(req, q)
+	}
+	if q, err := wire.DecodeObserve(req.Body); err == nil {
+		return m.observe(req, q)
+	}
+	if q, err := wire.DecodeDialBack(req.Body); err == nil {
+		return m.dialBack(ctx, req, q)
+	}
+	if number, err := wire.DecodeDial(req.Body); err == nil {
+		m.checker.dialed(number, req.From)
+		return transport.Response{}
+	}
+	var entries []hint.Entry
+	if q, err := wire.DecodeNearest(req.Body); err == nil {
+		entries = m.table.EntriesAround(q.Point, q.Count)
+	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
+		if !req.Proved && entrySize*m.table.Len()>>min(s.Bits, 32) > req.Room {
+			return transport.Response{NeedProof: true}
+		}
+		entries = m.table.EntriesIn(s)
+		if self := m.self(); self.ID != 0 && s.Contains(self.ID) {
+			entries = append(entries, self)
+		}
+	} else {
+		return transport.Response{}
+	}
+	return transport.Response{Body: wire.AppendEntries(nil, entries), Class: transport.Urgent}
+}
+
+func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
+	if credible(req.From, q.From) {
+		m.mu.Lock()
+		known := m.alive(q.From) != nil
+		if req.Proved && (!known || q.News && req.From.Addr() == q.From.Addr.Addr()) {
+			m.calledBy(q.From)
+		}
+		m.mu.Unlock()
+		if !known && !req.Proved {
+			return transport.Response{NeedProof: true} // or a forged source would draw our pings
+		}
+	}
+	pong := wire.Pong{Reach: m.checker.vouch(q.To), Hint: m.Hint()}
+	if m.cfg.Status != nil {
+		pong.Status = m.cfg.Status()
+	}
+	return transport.Response{Body: pong.Encode(), Class: transport.Urgent}
+}

@@ -1,0 +1,329 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// A home router admits only hosts that the peer has called, so its neighbours
+// can say nothing of whether a client could. To find out, it asks a relay to
+// have a dialer send it one datagram, and picks a dialer that it has not called.
+
+const (
+	// RouterMemory is how long after a peer has sent to a host its router may
+	// admit that host: RFC 4787's two minutes, and time for a packet to travel.
+	RouterMemory = 130 * time.Second
+	// longestMemory allows for routers that remember longer. The RFC suggests five minutes.
+	longestMemory = 10 * time.Minute
+	// A settled verdict is checked by one dial in recheckEvery, and an unsettled
+	// one by rounds that double up to widestRound dials.
+	recheckEvery = 45 * time.Second
+	widestRound  = 8
+	// roundGap is the least time between rounds.
+	roundGap = time.Second / 2
+	// spareGap is the two round trips in which a relay on the far side of the world answers.
+	spareGap = 700 * time.Millisecond
+	// dialWait is how long a dial may take longer than the word that it was sent.
+	dialWait = 2 * time.Second
+	// poolSize is how many peers the relays are drawn from.
+	poolSize = 48
+	// addressQuorum is how many hosts must agree on an address, if so many answer.
+	addressQuorum = 3
+)
+
+// A checker keeps a peer's verdict on its own address. Its lock comes after a [Member]'s.
+type checker struct {
+	cfg MemberConfig
+	// onChange is called, with no lock held, when the verdict or the address has changed.
+	onChange func()
+	wake     chan struct{}
+	decided  chan struct{} // closed at the first verdict
+
+	mu      sync.Mutex
+	addr    netip.AddrPort // in use, or last tried
+	verdict verdict
+	// stalled counts the observations since the last new voter that elected no address.
+	stalled int
+	turn    int // among the ports to try
+	dials   map[wire.Dial]*dial
+	// heard are peers that relays have named, and passedOver the relays that
+	// did not answer and the dialers that could not be asked.
+	heard      []transport.Contact
+	passedOver *recent.Map[netip.AddrPort, time.Time]
+	// asked holds when each relay was last asked, by its IP address.
+	asked *recent.Map[netip.Addr, time.Time]
+}
+
+// A dial is one that has been asked for.
+type dial struct {
+	addr    netip.AddrPort
+	dialer  transport.Contact
+	arrived chan struct{}
+	// pass ends the dial's round.
+	pass context.CancelFunc
+}
+
+func newChecker(cfg MemberConfig, onChange func()) *checker {
+	return &checker{
+		cfg: cfg, onChange: onChange, wake: make(chan struct{}, 1), decided: make(chan struct{}),
+		dials:      map[wire.Dial]*dial{},
+		passedOver: recent.New[netip.AddrPort, time.Time](2 * poolSize),
+		asked:      recent.New[netip.Addr, time.Time](poolSize),
+	}
+}
+
+func (k *checker) state() (netip.AddrPort, Reach) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.addr, k.verdict.reach
+}
+
+// nudge has a peer without a verdict try again soon, since it has heard of another.
+func (k *checker) nudge() {
+	if _, reach := k.state(); reach == Unchecked {
+		beat.Signal(k.wake)
+	}
+}
+
+// hasAsked reports whether a host has lately been this peer's relay.
+func (k *checker) hasAsked(ip netip.Addr) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	at, _ := k.asked.Get(ip)
+	return time.Since(at) < RouterMemory
+}
+
+// vouch returns this peer's word on an address at which it has been called.
+func (k *checker) vouch(addr netip.AddrPort) Reach {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if addr == k.addr {
+		return k.verdict.reach
+	}
+	for _, d := range k.dials {
+		if d.addr == addr {
+			return Unchecked
+		}
+	}
+	if k.verdict.reach == Unchecked {
+		return Unchecked
+	}
+	return wire.Elsewhere
+}
+
+// change runs f under the lock, and makes known what it has changed.
+func (k *checker) change(f func()) {
+	k.mu.Lock()
+	addr, reach := k.addr, k.verdict.reach
+	f()
+	changed := reach != k.verdict.reach || reach == Reachable && addr != k.addr
+	if changed && reach == Unchecked {
+		close(k.decided)
+	}
+	k.mu.Unlock()
+	if changed {
+		k.onChange()
+	}
+}
+
+// isStranger reports whether a packet from a host would have to pass a router
+// that has forgotten the host, on its way to an address of this peer.
+func (k *checker) isStranger(from, to netip.AddrPort, memory time.Duration) bool {
+	return from.Addr() != to.Addr() && MayName(to, from) && k.cfg.Sent.quietFor(from.Addr(), memory)
+}
+
+// dialed takes in a dial that has arrived.
+func (k *checker) dialed(number wire.Dial, from netip.AddrPort) {
+	k.change(func() {
+		d := k.dials[number]
+		if d == nil {
+			return
+		}
+		beat.Signal(d.arrived)
+		if k.isStranger(from, d.addr, RouterMemory) {
+			k.addr = d.addr
+			k.verdict.reached()
+			d.pass()
+		}
+	})
+}
+
+// calledBy notes a request. While strangers get through, no miss counts. That
+// holds only once the router has forgotten what this peer did before it started.
+func (k *checker) calledBy(from netip.AddrPort) {
+	if !k.cfg.Sent.quietFor(from.Addr(), longestMemory) {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case k.addr.IsValid() && !k.isStranger(from, k.addr, longestMemory), time.Now().Before(k.cfg.FilteredUntil):
+	case k.verdict.reach == Unchecked:
+		k.verdict.visited = true
+	case k.verdict.reach == Reachable && time.Since(k.cfg.Sent.start) > longestMemory:
+		k.verdict.reached()
+	}
+}
+
+// run checks until ctx ends. callers returns the peers that have lately asked this one for a check.
+func (k *checker) run(ctx context.Context, c Caller, callers func() []transport.Contact) {
+	if beat.Sleep(ctx, time.Until(k.cfg.FilteredUntil)) != nil {
+		return
+	}
+	for width, pause := 2, time.Duration(0); ; {
+		next, answered := k.round(ctx, c, k.relays(ctx, width, callers()))
+		width, pause = min(2*width, widestRound), min(2*pause+firstRound, round)
+		wait := pause
+		if _, reach := k.state(); next == settle {
+			width, pause, wait = 1, 0, recheckEvery/2+rand.N(recheckEvery)
+		} else if answered && reach == Unchecked {
+			pause, wait = 0, 0
+		}
+		gap := roundGap
+		if next == rest {
+			width, gap = 1, RouterMemory+2*time.Second // the log counts whole seconds
+		}
+		if beat.Sleep(ctx, beat.Align(gap)) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.wake:
+		case <-time.After(beat.Align(wait)):
+		}
+	}
+}
+
+// round has each relay arrange a dial, and returns what to do next,
+// and whether any relay answered.
+func (k *checker) round(ctx context.Context, c Caller, drawn draw) (next step, answered bool) {
+	ctx, pass := context.WithCancel(ctx)
+	defer pass()
+	// Once one relay has answered, the dead ones must not hold the round up.
+	observing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var (
+		trials sync.WaitGroup
+		// These are guarded by k.mu.
+		results   []result
+		reachedAt netip.AddrPort
+	)
+	someone := make(chan struct{})
+	heard := sync.OnceFunc(func() {
+		close(someone)
+		time.AfterFunc(stragglerTime, giveUp)
+	})
+	for i, relay := range slices.Concat(drawn.relays, drawn.spares) {
+		trials.Go(func() {
+			if turn := i - len(drawn.relays); turn >= 0 {
+				select {
+				case <-someone:
+					return
+				case <-ctx.Done():
+					return
+				case <-time.After(time.Duration(turn+1) * spareGap):
+				}
+			}
+			relay, seen, ok := k.observe(observing, c, relay)
+			if !ok {
+				return
+			}
+			heard()
+			d := &dial{arrived: make(chan struct{}, 1), pass: pass}
+			r, sent := k.try(ctx, c, relay, seen, d)
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			if answered = true; sent {
+				results = append(results, r)
+			}
+			if r.arrived {
+				reachedAt = d.addr
+			}
+		})
+	}
+	if trials.Wait(); ctx.Err() != nil {
+		return settle, true
+	}
+	k.change(func() {
+		if reachedAt.IsValid() {
+			k.addr = reachedAt
+		}
+		next = k.verdict.round(results, k.cfg.Table.otherHosts)
+	})
+	return next, answered
+}
+
+// try asks one relay for a dial. It reports false if none was sent.
+func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, seen wire.Observation, d *dial) (result, bool) {
+	number := wire.Dial(rand.Uint64())
+	k.mu.Lock()
+	if k.plan(d, relay, seen); d.addr.IsValid() {
+		k.dials[number] = d
+		if k.verdict.reach == Unchecked && k.verdict.passed == 0 {
+			k.addr = d.addr
+		}
+	}
+	k.mu.Unlock()
+	if !d.addr.IsValid() {
+		return result{}, false
+	}
+
+	r := result{relay: relay, dialer: relay, member: seen.Reach == Reachable}
+	if d.dialer.ID != 0 {
+		r.dialer, r.stranger = d.dialer, true
+	}
+	sent := askDialBack(ctx, c, relay, wire.DialBack{Dial: number, Addr: d.addr, Dialer: d.dialer}, 2*pingTimeout)
+	if sent {
+		select {
+		case <-d.arrived:
+			r.arrived = true
+		case <-time.After(dialWait):
+		case <-ctx.Done():
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if delete(k.dials, number); !sent && ctx.Err() == nil {
+		k.passedOver.Put(r.dialer.Addr, time.Now())
+	}
+	return r, sent
+}
+
+// observe asks a relay where this peer's packets come from. It returns the relay with its identity.
+func (k *checker) observe(ctx context.Context, c Caller, relay transport.Contact) (transport.Contact, wire.Observation, bool) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	self := k.cfg.Table.self
+	k.mu.Lock()
+	k.asked.Put(relay.Addr.Addr(), time.Now())
+	k.mu.Unlock()
+	reply, err := c.Do(ctx, relay, transport.Ask{Body: wire.Observe{From: self}.Encode(), Limit: 32 + 26*wire.MaxDialers})
+	seen, malformed := wire.DecodeObservation(reply.Body)
+	if err != nil || malformed != nil || reply.From.ID == self {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.passedOver.Put(relay.Addr, time.Now())
+		return relay, seen, false
+	}
+	seen.Dialers = Credible(relay.Addr, seen.Dialers)
+	rand.Shuffle(len(seen.Dialers), func(i, j int) { seen.Dialers[i], seen.Dialers[j] = seen.Dialers[j], seen.Dialers[i] })
+	return reply.From, seen, true
+}
+
+// askDialBack reports whether a peer says that a dial was tried.
+func askDialBack(ctx context.Context, c Caller, to transport.Contact, q wire.DialBack, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := c.Do(ctx, to, transport.Ask{Body: q.Encode(), Limit: 1, Slow: true})
+	return err == nil && slices.Equal(reply.Body, []byte{1})
+}

@@ -1,0 +1,121 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// This file chooses the relay, the dialer and the address for each dial of a check.
+
+// A draw is the relays of a round, one for each dial, and spares to try in turn while none answers.
+type draw struct{ relays, spares []transport.Contact }
+
+// relays draws the relays for a round. A peer that is asked is a stranger no
+// more, so where strangers are few it asks those that it has called anyway, and one other.
+func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact) draw {
+	pool := k.cfg.Table.Sample(poolSize)
+	_, reach := k.state()
+	if reach != Reachable || len(pool) == 0 {
+		pool = slices.Concat(pool, k.cfg.Known, Resolve(ctx, k.cfg.Bootstrap), callers[:min(len(callers), widestRound)])
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if reach == Unchecked {
+		pool = append(pool, k.heard...)
+	}
+	slices.SortFunc(pool, func(a, b transport.Contact) int { return a.Addr.Compare(b.Addr) })
+	pool = slices.CompactFunc(pool, func(a, b transport.Contact) bool { return a.Addr == b.Addr })
+	if fresh := slices.DeleteFunc(slices.Clone(pool), k.isPassedOver); len(fresh) > 0 {
+		pool = fresh
+	}
+	rand.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
+	called := slices.DeleteFunc(slices.Clone(pool), func(c transport.Contact) bool { return k.cfg.Sent.quietFor(c.Addr.Addr(), RouterMemory) })
+	// Some are always drawn from all, in case those that it has called are liars.
+	relays := called[:min(n-1, len(called))]
+	distinct := len(relays) + 1
+	if len(pool)-len(called) >= missesToFail {
+		relays, distinct = relays[:min(n/2, len(relays))], n
+	}
+	var spares []transport.Contact
+	for _, c := range slices.Backward(pool) {
+		switch {
+		case slices.Contains(relays, c):
+		case len(relays) < distinct:
+			relays = append(relays, c)
+		case reach != Reachable && len(spares) < widestRound:
+			spares = append(spares, c)
+		}
+	}
+	// A relay can arrange several dials, which tries the strangers before they are used up.
+	for i := 0; reach == Unchecked && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
+		relays = append(relays, relays[i])
+	}
+	return draw{relays, spares}
+}
+
+// isPassedOver runs with k.mu held.
+func (k *checker) isPassedOver(c transport.Contact) bool {
+	at, _ := k.passedOver.Get(c.Addr)
+	return c.ID == k.cfg.Table.self || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Since(at) < recheckEvery
+}
+
+// plan takes in what a relay has seen, and picks a dial's address, if one can be
+// trusted yet, and its dialer, if there is a stranger. The caller holds k.mu.
+func (k *checker) plan(d *dial, relay transport.Contact, seen wire.Observation) {
+	voters := len(k.verdict.votes)
+	if k.verdict.votes = k.verdict.votes.with(vote{hostOf(relay), seen.Addr.Addr()}); len(k.verdict.votes) > voters {
+		k.stalled = 0
+	}
+	// A few from each relay, so that one cannot fill the list.
+	k.heard = append(k.heard[max(0, len(k.heard)-poolSize):], seen.Dialers[:min(len(seen.Dialers), widestRound)]...)
+	d.addr = k.candidate(seen)
+	for _, c := range seen.Dialers {
+		inUse := false
+		for _, other := range k.dials {
+			inUse = inUse || hostOf(other.dialer) == hostOf(c)
+		}
+		if d.addr.IsValid() && c.Addr.Addr().Is4() == d.addr.Addr().Is4() && k.isStranger(c.Addr, d.addr, RouterMemory) &&
+			!inUse && !k.isPassedOver(c) && k.verdict.worthAsking(c) {
+			d.dialer = c
+			return
+		}
+	}
+}
+
+// candidate returns the address to try, if any. The caller holds k.mu.
+func (k *checker) candidate(seen wire.Observation) netip.AddrPort {
+	if k.cfg.Advertise.IsValid() {
+		return k.cfg.Advertise
+	}
+	quorum := addressQuorum
+	if k.stalled >= roundsToFail { // no more hosts are to be had
+		quorum = 1
+	}
+	var inUse netip.Addr
+	if k.verdict.reach == Reachable || k.verdict.passed > 0 && !k.verdict.doubted() {
+		inUse = k.addr.Addr()
+	}
+	ip := k.verdict.votes.elect(inUse, k.cfg.Local, quorum)
+	switch {
+	case !ip.IsValid():
+		k.stalled++
+		return netip.AddrPort{}
+	case ip == inUse:
+		return k.addr
+	case slices.Contains(k.cfg.Local, ip):
+		return netip.AddrPortFrom(ip, k.cfg.Port)
+	}
+	// A router may forward one port and send from another.
+	ports := []uint16{k.cfg.Port, seen.Addr.Port()}
+	if k.cfg.MappedPort != nil && k.cfg.MappedPort() != 0 {
+		ports[0] = k.cfg.MappedPort()
+	}
+	k.turn++
+	return netip.AddrPortFrom(ip, ports[k.turn%len(ports)])
+}

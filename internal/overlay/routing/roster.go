@@ -1,0 +1,314 @@
+package routing
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+const (
+	// grace is how long a peer that has fallen silent stays in the table. Others
+	// copy that table, so a restart or a short partition must leave no hole in it.
+	grace = 90 * time.Second
+	// shunFor is how long hearsay cannot bring back a peer that has been dropped: others need that long to drop it too.
+	shunFor = 2 * time.Minute
+	// maxLost bounds the peers that are tried again, in case a partition hid them.
+	maxLost = 32
+	// maxQueued and maxPeers bound what strangers can make a roster hold.
+	maxQueued, maxPeers = 512, 4096
+	// Each strainStep by which pings come late, on average, adds one to the strain. That is over twice a home line's queue.
+	strainStep = 250 * time.Millisecond
+	maxStrain  = 4
+)
+
+// A state is what the last ping of a peer has shown.
+type state uint8
+
+const (
+	// unheard peers have not been pinged yet.
+	unheard state = iota
+	// live peers answer, and vouch that strangers reach them. They are in the table.
+	live
+	// guest peers answer, but do not vouch for that. Unless they are starting, they are not in the table.
+	guest
+	// silent peers do not answer. They leave the table after the grace.
+	silent
+)
+
+// A peer is what a member knows of another at first hand.
+type peer struct {
+	Neighbour
+	state state
+	// heard is when it was last live, and pinged when its last ping ended.
+	heard, pinged time.Time
+	// absent is when it stopped being live, or first failed to be.
+	absent time.Time
+	misses int // in a row
+	// dropped says that it has been taken out of the table.
+	dropped bool
+
+	// busy says that a ping of it is queued or on its way, and again that another must follow if that fails.
+	busy, again bool
+	// stale says that it is live by an answer too old to go by, and is being pinged.
+	stale bool
+	// heir, if its ID is not zero, has the same ID and waits to see whether this peer has gone.
+	heir transport.Contact
+
+	// said is its last word on itself, and owed says that it has yet to be told that this peer's hint or address has changed.
+	said hint.Hint
+	owed bool
+	rtt  hint.RoundTrip
+}
+
+// A roster is the peers that a member pings. It decides who is live, who is
+// pinged next, and who leaves the table. It does no I/O, and has no lock of its own.
+type roster struct {
+	table *Table
+	// changed and queued are called when a peer's state or status has changed, and when a ping is wanted.
+	changed, queued func()
+
+	peers map[transport.Contact]*peer
+	queue []*peer
+	// lost were live and then fell silent, oldest first; the last did so at lostAt.
+	lost   []transport.Contact
+	lostAt time.Time
+	// healedAt is when a peer last came back after it had been dropped.
+	healedAt time.Time
+	// lateness is a running mean of how much longer than a round trip pings take.
+	lateness time.Duration
+	// joined counts the peers that pings have added to the table.
+	joined int
+}
+
+// strain is 1, or more while this peer's own line or machine is overloaded. A
+// death does not slow the answers of the living, which tells the two apart. As
+// with Lifeguard's local health (Dadgar and others, 2018), it multiplies the time
+// between pings and the misses that make a silence, and stops the optional pings.
+// Otherwise each false death would cost more pings, and the overload would outlast its cause.
+func (r *roster) strain() int { return min(1+int(r.lateness/strainStep), maxStrain) }
+
+// alive returns a peer if it is live, and otherwise nil.
+func (r *roster) alive(c transport.Contact) *peer {
+	if p := r.peers[c]; p != nil && p.state == live {
+		return p
+	}
+	return nil
+}
+
+// shunned reports whether a peer has been dropped so lately that others still name it.
+func (r *roster) shunned(c transport.Contact) bool {
+	p := r.peers[c]
+	return p != nil && p.dropped && time.Since(p.pinged) < shunFor && p.pinged.After(r.healedAt)
+}
+
+// claim returns a peer that may now be pinged, or nil if it is being pinged already or there is no room.
+func (r *roster) claim(c transport.Contact) *peer {
+	p := r.peers[c]
+	if p == nil && c.ID != r.table.self && len(r.peers) < maxPeers {
+		p = &peer{Neighbour: Neighbour{Contact: c}}
+		r.peers[c] = p
+	}
+	if p == nil || p.busy {
+		return nil
+	}
+	p.busy = true
+	return p
+}
+
+// ping queues a ping, unless too many wait.
+func (r *roster) ping(c transport.Contact) {
+	if len(r.queue) == maxQueued {
+		return
+	}
+	if p := r.claim(c); p != nil {
+		r.queue = append(r.queue, p)
+		r.queued()
+	}
+}
+
+// pingIfEasy queues a ping that could be done without.
+func (r *roster) pingIfEasy(c transport.Contact) {
+	if r.strain() == 1 {
+		r.ping(c)
+	}
+}
+
+// heardOf pings the peers of which nothing is known, or nothing recent.
+func (r *roster) heardOf(contacts []transport.Contact) {
+	for _, c := range contacts {
+		if p := r.peers[c]; p == nil || p.state != live && (time.Since(p.pinged) > shunFor || p.pinged.Before(r.healedAt)) {
+			r.ping(c)
+		}
+	}
+}
+
+// calledBy pings a peer that asks to be known. A ping that is on its way may
+// have left before the peer was up, and it will not ask again for minutes.
+func (r *roster) calledBy(c transport.Contact) {
+	if p := r.peers[c]; p != nil && p.busy {
+		p.again = true
+	}
+	r.ping(c)
+}
+
+// An answer is what came of a ping.
+type answer struct {
+	// heard says that there was a pong. Without one, excused says that the silence is not the peer's fault.
+	heard, excused bool
+	wire.Pong
+	key  transport.PublicKey
+	took time.Duration
+}
+
+// ended takes in the end of a ping.
+func (r *roster) ended(p *peer, a answer) {
+	before, status, stale, again := p.state, p.Status, p.stale, p.again
+	p.busy, p.again, p.stale = false, false, false
+	switch {
+	case a.heard && a.Reach == Reachable:
+		r.vouched(p, a)
+	case a.heard:
+		// One that is starting keeps its place, and will call when it has a verdict.
+		p.Key, p.Status = a.key, a.Status
+		r.absent(p, guest, a.Reach != Unchecked)
+	case a.excused:
+	case p.state == live && p.misses+1 < r.strain():
+		p.misses++
+	default:
+		// One that never answered is probably a liar's invention, unless neighbours are falling silent too.
+		// The first packets on a path can take seconds, so it gets a second ping.
+		r.absent(p, silent, before == silent && p.heard.IsZero() && time.Since(r.lostAt) > grace)
+		if before == unheard {
+			defer r.pingIfEasy(p.Contact)
+		}
+	}
+	if p.pinged = time.Now(); p.state != live {
+		if again {
+			r.ping(p.Contact)
+		}
+		if p.heir.ID != 0 {
+			r.ping(p.heir)
+		}
+	}
+	if p.owed && p.state == live {
+		r.ping(p.Contact)
+	}
+	if p.heir = (transport.Contact{}); stale || p.state != before || !bytes.Equal(status, p.Status) {
+		r.changed()
+	}
+}
+
+// absent records that a peer is not live, and drops it if there is no hope or its grace is over.
+func (r *roster) absent(p *peer, s state, hopeless bool) {
+	if p.state == live || p.state == unheard {
+		p.absent = time.Now()
+	}
+	if p.state == live && !hopeless {
+		r.lost, r.lostAt = append(r.lost[max(0, len(r.lost)+1-maxLost):], p.Contact), p.absent
+	}
+	if p.state = s; hopeless || time.Since(p.absent) >= grace {
+		p.dropped = true
+		r.table.Remove(p.Contact)
+	}
+	if hopeless && s == guest {
+		r.lost = slices.DeleteFunc(r.lost, func(c transport.Contact) bool { return c == p.Contact })
+	}
+}
+
+// vouched records that a peer is live, unless its ID is another's.
+func (r *roster) vouched(p *peer, a answer) {
+	// A path's first packet can be slow on an idle network too, and a few slow peers must not tip the mean.
+	if rtt, _ := p.rtt.Get(); p.state == live && time.Since(p.heard) < 3*round*time.Duration(r.strain()) {
+		r.lateness += (min(max(a.took-rtt, 0), maxStrain*strainStep) - r.lateness) / 16
+	}
+	if r.usurps(p, a.key) {
+		return
+	}
+	if p.state != live {
+		p.Since = time.Now()
+	}
+	if !r.table.Has(p.Contact) {
+		r.table.Add(p.Contact)
+		if p.state != live {
+			r.joined++
+		}
+	}
+	// If a partition has healed, the others are back too.
+	if i := slices.Index(r.lost, p.Contact); i >= 0 {
+		if r.lost = slices.Delete(r.lost, i, i+1); p.dropped && r.strain() == 1 {
+			r.healedAt = time.Now()
+		}
+		for _, c := range r.lost {
+			r.pingIfEasy(c)
+		}
+	}
+	p.state, p.heard, p.misses, p.dropped, p.Key, p.Status = live, time.Now(), 0, false, a.key, a.Status
+}
+
+// usurps reports whether the table has another peer under the same ID. An ID is only
+// 64 bits of a key's hash, so a rich attacker can match one. The key that had it
+// first keeps its place until it has been dropped, and is pinged to see whether it should be.
+func (r *roster) usurps(p *peer, key transport.PublicKey) bool {
+	held, ok := r.table.get(p.ID)
+	if !ok || held.Contact == p.Contact {
+		return false
+	}
+	old := r.peers[held.Contact]
+	switch {
+	case old == nil || old.state == unheard:
+	case old.Key == key: // it has moved
+		r.absent(old, silent, true)
+		return false
+	case old.state != live:
+		return !old.heard.IsZero()
+	}
+	if r.ping(held.Contact); r.peers[held.Contact] != nil {
+		r.peers[held.Contact].heir = p.Contact
+	}
+	return true
+}
+
+// due returns the peers to ping in one turn of a round. Every turn has its share of
+// the neighbours, and the first has those of the home slice that are due and two that were lost.
+func (r *roster) due(turn int, neighbours []transport.Contact, home func() []transport.Contact) (due []*peer) {
+	turns := roundTurns * r.strain()
+	add := func(c transport.Contact) {
+		if p := r.claim(c); p != nil {
+			due = append(due, p)
+		}
+	}
+	for _, c := range neighbours {
+		if int(c.ID%transport.ID(turns)) == turn%turns {
+			add(c)
+		}
+	}
+	if turn%turns != 0 {
+		return due
+	}
+	for c, p := range r.peers {
+		keep := 2 * homeSweep
+		if p.heard.IsZero() {
+			keep = shunFor
+		}
+		if !p.busy && time.Since(p.pinged) > keep {
+			delete(r.peers, c)
+		}
+	}
+	swept := home()
+	quota := len(due) + 1 + 2*len(swept)/int(homeSweep/round)
+	for _, c := range swept {
+		if p := r.alive(c); len(due) < quota && (p == nil || time.Since(p.heard) > homeSweep) {
+			add(c)
+		}
+	}
+	if n := len(r.lost); n > 0 {
+		add(r.lost[rand.N(n)])
+		add(r.lost[n-1-rand.N(min(n, 4))])
+	}
+	return due
+}

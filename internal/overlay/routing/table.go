@@ -1,0 +1,374 @@
+// Package routing finds the peers near a point.
+//
+// Identities and keys share Kademlia's XOR space, but the buckets are wide
+// enough to hold every peer of a network of tens of thousands, so a lookup
+// needs no hop. In a larger one a table holds a sample of each far bucket and
+// all of its own, and a lookup takes one hop more.
+//
+// A table holds hints, which may be stale or false. Nothing depends on them
+// but speed: a call proves who answers it. Each peer checks by ping the slice
+// of the space that it lives in, and others copy that slice from it.
+// docs/protocol/routing.md has the rules.
+package routing
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+const (
+	bucketBits = 8
+	// farBucket and ownBucket bound a bucket's contacts, and perHost those of one
+	// host in it. A bucket has 78 of 20,000 peers, so most of its room is for crowds.
+	farBucket = 1024
+	ownBucket = 8192
+	perHost   = 8
+	// entrySize is the least that an entry takes on the wire.
+	entrySize = 14 + hint.Size
+)
+
+// A Table is the peers that one node has heard of, with their hints, at 18 bytes each on IPv4.
+// It is safe for concurrent use.
+type Table struct {
+	self  transport.ID
+	hosts history.HostRule
+
+	mu                    sync.RWMutex
+	buckets               [1 << bucketBits]bucket
+	count                 int
+	version, hintsVersion uint64
+}
+
+// NewTable returns an empty table, which never holds self. A client's self is zero.
+func NewTable(self transport.ID, hosts history.HostRule) *Table {
+	return &Table{self: self, hosts: hosts}
+}
+
+func bucketOf(point uint64) int { return int(point >> (64 - bucketBits)) }
+
+// Host returns the host on which a peer counts as living.
+func (t *Table) Host(c transport.Contact) netip.Prefix { return t.hosts.Of(c.Addr.Addr()) }
+
+// Len returns the number of contacts.
+func (t *Table) Len() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.count
+}
+
+// Version changes whenever the contacts do.
+func (t *Table) Version() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.version
+}
+
+// HintsVersion changes whenever the contacts or their hints do.
+func (t *Table) HintsVersion() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.hintsVersion
+}
+
+// SortByDistance puts the contacts nearest to point first.
+func SortByDistance(contacts []transport.Contact, point uint64) {
+	slices.SortFunc(contacts, func(a, b transport.Contact) int { return compare(a, b, point) })
+}
+
+func sortEntries(entries []hint.Entry, point uint64) {
+	slices.SortFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
+}
+
+func compare(a, b transport.Contact, point uint64) int {
+	if a.ID == b.ID {
+		return a.Addr.Compare(b.Addr)
+	}
+	return cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point)
+}
+
+// Contacts returns entries without their hints.
+func Contacts(entries []hint.Entry) []transport.Contact {
+	contacts := make([]transport.Contact, len(entries))
+	for i, e := range entries {
+		contacts[i] = e.Contact
+	}
+	return contacts
+}
+
+// Entries returns contacts with hints that know nothing.
+func Entries(contacts []transport.Contact) []hint.Entry {
+	entries := make([]hint.Entry, len(contacts))
+	for i, c := range contacts {
+		entries[i].Contact = c
+	}
+	return entries
+}
+
+// Walk returns the n entries nearest to point, nearest first.
+func (t *Table) Walk(point uint64, n int) []hint.Entry {
+	type ranked struct {
+		distance uint64
+		record
+	}
+	var room [128]ranked
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	n = min(n, t.count)
+	found := make([]hint.Entry, 0, n)
+	for i := 0; len(found) < n; i++ {
+		b, order := bucketOf(point)^i, room[:0]
+		for r := range t.buckets[b].records() {
+			order = append(order, ranked{uint64(r.id(b)) ^ point, r})
+		}
+		byDistance := func(a, b ranked) int { return cmp.Compare(a.distance, b.distance) }
+		if n-len(found) == 1 && len(order) > 0 {
+			order[0] = slices.MinFunc(order, byDistance)
+		} else {
+			slices.SortFunc(order, byDistance)
+		}
+		for _, r := range order[:min(len(order), n-len(found))] {
+			found = append(found, r.entry(b))
+		}
+	}
+	return found
+}
+
+// Nearest returns the n contacts nearest to point, nearest first.
+func (t *Table) Nearest(point uint64, n int) []transport.Contact { return Contacts(t.Walk(point, n)) }
+
+// EntriesIn returns the entries in a slice.
+func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	size := 0
+	for _, packed := range t.buckets[bucketOf(s.Prefix) : bucketOf(s.Last())+1] {
+		size += packed.len()
+	}
+	found := make([]hint.Entry, 0, size>>max(0, s.Bits-bucketBits))
+	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
+		for r := range t.buckets[b].records() {
+			if s.Contains(r.id(b)) {
+				found = append(found, r.entry(b))
+			}
+		}
+	}
+	return found
+}
+
+// In returns the contacts in a slice.
+func (t *Table) In(s wire.Slice) []transport.Contact { return Contacts(t.EntriesIn(s)) }
+
+// Has reports whether the table holds a contact.
+func (t *Table) Has(c transport.Contact) bool {
+	held, ok := t.get(c.ID)
+	return ok && held.Contact == c
+}
+
+// Hint returns what the table knows of a contact, which is nothing unless it holds it.
+func (t *Table) Hint(c transport.Contact) hint.Hint {
+	if held, _ := t.get(c.ID); held.Contact == c {
+		return held.Hint
+	}
+	return hint.Hint{}
+}
+
+// SetHint changes the hint of a contact, if the table holds it. It reports whether that was news.
+func (t *Table) SetHint(c transport.Contact, h hint.Hint) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r, held := t.find(c.ID)
+	if r == nil || held.Contact != c || held.Hint == h {
+		return false
+	}
+	h.Append(r.hint()[:0])
+	t.hintsVersion++
+	return true
+}
+
+func (t *Table) get(id transport.ID) (hint.Entry, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	r, held := t.find(id)
+	return held, r != nil
+}
+
+// find runs with t.mu held.
+func (t *Table) find(id transport.ID) (record, hint.Entry) {
+	b := bucketOf(uint64(id))
+	for r := range t.buckets[b].records() {
+		if r.id(b) == id {
+			return r, r.entry(b)
+		}
+	}
+	return nil, hint.Entry{}
+}
+
+// otherHosts counts the hosts in the table, with a crowd's counted as few.
+func (t *Table) otherHosts() int {
+	hosts := map[netip.Prefix]bool{}
+	for _, c := range t.In(wire.Slice{}) {
+		hosts[hostOf(c)] = true
+	}
+	return min(len(hosts), t.Size()-1)
+}
+
+// Random returns a contact drawn at random, if there is any.
+func (t *Table) Random() (transport.Contact, bool) {
+	if found := t.Nearest(rand.Uint64(), 1); len(found) > 0 {
+		return found[0], true
+	}
+	return transport.Contact{}, false
+}
+
+// Sample returns up to n contacts, in random order. They are drawn by place, so
+// identities that were ground to crowd one spot gain no weight.
+func (t *Table) Sample(n int) []transport.Contact {
+	var sample []transport.Contact
+	for range 2 * n {
+		if c, ok := t.Random(); ok && len(sample) < n && !slices.Contains(sample, c) {
+			sample = append(sample, c)
+		}
+	}
+	return sample
+}
+
+// Add records a contact that has answered a call, in place of any other address
+// for its identity. If its host has no place left, it takes another's.
+func (t *Table) Add(c transport.Contact) {
+	others := 0
+	t.update(wire.SliceOf(uint64(c.ID), 64), []hint.Entry{{Contact: c}}, func(old transport.Contact) bool {
+		if old.ID != c.ID && t.Host(old) == t.Host(c) {
+			others++
+			return others == perHost
+		}
+		return old.ID == c.ID
+	})
+}
+
+// Remove forgets a contact.
+func (t *Table) Remove(c transport.Contact) {
+	t.update(wire.SliceOf(uint64(c.ID), 64), nil, func(old transport.Contact) bool { return old == c })
+}
+
+// ReplaceEntries makes entries the contents of a slice. One whose hint knows nothing keeps the hint that it had.
+func (t *Table) ReplaceEntries(s wire.Slice, entries []hint.Entry) {
+	t.update(s, entries, func(old transport.Contact) bool { return s.Contains(old.ID) })
+}
+
+// MergeEntries adds the entries that lie in a slice, where their identities are
+// new. Of one that it holds already, it takes the hint only if it had none.
+func (t *Table) MergeEntries(s wire.Slice, entries []hint.Entry) {
+	t.update(s, entries, func(transport.Contact) bool { return false })
+}
+
+// Replace is [Table.ReplaceEntries] with no hints.
+func (t *Table) Replace(s wire.Slice, contacts []transport.Contact) {
+	t.ReplaceEntries(s, Entries(contacts))
+}
+
+// Merge is [Table.MergeEntries] with no hints.
+func (t *Table) Merge(s wire.Slice, contacts []transport.Contact) {
+	t.MergeEntries(s, Entries(contacts))
+}
+
+// update drops some of a slice's entries, and adds others where there is
+// room. Those that stay come first, and then the new ones in the order given.
+func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Contact) bool) {
+	add = slices.DeleteFunc(slices.Clone(add), func(e hint.Entry) bool { return !s.Contains(e.ID) || e.ID == t.self || e.ID == 0 })
+	slices.SortStableFunc(add, func(a, b hint.Entry) int { return bucketOf(uint64(a.ID)) - bucketOf(uint64(b.ID)) })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var (
+		old, entries []hint.Entry
+		packed       bucket
+	)
+	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
+		old = t.buckets[b].unpack(old[:0], b)
+		entries = slices.DeleteFunc(append(entries[:0], old...), func(e hint.Entry) bool { return drop(e.Contact) })
+		n := 0
+		for n < len(add) && bucketOf(uint64(add[n].ID)) == b {
+			n++
+		}
+		offered := add[:n]
+		if add = add[n:]; n == 0 && len(entries) == len(old) {
+			continue
+		}
+		if entries = append(entries, offered...); !t.roomFor(b, entries) {
+			entries = t.admit(b, entries)
+		}
+		slices.SortStableFunc(entries, byID)
+		entries = slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.ID == b.ID })
+		slices.SortFunc(old, byID)
+		fillHints(entries, offered)
+		fillHints(entries, old)
+		if packed = packed[:0].pack(entries); bytes.Equal(packed, t.buckets[b]) {
+			continue
+		}
+		t.buckets[b] = slices.Clone(packed)
+		t.count += len(entries) - len(old)
+		if t.hintsVersion++; !slices.EqualFunc(old, entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }) {
+			t.version++
+		}
+	}
+}
+
+// fillHints gives entries, which are in order of ID, the hints that they lack and others have.
+func fillHints(entries, others []hint.Entry) {
+	for _, other := range others {
+		if other.Hint == (hint.Hint{}) {
+			continue
+		}
+		if i, ok := slices.BinarySearchFunc(entries, other, byID); ok && entries[i] == (hint.Entry{Contact: other.Contact}) {
+			entries[i].Hint = other.Hint
+		}
+	}
+}
+
+func byID(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) }
+
+func (t *Table) room(b int) int {
+	if t.self != 0 && b == bucketOf(uint64(t.self)) {
+		return ownBucket
+	}
+	return farBucket
+}
+
+// roomFor reports whether a bucket surely has room for all of entries, which
+// is the usual case. Hosts may share a counter, which can only make it say no.
+func (t *Table) roomFor(b int, entries []hint.Entry) bool {
+	var counts [256]uint8
+	for _, c := range entries {
+		ip := t.Host(c.Contact).Addr().As16()
+		i := (binary.BigEndian.Uint64(ip[:8]) ^ binary.BigEndian.Uint64(ip[8:])) * 0x9e3779b97f4a7c15 >> 56
+		if counts[i]++; counts[i] > perHost {
+			return false
+		}
+	}
+	return len(entries) <= t.room(b)
+}
+
+// admit keeps the earliest entries of each identity and host. If those are too
+// many for a bucket, it thins them where they are densest.
+func (t *Table) admit(b int, entries []hint.Entry) []hint.Entry {
+	ids, hosts := make(map[transport.ID]bool, len(entries)), make(map[netip.Prefix]int, len(entries))
+	entries = slices.DeleteFunc(entries, func(c hint.Entry) bool {
+		host := t.Host(c.Contact)
+		if ids[c.ID] || hosts[host] >= perHost {
+			return true
+		}
+		ids[c.ID] = true
+		hosts[host]++
+		return false
+	})
+	return loneliest(entries, t.room(b))
+}

@@ -1,0 +1,203 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+const (
+	// Every neighbour is pinged once a round, so a death shows within a round and a timeout.
+	round       = 10 * time.Second
+	pingTimeout = 4500 * time.Millisecond
+	// Neighbours that die together are the deaths that cannot wait. So a round is
+	// sent in turns, and an answer that is overdue has all the others pinged at once.
+	roundTurns = 4
+	overdue    = 1500 * time.Millisecond
+	// alarmEvery, with a burst of two, bounds what a slow or spiteful neighbour can add to the pings in that way.
+	alarmEvery = 3 * round
+	// nearest is how many peers are neighbours for being near.
+	nearest = 12
+	// homeSize is the least number of peers in a member's home slice, in a network that has so many.
+	homeSize = 32
+	// homeSweep is the time in which all of the home slice is pinged.
+	homeSweep = 3 * time.Minute
+	// maxPings bounds the queued pings that are on their way at once: a home slice, for a peer that joins.
+	maxPings = 2 * homeSize
+	// newFlows is how many hosts a second a member calls that it has not called
+	// lately. A home router tracks each for minutes, and a cheap one has room for a few thousand.
+	newFlows = 40
+)
+
+func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
+
+// home returns the slice round this peer that it knows at first hand. Once
+// the network's size is known, a crowd next to the peer cannot shrink it.
+func (m *Member) home() wire.Slice {
+	home := m.homeAmong(m.table.Nearest(uint64(m.table.self), homeSize))
+	if size := m.size.Load(); size > 0 {
+		return wire.SliceOf(home.Prefix, min(home.Bits, bits.Len64(uint64(size/homeSize))))
+	}
+	return home
+}
+
+// homeAmong returns the home slice going by some contacts, which come nearest first.
+func (m *Member) homeAmong(near []transport.Contact) wire.Slice {
+	self := uint64(m.table.self)
+	if len(near) < homeSize {
+		return wire.Slice{}
+	}
+	return wire.SliceOf(self, bits.LeadingZeros64(self^uint64(near[homeSize-1].ID)))
+}
+
+// neighbours returns the peers that are pinged every round, nearest first. An
+// unreachable peer pings only those that it must, so that its router forgets the others.
+func (m *Member) neighbours() []transport.Contact {
+	var contacts []transport.Contact
+	if m.Reach() == Reachable {
+		contacts = m.table.Nearest(uint64(m.table.self), nearest)
+	}
+	m.mu.Lock()
+	contacts = append(contacts, m.watched...)
+	m.mu.Unlock()
+	SortByDistance(contacts, uint64(m.table.self))
+	return slices.Compact(contacts)
+}
+
+// Run joins the overlay and keeps this peer in it, until ctx ends. While no
+// bootstrap peer answers, it keeps trying.
+func (m *Member) Run(ctx context.Context, c Caller) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	m.caller.Store(&c)
+	tasks.Go(func() { m.checker.run(ctx, c, m.recentCallers) })
+	tasks.Go(func() {
+		// Exploring calls many peers, and would leave none to be the strangers of the check.
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.Checked():
+		}
+		m.table.Merge(wire.Slice{}, m.cfg.Known)
+		m.mu.Lock()
+		m.heardOf(m.cfg.Known)
+		m.mu.Unlock()
+		tasks.Go(func() { m.measure(ctx, c) })
+		m.explore(ctx, paced{m, c})
+	})
+	slots := make(chan struct{}, maxPings)
+	timer := time.NewTimer(beat.Align(rand.N(round / roundTurns)))
+	defer timer.Stop()
+	for turn := rand.N(roundTurns); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			timer.Reset(round / roundTurns)
+			turn++
+			for _, p := range m.takeDue(turn) {
+				tasks.Go(func() { m.send(ctx, c, p) })
+			}
+		case <-m.wake:
+			for _, p := range m.takeQueued(len(slots)) {
+				slots <- struct{}{}
+				tasks.Go(func() {
+					m.send(ctx, c, p)
+					<-slots
+					beat.Signal(m.wake)
+				})
+			}
+		}
+	}
+}
+
+func (m *Member) takeDue(turn int) []*peer {
+	neighbours, member := m.neighbours(), m.Reach() == Reachable
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !member {
+		m.lost = nil
+	}
+	return m.due(turn, neighbours, func() []transport.Contact {
+		if !member {
+			return nil
+		}
+		return m.table.In(m.home())
+	})
+}
+
+func (m *Member) takeQueued(onTheirWay int) []*peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	strain := m.strain()
+	n := min(max(maxPings/strain/strain-onTheirWay, 0), len(m.queue))
+	taken := m.queue[:n:n]
+	m.queue = m.queue[n:]
+	return taken
+}
+
+// send pings a peer, and records what comes of it.
+func (m *Member) send(ctx context.Context, c Caller, p *peer) {
+	m.pace(ctx, p.Contact)
+	m.mu.Lock()
+	news, expected := p.owed, p.state == live && time.Since(p.heard) < 2*round
+	p.owed = false
+	m.mu.Unlock()
+	if expected {
+		defer time.AfterFunc(overdue, m.alarm).Stop()
+	}
+	call, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	start := time.Now()
+	key, pong, err := askPing(call, c, p.Contact, wire.Ping{From: m.self().Contact, News: news})
+	a := answer{heard: err == nil, Pong: pong, key: key, took: time.Since(start)}
+	// If the ping took longer than it may, it was this process that stood still.
+	a.excused = ctx.Err() != nil || busy(err) || a.took > pingTimeout+time.Second
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ended(p, a); a.heard && p.state == live {
+		m.measured(p, pong.Hint, a.took)
+	}
+}
+
+// alarm pings every live neighbour.
+func (m *Member) alarm() {
+	neighbours := m.neighbours()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.alarmed) < pingTimeout || !m.alarms.Allow() {
+		return
+	}
+	m.alarmed = time.Now()
+	for _, c := range neighbours {
+		if m.alive(c) != nil {
+			m.pingIfEasy(c)
+		}
+	}
+}
+
+// pace waits until a call may open a new flow through this peer's router, if it would.
+func (m *Member) pace(ctx context.Context, to transport.Contact) {
+	if m.cfg.Sent.quietFor(to.Addr.Addr(), RouterMemory) {
+		_ = beat.Sleep(ctx, m.flows.Reserve().Delay()) // the call then fails too
+	}
+}
+
+// paced is a caller that waits as [Member.pace] says.
+type paced struct {
+	m *Member
+	c Caller
+}
+
+func (p paced) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	p.m.pace(ctx, to)
+	return p.c.Do(ctx, to, ask)
+}

@@ -1,0 +1,236 @@
+package routing
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// This file decides what a peer's address is, and whether strangers can reach
+// it there. It does no I/O. reach.go gathers the evidence.
+
+// A Reach says whether strangers can call a peer.
+type Reach = wire.Reach
+
+// What a peer can know of itself.
+const (
+	Unchecked   = wire.Unchecked
+	Reachable   = wire.Reachable
+	Unreachable = wire.Unreachable
+)
+
+const (
+	// missesToFail is how many dials in a row a reachable peer must miss before it
+	// believes that it is not. If a fifth of peers lie, as relays and as dialers,
+	// that happens by chance once in ten million checks.
+	missesToFail = 16
+	// roundsToFail is how many rounds with misses a peer that is starting waits
+	// before it calls itself unreachable. They have up to 30 dials.
+	roundsToFail = 5
+	// maxRests is how often a peer waits for strangers before it calls itself unreachable.
+	maxRests = 2
+	// votesKept is how many hosts' observations of this peer's address count.
+	votesKept = 16
+	// cellBits divides the space for counting dialers, so that a crowd counts as a few.
+	cellBits = 6
+)
+
+// A result is what came of one dial.
+type result struct {
+	relay, dialer transport.Contact
+	// stranger says that this peer had not lately sent to the dialer.
+	stranger bool
+	arrived  bool
+	// member says that the relay is reachable, by its own word.
+	member bool
+}
+
+// A verdict sums up the dials since a stranger last got through.
+//
+// A dial from a stranger proves that the peer is reachable, and no liar can
+// fake one. A dial from a host that the peer has called proves less, since a
+// router that filters by address lets it in. That has to do in a network so
+// small that it has no strangers, but never outweighs strangers that were kept out.
+type verdict struct {
+	reach Reach
+	votes votes
+	// strangers and called are the missed dials from each kind of dialer.
+	strangers, called misses
+	// passed counts the rounds in which a called host got through, and failed those with a miss.
+	passed, failed int
+	// visited says that a stranger has called of its own accord before the first
+	// verdict. That proves nothing, since it may be a partner from before a
+	// restart, but it is why a bootstrap peer has no strangers left.
+	visited bool
+	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
+	rests int
+	// vouched says that a host which got through is itself known to be reachable.
+	vouched bool
+}
+
+// reached starts afresh, since the peer has been reached.
+func (v *verdict) reached() { *v = verdict{reach: Reachable, votes: v.votes} }
+
+// misses are dials that were sent, by others' word, and did not arrive.
+type misses struct {
+	count int
+	// apart holds those that have no host in common, nor a dialer's cell. Each takes a liar of its own to explain.
+	apart []result
+	// dialers are the hosts that were to send the latest of them.
+	dialers []netip.Prefix
+}
+
+func (m *misses) add(r result) {
+	m.count++
+	m.dialers = append(m.dialers[max(0, len(m.dialers)+1-missesToFail):], hostOf(r.dialer))
+	sameCell := func(old result) bool { return (old.dialer.ID^r.dialer.ID)>>(64-cellBits) == 0 }
+	if len(m.apart) < missesToFail && !m.involve(r.relay) && !m.involve(r.dialer) && !slices.ContainsFunc(m.apart, sameCell) {
+		m.apart = append(m.apart, r)
+	}
+}
+
+func (m *misses) involve(c transport.Contact) bool {
+	return slices.ContainsFunc(m.apart, func(r result) bool { return hostOf(r.relay) == hostOf(c) || hostOf(r.dialer) == hostOf(c) })
+}
+
+// prove reports whether neither loss nor liars can explain the misses, if no more than a quarter of hosts lie.
+func (m *misses) prove(hosts func() int) bool {
+	return m.count >= missesToFail && len(m.apart) >= min(missesToFail, hosts()/4+1)
+}
+
+func hostOf(c transport.Contact) netip.Prefix { return transport.HostOf(c.Addr.Addr()) }
+
+// doubted reports whether there seems to be a router that filters by address.
+func (v *verdict) doubted() bool { return len(v.strangers.apart) > 1 && !v.visited }
+
+// suspected reports whether a host that is known to exist was kept out as a stranger. That takes only one liar.
+func (v *verdict) suspected() bool {
+	return !v.visited && slices.ContainsFunc(v.votes, func(vote vote) bool { return slices.Contains(v.strangers.dialers, vote.by) })
+}
+
+// A step is what a check does next.
+type step uint8
+
+const (
+	goOn step = iota
+	settle
+	// rest is to keep quiet until the router has forgotten everyone.
+	rest
+)
+
+// worthAsking reports whether a stranger's dial could tell anything new.
+func (v *verdict) worthAsking(dialer transport.Contact) bool {
+	// Until a called host has been tried, the router may filter by port.
+	again := v.doubted() && (v.passed > 0 || v.called.count > 0) || v.reach == Unreachable
+	return !v.strangers.involve(dialer) || again && (v.reach != Reachable || v.strangers.count < missesToFail)
+}
+
+// roundsToPass is how often called hosts must get through. Each round hears of more
+// peers, so it waits longer if one was missed, or if it may have met only others behind routers.
+func (v *verdict) roundsToPass() int {
+	if !v.vouched && !v.visited {
+		return roundsToFail
+	}
+	return min(2+v.strangers.count, roundsToFail)
+}
+
+// round takes in dials of which none came through from a stranger. hosts counts
+// the network's other hosts.
+func (v *verdict) round(results []result, hosts func() int) step {
+	arrived := 0
+	for _, r := range results {
+		switch {
+		case r.arrived:
+			arrived++
+			v.vouched = v.vouched || r.member
+		case r.stranger:
+			v.strangers.add(r)
+		default:
+			v.called.add(r)
+		}
+	}
+	if arrived < len(results) {
+		v.failed++
+	}
+	if arrived > 0 {
+		v.passed, v.called = v.passed+1, misses{}
+	}
+	if v.reach == Reachable {
+		return v.recheck(arrived, len(results), hosts)
+	}
+	return v.check(arrived > 0)
+}
+
+// recheck decides for a peer that is reachable. Only proof changes that.
+func (v *verdict) recheck(arrived, of int, hosts func() int) step {
+	switch {
+	case v.strangers.prove(hosts) || v.called.prove(hosts):
+		v.reach, v.passed = Unreachable, 0
+	case 2*arrived <= of:
+		return goOn
+	}
+	return settle
+}
+
+// check decides for a peer that is not known to be reachable, after a round in which a called host got through or none did.
+func (v *verdict) check(passed bool) step {
+	unblamed := !v.doubted() && !v.suspected() && v.rests == 0
+	switch {
+	case passed && unblamed && v.passed >= v.roundsToPass():
+		v.reached()
+		return settle
+	case passed && unblamed, v.reach == Unchecked && max(v.failed, v.passed) < roundsToFail:
+		return goOn
+	case v.reach == Unreachable:
+		return settle
+	case v.passed > 0 && unblamed:
+		return goOn
+	// Called hosts get through, and strangers do not or there are none left. Two liars could do that.
+	case v.passed > 0 && len(v.strangers.apart) <= 2 && v.rests < maxRests && (v.rests == 0 || v.strangers.count == 0):
+		*v = verdict{votes: v.votes, rests: v.rests + 1}
+		return rest
+	}
+	v.reach, v.visited = Unreachable, false
+	return settle
+}
+
+// votes are where the latest few hosts have seen this peer's packets come from, oldest first.
+type votes []vote
+
+type vote struct {
+	by   netip.Prefix
+	seen netip.Addr
+}
+
+func (vs votes) with(v vote) votes {
+	vs = slices.DeleteFunc(vs, func(old vote) bool { return old.by == v.by })
+	return append(vs[max(0, len(vs)+1-votesKept):], v)
+}
+
+// elect returns the IP address to take for this peer's own, if there is one.
+// Whoever could name it could put a forwarder in front of the peer. So unless
+// it is one of the machine's own, two thirds of those who have seen that family
+// of addresses must agree on it, and be at least quorum. One in use needs a third.
+func (vs votes) elect(inUse netip.Addr, local []netip.Addr, quorum int) (best netip.Addr) {
+	most := 0
+	for _, candidate := range vs {
+		ip, agree, family := candidate.seen, 0, 0
+		for _, v := range vs {
+			if v.seen == ip {
+				agree++
+			}
+			if v.seen.Is4() == ip.Is4() {
+				family++
+			}
+		}
+		if ip == inUse && 3*agree >= family {
+			return ip
+		}
+		if agree > most && (slices.Contains(local, ip) || agree >= quorum && 3*agree >= 2*family) {
+			best, most = ip, agree
+		}
+	}
+	return best
+}

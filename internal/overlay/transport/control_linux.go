@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/larchain/tracewell/internal/base/recent"
+)
+
+// calledAddresses remembers which of the machine's addresses each recent sender used. Left to itself, the
+// kernel may answer from another, which the sender's router would drop. A nil one remembers nothing.
+type calledAddresses struct {
+	mu sync.Mutex
+	by *recent.Map[packedAddr, [16]byte]
+}
+
+func (c *calledAddresses) note(sender netip.AddrPort, called netip.Addr) {
+	if c == nil || !called.IsValid() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.by.Put(pack(sender), called.As16())
+}
+
+// of returns the zero address if the sender is not known.
+func (c *calledAddresses) of(sender netip.AddrPort) netip.Addr {
+	if c == nil {
+		return netip.Addr{}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if called, ok := c.by.Get(pack(sender)); ok {
+		return netip.AddrFrom16(called)
+	}
+	return netip.Addr{}
+}
+
+// appendControl appends one control message of sendmsg.
+func appendControl(b []byte, level, kind int32, value []byte) []byte {
+	header := unix.Cmsghdr{Level: level, Type: kind}
+	header.SetLen(unix.CmsgLen(len(value)))
+	b = append(b, (*[unix.SizeofCmsghdr]byte)(unsafe.Pointer(&header))[:]...)
+	return append(append(b, value...), make([]byte, unix.CmsgSpace(len(value))-unix.CmsgLen(len(value)))...)
+}
+
+// appendSource appends the control message that has a datagram sent from source, if that is valid.
+func appendSource(b []byte, family uint16, source netip.Addr) []byte {
+	var info [unix.SizeofInet6Pktinfo]byte
+	switch ip := source.As16(); {
+	case !source.IsValid():
+		return b
+	case family == unix.AF_INET:
+		copy(info[4:], ip[12:])
+		return appendControl(b, unix.IPPROTO_IP, unix.IP_PKTINFO, info[:unix.SizeofInet4Pktinfo])
+	default:
+		copy(info[:], ip[:])
+		return appendControl(b, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, info[:])
+	}
+}
+
+// parseControl returns the size of a train's datagrams, or zero, and the address to which it was sent.
+func parseControl(b []byte) (size int, called netip.Addr) {
+	for len(b) >= unix.SizeofCmsghdr {
+		header, value, rest, err := unix.ParseOneSocketControlMessage(b)
+		switch b = rest; {
+		case err != nil:
+			return size, called
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(value) >= 4:
+			size = int(binary.NativeEndian.Uint32(value))
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO && len(value) >= 8:
+			called = netip.AddrFrom4([4]byte(value[4:]))
+		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO && len(value) >= 16:
+			called = netip.AddrFrom16([16]byte(value))
+		}
+	}
+	return size, called
+}

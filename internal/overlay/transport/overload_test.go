@@ -1,0 +1,330 @@
+package transport_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+func crowdAddr(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 4, byte(i >> 8), byte(i)}), 1)
+}
+
+// slowPeer gives the peer a line of its own.
+type slowPeer struct {
+	netsim.Uniform
+	up netsim.Rate
+}
+
+func (s slowPeer) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
+	access := s.Access
+	if addr == serverAddr {
+		access.Up = s.up
+	}
+	return access
+}
+
+// serveClass sends as many zeros as are asked for, in the caller's class.
+func serveClass(_ context.Context, req transport.Request) transport.Response {
+	return transport.Response{Body: make([]byte, int(req.Body[1])<<16|int(req.Body[2])<<8|int(req.Body[3])), Class: req.Class}
+}
+
+// Every caller is a stranger that pays for a third of its reply, and gives up after two seconds.
+func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
+	const size, replies = 130_000, 100
+	for _, c := range []struct {
+		up   netsim.Rate
+		load float64
+	}{{5, 0.6}, {5, 3}, {5, 10}, {10, 1}, {10, 3}, {10, 10}} {
+		run(t, fmt.Sprint(c.up, " Mbit, load ", c.load), func(t *testing.T) {
+			up, load := c.up*netsim.Mbit, c.load
+			n := netsim.New(slowPeer{link(100, netsim.Path{Delay: 30 * time.Millisecond, Loss: 0.003}), up}, 1)
+			var handled atomic.Int64
+			server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				handled.Add(1)
+				return serveClass(ctx, req)
+			})}, nil)
+			var mu sync.Mutex
+			var waits []time.Duration
+			read := func(i int) {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				caller, began := start(t, n, crowdAddr(i), transport.Config{}, nil), time.Now()
+				if _, err := caller.Do(ctx, transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 3, Class: transport.Client}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					waits = append(waits, time.Since(began))
+				}
+			}
+			capacity := float64(up) / 8 / size
+			random := rand.New(rand.NewPCG(1, 2))
+			var tasks sync.WaitGroup
+			began, offered := time.Now(), 1
+			for ; time.Since(began).Seconds() < replies/capacity; offered++ {
+				i := offered
+				tasks.Go(func() { read(i) })
+				time.Sleep(time.Duration(random.ExpFloat64() / (load * capacity) * float64(time.Second)))
+			}
+			tasks.Wait()
+			speed, _ := server.Load()
+			useful := float64(len(waits)) / capacity / time.Since(began).Seconds()
+			slices.Sort(waits)
+			served := len(waits)
+			t.Logf("%v times capacity: %.2f of the uplink useful; %d offered, %d handled, %d served; waits %v and %v; sent %.2f times that, and expects %.1f Mbit/s",
+				load, useful, offered, handled.Load(), served, waits[served/2], waits[served*99/100], float64(server.Stats().Sent)/float64(served*size), float64(speed)*8/1e6)
+			unread := served / 10
+			if c.up < 10 { // a dozen replies are lost while a new peer finds out that its link is slow
+				unread = served / 4
+			}
+			if load > 1 && useful < 0.8 || int(handled.Load()) > served+unread {
+				t.Fail()
+			}
+			time.Sleep(time.Second)
+			if read(0); len(waits) == served || waits[served] > 500*time.Millisecond {
+				t.Errorf("a second after the load: %v", waits[served:])
+			}
+		})
+	}
+}
+
+func TestClassesShareTheUplinkByRank(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass), UploadLimit: 2_000_000}, nil)
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer stop()
+		var callers []*transport.Endpoint
+		for class := transport.Mirror; class <= transport.LastCopy; class++ {
+			caller := start(t, n, callerAddr(len(callers)), transport.Config{}, nil)
+			callers = append(callers, caller)
+			go func() {
+				for ctx.Err() == nil {
+					_, _ = caller.Do(ctx, transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(1 << 20), Class: class})
+				}
+			}()
+		}
+		<-ctx.Done()
+		var got []uint64
+		for _, caller := range callers {
+			got = append(got, caller.Stats().Received)
+		}
+		if t.Log(got); !slices.IsSorted(got) || got[0] < 10_000 || got[5] < 2*got[4] || got[4] < 2*got[3] {
+			t.Fail()
+		}
+	})
+}
+
+func TestBegunRepliesEndOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, size, speed = 5, 200_000, 1_000_000
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass), UploadLimit: speed}, nil)
+		var tasks sync.WaitGroup
+		began := time.Now()
+		for i := range calls {
+			caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+			tasks.Go(func() {
+				_, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 4, Class: transport.Urgent})
+				if took := time.Since(began); err != nil || took > time.Duration(i+1)*size*time.Second/speed*5/4+50*time.Millisecond {
+					t.Errorf("reply %d ended after %v, with error %v", i, took, err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		tasks.Wait()
+	})
+}
+
+func TestAReplyThatGoesAheadPassesAnOlderOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: 5 * time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{UploadLimit: 1_000_000, Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			resp := serveClass(ctx, req)
+			resp.Ahead = req.From == callerAddr(1)
+			return resp
+		})}, nil)
+		var tasks sync.WaitGroup
+		var ended [2]time.Time
+		for i := range ended {
+			caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+			tasks.Go(func() {
+				if _, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(400_000), Class: transport.Urgent}); err != nil {
+					t.Error(err)
+				}
+				ended[i] = time.Now()
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		if tasks.Wait(); !ended[1].Before(ended[0]) {
+			t.Errorf("it ended %v after the older one", ended[1].Sub(ended[0]))
+		}
+	})
+}
+
+func TestForgedAsksDoNotCrowdOutRealOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 500_000
+		n := netsim.New(link(100, netsim.Path{Delay: roundTrip / 2}), 1)
+		var held atomic.Int64
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if !req.Claim(size, transport.Client) {
+				return transport.Response{Body: []byte("no room")}
+			}
+			held.Add(size)
+			return serveContent(ctx, req)
+		})}, nil)
+		to, ask := transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Class: transport.Client}
+		deaf := netip.MustParsePrefix("127.4.0.0/16")
+		n.Block(func(_, to netip.AddrPort) bool { return deaf.Contains(to.Addr()) }) // as if their addresses were forged
+		for i := range 300 {
+			defer start(t, n, crowdAddr(i), transport.Config{}, nil).Open(t.Context(), to, ask).Close()
+		}
+		time.Sleep(roundTrip)
+		if held.Load() > 6<<20+size {
+			t.Errorf("forged asks hold %d bytes", held.Load())
+		}
+		for i, expect := range []int{0, 100} {
+			ask.Expect = expect
+			if reply, err := start(t, n, callerAddr(i), transport.Config{}, nil).Do(t.Context(), to, ask); len(reply.Body) != size {
+				t.Errorf("a new caller among them got %d bytes, and error %v", len(reply.Body), err)
+			}
+		}
+	})
+}
+
+func TestOneClassLeavesMemoryForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2 << 20
+		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+		release := make(chan struct{})
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if !req.Claim(size, req.Class) {
+				return transport.Response{}
+			}
+			<-release
+			return serveClass(ctx, req)
+		})}, nil)
+		var streams []*transport.Stream
+		for i, class := range []transport.Class{transport.Client, transport.Client, transport.Client, transport.Client, transport.Urgent} {
+			caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+			caller.Accept(serverAddr, server.Invite(callerAddr(i)))
+			streams = append(streams, caller.Open(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Class: class}))
+			time.Sleep(10 * time.Millisecond)
+		}
+		close(release)
+		for i, want := range []error{nil, nil, nil, transport.ErrReset, nil} {
+			if _, err := streams[i].Finish(); !errors.Is(err, want) {
+				t.Errorf("call %d: got %v, want %v", i, err, want)
+			}
+		}
+	})
+}
+
+func TestWorkEndsWhenItsAskerGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var worked atomic.Int64
+		_, client, to := pair(t, link(100, netsim.Path{Delay: time.Millisecond}), func(ctx context.Context, _ transport.Request) transport.Response {
+			began := time.Now()
+			<-ctx.Done()
+			worked.Store(int64(time.Since(began)))
+			return transport.Response{}
+		})
+		s := client.Open(t.Context(), to, transport.Ask{Expect: 50_000})
+		time.Sleep(100 * time.Millisecond)
+		s.Close()
+		time.Sleep(10 * time.Millisecond)
+		if got := time.Duration(worked.Load()); got == 0 {
+			t.Error("the handler is still at work")
+		}
+	})
+}
+
+func TestARefusedCallIsNotServedForARepeatOfItsAsk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+		var handled atomic.Int64
+		server := start(t, n, serverAddr, transport.Config{MaxTransfers: 1, Handler: transport.HandlerFunc(func(context.Context, transport.Request) transport.Response {
+			handled.Add(1)
+			time.Sleep(10 * time.Millisecond)
+			return transport.Response{Body: []byte{}}
+		})}, nil)
+		conn, _ := n.Listen(clientAddr, netsim.Client)
+		client := transport.New(tapped{conn, func(b []byte) []byte {
+			if len(b) > transport.MaxDatagram-transport.MaxRequest { // only the second call has a body
+				time.AfterFunc(20*time.Millisecond, func() { _, _ = conn.WriteToUDPAddrPort(b, serverAddr) })
+			}
+			return b
+		}}, transport.Config{})
+		defer client.Close()
+		client.Accept(serverAddr, server.Invite(clientAddr))
+		defer client.Open(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{}).Close()
+		_, err := client.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(1)})
+		if time.Sleep(time.Second); !errors.Is(err, transport.ErrBusy) || handled.Load() != 1 {
+			t.Errorf("error %v, and %d calls were handled", err, handled.Load())
+		}
+	})
+}
+
+func TestOneHostGetsAQuarterOfTheMemoryWithoutTokensToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2 << 20
+		n := netsim.New(link(1000, netsim.Path{Delay: time.Millisecond}), 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass)}, nil)
+		kept := 0
+		for port := range uint16(6) {
+			caller := start(t, n, netip.AddrPortFrom(clientAddr.Addr(), 1+port), transport.Config{}, nil)
+			s := caller.Open(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size)})
+			defer s.Close()
+			if time.Sleep(50 * time.Millisecond); s.Progress().Total > 0 {
+				kept++
+			}
+		}
+		if kept != 2 {
+			t.Errorf("%d replies of 2 MiB are kept for one host", kept)
+		}
+	})
+}
+
+func TestASmallReplyPassesLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 16
+		n := netsim.New(home(50), 1)
+		client, large := start(t, n, clientAddr, transport.Config{}, nil), make([]byte, 12<<20)
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		for i := range count {
+			start(t, n, callerAddr(i), transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if len(req.Body) == 0 {
+					return transport.Response{Body: large, Class: transport.Client}
+				}
+				return serveContent(ctx, req)
+			})}, nil)
+			s := client.Open(t.Context(), transport.Contact{Addr: callerAddr(i)}, transport.Ask{Class: transport.Client})
+			defer s.Close()
+			tasks.Go(func() { _, _ = io.Copy(io.Discard, s) })
+		}
+		time.Sleep(5 * time.Second)
+		const reads = 4
+		began := time.Now()
+		for i := range reads {
+			if _, err := client.Do(t.Context(), transport.Contact{Addr: callerAddr(i)}, transport.Ask{Body: sized(130_000), Expect: 130_000, Class: transport.Client}); err != nil {
+				t.Error(err)
+			}
+		}
+		if mean := time.Since(began) / reads; mean > 500*time.Millisecond {
+			t.Errorf("a read took %v on average", mean)
+		}
+	})
+}

@@ -1,0 +1,267 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/recent"
+)
+
+// maxHandling bounds the time for which a call can occupy a handler, or hold a reply without taking any of it.
+const maxHandling = 2 * time.Minute
+
+// A transferID names one call at the peer that answers it.
+type transferID struct {
+	from netip.AddrPort
+	call callID
+}
+
+// A call is a request at the peer that answers it. It waits in the queue, is
+// handled, and then has a transfer if its reply is long.
+type call struct {
+	id      transferID
+	ask     askPacket
+	proof   proof
+	asker   owner // of its place among the requests being handled
+	arrived time.Time
+	// credit is three times what has come from the caller, less what has been sent on that account.
+	credit int
+
+	cancel   context.CancelFunc // set while it is handled
+	holder   owner              // of its reply's memory
+	memory   int                // zero if it holds none
+	crowded  bool               // its handler has found no room
+	transfer *transfer
+}
+
+// A server takes requests in, runs the handler, and sends the replies.
+type server struct {
+	e       *Endpoint
+	handler Handler
+
+	mu        sync.Mutex // guards what follows, and every call and transfer
+	calls     map[transferID]*call
+	validator validator
+	// past has the latest calls of which more asks may be on their way, and whether each is over for its caller.
+	past              *recent.Map[transferID, bool]
+	handling, replies pool // of places
+	small, large      pool // of memory
+	queue             queue
+	sender            sender
+}
+
+func newServer(e *Endpoint, cfg Config) *server {
+	places := cmp.Or(cfg.MaxTransfers, defaultMaxTransfers)
+	return &server{
+		e:         e,
+		handler:   cfg.Handler,
+		calls:     map[transferID]*call{},
+		validator: newValidator(cfg.Key),
+		past:      recent.New[transferID, bool](defaultMaxTransfers),
+		handling:  newPool(places),
+		replies:   newPool(places),
+		small:     newPool(smallMemory),
+		large:     newPool(largeMemory),
+		queue:     queue{parked: true, wake: make(chan struct{}, 1)},
+		sender:    newSender(cfg.UploadLimit),
+	}
+}
+
+// handle takes a packet from a caller.
+func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, now time.Time) {
+	var answer []byte
+	s.mu.Lock()
+	switch c := s.calls[id]; t {
+	case typeAsk:
+		if ask, err := decodeAsk(r); err == nil && c == nil {
+			answer = s.ask(id, ask, size, now)
+		} else if err == nil {
+			answer = s.askedAgain(c, ask, size, now)
+		}
+	case typePull:
+		answer = s.pull(id, r, now)
+	case typeDone:
+		if c != nil {
+			s.feedback(c, decodeFeedback(r), now)
+			if c.transfer == nil { // its caller has been repeating the ask
+				s.past.Put(id, true)
+			}
+			s.drop(c)
+		}
+	}
+	s.mu.Unlock()
+	s.e.send(answer, id.from, Background)
+}
+
+func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id.call) }
+
+// The methods from here to answer run with s.mu held. Those that return bytes return a packet for the caller, or nil.
+
+// ask queues a new request, or turns it away before it has cost anything.
+func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []byte {
+	switch over, seen := s.past.Get(id); {
+	case seen && ask.flags&flagPadding != 0:
+		return nil
+	case over:
+		return signal(typeBusy, id)
+	case size == MaxDatagram || ask.flags.lossiness() > 0:
+		s.past.Put(id, false) // padding or an echo may follow
+	}
+	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now, credit: amplification * size}
+	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
+	switch {
+	case s.overdue(&c, s.queue.wait(ask.class, now)):
+		return s.busy(id)
+	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.hasRoom(c.asker, 0):
+		return s.noRoom(&c, now)
+	}
+	c.ask.body = bytes.Clone(ask.body)
+	s.enqueue(new(c))
+	return nil
+}
+
+// busy ends a call. A repeat of its ask may be waiting in the socket, and serving that would be work for nobody.
+func (s *server) busy(id transferID) []byte {
+	s.past.Put(id, true)
+	return signal(typeBusy, id)
+}
+
+// noRoom has an unproved caller come back with a token, since forged asks may be all that is in its way.
+func (s *server) noRoom(c *call, now time.Time) []byte {
+	if c.proof == unproved {
+		return s.retry(c, 0, now)
+	}
+	return s.busy(c.id)
+}
+
+func (s *server) retry(c *call, size int, now time.Time) []byte {
+	return retryPacket{s.e.public, s.validator.mint(c.id.from, stampOf(now)), size}.encode(c.id.call)
+}
+
+// askedAgain takes padding, or the ask of a caller that has heard nothing.
+func (s *server) askedAgain(c *call, ask askPacket, size int, now time.Time) []byte {
+	c.credit = min(c.credit+amplification*size, 2*MaxReply)
+	switch t := c.transfer; {
+	case ask.flags&flagPadding != 0:
+	case t != nil && t.sent > 0:
+		c.credit -= introOverhead
+		t.hello = helloDue
+	default:
+		c.credit -= headerSize
+		defer s.wakeFor(c, now)
+		return signal(typeWorking, c.id)
+	}
+	s.wakeFor(c, now)
+	return nil
+}
+
+// drop ends a call in any state.
+func (s *server) drop(c *call) {
+	switch {
+	case c.transfer != nil:
+		s.sender.remove(c)
+	case c.cancel != nil:
+		c.cancel() // its worker does the rest
+		return
+	default:
+		s.queue.remove(c)
+		s.handling.add(c.asker, -1)
+	}
+	s.unclaim(c)
+	delete(s.calls, c.id)
+}
+
+// answer runs the handler, and sends a short reply or starts a long one.
+func (s *server) answer(ctx context.Context, c *call, req Request) {
+	digest := sha256.Sum256(req.Body)
+	resp := s.handler.Serve(ctx, req)
+	var seal *sealer
+	if ctx.Err() == nil && resp.Body != nil && len(resp.Body) <= MaxReply && (req.Proved || !resp.NeedProof) {
+		seal = s.sealer(c, digest, len(resp.Body))
+	}
+	var packets []byte
+	var short, intro bool
+	now := time.Now()
+	s.mu.Lock()
+	switch {
+	case ctx.Err() != nil:
+	case resp.NeedProof && !req.Proved, c.crowded && c.proof == unproved:
+		packets = s.retry(c, 0, now)
+	case seal == nil:
+		packets = signal(typeReset, c.id)
+	case pieces(len(resp.Body)) > shortPieces:
+		packets = s.start(c, seal, resp, now)
+	case wireSize(len(resp.Body)) > s.budget(c):
+		packets = s.retry(c, price(wireSize(len(resp.Body))), now)
+	default:
+		// A new token lets the caller's next ask clear what this reply adds to its debt.
+		short, intro = true, wireSize(len(resp.Body)) > c.credit || wantsIntro(c, now) || pieces(len(resp.Body)) > 1
+		if s.spend(c, wireSize(len(resp.Body)), now); intro {
+			seal.token = s.validator.mint(c.id.from, stampOf(now))
+		}
+	}
+	s.handled(c)
+	s.mu.Unlock()
+	if short {
+		packets = sealShort(seal, resp.Body, intro)
+	}
+	s.e.send(packets, c.id.from, resp.Class)
+}
+
+// wantsIntro reports whether the caller needs the peer's key, or will soon need a new token.
+func wantsIntro(c *call, now time.Time) bool {
+	return c.ask.flags&flagIntro != 0 || c.proof != addressProved || c.ask.token.made(now).age(now) > tokenLife/8
+}
+
+func sealShort(seal *sealer, body []byte, intro bool) []byte {
+	packets := make([]byte, 0, wireSize(len(body)))
+	if !intro {
+		return seal.data(packets, 0, body)
+	}
+	for seq := range pieces(len(body)) {
+		packets = seal.piece(packets, body, seq)
+	}
+	return packets
+}
+
+// sealer returns the sealer of a new reply to the request with this digest, or nil if the caller's key is none.
+func (s *server) sealer(c *call, digest [sha256.Size]byte, length int) *sealer {
+	shared, err := s.e.exchange.agree(c.ask.caller)
+	if err != nil {
+		return nil
+	}
+	call, salt := c.id.call, random64()&^tokenTaken
+	if c.proof != unproved {
+		salt |= tokenTaken
+	}
+	return &sealer{aead: shared.replyCipher(s.e.public, digest, call, salt), call: call, salt: salt, length: length, key: &s.e.public}
+}
+
+func (s *server) mint(addr netip.AddrPort) token {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.validator.mint(addr, stampOf(time.Now()))
+}
+
+// budget returns the bytes that may be sent for a call with no further sign
+// that its caller receives them. Like spend, it runs with s.mu held.
+func (s *server) budget(c *call) int {
+	if c.proof == unproved {
+		return c.credit
+	}
+	return c.credit + s.validator.left(c.asker.host)
+}
+
+// spend takes bytes from a call's credit, and the rest from its host's allowance.
+func (s *server) spend(c *call, bytes int, now time.Time) {
+	if c.credit -= bytes; c.credit < 0 {
+		s.validator.spend(c.asker.host, c.ask.token, -c.credit, now)
+		c.credit = 0
+	}
+}

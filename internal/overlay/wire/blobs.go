@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"bufio"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// MaxNamed bounds the blobs that a batch names in place of sending them.
+	MaxNamed = 256
+	// MaxBlobsAsked is the most hashes in one [Blobs], as many as fit a datagram.
+	MaxBlobsAsked = 36
+	// The reply to one ends with the blob that takes it to fullBlobReply.
+	fullBlobReply = 128 << 10
+	// MaxBlobReply bounds that reply.
+	MaxBlobReply = fullBlobReply + 2*item.MaxBlobSize
+)
+
+func appendHashes(b []byte, hashes []item.BlobHash) []byte {
+	for _, h := range hashes {
+		b = append(b, h[:]...)
+	}
+	return b
+}
+
+// readHashes reads all that is left of r.
+func readHashes(r *codec.Reader, most int) ([]item.BlobHash, error) {
+	var hashes []item.BlobHash
+	for r.Len() > 0 && len(hashes) < most {
+		hashes = append(hashes, r.Hash())
+	}
+	return hashes, r.Finish()
+}
+
+// ReadNames reads the start of what [NewNamingWriter] wrote: the blobs that
+// [NewItemReader] needs for the rest. An empty reply gives io.EOF.
+func ReadNames(r *bufio.Reader) ([]item.BlobHash, error) {
+	frame, err := ReadFrame(r)
+	if err != nil {
+		return nil, err
+	}
+	return readHashes(codec.NewReader(frame), MaxNamed)
+}
+
+// Blobs asks a peer for blobs that its batch has named.
+type Blobs []item.BlobHash
+
+// Encode returns the request.
+func (q Blobs) Encode() []byte { return appendHashes([]byte{byte(TypeBlobs)}, q) }
+
+// DecodeBlobs reads a request.
+func DecodeBlobs(body []byte) (Blobs, error) {
+	return readHashes(OpenRequest(body, TypeBlobs), MaxBlobsAsked)
+}
+
+// Reply returns the blobs in order, up to the first that get fails for, or until it is full.
+func (q Blobs) Reply(get func(item.BlobHash) (item.PackedBlob, error)) []byte {
+	reply := []byte{}
+	for _, hash := range q {
+		blob, err := get(hash)
+		if err != nil {
+			break
+		}
+		if reply = codec.AppendBytes(reply, blob.Packed); len(reply) >= fullBlobReply {
+			break
+		}
+	}
+	return reply
+}
+
+// DecodeReply returns the first of the blobs that were asked for, which may be none. Any error is a lie.
+func (q Blobs) DecodeReply(reply []byte) ([]item.Blob, error) {
+	var blobs []item.Blob
+	r := codec.NewReader(reply)
+	for r.Len() > 0 && len(blobs) < len(q) {
+		blob, err := item.Unpack(r.Bytes())
+		if err != nil {
+			return nil, err
+		}
+		if want := q[len(blobs)]; blob.Hash() != want {
+			return nil, fmt.Errorf("%w: another blob in place of %x", item.ErrInvalid, want)
+		}
+		blobs = append(blobs, blob)
+	}
+	return blobs, r.Finish()
+}

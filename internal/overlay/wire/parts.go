@@ -1,0 +1,163 @@
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A part is its data, and then for each blob a varint: twice the length of
+// the packed blob that follows, or twice its place among the blobs that the
+// reader has, plus one.
+func appendPart(b []byte, p item.PackedPart, place func(item.BlobHash) int) []byte {
+	b = codec.AppendBytes(b, p.Data)
+	for _, blob := range p.Blobs {
+		if i := place(blob.Hash); i >= 0 {
+			b = binary.AppendUvarint(b, uint64(2*i+1))
+		} else {
+			b = append(binary.AppendUvarint(b, uint64(2*len(blob.Packed))), blob.Packed...)
+		}
+	}
+	return b
+}
+
+// partSize returns the length of what appendPart appends.
+func partSize(p item.PackedPart, place func(item.BlobHash) int) int {
+	varint := func(v int) int { return (bits.Len(uint(v)|1) + 6) / 7 }
+	size := varint(len(p.Data)) + len(p.Data)
+	for _, blob := range p.Blobs {
+		if i := place(blob.Hash); i >= 0 {
+			size += varint(2*i + 1)
+		} else {
+			size += varint(2*len(blob.Packed)) + len(blob.Packed)
+		}
+	}
+	return size
+}
+
+// DecodePart reads one part's frame. have holds the blobs that the reader said
+// it had, in that order; own tells which of the part's blobs came from there.
+func DecodePart(frame []byte, have []item.Blob) (part item.Part, own []bool, err error) {
+	r := codec.NewReader(frame)
+	part.Data = r.Bytes()
+	for size := 0; r.Len() > 0; {
+		var blob item.Blob
+		v := r.Int(2 * transport.MaxReply)
+		switch {
+		case v%2 == 0:
+			if blob, err = item.Unpack(r.Take(v / 2)); err != nil {
+				r.Fail("blob does not unpack")
+			}
+		case v/2 < len(have):
+			blob = have[v/2]
+		default:
+			r.Fail("blob that the reader does not have")
+		}
+		// No part needs a short or empty blob this often, and each costs memory.
+		if size += max(len(blob.Bytes()), 64); size > item.MaxSize {
+			r.Fail("too many blobs")
+		}
+		part.Blobs, own = append(part.Blobs, blob), append(own, v%2 == 1)
+	}
+	return part, own, r.Finish()
+}
+
+func (q Read) place(h item.BlobHash) int { return slices.Index(q.Have, Short(h)) }
+
+// Wanted returns the parts of a record that a read asks for.
+func (q Read) Wanted(rec *item.Record) []item.PackedPart {
+	return rec.Parts[min(q.From, len(rec.Parts)):min(q.To, len(rec.Parts))]
+}
+
+// Has reports whether the reader has a blob, which then need not be sent.
+func (q Read) Has(h item.BlobHash) bool { return q.place(h) >= 0 }
+
+// framing returns about how many bytes of a reply go to the lengths in a part.
+func framing(p item.PackedPart) int { return 6 + 3*len(p.Blobs) }
+
+// Framed is [Read.Sizes] for the first parts, given the bytes that each has to send.
+func Framed(parts []item.PackedPart, contents []int) []int {
+	sizes := make([]int, len(contents))
+	for i, size := range contents {
+		sizes[i] = size + framing(parts[i])
+	}
+	return sizes
+}
+
+// Sizes returns about how many bytes each part takes in the reply to a read.
+func (q Read) Sizes(parts []item.PackedPart) (sizes []int, total int) {
+	sizes = make([]int, len(parts))
+	for i, p := range parts {
+		sizes[i] = framing(p) + len(p.Data)
+		for _, blob := range p.Blobs {
+			if !q.Has(blob.Hash) {
+				sizes[i] += len(blob.Packed)
+			}
+		}
+		total += sizes[i]
+	}
+	return sizes, total
+}
+
+// EncodeParts returns the reply that gives a read its parts and no hints.
+func (q Read) EncodeParts(proof []byte, parts []item.PackedPart) []byte {
+	return q.AppendParts(Answer{Status: StatusParts}.Encode(), proof, parts)
+}
+
+// AppendParts appends a read's parts to the answer that comes before them. The
+// history proof goes only with part 0.
+func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
+	_, size := q.Sizes(parts)
+	b = slices.Grow(b, 4+len(proof)+size)
+	if q.From == 0 {
+		b = codec.AppendBytes(b, proof)
+	}
+	for _, p := range parts {
+		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, q.place))), p, q.place)
+	}
+	return b
+}
+
+// ReadFrame returns the next frame of a reply that is still arriving. It gives
+// io.EOF at a clean end between frames, and codec.ErrMalformed if the reply
+// ends inside one. Memory grows only with the bytes that have come.
+func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.MaxReply) }
+
+func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
+	var prefix []byte
+	for len(prefix) == 0 || prefix[len(prefix)-1] >= 0x80 && len(prefix) < 4 {
+		b, err := r.ReadByte()
+		if err != nil && len(prefix) == 0 {
+			return nil, err
+		} else if err != nil {
+			return nil, cutShort(err)
+		}
+		prefix = append(prefix, b)
+	}
+	length := codec.NewReader(prefix)
+	size := length.Int(limit)
+	var frame []byte
+	for len(frame) < size {
+		n := min(size-len(frame), max(len(frame), 64<<10))
+		frame = slices.Grow(frame, n)[:len(frame)+n]
+		if _, err := io.ReadFull(r, frame[len(frame)-n:]); err != nil {
+			return nil, cutShort(err)
+		}
+	}
+	return frame, length.Finish()
+}
+
+func cutShort(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: reply ends inside a frame", codec.ErrMalformed)
+	}
+	return err
+}

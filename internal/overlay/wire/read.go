@@ -1,0 +1,109 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// AppendKey appends a key: its kind, and then a block number or a hash.
+func AppendKey(b []byte, k item.Key) []byte {
+	b = append(b, byte(k.Kind))
+	if k.Kind == item.Bundle {
+		return binary.AppendUvarint(b, k.Block())
+	}
+	return append(b, k.Name[:]...)
+}
+
+// ReadKey reads what [AppendKey] wrote.
+func ReadKey(r *codec.Reader) item.Key {
+	switch item.Kind(r.Byte()) {
+	case item.Bundle:
+		return item.BundleKey(r.Uvarint())
+	case item.Locator:
+		return item.LocatorKey(r.Hash())
+	}
+	r.Fail("unknown kind of item")
+	return item.Key{}
+}
+
+// A ShortHash is the first four bytes of a blob's hash.
+type ShortHash uint32
+
+// Short returns the short form of a blob's hash.
+func Short(h item.BlobHash) ShortHash { return ShortHash(binary.BigEndian.Uint32(h[:])) }
+
+// MaxHave is the most blobs that a [Read] can name. That many fit one datagram.
+const MaxHave = 256
+
+// A Read asks for some parts of an item.
+type Read struct {
+	Key item.Key
+	// Known is the size of the asker's checkpoint.
+	Known uint64
+	// From and To are the first part wanted and the one after the last. To may
+	// lie past the end.
+	From, To int
+	// Probe asks for an offer instead of the parts, unless they are short.
+	Probe bool
+	// Describe, if not zero, asks for an offer of the parts before it, and for the
+	// parts wanted too if the peer can start on them at once. It is To at least.
+	Describe int
+	// Way asks for the peer's view of who holds the item.
+	Way bool
+	// Onward asks the holder of a locator for the likely holders of its block.
+	Onward bool
+	// Upkeep marks a read that serves no client. It is answered from the
+	// peer's own disk alone.
+	Upkeep bool
+	// ForCache marks a read by a peer that will serve the item to others.
+	ForCache bool
+	// Bulk marks one of many reads that share the asker's line, which wants no spare pieces.
+	Bulk bool
+	// Have names blobs that need not be sent.
+	Have []ShortHash
+}
+
+// flags lists the fields that are sent as bits, lowest first.
+func (q *Read) flags() []*bool {
+	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward}
+}
+
+// Encode returns the request.
+func (q Read) Encode() []byte {
+	b := append(make([]byte, 0, 56+4*len(q.Have)), byte(TypeRead), 0)
+	for bit, set := range q.flags() {
+		if *set {
+			b[1] |= 1 << bit
+		}
+	}
+	b = AppendKey(b, q.Key)
+	for _, v := range [...]uint64{q.Known, uint64(q.From), uint64(q.To), uint64(q.Describe), uint64(len(q.Have))} {
+		b = binary.AppendUvarint(b, v)
+	}
+	for _, h := range q.Have {
+		b = binary.BigEndian.AppendUint32(b, uint32(h))
+	}
+	return b
+}
+
+// DecodeRead reads a request.
+func DecodeRead(body []byte) (q Read, err error) {
+	r, flags := OpenRequest(body, TypeRead), q.flags()
+	bits := r.Int(1<<len(flags) - 1)
+	for bit, set := range flags {
+		*set = bits&(1<<bit) != 0
+	}
+	q.Key, q.Known = ReadKey(r), r.Uvarint()
+	q.From, q.To, q.Describe = r.Int(item.MaxParts), r.Int(item.MaxParts), r.Int(item.MaxParts)
+	if q.From >= q.To || q.Describe != 0 && q.Describe < q.To {
+		r.Fail("no parts wanted, or more than are described")
+	}
+	count := r.Int(MaxHave)
+	for q.Have = slices.Grow(q.Have, count); len(q.Have) < count; {
+		q.Have = append(q.Have, ShortHash(r.Uint32()))
+	}
+	return q, r.Finish()
+}

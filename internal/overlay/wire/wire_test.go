@@ -1,0 +1,185 @@
+package wire_test
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+var (
+	contacts = []transport.Contact{
+		{ID: 1, Addr: netip.MustParseAddrPort("192.0.2.1:7")},
+		{ID: 2, Addr: netip.MustParseAddrPort("[2001:db8::1]:8")},
+	}
+	read   = wire.Read{Key: item.BundleKey(300), Known: 1000, To: 5, Probe: true, Have: []wire.ShortHash{0xaabbccdd}}
+	answer = wire.Answer{Status: wire.StatusOffer, Contacts: contacts, Offer: wire.Offer{Speed: 1 << 20, Wait: 7 * time.Millisecond, Sizes: []int{256, 0, 5120}}}
+	shared = item.NewBlob([]byte("shared"))
+	sample = item.Item{Key: item.LocatorKey([32]byte{9}), Block: 7, Parts: []item.Part{
+		{Data: []byte("head")}, {Data: []byte("body"), Blobs: []item.Blob{item.NewBlob([]byte("own")), shared}},
+	}}
+)
+
+// The bytes are the example in docs/protocol/reading.md.
+func TestReadVector(t *testing.T) {
+	want := []byte{0x04, 0x01, 0x01, 0xac, 0x02, 0xe8, 0x07, 0x00, 0x05, 0x00, 0x01, 0xaa, 0xbb, 0xcc, 0xdd}
+	if got := read.Encode(); !bytes.Equal(got, want) {
+		t.Errorf("encoded as % x", got)
+	}
+}
+
+func decodeAnswer(reply []byte) (wire.Answer, error) {
+	a, _, err := wire.CutAnswer(reply)
+	return a, err
+}
+
+// roundTrip checks that whatever decodes, encodes to something that decodes the same.
+func roundTrip[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, error), b []byte) {
+	v, err := decode(b)
+	if err != nil {
+		return
+	}
+	if again, err := decode(v.Encode()); err != nil || len(again.Encode()) > len(v.Encode()) {
+		t.Errorf("%+v came back as %+v, %v", v, again, err)
+	}
+}
+
+func same[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, error), v T) {
+	if got, err := decode(v.Encode()); err != nil || !reflect.DeepEqual(got, v) {
+		t.Errorf("%+v came back as %+v, %v", v, got, err)
+	}
+}
+
+func TestMessagesComeBackTheSame(t *testing.T) {
+	same(t, wire.DecodeRead, read)
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Way: true, Onward: true})
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
+	same(t, decodeAnswer, answer)
+	same(t, decodeAnswer, wire.Answer{Status: wire.StatusNotHere, Shortlist: []hint.Entry{{Contact: contacts[0]}}, Members: contacts, Keepers: contacts[1:]})
+	same(t, wire.DecodePing, wire.Ping{To: contacts[0].Addr, From: contacts[1]})
+	same(t, wire.DecodeObserve, wire.Observe{From: 7})
+	same(t, wire.DecodeObservation, wire.Observation{Addr: contacts[1].Addr, Dialers: contacts})
+	same(t, wire.DecodeDialBack, wire.DialBack{Dial: 1, Addr: contacts[0].Addr, Dialer: contacts[1], Relay: 2})
+	same(t, wire.DecodeDial, wire.Dial(3))
+	same(t, wire.DecodePong, wire.Pong{Reach: wire.Unreachable, Status: []byte{1}})
+	same(t, wire.DecodeNearest, wire.Nearest{Point: 5, Count: 200})
+	same(t, wire.DecodeSlice, wire.SliceOf(^uint64(0), 9))
+}
+
+func batch() []byte {
+	w := wire.NewItemWriter([]item.BlobHash{shared.Hash()})
+	for range 2 {
+		w.Add(sample.Pack(nil, item.Blob.Pack), history.Stub("stub"))
+	}
+	return w.Bytes()
+}
+
+func TestBatchSendsEachBlobOnce(t *testing.T) {
+	if own, had := bytes.Count(batch(), []byte("own")), bytes.Count(batch(), []byte("shared")); own != 1 || had != 0 {
+		t.Errorf("a new blob was sent %d times, and one that the reader has %d times", own, had)
+	}
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(batch())), []item.Blob{shared})
+	for range 2 {
+		if got, stub, err := r.Next(); err != nil || string(stub) != "stub" || !reflect.DeepEqual(got, sample) {
+			t.Fatalf("read %+v, %v", got, err)
+		}
+	}
+	if _, _, err := r.Next(); !errors.Is(err, io.EOF) {
+		t.Errorf("the batch ended with %v", err)
+	}
+}
+
+// A reader that numbered blobs differently would take an honest sender for a liar.
+func TestBlobTwiceInOnePartShiftsNoOther(t *testing.T) {
+	twice := item.Item{Key: sample.Key, Parts: []item.Part{{Data: []byte("head"), Blobs: []item.Blob{shared, shared}}}}
+	items, w := []item.Item{twice, sample, sample}, wire.NewItemWriter(nil)
+	for _, it := range items {
+		w.Add(it.Pack(nil, item.Blob.Pack), nil)
+	}
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(w.Bytes())), nil)
+	for i, want := range items {
+		if got, _, err := r.Next(); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("item %d came out changed: %v", i, err)
+		}
+	}
+}
+
+func TestBatchSendsTheSharedEndOfStubsOnce(t *testing.T) {
+	var stubs []history.Stub
+	for _, hashes := range []string{"abcdefghij", "klmdefghij", "klmdefghij", "j", "", "n", "opqrstuvwn"} {
+		stub := history.Stub{}
+		for _, letter := range []byte(hashes) {
+			stub = append(stub, bytes.Repeat([]byte{letter}, 32)...)
+		}
+		stubs = append(stubs, stub)
+	}
+	w := wire.NewItemWriter(nil)
+	for _, stub := range stubs {
+		w.Add(sample.Pack(nil, item.Blob.Pack), stub)
+	}
+	reply := w.Bytes()
+	for letter := byte('a'); letter <= 'w'; letter++ {
+		if n := bytes.Count(reply, bytes.Repeat([]byte{letter}, 32)); n != 1 {
+			t.Errorf("hash %c was sent %d times", letter, n)
+		}
+	}
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(reply)), nil)
+	for i, want := range stubs {
+		if _, got, err := r.Next(); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("stub %d came out as %s, %v", i, got, err)
+		}
+	}
+}
+
+// Otherwise each few bytes of a reply could have the reader copy megabytes.
+func TestStubsDoNotGrowThroughABatch(t *testing.T) {
+	stub, w := make(history.Stub, history.StubSize+32), wire.NewItemWriter(nil)
+	w.Add(sample.Pack(nil, item.Blob.Pack), stub[32:])
+	w.Add(sample.Pack(nil, item.Blob.Pack), stub)
+	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(w.Bytes())), nil)
+	for _, want := range []error{nil, codec.ErrMalformed} {
+		if _, _, err := r.Next(); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.DialBack{Addr: contacts[0].Addr}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		roundTrip(t, wire.DecodeRead, b)
+		roundTrip(t, decodeAnswer, b)
+		roundTrip(t, wire.DecodePing, b)
+		roundTrip(t, wire.DecodePong, b)
+		if entries, err := wire.DecodeEntries(b); err == nil {
+			if again, err := wire.DecodeEntries(wire.AppendEntries(nil, entries)); err != nil || len(again) != len(entries) {
+				t.Errorf("%v came back as %v (%v)", entries, again, err)
+			}
+		}
+		roundTrip(t, wire.DecodeObserve, b)
+		roundTrip(t, wire.DecodeObservation, b)
+		roundTrip(t, wire.DecodeDialBack, b)
+		roundTrip(t, wire.DecodeDial, b)
+		roundTrip(t, wire.DecodeNearest, b)
+		roundTrip(t, wire.DecodeSlice, b)
+		_, _ = wire.DecodeContacts(b)
+		_, _, _ = wire.DecodePart(b, []item.Blob{shared})
+		r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(b)), []item.Blob{shared})
+		for err := error(nil); err == nil; {
+			_, _, err = r.Next()
+		}
+	})
+}

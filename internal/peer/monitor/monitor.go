@@ -1,0 +1,141 @@
+// Package monitor tells a volunteer how their peer is doing: in the log when
+// its state changes, and over HTTP as metrics, health checks and a dashboard.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/peer"
+)
+
+// A State sums a peer up in one word.
+type State string
+
+// The states.
+const (
+	Joining     State = "joining"
+	Serving     State = "serving"
+	Unreachable State = "unreachable"
+	DiskFailing State = "disk_failing"
+	Retiring    State = "retiring"
+)
+
+var states = []State{Joining, Serving, Unreachable, DiskFailing, Retiring}
+
+const (
+	sampleEvery = 5 * time.Second
+	maxSamples  = int(10 * time.Minute / sampleEvery)
+	// remindEvery is how often a lasting problem is logged again.
+	remindEvery = time.Hour
+)
+
+// A Monitor watches one peer. It is safe for concurrent use.
+type Monitor struct {
+	stats     func() peer.Stats
+	advertise netip.AddrPort
+	logger    *slog.Logger
+
+	mu      sync.Mutex
+	traffic []Sample
+}
+
+// New returns a monitor of the peer that has these stats, and advertises this
+// address, if any.
+func New(stats func() peer.Stats, advertise netip.AddrPort, logger *slog.Logger) *Monitor {
+	return &Monitor{stats: stats, advertise: advertise, logger: logger}
+}
+
+// Status returns the peer's status now.
+func (m *Monitor) Status() Status {
+	stats := m.stats()
+	status := describe(stats)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	status.State, status.Advice = m.judge(stats)
+	status.Traffic = append([]Sample{}, m.traffic...)
+	return status
+}
+
+func (m *Monitor) judge(s peer.Stats) (State, string) {
+	switch {
+	case s.Store.WriteError != "":
+		return DiskFailing, fmt.Sprintf("the data folder is failing (%s). The peer serves what it can still read, and takes nothing new until that ends.", s.Store.WriteError)
+	case s.Repair.Retiring && s.Neighbours > 0:
+		return Retiring, "the peer is handing its data over, and stops when that is done."
+	case s.Reach == routing.Unreachable && m.advertise.IsValid():
+		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, the address in --advertise, so it serves nobody and is given no data. "+
+			"Check that address, and that UDP sent there arrives at this machine's --listen port.", m.advertise)
+	case s.Reach == routing.Unreachable:
+		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, so it serves nobody and is given no data. Open UDP port %d in the "+
+			"firewall and forward it on the router. If the outside address is another, pass --advertise.", s.Outside.Addr(), s.Contact.Addr.Port())
+	case time.Now().Before(s.CheckAt):
+		return Joining, "others could not reach this peer when it last ran. It checks again when the router has forgotten that run, in about two minutes."
+	case s.Reach == routing.Unchecked && s.Outside.IsValid():
+		return Joining, "the peer has found others, and is checking whether strangers can reach it."
+	case s.Neighbours == 0 || s.Reach == routing.Unchecked:
+		return Joining, alone
+	case s.LogSize == 0:
+		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
+	default:
+		return Serving, ""
+	}
+}
+
+const alone = "no other peer answers. Check the network, and that the root file's bootstrap addresses are current, or pass --bootstrap. The peer keeps trying."
+
+// Run samples the peer, and logs each change of its state, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	ticker := time.NewTicker(sampleEvery)
+	defer ticker.Stop()
+	var (
+		said   Status
+		saidAt time.Time
+		// A fault that comes and goes must not fill the log.
+		lines = rate.NewLimiter(rate.Every(remindEvery/6), 12)
+	)
+	for last, lastAt := m.stats().Transport, time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		stats, seconds := m.stats(), time.Since(lastAt).Seconds()
+		m.sample(Sample{
+			Sent:     uint64(float64(stats.Transport.Sent-last.Sent) / seconds),
+			Received: uint64(float64(stats.Transport.Received-last.Received) / seconds),
+		})
+		last, lastAt = stats.Transport, time.Now()
+		now := m.Status()
+		changed := now.State != said.State || now.Advice != said.Advice && now.State == Joining
+		if (changed || now.State != Serving && time.Since(saidAt) >= remindEvery) && lines.Allow() {
+			m.log(now)
+			said, saidAt = now, time.Now()
+		}
+	}
+}
+
+func (m *Monitor) sample(speed Sample) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.traffic = append(slices.Delete(m.traffic, 0, len(m.traffic)/maxSamples), speed)
+}
+
+func (m *Monitor) log(s Status) {
+	switch {
+	case s.State == Serving:
+		m.logger.Info("serving: others can reach this peer", "at", s.Addr, "peers", s.Peers, "newest_block", s.NewestBlock)
+	case s.State == Retiring, s.State == Joining && s.Advice != alone:
+		m.logger.Info(s.Advice)
+	default:
+		m.logger.Warn(s.Advice)
+	}
+}

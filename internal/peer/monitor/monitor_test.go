@@ -1,0 +1,130 @@
+package monitor_test
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/monitor"
+)
+
+func get(m *monitor.Monitor, path string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	m.Handler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+	return w
+}
+
+func TestAVolunteerIsToldWhatHappens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			mu    sync.Mutex
+			stats peer.Stats
+			log   bytes.Buffer
+		)
+		stats.Contact.Addr, stats.Started = netip.MustParseAddrPort("127.0.0.1:7847"), time.Now()
+		m := monitor.New(func() peer.Stats {
+			mu.Lock()
+			defer mu.Unlock()
+			stats.Transport.Sent = 1000 * uint64(time.Since(stats.Started).Seconds())
+			return stats
+		}, netip.AddrPort{}, slog.New(slog.NewTextHandler(&log, nil)))
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go m.Run(ctx)
+
+		for _, step := range []struct {
+			change        func()
+			wait          time.Duration
+			state         monitor.State
+			health, ready int
+			logged        string
+		}{
+			{func() {}, 20 * time.Minute, monitor.Joining, 200, 503, "WARN.*no other peer answers"},
+			{func() { stats.Outside, stats.LogSize = stats.Contact.Addr, 10 }, 20 * time.Second, monitor.Joining, 200, 503, "INFO.*checking whether"},
+			{func() { stats.Reach = routing.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
+			{func() {}, time.Hour, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
+			{func() { stats.Reach, stats.Neighbours = routing.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Reach = routing.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
+			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
+			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},
+			{func() { stats.Store.WriteError = "the folder is gone" }, 50 * time.Minute, monitor.DiskFailing, 503, 503, ""},
+		} {
+			mu.Lock()
+			step.change()
+			mu.Unlock()
+			time.Sleep(step.wait)
+			synctest.Wait()
+			state, health, ready := m.Status().State, get(m, "/health").Code, get(m, "/ready").Code
+			if state != step.state || health != step.health || ready != step.ready {
+				t.Errorf("state %s, health %d, ready %d; want %+v", state, health, ready, step)
+			}
+			if step.logged == "" && log.Len() > 0 || step.logged != "" && !regexp.MustCompile("^.*"+step.logged+".*\n$").Match(log.Bytes()) {
+				t.Errorf("logged %q, want one line of %q", &log, step.logged)
+			}
+			log.Reset()
+		}
+		if traffic := m.Status().Traffic; len(traffic) != 120 || traffic[119] != (monitor.Sample{Sent: 1000}) {
+			t.Errorf("traffic = %v, want ten minutes at 1000 bytes a second", traffic)
+		}
+	})
+}
+
+func TestHTTP(t *testing.T) {
+	var stats peer.Stats
+	stats.Contact.ID, stats.Store.Capacity, stats.Transport.Sent, stats.Repair.Copies[7] = 0xab, 5e9, 12, 3
+	m := monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default())
+
+	metrics := get(m, "/metrics").Body.String()
+	family := `# HELP \w+ [^\n\\]+\n# TYPE \w+ (gauge|counter)\n(\w+(\{\w+="\w+"\})? \d+\n)+`
+	if !regexp.MustCompile(`^(` + family + `)+$`).MatchString(metrics) {
+		t.Errorf("the metrics are not in the text format:\n%s", metrics)
+	}
+	for _, want := range []string{
+		"tracewell_capacity_bytes 5000000000", "# TYPE tracewell_sent_bytes_total counter\ntracewell_sent_bytes_total 12",
+		`tracewell_shard_copies{copies="7"} 3`, `tracewell_state{state="joining"} 1`, `tracewell_state{state="serving"} 0`,
+	} {
+		if !strings.Contains(metrics, "\n"+want+"\n") {
+			t.Errorf("the metrics lack %q", want)
+		}
+	}
+	for path, want := range map[string]string{"/": "text/html", "/dashboard.js": "javascript", "/dashboard.css": "text/css"} {
+		if w := get(m, path); w.Code != http.StatusOK || !strings.Contains(w.Header().Get("Content-Type"), want) {
+			t.Errorf("%s: %d, %v", path, w.Code, w.Header())
+		}
+	}
+
+	server := httptest.NewServer(m.Handler())
+	defer server.Close()
+	if status, err := monitor.Fetch(t.Context(), server.URL); err != nil || status.ID != 0xab || status.Capacity != 5e9 {
+		t.Errorf("Fetch = %+v, %v", status, err)
+	}
+}
+
+func TestAFaultThatComesAndGoesDoesNotFloodTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		m := monitor.New(func() (stats peer.Stats) {
+			if time.Now().Unix()/5%2 == 0 {
+				stats.Store.WriteError = "input/output error"
+			}
+			return stats
+		}, netip.AddrPort{}, slog.New(slog.NewTextHandler(&log, nil)))
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+		defer stop()
+		m.Run(ctx)
+		if lines := strings.Count(log.String(), "\n"); lines > 20 || !strings.Contains(log.String(), "input/output error") {
+			t.Errorf("%d lines were logged in an hour", lines)
+		}
+	})
+}

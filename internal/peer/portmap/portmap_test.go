@@ -1,0 +1,179 @@
+package portmap_test
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/xml"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/peer/portmap"
+)
+
+// A mock is a router on a loopback address of its own. It holds both of its UDP
+// ports, so nothing that a test sends goes anywhere else.
+type mock struct {
+	portmap.Router
+	mu       sync.Mutex
+	forwards map[uint16]string // by outside port
+	fetched  bool
+}
+
+// newMock starts a router that speaks NAT-PMP, or else UPnP, where it answers a search with a host's address.
+func newMock(t *testing.T, pmp bool, host func(netip.Addr) string) *mock {
+	ip := netip.AddrFrom4([4]byte{127, 77, byte(rand.N(256)), byte(1 + rand.N(254))})
+	m := &mock{Router: portmap.Router{Addr: ip, Local: ip}, forwards: map[uint16]string{}}
+	serveUDP(t, netip.AddrPortFrom(ip, 5351), func(request []byte) []byte {
+		if !pmp {
+			return []byte{0, 0x81, 0, 5, 0, 0, 0, 0} // not supported
+		}
+		const granted = 40_000
+		m.set(granted, fmt.Sprint(binary.BigEndian.Uint16(request[4:])), binary.BigEndian.Uint32(request[8:]) > 0)
+		return append(binary.BigEndian.AppendUint16([]byte{0, 0x81, 0, 0, 0, 0, 0, 1, request[4], request[5]}, granted), request[8:12]...)
+	})
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(ip, 0).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := &httptest.Server{Listener: listener, Config: &http.Server{Handler: m}}
+	web.Start()
+	t.Cleanup(web.Close)
+	m.Search = serveUDP(t, netip.AddrPortFrom(ip, 0), func([]byte) []byte {
+		return fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nLOCATION: http://%s:%d/\r\n\r\n", host(ip), listener.Addr().(*net.TCPAddr).Port)
+	})
+	return m
+}
+
+func serveUDP(t *testing.T, addr netip.AddrPort, answer func([]byte) []byte) netip.AddrPort {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+	if err != nil {
+		t.Skip("this system has only one loopback address:", err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	go func() {
+		for buf := make([]byte, 1500); ; {
+			n, from, err := conn.ReadFromUDPAddrPort(buf)
+			if err != nil {
+				return
+			}
+			_, _ = conn.WriteToUDPAddrPort(answer(buf[:n]), from)
+		}
+	}()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+func (m *mock) set(outside uint16, inside string, on bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if delete(m.forwards, outside); on {
+		m.forwards[outside] = inside
+	}
+}
+
+// ServeHTTP is an old UPnP router, in which port 7847 is taken and leases cannot end.
+func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodGet {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.fetched = true
+		fmt.Fprint(w, `<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList><service>
+			<serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType><controlURL>/control</controlURL>
+			</service></serviceList></device></root>`)
+		return
+	}
+	var request struct {
+		Body struct {
+			Action struct {
+				NewExternalPort, NewLeaseDuration uint16
+				NewInternalPort                   string
+			} `xml:",any"`
+		}
+	}
+	if err := xml.NewDecoder(r.Body).Decode(&request); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	action, fault, body := request.Body.Action, 0, ""
+	switch {
+	case action.NewExternalPort == 7847:
+		fault = 718
+	case action.NewLeaseDuration > 0:
+		fault = 725
+	default:
+		m.set(action.NewExternalPort, action.NewInternalPort, strings.Contains(r.Header.Get("SOAPAction"), "AddPortMapping"))
+	}
+	if fault != 0 {
+		w.WriteHeader(http.StatusInternalServerError)
+		body = fmt.Sprintf("<s:Fault><detail><UPnPError><errorCode>%d</errorCode></UPnPError></detail></s:Fault>", fault)
+	}
+	fmt.Fprintf(w, `<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body>%s</s:Body></s:Envelope>`, body)
+}
+
+type lines chan string
+
+func (l lines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
+// keep runs a mapping against a mock until it has logged a line, which it returns with a way to stop it.
+func keep(t *testing.T, m *mock) (mapping *portmap.Mapping, logged string, stop func()) {
+	log := make(lines, 8)
+	mapping = &portmap.Mapping{Port: 7847, Router: func() (portmap.Router, error) { return m.Router, nil }, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { mapping.Keep(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(stop)
+	select {
+	case logged = <-log:
+	case <-time.After(time.Minute):
+		t.Fatal("nothing was logged")
+	}
+	return mapping, logged, stop
+}
+
+func TestAPortIsForwardedAndGivenBack(t *testing.T) {
+	for name, pmp := range map[string]bool{"NAT-PMP": true, "UPnP": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMock(t, pmp, netip.Addr.String)
+			mapping, logged, stop := keep(t, m)
+			m.mu.Lock()
+			if len(m.forwards) != 1 || m.forwards[mapping.Outside()] != "7847" || !strings.Contains(logged, "forwards a port") {
+				t.Errorf("the outside port is %d, the router has %v, and the log says %q", mapping.Outside(), m.forwards, logged)
+			}
+			m.mu.Unlock()
+			stop()
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if len(m.forwards) > 0 || mapping.Outside() != 0 {
+				t.Errorf("afterwards the router has %v", m.forwards)
+			}
+		})
+	}
+}
+
+func TestAnAnswerThatNamesAnotherHostIsIgnored(t *testing.T) {
+	t.Parallel()
+	// This is the mock's own address in another spelling, so a fetch would show.
+	m := newMock(t, false, func(ip netip.Addr) string { return "[::ffff:" + ip.String() + "]" })
+	mapping, logged, _ := keep(t, m)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.fetched || mapping.Outside() != 0 || !strings.Contains(logged, "does not forward") {
+		t.Errorf("fetched %v, and the log says %q", m.fetched, logged)
+	}
+}

@@ -1,0 +1,74 @@
+package retirement_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/peer/retirement"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// A slowPeer hands over one shard a minute.
+type slowPeer struct{ left atomic.Int64 }
+
+func (p *slowPeer) ShardsLeft() int { return int(p.left.Load()) }
+
+func (p *slowPeer) Retire(ctx context.Context) error {
+	for ; p.left.Load() > 0; p.left.Add(-1) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Minute):
+		}
+	}
+	return nil
+}
+
+// run holds the folder and serves requests for at most limit.
+func run(t *testing.T, path string, p *slowPeer, limit time.Duration) <-chan error {
+	dir, err := disk.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		err := retirement.Await(ctx, dir, p.Retire, p.ShardsLeft)
+		dir.Close()
+		result <- err
+	}()
+	return result
+}
+
+func TestRetirementOutlastsARestart(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		p := &slowPeer{}
+		p.left.Store(3)
+		if err := <-run(t, path, p, time.Hour); !errors.Is(err, context.DeadlineExceeded) || p.ShardsLeft() != 3 {
+			t.Fatalf("with no request: %v, %d shards left", err, p.ShardsLeft())
+		}
+
+		var seen []int
+		report := func(left int) { seen = slices.Compact(append(seen, left)) }
+		interrupted := run(t, path, p, 90*time.Second)
+		if err := retirement.Request(t.Context(), path, report); !errors.Is(err, retirement.ErrNotRunning) || <-interrupted == nil || retirement.Done(path) {
+			t.Fatalf("with a peer that stops half-way: %v", err)
+		}
+
+		resumed := run(t, path, p, time.Hour)
+		time.Sleep(time.Second)
+		if err := errors.Join(retirement.Request(t.Context(), path, report), <-resumed); err != nil || !retirement.Done(path) {
+			t.Fatalf("after the restart: %v", err)
+		}
+		if !slices.Equal(seen, []int{3, 2, 1, 0}) {
+			t.Errorf("progress = %v", seen)
+		}
+	})
+}

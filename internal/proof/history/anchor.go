@@ -1,0 +1,136 @@
+package history
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+)
+
+// An Anchor is an accepted checkpoint, with the policy for accepting the next.
+// It never changes: methods that advance it return another. Get the first from
+// [Root.Anchor].
+//
+// A proof is made for one size. Verify it with the Anchor whose size was in
+// the request, or an honest sender will look like a liar.
+type Anchor struct {
+	policy *policy
+	cp     *checkpoint
+}
+
+// Size returns the number of blocks that the anchor covers.
+func (a Anchor) Size() uint64 { return a.cp.size }
+
+// Hash returns the RFC 6962 tree hash over those blocks' header hashes.
+func (a Anchor) Hash() [32]byte { return a.cp.root() }
+
+// Verify checks a proof from [Log.Prove]. It returns the header, and an anchor
+// that covers it: a itself, unless the block is newer. After an error, which
+// is [ErrInvalid], [ErrConflict] or [ErrBeyondPin], it also returns a.
+func (a Anchor) Verify(proof []byte) (Proven, Anchor, error) {
+	if len(proof) > 0 && proof[0] == formPath {
+		p, err := a.verifyPath(proof[1:])
+		return p, a, err
+	}
+	o, err := a.open(proof, formBoth, a.Size())
+	if err != nil {
+		return Proven{}, a, err
+	}
+	return o.proven(), Anchor{a.policy, o.checkpoint}, nil
+}
+
+func (a Anchor) verifyPath(proof []byte) (Proven, error) {
+	r := codec.NewReader(proof)
+	p := Proven{number: r.Uvarint(), hash: r.Hash(), under: a.cp}
+	if p.number >= a.Size() {
+		return Proven{}, fmt.Errorf("%w: block %d is past the checkpoint", ErrInvalid, p.number)
+	}
+	top := peakOver(p.number, a.Size())
+	p.path = make([]tlog.Hash, top.height)
+	for i := range p.path {
+		p.path[i] = r.Hash()
+	}
+	if err := r.Finish(); err != nil {
+		return Proven{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if want, _ := a.cp.peak(top); climb(p.number, p.hash, p.path) != want {
+		return Proven{}, fmt.Errorf("%w: the path of block %d misses the checkpoint", ErrInvalid, p.number)
+	}
+	return p, nil
+}
+
+// open checks signatures before consistency, so that only the attesters can
+// cause an [ErrConflict].
+func (a Anchor) open(proof []byte, form byte, known uint64) (*opened, error) {
+	o, err := decode(proof, form, known)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.policy.check(o.checkpoint); err != nil {
+		return nil, err
+	}
+	if err := a.cp.agrees(o.lookup); err != nil {
+		return nil, err
+	}
+	return o, nil
+}
+
+// Advance checks a proof from [Log.ProveNewest], and returns an anchor at that
+// checkpoint. It fails as [Anchor.Verify] does.
+func (a Anchor) Advance(proof []byte) (Anchor, error) {
+	o, err := a.open(proof, formCheckpoint, a.Size())
+	if err != nil {
+		return a, err
+	}
+	return Anchor{a.policy, o.checkpoint}, nil
+}
+
+// Newer returns the larger of two anchors that grew from one root file side by
+// side. If they differ in a peak that both have, it returns a and [ErrConflict].
+func (a Anchor) Newer(b Anchor) (Anchor, error) {
+	if err := a.cp.agrees(b.cp.peak); err != nil {
+		return a, err
+	}
+	if b.Size() > a.Size() {
+		return b, nil
+	}
+	return a, nil
+}
+
+// Marshal returns the checkpoint, for [Anchor.Restore].
+func (a Anchor) Marshal() []byte { return a.cp.marshal() }
+
+// Restore checks a saved checkpoint's signatures again, and returns the newer
+// of it and a. After an error it returns a.
+func (a Anchor) Restore(saved []byte) (Anchor, error) {
+	o, err := a.open(saved, formCheckpoint, 0)
+	if err != nil {
+		return a, err
+	}
+	return a.Newer(Anchor{a.policy, o.checkpoint})
+}
+
+// VerifyPortable checks a proof from [Proven.Portable], made under an older or
+// a newer checkpoint. It needs a quorum of signatures, and agreement wherever
+// the two checkpoints meet. If either side has no attesters, the header's path
+// must pass through one of a's peaks, or the result is [ErrBeyondPin].
+func (a Anchor) VerifyPortable(proof []byte) (Proven, error) {
+	o, err := decode(proof, formBoth, 0)
+	if err != nil {
+		return Proven{}, err
+	}
+	if len(a.policy.attesters) > 0 && o.signers != 0 {
+		if o, err = a.open(proof, formBoth, 0); err != nil {
+			return Proven{}, err
+		}
+		return o.proven(), nil
+	}
+	if a.cp.agrees(o.lookup) != nil {
+		return Proven{}, fmt.Errorf("%w: it contradicts the root file's pin", ErrInvalid)
+	}
+	if o.block >= a.Size() || peakOver(o.block, a.Size()).end() > o.size {
+		return Proven{}, ErrBeyondPin
+	}
+	return o.proven(), nil
+}

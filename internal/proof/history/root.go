@@ -1,0 +1,200 @@
+package history
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/base/textfile"
+)
+
+const (
+	rootVersion = 1
+	// maxRootFile leaves room for another editor's spacing around 4 KB of content.
+	maxRootFile  = 16 << 10
+	maxShardBits = 24
+)
+
+// A Root is a root file: all that a client must trust, and where it starts.
+// Get one from [LoadRoot], [ParseRoot] or [Builder.Root].
+type Root struct {
+	// ChainID is part of what attesters sign.
+	ChainID uint64
+	// ShardBits is the length of a shard's name.
+	ShardBits uint8
+	Hosts     HostRule
+	// Bootstrap holds untrusted addresses of peers, as HOST:PORT.
+	Bootstrap []string
+
+	attesters []ed25519.PublicKey
+	quorum    int
+	pin       *checkpoint
+}
+
+// Anchor returns the pinned checkpoint.
+func (r *Root) Anchor() Anchor { return Anchor{&policy{r.ChainID, r.attesters, r.quorum}, r.pin} }
+
+// Network names the chain and its sharding, so that a folder of one network is
+// not taken for another's. A newer pin does not change it.
+func (r *Root) Network() string {
+	h := sha256.New()
+	for _, key := range r.attesters {
+		h.Write(key)
+	}
+	return fmt.Sprintf("chain %d, %d shard bits, attesters %x", r.ChainID, r.ShardBits, h.Sum(nil)[:8])
+}
+
+type rootFile struct {
+	Version   int      `json:"version"`
+	ChainID   uint64   `json:"chain_id"`
+	ShardBits uint8    `json:"shard_bits"`
+	Hosts     HostRule `json:"hosts"`
+	Bootstrap []string `json:"bootstrap"`
+	Attesters []string `json:"attesters"`
+	Quorum    int      `json:"quorum"`
+	Pin       struct {
+		Size       uint64 `json:"size"`
+		Root       string `json:"root"`
+		Checkpoint []byte `json:"checkpoint"`
+	} `json:"pin"`
+}
+
+// Marshal returns the text of the root file.
+func (r *Root) Marshal() []byte {
+	f := rootFile{
+		Version: rootVersion, ChainID: r.ChainID, ShardBits: r.ShardBits, Hosts: r.Hosts,
+		Bootstrap: append([]string{}, r.Bootstrap...), Attesters: []string{}, Quorum: r.quorum,
+	}
+	for _, key := range r.attesters {
+		f.Attesters = append(f.Attesters, fmt.Sprintf("%#x", []byte(key)))
+	}
+	f.Pin.Size, f.Pin.Root, f.Pin.Checkpoint = r.pin.size, fmt.Sprintf("%#x", r.Anchor().Hash()), r.pin.marshal()
+	text, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		panic(err) // every field has a JSON form
+	}
+	return append(text, '\n')
+}
+
+// LoadRoot reads a root file, as any editor saves it.
+func LoadRoot(path string) (*Root, error) {
+	text, err := textfile.Read(path, maxRootFile)
+	if err != nil {
+		return nil, fmt.Errorf("reading the root file: %w", err)
+	}
+	r, err := ParseRoot(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+// DecodeRoot is [LoadRoot] for the bytes of such a file.
+func DecodeRoot(file []byte) (*Root, error) {
+	text, err := textfile.Decode(bytes.NewReader(file), "the root file", maxRootFile)
+	if err != nil {
+		return nil, err
+	}
+	return ParseRoot(text)
+}
+
+// ParseRoot reads the text of a root file, and checks the pin's signatures.
+func ParseRoot(text []byte) (*Root, error) {
+	f, err := parseRootJSON(text)
+	r := &Root{ChainID: f.ChainID, ShardBits: f.ShardBits, Hosts: f.Hosts}
+	for _, step := range []func(rootFile) error{r.readNetwork, r.readAttesters, r.readPin} {
+		if err == nil {
+			err = step(f)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("not a usable root file: %w", err)
+	}
+	return r, nil
+}
+
+func parseRootJSON(text []byte) (f rootFile, err error) {
+	if len(bytes.TrimSpace(text)) == 0 {
+		return f, errors.New("it is empty")
+	}
+	// The version comes first, since a later one may have other fields.
+	var head struct{ Version int }
+	err = textfile.UnmarshalJSON(text, &head)
+	switch _, syntax := errors.AsType[*json.SyntaxError](err); {
+	case syntax:
+		return f, err
+	case head.Version == 0:
+		return f, errors.New(`it has no "version" number`)
+	case head.Version != rootVersion:
+		return f, fmt.Errorf("it has version %d, and this program reads version %d", head.Version, rootVersion)
+	}
+	if err := textfile.CheckNames(text); err != nil {
+		return f, err
+	}
+	dec := json.NewDecoder(bytes.NewReader(text))
+	dec.DisallowUnknownFields()
+	var mistyped *json.UnmarshalTypeError
+	if err = dec.Decode(&f); errors.As(err, &mistyped) {
+		err = fmt.Errorf("%q cannot be this %s", mistyped.Field, mistyped.Value)
+	}
+	return f, err
+}
+
+func (r *Root) readNetwork(f rootFile) error {
+	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
+		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
+	}
+	return r.addBootstrap(f.Bootstrap)
+}
+
+func parseHex32(s string) ([]byte, bool) {
+	b, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s)), "0x"))
+	return b, err == nil && len(b) == 32
+}
+
+func (r *Root) readAttesters(f rootFile) error {
+	n := len(f.Attesters)
+	if n == 0 {
+		return nil
+	}
+	if n > maxAttesters {
+		return fmt.Errorf("it has %d attesters, and the limit is %d", n, maxAttesters)
+	}
+	for i, text := range f.Attesters {
+		key, ok := parseHex32(text)
+		if !ok {
+			return fmt.Errorf("attester %d is not 64 hex digits", i+1)
+		}
+		if slices.ContainsFunc(r.attesters, func(k ed25519.PublicKey) bool { return bytes.Equal(k, key) }) {
+			return fmt.Errorf("attester %d is listed twice", i+1)
+		}
+		r.attesters = append(r.attesters, key)
+	}
+	if r.quorum = f.Quorum; r.quorum < leastQuorum(n) || r.quorum > n {
+		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, leastQuorum(n), n)
+	}
+	return nil
+}
+
+func (r *Root) readPin(f rootFile) error {
+	o, err := decode(f.Pin.Checkpoint, formCheckpoint, 0)
+	if err != nil {
+		return errors.New("the pin's checkpoint is missing or damaged")
+	}
+	r.pin = o.checkpoint
+	if root, ok := parseHex32(f.Pin.Root); !ok || [32]byte(root) != r.Anchor().Hash() || f.Pin.Size != o.size {
+		return errors.New("the pin is damaged: its size and root differ from its checkpoint")
+	}
+	if len(r.attesters) == 0 {
+		r.pin.signers, r.pin.signatures = 0, nil // unchecked, so never to be passed on
+	} else if err := r.Anchor().policy.check(r.pin); err != nil {
+		return fmt.Errorf("the pin, the attesters or the chain ID is damaged: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,341 @@
+package admit
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// Each batch has one pull under way, and all together sparePulls more.
+	sparePulls = 4
+	// flushBytes is how much a batch gathers before it stores it.
+	flushBytes = pullBytes
+	// parallelChecks is how many items all batches together replay at once.
+	parallelChecks = 2
+	// blobCache bytes hold the contracts that make up most of the code in bundles.
+	blobCache = 384 << 10
+	// prefaceTimeout bounds the fetching of the manifest and of history.
+	prefaceTimeout = 20 * time.Second
+
+	// A pull is dropped when fewer than leastProgress bytes come in one spell
+	// of patience. The sender gets more of it, since there is no other after it,
+	// and may ask as much for its sources while all peers are slow.
+	leastProgress = 16 << 10
+	// A long item keeps others waiting, so it must come at leastLongSpeed bytes a second: the largest then takes four minutes.
+	leastLongSpeed = 64 << 10
+	peerPatience   = 3 * time.Second
+	senderPatience = 10 * time.Second
+)
+
+var errWithheld = errors.New("the items were not sent")
+
+// A puller is what all of one node's intakes share, which bounds their memory.
+type puller struct {
+	log      *history.Log
+	verifier item.Verifier
+	// knows reports whether a sender may direct the node to a source.
+	knows func(transport.Contact) bool
+
+	large    chan struct{}    // a lock, held from pulling a reply past pullBytes until its item is stored
+	spare    chan struct{}    // has a value for each pull beyond its batch's first
+	checking chan struct{}    // has a value for each item that is being verified
+	blobs    *fetch.BlobCache // that pulls name
+}
+
+func newPuller(log *history.Log, verifier item.Verifier, knows func(transport.Contact) bool) *puller {
+	return &puller{
+		log: log, verifier: verifier, knows: knows, large: make(chan struct{}, 1),
+		spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks), blobs: fetch.NewBlobCache(blobCache),
+	}
+}
+
+// begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
+func (p *puller) begin(ctx context.Context, e *transport.Endpoint, req transport.Request, o offer, put func([]item.Verified) error) (*intake, []entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
+	defer cancel()
+	sender, class := transport.Contact{Addr: req.From}, classOf(req)
+	e.Accept(req.From, o.invitation)
+	if p.log.Size() < o.size {
+		if err := logsync.Pull(ctx, e, sender, p.log); err != nil {
+			return nil, nil, blame(err)
+		}
+	}
+	var reply transport.Reply
+	if err := whileBusy(ctx, senderPatience, func() (err error) {
+		reply, err = e.Do(ctx, sender, transport.Ask{
+			Body: o.ticket.request(TypeManifest), Class: class, Key: o.invitation.Key(), Limit: maxManifest + maxEnclosed,
+		})
+		return err
+	}); err != nil {
+		return nil, nil, blame(err)
+	}
+	r := codec.NewReader(reply.Body)
+	m, err := decodeManifest(r.Bytes(), sender)
+	if err != nil {
+		return nil, nil, blame(err)
+	}
+	return &intake{
+		puller: p, endpoint: e, class: class, ticket: o.ticket, sources: m.sources, enclosed: r.Take(r.Len()), put: put, poor: newBitmap(len(m.sources)),
+		patience: min(max(time.Duration(o.patience)*time.Second, peerPatience), senderPatience),
+	}, m.entries, nil
+}
+
+// An intake pulls and verifies what a node lacks of one batch.
+type intake struct {
+	*puller
+	endpoint *transport.Endpoint
+	class    transport.Class
+	ticket   ticket
+	patience time.Duration // with a source
+	sources  []transport.Contact
+	enclosed []byte // the items that came with the manifest
+	// put stores items, or returns one of the refusals. It is called last with those that are left, if any.
+	put func([]item.Verified) error
+
+	mu       sync.Mutex
+	poor     bitmap // the sources that have failed
+	gathered []item.Verified
+	size     int // of gathered
+}
+
+// unwrap gathers the lacking items that came with the manifest, and returns the
+// rest. If one is wrong, the pull of it finds out who is to blame.
+func (in *intake) unwrap(lacking []entry) []entry {
+	wanted := make(map[item.Key]bool, len(lacking))
+	for _, e := range lacking {
+		wanted[e.key] = true
+	}
+	for reader := wire.NewItemReader(bufio.NewReader(bytes.NewReader(in.enclosed)), nil); ; {
+		it, stub, err := reader.Next()
+		if err != nil {
+			break
+		} else if !wanted[it.Key] {
+			continue
+		}
+		verified, err := in.verify(it.Key, it, stub)
+		if err != nil {
+			break
+		}
+		in.gathered, wanted[it.Key] = append(in.gathered, verified), false
+	}
+	return slices.DeleteFunc(lacking, func(e entry) bool { return !wanted[e.key] })
+}
+
+// run returns once every entry's item has been put. Every error matches one of the refusals.
+func (in *intake) run(ctx context.Context, lacking []entry) error {
+	// Each long item is a pull of its own, and the others go together by source.
+	bySource, chunks := make([][]entry, len(in.sources)), [][]entry(nil)
+	for _, e := range in.unwrap(lacking) {
+		if e.long {
+			chunks = append(chunks, []entry{e})
+		} else {
+			bySource[e.source] = append(bySource[e.source], e)
+		}
+	}
+	for _, entries := range bySource {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(entries, pullKeys))
+	}
+	pulls, ctx := errgroup.WithContext(ctx)
+	own := make(chan struct{}, 1)
+	for _, chunk := range chunks {
+		place := own
+		select {
+		case own <- struct{}{}:
+		case in.spare <- struct{}{}:
+			place = in.spare
+		}
+		pulls.Go(func() error {
+			defer func() { <-place }()
+			return in.fetch(ctx, chunk)
+		})
+	}
+	if err := pulls.Wait(); err != nil {
+		return err
+	}
+	return in.put(in.gathered)
+}
+
+// fetch gets items from a named peer for as long as that goes well, and the
+// rest from the sender.
+func (in *intake) fetch(ctx context.Context, entries []entry) error {
+	source, limit, keys := entries[0].source, pullBytes, make([]item.Key, len(entries))
+	for i, e := range entries {
+		keys[i] = e.key
+	}
+	if entries[0].long {
+		select {
+		case in.large <- struct{}{}:
+			defer func() { <-in.large }()
+		case <-ctx.Done():
+			return blame(ctx.Err())
+		}
+		limit = transport.MaxReply
+	}
+	for len(keys) > 0 {
+		patience := in.patience
+		if !in.usable(source) {
+			source, patience = 0, senderPatience
+		}
+		var items []item.Verified
+		err := whileBusy(ctx, patience, func() (err error) {
+			items, err = in.read(ctx, source, keys, limit, patience)
+			return err
+		})
+		switch {
+		case err != nil && source == 0:
+			return blame(err)
+		case err != nil:
+			in.mu.Lock()
+			in.poor.set(source)
+			in.mu.Unlock()
+		}
+		keys = keys[len(items):]
+		if err := in.keep(items); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *intake) usable(source int) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return source > 0 && !in.poor.has(source) && in.knows(in.sources[source])
+}
+
+// read returns the verified items of the first keys, at least one unless it also returns an error.
+func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
+	p, have := pull{keys: keys}, in.blobs.Best(roomForBlobs(keys))
+	for _, blob := range have {
+		p.have = append(p.have, blob.Hash())
+	}
+	request := p.encode()
+	if source == 0 {
+		request = append(in.ticket.request(TypeCollect), request[1:]...)
+	}
+	stream := in.endpoint.Open(ctx, in.sources[source], transport.Ask{Body: request, Class: in.class, Limit: limit})
+	defer stream.Close()
+	least := leastProgress
+	if limit > pullBytes {
+		least = int(patience.Seconds() * leastLongSpeed)
+	}
+	defer closeIfSlow(stream, least, patience)()
+	reader := wire.NewItemReader(bufio.NewReader(stream), have)
+	for _, key := range keys {
+		it, stub, err := reader.Next()
+		switch {
+		case errors.Is(err, io.EOF) && len(items) > 0:
+			return items, nil
+		case errors.Is(err, io.EOF):
+			return nil, errWithheld
+		case err != nil:
+			return items, err
+		}
+		verified, err := in.verify(key, it, stub)
+		if err != nil {
+			return items, err
+		}
+		var blobs []item.Blob
+		for _, part := range it.Parts {
+			blobs = append(blobs, part.Blobs...)
+		}
+		in.blobs.Used(blobs)
+		items = append(items, verified)
+	}
+	return items, nil
+}
+
+func (in *intake) verify(key item.Key, it item.Item, stub history.Stub) (item.Verified, error) {
+	header, err := in.log.Check(it.Block, stub)
+	if err != nil {
+		return item.Verified{}, err
+	}
+	in.checking <- struct{}{}
+	defer func() { <-in.checking }()
+	return item.Verify(in.verifier, key, header, it.Parts)
+}
+
+// closeIfSlow closes a stream that brings under so many bytes in a spell of patience, until stop is called.
+func closeIfSlow(stream *transport.Stream, least int, patience time.Duration) (stop func()) {
+	var (
+		mu     sync.Mutex
+		timer  *time.Timer // nil once stopped
+		before int
+	)
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(patience, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := stream.Progress(); now.Received-before < least && !now.Paused {
+			stream.Close()
+		} else if before = now.Received; timer != nil {
+			timer.Reset(patience)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+// keep gathers items, and stores all that are gathered if they grow too large.
+func (in *intake) keep(items []item.Verified) error {
+	in.mu.Lock()
+	for _, v := range items {
+		in.size += item.Size(v.Item().Parts)
+	}
+	var flush []item.Verified
+	if in.gathered = append(in.gathered, items...); in.size >= flushBytes {
+		flush, in.gathered, in.size = in.gathered, nil, 0
+	}
+	in.mu.Unlock()
+	if flush == nil {
+		return nil
+	}
+	return in.put(flush)
+}
+
+// blame turns a failure to fetch from a sender into a refusal.
+func blame(err error) error {
+	for _, junk := range []error{item.ErrInvalid, item.ErrUnsupported, history.ErrInvalid, history.ErrConflict, codec.ErrMalformed} {
+		if errors.Is(err, junk) {
+			return fmt.Errorf("%w: %w", ErrRejected, err)
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrUnreachable, err)
+}
+
+// whileBusy repeats a call to a node that has no room for the reply yet.
+func whileBusy(ctx context.Context, patience time.Duration, call func() error) error {
+	giveUp := time.Now().Add(patience)
+	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+		if err := call(); !errors.Is(err, transport.ErrBusy) || time.Now().After(giveUp) {
+			return err
+		}
+		if err := beat.Sleep(ctx, pause+rand.N(pause)); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A stuckReads is a store whose reads wait for the disk to wake.
+type stuckReads struct {
+	rec   *item.Record
+	awake chan struct{}
+	begun atomic.Int32
+}
+
+func (s *stuckReads) Put([]item.Verified) error { return nil }
+
+func (s *stuckReads) Get(item.Key) (*item.Record, error) {
+	s.begun.Add(1)
+	<-s.awake
+	return s.rec, nil
+}
+
+func TestPullsWaitForAStuckDiskWithEmptyHands(t *testing.T) {
+	simulate(t, func(w *world) {
+		const patient, hasty = 40, 60
+		stuck := &stuckReads{rec: w.bundles[1], awake: make(chan struct{})}
+		h := w.holder(func(c *Config) { c.Store, c.Log = stuck, w.log }, nil)
+		ask := transport.Ask{Body: pull{keys: []item.Key{stuck.rec.Key}}.encode()}
+		var pulls sync.WaitGroup
+		for i := range patient + hasty {
+			e := w.sender(nil).endpoint
+			pulls.Go(func() {
+				patience := time.Minute
+				if i >= patient {
+					patience = time.Second
+				}
+				ctx, cancel := context.WithTimeout(context.Background(), patience)
+				defer cancel()
+				if reply, err := e.Do(ctx, h.Contact, ask); i < patient && (err != nil || len(reply.Body) == 0) {
+					t.Errorf("a patient pull got %d bytes: %v", len(reply.Body), err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		if begun := stuck.begun.Load(); begun != parallelReplies {
+			t.Errorf("%d pulls are reading at once", begun)
+		}
+		close(stuck.awake)
+		if pulls.Wait(); stuck.begun.Load() != patient {
+			t.Errorf("%d items were read, for %d pulls that waited", stuck.begun.Load(), patient)
+		}
+	})
+}
+
+// A stuckWrites is a store whose writes wait for the disk to wake.
+type stuckWrites struct {
+	Store
+	awake chan struct{}
+}
+
+func (s stuckWrites) Put(items []item.Verified) error {
+	<-s.awake
+	return s.Store.Put(items)
+}
+
+func TestLongItemsDoNotPileUpBehindAStuckDisk(t *testing.T) {
+	simulate(t, func(w *world) {
+		awake := make(chan struct{})
+		h := w.holder(func(c *Config) { c.Verifier, c.Store = anything{}, stuckWrites{c.Store, awake} }, nil)
+		senders, size := make([]*sender, maxHosts), 2*pullBytes
+		var offers sync.WaitGroup
+		for i := range senders {
+			senders[i] = w.sender(nil)
+			rec := &item.Record{Key: item.LocatorKey([32]byte{byte(i)}), Block: 1, Stub: w.bundles[1].Stub, Parts: []item.PackedPart{{Data: make([]byte, size)}}}
+			offers.Go(func() {
+				if _, err := senders[i].offer(h, Lot{Records: []*item.Record{rec}}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(30 * time.Second)
+		pulled := 0
+		for _, s := range senders {
+			if s.endpoint.Stats().Sent >= uint64(size) {
+				pulled++
+			}
+		}
+		if pulled != 1 {
+			t.Errorf("the peer has %d long items in hand", pulled)
+		}
+		close(awake)
+		if offers.Wait(); h.store.Stats().Locators.Count != len(senders) {
+			t.Errorf("the peer holds %d items", h.store.Stats().Locators.Count)
+		}
+	})
+}

@@ -1,0 +1,36 @@
+package admit
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func TestACutReceiptProvesItsKeysAndNoOthers(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	signer := transport.PublicKey(key.Public().(ed25519.PublicKey))
+	rapid.Check(t, func(t *rapid.T) {
+		whole := Receipt{Holder: transport.Contact{ID: signer.ID(), Addr: netip.MustParseAddrPort("10.0.0.1:7")}, Signer: signer}
+		whole.leaves = rapid.IntRange(1, 70).Draw(t, "leaves")
+		for i := range whole.leaves {
+			whole.Keys = append(whole.Keys, item.BundleKey(uint64(i)))
+		}
+		copy(whole.Signature[:], ed25519.Sign(key, whole.statement(1)))
+		wanted := rapid.SliceOfNDistinct(rapid.SampledFrom(whole.Keys), 1, -1, rapid.ID).Draw(t, "wanted")
+		encoded := whole.Cutter().Cut(append(wanted, item.BundleKey(999))).Append(nil)
+		cut := must(DecodeReceipt(encoded, Tree))
+		if !whole.Valid(1) || !cut.Valid(1) || len(cut.Keys) != len(wanted) {
+			t.Fatalf("%d keys were cut to %+v", len(wanted), cut)
+		}
+		encoded[rapid.IntRange(0, len(encoded)-1).Draw(t, "byte")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		if r, err := DecodeReceipt(encoded, Tree); err == nil && r.Valid(1) && !slices.Equal(r.Keys, cut.Keys) {
+			t.Fatalf("a changed receipt proves %v", r.Keys)
+		}
+	})
+}

@@ -1,0 +1,228 @@
+package admit
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// SenderTypes lists the requests that a [Sender] serves.
+var SenderTypes = []wire.Type{TypeManifest, TypeCollect}
+
+// ErrBadReceipt means that a peer's signature does not cover what it claims to hold.
+var ErrBadReceipt = errors.New("peer's receipt is not valid")
+
+// A Batch is what one offer asks a peer to store: at most [MaxKeys] records,
+// from at most [MaxSources] sources.
+type Batch struct {
+	Lots []Lot
+	// Urgent puts the batch's items before others on every link and in every queue.
+	Urgent bool
+	// Patience is how long the peer should wait for a source that is silent. The peer keeps it within its own bounds.
+	Patience time.Duration
+	// Form is that of the receipt to ask for. Zero means [Flat].
+	Form Form
+}
+
+func (b Batch) class() transport.Class {
+	if b.Urgent {
+		return transport.Urgent
+	}
+	return transport.Backfill
+}
+
+// A Lot is some records, and where the peer should get them.
+type Lot struct {
+	Records []*item.Record
+	// Source is a peer that holds them. If it is zero or fails, the sender serves them.
+	Source transport.Contact
+}
+
+// A Result is a peer's answer to a batch.
+type Result struct {
+	// Receipt is valid, and may cover nothing.
+	Receipt Receipt
+	// Held says for each lot whether the receipt covers all of it.
+	Held []bool
+	// Poor lists the sources that the peer says failed it.
+	Poor []transport.Contact
+}
+
+// A Sender offers batches, and serves each for as long as its offer is open.
+// Route [SenderTypes] to it, on an endpoint that also serves its history. It is
+// safe for concurrent use.
+type Sender struct {
+	chainID uint64
+	log     *history.Log
+
+	mu      sync.Mutex
+	batches map[ticket]*openBatch
+}
+
+// servings is how many times over a batch may be fetched. A reply can be lost,
+// or be refused as too long, and then be asked for again. More would be abuse.
+const servings = 4
+
+// An openBatch is what one ticket fetches.
+type openBatch struct {
+	preface []byte // the manifest, and the items that come with it
+	records map[item.Key]*item.Record
+	class   transport.Class
+	credit  atomic.Int64 // the bytes that may still be sent
+}
+
+// NewSender returns a sender that completes short stubs from log.
+func NewSender(chainID uint64, log *history.Log) *Sender {
+	return &Sender{chainID: chainID, log: log, batches: map[ticket]*openBatch{}}
+}
+
+// open serves a batch until done is called, and returns an offer of it.
+func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o offer, m manifest, done func()) {
+	m, o.size = batch.manifest()
+	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
+	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
+	_, _ = rand.Read(o.ticket[:]) // it never fails
+	b := &openBatch{
+		preface: append(codec.AppendBytes(nil, m.encode()), s.enclosure(batch)...),
+		records: make(map[item.Key]*item.Record, len(m.entries)),
+		class:   batch.class(),
+	}
+	size := len(b.preface)
+	for _, lot := range batch.Lots {
+		for _, rec := range lot.Records {
+			b.records[rec.Key], size = rec, size+Size(rec)
+		}
+	}
+	b.credit.Store(servings * int64(size))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batches[o.ticket] = b
+	return o, m, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.batches, o.ticket)
+	}
+}
+
+// Offer has a peer store a batch, and waits for its receipt for as long as ctx
+// lasts. A refusal is [ErrBusy], [ErrFull], [ErrUnreachable], [ErrRejected] or [ErrFailing].
+func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
+	o, m, done := s.open(e, to.Addr, batch)
+	defer done()
+	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Class: batch.class(), Limit: maxAnswer, Slow: true})
+	if err != nil {
+		return Result{}, err
+	}
+	a, err := decodeAnswer(reply.Body, m)
+	if err != nil {
+		return Result{}, err
+	}
+	var (
+		result Result
+		keys   []item.Key
+		next   int
+	)
+	for _, lot := range batch.Lots {
+		before := len(keys)
+		for _, rec := range lot.Records {
+			if a.held.has(next) {
+				keys = append(keys, rec.Key)
+			}
+			next++
+		}
+		result.Held = append(result.Held, len(keys)-before == len(lot.Records))
+	}
+	result.Receipt = newReceipt(o.form, keys)
+	result.Receipt.Holder, result.Receipt.Signer, result.Receipt.Signature = reply.From, reply.Key, a.signature
+	for i, source := range m.sources {
+		if i > 0 && a.poor.has(i) {
+			result.Poor = append(result.Poor, source)
+		}
+	}
+	if !result.Receipt.Valid(s.chainID) {
+		return Result{}, ErrBadReceipt
+	}
+	return result, nil
+}
+
+// enclosure returns the locators that go with a batch's manifest. They are
+// small, so sending some that the peer has is cheaper than a call for the rest.
+func (s *Sender) enclosure(batch Batch) []byte {
+	w := wire.NewItemWriter(nil)
+	for _, lot := range batch.Lots {
+		for _, rec := range lot.Records {
+			if lot.Source == (transport.Contact{}) && rec.Key.Kind == item.Locator && w.Size()+Size(rec) <= maxEnclosed {
+				w.Add(rec, s.stub(rec))
+			}
+		}
+	}
+	return w.Bytes()
+}
+
+// stub returns a record's stub, as complete as the log can make it.
+func (s *Sender) stub(rec *item.Record) history.Stub {
+	if len(rec.Stub) < history.StubSize {
+		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
+			return stub
+		}
+	}
+	return rec.Stub
+}
+
+// manifest also returns the size of history that the batch needs.
+func (b Batch) manifest() (m manifest, size uint64) {
+	m.sources = []transport.Contact{{}}
+	for _, lot := range b.Lots {
+		source := slices.Index(m.sources, lot.Source)
+		if source < 0 {
+			source, m.sources = len(m.sources), append(m.sources, lot.Source)
+		}
+		for _, rec := range lot.Records {
+			m.entries, size = append(m.entries, entry{rec.Key, source, Size(rec) > pullBytes}), max(size, rec.Block+1)
+		}
+	}
+	return m, size
+}
+
+// Serve implements [transport.Handler].
+func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	r := codec.NewReader(req.Body)
+	kind, t := wire.Type(r.Byte()), ticket{}
+	r.Fill(t[:])
+	s.mu.Lock()
+	b := s.batches[t]
+	s.mu.Unlock()
+	if b == nil || b.credit.Load() <= 0 {
+		return transport.Response{}
+	}
+	body := b.preface
+	if kind == TypeCollect {
+		p, err := decodePull(r)
+		if err != nil {
+			return transport.Response{}
+		}
+		body = encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
+			if rec := b.records[key]; rec != nil {
+				return rec, s.stub(rec)
+			}
+			return nil, nil
+		})
+	}
+	b.credit.Add(-int64(len(body)))
+	return transport.Response{Body: body, Class: b.class}
+}

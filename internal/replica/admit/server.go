@@ -1,0 +1,273 @@
+package admit
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+const (
+	// A peer has one batch in hand from each of up to maxHosts hosts, and
+	// maxFurther more from all of them together. So fewer hosts cannot keep another out.
+	maxHosts   = 8
+	maxFurther = 3
+	// parallelReplies is how many pulls are answered from the disk at once. The
+	// rest wait their turn, and hold nothing meanwhile.
+	parallelReplies = 3
+	// shunFor is how long a sender is told "busy" after it has sent junk.
+	shunFor = 30 * time.Second
+	// fullFor is how long a peer that ran out of room refuses without trying.
+	fullFor = 5 * time.Second
+)
+
+// Types lists the requests that a [Server] serves.
+var Types = []wire.Type{TypeOffer, TypePull}
+
+// A Store is where a peer keeps items.
+type Store interface {
+	// Get returns an item only if it is sound.
+	Get(item.Key) (*item.Record, error)
+	// Put returns once the items, perhaps none, and all that Get has returned
+	// are durable. An error for lack of room matches disk.ErrFull.
+	Put([]item.Verified) error
+}
+
+// Config sets up a [Server].
+type Config struct {
+	Root *history.Root
+	// Key is the peer's identity, with which it signs receipts.
+	Key      ed25519.PrivateKey
+	Log      *history.Log
+	Verifier item.Verifier
+	Store    Store
+	// Table holds the only peers that a sender may direct this one to.
+	Table *routing.Table
+	// Takes reports whether the peer should hold a shard.
+	Takes func(item.Shard) bool
+	// Logger, if not nil, is told of junk.
+	Logger *slog.Logger
+}
+
+// A Server takes batches into one peer's store, and hands their items on to
+// other peers. Route [Types] to it, and call Attach.
+type Server struct {
+	cfg      Config
+	endpoint atomic.Pointer[transport.Endpoint]
+	puller   *puller
+	replying chan struct{} // has a value for each reply to a pull that is being made
+
+	mu        sync.Mutex
+	inHand    map[netip.Prefix]int // batches, by the sender's host
+	batches   int                  // their sum
+	shunned   *recent.Map[netip.AddrPort, time.Time]
+	fullUntil time.Time
+}
+
+// New returns a server, which is busy until it is attached.
+func New(cfg Config) *Server {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	return &Server{
+		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
+		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
+	}
+}
+
+// Attach gives the server the endpoint through which it pulls.
+func (s *Server) Attach(e *transport.Endpoint) { s.endpoint.Store(e) }
+
+// Serve implements [transport.Handler].
+func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	r := codec.NewReader(req.Body)
+	switch wire.Type(r.Byte()) {
+	case TypeOffer:
+		if o, err := decodeOffer(r); err == nil {
+			return transport.Response{Body: s.answer(ctx, req, o), Class: transport.Urgent}
+		}
+	case TypePull:
+		if p, err := decodePull(r); err == nil {
+			return s.handOn(ctx, p, classOf(req))
+		}
+	}
+	return transport.Response{}
+}
+
+// handOn answers another peer's pull, unless that peer gives up before its turn.
+func (s *Server) handOn(ctx context.Context, p pull, class transport.Class) transport.Response {
+	select {
+	case s.replying <- struct{}{}:
+		defer func() { <-s.replying }()
+		return transport.Response{Class: class, Body: encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
+			if rec, stub := s.held(key); rec != nil && Size(rec) <= BatchBytes {
+				return rec, stub
+			}
+			return nil, nil
+		})}
+	case <-ctx.Done():
+		return transport.Response{}
+	}
+}
+
+// held returns an item that this peer can serve, with its stub completed.
+func (s *Server) held(key item.Key) (*item.Record, history.Stub) {
+	rec, err := s.cfg.Store.Get(key)
+	if err != nil {
+		return nil, nil
+	}
+	stub, err := s.cfg.Log.Complete(rec.Block, rec.Stub)
+	if err != nil {
+		return nil, nil
+	}
+	return rec, stub
+}
+
+func (s *Server) has(key item.Key) bool {
+	rec, _ := s.held(key)
+	return rec != nil
+}
+
+func (s *Server) answer(ctx context.Context, req transport.Request, o offer) []byte {
+	var a answer
+	from, err := req.From, ErrBusy
+	if s.enter(from) {
+		a, err = s.take(ctx, req, o)
+		s.leave(from, err)
+	}
+	switch {
+	case err == nil:
+		return a.encode()
+	case errors.Is(err, ErrRejected):
+		s.cfg.Logger.Warn("refused a batch", "from", from, "err", err)
+	}
+	return encodeRefusal(err)
+}
+
+func (s *Server) enter(from netip.AddrPort) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	host := s.cfg.Root.Hosts.Of(from.Addr())
+	room := len(s.inHand) < maxHosts
+	if s.inHand[host] > 0 {
+		room = s.batches-len(s.inHand) < maxFurther
+	}
+	if until, _ := s.shunned.Get(from); s.endpoint.Load() == nil || !room || time.Now().Before(until) {
+		return false
+	}
+	s.inHand[host]++
+	s.batches++
+	return true
+}
+
+func (s *Server) leave(from netip.AddrPort, outcome error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	host := s.cfg.Root.Hosts.Of(from.Addr())
+	s.batches--
+	if s.inHand[host]--; s.inHand[host] == 0 {
+		delete(s.inHand, host)
+	}
+	if errors.Is(outcome, ErrRejected) {
+		s.shunned.Put(from, time.Now().Add(shunFor))
+	}
+}
+
+// noteFull returns err, and remembers if it is for lack of room.
+func (s *Server) noteFull(err error) error {
+	if errors.Is(err, ErrFull) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.fullUntil = time.Now().Add(fullFor)
+	}
+	return err
+}
+
+func (s *Server) full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.fullUntil)
+}
+
+// take does all that an offer asks. Every error matches one of the refusals.
+func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answer, error) {
+	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), req, o, func(items []item.Verified) error {
+		return diskRefusal(s.cfg.Store.Put(items))
+	})
+	if err != nil {
+		return answer{}, err
+	}
+	var (
+		lacking  []entry
+		held     = make(map[item.Key]bool, len(entries))
+		takes    = map[item.Shard]bool{}
+		sharding = item.Sharding(s.cfg.Root.ShardBits)
+	)
+	for _, e := range entries {
+		shard := sharding.Of(e.key)
+		if _, asked := takes[shard]; !asked {
+			takes[shard] = s.cfg.Takes(shard)
+		}
+		if takes[shard] && !held[e.key] {
+			if held[e.key] = true; !s.has(e.key) {
+				lacking = append(lacking, e)
+			}
+		}
+	}
+	if err = ErrFull; len(lacking) == 0 || !s.full() {
+		err = s.noteFull(in.run(ctx, slices.Clone(lacking)))
+	}
+	if errors.Is(err, ErrFull) { // what did fit has been paid for, and earns its receipt
+		for _, e := range lacking {
+			if !s.has(e.key) {
+				delete(held, e.key)
+			}
+		}
+		if len(held) > 0 {
+			err = in.put(nil)
+		}
+	}
+	if err != nil {
+		return answer{}, err
+	}
+	a, keys := answer{held: newBitmap(len(entries))}, make([]item.Key, 0, len(held))
+	for i, e := range entries {
+		if held[e.key] {
+			a.held.set(i)
+			keys = append(keys, e.key)
+		}
+	}
+	// Without its history the peer could not prove the items after a power loss.
+	if err := s.cfg.Log.Sync(); err != nil {
+		return answer{}, diskRefusal(err)
+	}
+	a.poor, a.signature = in.poor, [ed25519.SignatureSize]byte(ed25519.Sign(s.cfg.Key, newReceipt(o.form, keys).statement(s.cfg.Root.ChainID)))
+	return a, nil
+}
+
+func diskRefusal(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, disk.ErrFull):
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return fmt.Errorf("%w: %w", ErrFailing, err)
+}

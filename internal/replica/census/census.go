@@ -1,0 +1,217 @@
+// Package census looks at a whole network from outside: who is in it, how many
+// copies each shard has, and what is lost.
+package census
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+// ErrNoPeers means that no peer answered.
+var ErrNoPeers = errors.New("no peer answered")
+
+// parallel bounds the peers that are questioned at once.
+const parallel = 64
+
+// A Taker takes censuses. It is safe for concurrent use.
+type Taker struct {
+	root     *history.Root
+	sharding item.Sharding
+	endpoint *transport.Endpoint
+	fetcher  *fetch.Fetcher
+	table    *routing.Table
+}
+
+// New returns a Taker that calls through an endpoint. Close it before the endpoint.
+func New(root *history.Root, endpoint *transport.Endpoint, verifier item.Verifier) *Taker {
+	table := routing.NewTable(0, root.Hosts)
+	return &Taker{
+		root: root, sharding: item.Sharding(root.ShardBits), endpoint: endpoint, table: table,
+		fetcher: fetch.New(fetch.Config{Root: root, Endpoint: endpoint, Verifier: verifier, Table: table}),
+	}
+}
+
+// Close waits for what the Taker has started.
+func (t *Taker) Close() { t.fetcher.Close() }
+
+// A Span is the blocks from First to Last, both included.
+type Span struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// Len returns the number of blocks in the span.
+func (s Span) Len() uint64 { return s.Last - s.First + 1 }
+
+func (s Span) String() string {
+	if s.First == s.Last {
+		return fmt.Sprint(s.First)
+	}
+	return fmt.Sprintf("%d-%d", s.First, s.Last)
+}
+
+// A Census is how a network stands. Only the copies of peers that have just
+// passed an audit count in it.
+type Census struct {
+	// Peers counts those that answered, Hosts their hosts, and Failing those
+	// that did not prove what they claim, or that strangers cannot reach.
+	Peers   int `json:"peers"`
+	Hosts   int `json:"hosts"`
+	Failing int `json:"failing_peers"`
+	// HostsWithRoom counts the hosts of sound peers that say they can store more.
+	HostsWithRoom int `json:"hosts_with_room"`
+	// Newest is the newest block under a signed checkpoint.
+	Newest uint64 `json:"newest_block"`
+	// QuietSeconds is the median time for which sound peers say they have seen no
+	// new checkpoint. Each counts from its own start, so the truth may be longer.
+	QuietSeconds int64 `json:"checkpoint_age_s"`
+	// Stored runs from the lowest block found to the highest, or is nil.
+	Stored *Span `json:"stored"`
+	// Copies[n] counts the shards that have whole copies on n hosts, among
+	// those that hold anything or should. All the hosts in a crowd count as one.
+	Copies []int `json:"shards_by_copies"`
+	// Scarce lists the shards that have a copy, but fewer than [SafeCopies].
+	Scarce []item.Shard `json:"scarce_shards"`
+	// Crowded lists the shards with copies where identities lie too densely to be chance.
+	Crowded []item.Shard `json:"crowded_shards"`
+	// Loading says that a bridge was writing, so what seems lost may be on its way.
+	Loading bool `json:"loading"`
+	// Lost lists the blocks within Stored of which no copy was found.
+	Lost []Span `json:"lost_blocks"`
+	// LostLocators lists the shards that have far fewer locators than chance
+	// allows, or have lost blocks and so very likely locators.
+	LostLocators []item.Shard `json:"lost_locator_shards"`
+	// Problems is nil, unless [Taker.Check] took the census.
+	Problems []Problem `json:"problems,omitzero"`
+}
+
+// A member is a peer that answered.
+type member struct {
+	remote holdings.Remote
+	claims []holdings.Claim
+	sound  bool
+	vitals *Vitals // nil if it gave none
+}
+
+// Take questions and audits every peer that it can find.
+func (t *Taker) Take(ctx context.Context) (*Census, error) {
+	live := t.everyone(ctx)
+	if len(live) == 0 {
+		return nil, errors.Join(ErrNoPeers, ctx.Err())
+	}
+	size, err := t.newest(ctx, live)
+	if err != nil {
+		return nil, err
+	}
+	members := make([]member, len(live))
+	each(len(live), func(i int) { members[i] = t.question(ctx, live[i], size) })
+	c := t.count(ctx, members, size)
+	return c, ctx.Err()
+}
+
+// each calls do for the numbers below n, several at once.
+func each(n int, do func(i int)) {
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, parallel)
+	for i := range n {
+		slots <- struct{}{}
+		wg.Go(func() {
+			do(i)
+			<-slots
+		})
+	}
+	wg.Wait()
+}
+
+// everyone returns the peers that answer, among all that any of them knows of.
+func (t *Taker) everyone(ctx context.Context) []transport.Contact {
+	if !t.orient(ctx) {
+		return nil
+	}
+	var mu sync.Mutex
+	var live []transport.Contact
+	c := t.newCrawl(func(transport.Contact) bool { return true }, func(c transport.Contact) {
+		mu.Lock()
+		defer mu.Unlock()
+		live = append(live, c)
+	})
+	c.try(ctx, t.table.In(wire.Slice{})...)
+	c.tasks.Wait()
+	return live
+}
+
+// newest returns the size of the newest checkpoint that some peers know.
+func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, error) {
+	const asked = 8
+	errs := make([]error, min(asked, len(live)))
+	each(len(errs), func(i int) {
+		call, cancel := context.WithTimeout(ctx, helloTimeout)
+		defer cancel()
+		anchor, err := logsync.Newest(call, t.endpoint, live[i*len(live)/len(errs)], t.fetcher.Anchor())
+		if err == nil {
+			err = t.fetcher.Advance(anchor)
+		}
+		if errors.Is(err, history.ErrConflict) {
+			errs[i] = err
+		}
+	})
+	return t.fetcher.Anchor().Size(), errors.Join(errs...)
+}
+
+// question asks a peer for its claims, and audits them. It gets two chances,
+// unless it lies or stalls.
+func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) member {
+	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
+	if t.disowns(ctx, c) {
+		return m
+	}
+	for range 2 {
+		summary, err := m.remote.Summary(ctx, holdings.SummaryRequest{Below: size})
+		if err == nil {
+			m.claims, err = summary.Claims, t.audit(ctx, m.remote, summary.Audited(), size)
+		}
+		// False mirrors must not hide a loss, nor cost the peer its true copies.
+		if err == nil && t.audit(ctx, m.remote, summary.Mirrors(), size) != nil {
+			m.claims = slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
+		}
+		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+	}
+	if m.sound {
+		m.vitals = t.vitalsOf(ctx, c)
+	}
+	return m
+}
+
+func (t *Taker) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
+	a := audit.Draw(claims, size)
+	a.Parts = audit.HeadAndOnePart
+	return a.Run(ctx, t.fetcher, remote)
+}
+
+// disowns reports whether a peer says that strangers cannot reach it at the address
+// where it has just answered. Its router may know this machine, if a peer runs here too.
+func (t *Taker) disowns(ctx context.Context, c transport.Contact) bool {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: wire.Ping{To: c.Addr}.Encode(), Class: transport.Urgent, Limit: 1})
+	if err != nil {
+		return false // the audit will tell
+	}
+	pong, err := wire.DecodePong(reply.Body)
+	return err == nil && (pong.Reach == wire.Unreachable || pong.Reach == wire.Elsewhere)
+}

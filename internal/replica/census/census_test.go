@@ -1,0 +1,205 @@
+package census_test
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
+)
+
+// observe runs a test on 24 peers and 64 blocks. Peers 10 and 11 fake their copies.
+func observe(t *testing.T, test func(*testing.T, *peertest.Network, *census.Taker)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, ShardBits: 4, Blocks: 64, Locators: 12, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if behaviour, ok := map[int]workload.Behaviour{10: workload.Forget, 11: workload.Junk}[node.Index]; ok {
+				node.Dishonest = true
+				dishonest.Infect(cfg, dishonest.Config{Behaviour: behaviour}).SetLying(true)
+			}
+		}})
+		time.Sleep(time.Minute)
+		test(t, n, newTaker(t, n))
+	})
+}
+
+func newTaker(t *testing.T, n *peertest.Network) *census.Taker { return takerOn(t, n, n.Socket()) }
+
+func takerOn(t *testing.T, n *peertest.Network, conn transport.Conn) *census.Taker {
+	endpoint := transport.New(conn, transport.Config{})
+	taker := census.New(n.Root, endpoint, n.Chain)
+	t.Cleanup(func() {
+		taker.Close()
+		endpoint.Close()
+	})
+	return taker
+}
+
+func take(t *testing.T, taker *census.Taker) (*census.Census, string) {
+	t.Helper()
+	c, err := taker.Take(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := c.Print(&text); err != nil {
+		t.Fatal(err)
+	}
+	return c, strings.Join(strings.Fields(text.String()), " ")
+}
+
+func TestAWholeNetwork(t *testing.T) {
+	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
+		c, text := take(t, taker)
+		for _, want := range []string{"Peers 24 on 24 hosts; 2 failed", "Hosts with room 22", "Newest final block 64", "Stored blocks 1-64", "Lost blocks none", "locators none"} {
+			if !strings.Contains(text, want) {
+				t.Errorf("%q lacks %q", text, want)
+			}
+		}
+		holders, want := n.Sweep(), make([]int, len(c.Copies))
+		for block := range uint64(16) { // one in each shard
+			want[len(holders[item.BundleKey(block+1)])]++
+		}
+		if !slices.Equal(c.Copies, want) {
+			t.Errorf("shards by copies = %v, and on the disks %v", c.Copies, want)
+		}
+	})
+}
+
+func TestHoldersAreThoseThatProveIt(t *testing.T) {
+	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
+		onDisk := n.Sweep()
+		for _, block := range []uint64{1, 2, 3, 4, 999} {
+			key := item.BundleKey(block)
+			var want []transport.Contact
+			for _, node := range n.Nearest(key) {
+				if slices.Contains(onDisk[key], node) {
+					want = append(want, node.Contact)
+				}
+			}
+			if got, err := taker.Holders(t.Context(), key); err != nil || !slices.Equal(got, want) {
+				t.Errorf("block %d: %v, %v; want %v", block, got, err, want)
+			}
+		}
+	})
+}
+
+func TestLossesAreReported(t *testing.T) {
+	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
+		n.Kill(n.Sweep()[item.BundleKey(30)]...)
+		c, text := take(t, taker)
+		holders := n.Sweep()
+		for block := c.Stored.First; block <= c.Stored.Last; block++ {
+			reported := slices.ContainsFunc(c.Lost, func(s census.Span) bool { return s.First <= block && block <= s.Last })
+			if lost := len(holders[item.BundleKey(block)]) == 0; reported != lost {
+				t.Errorf("block %d: reported %v, lost %v", block, reported, lost)
+			}
+		}
+		if !slices.Contains(c.LostLocators, n.Sharding.Of(item.BundleKey(30))) || c.Copies[0] != len(c.LostLocators) {
+			t.Errorf("census: %s", text)
+		}
+
+		n.Kill(n.Live()...)
+		if _, err := taker.Take(t.Context()); !errors.Is(err, census.ErrNoPeers) {
+			t.Errorf("with no peers, Take = %v", err)
+		}
+		if _, err := taker.Holders(t.Context(), item.BundleKey(1)); !errors.Is(err, census.ErrNoPeers) {
+			t.Errorf("with no peers, Holders = %v", err)
+		}
+	})
+}
+
+func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hidden := map[*peertest.Node]bool{}
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if hidden[node] {
+				cfg.Conn.(*netsim.Conn).BehindRouter()
+			}
+		}})
+		for _, node := range n.Nodes[4:] {
+			hidden[node] = true
+			n.Kill(node)
+			n.Start(node)
+		}
+		time.Sleep(5 * time.Minute)
+		// Their routers admit whatever comes from a public peer's machine.
+		beside, err := n.Sim.Listen(netip.AddrPortFrom(n.Nodes[0].Contact.Addr.Addr(), 9), netsim.Client)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
+			t.Errorf("a stranger's census: %s", text)
+		}
+		// From there, only the peers' own word can tell. With so few strangers to ask, some have it wrong.
+		claiming := 0
+		for _, node := range n.Nodes {
+			if node.Peer.Stats().Reach != routing.Unreachable {
+				claiming++
+			}
+		}
+		if c, text := take(t, takerOn(t, n, beside)); len(c.Copies)-1 < 4 || len(c.Copies)-1 > claiming {
+			t.Errorf("a census from beside a peer, where %d peers think that they are reachable: %s", claiming, text)
+		}
+	})
+}
+
+func TestACrowdCountsAsOneHost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 48, ShardBits: 4, Blocks: 32})
+		key := item.BundleKey(5)
+		shard := n.Sharding.Of(key)
+		var crowd []*peertest.Node
+		for range 20 {
+			crowd = append(crowd, n.JoinNear(n.Sharding.Point(shard), 10))
+		}
+		time.Sleep(2 * time.Minute)
+		// The other holders die, and nobody is left who could copy from the crowd.
+		for _, node := range n.Live() {
+			if !slices.Contains(crowd, node) && node.Peer.Has(key) {
+				n.Kill(node)
+			}
+		}
+		n.Sim.Block(func(from, to netip.AddrPort) bool { return from.Addr().As4()[1] == 1 && to.Addr().As4()[1] == 1 })
+		n.Root.Bootstrap = []string{crowd[0].Contact.Addr.String()}
+		c, text := take(t, newTaker(t, n))
+		if copies := len(n.Sweep()[key]); copies < item.Copies || !slices.Contains(c.Crowded, shard) || !slices.Contains(c.Scarce, shard) {
+			t.Errorf("with %d copies of shard %d, all in a crowd: %s", copies, shard, text)
+		}
+	})
+}
+
+func TestHoldersAreFoundBehindACrowdOfAnySize(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const honest = 12
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: honest, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if node.Index >= honest {
+				dishonest.Infect(cfg, dishonest.Config{Behaviour: workload.Deny}).SetLying(true)
+			}
+		}})
+		key := item.BundleKey(5)
+		want := len(n.Sweep()[key])
+		for range 200 {
+			n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 8)
+		}
+		time.Sleep(20 * time.Second)
+		if got, err := newTaker(t, n).Holders(t.Context(), key); err != nil || len(got) < want {
+			t.Errorf("%d holders of %d: %v", len(got), want, err)
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package census
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// SafeCopies is the number of hosts on which a block counts as stored.
+const SafeCopies = 5
+
+// A Problem is one reason for which a network fails a check.
+type Problem struct {
+	// Kind is "lost", "scarce", "stale" or "full".
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+}
+
+// Limits says what a check lets pass.
+type Limits struct {
+	// MaxAge is the longest time without a new checkpoint. Zero allows any.
+	MaxAge time.Duration
+	// Grace is how long a block or a copy may be missing. A bridge and repair are seldom idle.
+	Grace time.Duration
+}
+
+// Check takes a census, and fills in its Problems. If it finds any, it takes
+// another after the grace, and returns that one with those that have lasted.
+func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
+	first, err := t.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if first.Problems = problems(first, first, l.MaxAge); len(first.Problems) == 0 || l.Grace == 0 {
+		return first, nil
+	}
+	if err := beat.Sleep(ctx, l.Grace); err != nil {
+		return nil, err
+	}
+	second, err := t.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	second.Problems = problems(first, second, l.MaxAge)
+	return second, nil
+}
+
+// problems returns what is wrong in both of two censuses.
+func problems(before, now *Census, maxAge time.Duration) []Problem {
+	found := []Problem{}
+	add := func(kind, format string, args ...any) {
+		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
+	}
+	if lost := overlap(append(slices.Clip(before.Lost), before.unstored()...), now.Lost); len(lost) > 0 {
+		add("lost", "blocks of which no copy was found: %s", some(total(lost), lost))
+	}
+	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
+		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
+	}
+	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
+		add("scarce", "shards on fewer than %d hosts: %s", SafeCopies, some(uint64(len(shards)), shards))
+	}
+	if late := overlap(before.unstored(), now.unstored()); len(late) > 0 {
+		add("stale", "final blocks that are not stored: %s", some(total(late), late))
+	}
+	if maxAge > 0 && now.quiet() > maxAge {
+		add("stale", "no new checkpoint for %v; check the bridge and its archive node", now.quiet())
+	}
+	if before.full() && now.full() {
+		add("full", "a new block needs %d hosts with room, and it can have %d", SafeCopies, now.HostsWithRoom)
+	}
+	return found
+}
+
+// unstored returns the final blocks after the last that was found, as one span or none.
+func (c *Census) unstored() []Span {
+	first := uint64(1) // block 0 is never stored
+	if c.Stored != nil {
+		first = c.Stored.Last + 1
+	}
+	if first > c.Newest {
+		return nil
+	}
+	return []Span{{first, c.Newest}}
+}
+
+func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
+
+func (c *Census) full() bool { return c.HostsWithRoom < SafeCopies }
+
+// overlap returns the blocks that are in both of two ordered lists.
+func overlap(a, b []Span) (both []Span) {
+	for len(a) > 0 && len(b) > 0 {
+		if s := (Span{max(a[0].First, b[0].First), min(a[0].Last, b[0].Last)}); s.First <= s.Last {
+			both = append(both, s)
+		}
+		if a[0].Last < b[0].Last {
+			a = a[1:]
+		} else {
+			b = b[1:]
+		}
+	}
+	return both
+}
+
+// common returns the shards that are in both of two ordered lists.
+func common(a, b []item.Shard) []item.Shard {
+	return slices.DeleteFunc(slices.Clone(a), func(s item.Shard) bool {
+		_, found := slices.BinarySearch(b, s)
+		return !found
+	})
+}
+
+func total(spans []Span) (blocks uint64) {
+	for _, s := range spans {
+		blocks += s.Len()
+	}
+	return blocks
+}

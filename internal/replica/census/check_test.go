@@ -1,0 +1,126 @@
+package census_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
+)
+
+var limits = census.Limits{MaxAge: 2 * time.Minute, Grace: 30 * time.Second}
+
+// kinds checks a network, and returns the kinds of its problems.
+func kinds(t *testing.T, taker *census.Taker, l census.Limits) (found []string) {
+	t.Helper()
+	c, err := taker.Check(t.Context(), l)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range c.Problems {
+		found = append(found, p.Kind)
+	}
+	return slices.Compact(found)
+}
+
+func expectProblems(t *testing.T, taker *census.Taker, when string, want ...string) {
+	t.Helper()
+	if got := kinds(t, taker, limits); !slices.Equal(got, want) {
+		t.Errorf("%s, the problems are %v, want %v", when, got, want)
+	}
+}
+
+// follow runs a bridge on a chain that grows, until the returned function kills the bridge.
+func follow(t *testing.T, n *peertest.Network, from uint64) (kill func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	b := n.Bridge(from, 0)
+	go func() {
+		defer close(done)
+		_ = b.Run(ctx) // it ends only with ctx
+	}()
+	go func() {
+		for ctx.Err() == nil {
+			n.Chain.Grow(1)
+			select {
+			case <-time.After(12 * time.Second):
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+func TestCheckPassesWhileABridgeFollowsAndFailsOnceItIsDead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 10, ShardBits: 2, Blocks: 8})
+		taker, kill := newTaker(t, n), follow(t, n, 9)
+		for range 8 {
+			time.Sleep(25*time.Second + 500*time.Millisecond)
+			expectProblems(t, taker, "with a bridge")
+		}
+		kill()
+		time.Sleep(limits.MaxAge + time.Minute)
+		// Peers that restart have forgotten how long it has been.
+		restarted := n.Some(4)
+		n.Kill(restarted...)
+		n.Start(restarted...)
+		time.Sleep(10 * time.Second)
+		expectProblems(t, taker, "with the bridge dead", "stale")
+	})
+}
+
+func TestCheckFailsOnAFullNetwork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 4, BundleSize: 200_000, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			cfg.Capacity = 8 << 20
+		}})
+		taker := newTaker(t, n)
+		expectProblems(t, taker, "with room")
+		n.Chain.Grow(60)
+		defer follow(t, n, 5)()
+		time.Sleep(time.Minute)
+		// The blocks that did not fit are stale, or if a newer one has been stored, lost.
+		got := kinds(t, taker, limits)
+		if !slices.Contains(got, "full") || !slices.Contains(got, "stale") && !slices.Contains(got, "lost") {
+			t.Errorf("the problems are %v", got)
+		}
+	})
+}
+
+func TestCheckFailsOnWhatRepairDoesNotMend(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, ShardBits: 4, Blocks: 64})
+		taker, key := newTaker(t, n), item.BundleKey(30)
+		n.Kill(n.Sweep()[key]...)
+		n.Root.Bootstrap = []string{n.Live()[0].Contact.Addr.String()}
+		if got := kinds(t, taker, limits); !slices.Contains(got, "lost") {
+			t.Errorf("with a shard gone, the problems are %v", got)
+		}
+
+		small := peertest.New(t, peertest.Options{Seed: 2, Peers: 8, ShardBits: 2, Blocks: 8})
+		small.Kill(small.Some(4)...)
+		expectProblems(t, newTaker(t, small), "with four peers left", "scarce", "full")
+	})
+}
+
+func FuzzDecodeVitals(f *testing.F) {
+	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40}.Encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if v, err := census.DecodeVitals(body); err == nil && (v.Quiet < 0 || v.Free < 0 || !bytes.Equal(v.Encode(), body)) {
+			t.Errorf("%x decodes as %+v", body, v)
+		}
+	})
+}

@@ -1,0 +1,192 @@
+package census
+
+import (
+	"context"
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// A copyOf is one sound peer's claim to one shard.
+type copyOf struct {
+	remote   holdings.Remote
+	contents holdings.Contents
+	// mirror says that it shows that the blocks exist, and counts as no copy.
+	mirror bool
+}
+
+// count works out a census from what the members have proved.
+func (t *Taker) count(ctx context.Context, members []member, size uint64) *Census {
+	c := &Census{
+		Peers: len(members), Newest: size - 1, Lost: []Span{}, Copies: []int{},
+		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
+	}
+	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
+	hosts := map[netip.Prefix]bool{}
+	shards := map[item.Shard][]copyOf{}
+	for _, m := range members {
+		if hosts[t.table.Host(m.remote.Peer)] = true; !m.sound {
+			c.Failing++
+			continue
+		}
+		for _, claim := range m.claims {
+			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror})
+			}
+		}
+	}
+	for shard, copies := range shards {
+		if slices.ContainsFunc(copies, func(c copyOf) bool { return !c.mirror }) {
+			shards[shard] = slices.DeleteFunc(copies, func(c copyOf) bool { return c.mirror })
+		}
+	}
+	c.Hosts = len(hosts)
+	c.Stored, c.Lost = spans(t.blocksFound(ctx, shards, size))
+
+	holed := map[item.Shard]bool{}
+	for _, span := range c.Lost {
+		for i := range min(span.Len(), uint64(t.sharding.Count())) {
+			holed[t.sharding.Of(item.BundleKey(span.First+i))] = true
+		}
+	}
+	locators := make([]int, t.sharding.Count())
+	for shard, copies := range shards {
+		locators[shard] = reference(copies, 1)
+	}
+	radius := t.table.Radius(item.Copies)
+	usual := placement.Median(slices.Clone(locators))
+	for shard := range item.Shard(t.sharding.Count()) {
+		thin := holed[shard] || placement.TooFew(locators[shard], usual)
+		if thin {
+			c.LostLocators = append(c.LostLocators, shard)
+		}
+		if thin || len(shards[shard]) > 0 {
+			n, crowded := t.wholeCopies(shards[shard], t.sharding.Point(shard), radius)
+			if crowded {
+				c.Crowded = append(c.Crowded, shard)
+			}
+			if len(shards[shard]) > 0 && n < SafeCopies {
+				c.Scarce = append(c.Scarce, shard)
+			}
+			c.Copies = append(c.Copies, make([]int, max(n+1-len(c.Copies), 0))...)
+			c.Copies[n]++
+		}
+	}
+	return c
+}
+
+// reference returns how many items of the kth kind a whole copy has.
+func reference(copies []copyOf, k int) int {
+	counts := make([]int, len(copies))
+	for i, c := range copies {
+		counts[i] = c.contents[k].Count
+	}
+	return placement.Median(counts)
+}
+
+// wholeCopies counts the hosts with a whole copy of the shard at a point. One
+// owner may run every peer in a crowd, so those count as one, and it says if there are any.
+func (t *Taker) wholeCopies(copies []copyOf, point, radius uint64) (hosts int, crowded bool) {
+	bundles, locators := reference(copies, 0), reference(copies, 1)
+	crowds := t.crowdsRound(point, radius)
+	owners := map[netip.Prefix]bool{}
+	for _, c := range copies {
+		switch peer := c.remote.Peer; {
+		case c.mirror, !placement.Whole(c.contents[0].Count, bundles) || !placement.Whole(c.contents[1].Count, locators):
+		case crowds.Has(uint64(peer.ID) ^ point):
+			owners[netip.Prefix{}], crowded = true, true
+		default:
+			owners[t.table.Host(peer)] = true
+		}
+	}
+	return len(owners), crowded
+}
+
+// crowdsRound judges as repair does, and as far out as 64 peers are expected.
+func (t *Taker) crowdsRound(point, radius uint64) placement.Crowds {
+	const shells = 8
+	near := t.table.Within(point, min(radius, math.MaxUint64/shells)*shells|(shells-1))
+	distances := make([]uint64, len(near))
+	for i, c := range near {
+		distances[i] = uint64(c.ID) ^ point
+	}
+	return placement.FindCrowds(distances, radius)
+}
+
+// sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.
+func (t *Taker) sumVitals(members []member) (hostsWithRoom int, quiet int64) {
+	const someBlocks = 1 << 20 // bytes: an ordinary one takes 150 KB
+	hosts := map[netip.Prefix]bool{}
+	var seconds []int64
+	for _, m := range members {
+		if m.vitals == nil {
+			continue
+		}
+		if seconds = append(seconds, int64(m.vitals.Quiet/time.Second)); m.vitals.Free >= someBlocks {
+			hosts[t.table.Host(m.remote.Peer)] = true
+		}
+	}
+	return len(hosts), placement.Median(seconds)
+}
+
+// blocksFound says for each block whether a sound peer claims it. Block numbers
+// say what a shard should hold, so only one that falls short need be listed.
+func (t *Taker) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) []bool {
+	found := make([]bool, size)
+	step := uint64(t.sharding.Count())
+	var short []item.Shard
+	for shard, copies := range shards {
+		if reference(copies, 0) != placement.BlocksIn(t.sharding, shard, size) {
+			short = append(short, shard)
+			continue
+		}
+		for block := t.sharding.FirstBlock(shard); block < size; block += step {
+			found[block] = true
+		}
+	}
+	var mu sync.Mutex
+	each(len(short), func(i int) {
+		var listed []holdings.Tally
+		for _, c := range shards[short[i]] {
+			if c.contents[0].Count == 0 || slices.ContainsFunc(listed, c.contents[0].Same) {
+				continue
+			}
+			entries, err := c.remote.Entries(ctx, holdings.Slice{Shard: short[i], Kind: item.Bundle, Blocks: store.Range{To: size}})
+			if err != nil || len(entries) < c.contents[0].Count {
+				continue // another with the same tally may answer
+			}
+			listed = append(listed, c.contents[0])
+			mu.Lock()
+			for _, e := range entries {
+				found[e.Block] = true
+			}
+			mu.Unlock()
+		}
+	})
+	return found
+}
+
+// spans returns the blocks from the first found to the last, and the gaps between.
+func spans(found []bool) (stored *Span, lost []Span) {
+	lost = []Span{}
+	for i, ok := range found {
+		switch block := uint64(i); {
+		case !ok:
+		case stored == nil:
+			stored = &Span{block, block}
+		default:
+			if block > stored.Last+1 {
+				lost = append(lost, Span{stored.Last + 1, block - 1})
+			}
+			stored.Last = block
+		}
+	}
+	return stored, lost
+}

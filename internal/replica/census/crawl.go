@@ -1,0 +1,110 @@
+package census
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+const (
+	// A peer has helloTimeout to answer, and maxHellos are waited for at once.
+	helloTimeout = 3 * time.Second
+	maxHellos    = 256
+	// Each peer that is found is asked for askedNearest more, so that one false
+	// table hides nobody.
+	askedNearest = 12
+	// maxTried bounds the contacts that a crawl tries, since liars can invent them.
+	maxTried = 1 << 17
+)
+
+// orient fills the table, starting from the bootstrap entries and from some
+// peers that the Taker has found before. It reports whether any peer answered.
+func (t *Taker) orient(ctx context.Context) bool {
+	entries := append(routing.Resolve(ctx, t.root.Bootstrap), t.table.Nearest(0, askedNearest)...)
+	var answered, more atomic.Bool
+	each(len(entries), func(i int) {
+		if _, others, ok := t.hello(ctx, entries[i], wire.MaxNearest); ok {
+			t.table.Merge(wire.Slice{}, others)
+			answered.Store(true)
+			// A list that is nearly full has probably left peers out.
+			more.CompareAndSwap(false, len(others) > wire.MaxNearest/2)
+		}
+	})
+	if more.Load() {
+		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
+	}
+	return answered.Load()
+}
+
+// hello asks a peer for n of its neighbours, and notes in the table whether it lives.
+func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from transport.Contact, others []transport.Contact, ok bool) {
+	call, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	from, others, err := routing.AskNearest(call, t.endpoint, to, uint64(to.ID), n)
+	if err != nil {
+		t.table.Remove(to)
+		return from, nil, false
+	}
+	t.table.Add(from)
+	return from, others, true
+}
+
+// A crawl finds live peers by asking each for others. It has no rounds, so
+// the dead cost one timeout however many they are.
+type crawl struct {
+	t *Taker
+	// follow says which of the neighbours that peers name are tried too.
+	follow func(transport.Contact) bool
+	// found is called once for each peer that answers, in a goroutine of its own.
+	found func(transport.Contact)
+
+	hellos chan struct{}
+	tasks  sync.WaitGroup
+	mu     sync.Mutex
+	tried  map[transport.Contact]bool
+	live   map[transport.ID]bool
+}
+
+func (t *Taker) newCrawl(follow func(transport.Contact) bool, found func(transport.Contact)) *crawl {
+	return &crawl{
+		t: t, follow: follow, found: found,
+		hellos: make(chan struct{}, maxHellos), tried: map[transport.Contact]bool{}, live: map[transport.ID]bool{},
+	}
+}
+
+// try starts to visit the contacts that are new. They are done when c.tasks is.
+func (c *crawl) try(ctx context.Context, contacts ...transport.Contact) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, to := range contacts {
+		if !c.tried[to] && !c.live[to.ID] && len(c.tried) < maxTried {
+			c.tried[to] = true
+			c.tasks.Go(func() { c.visit(ctx, to) })
+		}
+	}
+}
+
+func (c *crawl) visit(ctx context.Context, to transport.Contact) {
+	c.hellos <- struct{}{}
+	from, others, ok := c.t.hello(ctx, to, askedNearest)
+	if <-c.hellos; !ok {
+		return
+	}
+	for _, other := range others {
+		if c.follow(other) {
+			c.try(ctx, other)
+		}
+	}
+	c.mu.Lock()
+	again := c.live[from.ID]
+	c.live[from.ID] = true
+	c.mu.Unlock()
+	if !again {
+		c.found(from)
+	}
+}

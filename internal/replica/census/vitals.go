@@ -1,0 +1,87 @@
+package census
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+// TypeVitals is the whole of a request for a peer's [Vitals].
+const TypeVitals wire.Type = 0x42
+
+// Vitals is what only a peer can know of itself. None of it can be checked.
+type Vitals struct {
+	// Quiet is how long the peer has run since it last saw a new checkpoint. It travels in whole seconds.
+	Quiet time.Duration
+	// Free is its room for more items, in bytes.
+	Free int64
+}
+
+// Encode returns the reply.
+func (v Vitals) Encode() []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, uint64(v.Quiet/time.Second)), uint64(v.Free))
+}
+
+// DecodeVitals reads a reply.
+func DecodeVitals(body []byte) (Vitals, error) {
+	r := codec.NewReader(body)
+	v := Vitals{Quiet: time.Duration(r.Int(math.MaxInt32)) * time.Second, Free: int64(r.Uvarint())}
+	if v.Free < 0 {
+		r.Fail("more room than any disk has")
+	}
+	return v, r.Finish()
+}
+
+// A Reporter tells a peer's [Vitals] to whoever takes a census. Route
+// [TypeVitals] to it, and call Run. It is safe for concurrent use.
+type Reporter struct {
+	log   *history.Log
+	free  func() int64
+	grown atomic.Pointer[time.Time]
+}
+
+// NewReporter returns a reporter for a peer that has just started.
+func NewReporter(log *history.Log, free func() int64) *Reporter {
+	r := &Reporter{log: log, free: free}
+	r.grown.Store(new(time.Now()))
+	return r
+}
+
+// Run notes when the log grows, until ctx ends.
+func (r *Reporter) Run(ctx context.Context) {
+	for {
+		select {
+		case <-r.log.Grown():
+			r.grown.Store(new(time.Now()))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Serve implements [transport.Handler].
+func (r *Reporter) Serve(context.Context, transport.Request) transport.Response {
+	return transport.Response{Body: Vitals{Quiet: time.Since(*r.grown.Load()), Free: r.free()}.Encode(), Class: transport.Urgent}
+}
+
+// vitalsOf returns nil if the peer does not say.
+func (t *Taker) vitalsOf(ctx context.Context, c transport.Contact) *Vitals {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: []byte{byte(TypeVitals)}, Class: transport.Urgent, Limit: 1})
+	if err != nil {
+		return nil
+	}
+	v, err := DecodeVitals(reply.Body)
+	if err != nil {
+		return nil
+	}
+	return &v
+}

@@ -1,0 +1,113 @@
+package holdings
+
+import (
+	"bytes"
+	"math"
+	"reflect"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+var (
+	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Claims: []Claim{
+		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}},
+		{Shard: 200, Filling: true},
+	}}
+	samplePull = Pull{
+		Mirror: true,
+		Shard:  5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
+	}
+)
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	if got, err := ParseSummary(sampleSummary.Append(nil), 8); err != nil || !reflect.DeepEqual(got, sampleSummary) {
+		t.Errorf("summary = %+v, %v", got, err)
+	}
+	if _, err := ParseSummary(sampleSummary.Append(nil), 7); err == nil {
+		t.Error("a claim to shard 200 of 128 is accepted")
+	}
+	if got, err := ParsePull(samplePull.Append(nil)); err != nil || !reflect.DeepEqual(got, samplePull) {
+		t.Errorf("pull = %+v, %v", got, err)
+	}
+}
+
+func TestTheLargestRequestsFitADatagram(t *testing.T) {
+	pull := Pull{Shard: maxShard, Kind: item.Bundle}
+	for i := range uint64(maxRanges) {
+		pull.Blocks = append(pull.Blocks, store.Range{From: (2*i + 1) << 58, To: (2*i + 2) << 58})
+	}
+	nudge := Nudge{}
+	for range MaxNudged {
+		nudge.Shards = append(nudge.Shards, maxShard)
+	}
+	for _, request := range [][]byte{pull.Append(nil), nudge.Append(nil)} {
+		if len(request) > transport.MaxRequest {
+			t.Errorf("a request of type %#x takes %d bytes", request[0], len(request))
+		}
+	}
+}
+
+func TestSplitCoversItsRange(t *testing.T) {
+	for _, blocks := range []store.Range{{To: 2}, {From: 5, To: 22}, {From: 1, To: 18_000_000}, {To: math.MaxUint64}} {
+		next := blocks.From
+		parts := split(blocks)
+		for _, part := range parts {
+			if part.From != next || part.To <= part.From {
+				t.Fatalf("%v splits into %v", blocks, parts)
+			}
+			next = part.To
+		}
+		if next != blocks.To || len(parts) < 2 || len(parts) > fanout {
+			t.Errorf("%v splits into %v", blocks, parts)
+		}
+	}
+}
+
+// sameAgain fails unless what was accepted encodes to the same bytes.
+func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
+	t.Helper()
+	if err == nil && !bytes.Equal(encode(nil), in) {
+		t.Errorf("%x encodes again as %x", in, encode(nil))
+	}
+}
+
+func FuzzRequests(f *testing.F) {
+	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
+	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
+	f.Add(samplePull.Append(nil))
+	f.Add(appendList(nil, Slice{Shard: 1, Kind: item.Bundle, Blocks: store.All}))
+	f.Fuzz(func(t *testing.T, in []byte) {
+		q, err := ParseSummaryRequest(in)
+		sameAgain(t, in, err, q.Append)
+		nudge, err := ParseNudge(in)
+		sameAgain(t, in, err, nudge.Append)
+		pull, err := ParsePull(in)
+		sameAgain(t, in, err, pull.Append)
+		slice, err := parseList(in)
+		sameAgain(t, in, err, func(b []byte) []byte { return appendList(b, slice) })
+	})
+}
+
+func FuzzSummary(f *testing.F) {
+	f.Add(sampleSummary.Append(nil))
+	f.Fuzz(func(t *testing.T, in []byte) {
+		s, err := ParseSummary(in, 8)
+		sameAgain(t, in, err, s.Append)
+	})
+}
+
+func FuzzListing(f *testing.F) {
+	f.Add([]byte{0, 2, 0, 100, 2, 100}, false, uint64(0), uint64(10))
+	f.Add([]byte{1, 0, 0}, true, uint64(4), uint64(6))
+	f.Fuzz(func(t *testing.T, in []byte, locators bool, from, to uint64) {
+		slice := Slice{Kind: item.Bundle, Blocks: store.Range{From: min(from, to), To: max(from, to)}}
+		if locators {
+			slice.Kind = item.Locator
+		}
+		l, err := parseListing(in, slice, 1)
+		sameAgain(t, in, err, func(b []byte) []byte { return l.append(b, slice) })
+	})
+}

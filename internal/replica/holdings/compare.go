@@ -1,0 +1,161 @@
+package holdings
+
+import (
+	"context"
+	"errors"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// maxListings bounds the questions of one comparison, which a peer that
+// invents its tallies could otherwise draw out for ever. An honest shard of
+// 100,000 locators takes under 4,400, even if no part of it matches.
+const maxListings = 5000
+
+var errEndless = errors.New("peer's listings never end")
+
+// A Gap is a range of blocks in which another peer has items that this one lacks.
+type Gap struct {
+	Blocks store.Range
+	// Count and Bytes are of all that the other peer lists there.
+	Count int
+	Bytes int64
+}
+
+// A Comparison sets a store beside what another peer lists. One goroutine uses it.
+type Comparison struct {
+	Store  *store.Store
+	Remote Remote
+	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing.
+	Slack int64
+	// Listings counts the questions asked so far. Listed, if not nil, is called at each answer.
+	Listings int
+	Listed   func()
+}
+
+// A visitor says which parts of a comparison matter.
+type visitor struct {
+	// differs is told of a range whose tallies differ, and says whether to look inside.
+	differs func(blocks store.Range, ours, theirs Tally) bool
+	// listed is told all that the other peer has in a range.
+	listed func(blocks store.Range, theirs []store.Entry) error
+}
+
+func (c *Comparison) walk(ctx context.Context, s Slice, theirs Tally, v visitor) error {
+	ours, err := c.Store.Summary(s.Shard, s.Kind, s.Blocks)
+	if err != nil || theirs.Same(Tally(ours)) || !v.differs(s.Blocks, Tally(ours), theirs) {
+		return err
+	}
+	if c.Listings++; c.Listings > maxListings {
+		return errEndless
+	}
+	l, err := c.Remote.list(ctx, s)
+	if err != nil {
+		return err
+	}
+	if c.Listed != nil {
+		c.Listed()
+	}
+	if l.count() < theirs.Count {
+		return ErrShort
+	}
+	if l.parts == nil {
+		return v.listed(s.Blocks, l.entries)
+	}
+	for i, blocks := range split(s.Blocks) {
+		if err := c.walk(ctx, Slice{s.Shard, s.Kind, blocks}, l.parts[i], v); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Gaps returns, in order, where the peer has items of a slice that the store
+// lacks. No gap is over [PullSize], unless it holds one block. After an error
+// it returns those found so far.
+func (c *Comparison) Gaps(ctx context.Context, s Slice, theirs Tally) ([]Gap, error) {
+	var gaps []Gap
+	err := c.walk(ctx, s, theirs, visitor{
+		differs: func(blocks store.Range, ours, theirs Tally) bool {
+			if theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize {
+				gaps = append(gaps, Gap{blocks, theirs.Count, theirs.Bytes})
+				return false
+			}
+			return theirs.Count > 0
+		},
+		listed: func(_ store.Range, theirs []store.Entry) error {
+			gaps = append(gaps, c.lackingBlocks(theirs)...)
+			return nil
+		},
+	})
+	return gaps, err
+}
+
+// lackingBlocks returns a gap for each block with an entry that the store
+// lacks. A gap touches the one before unless the store has a block between.
+func (c *Comparison) lackingBlocks(entries []store.Entry) []Gap {
+	var gaps []Gap
+	for inRun := false; len(entries) > 0; {
+		block := entries[0].Block
+		gap, lacking := Gap{Blocks: store.Range{From: block, To: block + 1}}, false
+		for ; len(entries) > 0 && entries[0].Block == block; entries = entries[1:] {
+			gap.Count, gap.Bytes = gap.Count+1, gap.Bytes+int64(entries[0].Size)
+			lacking = lacking || !c.Store.Has(entries[0].Key)
+		}
+		if lacking {
+			if inRun {
+				gap.Blocks.From = gaps[len(gaps)-1].Blocks.To
+			}
+			gaps = append(gaps, gap)
+		}
+		inRun = lacking
+	}
+	return gaps
+}
+
+// Covered reports whether the peer lists every item of a slice that the store has.
+func (c *Comparison) Covered(ctx context.Context, s Slice, theirs Tally) (bool, error) {
+	covered := true
+	err := c.walk(ctx, s, theirs, visitor{
+		differs: func(_ store.Range, ours, theirs Tally) bool {
+			covered = covered && ours.Count <= theirs.Count
+			return covered && ours.Count > 0
+		},
+		listed: func(blocks store.Range, theirs []store.Entry) error {
+			listed := make(map[item.Key]bool, len(theirs))
+			for _, e := range theirs {
+				listed[e.Key] = true
+			}
+			ours, err := c.Store.List(s.Shard, s.Kind, blocks, len(theirs)+1)
+			for _, e := range ours {
+				covered = covered && listed[e.Key]
+			}
+			return err
+		},
+	})
+	return covered && err == nil, err
+}
+
+// Entries returns all that the peer lists in a slice, in order of block.
+func (r Remote) Entries(ctx context.Context, s Slice) ([]store.Entry, error) {
+	var entries []store.Entry
+	pending := []store.Range{s.Blocks}
+	for asked := 0; len(pending) > 0; asked++ {
+		if asked == maxListings {
+			return nil, errEndless
+		}
+		s.Blocks, pending = pending[len(pending)-1], pending[:len(pending)-1]
+		l, err := r.list(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, l.entries...)
+		for i := len(l.parts) - 1; i >= 0; i-- {
+			if l.parts[i].Count > 0 {
+				pending = append(pending, split(s.Blocks)[i])
+			}
+		}
+	}
+	return entries, nil
+}

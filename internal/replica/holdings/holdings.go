@@ -1,0 +1,151 @@
+// Package holdings lets peers say what they hold, and find where they differ.
+//
+// A peer sums up each shard in a [Claim]. Where two claims differ, one side
+// narrows the difference down by ranges of blocks, and pulls those ranges.
+// Nothing that is said here is trusted: items prove themselves, and claims
+// count only after audits. docs/protocol/repair.md has the formats.
+package holdings
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// The first bytes of this package's requests. A new format gets a new type.
+const (
+	TypeSummary wire.Type = 0x30
+	TypeList    wire.Type = 0x31
+	TypePull    wire.Type = 0x32
+	TypeNudge   wire.Type = 0x33
+)
+
+// Kinds lists the kinds of item, in the order in which they are sent.
+var Kinds = [2]item.Kind{item.Bundle, item.Locator}
+
+// A Tally sums up a set of items. Equal sets have equal counts and digests.
+type Tally store.Summary
+
+// Same reports whether two tallies are of the same items. Bytes may differ,
+// since holders keep stubs of different lengths.
+func (t Tally) Same(u Tally) bool { return t.Count == u.Count && t.Digest == u.Digest }
+
+// Contents sums up a shard, with a tally for each of [Kinds].
+type Contents [len(Kinds)]Tally
+
+// Same reports whether two shards hold the same items.
+func (c Contents) Same(d Contents) bool { return c[0].Same(d[0]) && c[1].Same(d[1]) }
+
+// Fewer reports whether c has fewer items than d of either kind.
+func (c Contents) Fewer(d Contents) bool { return c[0].Count < d[0].Count || c[1].Count < d[1].Count }
+
+// Count returns the number of items of both kinds.
+func (c Contents) Count() int { return c[0].Count + c[1].Count }
+
+// Bytes returns the size of the items of both kinds.
+func (c Contents) Bytes() int64 { return c[0].Bytes + c[1].Bytes }
+
+// ContentsOf sums up the items of a shard whose blocks are below a number.
+func ContentsOf(s *store.Store, shard item.Shard, below uint64) (Contents, error) {
+	var c Contents
+	for i, kind := range Kinds {
+		sum, err := s.Summary(shard, kind, store.Range{To: below})
+		if err != nil {
+			return Contents{}, err
+		}
+		c[i] = Tally(sum)
+	}
+	return c, nil
+}
+
+// A Slice is the items of one kind in a shard, within a range of blocks.
+type Slice struct {
+	Shard  item.Shard
+	Kind   item.Kind
+	Blocks store.Range
+}
+
+// Bounds that keep sums of decoded numbers from overflowing.
+const (
+	maxShard = 1<<24 - 1
+	maxCount = math.MaxInt32 / 64
+	maxBytes = 1 << 48
+)
+
+func (t Tally) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(t.Count))
+	if t.Count == 0 {
+		return b
+	}
+	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(t.Bytes)), t.Digest)
+}
+
+func readTally(r *codec.Reader) Tally {
+	count := r.Int(maxCount)
+	if count == 0 {
+		return Tally{}
+	}
+	return Tally{Count: count, Bytes: readBytes(r), Digest: r.Uint64()}
+}
+
+func readBytes(r *codec.Reader) int64 {
+	n := r.Uvarint()
+	if n > maxBytes {
+		r.Fail("size past its limit")
+		return 0
+	}
+	return int64(n)
+}
+
+func readShard(r *codec.Reader) item.Shard { return item.Shard(r.Int(maxShard)) }
+
+func readKind(r *codec.Reader) item.Kind {
+	kind := item.Kind(r.Byte())
+	if kind != item.Bundle && kind != item.Locator {
+		r.Fail("unknown kind")
+	}
+	return kind
+}
+
+// readAfter reads a number that was written as its distance from base.
+func readAfter(r *codec.Reader, base uint64) uint64 {
+	n := base + r.Uvarint()
+	if n < base {
+		r.Fail("block number overflows")
+	}
+	return n
+}
+
+// appendRange writes a range that starts at base or later.
+func appendRange(b []byte, blocks store.Range, base uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, blocks.From-base), blocks.To-blocks.From)
+}
+
+func readRange(r *codec.Reader, base uint64) store.Range {
+	from := readAfter(r, base)
+	return store.Range{From: from, To: readAfter(r, from)}
+}
+
+// flags packs booleans into a byte, the first into the lowest bit.
+func flags(bits ...bool) (b byte) {
+	for i, set := range bits {
+		if set {
+			b |= 1 << i
+		}
+	}
+	return b
+}
+
+func readFlags(r *codec.Reader, bits ...*bool) {
+	b := r.Byte()
+	if b>>len(bits) != 0 {
+		r.Fail("unknown flag")
+	}
+	for i, bit := range bits {
+		*bit = b>>i&1 == 1
+	}
+}

@@ -1,0 +1,40 @@
+package holdings
+
+import (
+	"encoding/binary"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// MaxNudged bounds [Nudge.Shards], so that a nudge fits one request.
+const MaxNudged = 256
+
+// A Nudge asks a peer to look at the sender's summary: the sender has shards
+// that it thinks the peer should hold, or items that the peer may lack. The
+// peer decides for itself, and answers with one zero byte.
+type Nudge struct {
+	From   transport.ID
+	Shards []item.Shard
+}
+
+// Append appends the request, with its type.
+func (n Nudge) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(TypeNudge)), uint64(n.From))
+	b = binary.AppendUvarint(b, uint64(len(n.Shards)))
+	for _, shard := range n.Shards {
+		b = binary.AppendUvarint(b, uint64(shard))
+	}
+	return b
+}
+
+// ParseNudge reads what [Nudge.Append] wrote.
+func ParseNudge(body []byte) (Nudge, error) {
+	r := wire.OpenRequest(body, TypeNudge)
+	n := Nudge{From: transport.ID(r.Uint64())}
+	for range r.Int(MaxNudged) {
+		n.Shards = append(n.Shards, readShard(r))
+	}
+	return n, r.Finish()
+}

@@ -1,0 +1,95 @@
+package holdings
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+const (
+	// PullSize is about how many bytes of items one pull asks for.
+	PullSize = 512 << 10
+	// maxRanges bounds [Pull.Blocks], so that a pull fits one request.
+	maxRanges = 16
+)
+
+// A Pull asks for the items of one kind in a shard, in some ranges of blocks.
+// The reply is a batch that names its blobs, and may stop early after twice [PullSize].
+// A peer whose line is booked resets the call: see [Uplink].
+type Pull struct {
+	Shard item.Shard
+	Kind  item.Kind
+	// Blocks are in order, and do not overlap.
+	Blocks []store.Range
+	// Mirror asks for only the capacity that nothing else needs.
+	Mirror bool
+}
+
+// Asks reports whether an item is among those that the pull asks for.
+func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
+	return it.Key.Kind == p.Kind && sharding.Of(it.Key) == p.Shard &&
+		slices.ContainsFunc(p.Blocks, func(r store.Range) bool { return r.From <= it.Block && it.Block < r.To })
+}
+
+// Append appends the request, with its type.
+func (p Pull) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
+	b = append(b, byte(p.Kind), flags(p.Mirror), byte(len(p.Blocks)))
+	var base uint64
+	for _, blocks := range p.Blocks {
+		b, base = appendRange(b, blocks, base), blocks.To
+	}
+	return b
+}
+
+// ParsePull reads what [Pull.Append] wrote.
+func ParsePull(body []byte) (Pull, error) {
+	r := wire.OpenRequest(body, TypePull)
+	p := Pull{Shard: readShard(r), Kind: readKind(r)}
+	readFlags(r, &p.Mirror)
+	var base uint64
+	for range r.Int(maxRanges) {
+		blocks := readRange(r, base)
+		p.Blocks, base = append(p.Blocks, blocks), blocks.To
+	}
+	return p, r.Finish()
+}
+
+// A Batch is the gaps that one pull fills.
+type Batch struct {
+	Blocks []store.Range
+	// Count and Bytes are of the items that should come.
+	Count int
+	Bytes int64
+}
+
+// Batches groups gaps, which are in order, into pulls.
+func Batches(gaps []Gap) []Batch {
+	var batches []Batch
+	for _, gap := range gaps {
+		if n := len(batches); n == 0 || !batches[n-1].add(gap) {
+			batches = append(batches, Batch{[]store.Range{gap.Blocks}, gap.Count, gap.Bytes})
+		}
+	}
+	return batches
+}
+
+// add takes in a gap, if it fits.
+func (b *Batch) add(gap Gap) bool {
+	last := &b.Blocks[len(b.Blocks)-1]
+	switch {
+	case b.Bytes+gap.Bytes > PullSize:
+		return false
+	case last.To == gap.Blocks.From:
+		last.To = gap.Blocks.To
+	case len(b.Blocks) < maxRanges:
+		b.Blocks = append(b.Blocks, gap.Blocks)
+	default:
+		return false
+	}
+	b.Count, b.Bytes = b.Count+gap.Count, b.Bytes+gap.Bytes
+	return true
+}

@@ -1,0 +1,97 @@
+package holdings
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// callTimeout bounds one question. It allows for a path whose first packet
+// takes seconds.
+const callTimeout = 10 * time.Second
+
+// ErrShort means that a peer lists fewer items than it claimed.
+var ErrShort = errors.New("peer lists less than it claimed")
+
+// A Remote asks one peer about its holdings.
+type Remote struct {
+	Endpoint *transport.Endpoint
+	Sharding item.Sharding
+	Peer     transport.Contact
+}
+
+func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := r.Endpoint.Do(ctx, r.Peer, ask)
+	if err != nil {
+		return nil, fmt.Errorf("asking %v about its holdings: %w", r.Peer, err)
+	}
+	return reply.Body, nil
+}
+
+// Summary returns what the peer claims to hold.
+func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error) {
+	body, err := r.call(ctx, transport.Ask{Body: q.Append(nil), Limit: q.replySize()})
+	if err != nil {
+		return nil, err
+	}
+	return ParseSummary(body, r.Sharding)
+}
+
+// Nudge asks the peer to look at this one's claims to some shards.
+func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
+	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards}.Append(nil), Limit: 1})
+	return err
+}
+
+func (r Remote) list(ctx context.Context, s Slice) (listing, error) {
+	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s), Limit: maxListing})
+	if err != nil {
+		return listing{}, err
+	}
+	return parseListing(body, s, r.Sharding)
+}
+
+// Sample returns one of the count items that the peer claimed in a slice, each
+// with the same chance. The position is drawn before the peer lists anything,
+// so a peer that keeps a tenth of its claim can show one time in ten.
+func (r Remote) Sample(ctx context.Context, s Slice, count int) (store.Entry, error) {
+	position := rand.IntN(count)
+descend:
+	for {
+		l, err := r.list(ctx, s)
+		if err != nil {
+			return store.Entry{}, err
+		}
+		if position < len(l.entries) {
+			if !distinct(l.entries) {
+				break
+			}
+			return l.entries[position], nil
+		}
+		for i, part := range l.parts {
+			if position < part.Count {
+				s.Blocks = split(s.Blocks)[i]
+				continue descend
+			}
+			position -= part.Count
+		}
+		break
+	}
+	return store.Entry{}, ErrShort
+}
+
+func distinct(entries []store.Entry) bool {
+	keys := make(map[item.Key]bool, len(entries))
+	for _, e := range entries {
+		keys[e.Key] = true
+	}
+	return len(keys) == len(entries)
+}

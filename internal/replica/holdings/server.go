@@ -1,0 +1,136 @@
+package holdings
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// maxLists bounds the lists, and requests for blobs, that read the disk at once.
+const maxLists = 4
+
+// A Server answers requests of [TypeList], [TypePull] and [wire.TypeBlobs] from a store.
+type Server struct {
+	store  *store.Store
+	log    *history.Log
+	line   *transport.Endpoint
+	copies func(item.Shard) int
+	lists  chan struct{}
+	// turn is held by the pull that is being read, and guards uplink.
+	turn   chan struct{}
+	uplink Uplink
+	// rescueUntil is when the line will have sent the last copies that it is booked for, in Unix nanoseconds.
+	rescueUntil atomic.Int64
+}
+
+// NewServer returns a server of a store, whose stubs the log completes. It
+// answers on line, and copies says how many hosts seem to have a shard.
+func NewServer(s *store.Store, log *history.Log, line *transport.Endpoint, copies func(item.Shard) int) *Server {
+	return &Server{store: s, log: log, line: line, copies: copies, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+}
+
+// Serve implements [transport.Handler].
+func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true} // a forged source must not cost reads of the disk
+	}
+	if slice, err := parseList(req.Body); err == nil {
+		return inTurn(ctx, s.lists, func() transport.Response { return s.list(slice) })
+	}
+	if pull, err := ParsePull(req.Body); err == nil {
+		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
+	}
+	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
+		// The asker can check nothing of its batch without them, so they must not wait behind it.
+		return inTurn(ctx, s.lists, func() transport.Response {
+			return transport.Response{Body: blobs.Reply(s.store.Blob), Class: s.topClass()}
+		})
+	}
+	return transport.Response{}
+}
+
+// topClass returns that of the small replies on which pulls wait. It is the highest that a pull is being sent in.
+func (s *Server) topClass() transport.Class {
+	if time.Now().UnixNano() < s.rescueUntil.Load() {
+		return transport.LastCopy
+	}
+	return transport.Urgent
+}
+
+func inTurn(ctx context.Context, slots chan struct{}, answer func() transport.Response) transport.Response {
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+		return answer()
+	case <-ctx.Done():
+		return transport.Response{}
+	}
+}
+
+func (s *Server) list(slice Slice) transport.Response {
+	l, err := list(s.store, slice)
+	if err != nil {
+		return transport.Response{}
+	}
+	return transport.Response{Body: l.append(nil, slice), Class: s.topClass()}
+}
+
+func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
+	held, err := ContentsOf(s.store, p.Shard, store.All.To)
+	speed, _ := s.line.Load()
+	demand := Demand{From: from, Shard: p.Shard, Copies: s.copies(p.Shard), Size: held.Bytes(), Mirror: p.Mirror}
+	if err != nil || !s.uplink.Admits(time.Now(), speed, s.line.Queued(), demand) {
+		return transport.Response{}
+	}
+	resp := transport.Response{Body: s.items(p), Class: transport.Background}
+	switch {
+	case p.Mirror:
+		resp.Class = transport.Mirror
+	case demand.Copies <= 1:
+		resp.Class = transport.LastCopy
+	case demand.Copies < Plenty:
+		resp.Class = transport.Urgent
+	}
+	if s.uplink.Book(time.Now(), speed, demand, len(resp.Body)); resp.Class == transport.LastCopy {
+		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
+	}
+	return resp
+}
+
+// items returns the reply to a pull. It leaves out what it cannot read or
+// prove, so a bad disk makes a reply short and never wrong.
+func (s *Server) items(p Pull) []byte {
+	const leastItem = 64 // bytes in the store
+	w := wire.NewNamingWriter()
+	size := 0
+	for _, blocks := range p.Blocks {
+		entries, err := s.store.List(p.Shard, p.Kind, blocks, (2*PullSize-size)/leastItem)
+		if err != nil {
+			break
+		}
+		for _, e := range entries {
+			if size += e.Size; w.Size() > 0 && size > 2*PullSize {
+				return w.Bytes()
+			}
+			s.add(w, e.Key)
+		}
+	}
+	return w.Bytes()
+}
+
+func (s *Server) add(w *wire.ItemWriter, key item.Key) {
+	rec, err := s.store.Get(key)
+	if err != nil {
+		return
+	}
+	if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
+		w.Add(rec, stub)
+	}
+}

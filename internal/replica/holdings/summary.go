@@ -1,0 +1,170 @@
+package holdings
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// MaxSuspects bounds [Summary.Suspects].
+	MaxSuspects = 8
+	// MaxClaims bounds [SummaryRequest.Limit].
+	MaxClaims = 1 << 16
+)
+
+// A SummaryRequest asks a peer what it holds.
+type SummaryRequest struct {
+	// Below leaves this block and later ones out of the tallies. Two holders
+	// then agree even while a bridge is writing the newest blocks to them.
+	Below uint64
+	// Limit bounds the claims; zero means MaxClaims. A peer with more gives
+	// those whose shards are nearest to Near.
+	Limit int
+	Near  item.Shard
+}
+
+func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
+
+// replySize bounds the reply.
+func (q SummaryRequest) replySize() int {
+	const header, claim = 128, 48
+	return header + claim*q.limit()
+}
+
+// Select returns those of a peer's shards that the request asks about, in order.
+func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
+	if len(shards) > q.limit() {
+		slices.SortFunc(shards, func(a, b item.Shard) int { return cmp.Compare(a^q.Near, b^q.Near) })
+		shards = shards[:q.limit()]
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+// Append appends the request, with its type.
+func (q SummaryRequest) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near))
+}
+
+// ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
+func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
+	r := wire.OpenRequest(body, TypeSummary)
+	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
+	return q, r.Finish()
+}
+
+// A Claim is what a peer says that it has of one shard.
+type Claim struct {
+	Shard item.Shard
+	// Surplus says that the peer does not answer for the shard: it will not
+	// fetch what it lacks, and drops the rest when others have it.
+	Surplus bool
+	// Mirror says that it is surplus which the peer keeps current, for speed. It counts as no copy.
+	Mirror bool
+	// Filling says that a bridge has just written such blocks as the tallies
+	// cover, so what other holders lack is probably on its way to them.
+	Filling  bool
+	Contents Contents
+}
+
+// IsMirror reports whether the claim is of a mirror that has items.
+func (c Claim) IsMirror() bool { return c.Mirror && c.Contents.Count() > 0 }
+
+// A Summary is all that a peer claims.
+type Summary struct {
+	// LogSize is the number of blocks that the peer can prove.
+	LogSize uint64
+	// Newer says that it has items in these shards which the tallies leave out.
+	Newer bool
+	// Doubts says that it does not count the asker's copies, so the asker should not pull from it.
+	Doubts bool
+	// Spare is the size of the largest further shard that it would take.
+	Spare int64
+	// Suspects have lately failed its audits. That is a reason to audit them,
+	// and no more.
+	Suspects []transport.ID
+	// Claims are in order of shard.
+	Claims []Claim
+}
+
+// Claim returns the claim to a shard, if there is one.
+func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
+	i, ok := slices.BinarySearchFunc(s.Claims, shard, func(c Claim, shard item.Shard) int { return cmp.Compare(c.Shard, shard) })
+	if !ok {
+		return Claim{}, false
+	}
+	return s.Claims[i], true
+}
+
+// Mirrors returns the claims of mirrors.
+func (s *Summary) Mirrors() []Claim {
+	return slices.DeleteFunc(slices.Clone(s.Claims), func(c Claim) bool { return !c.IsMirror() })
+}
+
+// Audited returns the claims by which a peer's copies are judged. Mirrors could
+// hide a loss of the rest, so they are left out unless they are all that it has.
+func (s *Summary) Audited() []Claim {
+	claims := slices.DeleteFunc(slices.Clone(s.Claims), Claim.IsMirror)
+	if !slices.ContainsFunc(claims, func(c Claim) bool { return c.Contents.Count() > 0 }) {
+		return slices.Clone(s.Claims)
+	}
+	return claims
+}
+
+// Same reports whether another summary, which may be nil, says the same of its peer's holdings.
+func (s *Summary) Same(t *Summary) bool {
+	return t != nil && s.Newer == t.Newer && s.Doubts == t.Doubts && s.Spare == t.Spare &&
+		slices.Equal(s.Suspects, t.Suspects) && slices.Equal(s.Claims, t.Claims)
+}
+
+// Append appends the summary, as a reply.
+func (s *Summary) Append(b []byte) []byte {
+	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.Doubts))
+	b = binary.AppendUvarint(b, uint64(len(s.Suspects)))
+	for _, id := range s.Suspects {
+		b = binary.BigEndian.AppendUint64(b, uint64(id))
+	}
+	b = binary.AppendUvarint(b, uint64(len(s.Claims)))
+	var next item.Shard
+	for _, c := range s.Claims {
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling, c.Mirror))
+		b = c.Contents[1].append(c.Contents[0].append(b))
+		next = c.Shard + 1
+	}
+	return b
+}
+
+// ParseSummary reads what [Summary.Append] wrote, in a network with this sharding.
+func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
+	const leastClaim = 4
+	r := codec.NewReader(body)
+	s := &Summary{LogSize: r.Uvarint(), Spare: readBytes(r)}
+	readFlags(r, &s.Newer, &s.Doubts)
+	for range r.Int(MaxSuspects) {
+		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
+	}
+	s.Claims = make([]Claim, r.Count(leastClaim))
+	var next item.Shard
+	for i := range s.Claims {
+		c := &s.Claims[i]
+		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
+			r.Fail("no such shard")
+		}
+		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror); c.Mirror && !c.Surplus {
+			r.Fail("a mirror that is not surplus")
+		}
+		c.Contents = Contents{readTally(r), readTally(r)}
+		next = c.Shard + 1
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,77 @@
+package holdings
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A puller asks for a shard every so often, until it has had so many bytes.
+type puller struct {
+	shard  item.Shard
+	copies int
+	gap    time.Duration
+	wants  int64
+	mirror bool
+	// doneAt is when the last of them was admitted.
+	doneAt time.Duration
+}
+
+const (
+	testSpeed = 10e6 / 8
+	testShard = 20 * PullSize
+	lineTime  = testShard * time.Second / testSpeed
+)
+
+func share(pullers []*puller) {
+	const estimate = 3 * testSpeed / 2
+	var u Uplink
+	var free time.Duration
+	for at := time.Duration(0); at < 10*lineTime; at += 10 * time.Millisecond {
+		for i, p := range pullers {
+			now := time.Unix(1e9, 0).Add(at)
+			d := Demand{netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.shard, p.copies, testShard, p.mirror}
+			if p.wants > 0 && at%p.gap == 0 && u.Admits(now, estimate, int(max(free-at, 0).Seconds()*testSpeed), d) {
+				u.Book(now, estimate, d, PullSize)
+				free = max(free, at) + PullSize*time.Second/testSpeed
+				p.wants, p.doneAt = p.wants-PullSize, at
+			}
+		}
+	}
+}
+
+func TestALastHolderSendsEachShardOnceBeforeAnyTwice(t *testing.T) {
+	var pullers []*puller
+	for i := range 14 {
+		pullers = append(pullers, &puller{shard: item.Shard(i % 2), copies: 1, gap: 300 * time.Millisecond, wants: testShard})
+	}
+	pullers = append(pullers, &puller{shard: 2, copies: 7, gap: 10 * time.Millisecond, wants: testShard})
+	share(pullers)
+	for _, p := range pullers[:2] {
+		if p.wants > 0 || p.doneAt > 2*lineTime+backlog {
+			t.Errorf("shard %d lacked %d bytes after %v; the line needs %v", p.shard, p.wants, p.doneAt, 2*lineTime)
+		}
+	}
+}
+
+func TestMirrorsGetOnlyTheLineThatDurableCopiesLeave(t *testing.T) {
+	mirror := &puller{shard: 1, copies: 8, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
+	ofScarce := &puller{shard: 2, copies: Plenty - 1, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
+	durable := &puller{copies: 7, gap: 300 * time.Millisecond, wants: testShard}
+	share([]*puller{mirror, ofScarce, durable})
+	if durable.wants > 0 || durable.doneAt > lineTime+backlog || mirror.wants > 0 || ofScarce.wants < testShard {
+		t.Errorf("durable %+v, mirror %+v, mirror of a scarce shard %+v; the line needs %v", durable, mirror, ofScarce, lineTime)
+	}
+}
+
+func TestAPeerThatPullsWithoutEndDelaysALastCopyOnlyBriefly(t *testing.T) {
+	for name, shard := range map[string]item.Shard{"the same shard": 0, "another": 1} {
+		liar := &puller{shard: shard, copies: 1 + 7*int(shard), gap: 10 * time.Millisecond, wants: 1 << 40}
+		honest := &puller{copies: 1, gap: 300 * time.Millisecond, wants: testShard}
+		if share([]*puller{liar, honest}); honest.wants > 0 || honest.doneAt > lineTime*time.Duration(3-2*shard)+3*backlog {
+			t.Errorf("%s: %d bytes lacked after %v; the line needs %v", name, honest.wants, honest.doneAt, lineTime)
+		}
+	}
+}

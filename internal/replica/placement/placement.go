@@ -1,0 +1,84 @@
+// Package placement decides where shards belong. It does no I/O and reads no
+// clock: every peer runs the same functions on what it has seen, so peers that
+// have seen the same agree without a coordinator.
+package placement
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Choose returns the first candidates that are fit and on distinct hosts, up
+// to the number of copies. Candidates come nearest first. It asks fit only
+// about those whose answer matters, so fit may note whom to watch.
+func Choose[T any](nearest []T, copies int, host func(T) netip.Prefix, fit func(T) bool) []T {
+	chosen := make([]T, 0, copies)
+	hosts := make([]netip.Prefix, 0, copies)
+	for _, c := range nearest {
+		if len(chosen) == copies {
+			break
+		}
+		if h := host(c); !slices.Contains(hosts, h) && fit(c) {
+			chosen, hosts = append(chosen, c), append(hosts, h)
+		}
+	}
+	return chosen
+}
+
+// Radius returns the distance from any point within which a network of this
+// size is expected to have as many peers as there are copies. A peer inside it
+// holds the shard however many are nearer, so identities that were ground to
+// surround a point displace nobody.
+func Radius(peers, copies int) uint64 {
+	if peers <= copies {
+		return math.MaxUint64
+	}
+	return math.MaxUint64 / uint64(peers) * uint64(copies)
+}
+
+// A Duty is the reason for which a shard belongs on a peer. Greater is stronger,
+// and a peer that runs short of room yields the weaker first.
+type Duty uint8
+
+const (
+	// None means that the shard belongs on others.
+	None Duty = iota
+	// InRadius means that the peer is within the shard's [Radius].
+	InRadius
+	// Chosen means that the peer is needed as one of the eight.
+	Chosen
+)
+
+// Median returns the middle of what holders claim, which it sorts, or zero. It
+// is taken as the size of a whole copy: a minority can neither inflate it,
+// which would make honest copies look partial, nor hide it.
+func Median[N int | int64](claimed []N) N {
+	if len(claimed) == 0 {
+		return 0
+	}
+	slices.Sort(claimed)
+	return claimed[len(claimed)/2]
+}
+
+// Whole reports whether so many items are a copy of a shard with the reference
+// count. The slack is for tallies that were taken a little apart in time.
+func Whole(count, reference int) bool { return count >= reference-reference/32 }
+
+// TooFew reports whether a shard has fewer locators than chance allows, where
+// shards usually have so many. Hashes spread evenly, so the count is Poisson,
+// and five standard deviations are passed by one shard in three million.
+func TooFew(locators, usual int) bool {
+	return float64(locators) < float64(usual)-5*math.Sqrt(float64(usual))
+}
+
+// BlocksIn returns how many of the blocks below a number have their bundles in a shard.
+func BlocksIn(sharding item.Sharding, shard item.Shard, below uint64) int {
+	first := sharding.FirstBlock(shard)
+	if first >= below {
+		return 0
+	}
+	return int((below-1-first)/uint64(sharding.Count())) + 1
+}

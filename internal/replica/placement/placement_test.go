@@ -1,0 +1,125 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func TestChooseSkipsTheUnfitAndSharedHosts(t *testing.T) {
+	// The letter is the host, and an x marks a peer that is unfit.
+	nearest := []string{"ax", "a1", "a2", "b1", "cx", "d1", "e1"}
+	host := func(p string) netip.Prefix { return netip.PrefixFrom(netip.AddrFrom4([4]byte{p[0]}), 8) }
+	var asked []string
+	got := Choose(nearest, 3, host, func(p string) bool {
+		asked = append(asked, p)
+		return p[1] != 'x'
+	})
+	if want := []string{"a1", "b1", "d1"}; !slices.Equal(got, want) {
+		t.Errorf("chose %v, want %v", got, want)
+	}
+	if want := []string{"ax", "a1", "b1", "cx", "d1"}; !slices.Equal(asked, want) {
+		t.Errorf("asked about %v, want %v", asked, want)
+	}
+}
+
+func TestRadiusHoldsEightPeersOnAverage(t *testing.T) {
+	const rounds = 200
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, peers := range []int{8, 50, 20_000} {
+		inside := 0
+		for range rounds * peers {
+			if rng.Uint64() <= Radius(peers, 8) {
+				inside++
+			}
+		}
+		if mean := float64(inside) / rounds; mean < 7.5 || mean > 8.5 {
+			t.Errorf("%d peers: %.1f are inside", peers, mean)
+		}
+	}
+}
+
+func TestSizeRisesAtOnceAndFallsSlowly(t *testing.T) {
+	var size Size
+	for _, step := range []struct {
+		at         time.Duration
+		seen, want int
+	}{{0, 10, 10}, {time.Second, 1000, 1000}, {time.Minute, 100, 994}, {2 * time.Hour, 100, 500}, {9 * time.Hour, 100, 100}} {
+		if got := size.Observe(step.seen, step.at); got != step.want {
+			t.Errorf("at %v: %d, want %d", step.at, got, step.want)
+		}
+	}
+}
+
+func TestAMinorityCannotMoveTheMedian(t *testing.T) {
+	if got := Median([]int{1 << 30, 100, 0, 100, 100, 1 << 30, 100, 0}); got != 100 {
+		t.Errorf("median = %d", got)
+	}
+}
+
+func TestBlocksInAgreesWithSharding(t *testing.T) {
+	const sharding, below = item.Sharding(4), 75
+	counts := map[item.Shard]int{}
+	for block := range uint64(below) {
+		counts[sharding.Of(item.BundleKey(block))]++
+	}
+	for shard, want := range counts {
+		if got := BlocksIn(sharding, shard, below); got != want {
+			t.Errorf("shard %d has %d blocks, want %d", shard, got, want)
+		}
+	}
+}
+
+func TestFitYieldsTheWeakestDutyAndThenTheFarthest(t *testing.T) {
+	needs := []Need{
+		{Shard: 1, Duty: InRadius, Taken: true, Distance: 1, Size: 300},
+		{Shard: 2, Duty: Chosen, Taken: true, Distance: 9, Size: 300},
+		{Shard: 3, Duty: Chosen, Taken: true, Distance: 5, Size: 300},
+		{Shard: 4, Duty: Chosen, Distance: 2, Copies: 7, Size: 300},
+		{Shard: 5, Duty: Chosen, Distance: 8, Copies: 1, Size: 300},
+	}
+	for room, want := range map[int64][]item.Shard{400: {3}, 700: {3, 2}, 1100: {3, 2, 5}, 1400: {3, 2, 5, 4}, 1800: {3, 2, 5, 4, 1}} {
+		kept, _ := Fit(needs, room, 1000)
+		if !slices.EqualFunc(kept, want, func(n Need, s item.Shard) bool { return n.Shard == s }) {
+			t.Errorf("with %d bytes it keeps %v, want %v", room, kept, want)
+		}
+	}
+}
+
+// What fits stays within the room; taking it changes nothing in the next plan;
+// and a peer does take a shard of the size that it advertises.
+func TestFitIsStable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const capacity = 10_000
+		room := rapid.Int64Range(0, capacity).Draw(t, "room")
+		needs := make([]Need, rapid.IntRange(0, 20).Draw(t, "needs"))
+		for i := range needs {
+			needs[i] = Need{
+				Shard: item.Shard(i), Duty: Chosen, Taken: rapid.Bool().Draw(t, "taken"),
+				Distance: uint64(i), Size: rapid.Int64Range(1, 3000).Draw(t, "size"),
+			}
+		}
+		kept, spare := Fit(needs, room, capacity)
+		var used int64
+		for i := range needs {
+			if needs[i].Taken = slices.ContainsFunc(kept, func(n Need) bool { return n.Shard == needs[i].Shard }); needs[i].Taken {
+				used += needs[i].Size
+			}
+		}
+		if used > room {
+			t.Fatalf("kept %d bytes in %d", used, room)
+		}
+		if again, _ := Fit(needs, room, capacity); len(again) != len(kept) {
+			t.Fatalf("kept %d, and then %d", len(kept), len(again))
+		}
+		if more, _ := Fit(append(needs, Need{Duty: Chosen, Size: spare}), room, capacity); spare > 0 && len(more) != len(kept)+1 {
+			t.Fatalf("a shard of the spare %d bytes was not taken", spare)
+		}
+	})
+}

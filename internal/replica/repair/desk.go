@@ -1,0 +1,286 @@
+package repair
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// Types lists the requests that a [Desk] serves.
+var Types = []wire.Type{holdings.TypeSummary, holdings.TypeNudge}
+
+const (
+	// A shard is filling for fillingFor after a bridge has written to it, in which
+	// a busy bridge gets round to all its holders. That ends early for all
+	// shards once no bridge has written for idleBridge, since the load is over.
+	fillingFor = 45 * time.Second
+	idleBridge = 10 * time.Second
+	// maxNudges bounds those that wait for the planner.
+	maxNudges = 128
+)
+
+// Stats is what repair knows at one moment. Totals run from the peer's start.
+type Stats struct {
+	planner.Counts
+	// LostBlocks counts the blocks that no peer in reach has, and
+	// LostLocatorShards the shards with too few locators, among the shards to
+	// which this peer is the nearest. They are looked for every few minutes.
+	LostBlocks, LostLocatorShards int
+	// Listings counts the requests for a partner's keys.
+	Listings uint64
+	// ItemsPulled and BytesPulled count what was copied from other peers.
+	ItemsPulled, BytesPulled uint64
+}
+
+// A nudge is one that has come in, from a proved address.
+type nudge struct {
+	from   transport.Contact
+	shards []item.Shard
+}
+
+// A Desk is where the rest of a peer, and other peers, meet its [Repairer]. It
+// answers from the last plan, so it never waits for one. All writes to the
+// store go through it. It is safe for concurrent use.
+type Desk struct {
+	sharding item.Sharding
+	self     transport.ID
+	store    *store.Store
+	log      *history.Log
+	nudges   chan nudge
+	changed  chan struct{}
+	// retired is closed once a retiring peer has handed everything over.
+	retired chan struct{}
+
+	mu     sync.Mutex
+	notice planner.Notice
+	plans  uint64 // counts the notices
+	status []byte
+	stats  Stats
+	below  uint64
+	// filling holds the time of a bridge's last write to each shard that is, and filledAt the latest.
+	filling  map[item.Shard]time.Time
+	filledAt time.Time
+	// full says that a write has found no room since the last plan.
+	full, retiring bool
+	// No shard is in both of these.
+	writers  map[item.Shard]int
+	dropping map[item.Shard]bool
+}
+
+func newDesk(cfg Config) *Desk {
+	return &Desk{
+		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log,
+		nudges: make(chan nudge, maxNudges), changed: make(chan struct{}, 1), retired: make(chan struct{}),
+		notice:  planner.Notice{Spare: cfg.Store.Free(), Accepts: everything},
+		filling: map[item.Shard]time.Time{}, writers: map[item.Shard]int{}, dropping: map[item.Shard]bool{},
+	}
+}
+
+// Serve implements [transport.Handler].
+func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Response {
+	if !req.Proved {
+		return transport.Response{NeedProof: true}
+	}
+	if q, err := holdings.ParseSummaryRequest(req.Body); err == nil {
+		return transport.Response{Body: d.summary(q, req.From).Append(nil), Class: transport.Urgent}
+	}
+	if n, err := holdings.ParseNudge(req.Body); err == nil {
+		select {
+		case d.nudges <- nudge{transport.Contact{ID: n.From, Addr: req.From}, n.Shards}:
+			return transport.Response{Body: []byte{0}, Class: transport.Urgent}
+		default:
+		}
+	}
+	return transport.Response{}
+}
+
+// summary returns this peer's claims. The tallies are the store's own at this
+// moment, so a peer never vouches for what it has lost or not yet fetched.
+func (d *Desk) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
+	d.mu.Lock()
+	n, filling := d.notice, maps.Clone(d.filling)
+	d.mu.Unlock()
+	s := n.Summary(q, asker, d.store.Shards(), func(shard item.Shard) planner.Holding {
+		// What cannot be read is not claimed.
+		all, _ := holdings.ContentsOf(d.store, shard, everything)
+		settled, _ := holdings.ContentsOf(d.store, shard, q.Below)
+		return planner.Holding{All: all, Settled: settled, Filling: !filling[shard].IsZero()}
+	})
+	s.LogSize = d.log.Size()
+	return s
+}
+
+// describe adds to local what has happened at the desk, and returns when to ask again.
+func (d *Desk) describe(local *planner.Local) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.filling, func(_ item.Shard, at time.Time) bool {
+		return time.Since(at) >= fillingFor || time.Since(d.filledAt) >= idleBridge
+	})
+	for i, h := range local.Held {
+		_, local.Held[i].Filling = d.filling[h.Shard]
+	}
+	local.Full, local.Retiring, d.full = d.full, d.retiring, false
+	if len(d.filling) == 0 {
+		return time.Now().Add(time.Hour)
+	}
+	return d.filledAt.Add(idleBridge)
+}
+
+// post publishes a plan, which was made from an inventory.
+func (d *Desk) post(n planner.Notice, in *inventory) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.plans++
+	d.notice, d.below, d.stats.Counts, d.status = n, in.below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
+	if n.Counts.Retiring && n.Counts.Shards == 0 && len(d.writers) == 0 && in.complete && in.version == d.store.Version() {
+		select {
+		case <-d.retired:
+		default:
+			close(d.retired)
+		}
+	}
+}
+
+// Status returns a few bytes for pongs, which change when the summary does.
+func (d *Desk) Status() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.status
+}
+
+// Backfilling reports whether a bridge has lately written old items here.
+func (d *Desk) Backfilling() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.filling) > 0
+}
+
+// Copies returns how many hosts seem to have a shard.
+func (d *Desk) Copies(shard item.Shard) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.notice.Standing(shard).Likely
+}
+
+// Stats returns what the last plan found.
+func (d *Desk) Stats() Stats {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.stats
+}
+
+func (d *Desk) count(change func(*Stats)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change(&d.stats)
+}
+
+// Takes reports whether this peer will store a bridge's items of a shard. It
+// is lenient, since a bridge sees other liars and full disks than this peer
+// does. What turns out not to belong here is surplus, and gives way.
+func (d *Desk) Takes(shard item.Shard) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	state := d.notice.Standing(shard).State
+	return !d.retiring && d.store.Fault() == nil && (state == planner.Owned ||
+		state != planner.Yielded && state != planner.Mirror && d.notice.Spare > 0 && d.sharding.Point(shard)^uint64(d.self) <= d.notice.Accepts)
+}
+
+// Get returns an item for which a bridge wants a receipt, as [store.Store.Get] does.
+func (d *Desk) Get(key item.Key) (*item.Record, error) { return d.store.Get(key) }
+
+// Put stores what a bridge has sent, as [store.Store.Put] does.
+func (d *Desk) Put(items []item.Verified) error {
+	d.mu.Lock()
+	for _, v := range items {
+		if it := v.Item(); it.Block < d.below || d.below == 0 {
+			d.filling[d.sharding.Of(it.Key)], d.filledAt = time.Now(), time.Now()
+		}
+	}
+	d.mu.Unlock()
+	return d.put(items)
+}
+
+var errLeaving = fmt.Errorf("%w: the shard is being given up", disk.ErrFull)
+
+func (d *Desk) put(items []item.Verified) error {
+	var shards []item.Shard
+	for _, v := range items {
+		shards = append(shards, d.sharding.Of(v.Item().Key))
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if slices.ContainsFunc(shards, func(shard item.Shard) bool { return d.dropping[shard] || d.retiring }) {
+		return errLeaving
+	}
+	for _, shard := range shards {
+		d.writers[shard]++
+	}
+	d.mu.Unlock()
+	err := d.store.Put(items)
+	d.mu.Lock()
+	for _, shard := range shards {
+		if d.writers[shard]--; d.writers[shard] == 0 {
+			delete(d.writers, shard)
+		}
+	}
+	if d.full = d.full || errors.Is(err, disk.ErrFull); len(items) > 0 {
+		d.Changed()
+	}
+	return err
+}
+
+var errChanged = errors.New("the shard has changed since it was proved")
+
+// drop removes a shard, unless it has changed since others proved that they
+// have it. So an item that was confirmed meanwhile is never lost.
+func (d *Desk) drop(proved holdings.Claim) error {
+	d.mu.Lock()
+	idle := d.writers[proved.Shard] == 0
+	d.dropping[proved.Shard] = idle
+	d.mu.Unlock()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.dropping, proved.Shard)
+	}()
+	if held, err := holdings.ContentsOf(d.store, proved.Shard, everything); !idle || err != nil || !held.Same(proved.Contents) {
+		return errChanged
+	}
+	return d.store.Drop(proved.Shard)
+}
+
+// Changed tells repair that the store has changed, as when it finds damage.
+func (d *Desk) Changed() { beat.Signal(d.changed) }
+
+// Retire makes the peer refuse new items, for good, and returns once others
+// have proved that they hold all that it has. Nothing is removed.
+func (d *Desk) Retire(ctx context.Context) error {
+	d.mu.Lock()
+	d.retiring = true
+	d.mu.Unlock()
+	d.Changed()
+	select {
+	case <-d.retired:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%d shards are not yet handed over: %w", d.Stats().Shards, context.Cause(ctx))
+	}
+}

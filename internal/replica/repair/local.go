@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"hash/maphash"
+	"math"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+const (
+	// horizonStep is how long the newest blocks are left to the bridge, which
+	// places one in a few seconds: at least this, and at most twice as long.
+	horizonStep = 20 * time.Second
+	// everything is a horizon that leaves nothing out.
+	everything = math.MaxUint64
+	// strainedLateness is the queue, on this peer's line or machine, at which its timeouts stop meaning much.
+	strainedLateness = 100 * time.Millisecond
+)
+
+// An inventory is the store's tallies, which are read again only when it or the horizon has changed.
+type inventory struct {
+	// below is the horizon, which trails the log. It moves to next at the time at.
+	below, next uint64
+	at          time.Time
+	// grown, if not nil, is closed when the log grows past next.
+	grown <-chan struct{}
+
+	held []planner.Holding
+	// version is the store's when held was read, and complete says that all of it could be.
+	version  uint64
+	complete bool
+}
+
+// local returns how this peer stands, and when that will change by itself.
+func (r *Repairer) local() (planner.Local, time.Time) {
+	in, st := &r.inventory, r.cfg.Store
+	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() {
+		in.version, in.held = st.Version(), in.held[:0]
+		_, err := holdings.ContentsOf(st, 0, 0) // a folder that cannot be read lists no shards
+		in.complete = err == nil
+		for _, shard := range st.Shards() {
+			all, err := holdings.ContentsOf(st, shard, everything)
+			settled, err2 := holdings.ContentsOf(st, shard, in.below)
+			in.held = append(in.held, planner.Holding{Shard: shard, All: all, Settled: settled})
+			in.complete = in.complete && err == nil && err2 == nil
+		}
+	}
+	stats := st.Stats()
+	local := planner.Local{
+		Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free, Damaged: stats.Damaged,
+		Hidden: r.cfg.Member.Reach() == routing.Unreachable, Faulty: st.Fault() != nil, Place: r.cfg.Member.Hint().Place, NoMirrors: r.cfg.NoMirrors,
+		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness,
+	}
+	stale := r.desk.describe(&local)
+	if in.next > in.below && in.at.Before(stale) {
+		stale = in.at
+	}
+	return local, stale
+}
+
+func (r *Repairer) moveHorizon() (moved bool) {
+	in, before := &r.inventory, r.inventory.below
+	grown, size := r.cfg.Log.Grown(), r.cfg.Log.Size()
+	if in.below == 0 {
+		in.next = size
+	}
+	if !time.Now().Before(in.at) {
+		if in.below = in.next; size > in.next {
+			in.next, in.at = size, time.Now().Add(horizonStep)
+		}
+	}
+	if in.grown = nil; in.next == in.below {
+		in.grown = grown
+	}
+	return in.below != before
+}
+
+// An overlay shows the planner the table, and what membership has learned by its pings.
+type overlay struct {
+	*routing.Table
+	member  *routing.Member
+	started time.Time
+	live    map[transport.Contact]planner.Presence
+}
+
+var statusSeed = maphash.MakeSeed()
+
+func (o *overlay) refresh() {
+	o.live = map[transport.Contact]planner.Presence{}
+	for i, peers := range [...][]routing.Neighbour{o.member.Guests(), o.member.Neighbours()} {
+		for _, n := range peers {
+			o.live[n.Contact] = planner.Presence{Live: true, Hidden: i == 0, Status: maphash.Bytes(statusSeed, n.Status)}
+		}
+	}
+}
+
+func (o *overlay) Size() int { return o.Table.Size() }
+
+func (o *overlay) Presence(c transport.Contact) planner.Presence {
+	if presence, ok := o.live[c]; ok {
+		return presence
+	}
+	if since, silent := o.member.Silent(c); silent {
+		return planner.Presence{SilentSince: o.clock(since)}
+	}
+	return planner.Presence{}
+}
+
+func (o *overlay) clock(t time.Time) planner.Time { return planner.Start.Add(t.Sub(o.started)) }

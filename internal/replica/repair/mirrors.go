@@ -1,0 +1,40 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+// Mirrors returns, in order, the shards that this peer keeps only for speed.
+func (d *Desk) Mirrors() (shards []item.Shard) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.notice.Shards {
+		if s.State == planner.Mirror {
+			shards = append(shards, s.Shard)
+		}
+	}
+	return shards
+}
+
+// Findable is the part of a peer's store that may need pointers: all but the mirrors
+// to which hints lead clients, and of which an owner is known to have every item.
+type Findable struct{ *Desk }
+
+// Shards returns its shards, in order.
+func (f Findable) Shards() []item.Shard {
+	f.mu.Lock()
+	notice := f.notice
+	f.mu.Unlock()
+	return slices.DeleteFunc(f.store.Shards(), func(s item.Shard) bool { return notice.Standing(s).Followed })
+}
+
+// Version changes whenever they may have.
+func (f Findable) Version() uint64 {
+	version := f.store.Version()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return version + f.plans
+}

@@ -1,0 +1,77 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// mirrorsOf returns the live peers that keep an item in a mirror.
+func mirrorsOf(n *peertest.Network, key item.Key) []*peertest.Node {
+	return slices.DeleteFunc(n.Live(), func(node *peertest.Node) bool {
+		return !node.Peer.Has(key) || !slices.Contains(node.Peer.Mirrors(), n.Sharding.Of(key))
+	})
+}
+
+// awaitMirrors waits until none is due, and returns the item that has most.
+func awaitMirrors(t *testing.T, n *peertest.Network) item.Key {
+	t.Helper()
+	time.Sleep(3 * time.Minute)
+	if due := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.MirrorsDue) }); due > 0 {
+		t.Fatalf("%d mirrors are due", due)
+	}
+	kept := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.Mirrors) })
+	if mean := float64(kept) / float64(n.Sharding.Count()); mean < 1 || mean > 6 {
+		t.Fatalf("a shard has %.1f mirrors", mean)
+	}
+	return slices.MaxFunc(n.Keys(), func(a, b item.Key) int { return len(mirrorsOf(n, a)) - len(mirrorsOf(n, b)) })
+}
+
+var mirrored = peertest.Options{Seed: 7, Peers: 48, ShardBits: 4, Blocks: 32, Locators: 1, Mirrors: true}
+
+func TestMirrorsFollowTheTipAndOutlastARestart(t *testing.T) {
+	simulate(t, mirrored, func(t *testing.T, n *peertest.Network) {
+		old := awaitMirrors(t, n)
+		n.Chain.Grow(32)
+		if err := n.Publish(t.Context(), 33, 64); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(70 * time.Second)
+		holders := n.Sweep()
+		for _, key := range n.Keys() {
+			for _, node := range n.Live() {
+				if slices.Contains(node.Peer.Mirrors(), n.Sharding.Of(key)) && !node.Peer.Has(key) {
+					t.Errorf("the mirror on peer %d lacks %v", node.Index, key)
+				}
+			}
+			if len(holders[key]) < item.Copies {
+				t.Errorf("%v has %d durable copies", key, len(holders[key]))
+			}
+		}
+
+		node := mirrorsOf(n, old)[0]
+		n.Kill(node)
+		n.Start(node)
+		time.Sleep(2 * time.Minute)
+		if pulled := node.Peer.Stats().Repair.BytesPulled; pulled > 0 || !slices.Contains(mirrorsOf(n, old), node) {
+			t.Errorf("after a restart it pulled %d bytes, and mirrors %v", pulled, node.Peer.Mirrors())
+		}
+	})
+}
+
+func TestAMirrorIsRescuedWhenEveryOtherCopyIsLost(t *testing.T) {
+	simulate(t, mirrored, func(t *testing.T, n *peertest.Network) {
+		key := awaitMirrors(t, n)
+		holders := slices.DeleteFunc(n.Nearest(key), func(node *peertest.Node) bool { return !node.Peer.Has(key) })
+		if last := holders[len(holders)-1]; !slices.Contains(mirrorsOf(n, key), last) {
+			t.Fatal("the farthest copy is no mirror")
+		}
+		n.Kill(holders[:len(holders)-1]...)
+		awaitHolders(t, n, []item.Key{key}, 5, rescueTime)
+		awaitHolders(t, n, []item.Key{key}, item.Copies, 2*time.Minute)
+	})
+}

@@ -1,0 +1,187 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+const (
+	// maxAudits lets all the holders of a shard be audited at once, however many of them stall.
+	maxAudits = item.Copies
+	// excusesToFail is how many audits in a row a partner may be too busy for.
+	excusesToFail = 4
+)
+
+// An Audit reads a random item of each kind from a peer's claims.
+type Audit struct {
+	Peer transport.Contact
+	// Claims are about the blocks under Below.
+	Claims []holdings.Claim
+	Below  uint64
+	// Mirrors says that they are of mirrors, for which the start of an item is enough.
+	Mirrors bool
+	// Routine says that the peer has passed before and is in no doubt, so a random piece of a long item is enough.
+	Routine bool
+
+	of *partner
+}
+
+// A rota paces routine audits. Their gap is a quarter of the time since a partner
+// went bad, from a sixth of longestPause to all of it. Partners pass on their
+// suspicions, so each peer is in effect audited as often.
+type rota struct {
+	// calmSince is when a sound partner last went bad.
+	calmSince, next Time
+}
+
+// planAudits audits the partners that are new or in doubt, since repair waits
+// on those, and then the next in turn, if nothing else is being done.
+func (p *Planner) planAudits() {
+	var next *partner
+	for _, q := range p.partners {
+		if q.liveness != live || q.watched != p.round || q.summary == nil || q.items == 0 || q.auditing || p.auditsFull() {
+			continue
+		}
+		switch wait, inDoubt := q.record.Retry(); {
+		case inDoubt || q.excuses > 0:
+			if !p.waitUntil(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*beat))) {
+				p.audit(q)
+			}
+		case q.suspectedAt > q.auditedAt, q.hasUnshownKind():
+			p.audit(q)
+		case next == nil || q.auditedAt < next.auditedAt:
+			next = q
+		}
+	}
+	r := &p.rota
+	if next == nil || p.waitUntil(r.next) || len(p.syncs) > 0 && p.waitUntil(r.next.Add(longestPause)) {
+		return
+	}
+	if r.next != 0 {
+		p.audit(next)
+	}
+	gap := min(max(p.now.Sub(r.calmSince)/4, longestPause/6), longestPause)
+	r.next = p.now.Add(gap/2 + time.Duration(p.random.Int64N(int64(gap))))
+	p.waitUntil(r.next)
+}
+
+func (p *Planner) auditsFull() bool { return p.audits >= min(maxAudits, p.local.lanes()) }
+
+// hasUnshownKind reports whether a partner has passed only with locators, say, and now claims bundles too.
+func (q *partner) hasUnshownKind() bool {
+	for k, shown := range q.shown {
+		if !shown && slices.ContainsFunc(q.summary.Claims, func(c holdings.Claim) bool { return !c.Mirror && c.Contents[k].Count > 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
+// audit judges a partner on the shards that matter here. For a kind of which
+// it has nothing in those yet, its others show whether a copy would count.
+func (p *Planner) audit(q *partner) {
+	if p.auditsFull() {
+		return
+	}
+	claims := q.summary.Audited()
+	for k := range holdings.Kinds {
+		shared := func(c holdings.Claim) bool {
+			s, _ := p.find(c.Shard)
+			return s != nil && c.Contents[k].Count > 0
+		}
+		if slices.ContainsFunc(claims, shared) {
+			for i, c := range claims {
+				if !shared(c) {
+					claims[i].Contents[k] = holdings.Tally{}
+				}
+			}
+		}
+	}
+	_, inDoubt := q.record.Retry()
+	q.auditing = true
+	p.audits++
+	p.start(&Audit{Peer: q.Contact, Claims: claims, Below: q.below, Routine: q.record.Sound() && !inDoubt && q.suspectedAt <= q.auditedAt && !q.hasUnshownKind(), of: q})
+}
+
+func (j *Audit) finish(p *Planner, r Result) bool {
+	q := j.of
+	before, queued := q.record, p.auditsFull()
+	p.audits--
+	if q.auditing = false; j.Mirrors {
+		p.judgeMirrors(q, r.Outcome)
+		return r.Outcome != Done || queued
+	}
+	q.auditedAt = p.now
+	for _, c := range j.Claims {
+		for k, tally := range c.Contents {
+			q.shown[k] = q.shown[k] || r.Outcome == Done && tally.Count > 0
+		}
+	}
+	p.judge(q, r.Outcome)
+	_, inDoubt := q.record.Retry()
+	return r.Outcome != Done || q.record != before || inDoubt || queued
+}
+
+// judge enters an outcome in a partner's record.
+func (p *Planner) judge(q *partner, outcome Outcome) {
+	wasSound := q.record.Sound()
+	switch {
+	case outcome == Done:
+		q.record, q.excuses = q.record.Pass(), 0
+		p.counts.AuditsPassed++
+		return
+	case outcome == Lied:
+		q.record = q.record.Condemn()
+	case q.liveness != live, outcome == Paused:
+		return // its death says nothing of its disk
+	case p.excuses(q, outcome):
+		q.excuses++
+		return
+	default:
+		q.record, q.stale = q.record.Fail(), true
+	}
+	p.counts.AuditsFailed++
+	// One strike is worth passing on: a peer that then withdraws its claims gets no second.
+	if wasSound {
+		if q.turnedAt = p.now; q.record.Failing() {
+			p.rota.calmSince = p.now
+		}
+	}
+}
+
+func (p *Planner) excuses(q *partner, outcome Outcome) bool {
+	switch {
+	case q.excuses >= excusesToFail:
+		return false
+	case outcome == Unanswered && q.excuses == 0: // it may just have died, or been cut off
+		return true
+	case outcome == Unanswered, outcome == Late:
+		return p.local.Strained || slices.ContainsFunc(q.summary.Claims, func(c holdings.Claim) bool { return c.Filling })
+	}
+	return outcome == Busy
+}
+
+// suspects reports whether a partner was sound, and has lately failed an audit.
+func (p *Planner) suspects(q *partner) bool {
+	_, inDoubt := q.record.Retry()
+	return (inDoubt || q.mirrorRecord.Failing()) && p.waitUntil(q.turnedAt.Add(memory/2))
+}
+
+// heedSuspects brings forward the audits of those whom a sound partner suspects.
+func (p *Planner) heedSuspects(witness *partner) {
+	for _, id := range witness.summary.Suspects {
+		if q := p.byID[id]; q != nil && witness.record.Sound() && p.now.Sub(q.suspectedAt) > memory/2 {
+			q.suspectedAt = p.now
+		}
+	}
+}
+
+// doubts reports whether a copy would be wasted on a partner: it claims items and
+// does not pass audits, or claims nothing when it should. It can end that by itself.
+func (p *Planner) doubts(q *partner) bool {
+	return q.liveness == live && (q.record.Faulted() && q.items > 0 || p.denies(q))
+}

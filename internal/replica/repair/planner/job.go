@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+// A Job is work that waits on the network or the disk: a *[Poll], *[Nudge],
+// *[Audit], *[Sync], *[Proof] or *[Drop]. Its exported fields never change, so
+// another goroutine may read them.
+type Job interface {
+	// finish takes in the result, and reports whether that calls for a plan.
+	finish(*Planner, Result) bool
+}
+
+// An Outcome is how a job ended.
+type Outcome uint8
+
+const (
+	// Done means that the job did all that it was for.
+	Done Outcome = iota
+	// Paused means that it was stopped, or gave up its turn. Nobody is to blame.
+	Paused
+	// Busy means that the peer said "not now", or could not prove its items yet.
+	Busy
+	// Unanswered means that nothing came from the peer.
+	Unanswered
+	// Late means that the peer was too slow.
+	Late
+	// Failed means that the peer did not deliver what it had claimed.
+	Failed
+	// Lacking means that a holder does not claim or list all that a [Proof] is about.
+	Lacking
+	// Lied means that the peer sent an invalid proof.
+	Lied
+	// Unwritten means that this peer's own disk refused.
+	Unwritten
+)
+
+// A Result is what a job has found.
+type Result struct {
+	Outcome Outcome
+	// Summary is the answer to a [Poll].
+	Summary *holdings.Summary
+	// Items counts those that a [Sync] has stored, whatever its outcome.
+	Items int
+	// Culprit is the holder that failed a [Proof].
+	Culprit transport.ID
+}
+
+// Finish tells the planner that a job has ended. It reports whether a new plan is needed.
+func (p *Planner) Finish(now Time, job Job, result Result) bool {
+	p.now = now
+	return job.finish(p, result)
+}

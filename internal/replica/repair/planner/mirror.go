@@ -1,0 +1,195 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Shares of the capacity, in percent.
+const (
+	// A peer offers mirrors while the shards that it owns take under amplePercent,
+	// and until they take crampedPercent. Mirrors weigh half as much on average, and
+	// four times as much at a small site.
+	amplePercent, crampedPercent = 25, 33
+	// Owned shards and wanted mirrors together stay under fullPercent, well short of where surplus is dropped.
+	fullPercent = 70
+)
+
+// mirrorRank is the rank of a mirror's syncs, which is below that of any durable copy.
+const mirrorRank = item.Copies + 1
+
+// probation is how long an empty peer waits to offer mirrors, if it joins a network
+// that has them. Those who leave mostly leave early, and each costs its mirrors twice.
+const probation = 2 * time.Hour
+
+// Hints tells where the other peers are, and how they stand. No method may block.
+type Hints interface {
+	// Walk returns the n other peers nearest to a point, nearest first.
+	Walk(point uint64, n int) []hint.Entry
+	// HintsVersion changes whenever the answers of Walk do.
+	HintsVersion() uint64
+}
+
+// mirrors is how a peer stands towards mirrors as a whole.
+type mirrors struct {
+	// offered says that it keeps them, which it does from offerAt at the earliest.
+	offered bool
+	offerAt Time
+	// size is what a shard is expected to take: the mean of those that it owns.
+	size int64
+	// missing counts the mirrors that it should have and has not begun.
+	missing int
+	choosing
+	// auditAt is when a partner's mirrors are next audited.
+	auditAt Time
+}
+
+// A mirror is what a shard has for being in the state [Mirror].
+type mirror struct {
+	// choice is nil unless the hints expect this peer to mirror the shard, and it has the room.
+	choice *choice
+	// releasedAt is when it last became surplus to make room.
+	releasedAt Time
+	following
+}
+
+// observeMirrors decides which shards this peer should mirror, and which mirrors must make room.
+func (p *Planner) observeMirrors() {
+	if p.Hints == nil {
+		return
+	}
+	m := &p.mirrors
+	var owned, count int64
+	for _, s := range p.shards {
+		if s.choice = nil; s.state == Owned {
+			owned, count = owned+s.size, count+1
+		}
+	}
+	m.size, m.missing = owned/max(count, 1), 0
+	p.offerMirrors(owned)
+	p.watchHints()
+	room := p.local.Capacity/100*fullPercent - owned
+	for _, c := range m.chosen {
+		s, _ := p.find(c.shard)
+		// A shard that has no items yet is left for a bridge to give to its owners.
+		if s != nil && s.state == Owned || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard) {
+			continue
+		}
+		size := m.size
+		if s != nil && s.size > 0 {
+			size = s.size
+		}
+		if room -= size; room < 0 || !m.offered {
+			break
+		}
+		// What is here already costs nothing to keep.
+		if s != nil && s.held.All.Count() > 0 || count > 0 && p.isLasting(c) {
+			p.shard(c.shard).choice = c
+		} else if count > 0 {
+			m.missing++
+		}
+	}
+	p.releaseMirrors()
+}
+
+func (p *Planner) isOwnedNearby(id item.Shard) bool {
+	return slices.ContainsFunc(p.partners, func(q *partner) bool {
+		if !p.believed(q) || !q.record.Sound() {
+			return false
+		}
+		claim, _ := q.summary.Claim(id)
+		return claim.Contents.Count() > 0 && !claim.Surplus && !claim.Filling
+	})
+}
+
+// isLasting reports whether a choice has outlasted what a wobble of the hints would cause.
+func (p *Planner) isLasting(c *choice) bool { return !p.waitUntil(c.since.Add(absence)) }
+
+// HasAmpleRoom reports whether a peer that owns so many bytes would begin to offer mirrors.
+func HasAmpleRoom(owned, capacity int64) bool { return owned < capacity/100*amplePercent }
+
+func (p *Planner) offerMirrors(owned int64) {
+	m := &p.mirrors
+	// Peers that start together make no offer until each has seen that the others have none.
+	if p.round == 1 && len(p.local.Held) == 0 {
+		m.offerAt = p.now.Add(absence)
+	}
+	if p.now < m.offerAt && m.established {
+		m.offerAt = p.startedAt.Add(probation)
+	}
+	ample := HasAmpleRoom(owned, p.local.Capacity) || m.offered && owned < p.local.Capacity/100*crampedPercent
+	m.offered = !p.waitUntil(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors && ample
+}
+
+// releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.
+func (p *Planner) releaseMirrors() {
+	shortBy := p.local.Capacity/100*freePercent - p.local.Free
+	var unwanted []*shard
+	for _, s := range p.shards {
+		switch held := s.held.All.Bytes(); {
+		case s.state == Owned, s.choice != nil:
+			shortBy += max(s.size-held, 0)
+		case s.state == Mirror:
+			unwanted = append(unwanted, s)
+		case s.spared, p.now < s.releasedAt.Add(absence):
+			shortBy -= held
+		}
+	}
+	if p.local.Faulty {
+		shortBy = 0
+	} else if p.local.Full {
+		shortBy = max(shortBy, 1)
+	}
+	self := uint64(p.Self.ID)
+	slices.SortFunc(unwanted, func(a, b *shard) int { return cmp.Compare(b.point^self, a.point^self) })
+	for _, s := range unwanted {
+		if held := s.held.All; shortBy > 0 || held.Count() == 0 || p.local.leaving() {
+			shortBy -= held.Bytes()
+			s.state, s.releasedAt = Surplus, p.now
+		}
+	}
+	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
+	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
+	for _, s := range p.shards {
+		if s.state == Surplus && (s.choice != nil || roomy && s.spared && s.whole) {
+			s.state = Mirror
+		}
+	}
+}
+
+// idleState returns the state of a shard that does not belong on this peer.
+func (s *shard) idleState() State {
+	if s.state == Mirror || s.choice != nil {
+		return Mirror
+	}
+	return Surplus
+}
+
+// pulls reports whether this peer fetches what it lacks of a shard. A mirror waits for a
+// bridge to finish. One that is no longer wanted is kept current, if it is whole.
+func (p *Planner) pulls(s *shard) bool {
+	if s.state != Mirror {
+		return s.state == Owned
+	}
+	loaded := !s.filling || slices.ContainsFunc(s.sources, func(t *tie) bool { return t.counts() && !t.claim.Filling })
+	return loaded && (s.mostHere || s.choice != nil && p.isLasting(s.choice))
+}
+
+// idle reports whether this peer has capacity that no durable copy needs.
+func (p *Planner) idle() bool {
+	return !p.local.Strained && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage })
+}
+
+// countMirror enters a shard in the state [Mirror] in the counts.
+func (c *Counts) countMirror(s *shard) {
+	if s.held.All.Count() > 0 {
+		c.Mirrors, c.MirrorBytes = c.Mirrors+1, c.MirrorBytes+s.held.All.Bytes()
+	}
+	if s.choice != nil && !s.whole && s.hasItems() {
+		c.MirrorsDue++
+	}
+}

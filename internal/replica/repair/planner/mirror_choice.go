@@ -1,0 +1,172 @@
+package planner
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A look at the hints is followed by a rest of haste, or of restPerShard for each shard
+// that it went through. Looking then takes a hundredth of the time at most.
+const restPerShard = time.Millisecond
+
+// A choice is a shard that the hints expect this peer to mirror.
+type choice struct {
+	shard item.Shard
+	// since is when they began to.
+	since Time
+	// standIn says that they take it for an owner. It may be none, if a nearer one is not sound in the hints.
+	standIn bool
+}
+
+// choosing is the outcome of the last look at the hints.
+type choosing struct {
+	// chosen is nearest first.
+	chosen []*choice
+	// established says that most of the peers around offer mirrors.
+	established bool
+
+	// The look was at lookedAt, and saw this region at this version of the hints. The next waits for restUntil.
+	seen                []hint.Entry
+	version             uint64
+	own                 hint.Hint
+	lookedAt, restUntil Time
+}
+
+// watchHints chooses again if the hints round this peer have changed. What is
+// expected of partners depends on this peer's items too, so no look stands for ever.
+func (p *Planner) watchHints() {
+	m := &p.mirrors
+	self := hint.Entry{Contact: p.Self, Hint: hint.Hint{Place: p.local.Place, Settled: true, Mirrors: m.offered}}
+	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < memory
+	// Nothing signals a change, and one is likely soon after another.
+	if stands && (p.waitUntil(m.restUntil) || version == m.version) {
+		return
+	}
+	region, depth := p.region(self)
+	if m.version = version; stands && slices.Equal(region, m.seen) {
+		return
+	}
+	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
+	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(haste, time.Duration(count)*restPerShard))
+	p.waitUntil(m.restUntil)
+
+	expected, offering := p.chooseMirrors(self, region, count), 0
+	for _, e := range region {
+		offering += int(bit(e.Mirrors))
+		// The hints expect nothing of one that is failing, which must not clear it.
+		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || !e.Mirrors) {
+			q.expected = expected[e.ID]
+		}
+	}
+	m.established = 2*offering > len(region)
+}
+
+// chooseMirrors applies [hint.Holders] to so many shards round this peer. It
+// returns the mirrors that others should have, of the shards that are near.
+func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
+	m := &p.mirrors
+	before := make(map[item.Shard]Time, len(m.chosen))
+	for _, c := range m.chosen {
+		before[c.shard] = c.since
+	}
+	m.chosen = m.chosen[:0]
+	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
+	walk := make([]hint.Entry, 0, hint.Depth)
+	for i := range count {
+		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
+		point := p.Sharding.Point(id)
+		holders := func(n int) (durable, mirrors []hint.Entry) {
+			return hint.Holders(appendNearest(walk, region, point, n), p.Overlay.Host)
+		}
+		rank := rankIn(region, point, p.Self.ID)
+		if rank >= hint.Depth || rank >= watchedDepth && !self.Mirrors {
+			continue
+		}
+		// The first few holders rule most peers out, which spares a long walk.
+		if rank >= watchedDepth {
+			if durable, mirrors := holders(2 * item.Copies); len(durable) == item.Copies && !self.Wanted(rank, append(durable, mirrors...)) {
+				continue
+			}
+		}
+		durable, mirrors := holders(max(rank+1, watchedDepth))
+		if standIn := slices.Contains(durable, self); standIn || slices.Contains(mirrors, self) {
+			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), standIn})
+		}
+		if rank < watchedDepth {
+			for _, e := range mirrors {
+				expected[e.ID] = append(expected[e.ID], id)
+			}
+		}
+		if rank < item.Copies/2 {
+			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
+		}
+	}
+	// Where many shards have no items, a mirror that is not claimed proves nothing.
+	if 8*filled <= 7*nearest {
+		return nil
+	}
+	return expected
+}
+
+func (p *Planner) holdsAny(id item.Shard) bool {
+	s, _ := p.find(id)
+	return s != nil && s.held.Settled.Count() > 0
+}
+
+// region returns, in order of identity, the narrowest slice round this peer that has over
+// [hint.Depth] peers, and the bits that they share. A point outside it has about as many nearer.
+func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
+	// A crowd in the slice hides what lies behind it, which costs only mirrors.
+	region = p.Hints.Walk(uint64(self.ID), 3*hint.Depth)
+	if len(region) >= hint.Depth {
+		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
+		depth = shared(region[hint.Depth-1])
+		region = slices.DeleteFunc(region, func(e hint.Entry) bool { return shared(e) < depth })
+	}
+	for i := range region {
+		region[i].Uplink = 0 // which decides no holder
+	}
+	region = append(region, self)
+	slices.SortFunc(region, func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) })
+	return region, depth
+}
+
+// halve splits entries, which are in order and not all of one identity, into those nearer to a point and those farther.
+func halve(entries []hint.Entry, point uint64) (near, far []hint.Entry) {
+	mask := uint64(1) << (bits.Len64(uint64(entries[0].ID^entries[len(entries)-1].ID)) - 1)
+	i := sort.Search(len(entries), func(i int) bool { return uint64(entries[i].ID)&mask != 0 })
+	if point&mask == 0 {
+		return entries[:i], entries[i:]
+	}
+	return entries[i:], entries[:i]
+}
+
+// appendNearest appends entries, nearest to a point first, until walk has n.
+func appendNearest(walk, entries []hint.Entry, point uint64, n int) []hint.Entry {
+	switch {
+	case len(walk) >= n:
+		return walk
+	case entries[0].ID == entries[len(entries)-1].ID:
+		return append(walk, entries[0])
+	}
+	near, far := halve(entries, point)
+	return appendNearest(appendNearest(walk, near, point, n), far, point, n)
+}
+
+// rankIn counts the entries that are nearer to a point than one of them.
+func rankIn(entries []hint.Entry, point uint64, id transport.ID) (rank int) {
+	for entries[0].ID != entries[len(entries)-1].ID {
+		near, far := halve(entries, point)
+		if entries = near; id < near[0].ID || id > near[len(near)-1].ID {
+			entries, rank = far, rank+len(near)
+		}
+	}
+	return rank
+}

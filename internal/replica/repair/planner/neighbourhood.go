@@ -1,0 +1,84 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+const (
+	// firstLook is how many peers a shard's neighbourhood has at first: five shells' worth.
+	firstLook = 5 * item.Copies
+	// maxBystanders is more than chance puts in a radius. Of a crowd there, it
+	// takes the farthest, which are honest if the crowd is packed round the point.
+	maxBystanders = 3 * item.Copies
+)
+
+// A neighbourhood is the peers round a shard's point, while the table stands still.
+type neighbourhood struct {
+	version, radius uint64
+	// look is how many peers were asked for, and complete says that there are no more.
+	look     int
+	complete bool
+	crowds   placement.Crowds
+	// candidates are those outside crowds, nearest first, this peer included.
+	candidates []transport.Contact
+	// bystanders are the others that should hold the shard for being within its radius.
+	// crowded are those in crowds, which are asked to hold it if the candidates are too few.
+	bystanders, crowded []transport.Contact
+}
+
+// survey brings a shard's neighbourhood up to date.
+func (p *Planner) survey(s *shard) {
+	if s.near.look == 0 || s.near.version != p.version || s.near.radius != p.radius {
+		p.look(s, firstLook)
+	}
+}
+
+// look fills a shard's neighbourhood from so many of the nearest peers.
+func (p *Planner) look(s *shard, count int) {
+	distance := func(c transport.Contact) uint64 { return s.point ^ uint64(c.ID) }
+	near := p.Overlay.Nearest(s.point, count)
+	n := &s.near
+	n.version, n.radius, n.look, n.complete = p.version, p.radius, count, len(near) < count
+	if i := slices.IndexFunc(near, func(c transport.Contact) bool { return distance(c) > distance(p.Self) }); i >= 0 {
+		near = slices.Insert(near, i, p.Self)
+	} else if n.complete {
+		near = append(near, p.Self)
+	}
+	distances := make([]uint64, 0, firstLook+1)
+	for _, c := range near {
+		distances = append(distances, distance(c))
+	}
+	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
+	shell := placement.Radius(p.peers, item.Copies)
+	n.crowds = placement.FindCrowds(distances, shell)
+	n.candidates, n.bystanders, n.crowded = n.candidates[:0], n.bystanders[:0], n.crowded[:0]
+	lastShell := distances[len(distances)-1] / shell
+	for i, c := range near {
+		if !n.complete && distances[i]/shell+1 >= lastShell {
+			break // the peers that would show a crowd here are beyond the look
+		}
+		if !n.crowds.Has(distances[i]) {
+			n.candidates = append(n.candidates, c)
+		} else if c != p.Self {
+			n.crowded = append(n.crowded, c)
+		}
+		if distances[i] <= p.radius && c != p.Self {
+			n.bystanders = append(n.bystanders, c)
+		}
+	}
+}
+
+// candidate returns the i-th of a shard's, looking as far out as that takes.
+func (p *Planner) candidate(s *shard, i int) (transport.Contact, bool) {
+	for i >= len(s.near.candidates) {
+		if s.near.complete {
+			return transport.Contact{}, false
+		}
+		p.look(s, 2*s.near.look)
+	}
+	return s.near.candidates[i], true
+}

@@ -1,0 +1,188 @@
+package planner
+
+import (
+	"cmp"
+	"math/bits"
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+// maxFarSurplus bounds the far shards that strangers can leave on a peer by writing to it.
+const maxFarSurplus = 4 * maxFar
+
+// A Notice is what a plan has decided, as far as others need to know. It is never changed afterwards.
+type Notice struct {
+	// Shards are those that the peer holds or owns, or has no room for, in order.
+	Shards []Standing
+	// Spare is the size of the largest further shard that the peer would take.
+	Spare int64
+	// Accepts is the distance within which it takes a bridge's items of such a shard.
+	Accepts uint64
+	// Suspects have lately begun to fail audits, and Doubts are the addresses of those whose copies do not count.
+	Suspects []transport.ID
+	Doubts   []netip.AddrPort
+	Counts   Counts
+	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
+	// One that owns none is settled if it has room, as all are before a network is loaded.
+	Settled bool
+	// Mirrors says that it offers them.
+	Mirrors bool
+	// Status changes whenever the peer's summary does.
+	Status uint64
+}
+
+// Standing returns how a shard stands. One that the peer knows nothing of is surplus, and plentiful.
+func (n *Notice) Standing(id item.Shard) Standing {
+	if i, ok := slices.BinarySearchFunc(n.Shards, id, func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) }); ok {
+		return n.Shards[i]
+	}
+	return Standing{Shard: id, State: Surplus, Likely: item.Copies}
+}
+
+// Summary answers a request, for a peer that now holds some of the shards in held.
+func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held []item.Shard, of func(item.Shard) Holding) *holdings.Summary {
+	for _, s := range n.Shards {
+		if s.State == Owned {
+			held = append(held, s.Shard)
+		}
+	}
+	slices.Sort(held)
+	held = q.Select(slices.Compact(held))
+	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(held))}
+	for i, id := range held {
+		h, state := of(id), n.Standing(id).State
+		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != Owned, Mirror: state == Mirror, Filling: h.Filling, Contents: h.Settled}
+		s.Newer = s.Newer || !h.All.Same(h.Settled)
+	}
+	return s
+}
+
+// status digests all that a summary is made from.
+func (p *Planner) status(n *Notice) (digest uint64) {
+	mix := func(words ...uint64) {
+		for _, w := range words {
+			digest = bits.RotateLeft64((digest^w)*0x9e3779b97f4a7c15, 29)
+		}
+	}
+	newer := false
+	for _, s := range p.shards {
+		if h := s.held; s.state == Owned || h.All.Count() > 0 {
+			mix(uint64(s.id), h.Settled[0].Digest, h.Settled[1].Digest, bit(s.state == Owned), bit(s.state == Mirror), bit(h.Filling))
+			newer = newer || !h.All.Same(h.Settled)
+		}
+	}
+	for _, id := range n.Suspects {
+		mix(uint64(id))
+	}
+	for _, q := range p.partners {
+		if q.watched == p.round && p.doubts(q) {
+			mix(^uint64(q.ID))
+		}
+	}
+	mix(uint64(n.Spare), bit(newer))
+	return digest
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// A Standing is how one shard stands.
+type Standing struct {
+	Shard item.Shard
+	State State
+	// Likely counts the hosts that seem to have it.
+	Likely int
+	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
+	Followed bool
+}
+
+// Counts describes repair at one moment. Totals run from the peer's start.
+type Counts struct {
+	// Shards counts those that belong on this peer, or that a retiring one has yet to
+	// hand over. Surplus counts those that it still has although they belong on others.
+	Shards, Surplus int
+	// Mirrors counts the shards that it keeps for speed, in MirrorBytes, and MirrorsDue those that it has yet to fill.
+	Mirrors, MirrorsDue int
+	MirrorBytes         int64
+	// Behind counts the shards of which this peer lacks items that others have.
+	Behind int
+	// FewestCopies is the least number of audited copies, this peer's included,
+	// of any shard that belongs here. It is 0 if there is no such shard.
+	FewestCopies int
+	// Copies[n] counts those shards that have n such copies. The last takes all with more.
+	Copies [item.Copies + 1]int
+	// Partners counts the peers that are watched, and Failing those of them that fail audits.
+	Partners, Failing int
+	// Retiring says that the peer is handing its shards over, and CutOff that most of the network is silent.
+	Retiring, CutOff bool
+
+	// AuditsPassed and AuditsFailed count audits of other peers.
+	AuditsPassed, AuditsFailed uint64
+	// ShardsDropped counts the shards given up to make room.
+	ShardsDropped uint64
+}
+
+// announce fills in the notice, but for its spare room.
+func (p *Planner) announce() {
+	n := Notice{Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	c, far, whole := &n.Counts, 0, 0
+	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
+	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.reach.cutOff && !p.waitUntil(p.reach.drawnAt.Add(haste)), len(p.ready.Watch)
+	for _, s := range p.shards {
+		if s.state != Surplus || s.held.All.Count() > 0 {
+			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil})
+		}
+		switch {
+		case s.state == Owned:
+			c.Copies[min(s.copies, item.Copies)]++
+			whole += int(bit(s.mostHere))
+			if c.Shards++; c.Shards == 1 || s.copies < c.FewestCopies {
+				c.FewestCopies = s.copies
+			}
+		case s.state == Mirror:
+			c.countMirror(s)
+		case s.held.All.Count() == 0:
+		case p.local.Retiring && !s.proved.Same(s.held.All):
+			c.Shards++
+		default:
+			if c.Surplus++; p.isFar(s.id) {
+				far++
+			}
+		}
+		if s.behindSince != 0 && s.state != Mirror {
+			c.Behind++
+		}
+	}
+	if far >= maxFarSurplus {
+		n.Accepts = farRadii * p.radius
+	}
+	for _, q := range p.partners {
+		if len(n.Suspects) < holdings.MaxSuspects && p.suspects(q) {
+			n.Suspects = append(n.Suspects, q.ID)
+		}
+		if q.watched != p.round {
+			continue
+		}
+		if p.doubts(q) {
+			n.Doubts = append(n.Doubts, q.Addr)
+		}
+		if q.record.Failing() {
+			c.Failing++
+		}
+		if bad := q.record.Failing() || p.denies(q) || p.failsMirrors(q); bad && !q.failed {
+			q.failed, q.passed, p.ready.Failed = true, false, append(p.ready.Failed, q.Contact)
+		} else if !bad && q.record.Sound() && !q.passed {
+			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)
+		}
+	}
+	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status(&n)
+	p.ready.Notice = n
+}

@@ -1,0 +1,164 @@
+package planner
+
+import (
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+// Anyone may nudge, so these bound what strangers can make a peer look at.
+// Past them a nudge is ignored, and comes again.
+const (
+	maxGuests  = 96
+	maxInvited = 8192
+	// A shard is far if its point is over farRadii away, where 128 peers are
+	// expected to be nearer. Each far shard has other partners to watch, so one
+	// guest may have only maxFar looked at. Those that are taken make room for more.
+	farRadii = 16
+	maxFar   = 64
+)
+
+// A Nudge asks a peer to look at this one's claims to some shards.
+type Nudge struct {
+	Peer   transport.Contact
+	Shards []item.Shard
+
+	ties []*tie
+}
+
+// nudging is what a partner has been told of a shard.
+type nudging struct {
+	// nudges counts those since it last needed none, and the next waits for nextNudge.
+	nudges    int
+	nextNudge Time
+	// told is what this peer held at the last one that was answered.
+	told holdings.Contents
+}
+
+// Nudged tells the planner of a nudge that has come from a proved address.
+func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) {
+	p.now = now
+	guests := 0
+	for _, q := range p.partners {
+		if q.guestUntil > now {
+			guests++
+		}
+	}
+	if from.ID == p.Self.ID || p.byID[from.ID] == nil && guests >= maxGuests {
+		return
+	}
+	q := p.partner(from)
+	if q.Contact != from {
+		return
+	}
+	q.guestUntil, q.watchedAt, q.stale = now.Add(term), now, true
+	invited, far := 0, 0
+	for _, s := range p.shards {
+		if s.held.All.Count() == 0 {
+			if invited++; s.inviter == q && p.isFar(s.id) {
+				far++
+			}
+		}
+	}
+	for _, id := range shards {
+		if s, _ := p.find(id); s == nil {
+			if uint32(id) >= p.Sharding.Count() || invited >= maxInvited || far >= maxFar && p.isFar(id) {
+				continue
+			}
+			if invited++; p.isFar(id) {
+				far++
+			}
+		}
+		s := p.shard(id)
+		s.inviter, s.invitedUntil, s.consideredUntil = q, q.guestUntil, q.guestUntil
+	}
+}
+
+// Consider has the planner find out, over the next minute, who holds some shards.
+func (p *Planner) Consider(now Time, shards []item.Shard) {
+	p.now = now
+	for _, id := range shards {
+		p.shard(id).consideredUntil = now.Add(term)
+	}
+}
+
+func (p *Planner) isFar(id item.Shard) bool {
+	return (p.Sharding.Point(id)^uint64(p.Self.ID))/farRadii > p.radius
+}
+
+// planNudges tells partners of the shards that they should look at.
+func (p *Planner) planNudges() {
+	if p.waitUntil(p.settledAt) {
+		return
+	}
+	for _, s := range p.shards {
+		for _, t := range s.ties {
+			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
+				t.nudges, t.nextNudge = 0, 0
+				continue
+			}
+			if t.nextNudge == 0 {
+				t.nextNudge = p.now
+			}
+			due := t.nextNudge
+			if t.nudges == 0 && s.leftToBridge() {
+				due = due.Add(absence)
+			}
+			if t.liveness == live && !p.waitUntil(due) && (t.nudge != nil || !p.waitUntil(t.nudgedAt.Add(beat))) {
+				p.nudge(s, t)
+			}
+		}
+	}
+	for _, q := range p.partners {
+		q.nudge = nil
+	}
+}
+
+// needsNudge reports whether a partner should take a shard, or may be unaware of
+// items that this peer has. Holders watch those that have places, but not a peer
+// that a partition or a flood of joins has left with a copy, so that one speaks up.
+func (p *Planner) needsNudge(s *shard, t *tie) bool {
+	switch {
+	case s.held.All.Count() == 0, t.failing():
+		return false
+	case !t.owns():
+		return s.fits(t)
+	case s.leftToBridge(), t.claim.Contents.Same(s.held.Settled):
+		return false
+	case !t.current:
+		return t.nudges > 0
+	}
+	return t.claim.Contents.Fewer(s.held.Settled) || s.state != Owned && !t.told.Same(s.held.Settled)
+}
+
+func (p *Planner) nudge(s *shard, t *tie) {
+	if t.nudge == nil {
+		t.nudge, t.nudgedAt = &Nudge{Peer: t.Contact}, p.now
+		p.start(t.nudge)
+	} else if len(t.nudge.Shards) == holdings.MaxNudged {
+		p.waitUntil(p.now.Add(beat))
+		return
+	}
+	t.nudge.Shards, t.nudge.ties = append(t.nudge.Shards, s.id), append(t.nudge.ties, t)
+	if t.ignoredSince == 0 && len(t.summary.Claims) == 0 {
+		t.ignoredSince = p.now
+	}
+	if t.nudges++; t.nudges == 1 && !t.owns() {
+		t.waitingSince = p.now
+	}
+	first := haste
+	if s.urgent() {
+		first /= 2 // so that one lost nudge does not cost the peer its place
+	}
+	t.nextNudge = p.now.Add(backoff(first, t.nudges))
+	p.waitUntil(t.nextNudge)
+}
+
+func (j *Nudge) finish(p *Planner, r Result) bool {
+	for i, t := range j.ties {
+		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
+			t.told = s.held.Settled
+		}
+	}
+	return false
+}

@@ -1,0 +1,234 @@
+package planner
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+const (
+	// maxWatched is as many as membership will ping. Those that were wanted first stay.
+	maxWatched = 256
+	// maxPolls bounds the summaries that are in flight.
+	maxPolls = 32
+	// missesToFail is how many polls in a row a live partner may leave unanswered.
+	missesToFail = 2
+)
+
+// A liveness is the state of a partner.
+type liveness uint8
+
+const (
+	// unknown: it has not answered or failed a ping since it has been watched.
+	unknown liveness = iota
+	// live: it answers pings. Only then is it asked anything, or do its copies count.
+	live
+	// silent: it fails them.
+	silent
+)
+
+// A partner is a peer that matters to one of this peer's shards, or lately did.
+type partner struct {
+	transport.Contact
+	host netip.Prefix
+
+	liveness liveness
+	// since is when it fell silent, or was last live or unwatched.
+	since  Time
+	status uint64
+	hidden bool
+	// watched is the last round in which it was, at watchedAt.
+	watched   uint64
+	watchedAt Time
+	// guestUntil is how long it is watched for having nudged this peer.
+	guestUntil Time
+
+	report
+	trial
+	mirrorTrial
+	// nudgedAt is when it was last nudged, and ignoredSince when first, if it has claimed nothing at all since.
+	nudgedAt, ignoredSince Time
+	// nudge gathers the shards of which it is told in this plan.
+	nudge *Nudge
+	// speed is that of its replies to syncs, in bytes a second, or zero. None starts before restUntil.
+	speed     int64
+	restUntil Time
+}
+
+// A report is what a partner has said of its holdings.
+type report struct {
+	// summary is its last, or nil. It was asked for at polledAt, for the blocks
+	// under below, when the partner's status was polledStatus.
+	summary      *holdings.Summary
+	below        uint64
+	polledAt     Time
+	polledStatus uint64
+	// stale asks for another although the status is the same.
+	stale  bool
+	poll   *Poll // that is running
+	misses int   // in a row
+	// grewAt is when its claims last grew, and items how many they came to.
+	grewAt Time
+	items  int
+}
+
+// partner returns the record of a contact. One that is live keeps its address.
+func (p *Planner) partner(c transport.Contact) *partner {
+	q := p.byID[c.ID]
+	if q == nil {
+		q = &partner{watchedAt: p.now}
+		p.byID[c.ID], p.partners = q, append(p.partners, q)
+	}
+	if q.Contact != c && q.liveness != live {
+		q.Contact, q.host, q.since = c, p.Overlay.Host(c), p.now
+		p.observe(q)
+	}
+	return q
+}
+
+// watch has a partner pinged, polled and audited until the next plan.
+func (p *Planner) watch(q *partner) {
+	if q.watched == p.round {
+		return
+	}
+	if q.watched+1 != p.round && q.liveness == unknown {
+		q.since = p.now
+	}
+	q.watched, q.watchedAt = p.round, p.now
+	p.ready.Watch = append(p.ready.Watch, q.Contact)
+}
+
+func (p *Planner) observePartners() {
+	p.partners = slices.DeleteFunc(p.partners, func(q *partner) bool {
+		if p.now.Sub(q.watchedAt) > memory {
+			delete(p.byID, q.ID)
+			q.liveness, q.summary, q.since = unknown, nil, 0
+			return true
+		}
+		if p.observe(q); q.guestUntil > p.now {
+			p.watch(q)
+		}
+		return false
+	})
+}
+
+func (p *Planner) observe(q *partner) {
+	switch seen, was := p.Overlay.Presence(q.Contact), q.liveness; {
+	case seen.Live:
+		q.liveness, q.status, q.hidden = live, seen.Status, seen.Hidden
+	case seen.SilentSince == 0:
+		if q.liveness = unknown; was != unknown {
+			q.since = p.now
+		}
+	case was != silent:
+		q.liveness, q.since, q.misses = silent, seen.SilentSince, 0
+		if q.poll != nil {
+			p.stop(q.poll) // or the dead would take every slot from the living
+		}
+	}
+}
+
+// believed reports whether a partner's last summary stands for what it has now.
+// It does while it is kept fresh, and through a ping that is still under way.
+func (p *Planner) believed(q *partner) bool {
+	if q.summary == nil || q.liveness == silent || q.misses >= missesToFail {
+		return false
+	}
+	return q.watched+1 >= p.round || q.liveness == live && q.status == q.polledStatus
+}
+
+// failing reports whether a partner gets no place, whatever it claims.
+func (q *partner) failing() bool { return q.record.Failing() || q.misses >= missesToFail || q.hidden }
+
+// denies reports whether a partner goes on claiming nothing at all, though it has been nudged.
+func (p *Planner) denies(q *partner) bool {
+	return q.ignoredSince != 0 && !p.waitUntil(q.ignoredSince.Add(absence))
+}
+
+// A Poll asks a peer for its summary.
+type Poll struct {
+	Peer    transport.Contact
+	Request holdings.SummaryRequest
+
+	of *partner
+}
+
+// planPolls asks for the summaries that may have changed. A partner's status
+// changes with its summary, so while nothing happens nothing is asked.
+func (p *Planner) planPolls() {
+	for _, q := range p.partners {
+		if q.liveness != live || q.watched != p.round || q.poll != nil || p.polls == maxPolls || p.local.Below == 0 {
+			continue
+		}
+		gap := backoff(beat, q.misses+1)
+		switch {
+		case q.summary == nil, q.stale, q.misses > 0, q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
+		case p.denies(q): // no audit can clear it
+			gap = memory / 2
+		default:
+			continue
+		}
+		if !p.waitUntil(q.polledAt.Add(gap)) {
+			q.poll, q.stale, q.polledAt, q.polledStatus = &Poll{q.Contact, p.summaryRequest(), q}, false, p.now, q.status
+			p.polls++
+			p.start(q.poll)
+		}
+	}
+}
+
+// summaryRequest asks for several times the claims that a peer is expected to
+// have, which bounds what a partner can make this peer remember.
+func (p *Planner) summaryRequest() holdings.SummaryRequest {
+	const leastClaims, margin = 512, 6
+	expected := int(p.Sharding.Count()) * item.Copies / max(p.peers, 1)
+	return holdings.SummaryRequest{
+		Below: p.local.Below,
+		Limit: min(max(margin*expected, 2*len(p.shards), leastClaims), holdings.MaxClaims),
+		Near:  item.Shard(p.Self.ID >> (64 - p.Sharding)),
+	}
+}
+
+func (j *Poll) finish(p *Planner, r Result) bool {
+	q := j.of
+	p.polls--
+	if q.poll = nil; r.Outcome != Done {
+		// Timeouts of its own making would have a strained peer seek new holders, and strain it more.
+		if q.stale = true; r.Outcome != Paused && (!p.local.Strained || q.misses+1 < missesToFail) {
+			q.misses++
+		}
+		return true
+	}
+	items := 0
+	for _, c := range r.Summary.Claims {
+		items += c.Contents.Count()
+	}
+	if items > q.items {
+		q.grewAt = p.now
+	}
+	if len(r.Summary.Claims) > 0 {
+		q.ignoredSince = 0
+	}
+	news := q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || q.stale || q.status != q.polledStatus
+	q.summary, q.below, q.items, q.misses = r.Summary, j.Request.Below, items, 0
+	p.heedSuspects(q)
+	return news || p.polls == maxPolls-1
+}
+
+// A trial is a partner's history of audits.
+type trial struct {
+	record    audit.Record
+	auditedAt Time
+	auditing  bool
+	// shown says, for each kind, whether it has passed with such an item.
+	shown   [len(holdings.Kinds)]bool
+	excuses int
+	// failed and passed say which verdict was last given out, if any.
+	failed, passed bool
+	// suspectedAt is when it was last given reason for an audit out of turn,
+	// and turnedAt when it last failed one while sound.
+	suspectedAt, turnedAt Time
+}

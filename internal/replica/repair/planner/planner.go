@@ -1,0 +1,235 @@
+// Package planner makes one peer's decisions about repair.
+//
+// A [Planner] is told what has happened and what time it is, and says what to
+// do. It has no goroutine, clock, disk or socket, ranges over no map, and draws
+// from a seed, so the same events always give the same jobs. Its caller loops:
+//
+//  1. Pass on what has happened: [Planner.Nudged], [Planner.Finish].
+//  2. Call [Planner.Plan].
+//  3. Publish the [Notice], and only then stop and start the jobs.
+//  4. Wait until something happens, or until [Ready.Wake].
+//
+// Holders drive repair. Each walks outward from the points of its shards, gives
+// eight places to the peers that hold a shard or soon will, and nudges those that
+// lack it. A nudged peer takes the shard unless eight nearer hosts have proved
+// that they hold it. docs/protocol/repair.md has the rules.
+package planner
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// An Overlay is what a peer knows of the others. No method may block.
+type Overlay interface {
+	// Nearest returns the n other peers nearest to a point, nearest first.
+	Nearest(point uint64, n int) []transport.Contact
+	// Version changes whenever the answers of Nearest or Size do.
+	Version() uint64
+	// Size estimates the number of peers, in a way that a crowd cannot sway.
+	Size() int
+	Host(transport.Contact) netip.Prefix
+	Presence(transport.Contact) Presence
+}
+
+// A Presence is what pings have shown of a peer. If it is neither Live nor
+// silent, it has not been pinged lately.
+type Presence struct {
+	// Live says that it answers, and Hidden that it does so only because it has
+	// called first. Its items can be pulled, but no client could read them.
+	Live, Hidden bool
+	// Status is a digest of what it says in pongs, which changes with its summary.
+	Status uint64
+	// SilentSince is when it began to fail pings, or zero.
+	SilentSince Time
+}
+
+// Config sets up a [Planner].
+type Config struct {
+	Self     transport.Contact
+	Sharding item.Sharding
+	Overlay  Overlay
+	// Hints, if not nil, lets the peer keep mirrors.
+	Hints Hints
+	Seed  uint64
+}
+
+// Local is how the peer itself stands.
+type Local struct {
+	// Below is the horizon: holdings are compared in the blocks under it.
+	Below uint64
+	// Held lists the shards that have any item, in order.
+	Held           []Holding
+	Capacity, Free int64
+	// Damaged grows whenever the store loses items by itself.
+	Damaged uint64
+	// Full says that a write has found no room since the last plan, and Faulty
+	// that the disk takes no writes for another reason.
+	Full, Faulty bool
+	// Downlink is the least that its line is known to carry, in bytes a second, or zero.
+	Downlink int
+	// Strained says that the peer's own line or machine has a queue, so that a
+	// late answer says little about its sender.
+	Strained bool
+	// Retiring says that it is leaving, and Hidden that strangers cannot reach it.
+	// Either way it owns nothing, and sees to it that others have what it holds.
+	Retiring, Hidden bool
+	// Place is where it has measured itself to be.
+	Place hint.Place
+	// NoMirrors says that it is to offer none.
+	NoMirrors bool
+}
+
+// lanes returns how many syncs, and how many audits, can run at once at the speed
+// that is asked of each. More would make this peer blame others for its own line.
+func (l *Local) lanes() int {
+	if l.Downlink == 0 {
+		return 2
+	}
+	return max(l.Downlink/(2*audit.LeastSpeed), 1)
+}
+
+func (l *Local) leaving() bool { return l.Retiring || l.Hidden }
+
+// A Holding is what the peer has of one shard.
+type Holding struct {
+	Shard item.Shard
+	// All sums up every item, and Settled those under the horizon.
+	All, Settled holdings.Contents
+	// Filling says that a bridge has lately written items under the horizon.
+	Filling bool
+}
+
+// Ready is the outcome of a plan. Its slices are good until the next.
+type Ready struct {
+	Notice Notice
+	// Watch lists the peers that should be pinged.
+	Watch []transport.Contact
+	// Failed lists the peers that have just been found not to deliver, and Passed those just found to.
+	Failed, Passed []transport.Contact
+	// Every job that is started must be finished once, even after it is stopped.
+	Start, Stop []Job
+	// Wake is when to plan again at the latest.
+	Wake Time
+}
+
+// A Planner is used by one goroutine at a time.
+type Planner struct {
+	Config
+	random *rand.Rand
+	host   netip.Prefix
+
+	shards   []*shard   // in order of name
+	partners []*partner // in the order in which they were met
+	byID     map[transport.ID]*partner
+	syncs    []*Sync
+	// polls, audits and proofs count those that are running.
+	polls, audits, proofs int
+
+	size    placement.Size
+	reach   reach
+	rota    rota
+	counts  Counts
+	mirrors mirrors
+	// Until settledAt the peer only answers nudges: its table is still growing past
+	// settledPeers, or it has restarted and its partners may be doing so too.
+	startedAt, settledAt Time
+	settledPeers         int
+
+	// The rest describes the present plan.
+	round   uint64
+	now     Time
+	local   Local
+	version uint64
+	peers   int
+	radius  uint64
+	ready   Ready
+}
+
+// New returns the planner of a peer that has just started.
+func New(cfg Config) *Planner {
+	return &Planner{
+		Config: cfg,
+		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self.ID))),
+		host:   cfg.Overlay.Host(cfg.Self),
+		byID:   map[transport.ID]*partner{},
+	}
+}
+
+// Plan looks at everything afresh. Work is started in order of rank: the
+// scarcest shards, other repair, and then routine audits.
+func (p *Planner) Plan(now Time, local Local) Ready {
+	p.begin(now, local)
+	p.observePartners()
+	p.observeShards()
+	p.observeReach()
+	for _, mirrors := range [...]bool{false, true} { // whose partners are the first to go unwatched
+		for _, s := range p.shards {
+			if mirrors != (s.state == Mirror) {
+				continue
+			}
+			if p.weigh(s); !p.follow(s) {
+				p.walk(s)
+			}
+		}
+	}
+	p.allot()
+
+	p.planSyncs()
+	p.planNudges()
+	p.planPolls()
+	p.planAudits()
+	p.planMirrorAudits()
+	p.planProofs()
+	p.announce()
+	p.ready.Watch = p.ready.Watch[:min(len(p.ready.Watch), maxWatched)]
+	return p.ready
+}
+
+func (p *Planner) begin(now Time, local Local) {
+	if p.round++; p.round == 1 {
+		if p.rota.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
+			p.settledAt = now.Add(absence)
+		}
+	}
+	p.now, p.local = now, local
+	p.ready = Ready{Watch: p.ready.Watch[:0], Wake: now.Add(longestPause)}
+	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
+		p.version, p.peers = version, p.Overlay.Size()
+	}
+	// Strangers can make a table grow, so this too ends an absence after the start.
+	if p.peers > p.settledPeers+p.settledPeers/8 {
+		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(haste), p.startedAt.Add(absence)))
+	}
+	p.radius = placement.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
+}
+
+// waitUntil asks for a plan at a time, and reports whether that is still to come.
+func (p *Planner) waitUntil(t Time) bool {
+	if t <= p.now {
+		return false
+	}
+	p.ready.Wake = min(p.ready.Wake, t)
+	return true
+}
+
+func (p *Planner) start(job Job) { p.ready.Start = append(p.ready.Start, job) }
+func (p *Planner) stop(job Job)  { p.ready.Stop = append(p.ready.Stop, job) }
+
+// find returns a shard that matters to this peer, or nil and where it would go.
+func (p *Planner) find(id item.Shard) (*shard, int) {
+	i, ok := slices.BinarySearchFunc(p.shards, id, func(s *shard, id item.Shard) int { return cmp.Compare(s.id, id) })
+	if !ok {
+		return nil, i
+	}
+	return p.shards[i], i
+}

@@ -1,0 +1,145 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+const (
+	// maxProofs bounds those that run at once. Each reads from eight holders.
+	maxProofs = 4
+	// Surplus is dropped until this share of the capacity is free, beyond what owned shards still need.
+	freePercent = 15
+)
+
+// A Proof has each holder show, afresh, that it owns a shard, lists all of Held,
+// and serves items that this peer draws from it.
+//
+// This peer has by then published its own copy as surplus. So of two peers that
+// leave a shard together, at least one sees that the other is leaving.
+type Proof struct {
+	Holders []transport.Contact
+	Held    holdings.Claim
+
+	shard *shard
+}
+
+// A Drop removes a shard, unless it has changed since a [Proof] of Held.
+type Drop struct {
+	Held holdings.Claim
+
+	shard *shard
+}
+
+// A handover is how far a shard is on its way out.
+type handover struct {
+	proof *Proof // while the shard is Proving
+	// unproved counts the proofs in a row that have failed.
+	unproved int
+	// proved is what others were last shown to hold, and dropped says that its Drop has started.
+	proved  holdings.Contents
+	dropped bool
+}
+
+// spared reports whether eight places are held by whole, audited copies. A
+// retiring peer makes do with all that there are, but with no fewer than five
+// where the network has as many hosts.
+func (p *Planner) spared(s *shard) bool {
+	if slices.ContainsFunc(s.places, func(t *tie) bool { return !t.counts() }) {
+		return false
+	}
+	if len(s.places) == item.Copies || !p.local.Retiring || s.awaited > 0 || p.reach.cutOff {
+		return len(s.places) == item.Copies
+	}
+	var hosts hostSet
+	for _, c := range p.Overlay.Nearest(s.point, s.near.look) {
+		hosts.add(p.Overlay.Host(c))
+	}
+	return len(s.places) >= max(min(safeCopies, hosts.len), 1)
+}
+
+// planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
+func (p *Planner) planProofs() {
+	shortBy := p.local.Capacity/100*freePercent - p.local.Free
+	var surplus []*shard
+	for _, s := range p.shards {
+		held := s.held.All
+		switch {
+		case s.state == Owned, s.state == Mirror && s.choice != nil:
+			shortBy += s.size - held.Bytes()
+		case s.state == Mirror:
+		case s.state >= Proving:
+			if shortBy -= held.Bytes(); s.state == Dropping && !s.dropped {
+				s.dropped = true
+				p.start(&Drop{holdings.Claim{Shard: s.id, Contents: s.proved}, s})
+			}
+		case held.Count() > 0 && s.spared && (!p.local.Retiring || !s.proved.Same(held)):
+			surplus = append(surplus, s)
+		}
+	}
+	if p.local.Faulty { // which has no free room, and would gain none
+		shortBy = 0
+	} else if p.local.Full {
+		shortBy = max(shortBy, 1)
+	}
+	if shortBy <= 0 && !p.local.Retiring {
+		return
+	}
+	self := uint64(p.Self.ID)
+	slices.SortFunc(surplus, func(a, b *shard) int { return cmp.Compare(b.point^self, a.point^self) })
+	for _, s := range surplus {
+		if (shortBy > 0 || p.local.Retiring) && p.proofs < maxProofs && !p.waitUntil(s.restUntil) {
+			shortBy -= s.held.All.Bytes()
+			p.prove(s)
+		}
+	}
+}
+
+func (p *Planner) prove(s *shard) {
+	s.state, s.proof = Proving, &Proof{Held: holdings.Claim{Shard: s.id, Contents: s.held.All}, shard: s}
+	for _, t := range s.places {
+		s.proof.Holders = append(s.proof.Holders, t.Contact)
+	}
+	p.proofs++
+	p.start(s.proof)
+}
+
+func (j *Proof) finish(p *Planner, r Result) bool {
+	s := j.shard
+	if p.proofs--; s.proof != j { // the shard was taken again meanwhile
+		return true
+	}
+	s.state, s.proof = Surplus, nil
+	if r.Outcome == Done {
+		if s.proved, s.unproved = j.Held.Contents, 0; !p.local.Retiring {
+			s.state, s.dropped = Dropping, false
+		}
+		return true
+	}
+	s.unproved++
+	s.restUntil = p.now.Add(min(backoff(2*beat, s.unproved), absence))
+	switch q := p.byID[r.Culprit]; {
+	case q == nil, r.Outcome == Busy, r.Outcome == Paused:
+	case r.Outcome == Lied:
+		p.judge(q, Lied)
+	case r.Outcome == Lacking:
+		q.stale, s.tie(q).told = true, holdings.Contents{}
+	default:
+		q.stale, q.suspectedAt = true, p.now
+	}
+	return true
+}
+
+func (j *Drop) finish(p *Planner, r Result) bool {
+	s := j.shard
+	if s.state, s.proved = Surplus, (holdings.Contents{}); r.Outcome == Done {
+		p.counts.ShardsDropped++
+	} else {
+		s.restUntil = p.now.Add(haste)
+	}
+	return true
+}

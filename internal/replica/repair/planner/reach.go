@@ -1,0 +1,107 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// sampleSize tells four fifths from a half: of a network that has lost a fifth,
+// three quarters answer four times in five, and of one that is halved, once in 300.
+const sampleSize = 32
+
+// A reach tells the death of a shard's holders from a partition. When a shard
+// is scarce for its silent holders, peers are drawn from the whole table and
+// pinged. Neighbours' deaths leave those alive, and a partition does not.
+type reach struct {
+	sample  []*partner
+	drawnAt Time // zero while there is no sample
+	// certain says that nine tenths have answered, clear three quarters, and cutOff under a third.
+	certain, clear, cutOff bool
+	// needed says that a shard has gone by it since the last plan began.
+	needed bool
+}
+
+// longestCutOff is when a peer that is cut off has come to want all eight copies.
+const longestCutOff = (item.Copies - 1) * term
+
+func (p *Planner) observeReach() {
+	r := &p.reach
+	if !r.needed && (!r.cutOff || !p.waitUntil(r.drawnAt.Add(longestCutOff))) {
+		*r = reach{}
+		return
+	}
+	r.needed = false
+	p.countReach()
+}
+
+func (p *Planner) countReach() {
+	r, missing := &p.reach, 0
+	for _, q := range r.sample {
+		if p.watch(q); q.liveness != live {
+			missing++
+		}
+	}
+	// A small network has few to draw from, and a few dead ones prove nothing.
+	r.certain = missing <= len(r.sample)/10
+	r.clear = missing <= max(len(r.sample)/4, 2)
+	r.cutOff = missing > max(2*len(r.sample)/3, sampleSize/4)
+}
+
+// drawSample takes any peers but a shard's own holders. To leave out all that are
+// already known to be silent would hide most of the far side of a small network.
+func (p *Planner) drawSample(s *shard) {
+	r := &p.reach
+	r.drawnAt = p.now
+	holds := func(q *partner) bool {
+		return slices.ContainsFunc(s.ties, func(t *tie) bool { return t.partner == q && (t.owned || t.placed) })
+	}
+	for tries := 0; tries < 16*sampleSize && len(r.sample) < sampleSize; tries++ {
+		for _, c := range p.Overlay.Nearest(p.random.Uint64(), 1) {
+			if q := p.partner(c); !holds(q) && !slices.Contains(r.sample, q) {
+				r.sample = append(r.sample, q)
+			}
+		}
+	}
+	p.countReach()
+}
+
+// await keeps a silent peer's place, for a time. One that was never seen with
+// the shard has that from when this peer came to it, so inventions delay nothing twice.
+func (p *Planner) await(s *shard, t *tie) {
+	since := t.since
+	if !t.owned {
+		since = s.since
+	}
+	if !p.waitUntil(since.Add(absence)) {
+		return
+	}
+	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {
+		s.lostAt = t.since
+	}
+}
+
+// want returns how many live hosts should have a shard now. A last copy waits
+// for nothing. A peer that is cut off makes few copies, since the small side of a
+// partition would multiply all that it holds; but the others may be dead, so it goes on slowly.
+func (p *Planner) want(s *shard) int {
+	const lastResort = 2
+	r, want := &p.reach, item.Copies-s.awaited
+	if want < safeCopies {
+		if r.needed = true; r.drawnAt == 0 {
+			p.drawSample(s)
+		}
+		// Of just five, some would be liars that pass audits, or have yet to fail them.
+		if r.certain {
+			want = item.Copies
+		} else if r.clear || !p.waitUntil(s.lostAt.Add(hesitation)) {
+			want = safeCopies
+		}
+	}
+	if r.cutOff {
+		terms := p.now.Sub(r.drawnAt) / term
+		p.waitUntil(r.drawnAt.Add((terms + 1) * term))
+		want = min(want, 1+int(terms))
+	}
+	return max(want, lastResort)
+}

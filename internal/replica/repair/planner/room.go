@@ -1,0 +1,83 @@
+package planner
+
+import (
+	"math/bits"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// allot decides which shards this peer owns, given its duties and its room.
+func (p *Planner) allot() {
+	room, unpromised := p.local.Free, p.local.Free
+	needs := make([]placement.Need, 0, len(p.shards))
+	for _, s := range p.shards {
+		held := s.held.All.Bytes()
+		if room += held; s.state == Owned {
+			unpromised -= s.size - held
+		} else if s.spared || s.state == Mirror {
+			unpromised += held
+		}
+		if p.isNeeded(s) {
+			needs = append(needs, placement.Need{
+				Shard: s.id, Duty: s.duty, Taken: s.state == Owned, Copies: s.copies, Distance: s.point ^ uint64(p.Self.ID),
+				Size: s.size + (s.size-held)/4, // for the blobs that will come with it
+			})
+		}
+	}
+	kept, spare := placement.Fit(needs, room, p.local.Capacity)
+	fits := make(map[item.Shard]bool, len(kept))
+	for _, need := range kept {
+		// Surplus that cannot go yet is no room for a new shard.
+		s, _ := p.find(need.Shard)
+		if lacking := need.Size - s.held.All.Bytes(); !need.Taken && lacking > 0 {
+			if lacking > unpromised {
+				continue
+			}
+			unpromised -= lacking
+		}
+		fits[need.Shard] = true
+	}
+	for _, s := range p.shards {
+		switch {
+		case !p.isNeeded(s):
+			p.disown(s, s.idleState())
+		// A faulty disk may clear, so it keeps its whole copies. It can finish no others.
+		case p.local.Faulty && s.whole && s.state == Owned, !p.local.Faulty && fits[s.id]:
+			p.own(s)
+		default:
+			p.disown(s, Yielded)
+		}
+	}
+	if spare = max(min(spare, unpromised), 0); p.local.leaving() || p.local.Faulty {
+		spare = 0
+	}
+	// Three significant bits, so that the status does not change with every byte stored.
+	rough := max(bits.Len64(uint64(spare))-3, 0)
+	p.ready.Notice.Spare = spare >> rough << rough
+}
+
+func (p *Planner) isNeeded(s *shard) bool {
+	return s.duty != placement.None && s.size > 0 && !p.local.leaving() && s.state != Dropping
+}
+
+func (p *Planner) own(s *shard) {
+	if s.state == Proving {
+		p.stop(s.proof)
+		s.proof = nil
+	}
+	p.enter(s, Owned)
+}
+
+func (p *Planner) disown(s *shard, state State) {
+	if s.state < Proving {
+		p.enter(s, state)
+	}
+}
+
+func (p *Planner) enter(s *shard, state State) {
+	if (s.state == Yielded) != (state == Yielded) {
+		p.ready.Wake = p.now // the walk took the opposite for granted
+	}
+	s.state = state
+}

@@ -1,0 +1,303 @@
+package planner
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// safeCopies is the number at which a block counts as stored. A shard with fewer is scarce.
+const safeCopies = holdings.Plenty
+
+// A State is what a peer does about a shard. Only an Owned copy is claimed as
+// one that others may count, and only a Dropping one is ever removed.
+type State uint8
+
+const (
+	// Surplus means that the shard belongs on others. What the peer has of it is served,
+	// and not kept current.
+	Surplus State = iota
+	// Yielded means that it belongs here, but there is no room. It is otherwise like Surplus.
+	Yielded
+	// Mirror means that it belongs on others, and is kept current here for speed. It is
+	// claimed as surplus, and becomes that before it is dropped.
+	Mirror
+	// Owned means that the peer answers for the shard, and pulls what it lacks. It leaves
+	// this state with a whole copy only for want of room, to retire, or when
+	// eight nearer hosts have whole, audited copies.
+	Owned
+	// Proving means that a [Proof] is running. The shard has not been Owned since it began,
+	// so no other peer's proof has counted this copy since then.
+	Proving
+	// Dropping means that the proof has passed, and a [Drop] follows. The shard cannot be taken meanwhile.
+	Dropping
+)
+
+// A shard is one that this peer holds, or has been asked to look at.
+type shard struct {
+	id    item.Shard
+	point uint64
+	state State
+	held  Holding
+	// since is when this peer took an interest. That lasts until consideredUntil even if it has nothing.
+	since, consideredUntil Time
+	// inviter is the last partner that nudged this peer about it, which counts until invitedUntil.
+	inviter      *partner
+	invitedUntil Time
+	ties         []*tie
+	near         neighbourhood
+
+	survey
+	handover
+	mirror
+	// behindSince is when a partner was first seen to have more, or zero.
+	behindSince Time
+	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
+	restUntil Time
+}
+
+// A survey is how a shard stands, as of the present plan.
+type survey struct {
+	// size is the bytes of a whole copy, and whole says that this peer has one.
+	size  int64
+	whole bool
+	// copies counts the hosts with a whole, audited copy, and kept those of them that own the shard.
+	copies, kept int
+	// likely counts those that seem to have most of it, before any audit. It
+	// ranks the shard's work. mostHere says that this peer is among them.
+	likely   int
+	mostHere bool
+	// awaited counts the silent peers whose places are kept, and lostAt is when the first of them fell silent.
+	awaited int
+	lostAt  Time
+	// filling says that a bridge is writing to the shard, here or at a sound holder.
+	filling bool
+
+	// places are the other peers on which the shard belongs, nearest first.
+	places []*tie
+	duty   placement.Duty
+	// spared says that enough of those own whole, audited copies for this one to go.
+	spared bool
+}
+
+// A tie is what this peer knows of one partner's dealings with one shard.
+type tie struct {
+	*partner
+	// claim is nil unless the partner is believed, and claims the shard. current
+	// says that its tallies are of the same blocks as this peer's.
+	claim          *holdings.Claim
+	current, whole bool
+	// most says that it has three quarters of the largest claim.
+	most bool
+	// met is the last round in which the walk came to it, and asked the last in
+	// which it was among those that should have the shard now.
+	met, asked uint64
+	// placed says that it had a place when it was last not silent, and owned that it had a copy too.
+	placed, owned bool
+	// waitingSince is since when it has been expected to get a whole copy, or zero.
+	waitingSince Time
+
+	nudging
+	source
+	// It is no source for a mirror until shunnedUntil.
+	shunnedUntil Time
+}
+
+func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
+func (s *shard) scarce() bool               { return s.likely < safeCopies }
+
+// leftToBridge reports whether differences between holders are probably items
+// on their way from a bridge. The loss of a holder of a scarce shard overrules that.
+func (s *shard) leftToBridge() bool {
+	return s.filling && !s.stranded() && (!s.scarce() || s.awaited == 0)
+}
+
+// stranded reports whether this peer has surplus to which no bridge is adding. What the
+// owners lack of that is not on its way, however full their copies look.
+func (s *shard) stranded() bool {
+	return s.state <= Yielded && s.held.All.Count() > 0 && !s.held.Filling
+}
+
+// urgent reports whether a shard is scarce for a reason that only repair will mend.
+func (s *shard) urgent() bool { return s.scarce() && !s.leftToBridge() }
+
+// owns reports whether the partner answers for the shard, and counts whether its copy is one of the eight too.
+func (t *tie) owns() bool   { return t.claim != nil && !t.claim.Surplus && !t.hidden }
+func (t *tie) counts() bool { return t.owns() && t.whole && t.record.Sound() && t.liveness == live }
+
+func (s *shard) tie(q *partner) *tie {
+	for _, t := range s.ties {
+		if t.partner == q {
+			return t
+		}
+	}
+	s.ties = append(s.ties, &tie{partner: q})
+	return s.ties[len(s.ties)-1]
+}
+
+func (p *Planner) shard(id item.Shard) *shard {
+	s, i := p.find(id)
+	if s == nil {
+		s = &shard{id: id, point: p.Sharding.Point(id), since: p.now}
+		p.shards = slices.Insert(p.shards, i, s)
+	}
+	return s
+}
+
+// observeShards brings in what this peer and its partners hold, and forgets what no longer matters.
+func (p *Planner) observeShards() {
+	for _, s := range p.shards {
+		s.held = Holding{}
+	}
+	for _, h := range p.local.Held {
+		p.shard(h.Shard).held = h
+	}
+	p.observeMirrors()
+	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
+		return s.held.All.Count() == 0 && s.state <= Yielded && !p.waitUntil(s.consideredUntil)
+	})
+	for _, s := range p.shards {
+		s.ties = slices.DeleteFunc(s.ties, func(t *tie) bool {
+			t.claim = nil
+			return p.now.Sub(t.watchedAt) > longestPause && t.sync == nil
+		})
+		p.survey(s)
+	}
+	for _, q := range p.partners {
+		if !p.believed(q) {
+			continue
+		}
+		// Both lists are in order.
+		shards, claims := p.shards, q.summary.Claims
+		for len(shards) > 0 && len(claims) > 0 {
+			switch s, c := shards[0], &claims[0]; {
+			case s.id < c.Shard:
+				shards = shards[1:]
+			case s.id > c.Shard:
+				claims = claims[1:]
+			default:
+				t := s.tie(q)
+				t.claim, t.current = c, !q.summary.Newer || q.below == p.local.Below
+				shards, claims = shards[1:], claims[1:]
+			}
+		}
+	}
+}
+
+// weigh works out how large a shard is, and who has it.
+func (p *Planner) weigh(s *shard) {
+	usual, largest := s.measure()
+	ours := s.held.Settled
+	s.whole, s.mostHere = s.held.All.Count() > 0 && isWhole(ours, usual), s.held.All.Count() > 0 && hasMost(ours, largest)
+	s.filling, s.awaited, s.lostAt = s.held.Filling, 0, 0
+	var copies, kept, likely hostSet
+	if s.whole && !p.local.Hidden {
+		if copies.add(p.host); s.state == Owned {
+			kept.add(p.host)
+		}
+	}
+	if s.mostHere && !p.local.Hidden {
+		likely.add(p.host)
+	}
+	for _, t := range s.ties {
+		if t.liveness == silent && t.placed {
+			p.await(s, t)
+		}
+		if t.claim == nil {
+			t.whole = false
+			continue
+		}
+		// A claim from before the horizon moved stands until it has been asked for again.
+		t.whole = isWhole(t.claim.Contents, usual) || t.whole && !t.current
+		t.most = hasMost(t.claim.Contents, largest) || t.whole && !t.current
+		s.filling = s.filling || t.claim.Filling && t.record.Sound()
+		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
+			continue
+		}
+		if t.whole && t.record.Sound() {
+			if copies.add(t.host); t.owns() {
+				kept.add(t.host)
+			}
+		}
+		if !t.record.Faulted() && t.misses == 0 && t.most {
+			likely.add(t.host)
+		}
+	}
+	s.copies, s.kept, s.likely = copies.len, kept.len, likely.len
+}
+
+// counts is a number of items of each kind.
+type counts [len(holdings.Kinds)]int
+
+// measure sets a shard's size, and returns two measures of a whole copy, neither
+// under this peer's own. The usual one is the median of the sound claims, which a
+// minority cannot move. A false claim can raise the largest, which only hurries repair.
+func (s *shard) measure() (usual, largest counts) {
+	var buffer [len(usual) + 1][2 * hostSetSize]int64
+	bundles, locators, sizes := buffer[0][:0], buffer[1][:0], buffer[2][:0]
+	var unproved int64
+	for _, t := range s.ties {
+		if t.claim == nil || t.claim.Contents.Count() == 0 {
+			continue
+		}
+		has := t.claim.Contents
+		if unproved = max(unproved, has.Bytes()); !t.discredited() {
+			largest = counts{max(largest[0], has[0].Count), max(largest[1], has[1].Count)}
+		}
+		if t.record.Sound() && !t.claim.Mirror {
+			bundles, locators, sizes = append(bundles, int64(has[0].Count)), append(locators, int64(has[1].Count)), append(sizes, has.Bytes())
+		}
+	}
+	for k, claimed := range [...][]int64{bundles, locators} {
+		ours := s.held.Settled[k].Count
+		usual[k], largest[k] = max(ours, int(placement.Median(claimed))), max(ours, largest[k])
+	}
+	// An unproved word gets a shard room for one pull, since it may be the last copy's.
+	s.size = max(s.held.All.Bytes(), placement.Median(sizes), min(unproved, holdings.PullSize))
+	return usual, largest
+}
+
+func isWhole(has holdings.Contents, usual counts) bool {
+	return placement.Whole(has[0].Count, usual[0]) && placement.Whole(has[1].Count, usual[1])
+}
+
+// hasMost allows for claims that were taken some seconds apart in a backfill.
+func hasMost(has holdings.Contents, largest counts) bool {
+	return 4*has[0].Count >= 3*largest[0] && 4*has[1].Count >= 3*largest[1]
+}
+
+const hostSetSize = 2 * item.Copies
+
+// A hostSet counts distinct hosts, up to its size.
+type hostSet struct {
+	hosts [hostSetSize]netip.Prefix
+	len   int
+}
+
+func (h *hostSet) has(host netip.Prefix) bool { return slices.Contains(h.hosts[:h.len], host) }
+
+func (h *hostSet) add(host netip.Prefix) {
+	if h.len < len(h.hosts) && !h.has(host) {
+		h.hosts[h.len] = host
+		h.len++
+	}
+}
+
+// Best returns the fullest claim to a shard that was believed in the last plan,
+// this peer's included, and whether a bridge is still writing to the shard.
+func (p *Planner) Best(id item.Shard) (best holdings.Contents, filling bool) {
+	s, _ := p.find(id)
+	if s == nil {
+		return best, false
+	}
+	best = s.held.Settled
+	for _, t := range s.ties {
+		if t.claim != nil && !t.discredited() && best.Fewer(t.claim.Contents) {
+			best = t.claim.Contents
+		}
+	}
+	return best, s.filling
+}

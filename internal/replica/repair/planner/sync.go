@@ -1,0 +1,372 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+const (
+	// A sync has this much in flight at most, and costs at least leastCost for its round trips.
+	mostCost  = 2 * holdings.PullSize
+	leastCost = holdings.PullSize / 4
+	// syncsPerSource keeps a source's line busy between one shard and the next.
+	syncsPerSource = 2
+	// Salvages take little of a line, but each may hold a whole item in memory.
+	// Two for a shard let an honest source work beside one that trickles.
+	maxSalvages      = 4
+	salvagesPerShard = 2
+	// usualSpeed is expected of an untried source, in bytes a second.
+	usualSpeed = 1 << 20
+)
+
+// budget returns the bytes that may be in flight when a sync starts for a shard
+// with so many copies. This is the ranking of work: whatever a lower rank has
+// begun leaves room for a higher, and nothing waits for idle time.
+func budget(copies int) int64 {
+	switch {
+	case copies <= 1:
+		return 6 * mostCost
+	case copies < safeCopies:
+		return 4 * mostCost
+	case copies < item.Copies:
+		return 3 * mostCost
+	}
+	return mostCost
+}
+
+// A Sync copies from one peer what it has of a shard and this one lacks.
+//
+// It must keep up the speed that an audit asks for. One that does not, or whose
+// source fails audits, is a salvage. The source may be honest, slow and the last
+// holder, so a salvage has no deadline. It may also be trickling on purpose, so
+// a salvage is outside the budget, holds up no other sync of its shard, and
+// gives its slot up if it is the slowest.
+type Sync struct {
+	Peer transport.Contact
+	// Claim is the peer's, about the blocks under Below.
+	Claim holdings.Claim
+	Below uint64
+	// Copies is how many the shard has elsewhere, which ranks the sync.
+	Copies int
+	// Salvage says that it starts as one, and should take its batches in random
+	// order, since another may run beside it.
+	Salvage bool
+	// Mirror says that it is for a mirror, and gives way to all else. It is never a salvage.
+	Mirror bool
+
+	shard                   *shard
+	from                    *tie
+	began                   Time
+	cost, received, checked int64
+	damaged                 uint64
+	salvage, stopped        bool
+}
+
+// A source is how a partner has done at sending a shard.
+type source struct {
+	sync *Sync // that is running
+	// letdowns counts the syncs in a row that brought nothing, and refusals
+	// those that were turned away. The next waits for nextSync.
+	letdowns, refusals int
+	nextSync           Time
+	// slow says that its last sync became a salvage.
+	slow bool
+	// absorbed is a claim of which this peer had every item, when its store had found so much damage.
+	absorbed holdings.Contents
+	damaged  uint64
+}
+
+// Progress tells the planner how many bytes a running sync has received, and how many of those have passed their checks.
+func (p *Planner) Progress(j *Sync, received, checked int64) {
+	j.received, j.checked = max(received, checked), checked
+}
+
+// deadline returns when a sync becomes too slow, unless more comes. Junk buys it only a few seconds.
+func (j *Sync) deadline() Time {
+	return j.began.Add(audit.Allowance(min(j.received, j.checked+audit.Credit)))
+}
+
+func (j *Sync) speed(now Time) int64 {
+	return int64(float64(j.received) / max(now.Sub(j.began), time.Millisecond).Seconds())
+}
+
+// rank returns the copies of what this peer lacks.
+func (s *shard) rank() int {
+	if s.state == Mirror {
+		return mirrorRank
+	}
+	if s.mostHere {
+		return s.likely - 1
+	}
+	return s.likely
+}
+
+// planSyncs pulls what partners have and this peer lacks, fewest copies first.
+func (p *Planner) planSyncs() {
+	for _, j := range p.syncs {
+		p.review(j)
+	}
+	var behind []*shard
+	for _, s := range p.shards {
+		lacks := false
+		for _, t := range s.ties {
+			if p.offers(s, t) {
+				lacks = true
+				p.watch(t.partner)
+			}
+		}
+		if !lacks {
+			s.behindSince = 0
+			continue
+		}
+		if s.behindSince == 0 {
+			s.behindSince = p.now
+		}
+		if !p.waitUntil(p.syncTime(s)) {
+			behind = append(behind, s)
+		}
+	}
+	// Peers that lack the same shards start on different ones, and finish what they have begun.
+	p.random.Shuffle(len(behind), func(i, j int) { behind[i], behind[j] = behind[j], behind[i] })
+	slices.SortStableFunc(behind, func(a, b *shard) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), trueFirst(a.held.All.Count() > 0, b.held.All.Count() > 0))
+	})
+	for _, s := range behind {
+		p.trySync(s)
+	}
+}
+
+// review stops a sync that has lost its purpose, and makes a salvage of one that is too slow.
+func (p *Planner) review(j *Sync) {
+	s, t := j.shard, j.from
+	switch {
+	case j.stopped:
+	case j.Mirror && (s.state != Mirror || !p.waitUntil(j.deadline())),
+		!j.Mirror && s.state != Owned, t.liveness == silent, p.local.Faulty, s.heeds(t),
+		j.salvage && t.claim != nil && t.claim.Contents.Same(s.held.Settled):
+		p.halt(j)
+	case !j.salvage && !p.waitUntil(j.deadline()):
+		if t.slow, t.suspectedAt = true, p.now; p.makeRoomToSalvage(s, j.speed(p.now)) {
+			j.salvage = true
+		} else {
+			p.halt(j)
+		}
+	}
+}
+
+func (p *Planner) halt(j *Sync) {
+	j.stopped = true
+	p.stop(j)
+}
+
+// offers reports whether a partner may have items of an owned shard that this peer lacks.
+// One that has fewer is left to pull from this peer first, unless it seems that it never will.
+func (p *Planner) offers(s *shard, t *tie) bool {
+	if t.claim == nil || t.claim.Contents.Same(s.held.Settled) || !p.pulls(s) {
+		return false
+	}
+	if s.heeds(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
+		return false
+	}
+	more, differs := false, false
+	for k, theirs := range t.claim.Contents {
+		ours := s.held.Settled[k]
+		if theirs.Count > 0 && !theirs.Same(ours) {
+			differs, more = true, more || theirs.Count >= ours.Count
+		}
+	}
+	// A mirror that differs is only behind, and one that has fewer has nothing for a mirror.
+	return more || differs && t.current && !t.claim.Mirror && s.state != Mirror && (t.claim.Surplus || !p.waitUntil(t.grewAt.Add(longestPause)))
+}
+
+// heeds reports whether this peer leaves a source alone because the source would
+// not count its copy. It still mends a whole one, and helps with a scarce shard.
+func (s *shard) heeds(t *tie) bool {
+	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
+}
+
+// syncTime returns when a shard that is behind may be synced. A peer that has
+// been nudged does not wait: whoever nudged it has.
+func (p *Planner) syncTime(s *shard) Time {
+	switch {
+	case s.invitedUntil > p.now:
+		return s.restUntil
+	case !s.leftToBridge():
+		return max(s.restUntil, p.settledAt)
+	case s.mostHere: // the little that it lacks is nearly always on its way
+		return max(s.restUntil, s.behindSince.Add(2*longestPause))
+	}
+	return max(s.restUntil, s.behindSince.Add(absence))
+}
+
+// trySync starts a sync of a shard from its best source, if there is room for one.
+func (p *Planner) trySync(s *shard) {
+	var best *tie
+	promising, seen := false, 0
+	for _, t := range s.ties {
+		if t.sync != nil && !t.sync.salvage {
+			return
+		}
+		if !p.offers(s, t) || t.liveness != live {
+			continue
+		}
+		promising = promising || !t.lastResort() && t.letdowns == 0 && t.refusals <= 1
+		if t.sync != nil || p.waitUntil(max(t.nextSync, t.restUntil)) || !p.canServe(t, s.rank()) {
+			continue
+		}
+		// Equals have the same chance.
+		if order := p.compareSources(t, best); order < 0 {
+			best, seen = t, 1
+		} else if order == 0 {
+			if seen++; p.random.IntN(seen) == 0 {
+				best = t
+			}
+		}
+	}
+	if best == nil || best.lastResort() && promising || s.state == Mirror && (best.lastResort() || !p.idle()) {
+		return
+	}
+	lacking := best.claim.Contents.Bytes() - s.held.Settled.Bytes()
+	cost := min(max(lacking, leastCost), mostCost)
+	load, rivals := p.load(s.rank())
+	// What does not fit the disk would be pulled, checked and thrown away.
+	if batch := min(max(lacking, 0), holdings.PullSize); p.local.Faulty || p.local.Free <= batch+batch/4+load/2 {
+		return
+	}
+	if best.lastResort() && !p.makeRoomToSalvage(s, best.speed) || !best.lastResort() && (load+cost > budget(s.rank()) || rivals >= p.local.lanes()) {
+		return
+	}
+	best.sync = &Sync{
+		Peer: best.Contact, Claim: *best.claim, Below: best.below, Copies: s.rank(), Salvage: best.lastResort(), Mirror: s.state == Mirror,
+		shard: s, from: best, began: p.now, cost: cost, damaged: p.local.Damaged, salvage: best.lastResort(),
+	}
+	p.syncs = append(p.syncs, best.sync)
+	p.start(best.sync)
+	p.waitUntil(p.now.Add(audit.Allowance(0)))
+}
+
+func (t *tie) lastResort() bool { return t.slow || t.discredited() }
+
+// load returns the bytes that count against the budget, and the syncs that do not give way to a shard with so many copies.
+func (p *Planner) load(copies int) (bytes int64, rivals int) {
+	for _, j := range p.syncs {
+		if !j.salvage && (!j.Mirror || copies == mirrorRank) {
+			if bytes += j.cost; j.Copies < safeCopies || copies >= safeCopies {
+				rivals++
+			}
+		}
+	}
+	return bytes, rivals
+}
+
+// running counts the syncs from a partner, of shards with no more than so many copies. A salvage fills its source.
+func (p *Planner) running(q *partner, copies int) (n int) {
+	for _, j := range p.syncs {
+		if j.from.partner == q && j.salvage {
+			n += syncsPerSource
+		} else if j.from.partner == q && j.Copies <= copies {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *Planner) canServe(t *tie, copies int) bool {
+	return p.running(t.partner, copies) < syncsPerSource
+}
+
+// compareSources puts first the source that is likelier to deliver, and then the one that should be sooner.
+func (p *Planner) compareSources(a, b *tie) int {
+	if b == nil {
+		return -1
+	}
+	share := func(t *tie) int64 { return cmp.Or(t.speed, usualSpeed) / int64(1+p.running(t.partner, mirrorRank)) }
+	return cmp.Or(
+		trueFirst(!a.lastResort(), !b.lastResort()),
+		cmp.Compare(a.letdowns, b.letdowns),
+		trueFirst(a.record.Sound(), b.record.Sound()),
+		trueFirst(a.whole, b.whole),
+		cmp.Compare(a.refusals, b.refusals),
+		cmp.Compare(share(b), share(a)),
+	)
+}
+
+func trueFirst(a, b bool) int { return cmp.Compare(bit(b), bit(a)) }
+
+// makeRoomToSalvage reports whether one more salvage of a shard may run, from a source
+// that has shown some speed. If the slots are taken it stops the slowest rival: at once
+// if that has shown under half as much, and otherwise when it has had its term.
+func (p *Planner) makeRoomToSalvage(s *shard, speed int64) bool {
+	var all, same []*Sync
+	for _, j := range p.syncs {
+		if j.salvage && !j.stopped {
+			if all = append(all, j); j.shard == s {
+				same = append(same, j)
+			}
+		}
+	}
+	rivals := same
+	if len(same) < salvagesPerShard {
+		if rivals = all; len(all) < maxSalvages {
+			return true
+		}
+	}
+	slowest := slices.MinFunc(rivals, func(a, b *Sync) int { return cmp.Compare(a.speed(p.now), b.speed(p.now)) })
+	patience := term
+	if 2*slowest.speed(p.now) < speed {
+		patience = audit.Allowance(0)
+	}
+	if p.waitUntil(slowest.began.Add(patience)) {
+		return false
+	}
+	p.halt(slowest)
+	return true
+}
+
+func (j *Sync) finish(p *Planner, r Result) bool {
+	s, t := j.shard, j.from
+	p.syncs, t.sync = slices.DeleteFunc(p.syncs, func(other *Sync) bool { return other == j }), nil
+	if j.received >= leastCost || t.slow && j.received > 0 {
+		t.speed = j.speed(p.now)
+	}
+	if r.Items > 0 || r.Outcome == Done {
+		t.letdowns, t.refusals, t.slow = 0, 0, p.now > j.deadline() && !j.Mirror
+	}
+	switch r.Outcome {
+	case Done:
+		t.absorbed, t.damaged = j.Claim.Contents, j.damaged
+	case Unwritten:
+		s.restUntil = p.now.Add(haste)
+	case Busy:
+		// A last holder refuses all but one puller of a shard, and its line must not stand idle when that one is done.
+		t.refusals++
+		wait := backoff(beat/4, t.refusals)
+		if j.Copies < safeCopies && !t.lastResort() {
+			wait = min(wait, beat)
+		}
+		t.nextSync, t.restUntil = p.now.Add(min(wait, term)), p.now.Add(beat/8)
+	case Paused:
+		if r.Items == 0 && (t.slow || j.Mirror && p.now >= j.deadline()) {
+			p.letDown(t)
+		}
+	case Lied:
+		p.judge(t.partner, Lied)
+	default:
+		// It has most likely changed since its last summary, so an audit decides.
+		if p.letDown(t); t.letdowns == 1 {
+			t.stale, t.suspectedAt = true, p.now
+		}
+	}
+	return true
+}
+
+func (p *Planner) letDown(t *tie) {
+	t.letdowns++
+	t.nextSync = p.now.Add(backoff(2*beat, t.letdowns))
+}

@@ -1,0 +1,229 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+const (
+	// maxReserves is how many newcomers beyond the radius are left without a shard
+	// until it loses a holder. With more, clients would not find the holders at once.
+	maxReserves = 2
+	// A walk watches maxPassed of the peers that it passes over. It goes by its
+	// memory of further ones, so that any number of full peers costs no pings.
+	maxPassed = 4 * item.Copies
+	// However much else a peer copies, it keeps a place with a part of the shard for only so many patiences.
+	mostPatiences = 20
+)
+
+// A walker goes outward from a shard's point, and gives out its places.
+type walker struct {
+	hosts hostSet
+	// passed counts the peers that got no place, laggards those of them that ran
+	// out of time, and reserves those that were not needed.
+	passed, laggards, reserves int
+	// unsure says that a place has gone to a peer of which nothing is known yet.
+	unsure bool
+}
+
+// walk finds the peers on which a shard belongs, and this peer's own duty.
+func (p *Planner) walk(s *shard) {
+	want, placed := p.want(s), false
+	var w walker
+	s.places = s.places[:0]
+	i := 0
+	for ; w.hosts.len < item.Copies; i++ {
+		c, ok := p.candidate(s, i)
+		if !ok {
+			break
+		}
+		if c == p.Self {
+			if placed = !w.hosts.has(p.host) && w.hosts.len < want; s.state != Yielded && !p.local.leaving() {
+				w.hosts.add(p.host)
+			}
+		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.passesFromMemory(s, q, &w) {
+			p.visit(s, s.tie(q), &w, want)
+		}
+	}
+	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
+		p.lookAhead(s, i, min(w.passed, maxPassed))
+	}
+	if p.ask(s, s.near.bystanders, 0); w.hosts.len < want {
+		p.ask(s, s.near.crowded, maxPassed)
+	}
+	for _, t := range s.ties {
+		if t.met != p.round {
+			t.placed, t.waitingSince = false, 0
+		}
+	}
+	p.judgeDuty(s, placed)
+}
+
+// ask has the farthest of some peers nudged to hold a shard, without a place.
+// It goes one nearer for each that is known not to deliver, up to so many further.
+func (p *Planner) ask(s *shard, peers []transport.Contact, further int) {
+	count := maxBystanders
+	for i := 1; i <= min(count, len(peers)) && count < maxBystanders+further; i++ {
+		if q := p.byID[peers[len(peers)-i].ID]; q != nil && (q.failing() || p.denies(q)) {
+			count++
+		}
+	}
+	for _, c := range peers[max(len(peers)-count, 0):] {
+		t := s.tie(p.partner(c))
+		if p.watch(t.partner); t.met != p.round {
+			t.met, t.asked, t.placed = p.round, p.round, false
+		}
+	}
+}
+
+// passesFromMemory passes over a far peer, without watching it, if it was full or failing when last seen.
+func (p *Planner) passesFromMemory(s *shard, q *partner, w *walker) bool {
+	if w.passed < maxPassed || q.summary == nil || p.now.Sub(q.watchedAt) > memory/2 {
+		return false
+	}
+	claim, claims := q.summary.Claim(s.id)
+	return q.failing() || (!claims || claim.Surplus) && q.summary.Spare <= s.size
+}
+
+// visit gives a peer a place, or passes over it.
+func (p *Planner) visit(s *shard, t *tie, w *walker, want int) {
+	p.watch(t.partner)
+	first := t.met == 0
+	if t.met = p.round; t.liveness == silent {
+		t.placed, t.waitingSince = t.placed || first, 0
+		w.passed++
+		return
+	}
+	if w.reserves < maxReserves && p.inReserve(s, t) {
+		t.placed, t.waitingSince = false, 0
+		w.reserves++
+		return
+	}
+	if w.hosts.len < want {
+		t.asked = p.round
+	}
+	if t.placed, t.owned = p.keepsPlace(s, t, w), t.owns(); !t.placed {
+		w.passed++
+		return
+	}
+	w.hosts.add(t.host)
+	s.places = append(s.places, t)
+	w.unsure = w.unsure || !p.believed(t.partner)
+	// The next ping may be ten seconds off, which a scarce shard cannot spare.
+	t.stale = t.stale || s.urgent() && !t.whole && (t.owns() || t.nudges > 0)
+}
+
+// inReserve reports whether a peer would have to copy a shard that has all its holders without it.
+func (p *Planner) inReserve(s *shard, t *tie) bool {
+	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > p.radius && !t.failing() && (t.summary == nil || s.fits(t))
+}
+
+func (s *shard) fits(t *tie) bool { return t.summary.Spare > s.size }
+
+// keepsPlace reports whether a peer holds a shard, or can be expected to soon.
+func (p *Planner) keepsPlace(s *shard, t *tie, w *walker) bool {
+	known := p.believed(t.partner)
+	switch {
+	case t.failing(), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
+		t.waitingSince = 0
+		return false
+	case t.owns() && t.whole:
+		t.waitingSince = 0
+		return true
+	case t.waitingSince == 0, known && !t.owns() && t.nudges == 0: // its time runs from the first nudge
+		t.waitingSince = p.now
+	}
+	// If one after another gets nowhere, the fault is probably not theirs.
+	if p.progresses(s, t, w.laggards/(item.Copies/2)) {
+		return true
+	}
+	w.laggards++
+	return false
+}
+
+// progresses reports whether a peer that should get a whole copy is still in
+// time. It has a patience, doubled so many times, from when it last grew.
+func (p *Planner) progresses(s *shard, t *tie, doublings int) bool {
+	patience := absence
+	if s.urgent() {
+		patience = haste
+	}
+	patience = backoff(patience, 1+doublings)
+	if !t.owns() {
+		return p.waitUntil(t.waitingSince.Add(patience))
+	}
+	return p.waitUntil(max(t.waitingSince, t.grewAt).Add(patience)) && p.waitUntil(t.waitingSince.Add(mostPatiences*patience))
+}
+
+// lookAhead watches the peers to which a walk may come next. It would otherwise
+// find the dead and the full among them one wave after another.
+func (p *Planner) lookAhead(s *shard, from, count int) {
+	for i := range count {
+		c, ok := p.candidate(s, from+i)
+		if !ok {
+			return
+		}
+		if c != p.Self {
+			p.watch(p.partner(c))
+		}
+	}
+}
+
+// judgeDuty says whether the shard belongs on this peer, which the walk may have placed.
+//
+// A peer that was nudged, or has begun, does not wait for nearer peers that might
+// take the shard: whoever nudged it has done that. It counts only those that have.
+func (p *Planner) judgeDuty(s *shard, placed bool) {
+	distance := s.point ^ uint64(p.Self.ID)
+	committed := s.state == Owned || s.invitedUntil > p.now && !p.waitUntil(s.since.Add(trialTime))
+	switch {
+	case placed, committed && !p.displaced(s, distance):
+		s.duty = placement.Chosen
+	case distance <= p.radius:
+		s.duty = placement.InRadius
+	default:
+		s.duty = placement.None
+	}
+	s.spared = p.spared(s)
+}
+
+// displaced reports whether eight nearer hosts, or a nearer peer on this one,
+// have proved that they hold the shard. If this peer's copy is not whole, it
+// is enough that they pass audits and are getting theirs.
+func (p *Planner) displaced(s *shard, distance uint64) bool {
+	var nearer hostSet
+	inCrowd := s.near.crowds.Has(distance)
+	for _, t := range s.ties {
+		d := s.distance(t.partner)
+		if !t.owns() {
+			continue
+		}
+		// Before it begins, a peer gives its first audits a moment more.
+		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.waitUntil(s.since.Add(haste))
+		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
+			nearer.add(t.host)
+		}
+	}
+	return nearer.len >= item.Copies || nearer.has(p.host)
+}
+
+// suffices reports whether a nearer owner's copy makes this peer's needless. Where most
+// holders are stuck with a part, that passes for whole, and must keep nobody from the rest.
+func (s *shard) suffices(t *tie) bool {
+	if t.whole {
+		return t.most || s.mostHere
+	}
+	return !s.whole && t.placed
+}
+
+// rescuing reports whether this peer is being sent more of a shard than a partner has, by what may
+// be its last holder. The partner then waits for the same line, and to give way would waste it.
+func (s *shard) rescuing(t *tie) bool {
+	return slices.ContainsFunc(s.ties, func(from *tie) bool {
+		j := from.sync
+		return j != nil && (j.salvage || j.Copies <= 1) && j.received > 0 && t.claim.Contents.Fewer(j.Claim.Contents)
+	})
+}

@@ -1,0 +1,68 @@
+package repair_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+func TestNothingIsAskedWhileNothingChanges(t *testing.T) {
+	var asked atomic.Int64
+	count := func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if kind := wire.Type(req.Body[0]); kind == holdings.TypeSummary || kind == holdings.TypePull {
+					asked.Add(1)
+				}
+				return h.Serve(ctx, req)
+			})
+		}
+	}
+	simulate(t, peertest.Options{Seed: 31, Peers: 16, Configure: count}, func(t *testing.T, n *peertest.Network) {
+		time.Sleep(time.Minute)
+		asked.Store(0)
+		time.Sleep(10 * time.Minute)
+		if got := asked.Load(); got > 0 {
+			t.Errorf("%d summaries and pulls in ten idle minutes", got)
+		}
+		if got := n.Total(func(s peer.Stats) uint64 { return s.Repair.AuditsFailed }); got > 0 {
+			t.Errorf("honest peers failed %d audits", got)
+		}
+	})
+}
+
+func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 32, Peers: 20, Locators: 8}, func(t *testing.T, n *peertest.Network) {
+		const blocks = 120
+		ctx, stop := context.WithCancel(t.Context())
+		var bridge sync.WaitGroup
+		follower := n.Bridge(n.Chain.Size(), 0)
+		bridge.Go(func() { _ = follower.Run(ctx) })
+		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(pulled), n.Total(stored)
+		for range blocks {
+			n.Chain.Grow(1)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Minute)
+		stop()
+		bridge.Wait()
+		n.AwaitCopies(item.Copies, 0)
+		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(pulled)-pulledBefore, n.Total(stored)-storedBefore
+		t.Logf("%d listings; %d of %d new copies came by repair", listed, copied, kept)
+		if copied > kept/50 {
+			t.Errorf("repair pulled %d items of %d", copied, kept)
+		}
+		if listed > copied/2 {
+			t.Errorf("%d listings found %d items", listed, copied)
+		}
+	})
+}

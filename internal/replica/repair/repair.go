@@ -1,0 +1,186 @@
+// Package repair keeps every shard on eight hosts that prove it, with no
+// coordinator. Package planner makes the decisions. This one tells it what the
+// peer sees, and does the jobs that it asks for. docs/protocol/repair.md has the rules.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// Config is the parts of a peer that repair works with.
+type Config struct {
+	// Self is this peer. Its address tells which partners share its host.
+	Self     transport.Contact
+	Sharding item.Sharding
+	Store    *store.Store
+	// Folder keeps the progress of a rebuild.
+	Folder   disk.FS
+	Log      *history.Log
+	Table    *routing.Table
+	Member   *routing.Member
+	Endpoint *transport.Endpoint
+	// Verifier may be an [Indexer].
+	Verifier item.Verifier
+	Fetcher  *fetch.Fetcher
+	// Hint is told the size of each partner's log.
+	Hint   func(from transport.Contact, size uint64)
+	Logger *slog.Logger
+	// NoMirrors makes the peer offer none.
+	NoMirrors bool
+}
+
+// A plan waits for more news to gather: newsPause after any from other peers,
+// and writePause after a write, of which there are many.
+const (
+	newsPause  = 150 * time.Millisecond
+	writePause = time.Second
+)
+
+// A Repairer drives one peer's planner. The rest of the peer talks to its [Desk].
+type Repairer struct {
+	cfg  Config
+	desk *Desk
+	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
+	events chan func() bool
+	tasks  sync.WaitGroup
+
+	// That goroutine owns the rest.
+	planner   *planner.Planner
+	overlay   overlay
+	inventory inventory
+	running   map[planner.Job]*running
+}
+
+// running is what the driver keeps of a job.
+type running struct {
+	stop context.CancelFunc
+	// received and checked count a sync's bytes.
+	received, checked atomic.Int64
+}
+
+// New returns a repairer that is not yet running.
+func New(cfg Config) *Repairer {
+	r := &Repairer{
+		cfg: cfg, desk: newDesk(cfg), events: make(chan func() bool),
+		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
+	}
+	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: cfg.Table, Seed: rand.Uint64()})
+	return r
+}
+
+// Desk returns the repairer's desk.
+func (r *Repairer) Desk() *Desk { return r.desk }
+
+// Run repairs until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	defer r.tasks.Wait()
+	r.tasks.Go(func() { r.watchForLosses(ctx) })
+	timer, wake := time.NewTimer(0), time.Now()
+	defer timer.Stop()
+	for {
+		pause := newsPause
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			wake = r.plan(ctx)
+			timer.Reset(beat.Align(max(time.Until(wake), newsPause)))
+			continue
+		case event := <-r.events:
+			if !event() {
+				continue
+			}
+		case n := <-r.desk.nudges:
+			r.planner.Nudged(r.now(), n.from, n.shards)
+		case <-r.cfg.Member.Changed():
+		case <-r.desk.changed:
+			pause = writePause
+		case <-r.inventory.grown:
+			r.inventory.grown, pause = nil, writePause
+		}
+		if at := time.Now().Add(pause); at.Before(wake) {
+			wake = at
+			timer.Reset(beat.Align(pause))
+		}
+	}
+}
+
+// plan makes a plan and carries it out, and returns when the next is due.
+func (r *Repairer) plan(ctx context.Context) time.Time {
+	r.overlay.refresh()
+	for job, run := range r.running {
+		r.report(job, run)
+	}
+	local, stale := r.local()
+	ready := r.planner.Plan(r.now(), local)
+	if ready.Notice.Counts.CutOff && !r.desk.Stats().CutOff {
+		r.cfg.Logger.Warn("most peers are silent; copying slowly, in case this is a partition")
+	}
+	r.desk.post(ready.Notice, &r.inventory)
+	r.cfg.Member.Watch(ready.Watch)
+	r.cfg.Member.SetStanding(ready.Notice.Settled, ready.Notice.Mirrors)
+	for _, c := range ready.Failed {
+		r.cfg.Member.SetFailing(c, true)
+	}
+	for _, c := range ready.Passed {
+		r.cfg.Member.SetFailing(c, false)
+	}
+	for _, job := range ready.Stop {
+		r.running[job].stop()
+	}
+	for _, job := range ready.Start {
+		r.start(ctx, job)
+	}
+	return time.Now().Add(min(time.Until(stale), ready.Wake.Sub(r.now())))
+}
+
+func (r *Repairer) now() planner.Time { return r.overlay.clock(time.Now()) }
+
+func (r *Repairer) start(ctx context.Context, job planner.Job) {
+	jobCtx, stop := context.WithCancel(ctx)
+	run := &running{stop: stop}
+	r.running[job] = run
+	r.tasks.Go(func() {
+		defer stop()
+		result := r.do(jobCtx, job, run)
+		if jobCtx.Err() != nil && result.Outcome != planner.Lied {
+			result.Outcome = planner.Paused
+		}
+		r.tell(ctx, func() bool {
+			delete(r.running, job)
+			r.report(job, run)
+			return r.planner.Finish(r.now(), job, result)
+		})
+	})
+}
+
+func (r *Repairer) report(job planner.Job, run *running) {
+	if sync, ok := job.(*planner.Sync); ok {
+		r.planner.Progress(sync, run.received.Load(), run.checked.Load())
+	}
+}
+
+// tell has the goroutine of Run take an event, unless ctx ends first.
+func (r *Repairer) tell(ctx context.Context, event func() bool) bool {
+	select {
+	case r.events <- event:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

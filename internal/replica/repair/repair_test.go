@@ -1,0 +1,186 @@
+package repair_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// simulate runs a test on a network that has been loaded, and has settled.
+func simulate(t *testing.T, o peertest.Options, test func(*testing.T, *peertest.Network)) {
+	t.Helper()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, o)
+		n.AwaitCopies(item.Copies, 2*time.Minute)
+		time.Sleep(30 * time.Second)
+		test(t, n)
+	})
+}
+
+func pulled(s peer.Stats) uint64   { return s.Repair.ItemsPulled }
+func listings(s peer.Stats) uint64 { return s.Repair.Listings }
+func dropped(s peer.Stats) uint64  { return s.Repair.ShardsDropped }
+func stored(s peer.Stats) uint64   { return uint64(s.Store.Bundles.Count + s.Store.Locators.Count) }
+
+// checkFindable fails unless each item is on eight of the ten nearest peers,
+// which are those that a client asks first.
+func checkFindable(t *testing.T, n *peertest.Network) {
+	t.Helper()
+	holders := n.Sweep()
+	for _, key := range n.Keys() {
+		near := slices.DeleteFunc(n.Nearest(key)[:10], func(node *peertest.Node) bool { return !slices.Contains(holders[key], node) })
+		if len(near) < item.Copies {
+			t.Fatalf("%v is on %d of the 10 nearest peers", key, len(near))
+		}
+	}
+}
+
+func TestOneSurvivorIsEnough(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 1, Peers: 48}, func(t *testing.T, n *peertest.Network) {
+		n.Kill(n.Sweep()[item.BundleKey(7)][1:]...)
+		five := n.AwaitCopies(5, time.Minute)
+		eight := five + n.AwaitCopies(item.Copies, 2*time.Minute)
+		t.Logf("5 copies after %v, 8 after %v", five, eight)
+	})
+}
+
+func TestCopiesAreOnDistinctHosts(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 2, Peers: 36, PeersPerHost: 3}, func(_ *testing.T, n *peertest.Network) {
+		n.Kill(n.Nodes[9:18]...)
+		n.AwaitCopies(item.Copies, 2*time.Minute)
+	})
+}
+
+func TestReturningDisksCatchUp(t *testing.T) {
+	faults := map[string]func(n *peertest.Network, node *peertest.Node, old *disktest.Mem){
+		"empty":   func(_ *peertest.Network, node *peertest.Node, _ *disktest.Mem) { node.Disk = disktest.NewMem() },
+		"old":     func(_ *peertest.Network, node *peertest.Node, old *disktest.Mem) { node.Disk = old },
+		"damaged": func(n *peertest.Network, node *peertest.Node, _ *disktest.Mem) { node.Disk.Corrupt(n.Rand, 16) },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, peertest.Options{Seed: 3, Peers: 16, Blocks: 48}, func(t *testing.T, n *peertest.Network) {
+				nodes, old := n.Some(5), map[*peertest.Node]*disktest.Mem{}
+				for _, node := range nodes {
+					old[node] = node.Disk.Clone()
+				}
+				n.Chain.Grow(48)
+				if err := n.Publish(t.Context(), 49, 96); err != nil {
+					t.Fatal(err)
+				}
+				n.Kill(nodes...)
+				for _, node := range nodes {
+					fault(n, node, old[node])
+				}
+				n.Start(nodes...)
+				n.AwaitCopies(item.Copies, 2*time.Minute)
+				time.Sleep(time.Minute)
+				checkFindable(t, n)
+			})
+		})
+	}
+}
+
+func TestDamageUnderARunningPeerIsMended(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 4, Peers: 16}, func(t *testing.T, n *peertest.Network) {
+		for _, node := range n.Some(8) {
+			node.Disk.Corrupt(n.Rand, 16)
+		}
+		if _, fewest := n.Fewest(); fewest >= item.Copies {
+			t.Fatal("the damage cost no copy")
+		}
+		n.AwaitCopies(item.Copies, 3*time.Minute)
+	})
+}
+
+func TestDataFollowsAFloodOfJoins(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 5, Peers: 12}, func(t *testing.T, n *peertest.Network) {
+		for range 48 {
+			n.Join()
+		}
+		time.Sleep(2 * time.Minute)
+		checkFindable(t, n)
+		if got := n.Total(dropped); got > 0 {
+			t.Errorf("peers with room dropped %d shards", got)
+		}
+	})
+}
+
+func TestChurnLosesNothing(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 6, Peers: 20, Blocks: 48}, func(t *testing.T, n *peertest.Network) {
+		// The bootstrap peers go last, since newcomers need one.
+		for _, node := range slices.Backward(n.Nodes[1:]) {
+			n.Kill(node)
+			n.Join()
+			time.Sleep(15 * time.Second)
+		}
+		n.AwaitCopies(item.Copies, time.Minute)
+		time.Sleep(30 * time.Second)
+		checkFindable(t, n)
+	})
+}
+
+// Items of an open epoch are proved from the epoch's header hashes. If the chain
+// moves on by whole epochs while no bridge runs, no peer sees the last of them.
+func TestOldItemsOutliveAGapBetweenBridges(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 7, Peers: 16, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
+		n.Chain.Grow(3 * history.EpochSize)
+		newest := n.Chain.Size() - 1
+		if err := n.Publish(t.Context(), newest, newest); err != nil {
+			t.Fatal(err)
+		}
+		n.Kill(n.Some(4)...)
+		time.Sleep(90 * time.Second)
+		holders := n.Sweep()
+		for block := uint64(1); block <= 32; block++ {
+			if got := len(holders[item.BundleKey(block)]); got < item.Copies {
+				t.Fatalf("block %d has %d copies", block, got)
+			}
+		}
+	})
+}
+
+// A holder that lists an item and never sends it must not hold up the rest.
+func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
+	withheld := store.Range{From: 1, To: 2}
+	withhold := func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if pull, err := holdings.ParsePull(req.Body); err == nil && pull.Kind == item.Bundle && pull.Blocks[0].From < withheld.To {
+					pull.Blocks[0].From = min(withheld.To, pull.Blocks[0].To)
+					req.Body = pull.Append(nil)
+				}
+				return h.Serve(ctx, req)
+			})
+		}
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, Configure: withhold})
+		n.Kill(n.Sweep()[item.BundleKey(1)][:3]...)
+		time.Sleep(2 * time.Minute)
+		holders := n.Sweep()
+		for _, key := range n.Keys()[1:] {
+			if len(holders[key]) < item.Copies {
+				t.Fatalf("%v has %d copies", key, len(holders[key]))
+			}
+		}
+		before := n.Total(listings)
+		time.Sleep(2 * time.Minute)
+		if got := n.Total(listings) - before; got > 2*16 { // the wait is 80 s or more by now
+			t.Errorf("%d more listings in two minutes", got)
+		}
+	})
+}

@@ -1,0 +1,317 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+// rescueTime is the longest that a last copy may wait for four more, beyond the time that its holder's line needs.
+const rescueTime = 45 * time.Second
+
+// each runs a case on several seeds.
+func each(t *testing.T, seeds uint64, o options, test func(*testing.T, *world)) {
+	t.Helper()
+	for o.seed = *firstFlag; o.seed < *firstFlag+seeds*(*repeatFlag); o.seed++ {
+		o := o
+		t.Run(fmt.Sprint(o.seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(o)
+			if test(t, w); w.violation != nil {
+				t.Error(w.violation)
+			}
+		})
+	}
+}
+
+// await lets time pass until every shard has so many copies.
+func (w *world) await(t *testing.T, copies int, limit time.Duration) {
+	t.Helper()
+	for began := w.now; w.violation == nil; {
+		w.run(time.Second)
+		i := slices.IndexFunc(w.shards, func(r shardRecord) bool { return r.copies < copies || r.unreachable != 0 && !w.splitOff })
+		if i < 0 {
+			t.Logf("%d copies after %v of %v", copies, w.now-began, limit.Round(time.Second))
+			return
+		} else if w.now-began >= limit {
+			t.Fatalf("after %v, shard %d has %d copies, want %d%s", limit, i, w.shards[i].copies, copies, w.describe(item.Shard(i)))
+		}
+	}
+}
+
+// lineTime returns how long the slowest holder needs to send, once, the shards that it is left the only holder of.
+func (w *world) lineTime() (longest time.Duration) {
+	w.check()
+	for _, n := range w.nodes {
+		var lone int64
+		for _, shard := range n.stored() {
+			if n.counts(shard) && w.shards[shard].copies == 1 {
+				lone += w.bytes(n.has(shard))
+			}
+		}
+		longest = max(longest, time.Duration(lone)*time.Second/time.Duration(n.speed))
+	}
+	return longest
+}
+
+func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
+	for name, o := range map[string]options{
+		"among liars":  {peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2},
+		"heavy shards": {peers: 48, shardBits: 7, bundleSize: 500_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 4, o, func(t *testing.T, w *world) {
+				survivor, _ := w.strand(w.anyShard())
+				survivor.speed = 10e6 / 8
+				w.excuseAll(w.lineTime())
+				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+				w.await(t, item.Copies, repairTime)
+			})
+		})
+	}
+}
+
+func TestACrowdNeverCountsAsAllEight(t *testing.T) {
+	for _, count := range []int{20, 300} {
+		for name, share := range map[string]float64{"packed": 1e-4, "spread": 1} {
+			t.Run(fmt.Sprint(count, " ", name), func(t *testing.T) {
+				each(t, 1, options{peers: 60, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+					const shard = 5
+					w.surround(shard, count, share, honest)
+					w.run(2 * time.Minute)
+					survivor, _ := w.strand(shard)
+					survivor.retiring = true // which the checker lets it do only on the proof of others
+					w.await(t, holdings.Plenty, rescueTime)
+					w.await(t, item.Copies, repairTime)
+					if w.run(time.Minute); w.retired != 1 {
+						t.Error("the survivor has not retired")
+					}
+				})
+			})
+		}
+	}
+}
+
+// Peers that are replaced stay in the table for a while, so the network is remembered as larger than it is.
+func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
+	each(t, 4, options{peers: 48, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard = 2
+		var visitors []*node
+		for range w.peers {
+			visitors = append(visitors, w.join(w.draw()))
+		}
+		w.run(time.Minute)
+		for _, n := range visitors {
+			n.die()
+		}
+		w.run(repairTime)
+		w.surround(shard, 20, 1, honest)
+		w.run(2 * time.Minute)
+		w.strand(shard)
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+// In a small network, a crowd at the far end from a shard leaves too few hosts outside crowded shells.
+func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
+	each(t, 4, options{peers: 16, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard, opposite = 2, 5
+		w.surround(opposite, 30, 1e-3, forget)
+		w.run(2 * time.Minute)
+		for _, n := range slices.Clone(w.shards[shard].holders[:4]) {
+			n.die()
+		}
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+func TestFullPeersUseUpNoPlace(t *testing.T) {
+	each(t, 2, options{peers: item.Copies, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		first := slices.Clone(w.nodes)
+		for i := range 250 + item.Copies - 1 {
+			s := w.draw()
+			if i < 250 {
+				s.capacity = 1
+			}
+			w.join(s)
+		}
+		w.run(20 * time.Second)
+		for _, n := range first[1:] {
+			n.die()
+		}
+		w.await(t, holdings.Plenty, rescueTime)
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+// Every holder but one trickles, so they could fill all the slots of each new holder.
+func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
+	each(t, 4, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		holders := slices.Clone(w.shards[0].holders)
+		for _, n := range holders[1:] {
+			n.behaviour = trickle
+		}
+		holders[0].speed = slowSpeed
+		w.excuseAll(auditTime)
+		for !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.jobs) > 0 && n.notice.Counts.Behind > 0 }) {
+			w.run(time.Second)
+		}
+		w.await(t, holdings.Plenty, w.lineTime()+10*time.Minute)
+	})
+}
+
+// The last holder fails audits for its speed, so the recruits that wait for it seem to have all that there is.
+func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
+	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		survivor, killed := w.strand(w.anyShard())
+		for range killed {
+			w.recruit()
+		}
+		survivor.speed = slowSpeed
+		w.excuseAll(survivor.slowLineTime())
+		for end := w.now + w.lineTime() + repairTime; w.now < end; {
+			var pulls []*job
+			for _, n := range w.nodes {
+				pulls = append(pulls, slices.DeleteFunc(slices.Clone(n.jobs), func(j *job) bool { return j.flow != slowSpeed })...)
+			}
+			w.run(100 * time.Millisecond)
+			for _, j := range pulls {
+				shard := j.Job.(*planner.Sync).Claim.Shard
+				if j.ended && j.flow != 0 && w.shards[shard].copies == 1 && j.n.notice.Standing(shard).State != planner.Owned {
+					t.Fatalf("at %v, %v gave shard %d up while its last copy was coming", w.now, j.n, shard)
+				}
+			}
+		}
+		w.await(t, holdings.Plenty, 0)
+	})
+}
+
+func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsPlace(t *testing.T) {
+	each(t, 2, options{peers: 20, shardBits: 4, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		faulty := w.nodes[0]
+		faulty.faulty = true
+		whole := faulty.notice.Counts.Shards
+		for _, n := range slices.Clone(w.nodes[1:5]) {
+			n.die()
+		}
+		w.await(t, item.Copies, 2*time.Minute)
+		if got := faulty.notice.Counts.Shards; got != whole {
+			t.Errorf("it owns %d shards, and had %d whole ones", got, whole)
+		}
+	})
+}
+
+// Every holder of a shard leaves at once, and none may count another.
+func TestPeersThatLeaveTogetherDoNotCountEachOther(t *testing.T) {
+	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		leavers := slices.Clone(w.shards[0].holders)
+		for _, n := range leavers {
+			n.retiring = true
+			n.planSoon(w.between(0, time.Second))
+		}
+		if w.run(3 * time.Minute); w.retired != len(leavers) {
+			t.Errorf("%d of %d have retired", w.retired, len(leavers))
+		}
+		w.await(t, item.Copies, 0)
+	})
+}
+
+// The other holders have passed their audits, and all but the nearest stop serving just as the proof begins.
+func TestNothingIsHandedToTurncoats(t *testing.T) {
+	each(t, 2, options{peers: 24, shardBits: 1, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		holders := slices.Clone(w.shards[0].holders)
+		holders[0].retiring = true
+		holders[0].planSoon(0)
+		for w.violation == nil && !slices.ContainsFunc(holders[0].notice.Shards, func(s planner.Standing) bool { return s.State == planner.Proving }) {
+			w.run(10 * time.Millisecond)
+		}
+		for _, n := range holders[2:] {
+			n.behaviour = forget
+		}
+		w.excuseAll(auditTime)
+		if w.run(10 * time.Minute); w.retired != 1 {
+			t.Error("it has not retired, once others had the shard")
+		}
+	})
+}
+
+func TestTheSmallSideOfAPartitionMakesTwoCopiesAndThenAll(t *testing.T) {
+	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
+		w.run(100 * time.Second)
+		copies := 0
+		for _, r := range w.shards {
+			if r.copies < item.Copies { // which is what a shard with none in reach counts as
+				copies += r.copies
+			}
+		}
+		if copies > 3*len(w.shards) {
+			t.Errorf("%d copies of %d shards", copies, len(w.shards))
+		}
+		w.await(t, item.Copies, 8*time.Minute)
+	})
+}
+
+func TestASettledNetworkOnlyAudits(t *testing.T) {
+	each(t, 1, options{peers: 40, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		for range 3600 {
+			w.run(time.Second)
+			for _, n := range w.nodes {
+				for _, j := range n.jobs {
+					if _, ok := j.Job.(*planner.Audit); !ok {
+						t.Fatalf("%v runs a %T", n, j.Job)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestThousandsOfPeersLoseAFifth(t *testing.T) {
+	each(t, 1, options{peers: *peersFlag, shardBits: 10, bundleSize: 170_000, liars: 0.2, tight: 0.1, loss: 0.002}, func(t *testing.T, w *world) {
+		w.churn(time.Hour)
+		for range w.peers / 5 {
+			w.any().die()
+		}
+		w.run(repairTime + time.Second)
+		t.Logf("back to 5 copies: %s; to 8: %s", spread(w.rescues), spread(w.repairs))
+	})
+}
+
+func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
+	each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		const stranded, written = 1 << 9, 1<<10 | 1<<11
+		shard := w.anyShard()
+		owners := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.has(shard) == 0 })
+		far := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
+		far.set(shard, firstItems)
+		w.run(3 * time.Minute)
+
+		var fill func()
+		fill = func() {
+			for _, n := range owners {
+				n.set(shard, n.has(shard)|written)
+				n.disk[shard].filledAt = w.now
+				n.changed()
+			}
+			w.after(fillingFor/2, fill)
+		}
+		w.shards[shard].published |= written
+		w.disturb(shard, 0)
+		fill()
+		w.run(2 * fillingFor)
+
+		far.set(shard, firstItems|stranded)
+		w.shards[shard].published |= stranded
+		w.disturb(shard, 0)
+		w.run(rescueTime)
+		if owners = slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&stranded == 0 }); len(owners) < holdings.Plenty {
+			t.Errorf("%d owners have the item%s", len(owners), w.describe(shard))
+		}
+	})
+}

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+const (
+	// repairTime is how long a shard may be short of eight copies after the last fault that touched it.
+	repairTime = 5 * time.Minute
+	// mostJobs is more than a planner's bounds allow, with a nudge for every peer that it watches.
+	mostJobs = 400
+)
+
+// A checker sees every disk. It holds the planners to two rules: no copy goes
+// without proof, and a shard with a copy in reach gets back to eight.
+type checker struct {
+	shards    []shardRecord
+	touched   []item.Shard
+	violation error
+
+	dropped, retired int
+	// lost counts the items whose last copy a fault took before repair was due.
+	lost int
+	// repairs and rescues hold how long shards were under eight and five copies, from the last fault.
+	repairs, rescues []time.Duration
+}
+
+type shardRecord struct {
+	// published is the items that should exist, and holders the nodes that have had any.
+	published items
+	holders   []*node
+	touched   bool
+	// copies is those in reach of the item that has fewest, but for the unreachable, which have none.
+	copies      int
+	unreachable items
+	// disturbedAt is the time of the last fault that touched it, and excusedUntil the end of any that is slow to show.
+	disturbedAt, excusedUntil time.Duration
+	watched                   bool
+	// damage holds what faults have lately taken from disks, which a proof may have seen.
+	damage []damage
+}
+
+type damage struct {
+	host netip.Addr
+	items
+	at time.Duration
+}
+
+func (w *world) violate(format string, args ...any) {
+	if w.violation == nil {
+		w.violation = fmt.Errorf("seed %d, at %v: %s", w.seed, w.now.Round(time.Second), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) touch(shard item.Shard) {
+	if r := &w.shards[shard]; !r.touched {
+		r.touched, w.touched = true, append(w.touched, shard)
+	}
+}
+
+// disturb starts a shard's time for repair again, after a delay for a fault that takes time to show.
+func (w *world) disturb(shard item.Shard, delay time.Duration) {
+	r := &w.shards[shard]
+	r.disturbedAt, r.excusedUntil = w.now, max(r.excusedUntil, w.now+delay)
+	w.touch(shard)
+}
+
+// counts reports whether a node's copy of a shard is one that a client could read, and that no one owner could take away.
+func (n *node) counts(shard item.Shard) bool {
+	return n.up && !n.paused && !n.apart && n.behaviour.serves() && n.crowdAt != int(shard)
+}
+
+// fewest returns the copies of the rarest of some items that has any, and the items that have none.
+func fewest(of items, copies []damage) (least int, none items) {
+	// atLeast[i] holds the items that are on over i hosts.
+	var atLeast [item.Copies]items
+	for i, c := range copies {
+		for _, other := range copies[:i] {
+			if other.host == c.host {
+				c.items &^= other.items
+			}
+		}
+		for k := len(atLeast) - 1; k > 0; k-- {
+			atLeast[k] |= atLeast[k-1] & c.items
+		}
+		atLeast[0] |= c.items
+	}
+	for least < len(atLeast) && of&atLeast[0]&^atLeast[least] == 0 {
+		least++
+	}
+	return least, of &^ atLeast[0]
+}
+
+// check looks at the shards that the last event has touched.
+func (w *world) check() {
+	for _, shard := range w.touched {
+		r := &w.shards[shard]
+		r.touched = false
+		r.holders = slices.DeleteFunc(r.holders, func(n *node) bool { return n.has(shard) == 0 || n.gone && !slices.Contains(w.nodes, n) })
+		var inReach []damage
+		var kept, mirrored items
+		for _, n := range r.holders {
+			if !n.gone {
+				kept |= n.has(shard)
+			}
+			if n.counts(shard) && n.mirrors(shard) {
+				mirrored |= n.has(shard)
+			} else if n.counts(shard) {
+				inReach = append(inReach, damage{host: n.host, items: n.has(shard)})
+			}
+		}
+		w.lost += (r.published &^ kept).count()
+		r.published &= kept
+		before := r.copies
+		if r.copies, r.unreachable = fewest(r.published, inReach); r.unreachable&mirrored != 0 {
+			r.copies, r.unreachable = 0, r.unreachable&^mirrored
+		}
+		if before != r.copies {
+			w.trace(shard, "%d copies", r.copies)
+		}
+		if took := w.now - r.disturbedAt; r.excusedUntil <= r.disturbedAt && took > 0 {
+			if before < item.Copies && r.copies == item.Copies {
+				w.repairs = append(w.repairs, took)
+			}
+			if before < holdings.Plenty && r.copies >= holdings.Plenty {
+				w.rescues = append(w.rescues, took)
+			}
+		}
+		if r.copies < item.Copies && !r.watched {
+			w.awaitRepair(shard)
+		}
+	}
+	w.touched = w.touched[:0]
+}
+
+func (w *world) awaitRepair(shard item.Shard) {
+	r := &w.shards[shard]
+	left := r.excusedUntil + repairTime - w.now
+	if r.watched = r.copies < item.Copies; r.watched && left > 0 {
+		w.after(left, func() { w.awaitRepair(shard) })
+	} else if r.watched {
+		w.violate("shard %d has had %d copies for too long%s", shard, r.copies, w.describe(shard))
+	}
+}
+
+// checkProved is called when a node lets go of its copy.
+func (w *world) checkProved(n *node, shard item.Shard) {
+	if n.has(shard)&^n.proved[shard] != 0 {
+		w.violate("%v let shard %d go without a proof", n, shard)
+	}
+}
+
+// checkCopies sees whether others really have what a node has proved, apart from faults since the proof began.
+func (w *world) checkCopies(n *node, shard item.Shard, needed int) {
+	r, began := &w.shards[shard], n.provedAt[shard]
+	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > repairTime })
+	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < began })
+	for _, other := range r.holders {
+		if other != n && (other.counts(shard) || other.apart && other.up || other.failedAt >= began) && other.crowdAt != int(shard) {
+			copies = append(copies, damage{host: other.host, items: other.has(shard)})
+		}
+	}
+	if least, none := fewest(n.proved[shard], copies); none != 0 || least < needed {
+		w.violate("%v let shard %d go without %d other copies%s", n, shard, needed, w.describe(shard))
+	}
+}
+
+func (w *world) checkPlan(n *node) {
+	if len(n.jobs) > mostJobs {
+		w.violate("%v runs %d jobs", n, len(n.jobs))
+	}
+	for _, j := range n.jobs {
+		if _, pulls := j.Job.(*planner.Sync); pulls && !j.ended && n.faulty {
+			w.violate("%v pulls to a faulty disk", n)
+		}
+	}
+}
+
+// describe lists the peers nearest to a shard.
+func (w *world) describe(shard item.Shard) (text string) {
+	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, 40) {
+		n := w.byID[c.ID]
+		text += fmt.Sprintf("\n%v up %v behaviour %d crowd %d speed %d spare %d faulty %v has %x: %+v",
+			n, n.up, n.behaviour, n.crowdAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.notice.Standing(shard))
+	}
+	return text
+}

@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+const (
+	trickleSpeed = 2000
+	syncTurn     = 30 * time.Second
+	stallTimeout = time.Minute
+)
+
+// A job is one that a node is doing.
+type job struct {
+	planner.Job
+	n     *node
+	began time.Duration
+	ended bool
+	// A sync has stored so many items and bytes. More has been coming since flowAt, at flow bytes a second.
+	items   int
+	checked int64
+	flowAt  time.Duration
+	flow    int64
+}
+
+func (n *node) begin(started planner.Job) {
+	w, j := n.w, &job{Job: started, n: n, began: n.w.now}
+	n.jobs = append(n.jobs, j)
+	var peer transport.Contact
+	switch job := started.(type) {
+	case *planner.Poll:
+		peer = job.Peer
+		j.call(peer, func(other *node) { j.end(planner.Result{Summary: other.summary(job.Request, n)}) })
+	case *planner.Nudge:
+		peer = job.Peer
+		j.call(peer, func(other *node) {
+			for _, shard := range job.Shards {
+				w.trace(shard, "%v nudges %v", n, other)
+			}
+			other.planner.Nudged(w.clock(), n.Contact, job.Shards)
+			other.planSoon(newsPause)
+			j.end(planner.Result{})
+		})
+	case *planner.Audit:
+		peer = job.Peer
+		j.call(peer, func(other *node) { j.audit(job, other) })
+	case *planner.Sync:
+		peer = job.Peer
+		w.trace(job.Claim.Shard, "%v syncs from %v, for %d copies; salvage %v", n, w.byID[peer.ID], job.Copies, job.Salvage)
+		if n.behaviour == squat {
+			j.after(time.Hour, func() { j.end(planner.Result{Outcome: planner.Unwritten}) })
+		} else {
+			j.pull(job, 0)
+		}
+	case *planner.Proof:
+		j.prove(job)
+	case *planner.Drop:
+		j.after(n.roundTrip(), func() { j.drop(job) })
+	}
+	w.digest = bits.RotateLeft64(w.digest, 7)*31 + uint64(w.now) ^ uint64(n.ID)*3 ^ uint64(peer.ID)
+}
+
+func (j *job) after(wait time.Duration, do func()) {
+	j.n.later(wait, func() {
+		if !j.ended {
+			do()
+		}
+	})
+}
+
+func (j *job) call(to transport.Contact, answer func(*node)) {
+	n, other := j.n, j.n.w.byID[to.ID]
+	j.after(n.roundTrip(), func() {
+		if n.reaches(other) && n.w.random.Float64() >= n.w.loss {
+			answer(other)
+		} else {
+			j.fail(callTimeout, planner.Unanswered)
+		}
+	})
+}
+
+func (j *job) fail(wait time.Duration, outcome planner.Outcome) {
+	j.after(wait, func() { j.end(planner.Result{Outcome: outcome}) })
+}
+
+func (j *job) stop() {
+	j.ended = true
+	j.n.later(0, func() { j.end(planner.Result{Outcome: planner.Paused}) })
+}
+
+func (j *job) report() {
+	if sync, ok := j.Job.(*planner.Sync); ok {
+		j.n.planner.Progress(sync, j.checked+int64(max(j.n.w.now-j.flowAt, 0).Seconds()*float64(j.flow)), j.checked)
+	}
+}
+
+func (j *job) end(result planner.Result) {
+	n := j.n
+	if !slices.Contains(n.jobs, j) {
+		return
+	}
+	j.report()
+	j.ended, result.Items = true, j.items
+	n.jobs = slices.DeleteFunc(n.jobs, func(other *job) bool { return other == j })
+	if sync, ok := j.Job.(*planner.Sync); ok {
+		n.w.trace(sync.Claim.Shard, "%v has %d items from %v: outcome %d", n, j.items, n.w.byID[sync.Peer.ID], result.Outcome)
+	}
+	if n.planner.Finish(n.w.clock(), j.Job, result) {
+		n.planSoon(newsPause)
+	}
+}
+
+// read returns how a read of some items from a node ends, and when.
+func (n *node) read(shard item.Shard, wanted items) (planner.Outcome, time.Duration) {
+	size := n.w.bytes(wanted)
+	took := time.Duration(size) * time.Second / time.Duration(n.speed)
+	switch {
+	case n.behaviour == junk:
+		return planner.Lied, 0
+	case n.behaviour == stall, n.behaviour == trickle, took > audit.Allowance(size):
+		return planner.Late, audit.Allowance(min(size, audit.Credit))
+	case !n.behaviour.serves(), n.behaviour == feign && n.mirrors(shard), wanted&^n.has(shard) != 0:
+		return planner.Failed, 0
+	}
+	return planner.Done, took
+}
+
+// oneOf draws an item of each kind from a set.
+func (w *world) oneOf(set items) (drawn items) {
+	for _, kind := range [...]items{set & bundles, set &^ bundles} {
+		if kind != 0 {
+			for range w.random.IntN(kind.count()) {
+				kind &= kind - 1
+			}
+			drawn |= kind & -kind
+		}
+	}
+	return drawn
+}
+
+func (j *job) audit(a *planner.Audit, other *node) {
+	w := j.n.w
+	claims := slices.DeleteFunc(slices.Clone(a.Claims), func(c holdings.Claim) bool { return c.Contents.Count() == 0 })
+	if len(claims) == 0 {
+		w.violate("%v made an audit of nothing", j.n)
+		return
+	}
+	claim := claims[w.random.IntN(len(claims))]
+	outcome, took := other.read(claim.Shard, w.oneOf(itemsOf(claim.Contents)))
+	j.fail(took+2*j.n.roundTrip(), outcome)
+}
+
+// pull gets the next batch of a sync, which has been refused so many times.
+func (j *job) pull(sync *planner.Sync, refused int) {
+	n, w, shard := j.n, j.n.w, sync.Claim.Shard
+	j.call(sync.Peer, func(other *node) {
+		lacking := itemsOf(sync.Claim.Contents) &^ n.has(shard)
+		var batch items
+		for rest := lacking & other.has(shard); rest != 0 && (batch == 0 || w.bytes(batch|rest&-rest) <= holdings.PullSize); rest &= rest - 1 {
+			batch |= rest & -rest
+		}
+		demand := holdings.Demand{From: n.Addr, Shard: shard, Copies: other.notice.Standing(shard).Likely, Size: w.bytes(other.has(shard)), Mirror: sync.Mirror}
+		switch {
+		case lacking == 0:
+			j.end(planner.Result{})
+		case w.now-j.began > syncTurn && w.now-j.began < audit.Allowance(j.checked):
+			j.end(planner.Result{Outcome: planner.Paused})
+		case other.behaviour == junk:
+			j.end(planner.Result{Outcome: planner.Lied})
+		case other.behaviour == stall:
+			j.fail(stallTimeout, planner.Late)
+		case other.behaviour == trickle:
+			j.flowAt, j.flow = w.now, trickleSpeed
+			j.fail(item.MaxSize/trickleSpeed*time.Second, planner.Failed)
+		case batch == 0 || !other.behaviour.serves():
+			j.end(planner.Result{Outcome: planner.Failed})
+		case other.uplink.Admits(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand):
+			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
+			j.receive(sync, other, batch)
+		case j.items > 0 && refused < 10:
+			j.after(300*time.Millisecond, func() { j.pull(sync, refused+1) })
+		default:
+			j.end(planner.Result{Outcome: planner.Busy})
+		}
+	})
+}
+
+func (j *job) receive(sync *planner.Sync, from *node, batch items) {
+	n, w, size := j.n, j.n.w, j.n.w.bytes(batch)
+	j.flowAt, j.flow = max(from.lineFree, w.now), int64(from.speed)
+	from.lineFree = j.flowAt + time.Duration(size)*time.Second/time.Duration(from.speed)
+	j.after(from.lineFree-w.now, func() {
+		switch j.flow = 0; {
+		case !n.reaches(from):
+			j.fail(callTimeout, planner.Unanswered)
+		case !n.set(sync.Claim.Shard, n.has(sync.Claim.Shard)|batch):
+			j.end(planner.Result{Outcome: planner.Unwritten})
+		default:
+			j.items, j.checked, w.pulled = j.items+batch.count(), j.checked+size, w.pulled+size
+			j.pull(sync, 0)
+		}
+	})
+}
+
+// prove asks each holder at a moment of its own, as real calls do.
+func (j *job) prove(proof *planner.Proof) {
+	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
+	if n.notice.Standing(shard).State == planner.Owned {
+		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
+	}
+	left := len(proof.Holders)
+	n.provedAt[shard] = w.now
+	for _, holder := range proof.Holders {
+		j.call(holder, func(other *node) {
+			claim, ok := other.summary(holdings.SummaryRequest{Limit: 1, Near: shard}, n).Claim(shard)
+			outcome, took := other.read(shard, w.oneOf(ours))
+			if !ok || claim.Surplus || ours&^itemsOf(claim.Contents) != 0 {
+				outcome, took = planner.Lacking, 0
+			}
+			j.after(took+2*n.roundTrip(), func() {
+				if left--; outcome != planner.Done {
+					j.end(planner.Result{Outcome: outcome, Culprit: holder.ID})
+				} else if left == 0 {
+					n.proved[shard] = ours
+					w.checkCopies(n, shard, holdings.Plenty)
+					j.end(planner.Result{})
+				}
+			})
+		})
+	}
+}
+
+func (j *job) drop(drop *planner.Drop) {
+	n, shard := j.n, drop.Held.Shard
+	if n.has(shard) != itemsOf(drop.Held.Contents) {
+		j.end(planner.Result{Outcome: planner.Failed})
+		return
+	}
+	n.w.trace(shard, "%v drops it", n)
+	n.w.checkProved(n, shard)
+	n.w.checkCopies(n, shard, item.Copies)
+	n.w.dropped++
+	n.set(shard, 0)
+	delete(n.proved, shard)
+	j.end(planner.Result{})
+}

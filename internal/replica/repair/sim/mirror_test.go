@@ -1,0 +1,375 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+var upkeepFlag = flag.Duration("upkeep", 0, "measure what mirrors add to copying, over so much churn")
+
+// sites are far apart, and have 40, 35, 20 and 5% of the peers.
+var sites = [...]struct {
+	axes    [3]byte
+	percent uint64
+}{{[3]byte{0, 0, 0}, 40}, {[3]byte{25, 0, 0}, 75}, {[3]byte{50, 30, 0}, 95}, {[3]byte{40, 0, 40}, 100}}
+
+func (n *node) place() (place hint.Place) {
+	for _, s := range sites {
+		if n.w.spread && (uint64(n.ID)+n.moved)%100 < s.percent {
+			return hint.From([hint.Size]byte{s.axes[0], s.axes[1], s.axes[2], 20}).Place
+		}
+	}
+	return place
+}
+
+func (n *node) hints() planner.Hints {
+	if !n.w.spread {
+		return nil
+	}
+	return n
+}
+
+// heed passes on the verdicts and the standing that a plan has given.
+func (n *node) heed(ready planner.Ready) {
+	for i, c := range slices.Concat(ready.Failed, ready.Passed) {
+		other := n.w.byID[c.ID]
+		other.accusers = slices.DeleteFunc(other.accusers, func(a *node) bool { return a == n || a.gone })
+		if i < len(ready.Failed) {
+			other.accusers = append(other.accusers, n)
+		}
+		other.advertise()
+	}
+	n.advertise()
+}
+
+// advertise brings every table's hint of a node up to date. Two accusers are believed.
+func (n *node) advertise() {
+	h := hint.Hint{Place: n.place(), Settled: n.notice.Settled, Mirrors: n.notice.Mirrors, Failing: len(n.accusers) >= 2}
+	if h != n.hint {
+		n.hint = h
+		n.w.hints++
+	}
+}
+
+// Walk and HintsVersion implement [planner.Hints].
+func (n *node) Walk(point uint64, count int) (walk []hint.Entry) {
+	for _, c := range n.Nearest(point, count) {
+		walk = append(walk, hint.Entry{Contact: c, Hint: n.w.byID[c.ID].hint})
+	}
+	return walk
+}
+
+func (n *node) HintsVersion() uint64 { return n.w.version + n.w.hints }
+
+func (n *node) mirrors(shard item.Shard) bool {
+	return n.notice.Standing(shard).State == planner.Mirror
+}
+
+// expected returns the mirrors that a client would ask for a shard.
+func (w *world) expected(shard item.Shard) (nodes []*node) {
+	client := &node{w: w}
+	durable, mirrors := hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host)
+	for _, e := range append(durable, mirrors...) {
+		if n := w.byID[e.ID]; e.Mirrors && n.notice.Standing(shard).State != planner.Owned {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// lacking counts the expected mirrors that do not have all of their shard, and all of them.
+func (w *world) lacking() (lacking, all int) {
+	for shard, r := range w.shards {
+		for _, n := range w.expected(item.Shard(shard)) {
+			if all++; n.has(item.Shard(shard)) != r.published {
+				lacking++
+			}
+		}
+	}
+	return lacking, all
+}
+
+func (w *world) requireMirrors(t *testing.T) {
+	t.Helper()
+	if lacking, all := w.lacking(); lacking > 0 || all < 2*len(w.shards) {
+		t.Fatalf("%d of %d mirrors are not whole", lacking, all)
+	}
+}
+
+var mirrored = options{peers: 200, shardBits: 8, bundleSize: 20_000, spread: true}
+
+func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		w.requireMirrors(t)
+		_, expected := w.lacking()
+		kept, watched := 0, 0
+		for _, n := range w.nodes {
+			kept, watched = kept+n.notice.Counts.Mirrors, watched+len(n.watch)
+			if c := n.notice.Counts; c.MirrorsDue > 0 || c.Behind > 0 {
+				t.Errorf("%v: %+v", n, c)
+			}
+		}
+		if t.Logf("%d mirrors for %d expected; a peer watches %d", kept, expected, watched/w.peers); kept > expected*21/20 {
+			t.Fail()
+		}
+		for shard := range w.shards {
+			w.publish(item.Shard(shard), 1<<8|1<<40, item.Copies)
+		}
+		w.run(time.Minute)
+		w.requireMirrors(t)
+	})
+}
+
+func TestMirrorsNeverCountAsCopies(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		const shard = 7
+		for _, n := range w.expected(shard) {
+			summary := n.summary(holdings.SummaryRequest{}, n)
+			if claim, _ := summary.Claim(shard); !claim.Surplus || !claim.Mirror {
+				t.Errorf("%v claims %+v", n, claim)
+			}
+		}
+		owners := func(shard item.Shard) []*node {
+			return slices.DeleteFunc(slices.Clone(w.shards[shard].holders), func(n *node) bool { return n.mirrors(shard) })
+		}
+		watched := 0
+		for _, n := range w.nodes {
+			for _, s := range n.notice.Shards {
+				if s.State != planner.Owned {
+					continue
+				}
+				if slices.ContainsFunc(n.watch, func(c transport.Contact) bool { return w.byID[c.ID].mirrors(s.Shard) }) {
+					watched++
+				}
+				if s.Likely > len(owners(s.Shard)) {
+					t.Fatalf("%v counts %+v, of %d copies", n, s, len(owners(s.Shard)))
+				}
+			}
+		}
+		if watched == 0 {
+			t.Error("no owner knows of a mirror")
+		}
+		for _, n := range owners(shard)[2:] {
+			n.die()
+		}
+		w.await(t, item.Copies, repairTime) // the checker counts no mirror
+	})
+}
+
+func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
+	o := mirrored
+	o.liars = 0.2
+	each(t, 2, o, func(t *testing.T, w *world) {
+		shard := w.anyShard()
+		honestOnes := slices.DeleteFunc(w.expected(shard), func(n *node) bool { return n.behaviour != honest })
+		last := honestOnes[len(honestOnes)-1]
+		for _, n := range slices.Clone(w.shards[shard].holders) {
+			if n != last && n.counts(shard) {
+				n.die()
+			}
+		}
+		if w.run(20 * time.Second); last.notice.Standing(shard).Followed && w.shards[shard].copies == 0 {
+			t.Error("the last copy leaves no pointers")
+		}
+		w.await(t, holdings.Plenty, rescueTime-20*time.Second)
+		if w.await(t, item.Copies, repairTime); w.shards[shard].published != firstItems {
+			t.Error("items were lost")
+		}
+	})
+}
+
+func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		shard := w.anyShard()
+		w.expected(shard)[1].set(shard, firstItems|1<<9)
+		w.shards[shard].published |= 1 << 9
+		w.disturb(shard, 0)
+		w.await(t, item.Copies, rescueTime)
+	})
+}
+
+func TestLostMirrorsCostNoCopyAndComeBack(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			for _, shard := range n.stored() {
+				if n.mirrors(shard) {
+					n.damage(shard, ^items(0))
+				}
+			}
+		}
+		w.await(t, item.Copies, 0)
+		w.run(time.Minute)
+		w.requireMirrors(t)
+	})
+}
+
+func TestWobblesAndRestartsMoveNoBytes(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		for range 5 {
+			n := w.any()
+			n.moved = 50
+			n.advertise()
+			n.planSoon(0)
+			w.any().restart(10 * time.Second)
+			w.run(20 * time.Second)
+			n.moved = 0
+			n.advertise()
+			w.run(2 * time.Minute)
+		}
+		if w.requireMirrors(t); w.pulled > 0 {
+			t.Errorf("%d bytes were pulled", w.pulled)
+		}
+	})
+}
+
+func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
+	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.restart(time.Second)
+		}
+		w.run(10 * time.Second) // before anyone nudges
+		w.await(t, item.Copies, 0)
+	})
+}
+
+func TestMirrorsGiveWayToDurableData(t *testing.T) {
+	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.capacity = max(n.used, 5*(n.used-n.notice.Counts.MirrorBytes)) * 9 / 8
+		}
+		w.run(2 * time.Minute)
+		for i := 8; i < 32; i += 2 {
+			for shard := range w.shards {
+				w.publish(item.Shard(shard), 3<<i, item.Copies)
+			}
+			w.await(t, item.Copies, repairTime)
+			w.run(2 * time.Minute)
+		}
+		for _, n := range w.nodes {
+			for _, s := range n.notice.Shards {
+				if s.State == planner.Yielded || n.notice.Mirrors {
+					t.Errorf("%v offers mirrors: %v, and has %+v", n, n.notice.Mirrors, s)
+				}
+			}
+		}
+		if w.dropped == 0 {
+			t.Error("no mirror was dropped")
+		}
+	})
+}
+
+func TestTightDisksKeepNoMirrors(t *testing.T) {
+	o := mirrored
+	o.tight = 0.3
+	each(t, 1, o, func(t *testing.T, w *world) {
+		w.requireMirrors(t)
+		for _, n := range w.nodes {
+			if n.tight && n.notice.Counts.Mirrors > 0 && !n.notice.Mirrors {
+				t.Errorf("%v: %+v", n, n.notice.Counts)
+			}
+		}
+	})
+}
+
+func TestANewcomerWaitsTwoHoursToMirror(t *testing.T) {
+	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+		n := w.join(w.draw())
+		if w.run(115 * time.Minute); n.notice.Mirrors {
+			t.Error("it offers mirrors early")
+		}
+		if w.run(10 * time.Minute); !n.notice.Mirrors {
+			t.Error("it offers none")
+		}
+	})
+}
+
+func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
+	for name, b := range map[string]behaviour{"claims none": shirk, "serves none": feign} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 1, options{peers: 60, shardBits: 8, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+				liar := slices.MaxFunc(w.nodes, func(a, b *node) int { return a.notice.Counts.Mirrors - b.notice.Counts.Mirrors })
+				liar.behaviour = b
+				for shard := range w.shards { // so that every summary is asked for again
+					w.publish(item.Shard(shard), 1<<8, item.Copies)
+				}
+				w.run(auditTime)
+				for _, n := range w.nodes {
+					if n != liar && len(n.accusers) > 0 || n == liar && len(n.accusers) < item.Copies/2 {
+						t.Errorf("%v, of behaviour %d, has %d accusers", n, n.behaviour, len(n.accusers))
+					}
+				}
+				w.requireMirrors(t) // the next near peers have taken over
+			})
+		})
+	}
+}
+
+// TestUpkeep prints what is copied at 15% churn, scaled to 1.35 GB of durable data a peer.
+func TestUpkeep(t *testing.T) {
+	if *upkeepFlag == 0 {
+		t.Skip("a measurement: give -upkeep 8h")
+	}
+	for _, shape := range []float64{1, 0.5} {
+		for _, spread := range []bool{false, true} {
+			t.Run(fmt.Sprintf("shape %v, mirrors %v", shape, spread), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(options{seed: *firstFlag, peers: 160, shardBits: 7, bundleSize: 20_000, spread: spread})
+				for _, n := range slices.Clone(w.nodes) {
+					w.doom(n, shape, true)
+				}
+				w.run(2 * time.Hour)
+				t.Log(w.upkeep(*upkeepFlag))
+			})
+		}
+	}
+}
+
+// doom has a node replaced at the end of a Weibull lifetime, whose mean makes churn 15% an hour.
+func (w *world) doom(n *node, shape float64, founder bool) {
+	draw := func() float64 { return math.Pow(w.random.ExpFloat64(), 1/shape) / math.Gamma(1+1/shape) / 0.15 }
+	hours := draw()
+	if founder { // it is met at a random moment, which is likelier to fall in a long life
+		const longest = 500
+		for w.random.Float64()*longest > hours {
+			hours = draw()
+		}
+		hours *= w.random.Float64()
+	}
+	w.after(time.Duration(hours*float64(time.Hour)), func() {
+		n.die()
+		w.doom(w.join(w.draw()), shape, false)
+	})
+}
+
+func (w *world) upkeep(span time.Duration) string {
+	const samples = 24
+	pulled, born, watched, lacking, all := w.pulled, w.born, 0, 0, 0
+	for range samples {
+		w.run(span / samples)
+		l, a := w.lacking()
+		lacking, all = lacking+l, all+a
+		for _, n := range w.nodes {
+			watched += len(n.watch)
+		}
+	}
+	var used int64
+	for _, c := range w.table {
+		used += w.byID[c.ID].used
+	}
+	durable := float64(w.bytes(firstItems)) * float64(len(w.shards)) * item.Copies
+	churn := float64(w.born-born) / float64(w.peers) / span.Hours()
+	hourly := float64(w.pulled-pulled) / durable / span.Hours() * 0.15 / churn
+	return fmt.Sprintf("%.2f Mbit/s, from churn of %.3f; %.1f copies on disks; %.1f mirrors expected, %d of %d not whole; a peer watches %d; violation: %v",
+		hourly*1.35e9*8/3600/1e6, churn, float64(used)/durable*item.Copies,
+		float64(all)/samples/float64(len(w.shards)), lacking, all, watched/samples/w.peers, w.violation)
+}

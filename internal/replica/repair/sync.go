@@ -1,0 +1,173 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+const (
+	// turn is how long a sync lists, or begins pulls, before the planner chooses again.
+	turn = 30 * time.Second
+	// pullsAtOnce keeps the source's line busy while a batch is checked and stored.
+	pullsAtOnce = 2
+	// A refused pull is repeated after retryPause while another is coming in, and then so many more times.
+	retryPause = 300 * time.Millisecond
+	retries    = 10
+	// listingWorth is the most bytes that are pulled again to save a listing,
+	// which costs a call, and a read of the disk for each locator.
+	listingWorth = 64 << 10
+	// listingCredit is the progress that a listing counts for: half a second at an audit's speed.
+	listingCredit = 16 << 10
+	// leastSpeed, in bytes a second, is a twelfth of the lowest upload limit, since audits share the line.
+	leastSpeed = 1 << 10
+)
+
+var errUnasked = errors.New("holder sent an item that was not asked for")
+
+// A transfer does a [planner.Sync]. What has come stays, so the next goes on from there.
+type transfer struct {
+	*Repairer
+	job   *planner.Sync
+	run   *running
+	began time.Time
+	items atomic.Int64
+	// pulling counts the pulls in flight, and short says that one has left items out.
+	pulling atomic.Int32
+	short   atomic.Bool
+}
+
+// sync returns how many items it has stored, and nil if this peer now has all that the source lists.
+func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int, error) {
+	// After a power loss, an item is of use only with the history that proves it.
+	if err := r.cfg.Log.Sync(); err != nil {
+		return 0, fmt.Errorf("%w: %w", errUnwritten, err)
+	}
+	t := &transfer{Repairer: r, job: j, run: run, began: time.Now()}
+	// Bundles go first, since locators can be made from them and not the other way round.
+	err := t.copyKind(ctx, 0)
+	if err == nil {
+		err = t.copyKind(ctx, 1)
+	}
+	if t.short.Load() && (err == nil || t.items.Load() == 0) {
+		err = holdings.ErrShort
+	}
+	return int(t.items.Load()), err
+}
+
+func (t *transfer) copyKind(ctx context.Context, k int) error {
+	slice := holdings.Slice{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
+	listing, cancel := context.WithTimeout(ctx, turn)
+	defer cancel()
+	c := holdings.Comparison{Store: t.cfg.Store, Remote: t.remote(t.job.Peer), Slack: listingWorth, Listed: func() {
+		t.run.received.Add(listingCredit)
+		t.run.checked.Add(listingCredit)
+		t.desk.count(func(s *Stats) { s.Listings++ })
+	}}
+	gaps, unlisted := c.Gaps(listing, slice, t.job.Claim.Contents[k])
+	batches := holdings.Batches(gaps)
+	if t.job.Salvage {
+		rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+	}
+	// A pull that fails lets the other finish, so that nothing has to be sent twice.
+	var pulls errgroup.Group
+	var failed atomic.Bool
+	pulls.SetLimit(pullsAtOnce)
+	for i, batch := range batches {
+		// A salvage has no turns, since its source's line must not stand idle. The planner stops it.
+		took := time.Since(t.began)
+		if failed.Load() || i > 0 && took > turn && took < audit.Allowance(t.run.checked.Load()) {
+			return cmp.Or(pulls.Wait(), errTurnOver)
+		}
+		pulls.Go(func() error {
+			err := t.fill(ctx, slice.Kind, batch)
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
+		// The first shows whether the source will serve this peer at all.
+		if i == 0 || t.job.Salvage {
+			_ = pulls.Wait() // which returns the error again below
+		}
+	}
+	return cmp.Or(pulls.Wait(), unlisted)
+}
+
+// fill pulls a batch. Once the source has served this peer, a refusal means only that its line is booked.
+func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	for tries := 0; ; {
+		t.pulling.Add(1)
+		err := t.pull(ctx, kind, batch)
+		if t.pulling.Add(-1) == 0 {
+			tries++
+		}
+		if err == nil && t.held(kind, batch) < batch.Count {
+			t.short.Store(true) // it may still send the other batches
+		}
+		if !errors.Is(err, transport.ErrReset) {
+			return err
+		}
+		if t.items.Load() == 0 || tries > retries || beat.Sleep(ctx, retryPause) != nil {
+			return transport.ErrBusy
+		}
+	}
+}
+
+// held counts what the store has in a batch's blocks. A reply cannot show
+// that: the items in it that the store has are not checked, and may be any.
+func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
+	for _, blocks := range batch.Blocks {
+		sum, _ := t.cfg.Store.Summary(t.job.Claim.Shard, kind, blocks) // what cannot be read is lacking
+		count += sum.Count
+	}
+	return count
+}
+
+// pull stores the items that it asks for and the store lacks: any valid item proves
+// itself, but a source must not choose what fills this disk. It keeps what a source
+// that breaks off did send, since that may be the only copy.
+func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
+	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks, Mirror: t.job.Mirror}
+	var items []item.Verified
+	var bytes uint64
+	seen := map[item.Key]bool{}
+	err := t.cfg.Fetcher.Items(ctx, t.job.Peer, fetch.Batch{
+		Request: pull.Append(nil), LeastSpeed: leastSpeed, Received: &t.run.received, Stored: t.cfg.Store.Blob,
+		Wanted: func(key item.Key) bool { return !seen[key] && !t.cfg.Store.Has(key) },
+		Each: func(v item.Verified) error {
+			if !pull.Asks(v.Item(), t.cfg.Sharding) {
+				return errUnasked
+			}
+			size := len(v.Stub())
+			for _, part := range v.Item().Parts {
+				size += len(part.Data)
+			}
+			t.run.checked.Add(int64(size))
+			seen[v.Item().Key], items, bytes = true, append(items, v), bytes+uint64(size)
+			return nil
+		},
+	})
+	if len(items) == 0 {
+		return err
+	}
+	if err := t.desk.put(items); err != nil {
+		return fmt.Errorf("%w: %w", errUnwritten, err)
+	}
+	t.items.Add(int64(len(items)))
+	t.desk.count(func(s *Stats) { s.ItemsPulled, s.BytesPulled = s.ItemsPulled+uint64(len(items)), s.BytesPulled+bytes })
+	return err
+}

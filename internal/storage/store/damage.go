@@ -1,0 +1,136 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A location is an entry and its table.
+type location struct {
+	table tableID
+	entry
+}
+
+// A damage is a read that found corrupt or unreadable bytes, or a bundle whose blob is gone.
+// The zero entry stands for the table's index.
+type damage struct {
+	location
+	missing    *item.BlobHash
+	unreadable bool
+}
+
+func (d *damage) Error() string {
+	return fmt.Sprintf("damage in the %s of shard %d", kindNames[d.table.kind()], d.table.shard())
+}
+
+// blame turns errCorrupt into the damage of e, and passes other errors on.
+func (t *table) blame(err error, e entry) error {
+	if errors.Is(err, errCorrupt) {
+		return &damage{location: location{t.id, e}, unreadable: errors.Is(err, errUnreadable)}
+	}
+	return err
+}
+
+// view runs a read without a lock. One that overlaps the rewriting of a file
+// looks like damage, so damage is believed only if it recurs under the lock.
+func view[T any](s *Store, read func() (T, error)) (T, error) {
+	v, err := read()
+	if _, damaged := errors.AsType[*damage](err); damaged {
+		err = s.change(func() (err error) {
+			v, err = mending(s, read)
+			return err
+		})
+	}
+	return v, err
+}
+
+// mending runs read until it meets no damage. The caller is the writer. Each
+// round empties the journal, forgets an entry or does without an index, so the rounds end.
+func mending[T any](s *Store, read func() (T, error)) (T, error) {
+	for {
+		v, err := read()
+		d, damaged := errors.AsType[*damage](err)
+		if !damaged {
+			return v, err
+		}
+		if err := s.mend(d); err != nil {
+			return v, err
+		}
+	}
+}
+
+func (s *Store) mend(d *damage) error {
+	if d.missing == nil && d.entry != (entry{}) && s.journal.unsynced[d.table] {
+		// The kernel may have failed to write the file back, and have dropped its
+		// pages since. The journal still has them.
+		if s.journal.doubtful = true; s.settle() == nil {
+			return nil
+		}
+		d.unreadable = true
+	}
+	if d.missing != nil {
+		s.stranded[*d.missing] = append(s.stranded[*d.missing], d.location)
+	} else {
+		s.damaged.Add(1)
+	}
+	if d.entry == (entry{}) {
+		return s.rebuild(d.table)
+	}
+	t := s.table(d.table).without(d.entry)
+	t.unread = t.unread || d.unreadable || d.missing != nil && s.table(blobTable(*d.missing)).unread
+	s.publish(t)
+	s.version.Add(1)
+	return nil
+}
+
+// rebuild lists a table's sound frames afresh.
+func (s *Store) rebuild(id tableID) error {
+	// The scan must not meet what a refused write left behind.
+	if s.journal.doubtful {
+		if err := s.settle(); err != nil {
+			return err
+		}
+	}
+	return s.relist(id)
+}
+
+func (s *Store) relist(id tableID) error {
+	t, err := s.rebuildTable(id)
+	if err != nil {
+		return err
+	}
+	for blob, waiting := range s.stranded {
+		s.stranded[blob] = slices.DeleteFunc(waiting, func(l location) bool { return l.table == id })
+	}
+	changed := t.total != s.table(id).total
+	if s.publish(t); changed {
+		s.version.Add(1)
+	}
+	return nil
+}
+
+// revive lists again the bundles that were waiting for a blob. Without this,
+// one damaged byte in a popular contract would cost every bundle that was
+// read before the contract came back.
+func (s *Store) revive(blob item.BlobHash) {
+	for _, l := range s.stranded[blob] {
+		t := s.table(l.table)
+		if _, err := t.find(item.BundleKey(l.block).Name); errors.Is(err, ErrNotFound) {
+			t = t.with([]entry{l.entry}, t.end)
+			t.stale = true
+			s.publish(t)
+		}
+	}
+	delete(s.stranded, blob)
+}
+
+// vouch is view for a read that tells others what the store holds.
+func vouch[T any](s *Store, read func() (T, error)) (none T, _ error) {
+	if err := s.unlisted(); err != nil {
+		return none, err
+	}
+	return view(s, read)
+}

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+const (
+	testBlocks = 2048
+	roomy      = 1 << 40
+)
+
+var testConfig = Config{Sharding: 3, Network: "test", Reserve: 64 << 10}
+
+var headers = sync.OnceValue(func() []history.Proven {
+	hashes := make([][32]byte, testBlocks)
+	for i := range hashes {
+		binary.BigEndian.PutUint32(hashes[i][:], uint32(i+1))
+	}
+	builder := historytest.NewBuilder(hashes...)
+	proven := make([]history.Proven, testBlocks)
+	for i := range proven {
+		proven[i] = historytest.Header(builder, uint64(i))
+	}
+	return proven
+})
+
+// anyParts accepts any item of this many parts.
+type anyParts int
+
+func (n anyParts) Open(item.Key, history.Proven, item.Part) (item.Check, error) { return n, nil }
+func (n anyParts) Parts() int                                                   { return int(n) }
+func (anyParts) Feed(item.Part) error                                           { return nil }
+
+func verified(key item.Key, block uint64, parts ...item.Part) item.Verified {
+	v, err := item.Verify(anyParts(len(parts)), key, headers()[block], parts)
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A maker makes seeded items.
+type maker struct {
+	*rand.Rand
+	bytes *rand.ChaCha8
+	// popular is in every bundle.
+	popular item.Blob
+}
+
+func newMaker(seed byte) *maker {
+	source := rand.NewChaCha8([32]byte{seed})
+	m := &maker{Rand: rand.New(source), bytes: source}
+	m.popular = item.NewBlob(m.data(3000))
+	return m
+}
+
+func (m *maker) data(size int) []byte {
+	b := make([]byte, size)
+	_, _ = m.bytes.Read(b)
+	return b
+}
+
+// bundle returns a bundle with size bytes of data, and a tenth as much in a blob of its own.
+func (m *maker) bundle(block uint64, size int) item.Verified {
+	return verified(item.BundleKey(block), block,
+		item.Part{Data: m.data(100)},
+		item.Part{Data: m.data(size), Blobs: []item.Blob{m.popular, item.NewBlob(m.data(size/10 + 8))}})
+}
+
+func (m *maker) locator(block uint64) item.Verified {
+	return verified(item.LocatorKey([32]byte(m.data(32))), block, item.Part{Data: m.data(220)})
+}
+
+// blocks returns a bundle and some locators for each block of a range.
+func (m *maker) blocks(from, to uint64, size, locators int) (items []item.Verified) {
+	for block := from; block < to; block++ {
+		items = append(items, m.bundle(block, size))
+		for range locators {
+			items = append(items, m.locator(block))
+		}
+	}
+	return items
+}
+
+func tryOpen(fsys disk.FS, capacity int64, config Config) (*Store, error) {
+	quota, err := disk.NewQuota(fsys, capacity)
+	if err != nil {
+		return nil, err
+	}
+	return Open(quota, config)
+}
+
+func open(t testing.TB, fsys disk.FS, capacity int64) *Store {
+	t.Helper()
+	s, err := tryOpen(fsys, capacity, testConfig)
+	must(t, err)
+	return s
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func fingerprint(key item.Key) uint64 { return scramble(idOf(key.Name)) }
+
+func shardOf(v item.Verified) item.Shard { return testConfig.Sharding.Of(v.Item().Key) }
+
+// served returns the items that s serves, and fails if it serves one wrongly.
+func served(t testing.TB, s *Store, items []item.Verified) (found []item.Verified) {
+	t.Helper()
+	for _, v := range items {
+		got, err := s.Get(v.Item().Key)
+		if errors.Is(err, ErrNotFound) {
+			continue
+		}
+		must(t, err)
+		if !reflect.DeepEqual(got, v.Item().Pack(v.Stub(), item.Blob.Pack)) {
+			t.Fatalf("%v came back changed", v.Item().Key)
+		}
+		found = append(found, v)
+	}
+	return found
+}
+
+// holdsExactly checks that s serves items, and vouches for them and no others.
+func holdsExactly(t testing.TB, s *Store, items []item.Verified) {
+	t.Helper()
+	if n := len(served(t, s, items)); n != len(items) {
+		t.Fatalf("%d of %d items are served", n, len(items))
+	}
+	checkRange(t, s, items, All)
+}
+
+func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
+	t.Helper()
+	want := map[tableID]Summary{}
+	for _, v := range items {
+		if it := v.Item(); blocks.contains(it.Block) {
+			id := tableOf(it.Key.Kind, shardOf(v))
+			want[id] = Summary{Count: want[id].Count + 1, Digest: want[id].Digest + fingerprint(it.Key)}
+		}
+	}
+	for shard := range item.Shard(testConfig.Sharding.Count()) {
+		for _, kind := range []item.Kind{item.Bundle, item.Locator} {
+			got, err := s.Summary(shard, kind, blocks)
+			must(t, err)
+			list, err := s.List(shard, kind, blocks, len(items)+1)
+			must(t, err)
+			listed := Summary{Count: len(list)}
+			for _, e := range list {
+				listed.Bytes += int64(e.Size)
+				listed.Digest += fingerprint(e.Key)
+			}
+			if w := want[tableOf(kind, shard)]; got != listed || got.Count != w.Count || got.Digest != w.Digest {
+				t.Fatalf("shard %d, kind %d, blocks %v: summary %+v, listed %+v, want %+v", shard, kind, blocks, got, listed, w)
+			}
+		}
+	}
+}
+
+func outside(items []item.Verified, shards ...item.Shard) []item.Verified {
+	return slices.DeleteFunc(slices.Clone(items), func(v item.Verified) bool { return slices.Contains(shards, shardOf(v)) })
+}
+
+// indexAll writes every table's index, as growth would in the end.
+func indexAll(s *Store) error {
+	return s.change(func() error {
+		for _, t := range s.allTables() {
+			stale := *t
+			stale.stale = true
+			s.publish(&stale)
+		}
+		return nil
+	})
+}

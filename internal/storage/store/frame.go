@@ -1,0 +1,151 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// A salt starts every checksum of one store. Being secret, it keeps a search
+// for the next frame from taking a transaction's data for one.
+type salt uint32
+
+const sumSize = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (s salt) sum(b []byte) uint32 {
+	return crc32.Update(uint32(s), castagnoli, b)
+}
+
+// seal fills the first bytes of b with the checksum of the rest.
+func (s salt) seal(b []byte) { binary.BigEndian.PutUint32(b, s.sum(b[sumSize:])) }
+
+// unseal returns what follows the checksum, if it matches.
+func (s salt) unseal(b []byte) ([]byte, bool) {
+	if len(b) < sumSize {
+		return nil, false
+	}
+	return b[sumSize:], binary.BigEndian.Uint32(b) == s.sum(b[sumSize:])
+}
+
+// A frame is a sealed head and then a sealed body. The head has a checksum of
+// its own so that a scan can step over bodies, and find its way after damage.
+const (
+	headSize  = sumSize + 4 + 6 + 32
+	bodyStart = headSize + sumSize
+	// maxBlock is the largest block number that a head has room for.
+	maxBlock = 1<<48 - 1
+)
+
+type head struct {
+	size  int // of the whole frame
+	block uint64
+	name  [32]byte
+}
+
+// appendFrame appends a frame, whose body is what appendBody appends.
+func (s salt) appendFrame(b []byte, name [32]byte, block uint64, appendBody func([]byte) []byte) []byte {
+	start := len(b)
+	b = appendBody(append(b, make([]byte, bodyStart)...))
+	frame := b[start:]
+	binary.BigEndian.PutUint32(frame[4:], uint32(len(frame)))
+	putUint48(frame[8:], block)
+	copy(frame[14:], name[:])
+	s.seal(frame[:headSize])
+	s.seal(frame[headSize:])
+	return b
+}
+
+// renumber changes the block in a frame's head.
+func (s salt) renumber(frame []byte, block uint64) {
+	putUint48(frame[8:], block)
+	s.seal(frame[:headSize])
+}
+
+// parseHead reads the head in the first headSize bytes of b.
+func (s salt) parseHead(b []byte) (head, bool) {
+	size := int(binary.BigEndian.Uint32(b[4:]))
+	if size < bodyStart {
+		return head{}, false
+	}
+	if _, ok := s.unseal(b[:headSize]); !ok {
+		return head{}, false
+	}
+	return head{size: size, block: uint48(b[8:]), name: [32]byte(b[14:])}, true
+}
+
+func putUint48(b []byte, v uint64) {
+	binary.BigEndian.PutUint16(b, uint16(v>>32))
+	binary.BigEndian.PutUint32(b[2:], uint32(v))
+}
+
+func uint48(b []byte) uint64 {
+	return uint64(binary.BigEndian.Uint16(b))<<32 | uint64(binary.BigEndian.Uint32(b[2:]))
+}
+
+// readFrame fills b with the frame that should be at off, and returns its head and body.
+func (f *folder) readFrame(name string, b []byte, off int64) (head, []byte, error) {
+	if err := f.readAt(name, b, off); err != nil {
+		return head{}, nil, err
+	}
+	return f.salt.parseFrame(b)
+}
+
+// parseFrame returns the head and body of the frame that b should be.
+func (s salt) parseFrame(b []byte) (head, []byte, error) {
+	if h, ok := s.parseHead(b); ok && h.size == len(b) {
+		if body, ok := s.unseal(b[headSize:]); ok {
+			return h, body, nil
+		}
+	}
+	return head{}, nil, errCorrupt
+}
+
+// scan calls visit for each frame with a sound head between two offsets of a
+// file. It steps over whatever is not one, and over a frame that visit finds
+// corrupt, and reports whether any of that was unreadable.
+func (f *folder) scan(name string, off, end int64, visit func(off int64, h head) error) (unread bool, err error) {
+	var (
+		buffer = make([]byte, sectorSize+headSize)
+		ahead  []byte // the bytes at off
+	)
+	for off+bodyStart <= end {
+		step, err := 1, error(nil)
+		if len(ahead) < headSize {
+			// A read stops with the head's sector, since the next may be bad.
+			ahead = buffer[:min(sectorEnd(off+headSize-1), end)-off]
+			err = f.readAt(name, ahead, off)
+		}
+		if err != nil {
+			step, ahead = int(sectorEnd(off)-off), nil
+		} else if h, ok := f.salt.parseHead(ahead); ok && off+int64(h.size) <= end {
+			step, err = h.size, visit(off, h)
+		}
+		if ignoreCorrupt(err) != nil {
+			return unread, err
+		}
+		unread = unread || errors.Is(err, errUnreadable)
+		off, ahead = off+int64(step), ahead[min(step, len(ahead)):]
+	}
+	return unread, nil
+}
+
+// sectorEnd returns the offset of the sector after the one that holds off.
+func sectorEnd(off int64) int64 { return (off/sectorSize + 1) * sectorSize }
+
+// ignoreCorrupt returns err, unless it says that bytes are corrupt.
+func ignoreCorrupt(err error) error {
+	if errors.Is(err, errCorrupt) {
+		return nil
+	}
+	return err
+}
+
+// sizeOf returns the size of a file, which is zero if there is none.
+func (f *folder) sizeOf(name string) (int64, error) {
+	size, err := f.fs.Size(name)
+	return size, disk.IgnoreMissing(err)
+}

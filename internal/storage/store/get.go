@@ -1,0 +1,222 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// tableFor returns a table to look a key up in.
+func (s *Store) tableFor(key item.Key) *table {
+	if key.Kind != item.Bundle && key.Kind != item.Locator {
+		return noTable
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if t := s.tables[tableOf(key.Kind, s.config.Sharding.Of(key))]; t != nil {
+		return t
+	}
+	return noTable
+}
+
+var noTable = &table{}
+
+// A Want says which of an item's bytes a reader needs.
+type Want struct {
+	// From and To are the first part wanted and the one after the last. They may lie past the end.
+	From, To int
+	// Sized is how many of the first parts the reader wants the sizes of.
+	Sized int
+	// Skip, if not nil, tells the blobs that the reader has already.
+	Skip func(item.BlobHash) bool
+}
+
+// Get returns an item whose checksums, and those of its blobs, have just
+// passed. If there is none, the error is [ErrNotFound].
+func (s *Store) Get(key item.Key) (*item.Record, error) {
+	r := new(reading)
+	if err := s.readItem(r, key, Want{To: item.MaxParts}); err != nil {
+		return nil, err
+	}
+	return &r.Record, nil
+}
+
+// View is [Store.Get] for a reader that needs only some parts, and only until
+// use returns. It reads little else from the disk, and allocates nothing. The
+// record has all its parts and its blobs' hashes, but what was not wanted may be empty.
+// A part's size is that of its data, and of its packed blobs that are not skipped.
+func (s *Store) View(key item.Key, want Want, use func(rec *item.Record, sizes []int)) error {
+	r := readings.Get().(*reading)
+	err := s.readItem(r, key, want)
+	if err == nil {
+		use(&r.Record, r.sizes)
+	}
+	if r.taken <= batchSize/2 { // A rare large item gives its memory back.
+		if r.taken > len(r.memory) {
+			r.memory = make([]byte, 2*r.taken)
+		}
+		readings.Put(r)
+	}
+	return err
+}
+
+// A reading is an item and the memory that holds its bytes.
+type reading struct {
+	parsed
+	sizes  []int
+	memory []byte
+	taken  int // may pass the length of memory
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+// take returns size bytes, which may hold anything.
+func (r *reading) take(size int) []byte {
+	if r.taken += size; r.taken > len(r.memory) {
+		return make([]byte, size)
+	}
+	return r.memory[r.taken-size : r.taken : r.taken]
+}
+
+func (s *Store) readItem(r *reading, key item.Key, want Want) error {
+	_, err := view(s, func() (entry, error) {
+		t := s.tableFor(key)
+		r.taken = 0
+		e, err := t.search(key.Name, func(e entry) (bool, error) {
+			h, err := r.read(t, e, want)
+			return h.name == key.Name, t.blame(err, e)
+		})
+		if err != nil {
+			return e, err
+		}
+		r.Key, r.Block = key, e.block
+		return e, s.readBlobs(r, t, e, want)
+	})
+	return err
+}
+
+// readBlobs reads the blobs of the wanted parts, and works out the wanted sizes.
+func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) {
+	from, to := want.within(len(r.Parts))
+	r.sizes = r.sizes[:0]
+	for i, p := range r.Parts {
+		wanted, sized := from <= i && i < to, i < want.Sized
+		if !wanted && !sized {
+			continue
+		}
+		size := r.dataSize(i)
+		for j := range p.Blobs {
+			blob := &p.Blobs[j]
+			if want.Skip != nil && want.Skip(blob.Hash) {
+				continue
+			}
+			if blobs := s.table(blobTable(blob.Hash)); wanted {
+				blob.Packed, err = blobs.get(blob.Hash, r.take)
+				size += len(blob.Packed)
+			} else {
+				// The index alone is asked. Should two blobs share an id, a size is wrong, and no more.
+				var found entry
+				found, err = blobs.search(blob.Hash, func(entry) (bool, error) { return true, nil })
+				size += found.size - bodyStart
+			}
+			if err != nil {
+				return t.blameBlob(err, e, blob.Hash)
+			}
+		}
+		if sized {
+			r.sizes = append(r.sizes, size)
+		}
+	}
+	return nil
+}
+
+func (w Want) within(parts int) (from, to int) { return min(w.From, w.To, parts), min(w.To, parts) }
+
+// read reads and checks the wanted parts of an entry, without their blobs.
+func (r *reading) read(t *table, e entry, want Want) (head, error) {
+	if e.size >= minSplit && (want.From > 0 || want.To < item.MaxParts) {
+		start := r.take(sectorSize)
+		if err := t.readAt(t.dataFile, start, e.off); err != nil {
+			return head{}, err
+		}
+		if listEnd(start[bodyStart:]) > 0 {
+			return r.readSplit(t, e, want, start)
+		}
+	}
+	h, body, err := t.readEntry(e, r.take(e.size))
+	if err == nil {
+		err = r.parse(t.salt, body)
+	}
+	return h, err
+}
+
+// readSplit is read for a split body, given the start of its frame.
+func (r *reading) readSplit(t *table, e entry, want Want, start []byte) (head, error) {
+	h, ok := t.salt.parseHead(start)
+	end := bodyStart + listEnd(start[bodyStart:])
+	if !ok || idOf(h.name) != e.id || h.size != e.size || end > e.size {
+		return head{}, errCorrupt
+	}
+	if end > len(start) {
+		start = r.take(end)
+		if err := t.readAt(t.dataFile, start, e.off); err != nil {
+			return h, err
+		}
+	}
+	if err := r.parseSplit(t.salt, start[bodyStart:end], e.size-bodyStart); err != nil {
+		return h, err
+	}
+	from, to := want.within(len(r.Parts))
+	first, last := r.cuts[from], r.cuts[to]
+	data := r.take(last.off - first.off)
+	if err := t.readAt(t.dataFile, data, e.off+int64(bodyStart+first.off)); err != nil {
+		return h, err
+	}
+	if salt(first.sum.sum(data)) != last.sum {
+		return h, errCorrupt
+	}
+	r.setData(from, to, data)
+	return h, nil
+}
+
+// blameBlob turns a blob that was not found into the damage of the item that needs it.
+func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
+	if errors.Is(err, ErrNotFound) {
+		return &damage{location: location{t.id, e}, missing: &blob}
+	}
+	return err
+}
+
+// Has reports whether an item is listed. It does not read the item's body, so
+// a later Get may still find it damaged.
+func (s *Store) Has(key item.Key) bool {
+	_, err := vouch(s, func() (entry, error) { return s.tableFor(key).find(key.Name) })
+	return err == nil
+}
+
+// Blob returns a blob of any stored item, or [ErrNotFound].
+func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
+	return view(s, func() (item.PackedBlob, error) {
+		packed, err := s.table(blobTable(hash)).get(hash, new(reading).take)
+		return item.PackedBlob{Hash: hash, Packed: packed}, err
+	})
+}
+
+func (s *Store) eachBundle(visit func(*table, entry) error) error {
+	for _, t := range s.allTables() {
+		if t.id.kind() != item.Bundle {
+			continue
+		}
+		entries, err := t.entries(All)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if err := visit(t, e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

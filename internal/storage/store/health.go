@@ -1,0 +1,102 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// Fault returns why the folder cannot be trusted with new items, or nil. It
+// covers every writer of the folder, and does not wait for the disk. A fault
+// ends once a [Store.Put] or a [Store.Tidy] finds the disk working.
+func (s *Store) Fault() error { return cmp.Or(s.unlisted(), s.quota.Fault()) }
+
+// Writable returns nil if the store expects to take size more bytes of items.
+// If there is no room, in its capacity or on the device, the error matches
+// [disk.ErrFull]. Any other is its [Store.Fault].
+func (s *Store) Writable(size int64) error {
+	if err := s.Fault(); err != nil {
+		return err
+	}
+	if size > s.Free() {
+		return s.errFull()
+	}
+	return nil
+}
+
+func (s *Store) errFull() error {
+	return fmt.Errorf("%w: the store has %v free", disk.ErrFull, disk.Bytes(s.Free()))
+}
+
+// unlisted returns why the folder as a whole could not be read when it was last
+// tried, or nil. The store then forgets nothing, since a cable may only be
+// loose, but it vouches for nothing either.
+func (s *Store) unlisted() error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.listErr
+}
+
+// recover returns nil only if all that the store holds is durable, and the
+// disk has taken a write since its last fault.
+func (s *Store) recover() error {
+	if s.Fault() == nil && !s.journal.doubtful {
+		return nil
+	}
+	if err := s.checkFolder(); err != nil {
+		return err
+	}
+	if err := s.settle(); err != nil {
+		return err
+	}
+	if err := s.journal.trial(); err != nil {
+		return err
+	}
+	s.quota.ClearFault()
+	return nil
+}
+
+// checkFolder learns how much room the device has, and whether the folder is
+// still there with all its data. It forgets what is not.
+func (s *Store) checkFolder() error {
+	_, probeErr := s.quota.Probe()
+	sizes, err := s.fs.List()
+	if err != nil {
+		err = cmp.Or(probeErr, err)
+	}
+	s.mu.Lock()
+	if (err == nil) != (s.listErr == nil) {
+		s.version.Add(1)
+	}
+	s.listErr = err
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	lostBlobs := false
+	for _, t := range s.allTables() {
+		if sizes[t.dataFile] < t.end {
+			s.damaged.Add(1)
+			err = cmp.Or(err, s.relist(t.id))
+			lostBlobs = lostBlobs || t.id.kind() == blobKind
+		}
+	}
+	if lostBlobs {
+		err = cmp.Or(err, s.strandBundles())
+	}
+	return cmp.Or(probeErr, err)
+}
+
+// strandBundles sets aside every bundle that lacks a blob.
+func (s *Store) strandBundles() error {
+	return s.eachBundle(func(t *table, e entry) error {
+		_, err := mending(s, func() (struct{}, error) {
+			if listed, err := s.table(t.id).lists(e); !listed {
+				return struct{}{}, err
+			}
+			return struct{}{}, s.checkBlobs(t, e)
+		})
+		return err
+	})
+}

@@ -1,0 +1,227 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// batchSize is the amount of data after which a Put commits what it has so
+// far. It bounds the memory that a Put uses, at one commit each.
+const batchSize = 1 << 20
+
+// minDirect is the least that a batch must add to a file of bundles to be
+// written there directly. Under it, the fsync that this adds costs more
+// processor time than writing the bytes twice: see journal/write-once.md.
+const minDirect = batchSize / 2
+
+// Put stores items. When it returns nil, each of them has a sound copy that
+// will survive power loss; a copy that was there already is read to make sure.
+// With no items it tells whether those already stored are still that safe.
+// After an error some may be stored. One of no room matches [disk.ErrFull].
+func (s *Store) Put(items []item.Verified) error {
+	return s.change(func() error {
+		// Until the disk works again, even the copies in hand may not be durable.
+		if err := s.recover(); err != nil {
+			return err
+		}
+		b := batch{staged: map[frameName]bool{}}
+		for i, v := range items {
+			if err := s.stage(&b, v); err != nil {
+				return err
+			}
+			if b.size >= batchSize || i == len(items)-1 {
+				if err := s.flush(&b); err != nil {
+					return err
+				}
+			}
+		}
+		// Writes to a folder that has been unmounted or deleted succeed as ever.
+		_, err := s.quota.Probe()
+		return err
+	})
+}
+
+// A batch lists frames to append. They are encoded once, as they are committed.
+type batch struct {
+	frames []stagedFrame
+	staged map[frameName]bool
+	size   int // no less than that of the frames
+}
+
+type frameName struct {
+	table tableID
+	name  [32]byte
+}
+
+type stagedFrame struct {
+	frameName
+	block      uint64
+	size       int // no less than that of the frame
+	appendBody func([]byte) []byte
+}
+
+func (b *batch) add(name frameName, block uint64, bodySize int, appendBody func([]byte) []byte) {
+	f := stagedFrame{name, block, bodyStart + bodySize, appendBody}
+	b.frames, b.staged[name], b.size = append(b.frames, f), true, b.size+f.size
+}
+
+// A run is the frames that a batch has for one table.
+type run struct {
+	frames []stagedFrame
+	direct bool
+}
+
+// runs returns the batch by table, and a bound on the size of its direct runs.
+// Blobs come first, so a reader never finds a bundle without them.
+func (b *batch) runs(minDirect int) (runs []run, direct int) {
+	slices.SortStableFunc(b.frames, func(a, b stagedFrame) int { return cmp.Compare(a.table, b.table) })
+	for rest := b.frames; len(rest) > 0; {
+		n, size := 0, 0
+		for ; n < len(rest) && rest[n].table == rest[0].table; n++ {
+			size += rest[n].size
+		}
+		r := run{rest[:n], rest[0].table.kind() == item.Bundle && size >= minDirect}
+		if runs, rest = append(runs, r), rest[n:]; r.direct {
+			direct += size
+		}
+	}
+	return runs, direct
+}
+
+// stage adds to b the frames of an item and its blobs that the store lacks.
+func (s *Store) stage(b *batch, v item.Verified) error {
+	it := v.Item()
+	if len(it.Parts) == 0 || it.Block > maxBlock {
+		return fmt.Errorf("%v is not an item that can be stored", it.Key)
+	}
+	for _, p := range it.Parts {
+		for _, blob := range p.Blobs {
+			name := frameName{blobTable(blob.Hash()), blob.Hash()}
+			if lacking, err := s.lacks(b, name); err != nil {
+				return err
+			} else if lacking {
+				packed := blob.Pack().Packed
+				b.add(name, 0, len(packed), func(body []byte) []byte { return append(body, packed...) })
+			}
+			// One bundle may bring 12 MB of code. If it then fails, the next sweep frees that.
+			if b.size >= 2*batchSize {
+				if err := s.flush(b); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	name := frameName{tableOf(it.Key.Kind, s.config.Sharding.Of(it.Key)), it.Key.Name}
+	lacking, err := s.lacks(b, name)
+	if lacking {
+		b.add(name, it.Block, itemSize(it, v.Stub()), func(body []byte) []byte { return s.salt.appendItem(body, it, v.Stub()) })
+	}
+	return err
+}
+
+// lacks reports whether neither b nor its table has a sound frame of a name.
+func (s *Store) lacks(b *batch, n frameName) (bool, error) {
+	if b.staged[n] {
+		return false, nil
+	}
+	_, err := mending(s, func() (entry, error) { return s.table(n.table).verify(n.name) })
+	if errors.Is(err, ErrNotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+// flush commits a batch, and empties it.
+func (s *Store) flush(b *batch) error {
+	err := s.commit(b)
+	clear(b.staged)
+	b.frames, b.size = b.frames[:0], 0
+	return err
+}
+
+func (s *Store) commit(b *batch) error {
+	if len(b.frames) == 0 {
+		return nil
+	}
+	runs, direct := b.runs(s.minDirect)
+	for _, r := range runs {
+		// A frame may replace one that was forgotten. No restart must find both.
+		if id := r.frames[0].table; s.table(id).stale {
+			if err := s.reindex(id); err != nil {
+				return err
+			}
+		}
+	}
+	buffer := borrow(bodyStart + b.size + len(b.frames)*(writeHeadSize+headSize) + maxParitySize)
+	defer buffer.release()
+	var (
+		spare   = buffer.b[:0:direct]
+		bodies  []write
+		grown   = make([]*table, 0, len(runs))
+		growth  int64
+		entries = make([]entry, 0, len(b.frames))
+	)
+	record := s.salt.appendFrame(buffer.b[direct:direct], [32]byte{}, 0, func(body []byte) []byte {
+		for _, r := range runs {
+			t := s.table(r.frames[0].table)
+			start := s.appendAt(t)
+			end := start
+			appendRun := func(data []byte) []byte {
+				for _, f := range r.frames {
+					before := len(data)
+					data = s.salt.appendFrame(data, f.name, f.block, f.appendBody)
+					entries = append(entries, entry{idOf(f.name), f.block, end, len(data) - before})
+					end += int64(len(data) - before)
+				}
+				return data
+			}
+			if entries = entries[:0]; r.direct {
+				data := appendRun(spare)
+				bodies, spare = append(bodies, write{t.id, start, data}), data[len(data):]
+				for _, e := range entries {
+					head := data[e.off-start:][:headSize]
+					body = appendWrite(body, t.id, e.off, func(b []byte) []byte { return append(b, head...) })
+					clear(head)
+				}
+			} else {
+				body = appendWrite(body, t.id, start, appendRun)
+			}
+			grown = append(grown, t.with(entries, end))
+			if growth += disk.Cost(end) + int64(len(entries))*entrySize; t.end > 0 {
+				growth -= disk.Cost(t.end)
+			}
+		}
+		return body
+	})
+	if err := s.write(bodies, record, growth); err != nil {
+		return err
+	}
+	for _, t := range grown {
+		s.publish(t)
+	}
+	for _, f := range b.frames {
+		if f.table.kind() == blobKind {
+			s.revive(f.name)
+		}
+	}
+	s.version.Add(1)
+	return nil
+}
+
+// appendAt returns the offset for more frames. A disk that cannot read the
+// file's last sector cannot add to it either, so they then go in the next.
+func (s *Store) appendAt(t *table) int64 {
+	if t.unread && s.endsInBadSector(t) {
+		return sectorEnd(t.end)
+	}
+	return t.end
+}
+
+func (s *Store) endsInBadSector(t *table) bool {
+	return t.end%sectorSize != 0 && s.unreadable(t.dataFile, t.end)
+}

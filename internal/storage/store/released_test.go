@@ -1,0 +1,62 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// A folder in testdata was written by a release. It must never be changed. Its
+// last items were only in the journal when the power failed.
+func TestAReleasedFolderOpensWhole(t *testing.T) {
+	small, large := newMaker(2), newMaker(3)
+	for name, items := range map[string][]item.Verified{
+		"v2":      small.blocks(1, 8, 600, 2),
+		"v2-laps": large.blocks(1, 4, 17_000, 1), // in the journal's second lap
+	} {
+		t.Run(name, func(t *testing.T) {
+			released := disktest.NewMem()
+			files, err := disk.Inspect("testdata/" + name)
+			must(t, err)
+			defer files.Close()
+			sizes, err := files.List()
+			must(t, err)
+			for file := range sizes {
+				data, err := disk.ReadFile(files, file)
+				must(t, errors.Join(err, disk.Replace(released, file, data)))
+			}
+			more := newMaker(4).blocks(8, 10, minSplit, 1)
+			for n, reached := 0, new(true); *reached; n++ {
+				mem := released.Clone()
+				reached = failAt(mem, n, forever, disktest.ErrPowerLost)
+				l := life{batches: [][]item.Verified{items, more}, confirmed: items}
+				if s, err := tryOpen(mem, roomy, testConfig); err == nil && s.Put(more) == nil {
+					l.confirmed = l.all()
+				}
+				l.recovers(t, mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 4))))
+			}
+			s := open(t, released, roomy)
+			for _, v := range items {
+				must(t, s.View(v.Item().Key, Want{To: 1}, func(got *item.Record, _ []int) {
+					if !bytes.Equal(got.Parts[0].Data, v.Item().Parts[0].Data) {
+						t.Errorf("%v came back changed", got.Key)
+					}
+				}))
+			}
+		})
+	}
+}
+
+func TestANewerFolderIsRefused(t *testing.T) {
+	mem := disktest.NewMem()
+	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("4"), nil, 0))
+	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 4") {
+		t.Errorf("Open = %v", err)
+	}
+}

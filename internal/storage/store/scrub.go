@@ -1,0 +1,121 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A scrubCursor is the first byte that the present pass has yet to check.
+type scrubCursor struct {
+	table tableID
+	begun bool // on this table
+	off   int64
+}
+
+// Scrub checks about budget bytes of the store, going on from where the last
+// call stopped, and forgets what is damaged. It stops early at the end of a
+// pass over everything, and then reports true.
+func (s *Store) Scrub(budget int64) (passed bool, err error) {
+	s.scrubbing.Lock()
+	defer s.scrubbing.Unlock()
+	for _, t := range s.allTables() {
+		if t.id < s.scrubbed.table {
+			continue
+		}
+		finished, err := s.scrubTable(t.id, &budget)
+		if err != nil {
+			// An unreadable file must not keep the others from being checked.
+			s.scrubbed = scrubCursor{table: t.id + 1}
+		}
+		if err != nil || !finished {
+			return false, err
+		}
+	}
+	s.scrubbed = scrubCursor{}
+	// Emptying the journal leaves no byte unchecked, and gives its room back.
+	return true, s.change(s.settle)
+}
+
+func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error) {
+	if s.scrubbed.table != id || !s.scrubbed.begun {
+		s.scrubbed = scrubCursor{table: id, begun: true}
+		if err := s.lookAgain(id); err != nil {
+			return false, err
+		}
+	}
+	return view(s, func() (finished bool, err error) {
+		t, end := s.table(id), s.scrubbed.off+max(*budget, 0)
+		// Entries are checked in the order in which they lie, so that a disk need not seek.
+		var entries []entry
+		err = t.eachIn(All, func(e entry) {
+			if s.scrubbed.off <= e.off && e.off < end {
+				entries = append(entries, e)
+			}
+		})
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.off, b.off) })
+		for err == nil && len(entries) > 0 {
+			entries, err = s.scrubSpan(t, entries, budget)
+		}
+		if err != nil {
+			return false, err
+		}
+		*budget -= max(min(end, t.end)-s.scrubbed.off, 0)
+		s.scrubbed.off = max(s.scrubbed.off, end)
+		return s.scrubbed.off >= t.end, nil
+	})
+}
+
+// spanSize is long enough that a read's cost is that of its bytes.
+const spanSize = 128 << 10
+
+// scrubSpan checks the first entries with one read, and returns the rest. For
+// a bundle it also makes sure that the blobs, which a pass checks first, are still listed.
+func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, error) {
+	start, n := entries[0].off, 1
+	for n < len(entries) && entries[n].end()-start <= spanSize {
+		n++
+	}
+	span := borrow(int(entries[n-1].end() - start))
+	defer span.release()
+	readErr := s.fs.ReadAt(t.dataFile, span.b, start)
+	for _, e := range entries[:n] {
+		h, _, err := s.salt.parseFrame(span.b[e.off-start:][:e.size])
+		if readErr != nil || err != nil || idOf(h.name) != e.id {
+			_, err = t.checkBody(e) // finds out which entry is at fault, and how
+		}
+		if err == nil && t.id.kind() == item.Bundle {
+			err = s.checkBlobs(t, e)
+		}
+		if err != nil {
+			return nil, err
+		}
+		*budget -= e.end() - s.scrubbed.off
+		s.scrubbed.off = e.end()
+	}
+	return entries[n:], nil
+}
+
+// lookAgain lists the frames of a table that were unreadable and no longer are.
+func (s *Store) lookAgain(id tableID) error {
+	if !s.table(id).unread {
+		return nil
+	}
+	return s.change(func() error {
+		if !s.table(id).unread { // It has been dropped meanwhile.
+			return nil
+		}
+		return s.rebuild(id)
+	})
+}
+
+func (s *Store) checkBlobs(t *table, e entry) error {
+	blobs, err := t.blobsOf(e)
+	for _, blob := range blobs {
+		if _, err := s.table(blobTable(blob.Hash)).find(blob.Hash); err != nil {
+			return t.blameBlob(err, e, blob.Hash)
+		}
+	}
+	return err
+}

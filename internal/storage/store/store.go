@@ -1,0 +1,206 @@
+// Package store keeps one peer's items in a folder of bounded size.
+//
+// Each shard has a file of bundles and a file of locators, and all shards
+// share sixteen files of blobs. These files only grow, so dropping a shard is
+// removing two files. A batch that touches many of them is made durable by one
+// fsync of a journal. Indexes are on disk, and can be rebuilt from the data.
+//
+// Every read is checksummed. What is found damaged is forgotten, never served,
+// so that repair fetches it again. docs/storage.md gives the formats.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+var (
+	// ErrNotFound says that the store has no sound copy.
+	ErrNotFound = errors.New("not stored")
+	// ErrClosed is the error of a change to a closed store.
+	ErrClosed = errors.New("store is closed")
+)
+
+// Config says what a store holds.
+type Config struct {
+	Sharding item.Sharding
+	// Network is any text that identifies the chain. A folder that was filled
+	// under another Network or Sharding is refused with [ErrOtherNetwork].
+	Network string
+	// Reserve is the room left free for the folder's other files to grow or
+	// be replaced in.
+	Reserve int64
+	// Distance ranks shards when the capacity has shrunk: [Open] drops the
+	// farthest until the rest fit. If nil, it drops the highest.
+	Distance func(item.Shard) uint64
+}
+
+// A Store is safe for concurrent use. Reads never wait for writes, unless
+// they meet damage.
+type Store struct {
+	folder
+	quota     *disk.Quota
+	config    Config
+	minDirect int // the constant, which tests lower
+
+	// writing is held for every change to files or tables, and guards the
+	// fields that follow it.
+	writing sync.Mutex
+	journal *journal
+	closed  bool
+	// stranded holds sound bundles that lack a blob, until the blob returns.
+	stranded map[item.BlobHash][]location
+	// unswept counts the bytes of bundles dropped since blobs were last swept.
+	unswept int64
+	// tidiedAt is the version at the last call of Tidy.
+	tidiedAt uint64
+
+	scrubbing sync.Mutex
+	scrubbed  scrubCursor
+
+	mu     sync.RWMutex
+	tables map[tableID]*table
+	// listErr is why the folder could not be listed when that was last tried.
+	listErr error
+
+	shed int // set by Open
+
+	version atomic.Uint64
+	damaged atomic.Uint64
+}
+
+// table returns the present state of a table, which may be empty.
+func (s *Store) table(id tableID) *table {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if t := s.tables[id]; t != nil {
+		return t
+	}
+	return s.emptyTable(id)
+}
+
+// allTables returns the tables that have files, in order.
+func (s *Store) allTables() []*table {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int { return cmp.Compare(a.id, b.id) })
+}
+
+// publish shows readers a table's new state.
+func (s *Store) publish(t *table) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tables[t.id] = t
+}
+
+// change runs do as the only writer.
+func (s *Store) change(do func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	defer s.writeIndexes()
+	return do()
+}
+
+// Version returns a number that changes whenever the holdings do. It also
+// differs after a restart that finds other holdings.
+func (s *Store) Version() uint64 { return s.version.Load() }
+
+// Shards returns the shards that hold any item, in order.
+func (s *Store) Shards() []item.Shard {
+	if s.unlisted() != nil {
+		return nil
+	}
+	var shards []item.Shard
+	for _, t := range s.allTables() {
+		if t.id.kind() != blobKind && t.total.Count > 0 {
+			shards = append(shards, t.id.shard())
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+// Free returns the room for more items, in bytes: what both the capacity and
+// the device have left. There is none during a [Store.Fault].
+func (s *Store) Free() int64 {
+	if s.Fault() != nil {
+		return 0
+	}
+	return max(s.room(s.quota.Usable())-batchSize, 0)
+}
+
+// room returns what is left of a capacity once the journal is emptied, and
+// room is set aside to write every index and to rewrite any file of blobs.
+func (s *Store) room(capacity int64) int64 {
+	var aside, largest int64
+	s.mu.RLock()
+	for _, t := range s.tables {
+		aside += int64(len(t.recent)) * (entrySize + 1)
+		largest = max(largest, int64(t.total.Count)*(entrySize+1))
+		if t.id.kind() == blobKind {
+			largest = max(largest, t.end)
+		}
+	}
+	s.mu.RUnlock()
+	return capacity - s.quota.Used() + s.journal.length.Load() - s.config.Reserve - aside - disk.Cost(largest)
+}
+
+// Stats describes a store at one moment.
+type Stats struct {
+	// Capacity, Used and Free are in bytes. Used covers the whole folder.
+	// Capacity is less than was offered if the device has no room for that.
+	Capacity, Used, Free int64
+	Shards               int
+	Bundles              Summary
+	Locators             Summary
+	Blobs                Summary
+	// Damaged counts the items, blobs and indexes found damaged since Open.
+	Damaged uint64
+	// Shed counts the shards that Open dropped to fit a smaller capacity.
+	Shed int
+	// WriteError is the text of [Store.Fault], or empty.
+	WriteError string
+}
+
+// Stats returns the store's totals, without reading the disk.
+func (s *Store) Stats() Stats {
+	st := Stats{
+		Capacity: s.quota.Usable(), Used: s.quota.Used(), Free: s.Free(),
+		Shards: len(s.Shards()), Damaged: s.damaged.Load(), Shed: s.shed,
+	}
+	if err := s.Fault(); err != nil {
+		st.WriteError = err.Error()
+	}
+	if s.unlisted() != nil {
+		return st
+	}
+	totals := map[item.Kind]*Summary{item.Bundle: &st.Bundles, item.Locator: &st.Locators, blobKind: &st.Blobs}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for id, t := range s.tables {
+		totals[id.kind()].merge(t.total)
+	}
+	return st
+}
+
+// Close empties the journal, so that the next Open is quick. Nothing is lost
+// if it is never called.
+func (s *Store) Close() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	return s.settle()
+}

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A Range is the blocks from From up to, but not including, To.
+type Range struct{ From, To uint64 }
+
+// All is the range of every block.
+var All = Range{0, math.MaxUint64}
+
+func (r Range) contains(block uint64) bool { return r.From <= block && block < r.To }
+func (r Range) covers(o Range) bool        { return r.From <= o.From && o.To <= r.To }
+func (r Range) overlaps(o Range) bool      { return r.From < o.To && o.From < r.To }
+
+// A Summary describes a set of items.
+type Summary struct {
+	Count int
+	// Bytes is the room that the items take, without their blobs.
+	Bytes int64
+	// Digest is the same for equal sets, in whatever order they were stored. It
+	// tells honest holders apart, and proves nothing. It is the sum, modulo
+	// 2^64, of one output of SplitMix64 for each item, seeded with the XOR of
+	// its name's first and last eight bytes, read big-endian.
+	Digest uint64
+}
+
+func (s *Summary) merge(o Summary) {
+	s.Count, s.Bytes, s.Digest = s.Count+o.Count, s.Bytes+o.Bytes, s.Digest+o.Digest
+}
+func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), scramble(e.id)}) }
+func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -scramble(e.id)}) }
+
+// scramble returns the first output of SplitMix64 with this seed.
+func scramble(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// Summary describes a shard's items of one kind in a range of blocks. It reads
+// nothing from disk if the range leaves out only recently stored items.
+func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary, error) {
+	return vouch(s, func() (sum Summary, err error) {
+		t := s.table(tableOf(kind, shard))
+		if t.index.total.Count == 0 || blocks.covers(t.index.blocks) {
+			sum = t.total
+			for _, e := range t.recent {
+				if !blocks.contains(e.block) {
+					sum.remove(e)
+				}
+			}
+			return sum, nil
+		}
+		err = t.eachIn(blocks, sum.add)
+		return sum, err
+	})
+}
+
+// An Entry names a stored item.
+type Entry struct {
+	Key   item.Key
+	Block uint64
+	// Size is the room that the item takes, without its blobs.
+	Size int
+}
+
+// List returns a shard's items of one kind in a range of blocks, in order of
+// block. It stops at the end of the block that brings it to limit entries, so
+// the next page starts at the block after the last.
+func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
+	return vouch(s, func() ([]Entry, error) {
+		t := s.table(tableOf(kind, shard))
+		entries, err := t.firstByBlock(blocks, limit)
+		if err != nil {
+			return nil, err
+		}
+		var list []Entry
+		for _, e := range entries {
+			named, err := t.name(e)
+			if err != nil {
+				return nil, err
+			}
+			list = append(list, named)
+		}
+		return list, nil
+	})
+}
+
+// firstByBlock returns the entries of [Store.List]. However many the range
+// has, it holds only about twice as many as it returns.
+func (t *table) firstByBlock(blocks Range, limit int) (entries []entry, err error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	kept := limit
+	trim := func() {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.block, b.block), byID(a, b)) })
+		if len(entries) >= limit {
+			blocks.To = entries[limit-1].block + 1
+			entries = slices.DeleteFunc(entries, func(e entry) bool { return e.block >= blocks.To })
+			kept = len(entries)
+		}
+	}
+	err = t.eachIn(blocks, func(e entry) {
+		if e.block < blocks.To {
+			if entries = append(entries, e); len(entries)/2 > kept {
+				trim()
+			}
+		}
+	})
+	trim()
+	return entries, err
+}
+
+// Random returns the item that seed picks, each with the same chance, among a
+// shard's items of one kind in a range of blocks; or [ErrNotFound].
+func (s *Store) Random(shard item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
+	rank := func(e entry) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
+	return vouch(s, func() (Entry, error) {
+		t := s.table(tableOf(kind, shard))
+		var best entry
+		err := t.eachIn(blocks, func(e entry) {
+			if best == (entry{}) || rank(e) < rank(best) {
+				best = e
+			}
+		})
+		if err != nil || best == (entry{}) {
+			return Entry{}, cmp.Or(err, ErrNotFound)
+		}
+		return t.name(best)
+	})
+}
+
+func (t *table) name(e entry) (Entry, error) {
+	h, err := t.readHead(e)
+	return Entry{item.Key{Kind: t.id.kind(), Name: h.name}, e.block, e.size}, err
+}

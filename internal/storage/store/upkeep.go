@@ -1,0 +1,129 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// The journal begins a lap at a sixteenth of the folder's size, within these
+// bounds. A lap costs an fsync for each data file, and a start after a crash writes it again.
+const (
+	minJournal = 16 << 20
+	maxJournal = 128 << 20
+)
+
+// write commits bodies and a journal's frame, which make the data files grow by growth bytes.
+func (s *Store) write(bodies []write, frame []byte, growth int64) error {
+	cost := disk.Cost(int64(len(frame) + maxParitySize))
+	room := s.room(s.quota.Usable())
+	if growth+max(cost, batchSize) > room {
+		return s.errFull()
+	}
+	limit := min(max(s.quota.Used()/16, minJournal), maxJournal, room-growth)
+	var err error
+	switch {
+	case s.journal.length.Load() > limit:
+		err = s.settle()
+	case s.journal.size+cost > limit:
+		err = s.journal.rewind()
+	}
+	if err != nil {
+		return err
+	}
+	if err = s.journal.commit(bodies, frame); err != nil {
+		_ = s.settle() // gives back the room; if it fails, the next Put tries again
+	}
+	return err
+}
+
+// Tidy is to be called every few seconds. It looks for faults of the folder, and
+// for the end of one. It gives back the room of a journal that a load has made
+// long, if the store has not changed since the last call.
+func (s *Store) Tidy() error {
+	return s.change(func() error {
+		quiet := s.tidiedAt == s.Version()
+		s.tidiedAt = s.Version()
+		if s.Fault() != nil || s.journal.doubtful {
+			return s.recover()
+		}
+		if err := s.checkFolder(); err != nil || !quiet || s.journal.length.Load() <= batchSize {
+			return err
+		}
+		return s.settle()
+	})
+}
+
+// settle empties the journal, and undoes a write that failed.
+func (s *Store) settle() error {
+	if s.journal.doubtful {
+		for id := range s.journal.unsynced {
+			if t := *s.table(id); s.endsInBadSector(&t) {
+				t.unread = true
+				s.publish(&t)
+			}
+		}
+	}
+	return s.journal.settle(func(id tableID) int64 { return s.table(id).end })
+}
+
+// Entries that no index covers are held in memory, and found by a scan at Open.
+const (
+	// maxRecentPerTable bounds a lookup, which searches them in a line.
+	maxRecentPerTable = 2 << 10
+	// All tables may have a backlog of minBacklog, which takes 1 MB, or of one in
+	// backlogShare entries. An index is rewritten whole, so under a fixed bound
+	// the bytes written for each item would grow with the store.
+	minBacklog   = 32 << 10
+	backlogShare = 64
+	// bundleBacklog is what a bundle counts for. Open reads a sector for each,
+	// and a sector holds about this many locators.
+	bundleBacklog = 16
+)
+
+func (t *table) backlog() int {
+	if t.id.kind() == item.Bundle {
+		return bundleBacklog * len(t.recent)
+	}
+	return len(t.recent)
+}
+
+func (t *table) indexDue() bool { return t.stale || len(t.recent) > maxRecentPerTable }
+
+// writeIndexes writes the indexes that are stale or far behind. Since an index
+// can be rebuilt, a failure costs nothing but memory until the next attempt.
+func (s *Store) writeIndexes() {
+	if s.Fault() != nil {
+		return
+	}
+	s.mu.RLock()
+	backlog, entries, due := 0, 0, false
+	for _, t := range s.tables {
+		backlog, entries, due = backlog+t.backlog(), entries+t.total.Count, due || t.indexDue()
+	}
+	s.mu.RUnlock()
+	limit := max(minBacklog, entries/backlogShare)
+	if !due && backlog <= limit {
+		return
+	}
+	tables := s.allTables()
+	slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(b.backlog(), a.backlog()) })
+	for _, t := range tables {
+		if t.indexDue() || backlog > limit {
+			if s.reindex(t.id) != nil {
+				return
+			}
+			backlog -= t.backlog()
+		}
+	}
+}
+
+func (s *Store) reindex(id tableID) error {
+	next, err := mending(s, func() (*table, error) { return s.table(id).reindex() })
+	if err == nil {
+		s.publish(next)
+	}
+	return err
+}

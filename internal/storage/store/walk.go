@@ -1,0 +1,111 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// Walk calls visit once for each item of which a folder has a sound copy,
+// blobs included. It writes nothing and trusts no index, so it can check the
+// folder of a peer that is running or has crashed. It keeps the blobs in memory.
+func Walk(fsys disk.FS, visit func(*item.Record) error) error {
+	f, err := findFolder(fsys)
+	if err != nil {
+		return err
+	}
+	// The journal is read first: whatever leaves it later is in the data files.
+	journaled := map[tableID][]write{}
+	size, err := f.sizeOf(f.journalFile)
+	if err != nil {
+		return err
+	}
+	err = f.eachWrite(size, func(w write) error {
+		journaled[w.table] = append(journaled[w.table], w)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	ids, _, err := f.findTables()
+	if err != nil {
+		return err
+	}
+	ids = slices.AppendSeq(ids, maps.Keys(journaled))
+	slices.Sort(ids)
+
+	packed := map[item.BlobHash][]byte{}
+	for _, id := range slices.Compact(ids) {
+		seen := map[[32]byte]bool{}
+		err := f.eachFrame(id, journaled[id], func(h head, body []byte) error {
+			if id.kind() == blobKind {
+				packed[h.name] = body
+				return nil
+			}
+			p := parsed{Record: item.Record{Key: item.Key{Kind: id.kind(), Name: h.name}, Block: h.block}}
+			if err := p.parse(f.salt, body); err != nil || seen[h.name] {
+				return ignoreCorrupt(err)
+			}
+			for i, blob := range p.blobs {
+				if p.blobs[i].Packed = packed[blob.Hash]; p.blobs[i].Packed == nil {
+					return nil
+				}
+			}
+			seen[h.name] = true
+			return visit(&p.Record)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachFrame calls visit for the sound frames of a table's file, and then for
+// those that the journal holds for it.
+func (f *folder) eachFrame(id tableID, journaled []write, visit func(head, []byte) error) error {
+	name := f.file(id, "data")
+	size, err := f.sizeOf(name)
+	if err != nil {
+		return err
+	}
+	_, err = f.scan(name, 0, size, func(off int64, h head) error {
+		_, body, err := f.readFrame(name, make([]byte, h.size), off)
+		if err != nil {
+			return err
+		}
+		return visit(h, body)
+	})
+	for _, w := range journaled {
+		if err == nil {
+			err = f.eachFrameOf(w, visit)
+		}
+	}
+	return err
+}
+
+// eachFrameOf calls visit for the sound frames that a write of the journal makes.
+func (f *folder) eachFrameOf(w write, visit func(head, []byte) error) error {
+	for rest := w.data; len(rest) >= headSize; {
+		h, ok := f.salt.parseHead(rest)
+		if ok && w.isHead() {
+			body, err := f.read(f.file(w.table, "data"), w.off+headSize, h.size-headSize)
+			if err != nil {
+				return ignoreCorrupt(err)
+			}
+			rest = slices.Concat(rest, body)
+		}
+		if !ok || h.size > len(rest) {
+			break
+		}
+		if _, body, err := f.salt.parseFrame(rest[:h.size]); err == nil {
+			if err := visit(h, body); err != nil {
+				return err
+			}
+		}
+		rest = rest[h.size:]
+	}
+	return nil
+}
