@@ -70,11 +70,21 @@ linters:
             - github.com/larchain/tracewell/internal/bridge
         larchain:
           list-mode: lax
-          files: ["!$test", "**/internal/larchain/**", "!**/archive/**"]
+          files: ["!$test", "**/internal/larchain/**", "!**/internal/larchain/archive/**"]
           deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
           allow:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/larchain
+        # A node saves its chain. The rest of Larchain touches no disk.
+        archive:
+          list-mode: lax
+          files: ["!$test", "**/internal/larchain/archive/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/storage/disk
             - github.com/larchain/tracewell/internal/larchain
         client:
           list-mode: lax

@@ -12,9 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
 

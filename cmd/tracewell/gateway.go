@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/client/gateway"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/overlay/host"
 )

@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/proof/history"
 )

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/view"
 	"github.com/larchain/tracewell/internal/larchain/vm"

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
 

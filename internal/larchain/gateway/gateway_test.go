@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
 

@@ -5,9 +5,9 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 )
 
 func FuzzArguments(f *testing.F) {

@@ -5,10 +5,10 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/client/gateway"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 )
