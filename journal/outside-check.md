@@ -448,7 +448,7 @@ A copy of the drill that prints the holders, and stops after a minute, failed tw
 
 | what it showed | state |
 | --- | --- |
-| In the network's first seconds, the bridge had put a large share of the blocks on about ten hosts, many of them far from the shards | **open**. Probably few peers had yet been vouched for; not traced |
+| In the network's first seconds, the bridge had put a large share of the blocks on about ten hosts, many of them far from the shards | fixed: [the bridge waits](placer.md#what-went-wrong) until its table stops growing |
 | Those hosts held surplus that the owners lacked. The backfill gave the owners far more items, so they looked whole, and the surplus was left to a bridge that would never write it | fixed: surplus to which no bridge is adding does not wait. `TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill` fails on 8 of 8 seeds without that |
 | Three owners had the old items and five lacked them, which was 7% of the shard. By counts that is 8 copies, so the five waited 3 minutes for the bridge | **open**. Counts cannot tell an old gap from items in flight. Comparing only the blocks outside the range that is being written would |
 

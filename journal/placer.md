@@ -57,12 +57,15 @@ The guess was that a better estimate would end the extra copies. It did not. The
 
 - **Crowds.** The first version marked dense prefixes of the table, and gave their members two places. It passed its tests, and was dropped for repair's
   `placement.FindCrowds`: two rules would have repair move what the bridge had just placed. A false alarm costs copies; one run of 60 peers had 10.1, and that is the likely cause.
-- **Suspects still count in the end**, with a warning. Otherwise a network of liars could never be loaded, and that is how users try the fourth promise. A peer that does not answer
-  a stranger's ping never counts. The second socket shares the bridge's address, so a router that filters by address alone passes it; peers' own checks of their reach cover that.
+- **Suspects never count.** At first they did in the end, with a warning, so that a network of liars could be loaded to try the fourth promise. That called a block stored that nobody could read.
+  Now the devnet's liars behave during its first load if they must, and a failed check also voids the peer's earlier receipts for what is still unsettled. Crowds still count as a last resort:
+  a stranger can read them, and five hosts with room must be enough. A peer that does not answer a stranger's ping never counts. The second socket shares the bridge's address, so a router that filters by address alone passes it; peers' own checks of their reach cover that.
 - **The backlog rises within stretches**, because an archive node makes each state from the one before.
 
 ## What went wrong
 
+- **A starting network's first peers got every shard.** A bridge that started 0.3 s after 60 real peers found the 20 that had proved their addresses, kept that table for 5 s, and put all 256 blocks on them.
+  It now surveys until the table stops growing, which costs each start a second.
 - **Eight dead peers were tried one by one**, twice each, since each became the first copy that the others waited for. Lost blocks waited over a minute. Each silence now lets two more copies be sent.
 - **Busy peers could keep a new block from settling for ever.** Each was forgiven once its queue had been emptied, and so was waited for again. The planner's model found it within a second.
 - **A peer that filled up refused the whole batch**, with what it had stored. It now signs for that part. A half-full network's load went from over 120 s to 102, and with later changes to 73. It was 62 at `b6ef0fa`.

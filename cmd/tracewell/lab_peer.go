@@ -24,13 +24,14 @@ func (labChildCmd) Run() error {
 
 // labDishonestCmd is a dishonest peer of a devnet.
 type labDishonestCmd struct {
-	Peer        peerCmd            `embed:""`
-	As          workload.Behaviour `required:"" help:"How the peer misbehaves."`
-	Accomplices string             `type:"path" placeholder:"FILE" help:"The devnet.json that lists the other dishonest peers, once it exists."`
+	Peer          peerCmd            `embed:""`
+	As            workload.Behaviour `required:"" help:"How the peer misbehaves."`
+	Accomplices   string             `type:"path" placeholder:"FILE" help:"The devnet.json that lists the other dishonest peers, once it exists."`
+	HonestAtFirst bool               `help:"Behave well until that file exists."`
 }
 
 func (c *labDishonestCmd) Run(ctx context.Context) error {
 	return c.Peer.serve(ctx, func(config *peer.Config) error {
-		return dishonest.InfectLocal(config, c.As, c.Accomplices)
+		return dishonest.InfectLocal(config, c.As, c.Accomplices, c.HonestAtFirst)
 	})
 }

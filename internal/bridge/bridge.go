@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -214,8 +215,13 @@ func (b *Bridge) Run(ctx context.Context) error {
 			start(b.republish) // the many bridges of a backfill would each audit every peer
 		}
 		start(b.followSource)
-		b.survey(ctx, addressbook.Load(b.cfg.FS))
-		start(b.followPeers)
+		formed := make(chan struct{})
+		start(func(ctx context.Context) error { return b.followPeers(ctx, sync.OnceFunc(func() { close(formed) })) })
+		select {
+		case <-formed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		start(b.backfill)
 		if b.depot != nil {
 			start(b.depot.run)

@@ -103,10 +103,16 @@ func TestBundlesDoNotRestOnPeersThatDrip(t *testing.T) {
 	})
 }
 
-func TestReceiptsCountWhenNoPeerPassesItsSpotCheck(t *testing.T) {
-	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny}, 3)
-	simulate(t, layout{peers: 9, blocks: 20, behaviours: liars}, func(_ *testing.T, n *network) {
-		n.wantHosts("receipts", n.load(time.Minute).receipts, n.all(), bridge.Quorum)
+func TestReceiptsOfPeersThatFailTheirSpotChecksNeverCount(t *testing.T) {
+	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny, workload.Forget}, 2)
+	simulate(t, layout{peers: bridge.Quorum - 1 + len(liars), blocks: 10, behaviours: liars}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{To: 10})
+		if err := r.wait(3 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
+			t.Fatalf("with four honest peers: %v, and %d blocks stored", err, len(r.stored()))
+		}
+		if s := r.Status(); s.State != bridge.NoPeers || !strings.Contains(s.Advice, "8 do not give back") {
+			t.Errorf("the bridge says %s: %s", s.State, s.Advice)
+		}
 	})
 }
 
@@ -134,12 +140,21 @@ func TestLiarsAloneStoreNothingWhileHonestPeersAreFull(t *testing.T) {
 	})
 }
 
-func TestOneFullPeerDoesNotDelayStoringWhileNoPeerPassesItsSpotCheck(t *testing.T) {
+func TestPeersThatFailedASpotCheckAreCheckedAgain(t *testing.T) {
+	var unreadable atomic.Bool
+	unreadable.Store(true)
 	onOffer := func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{statusFull}}, peer == 0
 	}
-	simulate(t, layout{peers: 9, blocks: 10, onOffer: onOffer, unreadable: func() bool { return true }}, func(_ *testing.T, n *network) {
-		n.load(20 * time.Second)
+	simulate(t, layout{peers: 9, blocks: 10, onOffer: onOffer, unreadable: unreadable.Load}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{To: 10})
+		if err := r.wait(30 * time.Second); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
+			t.Fatalf("while no peer can be read: %v, and %d blocks stored", err, len(r.stored()))
+		}
+		unreadable.Store(false)
+		if err := r.wait(30 * time.Second); err != nil {
+			t.Fatal(err)
+		}
 		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies)
 	})
 }

@@ -175,7 +175,7 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 		l.move(p, offered)
 	}
 	p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(l *lot) bool { return l.stage(p) == offered })
-	if o.check <= p.proof && pl.random.IntN(checkOneIn) > 0 || p.standing == suspect && pl.now.Before(p.restUntil) {
+	if o.check <= p.proof && pl.random.IntN(checkOneIn) > 0 {
 		o.check = noProof
 	}
 	if o.sending = time.Duration(size) * time.Second / slowLine; o.load.direct > size/2 {

@@ -34,28 +34,17 @@ type lot struct {
 	short           time.Time
 	parked, starved bool
 	region          region
-	reach           reach
+	// crowdsCount is set only for want of a quorum of other hosts.
+	crowdsCount bool
 }
-
-// A reach says whose receipts count for a lot. It widens only for want of a quorum.
-type reach uint8
-
-const (
-	// outsiders are the working peers that are in no crowd.
-	outsiders reach = iota
-	crowdsToo
-	suspectsToo
-)
 
 // crowded reports whether a peer's copy does not count, since one owner may have all the peers round it.
 func (l *lot) crowded(p *peer) bool {
-	return l.reach == outsiders && l.region.crowds.Has(uint64(p.ID)^l.point)
+	return !l.crowdsCount && l.region.crowds.Has(uint64(p.ID)^l.point)
 }
 
 // counts reports whether a placing has a receipt that counts.
-func (l *lot) counts(at placing) bool {
-	return at.stage == sound && !l.crowded(at.peer) || at.stage == doubtful && l.reach == suspectsToo
-}
+func (l *lot) counts(at placing) bool { return at.stage == sound && !l.crowded(at.peer) }
 
 // fansOut reports whether the lot is sent to one peer, from which the others get
 // it. A new block's locators are too small to be worth the wait.
@@ -69,6 +58,8 @@ type placing struct {
 	stage stage
 	// batch has the peer's receipt, once it has signed.
 	batch *admit.Cutter
+	// lapses is the peer's count when it signed. Its next failed spot check voids the receipt.
+	lapses int
 }
 
 type stage uint8
@@ -82,8 +73,6 @@ const (
 	offered
 	// sound has a receipt from a peer that has given such an item back to a stranger.
 	sound
-	// doubtful has a receipt from a suspect.
-	doubtful
 	// declined was not taken.
 	declined
 )
@@ -112,9 +101,9 @@ func (l *lot) move(p *peer, s stage) {
 	}
 }
 
-func (l *lot) sign(p *peer, s stage, batch *admit.Cutter) {
-	l.move(p, s)
-	l.placings[l.find(p)].batch = batch
+func (l *lot) sign(p *peer, batch *admit.Cutter) {
+	l.move(p, sound)
+	l.placings[l.find(p)] = placing{p, sound, batch, p.lapses}
 }
 
 // A hostSet is a few distinct hosts.
@@ -129,11 +118,11 @@ func (s hostSet) with(p *peer) hostSet {
 	return append(s, p.host)
 }
 
-// hosts counts the distinct hosts of the placings that pass a test.
-func (l *lot) hosts(test func(placing) bool) int {
+// holders counts the distinct hosts whose receipts count.
+func (l *lot) holders() int {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
-		if test(at) {
+		if l.counts(at) {
 			set = set.with(at.peer)
 		}
 	}
@@ -151,4 +140,4 @@ func (l *lot) quorum() (batches []*admit.Cutter) {
 	return batches
 }
 
-func (at placing) isSound() bool { return at.stage == sound }
+func (at placing) void() bool { return at.stage == sound && at.lapses != at.peer.lapses }

@@ -2,6 +2,7 @@ package bridge_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -47,6 +48,7 @@ type layout struct {
 	blockScale    float64 // default 0.1
 	shardBits     uint8   // default 6
 	model         netsim.Model
+	age           time.Duration // at which the test begins; default 10 s
 	// behaviours is that of the last peers; the rest are honest.
 	behaviours []workload.Behaviour
 	capacity   func(peer int) int64
@@ -110,7 +112,7 @@ func start(tb testing.TB, l layout) *network {
 		n.disks = append(n.disks, disktest.NewMem())
 		n.startPeer(i)
 	}
-	time.Sleep(10 * time.Second)
+	time.Sleep(cmp.Or(l.age, 10*time.Second))
 	return n
 }
 

@@ -100,10 +100,8 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 			l.move(p, queued)
 		case o.answer == noRoom, o.answer == signed && !o.held[i]:
 			l.move(p, declined)
-		case o.answer == signed && p.standing == suspect:
-			l.sign(p, doubtful, o.receipt)
 		case o.answer == signed && p.proof >= proofFor(l.records[0].Key):
-			l.sign(p, sound, o.receipt)
+			l.sign(p, o.receipt)
 		default:
 			l.move(p, untried)
 		}
@@ -132,10 +130,10 @@ func (pl *planner) judge(o outcome) {
 	case o.answer == silent, o.answer == failed:
 		pl.strike(p, down, longestPause)
 	case o.verdict == unreachable:
-		p.proof = noProof
+		p.proof, p.lapses = noProof, p.lapses+1
 		pl.strike(p, down, longestRest)
 	case o.verdict == withheld, o.verdict == refuted:
-		p.standing, p.proof, p.doubts, p.strikes = suspect, noProof, p.doubts+1, p.strikes+1
+		p.standing, p.proof, p.doubts, p.strikes, p.lapses = suspect, noProof, p.doubts+1, p.strikes+1, p.lapses+1
 		if p.rest(pl.now, p.doubts, longestRest); o.verdict == refuted {
 			p.restUntil = pl.now.Add(longestRest)
 		}

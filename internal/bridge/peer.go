@@ -69,8 +69,10 @@ type peer struct {
 	signs bool
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
 	strikes, doubts int
-	restUntil       time.Time
-	owesUntil       time.Time
+	// lapses counts all the spot checks that it has failed.
+	lapses    int
+	restUntil time.Time
+	owesUntil time.Time
 
 	// promised is the bytes that open offers have others pull from it, and pullers wait for that to fall.
 	promised int

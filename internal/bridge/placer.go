@@ -81,9 +81,6 @@ func (p *placer) run(ctx context.Context) error {
 			couriers.Go(func() { send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
 		for _, l := range do.stored {
-			if l.hosts(placing.isSound) < Quorum {
-				p.warner.warn("too few peers give back what they sign for; counting the receipts of others", "item", l.records[0].Key)
-			}
 			quorum := l.quorum()
 			for i, t := range l.tickets {
 				if receipts := t.group.receipts; receipts != nil {

@@ -27,7 +27,8 @@ const (
 // actions. Its events are meet, add, answered, conclude and tick, and after any
 // of them its owner takes the actions.
 //
-// A lot is stored only with receipts from [Quorum] distinct hosts and identities.
+// A lot is stored only with receipts from [Quorum] distinct hosts and identities, each
+// of which has given such an item back to a stranger, and has failed no spot check since.
 // Until it is settled it is queued at a working peer, on offer, or parked.
 type planner struct {
 	rule   history.HostRule
@@ -117,14 +118,14 @@ func (pl *planner) tick(now time.Time) {
 	pl.parked = pl.parked[n:]
 	for _, l := range lots {
 		if !l.stored && now.Sub(l.short) >= 2*grace {
-			// Duties change, and a suspect may pass a spot check by now.
-			l.placings = slices.DeleteFunc(l.placings, func(at placing) bool { return at.stage == declined || at.stage == doubtful })
+			// Duties change.
+			l.placings = slices.DeleteFunc(l.placings, func(at placing) bool { return at.stage == declined })
 			if l.short = now.Add(-grace); !l.starved {
 				l.starved, pl.starved = true, append(pl.starved, l)
 			}
 		}
 		if l.parked = false; !l.stored {
-			l.reach = outsiders // better peers may be back
+			l.crowdsCount = false // better peers may be back
 		}
 		pl.plan(l)
 	}
@@ -142,15 +143,14 @@ func (pl *planner) shortage() shortage {
 	if len(pl.starved) == 0 {
 		return shortage{}
 	}
-	l, noRoom := pl.starved[0], 0
+	var peers [suspect + 1]int
 	for _, p := range pl.listing {
-		if p.standing == full {
-			noRoom++
-		}
+		peers[p.standing]++
 	}
-	signed := l.hosts(l.counts)
-	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, and %d have no room",
-		l.records[0].Key, signed, Quorum, len(pl.listing), noRoom)
+	l := pl.starved[0]
+	signed, noRoom := l.holders(), peers[full]
+	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, %d have no room, and %d do not give back what they sign for",
+		l.records[0].Key, signed, Quorum, len(pl.listing), noRoom, peers[suspect])
 	if signed+noRoom >= Quorum {
 		return shortage{NoRoom, advice}
 	}
@@ -163,7 +163,6 @@ type prospect struct {
 	soon, eventually hostSet
 	// awaited says that some have yet to sign, and hope that a peer which failed may recover.
 	awaited, hope bool
-	full          hostSet // that were passed for having no room, up to a quorum
 }
 
 // count adds a peer that has yet to sign. A backfill waits for a slow one, since
@@ -172,7 +171,7 @@ func (s *prospect) count(l *lot, p *peer) {
 	switch {
 	case l.crowded(p):
 		s.awaited = s.awaited || p.prompt()
-	case p.prompt(), l.priority == backfill && p.keepsUp(), l.reach == suspectsToo && p.standing == suspect && p.late == 0:
+	case p.prompt(), l.priority == backfill && p.keepsUp():
 		s.soon = s.soon.with(p)
 		fallthrough
 	case p.standing == working && l.priority == backfill:
@@ -192,6 +191,7 @@ func (pl *planner) plan(l *lot) {
 	}
 	var room [2][2 * item.Copies]*host
 	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
+	l.placings = slices.DeleteFunc(l.placings, placing.void)
 	for i, at := range l.placings {
 		switch {
 		case l.counts(at):
@@ -208,8 +208,8 @@ func (pl *planner) plan(l *lot) {
 		pl.plan(l)
 		return
 	}
-	holders := l.hosts(l.counts)
-	if holders >= Quorum && (l.reach < suspectsToo || !s.awaited) {
+	holders := l.holders()
+	if holders >= Quorum {
 		pl.store(l)
 	}
 	switch {
@@ -236,8 +236,6 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 			return true
 		case distance > l.region.horizon:
 			return false
-		case p.standing == full && len(s.full) < Quorum:
-			s.full = s.full.with(p)
 		}
 		inside := l.region.inner <= distance && distance <= pl.directory.radius
 		needed := !l.crowded(p) && (place && !s.eventually.has(p) || hurry && !s.soon.has(p) && p.prompt())
@@ -264,14 +262,11 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 	if p.standing == working {
 		return p.prompt() || l.priority == backfill
 	}
-	return l.reach == suspectsToo && p.standing == suspect || !pl.now.Before(p.restUntil) && (inQueue || p.idle())
+	return !pl.now.Before(p.restUntil) && (inQueue || p.idle())
 }
 
 // makeDo deals with a lot that has under eight copies that count, and no working peer left.
-//
-// Short of a quorum, it turns to crowds, and at last to suspects: a stranger can reach
-// those, and they have signed. But liars are sent little, so theirs are the last disks to
-// fill. So it waits if they would be its only holders, while enough others merely lack room.
+// Short of a quorum, it turns to crowds, and then waits for more peers, or for one to pass its trial.
 func (pl *planner) makeDo(l *lot, s *prospect) {
 	if l.short.IsZero() {
 		l.short = pl.now
@@ -281,12 +276,8 @@ func (pl *planner) makeDo(l *lot, s *prospect) {
 			pl.settle(l)
 			return
 		}
-		widest := suspectsToo
-		if len(s.full) >= Quorum && l.hosts(placing.isSound) == 0 {
-			widest = crowdsToo
-		}
-		if wider := min(l.reach+1, widest); wider != l.reach {
-			l.reach = wider
+		if !l.crowdsCount {
+			l.crowdsCount = true
 			pl.plan(l)
 			return
 		}

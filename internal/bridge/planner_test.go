@@ -98,8 +98,9 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		}
 		for _, l := range do.stored {
 			r.stored = now.Sub(began)
-			if honest := l.hosts(func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] == honestly }); honest < Quorum || l.reach != outsiders {
-				t.Fatalf("a lot was stored on %d honest hosts, with a reach of %d", honest, l.reach)
+			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] != honestly })
+			if liar || l.holders() < Quorum || l.crowdsCount {
+				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; crowds counted: %v", l.holders(), liar, l.crowdsCount)
 			}
 		}
 		if left -= len(do.settled); len(do.settled) > 0 {

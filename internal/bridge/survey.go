@@ -24,6 +24,8 @@ const (
 	enoughAnswers = 4
 	enoughMembers = 2
 	sliceTimeout  = 20 * time.Second
+	// joinTime is two rounds of a new peer's check of its address.
+	joinTime = time.Second
 )
 
 // survey refreshes the table. It is more careful than a client's: a wave is
@@ -175,21 +177,29 @@ func (t *tally) believed() []transport.Contact {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(t.named)), func(c transport.Contact) bool { return t.named[c] < min(2, len(t.answers)) })
 }
 
-// followPeers keeps the table fresh, at a pace that keeps the traffic for it
-// under 10 KB/s.
-func (b *Bridge) followPeers(ctx context.Context) error {
-	for answered := b.table.Len() > 0; ; {
-		pause := 5*time.Second + time.Duration(b.table.Len())*4*time.Millisecond
-		if b.table.Len() < item.Copies {
-			pause = time.Second
-		}
-		if err := beat.Sleep(ctx, pause); err != nil {
-			return err
-		}
+// followPeers keeps the table fresh, at a pace that keeps the traffic for it under 10 KB/s.
+//
+// It calls formed once the table has stopped growing fast. A network that is starting shows only
+// the first peers to have proved their addresses, and those would be given every shard.
+func (b *Bridge) followPeers(ctx context.Context, formed func()) error {
+	for answered, pause := false, time.Duration(0); ; {
 		var saved []transport.Contact
 		if !answered {
 			saved = addressbook.Load(b.cfg.FS)
 		}
+		before := b.table.Len()
 		answered = b.survey(ctx, saved)
+		peers := b.table.Len()
+		pause = min(2*pause, 5*time.Second+time.Duration(peers)*4*time.Millisecond)
+		growing := peers > before+before/16 || pause == 0
+		if growing || peers < item.Copies {
+			pause = joinTime
+		}
+		if !growing {
+			formed()
+		}
+		if err := beat.Sleep(ctx, pause); err != nil {
+			return err
+		}
 	}
 }

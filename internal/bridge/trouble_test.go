@@ -53,6 +53,16 @@ func TestNewestBlocksGoFirstAfterARestart(t *testing.T) {
 	}
 }
 
+func TestAStartingNetworksFirstPeersAreNotGivenEveryShard(t *testing.T) {
+	for _, age := range []time.Duration{1, 20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(age.String(), func(t *testing.T) {
+			simulate(t, layout{peers: 60, blocks: 20, age: age}, func(_ *testing.T, n *network) {
+				n.wantNearest(n.load(20 * time.Second).receipts)
+			})
+		})
+	}
+}
+
 // stall accepts an offer, and never answers it.
 func stall(ctx context.Context) (transport.Response, bool) {
 	<-ctx.Done()

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/progress"
+	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 )
@@ -19,9 +21,11 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 	bar := progress.Start(n.config.Progress, "Joining peers", int64(len(l.Peers)))
 	defer bar.Stop()
 	behaviours := n.config.Dishonest.Assign(len(l.Peers), rand.New(rand.NewPCG(l.Seed, 0)))
-	first := len(n.children)
+	// A bridge counts no liar's receipt, so with too few others they have to be honest while the blocks are stored.
+	liars := slices.DeleteFunc(slices.Clone(behaviours), func(b workload.Behaviour) bool { return b == workload.Honest })
+	liarsWait, first := len(behaviours)-len(liars) < bridge.Quorum, len(n.children)
 	for i, addr := range l.Peers {
-		if err := n.startPeer(fmt.Sprintf("peer-%03d", i), Peer{Addr: addr, Behaviour: behaviours[i]}); err != nil {
+		if err := n.startPeer(fmt.Sprintf("peer-%03d", i), Peer{Addr: addr, Behaviour: behaviours[i]}, liarsWait); err != nil {
 			return err
 		}
 		if err := ctx.Err(); err != nil {
@@ -56,7 +60,7 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 	}, n.children[first:]...)
 }
 
-func (n *Net) startPeer(name string, p Peer) error {
+func (n *Net) startPeer(name string, p Peer, liarsWait bool) error {
 	web, err := n.ports.next()
 	if err != nil {
 		return err
@@ -65,6 +69,9 @@ func (n *Net) startPeer(name string, p Peer) error {
 	p.Command = []string{n.config.Program, "peer"}
 	if p.Behaviour != workload.Honest {
 		p.Command = []string{n.config.Program, "lab", "dishonest-peer", "--as", string(p.Behaviour), "--accomplices", n.path(ManifestFile)}
+		if liarsWait {
+			p.Command = append(p.Command, "--honest-at-first")
+		}
 	}
 	p.Command = append(p.Command, "--root", n.Root, "--data", p.Dir,
 		"--capacity", fmt.Sprint(int64(n.config.Capacity)), "--listen", p.Addr.String(), "--http", web.String())

@@ -1,6 +1,7 @@
 package dishonest
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -13,15 +14,15 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 )
 
-// InfectLocal gives a behaviour, from the start, to a peer of a network on
-// this machine. Its accomplices are in the devnet.json at path, once that exists.
-func InfectLocal(p *peer.Config, behaviour workload.Behaviour, path string) error {
+// InfectLocal gives a behaviour to a peer of a network on this machine. Its accomplices are in
+// the devnet.json at path, once that exists. If it is to wait, it is honest until then.
+func InfectLocal(p *peer.Config, behaviour workload.Behaviour, path string, wait bool) error {
 	self, err := netip.ParseAddrPort(p.Conn.LocalAddr().String())
 	if err != nil || !self.Addr().IsLoopback() {
 		return fmt.Errorf("a dishonest peer listens only on a loopback address, not on %v", p.Conn.LocalAddr())
 	}
 	var accomplices atomic.Pointer[[]transport.Contact]
-	Infect(p, Config{
+	actor := Infect(p, Config{
 		Behaviour: behaviour, Seed: rand.Uint64(),
 		// While the peer holds its port, no program has that port on every address.
 		Dead: func(n uint16) netip.AddrPort {
@@ -37,7 +38,18 @@ func InfectLocal(p *peer.Config, behaviour workload.Behaviour, path string) erro
 			}
 			return list
 		},
-	}).SetLying(true)
+	})
+	actor.SetLying(!wait)
+	conduct := p.Wrap
+	p.Wrap = func(honest transport.Handler) transport.Handler {
+		rest := conduct(honest)
+		return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if !actor.lying.Load() && actor.config.Accomplices() != nil {
+				actor.SetLying(true)
+			}
+			return rest.Serve(ctx, req)
+		})
+	}
 	return nil
 }
 
