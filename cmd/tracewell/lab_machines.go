@@ -49,8 +49,8 @@ type labMachineCmd struct {
 	Self      int            `required:"" placeholder:"N" help:"This machine's place in that list, from 0."`
 	Data      string         `required:"" type:"path" placeholder:"DIR" help:"The folder for the peers' data and this machine's history."`
 	FirstPort uint16         `default:"7000" placeholder:"N" help:"The first of the UDP ports that each machine uses."`
-	AwaitLoad bool           `help:"Start the bridge only at the time that \"lab start --load\" gives, so that all start together."`
-	Profiles  string         `type:"path" placeholder:"DIR" help:"Write CPU profiles of the load and the traffic into this folder."`
+	AwaitLoad bool           `help:"Start the bridge only at the time that \"lab start --stage load\" gives, so that all start together."`
+	Profiles  string         `type:"path" placeholder:"DIR" help:"Write CPU profiles of each stage into this folder."`
 }
 
 func (c *labMachineCmd) Run(ctx context.Context) (err error) {
@@ -83,16 +83,13 @@ func readMachines(ctx context.Context, path string) (addrs []netip.Addr, err err
 }
 
 type labStartCmd struct {
-	At   time.Time `arg:"" name:"time" help:"The same for every machine, such as 2027-01-05T14:30:00Z."`
-	Data string    `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may be running already."`
-	Load bool      `help:"Set when the bridges begin, and not the traffic."`
+	At    time.Time    `arg:"" name:"time" help:"The same for every machine, such as 2027-01-05T14:30:00Z."`
+	Data  string       `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may be running already."`
+	Stage record.Stage `enum:"load,mirrors,traffic" default:"traffic" help:"What begins then: load, mirrors or traffic."`
 }
 
 func (c *labStartCmd) Run() error {
-	if c.Load {
-		return merge.SetLoad(c.Data, c.At)
-	}
-	return merge.SetStart(c.Data, c.At)
+	return merge.SetStart(c.Data, c.Stage, c.At)
 }
 
 type labReferenceCmd struct {
@@ -121,7 +118,7 @@ func (c *labReferenceCmd) Run(ctx context.Context) error {
 type labCollectCmd struct {
 	Data    string           `required:"" type:"path" placeholder:"DIR" help:"The folder of \"lab machine\", which may still be running."`
 	Out     string           `type:"path" placeholder:"DIR" help:"The folder to write the record into. Without it, only a line is printed."`
-	Await   record.Milestone `placeholder:"MILESTONE" help:"First wait until the machine is ready, published, running, settling or swept."`
+	Await   record.Milestone `placeholder:"MILESTONE" help:"First wait until the machine is ready, published, mirrored, running, settling or swept."`
 	Timeout time.Duration    `default:"1h" help:"The longest that --await waits. The record is written all the same."`
 }
 

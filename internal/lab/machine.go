@@ -40,7 +40,7 @@ type Machine struct {
 	// Dir keeps the peers' data and the machine's history. On the folder of an
 	// earlier start, the machine carries on. The traffic waits for [merge.SetStart] on it.
 	Dir string
-	// AwaitLoad has the bridge wait for [merge.SetLoad] on Dir, so that all start together.
+	// AwaitLoad has the bridge wait for it too, so that all start together.
 	AwaitLoad bool
 	// Profiles, if not empty, is a folder for CPU profiles of this process and of the peers.
 	Profiles string
@@ -56,13 +56,10 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if err := reference.Fits(m.Workload, m.Index); err != nil {
 		return err
 	}
-	part := runner.Share{Plan: plan.Make(m.Workload), Machine: m.Self, Index: m.Index}
-	part.Start = func() (time.Time, error) { return merge.Start(m.Dir) }
+	part := runner.Share{Plan: plan.Make(m.Workload), Machine: m.Self, Index: m.Index, AwaitLoad: m.AwaitLoad}
+	part.Start = func(stage record.Stage) (time.Time, error) { return merge.Start(m.Dir, stage) }
 	if part.Spread, err = part.Plan.Spread(len(m.Addrs)); err != nil {
 		return err
-	}
-	if m.AwaitLoad {
-		part.Load = func() (time.Time, error) { return merge.Load(m.Dir) }
 	}
 	part.Lines, part.IDs = len(m.Workload.Requests), part.Plan.Keep(part.Spread, m.Self)
 	m.Workload = part.Plan.Workload // which lets the other machines' requests be freed
@@ -128,7 +125,9 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 }
 
 // profiled names the CPU profile that begins at a milestone. Each ends at the next milestone.
-var profiled = map[record.Milestone]string{record.Publishing: "load", record.Running: "traffic"}
+var profiled = map[record.Milestone]string{
+	record.Joining: "join", record.Publishing: "load", record.Mirroring: "mirrors", record.Running: "traffic",
+}
 
 // keepDurable bounds what a power loss takes from a history.
 func keepDurable(history *record.Writer, file *os.File, ended <-chan struct{}) error {

@@ -92,7 +92,7 @@ func runMachines(t *testing.T) merge.Input {
 		}
 	}
 	onAll(func(dir string) error { return merge.Await(t.Context(), dir, record.Ready) })
-	onAll(func(dir string) error { return merge.SetLoad(dir, time.Now()) })
+	onAll(func(dir string) error { return merge.SetStart(dir, record.LoadStage, time.Now()) })
 	onAll(func(dir string) error { return merge.Await(t.Context(), dir, record.Published) })
 	interim := in
 	interim.Records = nil
@@ -102,8 +102,10 @@ func runMachines(t *testing.T) merge.Input {
 	if r, figures, err := lab.Merge(interim, t.TempDir()); err != nil || r.StoredBlocks != 40 || len(r.Broken) == 0 || !(figures.BackfillS > 0) {
 		t.Errorf("a merge after the load gave %+v, %+v, %v", r, figures, err)
 	}
+	onAll(func(dir string) error { return merge.SetStart(dir, record.MirrorsStage, time.Now()) })
+	onAll(func(dir string) error { return merge.Await(t.Context(), dir, record.Mirrored) })
 	start := time.Now().Add(4 * time.Second)
-	onAll(func(dir string) error { return merge.SetStart(dir, start) })
+	onAll(func(dir string) error { return merge.SetStart(dir, record.TrafficStage, start) })
 	time.AfterFunc(time.Until(start)+time.Second, cancel)
 	return in
 }

@@ -26,6 +26,10 @@ type Figures struct {
 	// and PublishS from the start of its bridge until that has settled its range.
 	JoinS    Spread `json:"join_s"`
 	PublishS Spread `json:"publish_s"`
+	// ReadyS runs from the start of a machine's peers until it has built its range too.
+	ReadyS Spread `json:"ready_s"`
+	// LoadS runs from the start of the first machine until the last block counted as stored.
+	LoadS report.Figure `json:"load_s"`
 	// BackfillS runs from the start of the first bridge until the last block counted as stored.
 	BackfillS  report.Figure `json:"backfill_s"`
 	BlocksPerS report.Figure `json:"backfill_blocks_per_s"`
@@ -57,9 +61,11 @@ func spreadOf(samples []float64) Spread {
 // A Moment is the mean of the machines' pulses at one time.
 type Moment struct {
 	AtS int `json:"at_s"`
-	// Items, Known and UpkeepKbit are for one peer, and the processor's shares for one machine.
+	// The processor's shares are for one machine, and the rest for one peer.
 	Items      report.Figure `json:"items"`
 	Known      report.Figure `json:"known"`
+	Mirrors    report.Figure `json:"mirrors"`
+	MirrorsDue report.Figure `json:"mirrors_due"`
 	UpkeepKbit report.Figure `json:"upkeep_kbit"`
 	PeersCPU   report.Figure `json:"peers_cpu_percent"`
 	OwnCPU     report.Figure `json:"lab_cpu_percent"`
@@ -67,7 +73,7 @@ type Moment struct {
 
 func measure(in Input) *Figures {
 	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), Destroyed: in.Destroyed, began: never}
-	var joins, publishes []float64
+	var joins, readies, publishes []float64
 	firstBridge, lastStored, stored := never, -never, map[uint64]bool{}
 	pulses, swept := map[int][]record.Pulse{}, map[int]bool{}
 	for _, r := range in.Records {
@@ -85,6 +91,8 @@ func measure(in Input) *Figures {
 				started = e.At
 			case *e.Milestone == record.Joined:
 				joins = append(joins, float64(e.At-started)/1000)
+			case *e.Milestone == record.Ready:
+				readies = append(readies, float64(e.At-started)/1000)
 			case *e.Milestone == record.Publishing:
 				publishing, firstBridge = e.At, min(firstBridge, e.At)
 			case *e.Milestone == record.Published:
@@ -103,7 +111,8 @@ func measure(in Input) *Figures {
 			f.Missing = append(f.Missing, machine)
 		}
 	}
-	f.JoinS, f.PublishS = spreadOf(joins), spreadOf(publishes)
+	f.JoinS, f.ReadyS, f.PublishS = spreadOf(joins), spreadOf(readies), spreadOf(publishes)
+	f.LoadS = report.Figure(lastStored-f.began) / 1000
 	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
 	f.Unstored = int(in.Workload.Blocks) - len(stored)
 	f.BlocksPerS = report.Figure(len(stored)) / f.BackfillS
@@ -117,11 +126,13 @@ func moment(n int, pulses []record.Pulse, peersEach float64) Moment {
 	var sum record.Pulse
 	for _, p := range pulses {
 		sum.Serving, sum.Items, sum.Known = sum.Serving+p.Serving, sum.Items+p.Items, sum.Known+p.Known
+		sum.Mirrors, sum.MirrorsDue = sum.Mirrors+p.Mirrors, sum.MirrorsDue+p.MirrorsDue
 		sum.Upkeep, sum.PeersCPU, sum.OwnCPU = sum.Upkeep+p.Upkeep, sum.PeersCPU+p.PeersCPU, sum.OwnCPU+p.OwnCPU
 	}
 	serving, ms := report.Figure(sum.Serving), report.Figure(len(pulses))*report.Figure(record.Millis(runner.PulseEvery))
 	return Moment{
 		AtS: n * int(runner.PulseEvery.Seconds()), Items: report.Figure(sum.Items) / serving, Known: report.Figure(sum.Known) / serving,
+		Mirrors: report.Figure(sum.Mirrors) / serving, MirrorsDue: report.Figure(sum.MirrorsDue) / serving,
 		UpkeepKbit: 8 * report.Figure(sum.Upkeep) / ms / report.Figure(peersEach),
 		PeersCPU:   100 * report.Figure(sum.PeersCPU) / ms, OwnCPU: 100 * report.Figure(sum.OwnCPU) / ms,
 	}
@@ -134,8 +145,8 @@ func (f *Figures) Summarize(w io.Writer) {
 		const listed = 20 // machines.json has them all
 		fmt.Fprintf(w, "missing    %d, such as %v\n", len(f.Missing), f.Missing[:min(len(f.Missing), listed)])
 	}
-	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s\n", f.JoinS.Median, f.JoinS.Max)
-	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second\n", f.BackfillS, f.BlocksPerS)
+	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s; all were ready after %.0f s\n", f.JoinS.Median, f.JoinS.Max, f.ReadyS.Max)
+	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
 	if f.Unstored > 0 {
 		fmt.Fprintf(w, "unstored   %d blocks, so the copies of locators are estimates\n", f.Unstored)
 	}

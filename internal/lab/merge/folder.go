@@ -26,7 +26,7 @@ func NewLife(dir string) (*os.File, error) {
 // Collect reads a machine's folder, whether the machine runs, has finished or has crashed.
 func Collect(dir string) (*Record, error) {
 	lives, globErr := filepath.Glob(filepath.Join(dir, lifePattern))
-	start, err := Start(dir)
+	start, err := Start(dir, record.TrafficStage)
 	if err := errors.Join(globErr, err); err != nil {
 		return nil, err
 	}

@@ -170,6 +170,8 @@ func (r *Record) Summary() string {
 		return fmt.Sprintf("load %dk %d %dk", r.Signed/1000, len(r.Stored[storedBlock]), pulse.Items/1000)
 	case record.Published:
 		return fmt.Sprintf("done %dk", pulse.Items/1000)
+	case record.Mirroring, record.Mirrored:
+		return fmt.Sprintf("%s %d/%d", state, pulse.Mirrors-pulse.MirrorsDue, pulse.Mirrors)
 	}
 	return fmt.Sprintf("%s %d/%d %dk", state, len(r.Digests)/digestBytes, r.Refused, pulse.Items/1000)
 }

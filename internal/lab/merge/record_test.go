@@ -82,10 +82,10 @@ func TestTheStartIsSetOnceAndTimesCountFromIt(t *testing.T) {
 	w := record.NewWriterAt(file, record.Run{}, zero)
 	w.Copy(record.Entry{Machine: &record.Machine{Of: 1, Zero: zero.UnixMilli()}})
 	w.Copy(record.Entry{At: 62_000, Request: &record.Request{Probe: true, Due: 61_000}})
-	if err := errors.Join(w.Flush(), file.Close(), SetStart(dir, zero.Add(time.Minute)), SetStart(dir, zero.Add(time.Minute))); err != nil {
+	if err := errors.Join(w.Flush(), file.Close(), SetStart(dir, record.TrafficStage, zero.Add(time.Minute)), SetStart(dir, record.TrafficStage, zero.Add(time.Minute))); err != nil {
 		t.Fatal(err)
 	}
-	if SetStart(dir, zero) == nil {
+	if SetStart(dir, record.TrafficStage, zero) == nil {
 		t.Error("the start was moved")
 	}
 	if r, err := Collect(dir); err != nil || r.Entries[1].At != 2000 || r.Entries[1].Request.Due != 1000 {

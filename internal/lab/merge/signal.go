@@ -17,31 +17,18 @@ import (
 
 // A machine and whoever directs it signal each other with small files in its folder.
 const (
-	startFile   = "start"
-	loadFile    = "load"
 	failureFile = "failure"
 	markPrefix  = "reached-"
 )
 
-// SetStart durably tells a machine, running or not, when the traffic begins. That is decided once.
-func SetStart(dir string, at time.Time) error { return setTime(dir, startFile, "traffic", at) }
-
-// SetLoad does likewise for the start of its bridge.
-func SetLoad(dir string, at time.Time) error { return setTime(dir, loadFile, "load", at) }
-
-// Start returns what [SetStart] was given, or the zero time.
-func Start(dir string) (time.Time, error) { return readTime(dir, startFile) }
-
-// Load returns what [SetLoad] was given, or the zero time.
-func Load(dir string) (time.Time, error) { return readTime(dir, loadFile) }
-
-func setTime(dir, name, what string, at time.Time) error {
-	if earlier, err := readTime(dir, name); err != nil || earlier.Equal(at) {
+// SetStart durably tells a machine, running or not, when a stage begins. That is decided once.
+func SetStart(dir string, stage record.Stage, at time.Time) error {
+	if earlier, err := Start(dir, stage); err != nil || earlier.Equal(at) {
 		return err
 	} else if !earlier.IsZero() {
-		return fmt.Errorf("the %s was already set to begin at %s", what, earlier.Format(time.RFC3339))
+		return fmt.Errorf("the %s stage was already set to begin at %s", stage, earlier.Format(time.RFC3339))
 	}
-	return write(dir, name, at.Format(time.RFC3339Nano))
+	return write(dir, string(stage), at.Format(time.RFC3339Nano))
 }
 
 func write(dir, name, text string) error {
@@ -59,8 +46,9 @@ func write(dir, name, text string) error {
 	return os.Rename(file.Name(), filepath.Join(dir, name))
 }
 
-func readTime(dir, name string) (time.Time, error) {
-	text, err := os.ReadFile(filepath.Join(dir, name))
+// Start returns what [SetStart] was given, or the zero time.
+func Start(dir string, stage record.Stage) (time.Time, error) {
+	text, err := os.ReadFile(filepath.Join(dir, string(stage)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return time.Time{}, nil
 	} else if err != nil {

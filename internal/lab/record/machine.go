@@ -17,6 +17,16 @@ type Machine struct {
 	Zero int64 `json:"zero"`
 }
 
+// A Stage is a part of a run that all machines begin at one time, which they are told.
+type Stage string
+
+// The stages, in order.
+const (
+	LoadStage    Stage = "load"
+	MirrorsStage Stage = "mirrors"
+	TrafficStage Stage = "traffic"
+)
+
 // A Milestone is a point in a machine's part of a run.
 type Milestone string
 
@@ -27,6 +37,8 @@ const (
 	Ready      Milestone = "ready"      // it has built its range of blocks too
 	Publishing Milestone = "publishing" // its bridge has started
 	Published  Milestone = "published"  // its bridge has ended, with every block settled
+	Mirroring  Milestone = "mirroring"  // the scenario's delays apply, so its peers can measure their places
+	Mirrored   Milestone = "mirrored"   // they have filled nearly all of their mirrors
 	Running    Milestone = "running"    // its traffic has begun
 	Settling   Milestone = "settling"   // its traffic has ended
 	Swept      Milestone = "swept"      // it has read all of its disks
@@ -34,14 +46,17 @@ const (
 
 // Milestones lists them in order.
 func Milestones() []Milestone {
-	return []Milestone{Joining, Joined, Ready, Publishing, Published, Running, Settling, Swept}
+	return []Milestone{Joining, Joined, Ready, Publishing, Published, Mirroring, Mirrored, Running, Settling, Swept}
 }
 
-// A Pulse is how a machine stands. Items and Known sum up its serving peers.
+// A Pulse is how a machine stands. The counts sum up its serving peers.
 type Pulse struct {
 	Serving int   `json:"serving"`
 	Items   int64 `json:"items"`
 	Known   int64 `json:"known"`
+	// Mirrors counts those that they keep, and MirrorsDue those that they have yet to fill.
+	Mirrors    int64 `json:"mirrors,omitempty"`
+	MirrorsDue int64 `json:"mirrors_due,omitempty"`
 	// Upkeep is the bytes that all of its peers have sent to others than
 	// clients since the last pulse, and PeersCPU and OwnCPU the time that they
 	// and the lab's process have used.

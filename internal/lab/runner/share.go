@@ -1,7 +1,9 @@
 package runner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -36,10 +38,10 @@ type Share struct {
 	IDs   []int
 	Lines int
 	Index *archive.Index
-	// Start returns when the traffic begins, or the zero time while that is not decided.
-	Start func() (time.Time, error)
-	// Load, if not nil, does likewise for the bridge, which otherwise starts as soon as the machine is ready.
-	Load func() (time.Time, error)
+	// Start returns when a stage begins, or the zero time while that is not decided.
+	Start func(record.Stage) (time.Time, error)
+	// Without AwaitLoad, the bridge starts as soon as the machine is ready.
+	AwaitLoad bool
 	// Reached is told of each milestone.
 	Reached func(record.Milestone)
 	// From is the first block of its range that no earlier life counted as
@@ -66,7 +68,7 @@ func (t txHashes) TxHashes(block uint64) ([][32]byte, error) {
 // RunShare runs one machine's part. A machine that starts late, or again after
 // a crash, takes up the plan at the present moment.
 func RunShare(ctx context.Context, part Share, place world.World, out *record.Writer, log *slog.Logger) error {
-	start, err := part.Start()
+	start, err := part.Start(record.TrafficStage)
 	if err != nil {
 		return err
 	}
@@ -203,20 +205,20 @@ func (s *share) reach(m record.Milestone) {
 
 // awaitLoad returns when the bridges are to start.
 func (s *share) awaitLoad(ctx context.Context) error {
-	if s.Load == nil {
+	if !s.AwaitLoad {
 		return nil
 	}
-	at, err := await(ctx, s.Load)
+	at, err := s.await(ctx, record.LoadStage)
 	if err != nil {
 		return err
 	}
 	return beat.Sleep(ctx, time.Until(at))
 }
 
-// await waits until a time has been decided.
-func await(ctx context.Context, decided func() (time.Time, error)) (time.Time, error) {
+// await waits until a stage's time has been decided.
+func (s *share) await(ctx context.Context, stage record.Stage) (time.Time, error) {
 	for {
-		if at, err := decided(); err != nil || !at.IsZero() {
+		if at, err := s.Start(stage); err != nil || !at.IsZero() {
 			return at, err
 		}
 		if err := beat.Sleep(ctx, poll); err != nil {
@@ -303,11 +305,34 @@ func (s *share) learnHashes(ctx context.Context) error {
 	return nil
 }
 
-// traffic waits to be told when to begin, and returns when the sweep is due.
-func (s *share) traffic(ctx context.Context) (err error) {
-	if s.start, err = await(ctx, s.Start); err != nil {
+// mirror lets the peers make their mirrors, from the time that it is told.
+func (s *share) mirror(ctx context.Context) error {
+	at, err := s.await(ctx, record.MirrorsStage)
+	if err == nil {
+		err = beat.Sleep(ctx, time.Until(at))
+	}
+	if err != nil {
 		return err
 	}
+	s.reach(record.Mirroring)
+	if err := s.awaitMirrors(ctx); err != nil {
+		return err
+	}
+	s.reach(record.Mirrored)
+	return nil
+}
+
+// traffic waits to be told when to begin, and returns when the sweep is due.
+func (s *share) traffic(ctx context.Context) error {
+	waiting, stop := context.WithCancel(ctx)
+	var mirrors errgroup.Group
+	mirrors.Go(func() error { return s.mirror(waiting) })
+	start, err := s.await(ctx, record.TrafficStage)
+	stop()
+	if failure := mirrors.Wait(); err != nil || !errors.Is(failure, context.Canceled) && failure != nil {
+		return cmp.Or(err, failure)
+	}
+	s.start = start
 	s.clients.sends = s.sends(s.elapsed())
 	const lead = 2 * time.Second
 	if err := beat.Sleep(ctx, -s.elapsed()-lead); err != nil {

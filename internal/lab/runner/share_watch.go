@@ -23,7 +23,7 @@ func (s *share) watchPulse() {
 	for beat.Sleep(s.watching, PulseEvery) == nil {
 		now, cpu := s.fleet.Measure(), s.world.Process().CPU
 		s.history.Add(record.Entry{Pulse: &record.Pulse{
-			Serving: len(s.fleet.Serving()), Items: now.Items, Known: now.Known,
+			Serving: len(s.fleet.Serving()), Items: now.Items, Known: now.Known, Mirrors: now.Mirrors, MirrorsDue: now.MirrorsDue,
 			Upkeep: now.Upkeep - last.Upkeep, PeersCPU: int64(now.CPU - last.CPU), OwnCPU: int64(cpu - lastCPU),
 		}})
 		last, lastCPU = now, cpu
