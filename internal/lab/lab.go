@@ -23,6 +23,7 @@ import (
 const (
 	HistoryFile = "history.jsonl"
 	ReportFile  = "report.json"
+	SlowestFile = "slowest.txt"
 	dataDir     = "peer-data"
 	logsDir     = "peer-logs"
 )
@@ -81,7 +82,7 @@ func writeRun(out string, write func(history *os.File) error) (*report.Report, e
 	if err != nil {
 		return nil, err
 	}
-	return r, writeJSON(reportPath, r)
+	return r, errors.Join(os.WriteFile(filepath.Join(out, SlowestFile), r.DescribeSlowest(), 0o644), writeJSON(reportPath, r))
 }
 
 func writeJSON(path string, v any) error {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -96,6 +97,17 @@ func (f *Fleet) Holders(key item.Key, cached bool) []int {
 		status, _ := f.ask(m, node.Command{Holds: &key, Cached: cached}) // one that cannot answer serves nothing
 		return status.Holds
 	})
+}
+
+// Lists reports whether the peer at an address runs here, and whether it has an item on its disk.
+func (f *Fleet) Lists(addr netip.AddrPort, key item.Key) (running, listed bool) {
+	if m := f.byAddr[addr]; m != nil {
+		f.eachRunning([]int{m.spec.Index}, func(m *member) {
+			status, err := f.ask(m, node.Command{Lists: &key})
+			running, listed = err == nil, status.Holds
+		})
+	}
+	return running, listed
 }
 
 // Served returns, for each host, which of some blocks its peers in [Fleet.Serving] would serve from a durable copy, in order.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type Stats struct {
 	ArrivedBytes, ArrivedPackets uint64
 	// Overflowed counts packets dropped by a full queue of this socket's.
 	Overflowed uint64
+	// Lost counts those that a line or a path lost on the way from it and, in memory, on the way to it.
+	Lost uint64
 }
 
 // A Conn is a datagram socket on a [Network]. It is safe for concurrent use.
@@ -32,6 +35,7 @@ type Conn struct {
 	socket   Socket // nil in memory
 	wheel    *wheel
 	draining sync.WaitGroup
+	lost     atomic.Uint64
 
 	mu       sync.Mutex
 	readable sync.Cond
@@ -61,7 +65,9 @@ func (c *Conn) LocalAddr() net.Addr { return net.UDPAddrFromAddrPort(c.addr) }
 func (c *Conn) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.stats
+	stats := c.stats
+	stats.Lost = c.lost.Load()
+	return stats
 }
 
 // SetPaused makes the socket look from outside as a stopped process does:
@@ -143,6 +149,10 @@ func (c *Conn) depart(arrivals []time.Duration, size int, to netip.AddrPort, now
 		c.stats.Overflowed++
 	}
 	if !ok || c.up.fades(sent, access.Fading) || path.MTU > 0 && size > path.MTU || c.random.Float64() < path.Loss {
+		c.lost.Add(1)
+		if far, ok := c.network.sockets.Load(to); ok {
+			far.(*Conn).lost.Add(1)
+		}
 		return nil, nil
 	}
 	arrival := func() time.Duration {
@@ -171,8 +181,9 @@ func (c *Conn) arrive(p *packet) {
 	switch {
 	case !ok:
 		c.stats.Overflowed++
-		p.free()
+		fallthrough
 	case c.down.fades(done, access.Fading):
+		c.lost.Add(1)
 		p.free()
 	case c.inLine == 0 && (done <= now || c.socket != nil && done <= now+c.network.tick):
 		// A real packet has been held to a whole tick already.

@@ -49,6 +49,8 @@ type Command struct {
 	// Cached from a mirror or a cache too. Asking that way often would fill the cache.
 	Holds  *item.Key `json:",omitempty"`
 	Cached bool      `json:",omitempty"`
+	// Lists asks whether an item is on its disk, as a mirror or not. That reads nothing, and fills no cache.
+	Lists *item.Key `json:",omitempty"`
 	// Blocks asks which of them the peer would serve from a durable copy.
 	Blocks []uint64 `json:",omitempty"`
 	// Measure asks for usage, and the size of the store.
@@ -133,6 +135,9 @@ func (n *Node) Do(c Command) (s Status, err error) {
 	durable := func(key item.Key) bool { return !slices.Contains(mirrors, item.Sharding(n.root.ShardBits).Of(key)) }
 	if c.Holds != nil {
 		s.Holds = (c.Cached || durable(*c.Holds)) && n.holds(*c.Holds, c.Cached)
+	}
+	if c.Lists != nil {
+		s.Holds = n.peer.Has(*c.Lists)
 	}
 	for _, block := range c.Blocks {
 		// The listing goes first, because an answer of "not here" takes a search of the table of peers.

@@ -165,7 +165,7 @@ func (p *planner) pick(at time.Duration, e *workload.Event) []int {
 }
 
 func (p *planner) inRegion(addr netip.AddrPort, region string) bool {
-	return LinksOf(&p.Scenario).region(addr).String() == region
+	return LinksOf(&p.Scenario).Region(addr).String() == region
 }
 
 func (p *planner) event(at time.Duration, e *workload.Event) {

@@ -62,8 +62,8 @@ func (l Links) mobile() netsim.Mobile {
 // IsMobile reports whether one of the workload's clients is on a mobile line.
 func (l Links) IsMobile(client int) bool { return l.mobile().Has(ClientAddr(client)) }
 
-// region returns the region of an address. A lan's hosts have those that they would have on wan.
-func (l Links) region(addr netip.AddrPort) netsim.Region {
+// Region returns the region of an address. A lan's hosts have those that they would have on wan.
+func (l Links) Region(addr netip.AddrPort) netsim.Region {
 	if cities, ok := l.fixed().(netsim.Cities); ok {
 		return cities.SiteOf(addr).Region
 	}

@@ -101,6 +101,8 @@ type Request struct {
 	Detail  string `json:"detail,omitempty"`
 	Spent   Spent  `json:"spent"`
 	Cost    Cost   `json:"cost"`
+	// Why is kept for about the slowest twentieth.
+	Why *Why `json:"why,omitempty"`
 }
 
 // Cost is what passed a client's socket for a request: all since the one before was

@@ -28,6 +28,9 @@ type Latency struct {
 	SlowestSpent     Breakdown `json:"slowest_1pct_breakdown"`
 	FirstMedianSpent Breakdown `json:"first_median_breakdown"`
 	Windows          []Window  `json:"windows"`
+	// Slowest has the slowest 1% of warm requests, slowest first, and Causes counts them by cause.
+	Slowest []Slow        `json:"-"`
+	Causes  map[Cause]int `json:"slowest_1pct_causes"`
 
 	// Hot covers every request for the most wanted transaction, repeats too.
 	Hot Group `json:"hottest_transaction"`
@@ -188,6 +191,7 @@ func (h *history) latency(stored outcomes) Latency {
 		Mobile:           warm.where(func(o outcome) bool { return links.IsMobile(o.Client) }).group(),
 		WholeBlocks:      whole.group(),
 	}
+	l.Slowest, l.Causes = warm.slowest()
 	for p := 1; p < 100; p++ {
 		l.Percentiles = append(l.Percentiles, warm.percentile(float64(p)/100))
 	}

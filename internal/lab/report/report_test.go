@@ -195,3 +195,22 @@ func FuzzCompute(f *testing.F) {
 		}
 	})
 }
+
+func TestTheSlowestRequestHasTheFirstCauseThatFits(t *testing.T) {
+	holder := record.Exchange{Behaviour: workload.Honest, Running: true, Locator: true, Bundle: true, RTT: 40}
+	near, far := []record.MS{40}, []record.MS{150}
+	for want, why := range map[Cause]*record.Why{
+		Unexplained:   nil,
+		NoNearBundle:  {Locator: far, Bundle: far},
+		NoNearLocator: {Locator: far, Bundle: near},
+		FarAsked:      {Locator: near, Bundle: near},
+		BadAsked:      {Locator: near, Bundle: near, Lost: 1, Peers: []record.Exchange{holder, {Behaviour: workload.Stall, Running: true}}},
+		PacketLost:    {Locator: near, Bundle: near, Lost: 1, Peers: []record.Exchange{holder}},
+		SlowTransfer:  {Locator: near, Bundle: near, Peers: []record.Exchange{holder}},
+	} {
+		r := compute(t, asked(1, 2000, 500, func(r *record.Request) { r.Why = why })...)
+		if text := string(r.DescribeSlowest()); r.Causes[want] != 1 || !strings.HasPrefix(text, "500 ms, request 1: "+string(want)) {
+			t.Errorf("want %q, got %v and:\n%s", want, r.Causes, text)
+		}
+	}
+}

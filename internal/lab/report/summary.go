@@ -20,6 +20,7 @@ func (r *Report) Summarize(w io.Writer) {
 		row("warm", "p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms (%d requests)", r.P50MS, r.P99MS, r.P999MS, r.Warm)
 		breakdown("  median", r.MedianSpent)
 		breakdown("  worst 1%", r.SlowestSpent)
+		row("  causes", "%s", r.causes())
 		row("  cost", "%.1f peers asked; peers sent %.0f KB, and the client %.1f KB", r.AskedMean, r.PeersSentKBMean, r.ClientSentKBMean)
 	}
 	for _, g := range []struct {

@@ -65,6 +65,7 @@ func (r *run) newClient(addr netip.AddrPort) (*client, error) {
 // trace makes a request, and fills in its outcome. It fails only if ctx ends.
 func (c *client) trace(ctx context.Context, target query.Target, req *record.Request) error {
 	a := &attempt{block: req.Block}
+	c.meter.begin()
 	req.Sent = c.run.history.Time(time.Now())
 	result, err := query.FindWithin(context.WithValue(ctx, attemptKey{}, a), c.run.plan.Deadline.Duration(), c, target)
 	found := c.run.history.Time(time.Now())

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 )
 
 // clients makes a run's requests, and keeps what is needed to check their answers.
@@ -25,6 +26,9 @@ type clients struct {
 	id     func(line int) int // of one of the plan's requests
 	users  map[int]*user      // only the goroutine that sends uses the map
 	probes atomic.Int64       // new clients made by the lab itself
+	tail   tail
+	// nearest finds the peers round a point.
+	nearest func() *routing.Table
 
 	mu       sync.Mutex
 	lastID   int
@@ -42,7 +46,7 @@ type Answer struct {
 func newClients(r *run) *clients {
 	return &clients{
 		run: r, sends: func(workload.Request) bool { return true }, id: func(line int) int { return line + 1 }, users: map[int]*user{},
-		lastID: len(r.plan.Requests), answered: map[uint64][]Answer{},
+		lastID: len(r.plan.Requests), answered: map[uint64][]Answer{}, nearest: sync.OnceValue(r.castTable),
 	}
 }
 

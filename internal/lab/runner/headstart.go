@@ -65,7 +65,7 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		return nil, err
 	}
 	table, index := routing.NewTable(0, root.Hosts), map[transport.ID]int{}
-	entries := r.fleet.Introduce(peers, func(contacts []transport.Contact) []hint.Entry { return r.settledHints(peers, contacts) })
+	entries := r.fleet.Introduce(peers, func(contacts []transport.Contact) []hint.Entry { return SettledHints(r.plan, peers, contacts) })
 	table.MergeEntries(wire.Slice{}, entries)
 	for i, e := range entries {
 		index[e.ID] = peers[i]

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,17 +15,17 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
-// settledHints returns the hints that a settled network would have of some peers.
+// SettledHints returns the hints that a settled network would have of some peers.
 // Places come from the product's own fitting, over noisy round trips and among
 // liars. No uplink has been measured, and nobody keeps mirrors yet.
-func (r *run) settledHints(peers []int, contacts []transport.Contact) []hint.Entry {
+func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hint.Entry {
 	// The founders settle on a frame, and the others join it as newcomers do.
 	const founders, foundersPasses, newcomersPasses, timed, meanQueue = 400, 16, 6, 96, time.Millisecond
-	model, random := plan.LinksOf(&r.plan.Scenario).Model(), r.plan.Random("hints", 0)
+	model, random := plan.LinksOf(&p.Scenario).Model(), p.Random("hints", 0)
 	entries, trackers := routing.Entries(contacts), make([]hint.Tracker, len(peers))
-	behaviour := func(i int) workload.Behaviour { return r.plan.Cast[peers[i]].Behaviour }
+	behaviour := func(i int) workload.Behaviour { return p.Cast[peers[i]].Behaviour }
 	rtt := func(i, j int) time.Duration {
-		return roundTrip(model, contacts[i], contacts[j]) + time.Duration(random.ExpFloat64()*float64(meanQueue))
+		return roundTrip(model, contacts[i].Addr, contacts[j].Addr) + time.Duration(random.ExpFloat64()*float64(meanQueue))
 	}
 	type landmark struct {
 		peer int
@@ -76,6 +77,6 @@ func (r *run) settledHints(peers []int, contacts []transport.Contact) []hint.Ent
 	return entries
 }
 
-func roundTrip(model netsim.Model, a, b transport.Contact) time.Duration {
-	return model.Between(a.Addr, b.Addr).Delay + model.Between(b.Addr, a.Addr).Delay
+func roundTrip(model netsim.Model, a, b netip.AddrPort) time.Duration {
+	return model.Between(a, b).Delay + model.Between(b, a).Delay
 }

@@ -21,8 +21,9 @@ import (
 const (
 	// linger is how long after an answer a client's traffic is still charged to that request.
 	linger = time.Second
-	// An ageing client asks once in usualGap. With a head start it makes as many requests, headStartGap apart.
-	usualGap, headStartGap = 20 * time.Second, 2 * time.Second
+	// An ageing client asks once in usualGap. With a head start it makes as many requests, as little
+	// as leastGap apart, in which most are answered and the copies that follow them have begun.
+	usualGap, leastGap = 20 * time.Second, 400 * time.Millisecond
 )
 
 // A user is one of the workload's clients, which exists from its first request to its last.
@@ -58,24 +59,33 @@ func (cs *clients) send(ctx context.Context) error {
 	return cs.sendLines(ctx, cs.run.start, cs.run.plan.Requests, func(i int) *record.Request { return &record.Request{ID: cs.id(i)} })
 }
 
-// age has every client run for client_age_s. Each asks for blocks that are
-// drawn from the workload's own requests, and for any transaction in them.
+// age has every client run for client_age_s. Each asks for any transaction in blocks that are drawn from
+// the workload's requests. It avoids those that it will ask for itself, which would then not count as warm.
 func (cs *clients) age(ctx context.Context) error {
 	r := cs.run
 	each, gap := int(r.plan.ClientAge.Duration()/usualGap), usualGap
 	if each == 0 {
 		return nil
 	}
-	if r.plan.HeadStart {
-		gap = headStartGap
+	cs.enrol(each)
+	if r.plan.HeadStart { // a request a second for each peer is the reference workload's rate
+		gap = min(max(time.Duration(len(cs.users))*time.Second/time.Duration(r.plan.Peers), leastGap), usualGap)
+	}
+	later := map[int][]int64{}
+	for _, line := range r.plan.Requests {
+		later[line.Client] = append(later[line.Client], line.Block)
 	}
 	var lines []workload.Request
-	cs.enrol(each)
 	for _, number := range slices.Sorted(maps.Keys(cs.users)) {
 		random := r.plan.Random("age", number)
+		draw, phase := func() workload.Request { return r.plan.Requests[random.IntN(len(r.plan.Requests))] }, random.Float64()
 		for n := range each {
-			line := r.plan.Requests[random.IntN(len(r.plan.Requests))]
-			line.Client, line.AtMS = number, float64(gap.Milliseconds())*(float64(n)+random.Float64())
+			const draws = 16 // a busy client may ask for every block
+			line := draw()
+			for i := 1; i < draws && slices.Contains(later[number], line.Block); i++ {
+				line = draw()
+			}
+			line.Client, line.AtMS, line.Tracer = number, float64(gap.Milliseconds())*(float64(n)+phase), workload.CallTracer
 			if line.Tx != nil {
 				line.Tx = new(random.Float64())
 			}
@@ -124,6 +134,9 @@ func (cs *clients) ask(ctx context.Context, u *user, target query.Target, req *r
 		return err
 	}
 	ended := time.Now()
+	if !req.Ageing && !req.First && cs.tail.admits(cs.run.history.Time(ended)-req.Due) {
+		req.Why = cs.explain(c, req)
+	}
 	note := sync.OnceFunc(func() {
 		req.Cost = c.meter.read()
 		cs.note(target, req, ended)
