@@ -49,25 +49,41 @@ func (c *BlobCache) Used(blobs []item.Blob) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var fresh []cachedBlob
 	for _, blob := range blobs {
-		if i := slices.IndexFunc(c.entries, func(e cachedBlob) bool { return e.Hash() == blob.Hash() }); i >= 0 {
-			c.entries[i].uses++
-		} else {
-			fresh = append(fresh, cachedBlob{blob, 1})
+		c.use(blob)
+	}
+	size := 0
+	for i := range c.entries {
+		if size += len(c.entries[i].Bytes()); size > c.limit {
+			c.entries = slices.Delete(c.entries, i, len(c.entries))
+			break
 		}
 	}
-	c.entries = append(fresh, c.entries...)
-	// One use says little: most blobs are never seen again.
-	worth := func(e cachedBlob) int { return e.uses * e.uses * len(e.Bytes()) }
-	slices.SortStableFunc(c.entries, func(a, b cachedBlob) int { return cmp.Compare(worth(b), worth(a)) })
-	c.fetches++
-	size := 0
-	c.entries = slices.DeleteFunc(c.entries, func(e cachedBlob) bool {
-		size += len(e.Bytes())
-		return size > c.limit
-	})
-	for i := 0; c.fetches%ageEvery == 0 && i < len(c.entries); i++ {
-		c.entries[i].uses /= 2
+	if c.fetches++; c.fetches%ageEvery == 0 {
+		for i := range c.entries {
+			c.entries[i].uses /= 2
+		}
+		slices.SortStableFunc(c.entries, byWorth)
 	}
+}
+
+// use counts one use of a blob, and moves it ahead of those that are worth no more.
+func (c *BlobCache) use(blob item.Blob) {
+	from, hash := 0, blob.Hash()
+	for from < len(c.entries) && c.entries[from].Hash() != hash {
+		from++
+	}
+	if from == len(c.entries) {
+		c.entries = append(c.entries, cachedBlob{Blob: blob})
+	}
+	used := c.entries[from]
+	used.uses++
+	to, _ := slices.BinarySearchFunc(c.entries[:from], used, byWorth)
+	copy(c.entries[to+1:], c.entries[to:from])
+	c.entries[to] = used
+}
+
+// byWorth puts the best first. One use says little: most blobs are never seen again.
+func byWorth(a, b cachedBlob) int {
+	return cmp.Compare(b.uses*b.uses*len(b.Bytes()), a.uses*a.uses*len(a.Bytes()))
 }

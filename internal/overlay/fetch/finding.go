@@ -73,7 +73,7 @@ func (n *finding) needsOnward() bool { return n.f.directory != nil && !n.f.direc
 func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 	g := plan.Goal{
 		Point: n.point, Sizes: guessSizes(want, parts), Exists: exists && !want.ForCache,
-		Region: n.region, Queue: n.f.queue(),
+		Region: n.region, Guides: n.guides, Queue: n.f.queue(),
 	}
 	for _, size := range g.Sizes {
 		n.size += size
@@ -84,14 +84,17 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 		g.Shortlist = n.shortlist(n.f.takeOnward(n.key))
 		g.Shortlist.Hearsay = true
 	}
+	return g
+}
+
+func (n *finding) guides() []plan.Peer {
 	guides := byPlace(n.f.experience.guides(), maxGuides)
 	for range farGuides {
 		if c, ok := n.f.table.Random(); ok {
 			guides = append(guides, c)
 		}
 	}
-	g.Guides = n.peers(guides)
-	return g
+	return n.peers(guides)
 }
 
 // guessSizes returns the bytes that are expected in each part.
@@ -123,21 +126,25 @@ func (n *finding) region() (r plan.Region) {
 // the node knows where it is, and where they are. Otherwise it takes asking all to find out.
 func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 	place, sure := n.f.experience.where()
-	var sound, doubtful []plan.Peer
+	var sound, distrusted, doubtful []plan.Peer
 	for _, e := range entries {
 		switch p := n.peer(e, place); {
 		case e.ID == n.f.cfg.Endpoint.ID():
-		case e.Sound() && p.RTT > 0 && !n.f.experience.distrusts(e.Contact):
-			sound = append(sound, p)
-		default:
+		case !e.Sound() || p.RTT == 0:
 			doubtful = append(doubtful, p)
+		case n.f.experience.distrusts(e.Contact):
+			distrusted = append(distrusted, p)
+		default:
+			sound = append(sound, p)
 		}
 	}
 	plan.Rank(sound, n.size)
+	plan.Rank(distrusted, n.size)
 	plan.Rank(doubtful, n.size)
-	list := plan.Shortlist{Peers: append(sound, doubtful...), Width: len(entries)}
-	if 2*len(sound) >= item.Copies {
-		if list.Width = len(sound); sure {
+	list := plan.Shortlist{Peers: slices.Concat(sound, distrusted, doubtful), Width: len(entries)}
+	// A grudge changes only the order. A busy node soon has one against most peers, and failures widen its searches already.
+	if known := len(sound) + len(distrusted); 2*known >= item.Copies {
+		if list.Width = known; sure {
 			list.Width = n.f.experience.width()
 		}
 	}

@@ -69,8 +69,8 @@ type Goal struct {
 	Exists bool
 
 	Shortlist Shortlist
-	// Guides are peers that have nothing to do with the key, best first.
-	Guides []Peer
+	// Guides returns peers that have nothing to do with the key, best first. Few searches need them.
+	Guides func() []Peer
 	// Region is called at most once, and only if the shortlist fails.
 	Region func() Region
 	// Queue is what [Planner.Queue] returned for the last fetch, if that still holds.
@@ -224,7 +224,6 @@ func New(goal Goal, seed uint64) *Planner {
 	p.search.window, p.silence.queue = leastWindow, goal.Queue
 	p.silence.testLine = goal.Queue > 0 // or it would take two waits in that queue to find the dead
 	p.addShortlist(goal.Shortlist)
-	p.addGuides(goal.Guides)
 	return p
 }
 

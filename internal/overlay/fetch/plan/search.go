@@ -155,6 +155,7 @@ func (p *Planner) addCaches(named []Peer, standIn bool) {
 
 // AddEntries answers [Actions.Lost] with the root file's peers.
 func (p *Planner) AddEntries(entries []Peer) {
+	p.loadGuides()
 	for _, entry := range entries {
 		known := p.byAddr[entry.Addr] != nil
 		q := p.learn(entry)
@@ -162,6 +163,14 @@ func (p *Planner) AddEntries(entries []Peer) {
 	}
 	p.addGuides(entries)
 	p.search.hasEntries = true
+}
+
+// loadGuides adds the goal's guides, once.
+func (p *Planner) loadGuides() {
+	if load := p.goal.Guides; load != nil {
+		p.goal.Guides = nil
+		p.addGuides(load())
+	}
 }
 
 func (p *Planner) addGuides(guides []Peer) {
@@ -288,6 +297,9 @@ func (p *Planner) askGuides() {
 	}
 	if p.silence.testLine {
 		wanted = max(wanted, 0) + 1
+	}
+	if wanted > 0 {
+		p.loadGuides()
 	}
 	if p.silence.testLine && !p.silence.heardAny {
 		// Most of an old root file's peers may be gone, and a new client has no others.

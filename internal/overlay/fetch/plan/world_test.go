@@ -118,7 +118,7 @@ func sizes() []int { return slices.Repeat([]int{partSize}, partCount) }
 // fetch runs until the item has come, the planner gives up, or the deadline.
 func (w *world) fetch() (got bool, took time.Duration) {
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
-	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: known(w.guides), Region: func() plan.Region { return plan.Region{} }}
+	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	if w.restarting == 0 {
 		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
 	}
