@@ -43,6 +43,8 @@ type mirrors struct {
 	size int64
 	// missing counts the mirrors that it should have and has not begun.
 	missing int
+	// pressed says that the peer has a queue, or a backfill is writing to it. That needs all it has, and queues pass for distances.
+	pressed bool
 	choosing
 	// auditAt is when a partner's mirrors are next audited.
 	auditAt Time
@@ -64,14 +66,18 @@ func (p *Planner) observeMirrors() {
 	}
 	m := &p.mirrors
 	var owned, count int64
+	m.pressed = p.local.Strained
 	for _, s := range p.shards {
 		if s.choice = nil; s.state == Owned {
 			owned, count = owned+s.size, count+1
 		}
+		m.pressed = m.pressed || s.held.Filling
 	}
 	m.size, m.missing = owned/max(count, 1), 0
 	p.offerMirrors(owned)
-	p.watchHints()
+	if !m.pressed || m.lookedAt == 0 {
+		p.watchHints()
+	}
 	room := p.local.Capacity/100*fullPercent - owned
 	for _, c := range m.chosen {
 		s, _ := p.find(c.shard)
@@ -87,7 +93,7 @@ func (p *Planner) observeMirrors() {
 			break
 		}
 		// What is here already costs nothing to keep.
-		if s != nil && s.held.All.Count() > 0 || count > 0 && p.isLasting(c) {
+		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && p.isLasting(c) {
 			p.shard(c.shard).choice = c
 		} else if count > 0 {
 			m.missing++
@@ -181,7 +187,7 @@ func (p *Planner) pulls(s *shard) bool {
 
 // idle reports whether this peer has capacity that no durable copy needs.
 func (p *Planner) idle() bool {
-	return !p.local.Strained && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage })
+	return !p.mirrors.pressed && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage })
 }
 
 // countMirror enters a shard in the state [Mirror] in the counts.

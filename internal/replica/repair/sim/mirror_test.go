@@ -232,6 +232,34 @@ func TestWobblesAndRestartsMoveNoBytes(t *testing.T) {
 	})
 }
 
+func TestNoMirrorIsBegunDuringABackfill(t *testing.T) {
+	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+		kept := func() (sum int) {
+			for _, n := range w.nodes {
+				sum += n.notice.Counts.Mirrors
+			}
+			return sum
+		}
+		before := kept()
+		for turn := range 30 {
+			for shard := 0; shard < len(w.shards); shard += 2 {
+				w.publish(item.Shard(shard), 1<<8, item.Copies)
+			}
+			for _, n := range w.nodes {
+				if n.planSoon(0); turn == 1 {
+					n.moved = 50
+				}
+			}
+			w.run(fillingFor / 2)
+		}
+		if kept() > before {
+			t.Errorf("%d mirrors became %d", before, kept())
+		}
+		w.run(3 * time.Minute)
+		w.requireMirrors(t)
+	})
+}
+
 func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
 	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
