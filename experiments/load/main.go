@@ -24,6 +24,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -70,7 +71,7 @@ func (r *run) command(args ...any) *exec.Cmd {
 	for _, arg := range args {
 		cmd.Args = append(cmd.Args, fmt.Sprint(arg))
 	}
-	cmd.Dir = r.dir
+	cmd.Dir, cmd.Env = r.dir, append(os.Environ(), "GOMAXPROCS=1") // as on the full test's machines
 	return cmd
 }
 
@@ -145,6 +146,18 @@ func usage(processes []*exec.Cmd) (cpu, written float64) {
 	return cpu, written
 }
 
+// peaks returns the median and the greatest of some processes' peak memory, in MB.
+func peaks(processes []*exec.Cmd) (median, most float64) {
+	all := make([]float64, len(processes))
+	for i, p := range processes {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Process.Pid))
+		_, after, _ := strings.Cut(string(status), "VmHWM:")
+		_, _ = fmt.Sscan(after, &all[i]) // one that has ended counts for nothing
+	}
+	slices.Sort(all)
+	return all[len(all)/2] * 1024 / 1e6, all[len(all)-1] * 1024 / 1e6
+}
+
 // publish runs all the bridges, and returns their CPU-seconds.
 func (r *run) publish() (cpu float64, err error) {
 	var (
@@ -204,6 +217,8 @@ func (r *run) measure() error {
 	peerCPU, written := usage(r.servers[1:])
 	fmt.Printf("%.2f copies of each bundle; peers received %.2f GB, and wrote %.2f GB\n",
 		r.sum("bundles")/float64(*blocks), r.sum("received_bytes")/1e9, (written-writtenBefore)/1e9)
+	median, most := peaks(r.servers[1:])
+	fmt.Printf("peers' peak memory: median %.0f MB, most %.0f MB\n", median, most)
 	fmt.Printf("CPU-seconds: peers %.1f, bridges %.1f, archive node %.1f\n", peerCPU-peersBefore, bridgeCPU, archiveCPU-archiveBefore)
 	fmt.Printf("%.1f s; %.1f CPU-seconds of peers and bridges\n", took.Seconds(), peerCPU-peersBefore+bridgeCPU)
 	return nil
