@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 // BeFrugal tunes the Go runtime, for good, for a process that is a guest on its
@@ -20,10 +21,19 @@ func BeFrugal() {
 	slackenTimers()
 }
 
+const (
+	leastGarbage = 6 << 20
+	// busyHeap is how far the heap may grow while collections come under busyGap apart, as in a backfill.
+	// With the program and the runtime that is 45 MB resident, and the collector runs a third as often.
+	busyHeap = 22 << 20
+	busyGap  = time.Second
+)
+
 // A tuning is what the collector has been told.
 type tuning struct {
 	percent int
 	limit   int64
+	at      time.Time // of the collection before
 }
 
 // retune sets the collector's target for the heap that is live now, and runs
@@ -31,7 +41,8 @@ type tuning struct {
 // has not changed is left alone.
 func retune(old tuning) {
 	live, beside := memoryInUse()
-	next := tuning{gcPercent(live), memoryLimit(live, beside)}
+	garbage := garbageFor(live, time.Since(old.at))
+	next := tuning{gcPercent(live, garbage), memoryLimit(live+garbage, beside), time.Now()}
 	if next.percent != old.percent {
 		debug.SetGCPercent(next.percent)
 	}
@@ -60,19 +71,26 @@ func memoryInUse() (live, beside uint64) {
 	return samples[0].Value.Uint64(), beside
 }
 
+// garbageFor returns what may pile up before the next collection, given the time between the last two.
+func garbageFor(live uint64, gap time.Duration) uint64 {
+	if gap < busyGap {
+		return max(leastGarbage, busyHeap-min(live, busyHeap))
+	}
+	return min(leastGarbage, 2*live)
+}
+
 // gcPercent allows about the same amount of garbage at any size of heap, where
 // the default would double a burst, and collect a small heap twice as often.
 // Unlike a fixed limit it never makes the collector run without pause, which
 // would slow a peer when it is busiest.
-func gcPercent(live uint64) int {
-	const garbage = 6 << 20
+func gcPercent(live, garbage uint64) int {
 	tenths := 10 * garbage / max(live, 1)
-	return 10 * int(min(max(tenths, 3), 20))
+	return 10 * int(min(max(tenths, 3), 50))
 }
 
 // memoryLimit has the runtime hand back the free pages that a burst leaves,
 // before it takes more. It stays well above all that is in use, for the same reason.
-func memoryLimit(live, beside uint64) int64 {
-	const least, slack = 24 << 20, 8 << 20 // garbage, and the gaps between objects
-	return int64(max(least, live+beside+slack))
+func memoryLimit(heap, beside uint64) int64 {
+	const least, slack = 24 << 20, 2 << 20 // for the gaps between objects
+	return int64(max(least, heap+beside+slack))
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -18,22 +19,25 @@ import (
 // for each part. A blob is sent once in a reply, and a stub without the end
 // that it shares with the one before: nearby blocks have the same upper path.
 //
-// The reply may wait seconds for a slow link, so it is made only once its size
-// is known, and takes no more memory than that.
+// It keeps nothing of a record that it is given. The reply may wait seconds for
+// a slow link, so it is copied out at the end, and takes no more memory than its size.
 type ItemWriter struct {
-	have    []item.BlobHash
-	naming  bool // have is the writer's choice, and starts the reply
-	records []*item.Record
-	stubs   []history.Stub
-	counted map[item.BlobHash]bool // blobs that size need not count again
-	size    int
+	naming bool // the reply starts with named
+	named  []item.BlobHash
+	// places numbers the blobs that the reader can refer to, of which it counts blobs.
+	places map[item.BlobHash]int
+	blobs  int
+	last   history.Stub
+	body   *[]byte
 }
+
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewItemWriter starts a reply to a peer that has the given blobs.
 func NewItemWriter(have []item.BlobHash) *ItemWriter {
-	w := &ItemWriter{have: have, counted: map[item.BlobHash]bool{}}
-	for _, h := range have {
-		w.counted[h] = true
+	w := &ItemWriter{places: make(map[item.BlobHash]int, len(have)), blobs: len(have), body: bodies.Get().(*[]byte)}
+	for i, h := range have {
+		w.places[h] = i
 	}
 	return w
 }
@@ -46,78 +50,61 @@ func NewNamingWriter() *ItemWriter {
 	return w
 }
 
-// name adds a record's blobs to those that the reply names, while there is room.
-func (w *ItemWriter) name(rec *item.Record) {
-	for _, p := range rec.Parts {
-		for _, blob := range p.Blobs {
-			if !w.counted[blob.Hash] && len(w.have) < MaxNamed {
-				w.have, w.counted[blob.Hash] = append(w.have, blob.Hash), true
-				w.size += len(blob.Hash)
-			}
-		}
+// Has reports whether the reader will have a blob, which a record then need not bring.
+func (w *ItemWriter) Has(h item.BlobHash) bool { return w.place(h) >= 0 }
+
+func (w *ItemWriter) place(h item.BlobHash) int {
+	if i, ok := w.places[h]; ok {
+		return i
 	}
+	return -1
 }
 
 // Add appends an item, with its stub as complete as the sender can make it.
 func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
-	w.records, w.stubs = append(w.records, rec), append(w.stubs, stub)
-	if w.naming {
-		w.name(rec)
-	}
-	_, size := Read{}.Sizes(rec.Parts)
 	for _, p := range rec.Parts {
 		for _, blob := range p.Blobs {
-			if w.counted[blob.Hash] {
-				size -= len(blob.Packed)
+			if w.naming && w.blobs < MaxNamed && !w.Has(blob.Hash) {
+				w.named, w.places[blob.Hash], w.blobs = append(w.named, blob.Hash), w.blobs, w.blobs+1
 			}
 		}
+	}
+	var room [64 + history.StubSize]byte
+	head := binary.AppendUvarint(AppendKey(room[:0], rec.Key), rec.Block)
+	head = binary.AppendUvarint(appendStub(head, stub, w.last), uint64(len(rec.Parts)))
+	w.last = append(w.last[:0], stub...)
+	b := codec.AppendBytes(*w.body, head)
+	for _, p := range rec.Parts {
+		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, w.place))), p, w.place)
+		// The reader numbers every blob that comes whole, even one that the part has twice.
+		known := w.blobs
 		for _, blob := range p.Blobs {
-			w.counted[blob.Hash] = true
+			if i := w.place(blob.Hash); i < 0 || i >= known {
+				w.places[blob.Hash], w.blobs = w.blobs, w.blobs+1
+			}
 		}
 	}
-	const restOfHead = 52 // the key, the block and a few lengths
-	w.size += restOfHead + len(stub) + size
+	*w.body = b
 }
 
-// Size returns about the length of the reply so far, and no less.
-func (w *ItemWriter) Size() int { return w.size }
+// Size returns the length of the items so far.
+func (w *ItemWriter) Size() int { return len(w.named)*len(item.BlobHash{}) + len(*w.body) }
 
-// Bytes returns the reply, which is never nil.
+// Bytes ends the writer's use, and returns the reply, which is never nil.
 func (w *ItemWriter) Bytes() []byte {
-	places, count := map[item.BlobHash]int{}, len(w.have) // of blobs that the reader can refer to
-	for i, h := range w.have {
-		places[h] = i
+	names, body := []byte{}, *w.body
+	if w.naming && len(body) > 0 {
+		names = codec.AppendBytes(nil, appendHashes(nil, w.named))
 	}
-	place := func(h item.BlobHash) int {
-		if i, ok := places[h]; ok {
-			return i
-		}
-		return -1
+	const usual = 1 << 20 // a rare long item gives its memory up
+	if cap(body) > usual && !w.naming {
+		return body
 	}
-	var frame []byte
-	var last history.Stub
-	reply := make([]byte, 0, w.size)
-	if w.naming && len(w.records) > 0 {
-		reply = codec.AppendBytes(reply, appendHashes(nil, w.have))
+	reply := append(slices.Clip(names), body...)
+	if *w.body = body[:0]; cap(body) <= usual {
+		bodies.Put(w.body)
 	}
-	for n, rec := range w.records {
-		frame = binary.AppendUvarint(AppendKey(frame[:0], rec.Key), rec.Block)
-		frame = binary.AppendUvarint(appendStub(frame, w.stubs[n], last), uint64(len(rec.Parts)))
-		last = w.stubs[n]
-		reply = codec.AppendBytes(reply, frame)
-		for _, p := range rec.Parts {
-			frame = appendPart(frame[:0], p, place)
-			reply = codec.AppendBytes(reply, frame)
-			// The reader numbers every blob that comes whole, even one that the part has twice.
-			known := count
-			for _, blob := range p.Blobs {
-				if i := place(blob.Hash); i < 0 || i >= known {
-					places[blob.Hash] = count
-					count++
-				}
-			}
-		}
-	}
+	w.body = nil
 	return reply
 }
 
@@ -148,8 +135,12 @@ type ItemReader struct {
 	stub     history.Stub // of the last item
 }
 
-// maxUnpacked bounds the blobs of one reply, which the reader keeps to its end.
-const maxUnpacked = 2 * item.MaxSize
+const (
+	// maxUnpacked bounds the blobs of one reply, which the reader keeps to its end.
+	maxUnpacked = 2 * item.MaxSize
+	// Up to keptPacked of them keep their frames too, and so need no packing again.
+	keptPacked = 2 << 20
+)
 
 // NewItemReader reads the items of a reply, given the blobs that it or its request has named.
 func NewItemReader(r *bufio.Reader, have []item.Blob) *ItemReader {
@@ -177,11 +168,16 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 		if frame, err = ReadFrame(ir.r); err != nil {
 			return item.Item{}, nil, cutShort(err)
 		}
-		part, own, err := DecodePart(frame, ir.blobs)
+		// A long item's code is not kept twice over.
+		unpack := item.UnpackToKeep
+		if ir.unpacked+len(frame) > keptPacked {
+			unpack = item.Unpack
+		}
+		part, own, err := decodePart(frame, ir.blobs, unpack)
 		if err != nil {
 			return item.Item{}, nil, err
 		}
-		if len(part.Data) < len(frame)/2 { // or it would keep the packed blobs in memory too
+		if len(part.Data) < len(frame)/2 && ir.unpacked+len(frame) > keptPacked { // or it would keep the packed blobs in memory too
 			part.Data = bytes.Clone(part.Data)
 		}
 		for i, blob := range part.Blobs {

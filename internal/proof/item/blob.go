@@ -12,11 +12,13 @@ import (
 // A BlobHash is the SHA-256 of a blob's bytes.
 type BlobHash [32]byte
 
-// A Blob is a byte string that is known by its hash. Only [NewBlob] and
-// [Unpack] make one, so the hash always fits the bytes.
+// A Blob is a byte string that is known by its hash. Only this
+// package makes one, so the hash always fits the bytes.
 type Blob struct {
 	hash BlobHash
 	raw  []byte
+	// packed, if not nil, is the frame that raw came from.
+	packed []byte
 }
 
 // NewBlob hashes raw, which the caller must not change afterwards.
@@ -57,8 +59,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Pack compresses the blob.
+// Pack returns the blob compressed.
 func (b Blob) Pack() PackedBlob {
+	if b.packed != nil {
+		return PackedBlob{b.hash, b.packed}
+	}
 	enc := keptEncoder.Swap(nil)
 	if enc == nil {
 		enc = encoders.Get().(*zstd.Encoder)
@@ -79,4 +84,25 @@ func Unpack(packed []byte) (Blob, error) {
 		return Blob{}, fmt.Errorf("%w: unpacking a blob: %w", ErrInvalid, err)
 	}
 	return NewBlob(raw), nil
+}
+
+// UnpackToKeep is [Unpack] for a blob that is about to be stored or passed on. [Blob.Pack] then returns
+// packed itself, which the caller must not change, unless that would waste room or carry other bytes along.
+func UnpackToKeep(packed []byte) (Blob, error) {
+	blob, err := Unpack(packed)
+	if err == nil && 3*len(packed) <= 2*len(blob.raw) && isOneFrame(packed) {
+		blob.packed = packed
+	}
+	return blob, err
+}
+
+// Bare returns the blob without the frame that it came in, for a cache.
+func (b Blob) Bare() Blob { return Blob{hash: b.hash, raw: b.raw} }
+
+// isOneFrame reports whether data that decodes is one frame of one block, and nothing after it.
+func isOneFrame(packed []byte) bool {
+	const blockHeader = 3
+	var h zstd.Header
+	return h.Decode(packed) == nil && !h.Skippable && !h.HasCheckSum && h.FirstBlock.OK && h.FirstBlock.Last &&
+		h.HeaderSize+blockHeader+h.FirstBlock.CompressedSize == len(packed)
 }

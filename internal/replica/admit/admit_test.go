@@ -247,7 +247,9 @@ func TestAFalseInvitationEarnsNoReceipt(t *testing.T) {
 // forgetful is a store that has nothing, so that every offer is pulled.
 type forgetful struct{ Store }
 
-func (forgetful) Get(item.Key) (*item.Record, error) { return nil, store.ErrNotFound }
+func (forgetful) View(item.Key, store.Want, func(*item.Record, []int)) error {
+	return store.ErrNotFound
+}
 
 func TestCodeThatAPeerHasJustUsedIsNotSentAgain(t *testing.T) {
 	simulate(t, func(w *world) {

@@ -256,7 +256,9 @@ func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit i
 		}
 		var blobs []item.Blob
 		for _, part := range it.Parts {
-			blobs = append(blobs, part.Blobs...)
+			for _, blob := range part.Blobs {
+				blobs = append(blobs, blob.Bare())
+			}
 		}
 		in.blobs.Used(blobs)
 		items = append(items, verified)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // A stuckReads is a store whose reads wait for the disk to wake.
@@ -20,10 +21,13 @@ type stuckReads struct {
 
 func (s *stuckReads) Put([]item.Verified) error { return nil }
 
-func (s *stuckReads) Get(item.Key) (*item.Record, error) {
-	s.begun.Add(1)
-	<-s.awake
-	return s.rec, nil
+func (s *stuckReads) View(_ item.Key, want store.Want, use func(*item.Record, []int)) error {
+	if want.To > 0 {
+		s.begun.Add(1)
+		<-s.awake
+	}
+	use(s.rec, nil)
+	return nil
 }
 
 func TestPullsWaitForAStuckDiskWithEmptyHands(t *testing.T) {

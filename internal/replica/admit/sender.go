@@ -216,12 +216,15 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 		if err != nil {
 			return transport.Response{}
 		}
-		body = encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
-			if rec := b.records[key]; rec != nil {
-				return rec, s.stub(rec)
+		w := wire.NewItemWriter(p.have)
+		for _, key := range p.keys {
+			rec := b.records[key]
+			if rec == nil || w.Size() > 0 && w.Size()+Size(rec) > pullBytes {
+				break
 			}
-			return nil, nil
-		})
+			w.Add(rec, s.stub(rec))
+		}
+		body = w.Bytes()
 	}
 	b.credit.Add(-int64(len(body)))
 	return transport.Response{Body: body, Class: b.class}

@@ -21,6 +21,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 const (
@@ -42,9 +43,9 @@ var Types = []wire.Type{TypeOffer, TypePull}
 
 // A Store is where a peer keeps items.
 type Store interface {
-	// Get returns an item only if it is sound.
-	Get(item.Key) (*item.Record, error)
-	// Put returns once the items, perhaps none, and all that Get has returned
+	// View shows what is wanted of an item, only if that is sound.
+	View(key item.Key, want store.Want, use func(rec *item.Record, sizes []int)) error
+	// Put returns once the items, perhaps none, and all that View has shown
 	// are durable. An error for lack of room matches disk.ErrFull.
 	Put([]item.Verified) error
 }
@@ -116,33 +117,44 @@ func (s *Server) handOn(ctx context.Context, p pull, class transport.Class) tran
 	select {
 	case s.replying <- struct{}{}:
 		defer func() { <-s.replying }()
-		return transport.Response{Class: class, Body: encodeItems(p, func(key item.Key) (*item.Record, history.Stub) {
-			if rec, stub := s.held(key); rec != nil && Size(rec) <= BatchBytes {
-				return rec, stub
-			}
-			return nil, nil
-		})}
 	case <-ctx.Done():
 		return transport.Response{}
 	}
+	w := wire.NewItemWriter(p.have)
+	for _, key := range p.keys {
+		room := BatchBytes
+		if w.Size() > 0 {
+			room = pullBytes - w.Size()
+		}
+		if room < 0 || key.Kind == item.Bundle && !s.fits(key, room, w.Has) || !s.view(key, store.Want{To: item.MaxParts, Skip: w.Has}, w.Add) {
+			break
+		}
+	}
+	return transport.Response{Class: class, Body: w.Bytes()}
 }
 
-// held returns an item that this peer can serve, with its stub completed.
-func (s *Server) held(key item.Key) (*item.Record, history.Stub) {
-	rec, err := s.cfg.Store.Get(key)
-	if err != nil {
-		return nil, nil
-	}
-	stub, err := s.cfg.Log.Complete(rec.Block, rec.Stub)
-	if err != nil {
-		return nil, nil
-	}
-	return rec, stub
+// fits reports whether an item would take no more than some room in a reply. It reads only its list of parts.
+func (s *Server) fits(key item.Key, room int, skip func(item.BlobHash) bool) bool {
+	return s.cfg.Store.View(key, store.Want{Sized: item.MaxParts, Skip: skip}, func(rec *item.Record, sizes []int) {
+		room -= itemOverhead + 2*len(sizes)
+		for _, size := range wire.Framed(rec.Parts, sizes) {
+			room -= size
+		}
+	}) == nil && room >= 0
+}
+
+// view shows an item that this peer can serve, with its stub completed, and reports whether there is one.
+func (s *Server) view(key item.Key, want store.Want, use func(*item.Record, history.Stub)) (shown bool) {
+	return s.cfg.Store.View(key, want, func(rec *item.Record, _ []int) {
+		if stub, err := s.cfg.Log.Complete(rec.Block, rec.Stub); err == nil {
+			use(rec, stub)
+			shown = true
+		}
+	}) == nil && shown
 }
 
 func (s *Server) has(key item.Key) bool {
-	rec, _ := s.held(key)
-	return rec != nil
+	return s.view(key, store.Want{To: item.MaxParts}, func(*item.Record, history.Stub) {})
 }
 
 func (s *Server) answer(ctx context.Context, req transport.Request, o offer) []byte {

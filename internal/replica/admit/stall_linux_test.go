@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 func TestMain(m *testing.M) { hosttest.Main(m, hold) }
@@ -26,10 +27,11 @@ type sleepyFile struct {
 	awake time.Time
 }
 
-func (s sleepyFile) Get(key item.Key) (*item.Record, error) {
+func (s sleepyFile) View(key item.Key, _ store.Want, use func(*item.Record, []int)) error {
 	data, err := os.ReadFile(s.file)
 	time.Sleep(time.Until(s.awake))
-	return &item.Record{Key: key, Stub: s.stub, Parts: []item.PackedPart{{Data: data}}}, err
+	use(&item.Record{Key: key, Stub: s.stub, Parts: []item.PackedPart{{Data: data}}}, []int{len(data)})
+	return err
 }
 
 func hold(file string) (addr string, err error) {
@@ -40,8 +42,8 @@ func hold(file string) (addr string, err error) {
 	builder := historytest.NewBuilder([32]byte{1})
 	root := builder.Root(8)
 	log := historytest.NewLog(root, builder)
-	store := sleepyFile{file: file, stub: must(log.Header(0)).Stub(), awake: time.Now().Add(2 * time.Second)}
-	transport.New(conn, transport.Config{Handler: New(Config{Root: root, Log: log, Store: store})})
+	sleepy := sleepyFile{file: file, stub: must(log.Header(0)).Stub(), awake: time.Now().Add(2 * time.Second)}
+	transport.New(conn, transport.Config{Handler: New(Config{Root: root, Log: log, Store: sleepy})})
 	return conn.LocalAddr().String(), nil
 }
 

@@ -203,8 +203,10 @@ func (d *Desk) Takes(shard item.Shard) bool {
 		state != planner.Yielded && state != planner.Mirror && d.notice.Spare > 0 && d.sharding.Point(shard)^uint64(d.self) <= d.notice.Accepts)
 }
 
-// Get returns an item for which a bridge wants a receipt, as [store.Store.Get] does.
-func (d *Desk) Get(key item.Key) (*item.Record, error) { return d.store.Get(key) }
+// View shows an item that a bridge has sent or asks about, as [store.Store.View] does.
+func (d *Desk) View(key item.Key, want store.Want, use func(*item.Record, []int)) error {
+	return d.store.View(key, want, use)
+}
 
 // Put stores what a bridge has sent, as [store.Store.Put] does.
 func (d *Desk) Put(items []item.Verified) error {

@@ -12,12 +12,7 @@ func (s *Store) tableFor(key item.Key) *table {
 	if key.Kind != item.Bundle && key.Kind != item.Locator {
 		return noTable
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if t := s.tables[tableOf(key.Kind, s.config.Sharding.Of(key))]; t != nil {
-		return t
-	}
-	return noTable
+	return s.lookIn(tableOf(key.Kind, s.config.Sharding.Of(key)))
 }
 
 var noTable = &table{}
@@ -111,7 +106,7 @@ func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) 
 			if want.Skip != nil && want.Skip(blob.Hash) {
 				continue
 			}
-			if blobs := s.table(blobTable(blob.Hash)); wanted {
+			if blobs := s.lookIn(blobTable(blob.Hash)); wanted {
 				blob.Packed, err = blobs.get(blob.Hash, r.take)
 				size += len(blob.Packed)
 			} else {
@@ -198,7 +193,7 @@ func (s *Store) Has(key item.Key) bool {
 // Blob returns a blob of any stored item, or [ErrNotFound].
 func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 	return view(s, func() (item.PackedBlob, error) {
-		packed, err := s.table(blobTable(hash)).get(hash, new(reading).take)
+		packed, err := s.lookIn(blobTable(hash)).get(hash, new(reading).take)
 		return item.PackedBlob{Hash: hash, Packed: packed}, err
 	})
 }

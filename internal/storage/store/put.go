@@ -29,7 +29,7 @@ func (s *Store) Put(items []item.Verified) error {
 		if err := s.recover(); err != nil {
 			return err
 		}
-		b := batch{staged: map[frameName]bool{}}
+		b := batch{frames: make([]stagedFrame, 0, len(items)), staged: make(map[frameName]bool, len(items))}
 		for i, v := range items {
 			if err := s.stage(&b, v); err != nil {
 				return err
@@ -129,7 +129,7 @@ func (s *Store) lacks(b *batch, n frameName) (bool, error) {
 	if b.staged[n] {
 		return false, nil
 	}
-	_, err := mending(s, func() (entry, error) { return s.table(n.table).verify(n.name) })
+	_, err := mending(s, func() (entry, error) { return s.lookIn(n.table).verify(n.name) })
 	if errors.Is(err, ErrNotFound) {
 		return true, nil
 	}

@@ -86,6 +86,13 @@ func (s *Store) table(id tableID) *table {
 	return s.emptyTable(id)
 }
 
+// lookIn is table for a search, for which an empty table needs no names.
+func (s *Store) lookIn(id tableID) *table {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return cmp.Or(s.tables[id], noTable)
+}
+
 // allTables returns the tables that have files, in order.
 func (s *Store) allTables() []*table {
 	s.mu.RLock()

@@ -48,7 +48,7 @@ func scramble(x uint64) uint64 {
 // nothing from disk if the range leaves out only recently stored items.
 func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary, error) {
 	return vouch(s, func() (sum Summary, err error) {
-		t := s.table(tableOf(kind, shard))
+		t := s.lookIn(tableOf(kind, shard))
 		if t.index.total.Count == 0 || blocks.covers(t.index.blocks) {
 			sum = t.total
 			for _, e := range t.recent {
@@ -76,7 +76,7 @@ type Entry struct {
 // the next page starts at the block after the last.
 func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
 	return vouch(s, func() ([]Entry, error) {
-		t := s.table(tableOf(kind, shard))
+		t := s.lookIn(tableOf(kind, shard))
 		entries, err := t.firstByBlock(blocks, limit)
 		if err != nil {
 			return nil, err
@@ -124,7 +124,7 @@ func (t *table) firstByBlock(blocks Range, limit int) (entries []entry, err erro
 func (s *Store) Random(shard item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
 	rank := func(e entry) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
 	return vouch(s, func() (Entry, error) {
-		t := s.table(tableOf(kind, shard))
+		t := s.lookIn(tableOf(kind, shard))
 		var best entry
 		err := t.eachIn(blocks, func(e entry) {
 			if best == (entry{}) || rank(e) < rank(best) {
