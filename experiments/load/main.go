@@ -91,6 +91,7 @@ func (r *run) start() error {
 	// Eight shard bits give each peer about as many shards as at full size.
 	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
 		"--root-out", "root.json", "--shard-bits", 8, "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
+	node.Env = nil // it stands for a builder on each machine, so it gets every processor
 	out, err := node.StdoutPipe()
 	if err = errors.Join(err, r.serve(node)); err != nil {
 		return err
