@@ -8,6 +8,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -108,6 +110,19 @@ func (f *Fleet) Lists(addr netip.AddrPort, key item.Key) (running, listed bool) 
 		})
 	}
 	return running, listed
+}
+
+// Tables returns the entries in some peers' tables, one table after another.
+func (f *Fleet) Tables(peers []int) (entries []hint.Entry) {
+	var mu sync.Mutex
+	f.eachRunning(peers, func(m *member) {
+		status, _ := f.ask(m, node.Command{Table: true}) // one that cannot answer has none
+		table, _ := wire.DecodeEntries(status.Table)
+		mu.Lock()
+		defer mu.Unlock()
+		entries = append(entries, table...)
+	})
+	return entries
 }
 
 // Served returns, for each host, which of some blocks its peers in [Fleet.Serving] would serve from a durable copy, in order.

@@ -53,6 +53,8 @@ type Command struct {
 	Lists *item.Key `json:",omitempty"`
 	// Blocks asks which of them the peer would serve from a durable copy.
 	Blocks []uint64 `json:",omitempty"`
+	// Table asks for the peer's table, as it would send it.
+	Table bool `json:",omitempty"`
 	// Measure asks for usage, and the size of the store.
 	Measure bool `json:",omitempty"`
 }
@@ -61,6 +63,7 @@ type Command struct {
 type Status struct {
 	Holds   bool
 	Blocks  []uint64
+	Table   []byte       `json:",omitempty"`
 	Usage   record.Usage // since the peer started
 	Bytes   int64        // of the files in its folder
 	Items   int
@@ -144,6 +147,9 @@ func (n *Node) Do(c Command) (s Status, err error) {
 		if key := item.BundleKey(block); n.peer.Has(key) && durable(key) && n.holds(key, false) {
 			s.Blocks = append(s.Blocks, block)
 		}
+	}
+	if c.Table {
+		s.Table = n.handler.Serve(context.Background(), transport.Request{Proved: true, Room: transport.MaxReply, Body: wire.Slice{}.Encode()}).Body
 	}
 	if c.Measure {
 		s.Usage = record.Usage{

@@ -140,6 +140,7 @@ func (r *run) traffic(ctx context.Context) error {
 	if err := r.prepareTraffic(); err != nil {
 		return err
 	}
+	r.logHints()
 	r.enter(record.Traffic)
 	r.start = time.Now()
 	r.archive.SetInterval(r.plan.BlockInterval())
@@ -175,6 +176,7 @@ func (r *run) watchUsage() {
 	for n := 1; beat.Sleep(r.watching, max(shortest, r.plan.End()/measurements)) == nil; n++ {
 		if totals := r.fleet.Measure(); n%6 == 0 {
 			r.log.Info("running", "at", time.Since(r.start).Round(time.Second), "of", r.plan.End().Round(time.Second), "copies", totals.Items)
+			r.logHints()
 		}
 	}
 }
