@@ -109,10 +109,10 @@ func (t *Taker) wholeCopies(copies []copyOf, point, radius uint64) (hosts int, c
 	return len(owners), crowded
 }
 
-// crowdsRound judges as repair does, and as far out as 64 peers are expected.
+// crowdsRound judges as repair does, and as far out as all of a small network would lie.
 func (t *Taker) crowdsRound(point, radius uint64) placement.Crowds {
-	const shells = 8
-	near := t.table.Within(point, min(radius, math.MaxUint64/shells)*shells|(shells-1))
+	const shells = placement.SmallNetwork / item.Copies
+	near := t.table.Within(point, min(radius, math.MaxUint64/shells)*shells)
 	distances := make([]uint64, len(near))
 	for i, c := range near {
 		distances[i] = uint64(c.ID) ^ point

@@ -16,12 +16,18 @@ import (
 type Crowds struct {
 	radius uint64
 	shells []uint64
+	// inner is the number of shells, from the point, that are crowded when taken together.
+	inner uint64
 }
+
+// SmallNetwork is the most peers of which a crowd can be so large a share that no
+// shell is dense. In such a network, [FindCrowds] should be given so many identities, or all.
+const SmallNetwork = 160
 
 // FindCrowds looks at the distances of all identities near a point, in rising
 // order. It is sure of a shell only if they go on to the end of the next one.
 func FindCrowds(distances []uint64, radius uint64) Crowds {
-	c := Crowds{radius: radius}
+	c := Crowds{radius: radius, inner: lopsided(distances, radius)}
 	for len(distances) > 0 {
 		shell := distances[0] / radius
 		// A crowd may lie across the edge of a shell, so a run goes on into the next.
@@ -50,11 +56,50 @@ func tooMany(count int, width, radius uint64) bool {
 	return count >= item.Copies && float64(count) >= expected+3.5*math.Sqrt(expected)+2
 }
 
+const (
+	// A ball is lopsided at a likelihood ratio of lopsidedOdds for each identity, since
+	// each gives chance another ball to try. Chance passes that at one point in 400.
+	lopsidedOdds = 30
+	// fullShell identities make a shell crowded by [tooMany].
+	fullShell = 20
+)
+
+// lopsided returns how many shells round the point hold too large a share of
+// a small network. A crowd that outnumbers it shrinks the radius until no one
+// shell is dense, but leaves the rest of the space too empty.
+// This is Kulldorff's scan statistic, over the balls round the point.
+func lopsided(distances []uint64, radius uint64) (shells uint64) {
+	if len(distances) == 0 || radius < Radius(SmallNetwork, item.Copies) {
+		return 0
+	}
+	// A tight crowd must not condemn all that lies nearer. So a shell weighs no more than
+	// a full one, and a ball is passed over if its nearer half has under a third of it.
+	var counted []uint64
+	for _, d := range distances {
+		if n := len(counted); n < fullShell || counted[n-fullShell]/radius != d/radius {
+			counted = append(counted, d)
+		}
+	}
+	all, space := float64(len(counted)), float64(distances[len(distances)-1])
+	best := math.Log(lopsidedOdds * all)
+	for i, d := range counted[:len(counted)-1] {
+		inside, expected := float64(i+1), all*float64(d)/space
+		if hollow := counted[i/3] > d/2; i+1 < fullShell || inside <= expected || hollow {
+			continue
+		}
+		if ratio := inside*math.Log(inside/expected) + (all-inside)*math.Log((all-inside)/(all-expected)); ratio > best {
+			best, shells = ratio, d/radius+1
+		}
+	}
+	return shells
+}
+
 // Has reports whether a distance lies in a crowd, or within half a shell past
 // one. A loose crowd swells the size of a small network, and so spills over its radius.
 func (c Crowds) Has(distance uint64) bool {
-	if len(c.shells) == 0 {
+	if c.radius == 0 {
 		return false
 	}
-	return slices.Contains(c.shells, distance/c.radius) || slices.Contains(c.shells, (distance-min(distance, c.radius/2))/c.radius)
+	shell, before := distance/c.radius, (distance-min(distance, c.radius/2))/c.radius
+	return before < c.inner || slices.Contains(c.shells, shell) || slices.Contains(c.shells, before)
 }

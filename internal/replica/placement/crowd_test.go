@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -69,6 +70,47 @@ func TestChanceSeldomMakesACrowd(t *testing.T) {
 			}
 		}
 		if t.Logf("%d peers: %d false alarms at %d points", peers, alarms, points); alarms > points/200 {
+			t.Fail()
+		}
+	}
+}
+
+// No shell of such a crowd need be dense beside the size that it has swollen. The rest of the space shows it.
+func TestACrowdThatOutnumbersASmallNetworkGetsNoMajority(t *testing.T) {
+	const points = 1000
+	random := rand.New(rand.NewPCG(4, 4))
+	for _, peers := range []int{16, 24, 48} {
+		for _, crowd := range []int{peers + 8, 2 * peers} {
+			for _, parts := range []uint64{3, 4, 8} {
+				hidden := 0
+				for range points {
+					all, ground := surrounded(random, peers, crowd, math.MaxUint64/parts)
+					outside := slices.DeleteFunc(all, placement.FindCrowds(all, placement.Radius(len(all), item.Copies)).Has)
+					if len(slices.DeleteFunc(outside[:min(len(outside), item.Copies)], func(d uint64) bool { return !slices.Contains(ground, d) })) > item.Copies/2 {
+						hidden++
+					}
+				}
+				if t.Logf("%d round a point of %d peers, in 1/%d of the space: most places at %d points of %d", crowd, peers, parts, hidden, points); hidden > points/50 {
+					t.Fail()
+				}
+			}
+		}
+	}
+}
+
+func TestATightCrowdElsewhereSeldomTakesTheNearestPeersPlaces(t *testing.T) {
+	const peers, points = 48, 1000
+	random, radius := rand.New(rand.NewPCG(5, 5)), placement.Radius(peers, item.Copies)
+	for _, crowd := range []int{20, 300} {
+		alarms := 0
+		for range points {
+			all, _ := surrounded(random, peers, 0, 1)
+			all = append(all, slices.Repeat([]uint64{2*radius + random.Uint64N(3*radius)}, crowd)...)
+			if slices.Sort(all); placement.FindCrowds(all, radius).Has(all[0]) {
+				alarms++
+			}
+		}
+		if t.Logf("beside a crowd of %d: %d false alarms at %d points", crowd, alarms, points); alarms > points/20 {
 			t.Fail()
 		}
 	}
