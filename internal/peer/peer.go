@@ -192,16 +192,16 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { p.tend(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
-	holder := pointer.Holder{ID: p.contact.ID, Port: p.reachablePort, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Desk: p.desk}}
+	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Desk: p.desk}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }
 
-// reachablePort returns the port at which strangers can call the peer, or zero.
-func (p *Peer) reachablePort() uint16 {
+// reachableAddr returns where strangers can call the peer, or the zero address.
+func (p *Peer) reachableAddr() netip.AddrPort {
 	if p.member.Reach() != routing.Reachable {
-		return 0
+		return netip.AddrPort{}
 	}
-	return p.member.Addr().Port()
+	return p.member.Addr()
 }
 
 // Contact returns the peer's identity, and the address that it advertises or listens on.

@@ -3,6 +3,7 @@ package pointer
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -25,8 +26,8 @@ const (
 // A Holder is a peer that may have shards to announce.
 type Holder struct {
 	ID transport.ID
-	// Port returns where strangers can reach it, or zero while they cannot.
-	Port     func() uint16
+	// Addr returns where strangers can reach it, or the zero address while they cannot.
+	Addr     func() netip.AddrPort
 	Sharding item.Sharding
 	Table    *routing.Table
 	Store    Store
@@ -54,33 +55,33 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 	var rested time.Time
 	var port uint16
 	for beat.Sleep(ctx, beat.Align(checkEvery)) == nil {
+		addr := h.Addr()
+		if !addr.IsValid() {
+			continue
+		}
 		if time.Now().After(rested) {
 			before := held
 			if v := h.Store.Version(); v != storeVersion {
 				storeVersion, held = v, h.Store.Shards()
 			}
 			if v := h.Table.Version(); v != tableVersion || !slices.Equal(before, held) {
-				p := planFor(h.Table, h.Sharding, far(h.Table, h.ID, h.Sharding, held))
+				p := planFor(h.Table, h.Sharding, far(h.Table, transport.Contact{ID: h.ID, Addr: addr}, h.Sharding, held))
 				tableVersion, rested = v, time.Now().Add(time.Duration(len(p))*planRest)
 				mu.Lock()
 				s.follow(p)
 				mu.Unlock()
 			}
 		}
-		listening := h.Port()
-		if listening == 0 {
-			continue
-		}
 		mu.Lock()
-		if listening != port {
-			port = listening
+		if addr.Port() != port {
+			port = addr.Port()
 			s.startOver()
 		}
 		due := s.next(time.Now(), callsAtOnce)
 		mu.Unlock()
 		for _, c := range due {
 			calls.Go(func() {
-				err := h.tell(ctx, caller, c, listening)
+				err := h.tell(ctx, caller, c, addr.Port())
 				mu.Lock()
 				defer mu.Unlock()
 				s.ended(c, err == nil, time.Now())

@@ -3,6 +3,7 @@ package pointer
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -33,17 +34,17 @@ type stage struct {
 func newStage(t *testing.T, peers int, shards []item.Shard) *stage {
 	all := somePeers(rand.New(rand.NewPCG(1, 4)), peers, 1)
 	s := &stage{self: all[0], table: tableOf(all[0].ID, all), shards: shards, keepers: map[transport.Contact]*Keeper{}}
-	go Holder{ID: s.self.ID, Port: s.port, Sharding: sharding, Table: s.table, Store: s}.Announce(t.Context(), s)
+	go Holder{ID: s.self.ID, Addr: s.addr, Sharding: sharding, Table: s.table, Store: s}.Announce(t.Context(), s)
 	return s
 }
 
-func (s *stage) port() uint16 {
+func (s *stage) addr() netip.AddrPort {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.hidden {
-		return 0
+		return netip.AddrPort{}
 	}
-	return s.self.Addr.Port()
+	return s.self.Addr
 }
 
 func (s *stage) Shards() []item.Shard {

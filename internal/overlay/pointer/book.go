@@ -1,11 +1,13 @@
 package pointer
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -14,8 +16,9 @@ const (
 	// maxPointers bounds a keeper's memory at about 4 MB. To fill it against a
 	// newcomer takes as many hosts, which is most of a network of 20,000.
 	maxPointers = 1 << 14
-	// perHost bounds one host's pointers, at the peers of one host that a table's bucket takes.
-	perHost = 8
+	// perHost bounds one host's pointers, at the most that an answer can name. An honest
+	// holder may share its host with liars, and nothing here can tell it from them.
+	perHost = wire.MaxListed
 )
 
 type pointer struct {
@@ -98,15 +101,29 @@ func (b *book) expire(now time.Time) {
 	}
 }
 
-// holders returns those who have announced a shard, in no order.
-func (b *book) holders(shard item.Shard, now time.Time) (found []transport.Contact) {
+// holders returns those who have announced a shard. Hosts take turns, so one
+// with many pointers buries no other. In a turn, the nearest to a point come first.
+func (b *book) holders(shard item.Shard, point uint64, now time.Time) []transport.Contact {
+	type ranked struct {
+		transport.Contact
+		turn int
+	}
 	b.expire(now)
+	var found []ranked
 	for _, own := range b.hosts {
+		earlier := len(found)
 		for i := range own {
 			if own[i].shards.Has(shard) {
-				found = append(found, own[i].holder)
+				found = append(found, ranked{own[i].holder, len(found) - earlier})
 			}
 		}
 	}
-	return found
+	slices.SortFunc(found, func(a, b ranked) int {
+		return cmp.Or(a.turn-b.turn, cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point), a.Addr.Compare(b.Addr))
+	})
+	holders := make([]transport.Contact, len(found))
+	for i, r := range found {
+		holders[i] = r.Contact
+	}
+	return holders
 }

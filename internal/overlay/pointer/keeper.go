@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -49,11 +48,10 @@ func (k *Keeper) Serve(_ context.Context, req transport.Request) transport.Respo
 	return transport.Response{Body: []byte{}, Class: transport.Urgent}
 }
 
-// Lookup returns the holders that have announced a shard, nearest to its point first.
+// Lookup returns the holders that have announced a shard, the best first.
 func (k *Keeper) Lookup(q Lookup) Reply {
 	k.mu.Lock()
-	holders := k.book.holders(q.Shard, time.Now())
+	holders := k.book.holders(q.Shard, k.sharding.Point(q.Shard), time.Now())
 	k.mu.Unlock()
-	routing.SortByDistance(holders, k.sharding.Point(q.Shard))
 	return Reply{Holders: holders[:min(len(holders), q.Limit())], More: len(holders) > q.Limit()}
 }

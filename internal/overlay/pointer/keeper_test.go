@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -81,4 +82,22 @@ func TestLiarsNeitherPushAPointerOutNorKeepOneOut(t *testing.T) {
 			t.Errorf("the first reply has %d holders, and More is %v", len(first.Holders), first.More)
 		}
 	})
+}
+
+func TestLiarsOnAHoldersOwnHostNeitherKeepItOutNorBuryAnother(t *testing.T) {
+	const liars = 1000
+	k := NewKeeper(sharding, history.ByAddress)
+	point := transport.ID(sharding.Point(5))
+	for port := range liars {
+		announce(t, k, transport.Contact{ID: point ^ transport.ID(1+port), Addr: address(0, port)}, everything)
+	}
+	beside, elsewhere := transport.Contact{ID: ^point, Addr: address(0, liars)}, transport.Contact{ID: ^point ^ 1, Addr: address(1, 0)}
+	announce(t, k, beside, Runs{{5, 5}})
+	announce(t, k, elsewhere, Runs{{5, 5}})
+	if got := holdersOf(k, 5); !slices.Contains(got[:min(len(got), wire.MaxListed)], beside) {
+		t.Error("an answer does not name the holder that shares the liars' host")
+	}
+	if !slices.Contains(k.Lookup(Lookup{Shard: 5}).Holders, elsewhere) {
+		t.Error("the first reply does not name the holder on another host")
+	}
 }

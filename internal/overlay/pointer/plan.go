@@ -15,7 +15,11 @@ import (
 type plan map[transport.Contact]Runs
 
 // far returns those of a peer's shards for which a client's search might not reach it.
-func far(t *routing.Table, self transport.ID, sharding item.Sharding, shards []item.Shard) (found []item.Shard) {
+func far(t *routing.Table, holder transport.Contact, sharding item.Sharding, shards []item.Shard) (found []item.Shard) {
+	if t.Excludes(holder) {
+		return shards
+	}
+	self := holder.ID
 	radius := t.Radius(searched.expected)
 	// Peers whose identities first differ from self at one bit are all nearer than
 	// self to a point that differs from it there too, and all farther from any other.

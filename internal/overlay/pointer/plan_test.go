@@ -62,9 +62,27 @@ func TestFarMeansOutsideTheRadiusAndBehindTwelveHosts(t *testing.T) {
 		want := slices.DeleteFunc(allShards(coarse), func(s item.Shard) bool {
 			return coarse.Point(s)^uint64(self) <= radius || hostsNearer(peers, self, coarse.Point(s)) < searched.hosts
 		})
-		if got := far(table, self, coarse, allShards(coarse)); !slices.Equal(got, want) {
+		if got := far(table, peers[0], coarse, allShards(coarse)); !slices.Equal(got, want) {
 			t.Errorf("%d peers, %d to a host: %d far shards, want %d", size[0], size[1], len(got), len(want))
 		}
+	}
+}
+
+func TestAHolderThatItsHostKeepsOutOfTablesAnnouncesEvenItsNearestShard(t *testing.T) {
+	peers := somePeers(rand.New(rand.NewPCG(5, 5)), 500, 1)
+	holder, liars := peers[0], []transport.Contact{}
+	nearest := []item.Shard{item.Shard(holder.ID >> (64 - sharding))}
+	if got := far(tableOf(holder.ID, peers), holder, sharding, nearest); len(got) > 0 {
+		t.Fatalf("it announces %v with no liars about", got)
+	}
+	for i := range 8 {
+		liars = append(liars, transport.Contact{ID: holder.ID ^ transport.ID(1+i), Addr: address(0, 1+i)})
+	}
+	if tableOf(0, slices.Concat(liars, peers)).Has(holder) {
+		t.Fatal("the liars have not kept the holder out of a client's table")
+	}
+	if got := far(tableOf(holder.ID, slices.Concat(liars, peers)), holder, sharding, nearest); !slices.Equal(got, nearest) {
+		t.Errorf("it announces %v, want %v", got, nearest)
 	}
 }
 
@@ -140,7 +158,7 @@ func BenchmarkPlan(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var p plan
 			for b.Loop() {
-				p = planFor(table, sharding, far(table, self, sharding, shards))
+				p = planFor(table, sharding, far(table, transport.Contact{ID: self}, sharding, shards))
 			}
 			b.ReportMetric(float64(len(p)), "keepers")
 		})

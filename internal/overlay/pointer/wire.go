@@ -99,7 +99,7 @@ func DecodeLookup(body []byte) (Lookup, error) {
 
 // A Reply answers a [Lookup]. A keeper can invent any of it.
 type Reply struct {
-	// Holders are those nearest to the shard's point.
+	// Holders come one of each host at a time, and then nearest to the shard's point first.
 	Holders []transport.Contact
 	// More says that the keeper has left some out, which [Lookup.All] would bring.
 	More bool

@@ -213,6 +213,13 @@ func (t *Table) find(id transport.ID) (record, hint.Entry) {
 	return nil, hint.Entry{}
 }
 
+// Excludes reports whether others on a contact's host have all the places that it has
+// in the contact's bucket. Tables that met those first have no room for the contact.
+func (t *Table) Excludes(c transport.Contact) bool {
+	others := slices.DeleteFunc(t.In(wire.SliceOf(uint64(c.ID), bucketBits)), func(o transport.Contact) bool { return o == c || t.Host(o) != t.Host(c) })
+	return len(others) >= perHost
+}
+
 // otherHosts counts the hosts in the table, with a crowd's counted as few.
 func (t *Table) otherHosts() int {
 	hosts := map[netip.Prefix]bool{}
