@@ -56,5 +56,5 @@ who matches an ID while its owner is away for over 90 s still keeps the place.
 
 ## Port mapping
 
-NAT-PMP and UPnP come from the libraries that go-ethereum uses. Neither speaks PCP, so a router that has only that is not asked. A peer asks only when others see it at a
-public address that is not its machine's, which no test or lab run can bring about. Both were tried against a mock only.
+NAT-PMP and UPnP come from the libraries that go-ethereum uses. Neither speaks PCP, and the one library tried for it, `netbirdio/go-nat`, could not be fetched. A MAP request is one fixed struct of 60 bytes, so it is written here. A peer asks only when others see it at a
+public address that is not its machine's, which no test or lab run can bring about. All three were tried against a mock only.

@@ -1,10 +1,10 @@
-// Package portmap asks a home router to forward a UDP port, by NAT-PMP or UPnP.
+// Package portmap asks a home router to forward a UDP port, by PCP, NAT-PMP or UPnP.
 package portmap
 
 import (
 	"cmp"
 	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net"
@@ -65,20 +65,23 @@ func (m *Mapping) Outside() uint16 { return uint16(m.outside.Load()) }
 // Keep has the port forwarded until ctx ends, and then gives it back. It logs each change.
 func (m *Mapping) Keep(ctx context.Context) {
 	var release func() error
+	var nonce [12]byte
+	rand.Read(nonce[:])
 	for first := true; ; first = false {
-		port, undo, err := m.ask(ctx)
-		was := uint16(m.outside.Swap(uint32(port)))
+		g, err := m.ask(ctx, nonce)
+		was := uint16(m.outside.Swap(uint32(g.outside)))
 		switch {
 		case ctx.Err() != nil:
 		case err != nil && (first || was != 0):
 			m.Logger.Info("the router does not forward a port on request", "err", err)
-		case port != was:
-			m.Logger.Info("the router forwards a port to this peer", "outside", port, "inside", m.Port)
+		case g.outside != was:
+			m.Logger.Info("the router forwards a port to this peer", "outside", g.outside, "inside", m.Port)
 		}
 		if err == nil {
-			release = undo
+			release = g.release
 		}
-		if beat.Sleep(ctx, renewEvery) != nil {
+		// A router may grant less than the lease.
+		if beat.Sleep(ctx, max(min(renewEvery, cmp.Or(g.lifetime, lease)/2), answerTime)) != nil {
 			break
 		}
 	}
@@ -87,24 +90,43 @@ func (m *Mapping) Keep(ctx context.Context) {
 	}
 }
 
-// ask makes or renews the mapping, and returns its outside port and a way to end it.
-func (m *Mapping) ask(ctx context.Context) (uint16, func() error, error) {
+// A grant is a mapping that a router has made.
+type grant struct {
+	outside uint16
+	// lifetime is zero if the router did not say.
+	lifetime time.Duration
+	release  func() error
+}
+
+// ask makes or renews the mapping, by the first protocol that the router takes.
+func (m *Mapping) ask(ctx context.Context, nonce [12]byte) (grant, error) {
 	r, err := m.Router()
 	if err != nil {
-		return 0, nil, fmt.Errorf("finding the router: %w", err)
+		return grant{}, fmt.Errorf("finding the router: %w", err)
 	}
 	wanted := cmp.Or(m.Outside(), m.Port)
-	client := natpmp.NewClientWithLocalAndTimeout(net.IP(r.Addr.AsSlice()), net.IP(r.Local.AsSlice()), answerTime)
-	mapped, pmpErr := client.AddPortMappingWithDuration("udp", int(m.Port), int(wanted), lease)
+	g, pcpErr := mapByPCP(r, nonce, m.Port, wanted)
+	if pcpErr == nil {
+		return g, nil
+	}
+	g, pmpErr := mapByNATPMP(r, m.Port, wanted)
 	if pmpErr == nil {
-		return mapped.MappedExternalPort, func() error {
-			_, err := client.AddPortMapping("udp", int(m.Port), 0, 0)
-			return err
-		}, nil
+		return g, nil
 	}
-	port, undo, err := mapByUPnP(ctx, r, m.Port, wanted)
+	if g, err = mapByUPnP(ctx, r, m.Port, wanted); err != nil {
+		return grant{}, fmt.Errorf("PCP: %w; NAT-PMP: %w; UPnP: %w", pcpErr, pmpErr, err)
+	}
+	return g, nil
+}
+
+func mapByNATPMP(r Router, inside, wanted uint16) (grant, error) {
+	client := natpmp.NewClientWithLocalAndTimeout(net.IP(r.Addr.AsSlice()), net.IP(r.Local.AsSlice()), answerTime)
+	mapped, err := client.AddPortMappingWithDuration("udp", int(inside), int(wanted), lease)
 	if err != nil {
-		return 0, nil, errors.Join(fmt.Errorf("NAT-PMP: %w", pmpErr), fmt.Errorf("UPnP: %w", err))
+		return grant{}, err
 	}
-	return port, undo, nil
+	return grant{mapped.MappedExternalPort, time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second, func() error {
+		_, err := client.AddPortMapping("udp", int(inside), 0, 0)
+		return err
+	}}, nil
 }

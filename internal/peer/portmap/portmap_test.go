@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,15 +27,20 @@ type mock struct {
 	mu       sync.Mutex
 	forwards map[uint16]string // by outside port
 	fetched  bool
+	requests atomic.Int32 // by PCP
+	nonce    string       // of the first of those
 }
 
-// newMock starts a router that speaks NAT-PMP, or else UPnP, where it answers a search with a host's address.
-func newMock(t *testing.T, pmp bool, host func(netip.Addr) string) *mock {
+// newMock starts a router that speaks one protocol. By UPnP it answers a search with a host's address.
+func newMock(t *testing.T, protocol string, host func(netip.Addr) string) *mock {
 	ip := netip.AddrFrom4([4]byte{127, 77, byte(rand.N(256)), byte(1 + rand.N(254))})
 	m := &mock{Router: portmap.Router{Addr: ip, Local: ip}, forwards: map[uint16]string{}}
 	serveUDP(t, netip.AddrPortFrom(ip, 5351), func(request []byte) []byte {
-		if !pmp {
-			return []byte{0, 0x81, 0, 5, 0, 0, 0, 0} // not supported
+		switch {
+		case protocol == "PCP" && request[0] == 2:
+			return m.answerPCP(t, request)
+		case protocol != "NAT-PMP" || request[0] != 0:
+			return []byte{0, 0x81, 0, 1, 0, 0, 0, 0} // unsupported version
 		}
 		const granted = 40_000
 		m.set(granted, fmt.Sprint(binary.BigEndian.Uint16(request[4:])), binary.BigEndian.Uint32(request[8:]) > 0)
@@ -53,6 +59,30 @@ func newMock(t *testing.T, pmp bool, host func(netip.Addr) string) *mock {
 	return m
 }
 
+// answerPCP reads a MAP request by the offsets of RFC 6887. It drops the first, and grants two seconds at a time.
+func (m *mock) answerPCP(t *testing.T, request []byte) []byte {
+	if len(request) != 60 || request[1] != 1 || [16]byte(request[8:]) != m.Local.As16() || request[36] != 17 {
+		t.Errorf("%x is not a MAP request for UDP from %v", request, m.Local)
+		return nil
+	}
+	if m.requests.Add(1) == 1 {
+		m.nonce = string(request[24:36])
+		return nil
+	}
+	const granted = 40_001
+	answer, lifetime := make([]byte, 60), min(binary.BigEndian.Uint32(request[4:]), 2)
+	answer[0], answer[1] = 2, 0x81
+	binary.BigEndian.PutUint32(answer[4:], lifetime)
+	copy(answer[24:], request[24:])
+	binary.BigEndian.PutUint16(answer[42:], granted)
+	if m.nonce != string(request[24:36]) {
+		answer[3] = 2 // not authorised
+	} else {
+		m.set(granted, fmt.Sprint(binary.BigEndian.Uint16(request[40:])), lifetime > 0)
+	}
+	return answer
+}
+
 func serveUDP(t *testing.T, addr netip.AddrPort, answer func([]byte) []byte) netip.AddrPort {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
@@ -65,7 +95,9 @@ func serveUDP(t *testing.T, addr netip.AddrPort, answer func([]byte) []byte) net
 			if err != nil {
 				return
 			}
-			_, _ = conn.WriteToUDPAddrPort(answer(buf[:n]), from)
+			if packet := answer(buf[:n]); packet != nil {
+				_, _ = conn.WriteToUDPAddrPort(packet, from)
+			}
 		}
 	}()
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
@@ -146,10 +178,10 @@ func keep(t *testing.T, m *mock) (mapping *portmap.Mapping, logged string, stop 
 }
 
 func TestAPortIsForwardedAndGivenBack(t *testing.T) {
-	for name, pmp := range map[string]bool{"NAT-PMP": true, "UPnP": false} {
-		t.Run(name, func(t *testing.T) {
+	for _, protocol := range []string{"PCP", "NAT-PMP", "UPnP"} {
+		t.Run(protocol, func(t *testing.T) {
 			t.Parallel()
-			m := newMock(t, pmp, netip.Addr.String)
+			m := newMock(t, protocol, netip.Addr.String)
 			mapping, logged, stop := keep(t, m)
 			m.mu.Lock()
 			if len(m.forwards) != 1 || m.forwards[mapping.Outside()] != "7847" || !strings.Contains(logged, "forwards a port") {
@@ -166,10 +198,24 @@ func TestAPortIsForwardedAndGivenBack(t *testing.T) {
 	}
 }
 
+func TestAShortGrantIsRenewedInTime(t *testing.T) {
+	t.Parallel()
+	m := newMock(t, "PCP", netip.Addr.String)
+	mapping, _, _ := keep(t, m)
+	for made, began := m.requests.Load(), time.Now(); m.requests.Load() < made+2; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a grant of two seconds was not renewed")
+		}
+	}
+	if mapping.Outside() != 40_001 {
+		t.Errorf("after a renewal the outside port is %d", mapping.Outside())
+	}
+}
+
 func TestAnAnswerThatNamesAnotherHostIsIgnored(t *testing.T) {
 	t.Parallel()
 	// This is the mock's own address in another spelling, so a fetch would show.
-	m := newMock(t, false, func(ip netip.Addr) string { return "[::ffff:" + ip.String() + "]" })
+	m := newMock(t, "UPnP", func(ip netip.Addr) string { return "[::ffff:" + ip.String() + "]" })
 	mapping, logged, _ := keep(t, m)
 	m.mu.Lock()
 	defer m.mu.Unlock()

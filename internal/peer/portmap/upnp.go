@@ -21,12 +21,12 @@ const (
 )
 
 // mapByUPnP has a router forward an outside port: the wanted one, if it is free.
-func mapByUPnP(ctx context.Context, r Router, inside, wanted uint16) (uint16, func() error, error) {
+func mapByUPnP(ctx context.Context, r Router, inside, wanted uint16) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
 	defer cancel()
 	service, err := findService(ctx, r)
 	if err != nil {
-		return 0, nil, err
+		return grant{}, err
 	}
 	seconds := uint32(lease.Seconds())
 	for range 4 {
@@ -34,16 +34,16 @@ func mapByUPnP(ctx context.Context, r Router, inside, wanted uint16) (uint16, fu
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
-			return wanted, func() error { return service.remove(wanted) }, nil
+			return grant{outside: wanted, release: func() error { return service.remove(wanted) }}, nil
 		case refused && fault.Detail.UPnPError.Errorcode == portIsTaken:
 			wanted = 1<<15 + rand.N[uint16](1<<15)
 		case refused && fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
 			seconds = 0
 		default:
-			return 0, nil, err
+			return grant{}, err
 		}
 	}
-	return 0, nil, err
+	return grant{}, err
 }
 
 // A service is a router's connection to the internet. Its three kinds take the same requests.
