@@ -25,6 +25,8 @@ func (c Claim) Tracer() (name, config string) {
 		options["disableStack"], options["disableStorage"] = !some("stack"), !some("storage")
 	case some("action"):
 		name = "flatCallTracer"
+	case some("usedOpcodes"):
+		name, options["withLog"] = "erc7562Tracer", some("logs")
 	case some("balance") || some("pre"):
 		name, options["diffMode"] = "prestateTracer", some("pre")
 	case !some("from") && slices.ContainsFunc(traces, isSelectorCount):

@@ -12,17 +12,39 @@ type callTracer struct {
 }
 
 func (t *callTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	writeTree(w, x, t.OnlyTopCall, func(*Frame) {}, func(f *Frame) {
+		if t.WithLog && len(f.Logs) > 0 {
+			writeLogs(w, f.Logs)
+		}
+		if f.Value != nil {
+			w.word(`,"value":`, f.Value)
+		}
+	})
+}
+
+// writeTree writes nested frames. Two functions add members before and after a frame's calls.
+func writeTree(w *writer, x *vm.Execution, onlyTop bool, before, after func(*Frame)) {
 	var open []*Frame
 	closeTo := func(depth int) {
 		for ; len(open) > depth; open = open[:len(open)-1] {
-			t.endFrame(w, open[len(open)-1])
+			f := open[len(open)-1]
+			if f.calls > 0 {
+				w.raw("]")
+			}
+			after(f)
+			w.name(`,"type":`, f.Type.String())
+			w.raw("}")
 		}
 	}
-	for f := range frames(w, x, t.OnlyTopCall) {
+	for f := range frames(w, x, onlyTop) {
 		if closeTo(f.depth); f.depth > 0 {
 			w.comma()
 		}
-		if beginFrame(w, f); w.spill() != nil {
+		beginFrame(w, f)
+		if before(f); f.calls > 0 {
+			w.raw(`,"calls":[`)
+		}
+		if w.spill() != nil {
 			return
 		}
 		f.Input, f.Output, f.RevertReason = nil, nil, "" // it may outlive its page
@@ -31,7 +53,7 @@ func (t *callTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 	closeTo(0)
 }
 
-// beginFrame writes all that comes before a frame's calls.
+// beginFrame writes a frame's request and outcome.
 func beginFrame(w *writer, f *Frame) {
 	w.hex(`{"from":`, f.From[:])
 	w.quantity(`,"gas":`, f.Gas)
@@ -49,23 +71,6 @@ func beginFrame(w *writer, f *Frame) {
 	if f.RevertReason != "" {
 		w.text(`,"revertReason":`, f.RevertReason)
 	}
-	if f.calls > 0 {
-		w.raw(`,"calls":[`)
-	}
-}
-
-func (t *callTracer) endFrame(w *writer, f *Frame) {
-	if f.calls > 0 {
-		w.raw("]")
-	}
-	if t.WithLog && len(f.Logs) > 0 {
-		writeLogs(w, f.Logs)
-	}
-	if f.Value != nil {
-		w.word(`,"value":`, f.Value)
-	}
-	w.name(`,"type":`, f.Type.String())
-	w.raw("}")
 }
 
 func writeLogs(w *writer, logs []Log) {

@@ -60,21 +60,25 @@ func (t *gramTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 	w.raw("}")
 }
 
+// preimage returns what a KECCAK256 will hash. The step is paid for, but memory has yet to grow.
+func preimage(s *vm.Step) []byte {
+	data := make([]byte, s.Stack[len(s.Stack)-2].Uint64())
+	if offset := &s.Stack[len(s.Stack)-1]; offset.LtUint64(uint64(len(s.Memory))) {
+		copy(data, s.Memory[offset.Uint64():])
+	}
+	return data
+}
+
 // preimageTracer writes what each KECCAK256 hashed, by its hash.
 type preimageTracer struct{}
 
 func (*preimageTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
-	const entrySize = 128
 	preimages := map[larchain.Hash][]byte{}
 	err := x.Rerun(vm.Hooks{Tick: w.tick, Step: func(s *vm.Step) error {
 		if paid := s.Err == nil; s.Op != vm.KECCAK256 || !paid {
 			return nil
 		}
-		// The step is paid for, but memory has yet to grow.
-		data := make([]byte, s.Stack[len(s.Stack)-2].Uint64())
-		if offset := &s.Stack[len(s.Stack)-1]; offset.LtUint64(uint64(len(s.Memory))) {
-			copy(data, s.Memory[offset.Uint64():])
-		}
+		data := preimage(s)
 		if hash := vm.Keccak(data); preimages[hash] == nil {
 			preimages[hash], w.kept = data, w.kept+entrySize+len(data)
 		}

@@ -22,7 +22,7 @@ import (
 // Names lists the tracers.
 var Names = []string{
 	"callTracer", "prestateTracer", "structLogger", "flatCallTracer", "4byteTracer", "muxTracer", "noopTracer",
-	"keccak256PreimageTracer", "opcountTracer", "unigramTracer", "bigramTracer", "trigramTracer",
+	"keccak256PreimageTracer", "opcountTracer", "unigramTracer", "bigramTracer", "trigramTracer", "erc7562Tracer",
 }
 
 // canonical returns the one of [Names] that a name means in any case, or else the name.
@@ -84,10 +84,13 @@ func (t *Tracer) Omits(xs []*vm.Execution) []string {
 			omitted = append(omitted, what)
 		}
 	}
+	hasLogs := slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 })
 	switch f := t.format.(type) {
 	case *callTracer:
 		note(f.OnlyTopCall, "inner calls")
-		note(!f.WithLog && slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 }), "logs")
+		note(!f.WithLog && hasLogs, "logs")
+	case *erc7562Tracer:
+		note(!f.WithLog && hasLogs, "logs")
 	case *muxTracer:
 		for _, inner := range f.tracers {
 			omitted = append(omitted, inner.Omits(xs)...)
@@ -134,6 +137,8 @@ func New(name string, config json.RawMessage) (*Tracer, error) {
 		f = new(noopTracer)
 	case "keccak256PreimageTracer":
 		f = new(preimageTracer)
+	case "erc7562Tracer":
+		f = new(erc7562Tracer)
 	case "opcountTracer":
 		f = new(opcountTracer)
 	case "unigramTracer":

@@ -1,0 +1,192 @@
+package tracer
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// erc7562Tracer writes the call tree with what each frame touched, by which bundlers judge ERC-4337 operations.
+type erc7562Tracer struct {
+	WithLog bool `json:"withLog"`
+	// IgnoredOpcodes are left out of the counts. Nil means those that only move or compare values.
+	IgnoredOpcodes []larchain.Quantity `json:"ignoredOpcodes"`
+	// StackTopItemsSize changes no output, here or in geth.
+	StackTopItemsSize int `json:"stackTopItemsSize"`
+}
+
+func (t *erc7562Tracer) ignores(op vm.Op) bool {
+	if t.IgnoredOpcodes != nil {
+		return slices.Contains(t.IgnoredOpcodes, larchain.Quantity(op))
+	}
+	return op >= vm.PUSH0 && op <= vm.SWAP16 || op >= vm.ADD && op <= vm.DIV || op >= vm.LT && op <= vm.OR ||
+		op == vm.NOT || op == vm.SHL || op == vm.SHR || op == vm.POP
+}
+
+// A footprint is what one frame's own steps touched, in geth's JSON.
+type footprint struct {
+	Slots struct {
+		Reads           map[larchain.Hash][1]larchain.Hash `json:"reads"`
+		Writes          map[larchain.Hash]int              `json:"writes"`
+		TransientReads  map[larchain.Hash]int              `json:"transientReads"`
+		TransientWrites map[larchain.Hash]int              `json:"transientWrites"`
+	} `json:"accessedSlots"`
+	CodeReads []larchain.Address            `json:"extCodeAccessInfo"`
+	Opcodes   map[larchain.Quantity]int     `json:"usedOpcodes"`
+	Contracts map[larchain.Address]codeSize `json:"contractSize"`
+
+	creates  *larchain.Address
+	deployed int // the number of contracts deployed when the frame began
+}
+
+type codeSize struct {
+	Size   int  `json:"contractSize"`
+	Opcode byte `json:"opcode"`
+}
+
+// A surveyor gathers footprints from the VM's hooks.
+type surveyor struct {
+	*erc7562Tracer
+	w         *writer
+	all, open []*footprint
+	preimages map[string]bool
+	// sizes has each contract's size now, and deployed those that a failure would undo.
+	sizes    map[larchain.Address]int
+	deployed []larchain.Address
+	last     vm.Op
+	lastTop  larchain.Address
+}
+
+// What an empty footprint, and each entry in one, count for.
+const footprintSize, entrySize = 1 << 10, 128
+
+func (s *surveyor) enter(call *vm.Call) error {
+	f := &footprint{CodeReads: []larchain.Address{}, Opcodes: map[larchain.Quantity]int{}, Contracts: map[larchain.Address]codeSize{}, deployed: len(s.deployed)}
+	f.Slots.Reads, f.Slots.Writes = map[larchain.Hash][1]larchain.Hash{}, map[larchain.Hash]int{}
+	f.Slots.TransientReads, f.Slots.TransientWrites = map[larchain.Hash]int{}, map[larchain.Hash]int{}
+	if call.Type.Creates() {
+		f.creates = new(call.To)
+	}
+	s.all, s.open, s.w.kept = append(s.all, f), append(s.open, f), s.w.kept+footprintSize
+	return nil
+}
+
+func (s *surveyor) exit(r *vm.Result) error {
+	f := s.open[len(s.open)-1]
+	if s.open = s.open[:len(s.open)-1]; r.Err != nil {
+		for _, address := range s.deployed[f.deployed:] {
+			delete(s.sizes, address)
+		}
+		s.deployed = s.deployed[:f.deployed]
+	} else if f.creates != nil {
+		s.sizes[*f.creates], s.deployed = len(r.Output), append(s.deployed, *f.creates)
+	}
+	return nil
+}
+
+func readsCode(op vm.Op) bool {
+	return op == vm.EXTCODESIZE || op == vm.EXTCODECOPY || op == vm.EXTCODEHASH
+}
+
+func isCall(op vm.Op) bool {
+	return op == vm.CALL || op == vm.CALLCODE || op == vm.DELEGATECALL || op == vm.STATICCALL
+}
+
+func (s *surveyor) step(step *vm.Step) error {
+	f, op := s.open[len(s.open)-1], step.Op
+	// ERC-7562 allows GAS before a call, and EXTCODESIZE before ISZERO, so each is judged by the step after it.
+	switch {
+	case op == vm.RETURN || op == vm.REVERT:
+	case s.last == vm.GAS && !isCall(op):
+		f.Opcodes[larchain.Quantity(vm.GAS)]++
+	case readsCode(s.last) && (s.last != vm.EXTCODESIZE || op != vm.ISZERO):
+		f.CodeReads, s.w.kept = append(f.CodeReads, s.lastTop), s.w.kept+entrySize
+	}
+	if op != vm.GAS && !s.ignores(op) {
+		f.Opcodes[larchain.Quantity(op)]++
+	}
+	// A step that fails reads nothing, so no witness has what it would have.
+	if s.last = op; step.Err != nil {
+		s.last = vm.STOP
+	} else if len(step.Stack) > 0 {
+		s.touch(f, step)
+	}
+	return nil
+}
+
+func (s *surveyor) touch(f *footprint, step *vm.Step) {
+	op, top := step.Op, &step.Stack[len(step.Stack)-1]
+	switch slot := larchain.Hash(top.Bytes32()); {
+	case readsCode(op) || isCall(op):
+		if s.lastTop = top.Bytes20(); isCall(op) {
+			s.lastTop = step.Stack[len(step.Stack)-2].Bytes20()
+		}
+		if _, seen := f.Contracts[s.lastTop]; !seen {
+			f.Contracts[s.lastTop] = codeSize{s.sizes[s.lastTop], byte(op)}
+		}
+	case op == vm.SLOAD:
+		if _, seen := f.Slots.Reads[slot]; !seen && f.Slots.Writes[slot] == 0 {
+			f.Slots.Reads[slot] = [1]larchain.Hash{step.Word}
+		}
+	case op == vm.SSTORE:
+		f.Slots.Writes[slot]++
+	case op == vm.TLOAD:
+		f.Slots.TransientReads[slot]++
+	case op == vm.TSTORE:
+		f.Slots.TransientWrites[slot]++
+	case op == vm.KECCAK256:
+		if data := preimage(step); !s.preimages[string(data)] {
+			s.preimages[string(data)], s.w.kept = true, s.w.kept+entrySize+len(data)
+		}
+		return
+	default:
+		return
+	}
+	s.w.kept += entrySize
+}
+
+func (t *erc7562Tracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
+	s := &surveyor{erc7562Tracer: t, w: w, preimages: map[string]bool{}, sizes: map[larchain.Address]int{}}
+	for _, a := range x.Accounts {
+		if a.CodeBefore != nil {
+			s.sizes[a.Address] = len(a.CodeBefore.Bytes())
+		}
+	}
+	if w.fail(x.Rerun(vm.Hooks{Tick: w.tick, Enter: s.enter, Exit: s.exit, Step: s.step})) != nil {
+		return
+	}
+	writeTree(w, x, false, s.writeFrame, func(*Frame) {})
+}
+
+// writeFrame writes what comes between the next frame's outcome and its calls.
+func (s *surveyor) writeFrame(f *Frame) {
+	w := s.w
+	if s.WithLog && len(f.Logs) > 0 {
+		writeLogs(w, f.Logs)
+	}
+	if f.Value != nil {
+		w.word(`,"value":`, f.Value)
+	}
+	text, _ := json.Marshal(s.all[0]) // every field has a JSON form
+	s.all = s.all[1:]
+	w.raw("," + string(text[1:len(text)-1]))
+	// As in geth, the outermost call is never marked.
+	if f.depth > 0 && strings.Contains(f.Error, "out of gas") {
+		w.raw(`,"outOfGas":true`)
+	} else {
+		w.raw(`,"outOfGas":false`)
+	}
+	if f.depth == 0 && len(s.preimages) > 0 {
+		w.raw(`,"keccak":[`)
+		for _, data := range slices.Sorted(maps.Keys(s.preimages)) {
+			w.comma()
+			w.hex("", []byte(data))
+			_ = w.spill() // reported after the frame
+		}
+		w.raw("]")
+	}
+}
