@@ -58,6 +58,9 @@ function browserPath() {
   return process.env.CHROMIUM ?? onPath.find(existsSync) ?? assert.fail("install Chromium, or name it in $CHROMIUM");
 }
 
+/** The windows in which each fault of a page is looked for. */
+export const screens = { desktop: { width: 1280, height: 900 }, phone: { width: 360, height: 740 } };
+
 /** Opens a page in headless Chromium. The test fails if the page logs an error or opens a dialog. */
 export async function openPage(t, url, options = {}) {
   const browser = await chromium.launch({ executablePath: browserPath(), args: ["--disable-gpu", "--disable-quic"] });
@@ -66,7 +69,7 @@ export async function openPage(t, url, options = {}) {
     await browser.close();
     assert.deepEqual(problems, []);
   });
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 }, ...options });
+  const page = await browser.newPage({ viewport: screens.desktop, ...options });
   page.setDefaultTimeout(15_000);
   page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
   page.on("pageerror", (error) => problems.push(error.message));

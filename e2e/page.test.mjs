@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ethers } from "ethers";
 import { output, payroll, proxy, token } from "./contracts.mjs";
-import { devnet, openPage, publish, scratch, startGateway, tracewell } from "./harness.mjs";
+import { devnet, openPage, publish, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const hostile = `<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1b]0;title\x07\u202e\n✓ fine`;
 const workers = ["0x5aeda56215b167893e80b4fe645ba6d5bab767de", "0x821aea9a577a9b44299b9c15c88cf3087f3b5544"];
@@ -45,6 +45,11 @@ async function show(t, target, options) {
   const page = await openPage(t, `${gateway.url}/#${target}`, options);
   await page.getByText("Verified by this gateway").waitFor();
   return page;
+}
+
+/** Runs a test at a desktop's width and at a phone's. */
+function onEachScreen(name, body) {
+  for (const [screen, viewport] of Object.entries(screens)) test(`${name}, on a ${screen}`, (t) => body(t, viewport));
 }
 
 test("a hash typed in gives the verdict, decoded calls and net changes", async (t) => {
@@ -133,8 +138,8 @@ test("a block lists its transactions, and a refusal gives its reason", async (t)
   await page.getByText("is not a transaction hash").waitFor();
 });
 
-test("the box takes spaces, slashes and pasted links", async (t) => {
-  const page = await show(t, "5");
+onEachScreen("the box takes spaces, slashes and pasted links", async (t, viewport) => {
+  const page = await show(t, "5", { viewport });
   for (const [typed, fragment] of [
     ["5 : 1", "5:1"], ["5/2", "5:2"], ["5 0", "5:0"], [`https://explorer.example/tx/${partly}?tab=logs#eventlog`, partly],
     ["https://explorer.example/block/7#3", "7"], [`${gateway.url}/#${partly}/0.1`, `${partly}/0.1`], [`"${failed}",`, failed], [`${partly}/0.0.0`, `${partly}/0.0.0`],
@@ -153,7 +158,7 @@ test("the box takes spaces, slashes and pasted links", async (t) => {
 
 test("a phone shows whole amounts and reasons", async (t) => {
   for (const target of [partly, failed]) {
-    const page = await show(t, target, { viewport: { width: 360, height: 740 } });
+    const page = await show(t, target, { viewport: screens.phone });
     const cutOff = await page.locator(".gain, .loss, .failure, .what, .changes td").evaluateAll((all) =>
       all.filter((e) => e.getBoundingClientRect().right > document.documentElement.clientWidth).map((e) => e.textContent));
     assert.deepEqual(cutOff, []);
@@ -161,8 +166,8 @@ test("a phone shows whole amounts and reasons", async (t) => {
   }
 });
 
-test("the address names the highlighted call", async (t) => {
-  const page = await show(t, `${partly}/0.0`);
+onEachScreen("the address names the highlighted call", async (t, viewport) => {
+  const page = await show(t, `${partly}/0.0`, { viewport });
   await page.getByRole("searchbox").fill("delegatecall");
   await page.keyboard.press("Enter");
   assert(page.url().endsWith(await page.locator(".selected a.link").getAttribute("href")), page.url());
@@ -170,8 +175,8 @@ test("the address names the highlighted call", async (t) => {
   await page.locator(".selected").waitFor({ state: "detached" });
 });
 
-test("Back returns to the same place in a block", async (t) => {
-  const page = await show(t, "10", { viewport: { width: 360, height: 500 } });
+onEachScreen("Back returns to the same place in a block", async (t, viewport) => {
+  const page = await show(t, "10", { viewport: { ...viewport, height: 500 } });
   const link = page.getByRole("link", { name: "10:40", exact: true });
   await link.scrollIntoViewIfNeeded();
   const left = await page.evaluate(() => scrollY);
@@ -183,8 +188,8 @@ test("Back returns to the same place in a block", async (t) => {
   assert.equal(await page.evaluate(() => scrollY), left);
 });
 
-test("a gateway that hangs is given up on", async (t) => {
-  const page = await show(t, "5");
+onEachScreen("a gateway that hangs is given up on", async (t, viewport) => {
+  const page = await show(t, "5", { viewport });
   await page.clock.install();
   await page.route(`${gateway.url}/`, () => {}); // never answered
   await Promise.all([page.waitForRequest(`${gateway.url}/`), page.getByRole("link", { name: "5:1", exact: true }).click()]);

@@ -34,7 +34,7 @@ type peerCmd struct {
 	Capacity      disk.Bytes     `default:"5GB" help:"Most that the folder may ever hold."`
 	Listen        string         `default:":7847" help:"UDP address to listen on, as HOST:PORT. With no host, all of IPv4 and IPv6."`
 	Advertise     string         `placeholder:"IP[:PORT]" help:"Where others reach this peer, if not at the address that its packets come from."`
-	PortMapping   bool           `default:"true" negatable:"" env:"TRACEWELL_PORT_MAPPING" help:"Behind a home router, ask it to forward the port, by NAT-PMP or UPnP. On by default."`
+	PortMapping   bool           `default:"true" negatable:"" env:"TRACEWELL_PORT_MAPPING" help:"Behind a home router, ask it to forward the port, by PCP, NAT-PMP or UPnP. On by default."`
 	UploadLimit   host.Bandwidth `placeholder:"SPEED" help:"Most that the peer sends, such as 10Mbit/s or 2MB/s. No limit by default."`
 	DownloadLimit host.Bandwidth `placeholder:"SPEED" help:"Most that the peer fetches. No limit by default."`
 	Mirrors       bool           `default:"true" negatable:"" env:"TRACEWELL_MIRRORS" help:"Keep extra copies in idle room, so that near clients wait less. On by default."`
@@ -128,6 +128,7 @@ func attend(ctx context.Context, p *peer.Peer, dir disk.FS, advertise netip.Addr
 	defer stop()
 	tasks, ctx := errgroup.WithContext(ctx)
 	m := monitor.New(p.Stats, advertise, logger)
+	m.Version = version()
 	tasks.Go(func() error {
 		m.Run(ctx)
 		return nil

@@ -62,8 +62,7 @@ func (s Status) Health() (string, bool) {
 
 // WriteMetrics implements [metrics.Status].
 func (s Status) WriteMetrics(w io.Writer) {
-	metrics.Family(w, "bridge_info", "gauge", "Always 1, with the program's version.")
-	fmt.Fprintf(w, "tracewell_bridge_info{version=%q} 1\n", s.Version)
+	metrics.Info(w, "bridge_", s.Version)
 	metrics.States(w, "bridge_state", "1 for the state that the bridge is in.", states, s.State)
 	metrics.Fields(w, "bridge_", s)
 }

@@ -23,6 +23,12 @@ func Family(w io.Writer, name, kind, help string) {
 	fmt.Fprintf(w, "# HELP tracewell_%s %s\n# TYPE tracewell_%[1]s %[3]s\n", name, help, kind)
 }
 
+// Info writes the gauge that names a program's version.
+func Info(w io.Writer, prefix, version string) {
+	Family(w, prefix+"info", "gauge", "Always 1, with the program's version.")
+	fmt.Fprintf(w, "tracewell_%sinfo{version=%q} 1\n", prefix, version)
+}
+
 // States writes a gauge that is 1 for the current one of some states, and 0 for the others.
 func States[S ~string](w io.Writer, name, help string, all []S, current S) {
 	Family(w, name, "gauge", help)

@@ -40,8 +40,7 @@ func (s status) Health() (line string, well bool) {
 
 // WriteMetrics implements [metrics.Status].
 func (s status) WriteMetrics(w io.Writer) {
-	metrics.Family(w, "gateway_info", "gauge", "Always 1, with the program's version.")
-	fmt.Fprintf(w, "tracewell_gateway_info{version=%q} 1\n", s.Version)
+	metrics.Info(w, "gateway_", s.Version)
 	metrics.Fields(w, "gateway_", s)
 	metrics.Fields(w, "gateway_", s.Load)
 	metrics.Family(w, "gateway_refusals_total", "counter", "Refused calls, by reason.")

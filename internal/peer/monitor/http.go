@@ -45,6 +45,7 @@ func (s Status) Health() (string, bool) {
 
 // WriteMetrics implements [metrics.Status].
 func (s Status) WriteMetrics(w io.Writer) {
+	metrics.Info(w, "", s.Version)
 	metrics.States(w, "state", "1 for the state that the peer is in.", states, s.State)
 	metrics.Family(w, "shard_copies", "gauge", "This peer's shards, by their number of audited copies.")
 	for copies, shards := range s.Copies {

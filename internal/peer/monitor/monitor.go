@@ -15,6 +15,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/replica/census"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
 // A State sums a peer up in one word.
@@ -40,6 +42,9 @@ const (
 
 // A Monitor watches one peer. It is safe for concurrent use.
 type Monitor struct {
+	// Version is the program's. Set it before any other use.
+	Version string
+
 	stats     func() peer.Stats
 	advertise netip.AddrPort
 	logger    *slog.Logger
@@ -58,6 +63,7 @@ func New(stats func() peer.Stats, advertise netip.AddrPort, logger *slog.Logger)
 func (m *Monitor) Status() Status {
 	stats := m.stats()
 	status := describe(stats)
+	status.Version = m.Version
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	status.State, status.Advice = m.judge(stats)
@@ -85,9 +91,21 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Joining, alone
 	case s.LogSize == 0:
 		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
+	case s.Repair.LostBlocks > 0:
+		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
+	case scarce(s.Repair.Counts) > s.Repair.Unchecked:
+		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", census.SafeCopies)
 	default:
 		return Serving, ""
 	}
+}
+
+// scarce counts the shards with too few audited copies.
+func scarce(c planner.Counts) (shards int) {
+	for _, n := range c.Copies[:census.SafeCopies] {
+		shards += n
+	}
+	return shards
 }
 
 const alone = "no other peer answers. Check the network, and that the root file's bootstrap addresses are current, or pass --bootstrap. The peer keeps trying."

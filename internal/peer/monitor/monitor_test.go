@@ -17,6 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/monitor"
+	"github.com/larchain/tracewell/internal/replica/repair"
 )
 
 func get(m *monitor.Monitor, path string) *httptest.ResponseRecorder {
@@ -80,10 +81,26 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 	})
 }
 
+func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
+	for want, change := range map[string]func(*repair.Stats){
+		"all is well":        func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 3 },
+		"fewer than 5 hosts": func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 2 },
+		"no copy of some":    func(r *repair.Stats) { r.Copies[8], r.LostBlocks = 3, 1 },
+	} {
+		stats := peer.Stats{Reach: routing.Reachable, Neighbours: 3, LogSize: 10}
+		change(&stats.Repair)
+		w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
+		if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) {
+			t.Errorf("/health gives %d, %q; want %q", w.Code, w.Body, want)
+		}
+	}
+}
+
 func TestHTTP(t *testing.T) {
 	var stats peer.Stats
 	stats.Contact.ID, stats.Store.Capacity, stats.Transport.Sent, stats.Repair.Copies[7] = 0xab, 5e9, 12, 3
 	m := monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default())
+	m.Version = "v7"
 
 	metrics := get(m, "/metrics").Body.String()
 	family := `# HELP \w+ [^\n\\]+\n# TYPE \w+ (gauge|counter)\n(\w+(\{\w+="\w+"\})? \d+\n)+`
@@ -92,7 +109,7 @@ func TestHTTP(t *testing.T) {
 	}
 	for _, want := range []string{
 		"tracewell_capacity_bytes 5000000000", "# TYPE tracewell_sent_bytes_total counter\ntracewell_sent_bytes_total 12",
-		`tracewell_shard_copies{copies="7"} 3`, `tracewell_state{state="joining"} 1`, `tracewell_state{state="serving"} 0`,
+		`tracewell_info{version="v7"} 1`, `tracewell_shard_copies{copies="7"} 3`, `tracewell_state{state="joining"} 1`, `tracewell_state{state="serving"} 0`,
 	} {
 		if !strings.Contains(metrics, "\n"+want+"\n") {
 			t.Errorf("the metrics lack %q", want)

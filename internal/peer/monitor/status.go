@@ -18,10 +18,11 @@ import (
 // Status is what /status returns. A field with a gauge or counter tag, which
 // is its help text, is also a metric.
 type Status struct {
-	ID    transport.ID   `json:"id"`
-	Addr  netip.AddrPort `json:"addr"`
-	State State          `json:"state"`
-	// Advice says what is wrong and what to try, unless the peer is serving.
+	Version string         `json:"version"`
+	ID      transport.ID   `json:"id"`
+	Addr    netip.AddrPort `json:"addr"`
+	State   State          `json:"state"`
+	// Advice says what is wrong and what to try, if anything is.
 	Advice string `json:"advice"`
 	Uptime int64  `json:"uptime_seconds" gauge:"Time since the peer started."`
 
@@ -52,6 +53,7 @@ type Status struct {
 	MirrorBytes   int64  `json:"mirror_bytes" gauge:"Their size, without contract code."`
 	Behind        int    `json:"behind_shards" gauge:"Shards of which this peer lacks items."`
 	FewestCopies  int    `json:"fewest_copies" gauge:"Fewest audited copies of any shard that belongs here."`
+	Unchecked     int    `json:"unchecked_shards" gauge:"Shards whose copies are still being counted, as after a restart."`
 	LostBlocks    int    `json:"lost_blocks" gauge:"Blocks of these shards of which no holder has a copy."`
 	Failing       int    `json:"failing_partners" gauge:"Other holders whose last audit failed."`
 	AuditsPassed  uint64 `json:"audits_passed" counter:"Audits that other holders passed."`
@@ -90,8 +92,16 @@ func describe(s peer.Stats) Status {
 		Mirrors: s.Repair.Mirrors, MirrorBytes: s.Repair.MirrorBytes,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,
-		LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
+		Unchecked: unchecked(s), LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
 	}
+}
+
+// unchecked counts the shards of which the peer cannot yet say how many copies there are.
+func unchecked(s peer.Stats) int {
+	if r := s.Repair; r.Shards+r.Surplus+r.Mirrors == 0 { // it has made no plan yet
+		return min(s.Store.Bundles.Count+s.Store.Locators.Count, 1)
+	}
+	return s.Repair.Unchecked
 }
 
 // Fetch returns the status of the peer whose monitor is at url.

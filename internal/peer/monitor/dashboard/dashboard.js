@@ -2,6 +2,8 @@
 
 const states = {
   serving: "Serving",
+  checking: "Serving, counting copies",
+  at_risk: "Serving, data at risk",
   joining: "Joining",
   unreachable: "Not reachable",
   disk_failing: "Disk failing",
@@ -75,19 +77,29 @@ function drawCopies(s) {
   document.querySelector(".histogram").replaceChildren(...columns.slice(1));
   const fewest = s.copies.findIndex((shards) => shards > 0);
   const goal = s.copies.length - 1;
+  if (isChecking(s)) return { fewest: fewest > 0 ? `Counting: at least ${fewest} of ${goal} copies` : "Counting copies" };
   if (fewest < 0) return { fewest: "No shards yet" };
   return { fewest: fewest === goal ? `Every shard has ${goal} copies` : `At least ${fewest} of ${goal} copies` };
 }
 
+// Until a peer has heard from the other holders, it knows neither their copies nor what it has missed.
+const isChecking = (s) => s.unchecked_shards > 0 || s.state === "joining";
+
+function repairState(s) {
+  if (s.behind_shards) return `Catching up on ${plural(s.behind_shards, "shard", "shards")}`;
+  if (isChecking(s)) return "Comparing with other peers";
+  return s.state === "serving" ? "Up to date" : "Taking nothing new";
+}
+
 function draw(s) {
-  drawState(s.state, s.advice);
+  drawState(s.state !== "serving" ? s.state : s.advice ? "at_risk" : isChecking(s) ? "checking" : "serving", s.advice);
   const values = {
     ...s,
     ...drawDisk(s),
     ...drawTraffic(s),
     ...drawCopies(s),
     uptime: duration(s.uptime_seconds),
-    behind: s.behind_shards ? `Catching up on ${plural(s.behind_shards, "shard", "shards")}` : "Up to date",
+    behind: repairState(s),
   };
   for (const [name, format] of Object.entries({ text: String, count, bytes })) {
     for (const cell of all(`[data-${name}]`)) cell.textContent = format(values[cell.dataset[name]]);

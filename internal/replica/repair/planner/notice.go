@@ -119,6 +119,8 @@ type Counts struct {
 	FewestCopies int
 	// Copies[n] counts those shards that have n such copies. The last takes all with more.
 	Copies [item.Copies + 1]int
+	// Unchecked counts those shards that may have more, since a holder has yet to be heard or audited.
+	Unchecked int
 	// Partners counts the peers that are watched, and Failing those of them that fail audits.
 	Partners, Failing int
 	// Retiring says that the peer is handing its shards over, and CutOff that most of the network is silent.
@@ -128,6 +130,10 @@ type Counts struct {
 	AuditsPassed, AuditsFailed uint64
 	// ShardsDropped counts the shards given up to make room.
 	ShardsDropped uint64
+}
+
+func (p *Planner) unchecked(t *tie) bool {
+	return !p.believed(t.partner) || t.whole && !t.record.Sound() && !t.record.Faulted()
 }
 
 // announce fills in the notice, but for its spare room.
@@ -143,6 +149,7 @@ func (p *Planner) announce() {
 		switch {
 		case s.state == Owned:
 			c.Copies[min(s.copies, item.Copies)]++
+			c.Unchecked += int(bit(s.copies < item.Copies && slices.ContainsFunc(s.places, p.unchecked)))
 			whole += int(bit(s.mostHere))
 			if c.Shards++; c.Shards == 1 || s.copies < c.FewestCopies {
 				c.FewestCopies = s.copies
