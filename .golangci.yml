@@ -70,16 +70,16 @@ linters:
             - github.com/larchain/tracewell/internal/bridge
         larchain:
           list-mode: lax
-          files: ["!$test", "**/internal/larchain/**", "!**/internal/larchain/archive/**"]
+          files: ["!$test", "**/internal/larchain/**", "!**/internal/larchain/archive/**", "!**/internal/larchain/attester/**"]
           deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
           allow:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/larchain
-        # A node saves its chain. The rest of Larchain touches no disk.
+        # A node and an attester each save their chain. The rest of Larchain touches no disk.
         archive:
           list-mode: lax
-          files: ["!$test", "**/internal/larchain/archive/**"]
+          files: ["!$test", "**/internal/larchain/archive/**", "**/internal/larchain/attester/**"]
           deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
           allow:
             - github.com/larchain/tracewell/internal/base

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 
@@ -71,5 +72,10 @@ func (f rootFlags) write(root *history.Root) error {
 	if f.RootOut == "" {
 		return nil
 	}
-	return os.WriteFile(f.RootOut, root.Marshal(), 0o644)
+	// Peers may be reading it, so a root file that has not changed is left alone.
+	text := root.Marshal()
+	if old, _ := os.ReadFile(f.RootOut); bytes.Equal(old, text) {
+		return nil
+	}
+	return os.WriteFile(f.RootOut, text, 0o644)
 }

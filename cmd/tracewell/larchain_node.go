@@ -1,12 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 	"os"
+	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/overlay/host"
@@ -19,8 +27,10 @@ type larchainNodeCmd struct {
 	Listen        string        `default:"127.0.0.1:8546" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
 	AllowHost     []string      `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
 	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain."`
-	NewKeys       bool          `xor:"keys" help:"Give secret keys to a saved chain whose attesters' keys follow from its seed. Its network then needs the new root file."`
-	SeedKeys      bool          `xor:"keys" help:"Derive a new chain's attester keys from the seed, as the devnet does. Anyone can then sign for it."`
+	Feed          string        `placeholder:"HOST:PORT" help:"A second address, for bridges and attesters on other machines. It cannot change the chain."`
+	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
+	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
+	SeedKeys      bool          `xor:"keys,seed" help:"Derive a new chain's attester keys from the seed, as the devnet does. Anyone can then sign for it."`
 	Root          rootFlags     `embed:""`
 }
 
@@ -28,11 +38,44 @@ func (c *larchainNodeCmd) Validate() error {
 	if c.BlockInterval < 0 {
 		return errors.New("--block-interval cannot be negative")
 	}
-	return errors.Join(c.Ledger.validate(), c.Root.validate(), host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost))
+	return errors.Join(c.Ledger.validate(), c.Root.validate(), host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost),
+		host.CheckAddress("--feed", cmp.Or(c.Feed, ":0")))
+}
+
+// attesters reads --attesters. Other keys make another network, so it takes them in place of the root file's only with --new-keys.
+func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
+	if c.Attesters == "" {
+		return nil, nil
+	}
+	text, err := textfile.Read(c.Attesters, maxListFile)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := history.ParseAttesters(strings.Fields(string(text)))
+	switch old, noOld := history.LoadRoot(c.Root.RootOut); {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", c.Attesters, err)
+	case len(keys) == 0:
+		return nil, fmt.Errorf(`%s is empty; it needs a line from each "tracewell attester init"`, c.Attesters)
+	case noOld == nil && !old.HasAttesters(keys) && !c.NewKeys:
+		return nil, fmt.Errorf("%s does not list the attesters of %s, in their order; to begin a new network, add --new-keys", c.Attesters, c.Root.RootOut)
+	}
+	return keys, nil
 }
 
 // Run prints the node's URL once it is ready and the root file is written.
 func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
+	attesters, err := c.attesters()
+	if err != nil {
+		return err
+	}
+	var feed net.Listener
+	if c.Feed != "" {
+		if feed, err = host.ListenTCP(ctx, "--feed", c.Feed, slog.Default()); err != nil {
+			return err
+		}
+		defer feed.Close()
+	}
 	listener, err := listenHTTP(ctx, c.Listen, "other machines can send this node transactions, and reorganise its chain")
 	if err != nil {
 		return err
@@ -40,23 +83,35 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	defer listener.Close()
 	a, err := archive.Open(ctx, archive.Config{
 		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
-		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(),
+		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(), Attesters: attesters,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
 	switch {
+	case attesters != nil:
+		slog.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", cmp.Or(feed, listener).Addr()))
 	case !a.HasSecretKeys() && !c.SeedKeys:
 		fmt.Fprintln(os.Stderr, "tracewell: warning: this chain's attester keys follow from its seed, so anyone can sign for it; see --new-keys")
 	case a.HasSecretKeys() && c.Data == "":
 		fmt.Fprintln(os.Stderr, "tracewell: warning: without --data the attesters' keys end with this process, and the next one needs a new root file")
 	}
-	if err := c.Root.write(c.rootFile(ctx, a)); err != nil {
-		return err
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...)) })
+	if feed != nil {
+		tasks.Go(func() error { return gateway.Serve(ctx, feed, a.FeedHandler()) })
 	}
-	fmt.Printf("http://%v\n", listener.Addr())
-	return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...))
+	if a.AwaitQuorum(ctx) == nil {
+		tasks.Go(func() error {
+			err := c.Root.write(c.rootFile(ctx, a))
+			if err == nil {
+				fmt.Printf("http://%v\n", listener.Addr())
+			}
+			return err
+		})
+	}
+	return tasks.Wait()
 }
 
 func (c *larchainNodeCmd) keys() archive.Keys {

@@ -8,6 +8,7 @@ package archive
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,8 @@ type Config struct {
 	Dir string
 	// Keys says who the attesters are. Without a Dir, secret keys end with the archive.
 	Keys Keys
+	// Attesters, if there are any, keep their own keys and send [history.Vote]s. Keys is then ignored.
+	Attesters []ed25519.PublicKey
 }
 
 func (c Config) ledger() ledger.Config {
@@ -49,7 +52,7 @@ func (c Config) ledger() ledger.Config {
 // An Archive holds a whole chain, and extends it. It is safe for concurrent use.
 type Archive struct {
 	*chain
-	attested *history.Builder
+	attested attested
 	secret   bool // its keys do not follow from the seed
 	funded   []larchain.Address
 
@@ -65,6 +68,15 @@ type Archive struct {
 	stopGrowth func()
 }
 
+// attested is the history of final blocks: a [history.Builder], which has the
+// attesters' keys, or a [history.Tally], which has none.
+type attested interface {
+	history.Feed
+	Append(headers ...[32]byte)
+	Size() uint64
+	Root(shardBits uint8) *history.Root
+}
+
 // Open builds a chain on every core. The caller must close the archive.
 func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err := checkBlocks(c.Blocks); err != nil {
@@ -77,6 +89,9 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	a := &Archive{funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
 	var past []event
 	keys := seedKeys(c.Seed)
+	if len(c.Attesters) > 0 {
+		c.Keys = noKeys
+	}
 	if c.Dir != "" {
 		if a.journal, past, err = openJournal(c.Dir, l.Config(), c.Keys); err != nil {
 			return nil, err
@@ -87,7 +102,9 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	} else if a.secret = c.Keys.secret(false); a.secret {
 		keys = randomKeys()
 	}
-	a.attested = history.NewBuilder(larchain.ChainID, keys)
+	if a.attested = history.NewBuilder(larchain.ChainID, keys); c.Keys == noKeys {
+		a.attested, a.secret = history.NewTally(larchain.ChainID, c.Attesters), true
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, a.Close())
@@ -129,7 +146,23 @@ func (a *Archive) Close() error {
 // HasSecretKeys reports whether the attesters' keys are secret, and do not follow from the seed.
 func (a *Archive) HasSecretKeys() bool { return a.secret }
 
-// attest signs for the blocks that have become final.
+// AwaitQuorum returns nil once the attesters have signed a checkpoint.
+func (a *Archive) AwaitQuorum(ctx context.Context) error {
+	if tally, ok := a.attested.(*history.Tally); ok {
+		return tally.AwaitQuorum(ctx)
+	}
+	return nil
+}
+
+// Cast passes on an attester's vote, as [history.Tally.Cast] says.
+func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
+	if tally, ok := a.attested.(*history.Tally); ok {
+		return tally.Cast(ctx, v)
+	}
+	return 0, errors.New("this node signs with keys of its own; start it with --attesters")
+}
+
+// attest has the attesters sign for the blocks that have become final.
 func (a *Archive) attest() {
 	first := a.attested.Size()
 	hashes := a.headerHashes(first, a.Tip()-Depth+1)
@@ -141,7 +174,7 @@ func (a *Archive) attest() {
 	a.attested.Append(hashes...)
 }
 
-// Final returns the newest block that a checkpoint covers.
+// Final returns the newest block that is deep enough for a checkpoint.
 func (a *Archive) Final() uint64 { return a.attested.Size() - 1 }
 
 // FinalAt returns when a block became final, if it has. For a block that was
@@ -161,7 +194,7 @@ func (a *Archive) FinalAt(block uint64) (time.Time, bool) {
 // Funded returns the accounts from which [Archive.Send] takes transactions.
 func (a *Archive) Funded() []larchain.Address { return slices.Clone(a.funded) }
 
-// Root returns a root file that pins the newest checkpoint.
+// Root returns a root file that pins the newest checkpoint. See [Archive.AwaitQuorum].
 func (a *Archive) Root(shardBits uint8, hosts history.HostRule, bootstrap []string) *history.Root {
 	return withNetwork(*a.attested.Root(shardBits), shardBits, hosts, bootstrap)
 }

@@ -3,10 +3,12 @@ package archive
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -19,8 +21,16 @@ const feedPath = "/feed/1/"
 // statusBehind answers a request for what is not final yet.
 const statusBehind = http.StatusTooEarly
 
-func feedHandler(a *Archive) *http.ServeMux {
+const (
+	// holdVote is the longest that an attester waits for the next proposal. It is under the idle timeouts of usual proxies.
+	holdVote = 20 * time.Second
+	maxVote  = 1 << 10
+)
+
+// FeedHandler serves what bridges and attesters need. Nothing there can change the chain.
+func (a *Archive) FeedHandler() *http.ServeMux {
 	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+feedPath+"votes", a.serveVote)
 	route := func(pattern string, answer func(ctx context.Context, first, n uint64) ([]byte, error)) {
 		mux.HandleFunc("GET "+feedPath+pattern, func(w http.ResponseWriter, r *http.Request) {
 			first, err1 := strconv.ParseUint("0"+r.PathValue("first"), 10, 64)
@@ -56,6 +66,23 @@ func feedHandler(a *Archive) *http.ServeMux {
 		return encodeItems(items), err
 	})
 	return mux
+}
+
+func (a *Archive) serveVote(w http.ResponseWriter, r *http.Request) {
+	var v history.Vote
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxVote)).Decode(&v); err != nil {
+		http.Error(w, "that is not a vote: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), holdVote)
+	defer cancel()
+	if proposed, err := a.Cast(ctx, v); errors.Is(err, history.ErrConflict) {
+		http.Error(w, err.Error(), http.StatusConflict)
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
+	} else {
+		fmt.Fprint(w, proposed)
+	}
 }
 
 // encodeItems writes one block's items, each as its key and its parts, with blobs in place.

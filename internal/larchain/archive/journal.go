@@ -19,6 +19,7 @@ const journalFile = "chain.jsonl"
 const (
 	versionSeedKeys = 1
 	versionKeyFiles = 2
+	versionNoKeys   = 3
 )
 
 // A journal is all that is saved of a chain: its seed, and what was done to it.
@@ -26,7 +27,7 @@ const (
 type journal struct {
 	dir  *disk.Dir
 	size int64
-	keys []ed25519.PrivateKey // nil if they follow from the seed
+	keys []ed25519.PrivateKey // nil unless the folder has them
 }
 
 type journalHead struct {
@@ -82,7 +83,12 @@ func (j *journal) load(head journalHead, keys Keys) ([]event, error) {
 		return nil, err
 	}
 	// The keys are durable before the head says that there are any, and are never made anew after that.
-	if has := head.Version == versionKeyFiles; has || keys.secret(saved) {
+	switch has := head.Version == versionKeyFiles; {
+	case keys == noKeys:
+		head.Version = versionNoKeys
+	case head.Version == versionNoKeys:
+		return nil, errors.New("its chain's attesters keep their own keys; name them with --attesters")
+	case has || keys.secret(saved):
 		if j.keys, err = loadKeys(j.dir, !has); err != nil {
 			return nil, err
 		}
@@ -103,8 +109,8 @@ func parseJournal(text []byte, want journalHead) (version int, events []event, e
 	switch err := json.Unmarshal(lines[0], &head); {
 	case err != nil || len(lines) < 2:
 		return 0, nil, fmt.Errorf("line 1 of %s is damaged", journalFile)
-	case head.Version != versionSeedKeys && head.Version != versionKeyFiles:
-		return 0, nil, fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionKeyFiles)
+	case head.Version < versionSeedKeys || head.Version > versionNoKeys:
+		return 0, nil, fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionNoKeys)
 	case head != journalHead{head.Version, want.Seed, want.BlockScale, want.StateScale}:
 		return 0, nil, fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
 			head.Seed, head.BlockScale, head.StateScale)

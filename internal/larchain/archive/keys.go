@@ -26,6 +26,8 @@ const (
 	SecretKeys
 	// ReplaceSeedKeys is [SecretKeys], also for a saved chain whose keys follow from its seed.
 	ReplaceSeedKeys
+	// noKeys stands for [Config.Attesters].
+	noKeys
 )
 
 // secret reports whether a chain gets secret keys, if it has none yet.
@@ -61,10 +63,9 @@ func loadKeys(dir disk.FS, create bool) ([]ed25519.PrivateKey, error) {
 		text, err := disk.ReadFile(dir, keyFile(i))
 		switch {
 		case err == nil:
-			keys[i], err = parseKey(text)
+			keys[i], err = ParseKey(text)
 		case create && errors.Is(err, fs.ErrNotExist):
-			der, _ := x509.MarshalPKCS8PrivateKey(keys[i]) // it knows Ed25519
-			err = disk.Replace(dir, keyFile(i), pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: der}))
+			err = disk.Replace(dir, keyFile(i), MarshalKey(keys[i]))
 		}
 		for j, other := range keys[:i] {
 			if err == nil && other.Equal(keys[i]) {
@@ -78,7 +79,14 @@ func loadKeys(dir disk.FS, create bool) ([]ed25519.PrivateKey, error) {
 	return keys, nil
 }
 
-func parseKey(text []byte) (ed25519.PrivateKey, error) {
+// MarshalKey returns the text of a key's file.
+func MarshalKey(key ed25519.PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // it knows Ed25519
+	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: der})
+}
+
+// ParseKey reads the text of a key's file.
+func ParseKey(text []byte) (ed25519.PrivateKey, error) {
 	if block, _ := pem.Decode(text); block != nil && block.Type == pemType {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(ed25519.PrivateKey); ok {

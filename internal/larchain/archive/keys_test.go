@@ -80,7 +80,7 @@ func TestLostKeysAreNotMadeAnew(t *testing.T) {
 func FuzzParseKey(f *testing.F) {
 	f.Add([]byte("-----BEGIN PRIVATE KEY-----\nMC4CAQAwBQYDK2VwBCIEIAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA\n-----END PRIVATE KEY-----\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if key, err := parseKey(text); (err == nil) != (len(key) == 64) {
+		if key, err := ParseKey(text); (err == nil) != (len(key) == 64) {
 			t.Errorf("a key of %d bytes, and %v", len(key), err)
 		}
 	})

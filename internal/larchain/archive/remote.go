@@ -3,9 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 // maxAnswer leaves room for the largest bundle, and its block's locators.
 const maxAnswer = 2 * item.MaxSize
 
-// A Remote is an archive at a URL, as a bridge's source. It verifies nothing.
+// A Remote is an archive at a URL, as a bridge's or an attester's source. It verifies nothing.
 type Remote struct {
 	url    string
 	client *http.Client
@@ -57,6 +59,19 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 	return decodeItems(block, body)
 }
 
+// Cast sends an attester's vote, as [history.Tally.Cast] says.
+func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
+	vote, _ := json.Marshal(v) // every field has a JSON form
+	body, err := r.call(ctx, http.MethodPost, "votes", vote)
+	if err != nil {
+		return 0, err
+	}
+	if proposed, err = strconv.ParseUint(string(body[:min(len(body), 32)]), 10, 64); err != nil {
+		return 0, fmt.Errorf("the answer to a vote: %w", err)
+	}
+	return proposed, nil
+}
+
 func (r *Remote) getHashes(ctx context.Context, path string) ([][32]byte, error) {
 	body, err := r.get(ctx, path)
 	if err != nil {
@@ -68,7 +83,11 @@ func (r *Remote) getHashes(ctx context.Context, path string) ([][32]byte, error)
 }
 
 func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url+feedPath+path, nil)
+	return r.call(ctx, http.MethodGet, path, nil)
+}
+
+func (r *Remote) call(ctx context.Context, method, path string, content []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, r.url+feedPath+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +104,10 @@ func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
 		return nil, fmt.Errorf("reading %s: %w", request.URL.Redacted(), err)
 	case response.StatusCode == statusBehind:
 		return nil, fmt.Errorf("%w: the archive has no %s yet", history.ErrBehind, path)
+	case response.StatusCode == http.StatusConflict:
+		return nil, fmt.Errorf("%w: the archive has another history", history.ErrConflict)
+	case response.StatusCode == http.StatusForbidden:
+		return nil, fmt.Errorf("%s refuses: %.200q", request.URL.Redacted(), bytes.TrimSpace(body.Bytes()))
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("%s answered with status %d, %.200q; is it a Larchain archive node?",
 			request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(body.Bytes()))

@@ -26,7 +26,7 @@ func (a *Archive) Handler(hosts ...string) http.Handler {
 	if err != nil {
 		panic(err) // it is part of the program
 	}
-	mux := feedHandler(a)
+	mux := a.FeedHandler()
 	mux.Handle("/", gateway.New(gateway.Config{Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
 		"eth_accounts":            func(context.Context, jsonrpc.Params) (any, error) { return a.funded, nil },
 		"eth_getBalance":          a.accountMethod(balanceOf),

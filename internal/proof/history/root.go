@@ -158,23 +158,33 @@ func parseHex32(s string) ([]byte, bool) {
 	return b, err == nil && len(b) == 32
 }
 
-func (r *Root) readAttesters(f rootFile) error {
-	n := len(f.Attesters)
-	if n == 0 {
-		return nil
+// ParseAttesters reads up to 16 distinct public keys, each in hex.
+func ParseAttesters(texts []string) (keys []ed25519.PublicKey, err error) {
+	if len(texts) > maxAttesters {
+		return nil, fmt.Errorf("it has %d attesters, and the limit is %d", len(texts), maxAttesters)
 	}
-	if n > maxAttesters {
-		return fmt.Errorf("it has %d attesters, and the limit is %d", n, maxAttesters)
-	}
-	for i, text := range f.Attesters {
+	for i, text := range texts {
 		key, ok := parseHex32(text)
 		if !ok {
-			return fmt.Errorf("attester %d is not 64 hex digits", i+1)
+			return nil, fmt.Errorf("attester %d is not 64 hex digits", i+1)
 		}
-		if slices.ContainsFunc(r.attesters, func(k ed25519.PublicKey) bool { return bytes.Equal(k, key) }) {
-			return fmt.Errorf("attester %d is listed twice", i+1)
+		if slices.ContainsFunc(keys, func(k ed25519.PublicKey) bool { return bytes.Equal(k, key) }) {
+			return nil, fmt.Errorf("attester %d is listed twice", i+1)
 		}
-		r.attesters = append(r.attesters, key)
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// HasAttesters reports whether these are the root file's attesters, in its order.
+func (r *Root) HasAttesters(keys []ed25519.PublicKey) bool {
+	return slices.EqualFunc(r.attesters, keys, func(a, b ed25519.PublicKey) bool { return a.Equal(b) })
+}
+
+func (r *Root) readAttesters(f rootFile) (err error) {
+	n := len(f.Attesters)
+	if r.attesters, err = ParseAttesters(f.Attesters); n == 0 || err != nil {
+		return err
 	}
 	if r.quorum = f.Quorum; r.quorum < leastQuorum(n) || r.quorum > n {
 		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, leastQuorum(n), n)

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/base/metrics"
+	"github.com/larchain/tracewell/internal/base/textfile"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/attester"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/overlay/host"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+func init() {
+	register("attester", "Check an archive node's blocks, and sign for them.", &attesterCmd{})
+}
+
+type attesterCmd struct {
+	Init attesterInitCmd `cmd:"" help:"Make an attester's key, unless its folder has one, and print the public half."`
+	Run  attesterRunCmd  `cmd:"" help:"Replay each final block, and sign the checkpoints."`
+}
+
+type attesterInitCmd struct {
+	Data string `required:"" type:"path" placeholder:"DIR" help:"The attester's own folder."`
+	Key  string `type:"path" placeholder:"FILE" help:"Take this Ed25519 key, in PEM, which must never sign anywhere else again."`
+}
+
+func (c *attesterInitCmd) Run() error {
+	var key ed25519.PrivateKey
+	if c.Key != "" {
+		text, err := textfile.Read(c.Key, maxListFile)
+		if err != nil {
+			return err
+		}
+		if key, err = archive.ParseKey(text); err != nil {
+			return fmt.Errorf("%s: %w", c.Key, err)
+		}
+	}
+	dir, err := disk.Open(c.Data)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	public, err := attester.Init(dir, key)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Data, err)
+	}
+	_, err = fmt.Printf("%#x\n", []byte(public))
+	return err
+}
+
+type attesterRunCmd struct {
+	Data       string  `required:"" type:"path" placeholder:"DIR" help:"The folder from \"attester init\"."`
+	Source     string  `required:"" placeholder:"URL" help:"The archive node's --feed, or its --listen."`
+	Seed       uint64  `default:"1" help:"The node's seed, which fixes block 0."`
+	StateScale float64 `default:"1" help:"The node's state scale, which does too."`
+	HTTP       string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
+}
+
+func (c *attesterRunCmd) Validate() error {
+	if c.Source != "" && !isURL(c.Source) {
+		return fmt.Errorf("--source %q: write a URL such as http://127.0.0.1:8547", c.Source)
+	}
+	return errors.Join(ledgerFlags{BlockScale: 1, StateScale: c.StateScale}.validate(), host.CheckAddress("--http", cmp.Or(c.HTTP, ":0")))
+}
+
+func (c *attesterRunCmd) Run(ctx context.Context) error {
+	dir, err := disk.Open(c.Data)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	node := archive.NewRemote(c.Source)
+	defer node.Close()
+	a, err := attester.Open(attester.Config{
+		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Data, err)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	if c.HTTP != "" {
+		web, err := host.ListenTCP(ctx, "--http", c.HTTP, a.Logger)
+		if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return metrics.Serve(ctx, web, metrics.Handler(a.Status)) })
+	}
+	a.Run(ctx)
+	return tasks.Wait()
+}

@@ -1,0 +1,196 @@
+// Package attester is one of the signers of Larchain's checkpoints, in a process of its own.
+//
+// It trusts the archive node only for which valid blocks there are, and that
+// they are deep enough. It replays each block on the state that the one before
+// it left, from block 0 on. It saves its history before it signs it, and can
+// only extend that history, so it never signs two.
+package attester
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/pipeline"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// retryAfter is about a block's time, so a node that returns loses little to it.
+const retryAfter = time.Second
+
+// A Source is an archive node.
+type Source interface {
+	HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error)
+	Items(ctx context.Context, block uint64) ([]item.Item, error)
+	Cast(context.Context, history.Vote) (proposed uint64, err error)
+}
+
+// Config says where an attester keeps its files, and which chain it signs for.
+type Config struct {
+	// FS is a folder from [Init], which no other process may use.
+	FS     disk.FS
+	Source Source
+	// Ledger gives block 0, which has no parent to be checked against. It is used until that block is saved.
+	Ledger  ledger.Config
+	Version string
+	Logger  *slog.Logger
+}
+
+// An Attester checks blocks, and signs for them.
+type Attester struct {
+	Config
+	folder
+	status atomic.Pointer[Status]
+}
+
+// Open reads an attester's folder. It sends nothing.
+func Open(c Config) (*Attester, error) {
+	f, err := load(c.FS)
+	if err != nil {
+		return nil, err
+	}
+	// What a killed process left may be readable, and still not survive a power loss.
+	if err := f.save(c.FS); err != nil {
+		return nil, err
+	}
+	if f.History.Size() == 0 {
+		l, err := ledger.New(c.Ledger)
+		if err != nil {
+			return nil, err
+		}
+		f.Newest = ledger.Genesis(l.State()).Header.Hash()
+	}
+	a := &Attester{Config: c, folder: f}
+	a.report(Checking, nil)
+	return a, nil
+}
+
+// Run signs what the node proposes until ctx ends. No failure stops it: each shows in [Attester.Status], and in the log.
+func (a *Attester) Run(ctx context.Context) {
+	for heard := false; ; {
+		err := a.round(ctx, heard)
+		if ctx.Err() != nil {
+			return
+		}
+		if heard = err == nil; !heard {
+			a.report(stateOf(err), err)
+			_ = beat.Sleep(ctx, retryAfter)
+		}
+	}
+}
+
+// round signs the saved history, and extends it to the size that the node then proposes.
+// Until the node has been heard from, it only asks for that size.
+func (a *Attester) round(ctx context.Context, heard bool) error {
+	vote := history.Vote{Attester: a.public()}
+	if heard {
+		vote = a.History.Sign(larchain.ChainID, a.key)
+	}
+	proposed, err := a.Source.Cast(ctx, vote)
+	if err != nil {
+		return err
+	}
+	if proposed < max(a.History.Size(), 1) {
+		return fmt.Errorf("%w: the node has %d final blocks, and this attester has already checked %d", history.ErrBehind, proposed, a.History.Size())
+	}
+	for a.History.Size() < proposed {
+		if err := a.extend(ctx, int(min(proposed-a.History.Size(), history.EpochSize))); err != nil {
+			return err
+		}
+	}
+	// With nothing new to check, only an accepted vote shows that a refusal is over.
+	if heard || a.Status().State != Refusing {
+		a.report(Signing, nil)
+	}
+	return nil
+}
+
+// extend checks the next blocks side by side, and saves the history that ends with them.
+func (a *Attester) extend(ctx context.Context, count int) error {
+	hashes, err := a.Source.HeaderHashes(ctx, a.History.Size(), count)
+	if err != nil {
+		return err
+	}
+	if len(hashes) != count {
+		return fmt.Errorf("%w: the node gave %d hashes, not %d", item.ErrInvalid, len(hashes), count)
+	}
+	next, links := a.folder, make([]link, count)
+	for i, hash := range hashes {
+		links[i].after = next.Newest
+		next.History, links[i].header = next.History.Extend(hash)
+		next.Newest = hash
+	}
+	for err := range pipeline.Map(ctx, slices.Values(links), 2*runtime.GOMAXPROCS(0), a.check) {
+		if err != nil {
+			return err
+		}
+	}
+	if err := next.save(a.FS); err != nil {
+		return err
+	}
+	a.folder = next
+	if a.Status().State != Signing {
+		a.report(Checking, nil)
+	}
+	return nil
+}
+
+// A link is a header, and the hash of the one before it. For block 0 that is its own expected hash.
+type link struct {
+	header history.Proven
+	after  larchain.Hash
+}
+
+// check replays a block in full, and checks that it follows the one before.
+func (a *Attester) check(ctx context.Context, l link) error {
+	n := l.header.Number()
+	if n == 0 {
+		if l.header.Hash() != l.after {
+			return fmt.Errorf("%w: the node has another block 0; give both the same --seed and --state-scale", history.ErrConflict)
+		}
+		return nil
+	}
+	items, err := a.Source.Items(ctx, n)
+	if err != nil {
+		return err
+	}
+	if len(items) == 0 {
+		return fmt.Errorf("%w: block %d came with no bundle", item.ErrInvalid, n)
+	}
+	verifier, key, parts := bundle.Verifier{NoTraces: true}, item.BundleKey(n), items[0].Parts
+	if _, err := item.Verify(verifier, key, l.header, parts); err != nil {
+		return err
+	}
+	head, err := verifier.Open(key, l.header, parts[0])
+	if err != nil {
+		return err
+	}
+	switch block, _ := bundle.Replayed(head); {
+	case block.Header().ParentHash != l.after:
+		return fmt.Errorf("%w: block %d does not follow %v, which this attester has as block %d", history.ErrConflict, n, l.after, n-1)
+	case block.Header().Time != ledger.Time(n):
+		return fmt.Errorf("%w: block %d has the wrong time", item.ErrInvalid, n)
+	}
+	return nil
+}
+
+func stateOf(err error) State {
+	switch {
+	case errors.Is(err, errNotSaved):
+		return DiskFailing
+	case errors.Is(err, history.ErrConflict), errors.Is(err, item.ErrInvalid), errors.Is(err, item.ErrUnsupported):
+		return Refusing
+	}
+	return NoSource
+}

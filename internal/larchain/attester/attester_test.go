@@ -1,0 +1,313 @@
+package attester
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// folders returns the disks and public keys of new attesters.
+func folders(n int) (disks []*disktest.Mem, keys []ed25519.PublicKey) {
+	for i := range n {
+		disks = append(disks, disktest.NewMem())
+		keys = append(keys, must(Init(disks[i], nil)))
+	}
+	return disks, keys
+}
+
+func small(blocks uint64, keys []ed25519.PublicKey) archive.Config {
+	return archive.Config{Seed: 1, BlockScale: 0.05, StateScale: 0.01, Blocks: blocks, Attesters: keys}
+}
+
+func node(t testing.TB, c archive.Config) *archive.Archive {
+	a := must(archive.Open(t.Context(), c))
+	t.Cleanup(func() { check(a.Close()) })
+	return a
+}
+
+func config(dir disk.FS, s Source) Config {
+	return Config{FS: dir, Source: s, Ledger: ledger.Config{Seed: 1, StateScale: 0.01}, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func start(t testing.TB, dir disk.FS, s Source) (a *Attester, stop func()) {
+	a = must(Open(config(dir, s)))
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { a.Run(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(stop)
+	return a, stop
+}
+
+// settle lets attesters do all that they will.
+func settle() { time.Sleep(3 * retryAfter) }
+
+// signed returns the size of a node's checkpoint, as a bridge would verify it.
+func signed(t *testing.T, root *history.Root, a *archive.Archive) uint64 {
+	log := history.NewLog(must(history.ParseRoot(root.Marshal())))
+	check(log.Pull(t.Context(), a))
+	return log.Size()
+}
+
+func TestThreeOfFourSignAndTwoCannot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(4)
+		a := node(t, small(600, keys))
+		_, stopFirst := start(t, disks[0], a)
+		_, stopSecond := start(t, disks[1], a)
+		settle()
+		if _, err := a.Checkpoint(t.Context()); !errors.Is(err, history.ErrBehind) {
+			t.Fatalf("with two attesters, the checkpoint gives %v", err)
+		}
+		start(t, disks[2], a)
+		start(t, disks[3], a)
+		check(a.AwaitQuorum(t.Context()))
+		root := a.Root(4, 0, nil)
+		for i, step := range []struct {
+			change func()
+			want   uint64
+		}{{func() {}, 606}, {stopFirst, 611}, {stopSecond, 611}, {func() { start(t, disks[0].PowerLoss(nil), a) }, 621}} {
+			step.change()
+			check(a.Mine(5))
+			settle()
+			if got := signed(t, root, a); got != step.want {
+				t.Errorf("after step %d the checkpoint has %d blocks, want %d", i, got, step.want)
+			}
+		}
+	})
+}
+
+// recorded keeps the signatures that a node is sent.
+type recorded struct {
+	Source
+	votes []history.Vote
+}
+
+func (r *recorded) Cast(ctx context.Context, v history.Vote) (uint64, error) {
+	if v.Signature != nil {
+		r.votes = append(r.votes, v)
+	}
+	return r.Source.Cast(ctx, v)
+}
+
+// The disk fails at each of its operations in turn, and then loses power. The attester comes back to a node that has forked.
+func TestNoRestartLeadsToASecondHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		honest := node(t, small(3, keys))
+		var forks []*archive.Archive
+		for _, more := range []int{2, 10} { // the same size, and longer
+			fork := node(t, small(1, keys))
+			check(fork.Reorg(archive.Depth - 1))
+			check(fork.Mine(more))
+			forks = append(forks, fork)
+		}
+		sawSigned, sawUnsigned := false, false
+		for failAt := range 40 {
+			dir, first := disks[0].Clone(), &recorded{Source: honest}
+			a := must(Open(config(dir, first)))
+			left := failAt / 2
+			dir.SetFault(func(disktest.Op, string) error {
+				if left--; left < 0 {
+					return errors.New("I/O error")
+				}
+				return nil
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 3*retryAfter)
+			a.Run(ctx)
+			cancel()
+			if len(first.votes) == 0 {
+				if sawUnsigned = true; a.Status().State != DiskFailing {
+					t.Errorf("with a failing disk: %+v", a.Status())
+				}
+				continue
+			}
+			sawSigned = true
+			second := &recorded{Source: proposing{forks[failAt%2]}}
+			a, stop := start(t, dir.PowerLoss(rand.New(rand.NewPCG(1, uint64(failAt)))), second)
+			settle()
+			stop()
+			if a.Status().State != Refusing {
+				t.Errorf("offered a fork: %+v", a.Status())
+			}
+			for _, v := range second.votes {
+				if !bytes.Equal(v.Signature, first.votes[0].Signature) {
+					t.Fatalf("it signed a second history, of size %d", v.Size)
+				}
+			}
+		}
+		if !sawSigned || !sawUnsigned {
+			t.Errorf("signed %v, and unsigned %v", sawSigned, sawUnsigned)
+		}
+	})
+}
+
+// proposing is a node that proposes all its final blocks, and rejects any signature of that size.
+type proposing struct{ *archive.Archive }
+
+func (p proposing) Cast(_ context.Context, v history.Vote) (uint64, error) {
+	if v.Size == p.Final()+1 {
+		return 0, history.ErrConflict
+	}
+	return p.Final() + 1, nil
+}
+
+type spoiled struct {
+	*archive.Archive
+	spoil func([]item.Item) []item.Item
+}
+
+func (s spoiled) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	items, err := s.Archive.Items(ctx, block)
+	if block == 5 {
+		items = s.spoil(items)
+	}
+	return items, err
+}
+
+func TestWhatDoesNotCheckIsNotSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		a, other := node(t, small(9, keys)), small(9, keys)
+		other.Seed++
+		for want, s := range map[string]Source{
+			"another block 0": node(t, other),
+			"no bundle":       spoiled{a, func([]item.Item) []item.Item { return nil }},
+			"parts, not": spoiled{a, func(items []item.Item) []item.Item {
+				items[0].Parts = items[0].Parts[:1]
+				return items
+			}},
+			"block 5, transaction": spoiled{a, func(items []item.Item) []item.Item {
+				last := &items[0].Parts[len(items[0].Parts)-1]
+				last.Data = slices.Clone(last.Data)
+				last.Data[len(last.Data)-1]++
+				return items
+			}},
+		} {
+			seen := &recorded{Source: s}
+			attester, stop := start(t, disks[0].Clone(), seen)
+			settle()
+			stop()
+			if got := attester.Status(); got.State != Refusing || !strings.Contains(got.Advice, want) || len(seen.votes) > 0 {
+				t.Errorf("%d votes, and %+v; want a refusal with %q", len(seen.votes), got, want)
+			}
+		}
+	})
+}
+
+func TestANodeCountsOnlyItsAttestersOnItsHistory(t *testing.T) {
+	disks, keys := folders(2)
+	server := httptest.NewServer(node(t, small(2, keys[:1])).FeedHandler())
+	defer server.Close()
+	remote := archive.NewRemote(server.URL)
+	defer remote.Close()
+	if _, err := remote.Cast(t.Context(), history.Vote{Attester: keys[1]}); err == nil || !strings.Contains(err.Error(), "not one of this chain's attesters") {
+		t.Errorf("a stranger's vote gives %v", err)
+	}
+	var invented history.Frontier
+	for range 3 {
+		invented, _ = invented.Extend([32]byte{})
+	}
+	if _, err := remote.Cast(t.Context(), invented.Sign(1, must(load(disks[0])).key)); !errors.Is(err, history.ErrConflict) {
+		t.Errorf("a vote on another history gives %v", err)
+	}
+	if _, err := remote.Checkpoint(t.Context()); !errors.Is(err, history.ErrBehind) {
+		t.Errorf("afterwards the checkpoint gives %v", err)
+	}
+}
+
+func TestAFolderWithoutItsHistorySignsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		_, stop := start(t, disks[0], node(t, small(9, keys)))
+		settle()
+		stop()
+		if again := must(Init(disks[0], nil)); !again.Equal(keys[0]) {
+			t.Error("a second init changed the key")
+		}
+		text := must(disk.ReadFile(disks[0], savedFile))
+		for name, spoil := range map[string]func(disk.FS) error{
+			"removed": func(dir disk.FS) error { return dir.Remove(savedFile) },
+			"cut":     func(dir disk.FS) error { return dir.Truncate(savedFile, 50) },
+			"changed": func(dir disk.FS) error { return dir.WriteAt(savedFile, []byte("AAAAAAAA"), 50) },
+			"later": func(dir disk.FS) error {
+				return disk.Replace(dir, savedFile, bytes.Replace(text, []byte(":1"), []byte(":2"), 1))
+			},
+			"keyless": func(dir disk.FS) error { return dir.Remove(keyFile) },
+		} {
+			dir := disks[0].Clone()
+			check(spoil(dir))
+			_, errInit := Init(dir, nil)
+			if _, err := Open(config(dir, nil)); err == nil || errInit == nil {
+				t.Errorf("%s: Init gives %v, and Open %v", name, errInit, err)
+			}
+		}
+	})
+}
+
+func FuzzParseSaved(f *testing.F) {
+	one, _ := history.Frontier{}.Extend([32]byte{})
+	f.Add(fmt.Appendf(nil, `{"version":1,"checkpoint":%q}`, must(one.MarshalText())))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if s, err := parseSaved(text); err == nil {
+			if next, _ := s.History.Extend([32]byte{}); next.Size() != s.History.Size()+1 {
+				t.Errorf("size %d grew to %d", s.History.Size(), next.Size())
+			}
+		}
+	})
+}
+
+// BenchmarkFirstQuorum has one attester check a ledger of the usual scale over HTTP, from block 0.
+func BenchmarkFirstQuorum(b *testing.B) {
+	for _, blocks := range []uint64{10, 1000, 10_000} {
+		b.Run(fmt.Sprint(blocks), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				disks, keys := folders(1)
+				a := node(b, archive.Config{Seed: 1, Blocks: blocks, Attesters: keys})
+				server := httptest.NewServer(a.FeedHandler())
+				c := config(disks[0], archive.NewRemote(server.URL))
+				c.Ledger.StateScale = 1
+				attester := must(Open(c))
+				ctx, stop := context.WithCancel(b.Context())
+				b.StartTimer()
+				go attester.Run(ctx)
+				check(a.AwaitQuorum(ctx))
+				stop()
+				server.Close()
+			}
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package attester
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/larchain/tracewell/internal/base/metrics"
+)
+
+// A State says whether an attester is signing, and if not, why.
+type State string
+
+// Only the first two are healthy.
+const (
+	// Signing has checked all that the node last proposed.
+	Signing State = "signing"
+	// Checking is catching up with the node.
+	Checking State = "checking"
+	// NoSource cannot reach the node, is not one of its attesters, or is ahead of it.
+	NoSource State = "no_source"
+	// Refusing was offered a wrong block, or a second history.
+	Refusing State = "refusing"
+	// DiskFailing cannot save its history.
+	DiskFailing State = "disk_failing"
+)
+
+var states = []State{Signing, Checking, NoSource, Refusing, DiskFailing}
+
+// Status is how an attester stands.
+type Status struct {
+	Version string `json:"version"`
+	State   State  `json:"state"`
+	// Advice says what is wrong, if anything is.
+	Advice  string `json:"advice,omitempty"`
+	Checked uint64 `json:"checked_blocks" gauge:"Blocks that it has checked and saved, from block 0 on."`
+}
+
+// Health implements [metrics.Status].
+func (s Status) Health() (string, bool) {
+	return fmt.Sprintf("%s: %s", s.State, cmp.Or(s.Advice, "all is well")), s.Advice == ""
+}
+
+// WriteMetrics implements [metrics.Status].
+func (s Status) WriteMetrics(w io.Writer) {
+	metrics.Info(w, "attester_", s.Version)
+	metrics.States(w, "attester_state", "1 for the state that the attester is in.", states, s.State)
+	metrics.Fields(w, "attester_", s)
+}
+
+// Status returns how the attester stands. It is safe at any time.
+func (a *Attester) Status() Status { return *a.status.Load() }
+
+// report sets the status, and logs a change of state.
+func (a *Attester) report(state State, problem error) {
+	s := &Status{Version: a.Version, State: state, Checked: a.History.Size()}
+	if problem != nil {
+		s.Advice = problem.Error()
+	}
+	switch old := a.status.Swap(s); {
+	case old != nil && old.State == state:
+	case problem != nil:
+		a.Logger.Warn(string(state), "err", problem)
+	default:
+		a.Logger.Info(string(state), "blocks", s.Checked)
+	}
+}

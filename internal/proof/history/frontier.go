@@ -1,0 +1,54 @@
+package history
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+// A Frontier is all that one attester keeps of history: its size and its peaks.
+// It can only be extended, so whatever it signs has all that it signed before as
+// a prefix. The zero value is empty. A Frontier never changes.
+type Frontier struct{ cp checkpoint }
+
+// Size returns the number of headers.
+func (f Frontier) Size() uint64 { return f.cp.size }
+
+// Extend returns the frontier with one more header, and that header as it stands there.
+// Nobody has signed for it yet: the caller must check its block before it keeps the result.
+func (f Frontier) Extend(header [32]byte) (Frontier, Proven) {
+	kept := len(f.cp.peaks) - bits.TrailingZeros64(^f.cp.size)
+	path := slices.Clone(f.cp.peaks[kept:])
+	slices.Reverse(path)
+	peaks := append(slices.Clone(f.cp.peaks[:kept]), climb(f.cp.size, header, path))
+	return Frontier{checkpoint{size: f.cp.size + 1, peaks: peaks}}, Proven{number: f.cp.size, hash: header, path: path}
+}
+
+// Sign returns one attester's part of the checkpoint, for a [Tally]. The frontier must not be empty.
+func (f Frontier) Sign(chainID uint64, key ed25519.PrivateKey) Vote {
+	return Vote{key.Public().(ed25519.PublicKey), f.cp.size, ed25519.Sign(key, f.cp.text(chainID))}
+}
+
+// MarshalText writes a checkpoint with no signatures, in base64, or nothing for an empty frontier.
+func (f Frontier) MarshalText() ([]byte, error) {
+	if f.cp.size == 0 {
+		return nil, nil
+	}
+	return base64.StdEncoding.AppendEncode(nil, f.cp.marshal()), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (f *Frontier) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	if *f = (Frontier{}); err != nil || len(text) == 0 {
+		return err
+	}
+	o, err := decode(b, formCheckpoint, 0)
+	if err != nil {
+		return fmt.Errorf("reading a frontier: %w", err)
+	}
+	f.cp = checkpoint{size: o.size, peaks: o.peaks}
+	return nil
+}
