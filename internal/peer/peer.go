@@ -156,7 +156,8 @@ func (p *Peer) run(cfg Config) {
 	p.desk = repairer.Desk()
 	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
 	p.reads = serve.New(serve.Config{
-		Root: cfg.Root, Log: p.log, View: p.store.View, Table: p.table, Fetcher: p.fetcher, Keeper: keeper, Self: p.member.Hint, Load: p.endpoint.Load,
+		Root: cfg.Root, Log: p.log, View: p.store.View, Outline: p.store.Outline,
+		Table: p.table, Fetcher: p.fetcher, Keeper: keeper, Self: p.member.Hint, Load: p.endpoint.Load,
 	})
 	writes := admit.New(admit.Config{
 		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.desk,

@@ -100,7 +100,7 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 		if !a.lying.Load() || resp.NeedProof {
 			return resp
 		}
-		if resp.Body == nil {
+		if resp = resp.Whole(); resp.Body == nil {
 			return resp
 		}
 		x := exchange{honest, req, resp}

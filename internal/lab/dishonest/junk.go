@@ -78,7 +78,7 @@ func (a *Actor) decoy(ctx context.Context, x exchange, read wire.Read) []byte {
 		return nil
 	}
 	x.req.Body = read.Encode()
-	if x.resp = x.honest.Serve(ctx, x.req); x.resp.Body == nil || !x.hasData() && !x.reads(wire.StatusOffer) {
+	if x.resp = x.honest.Serve(ctx, x.req).Whole(); x.resp.Body == nil || !x.hasData() && !x.reads(wire.StatusOffer) {
 		return nil
 	}
 	return x.resp.Body

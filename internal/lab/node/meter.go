@@ -46,7 +46,7 @@ func (m *meter) wrap(h transport.Handler) transport.Handler {
 		if len(resp.Body) > 0 && wire.Type(req.Body[0]) == wire.TypeRead && !plan.IsClient(req.From) {
 			if read, err := wire.DecodeRead(req.Body); err == nil && read.ForCache {
 				m.relays.Add(1)
-				m.relayed.Add(uint64(len(resp.Body)))
+				m.relayed.Add(uint64(resp.Len()))
 			}
 		}
 		return resp

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/netip"
+	"time"
 )
 
 // A Request is what a [Handler] is asked. Nothing in it is authenticated.
@@ -16,20 +17,28 @@ type Request struct {
 	// Class is the caller's word.
 	Class Class
 	Body  []byte
+	// Wait is how long a client's long reply to this caller would wait for the link.
+	Wait time.Duration
 
 	server *server // nil if the request has not come through an endpoint
 	call   *call
 }
 
-// Claim sets memory aside for a long reply that has yet to be built, until the
-// handler returns. If it reports true, the reply will not be turned away for want of room.
-func (r Request) Claim(bytes int, class Class) bool {
+// Claim sets memory aside for a long reply that has yet to be built, and returns an empty buffer of at least
+// that capacity, or nil if there is no room. The reply will then not be turned away for want of room.
+// The buffer is reused once the call has ended.
+func (r Request) Claim(bytes int, class Class) []byte {
 	if r.server == nil {
-		return true
+		return make([]byte, 0, bytes)
 	}
 	r.server.mu.Lock()
-	defer r.server.mu.Unlock()
-	return r.server.claim(r.call, bytes, class)
+	ok := r.server.claim(r.call, bytes, class)
+	r.server.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	r.call.buffer = newBuffer(bytes)
+	return *r.call.buffer
 }
 
 // A Response is a [Handler]'s answer. The zero Response resets the call, which
@@ -37,6 +46,8 @@ func (r Request) Claim(bytes int, class Class) bool {
 type Response struct {
 	// Body is the reply, and must not be changed afterwards.
 	Body []byte
+	// Rest, if not nil, follows Body. Such a reply has no spare pieces.
+	Rest Source
 	// Class ranks a long reply on the peer's uplink.
 	Class Class
 	// Ahead gives a long reply the highest rank, whatever its class.

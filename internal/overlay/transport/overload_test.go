@@ -179,7 +179,7 @@ func TestForgedAsksDoNotCrowdOutRealOnes(t *testing.T) {
 		n := netsim.New(link(100, netsim.Path{Delay: roundTrip / 2}), 1)
 		var held atomic.Int64
 		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-			if !req.Claim(size, transport.Client) {
+			if req.Claim(size, transport.Client) == nil {
 				return transport.Response{Body: []byte("no room")}
 			}
 			held.Add(size)
@@ -210,7 +210,7 @@ func TestOneClassLeavesMemoryForTheOthers(t *testing.T) {
 		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
 		release := make(chan struct{})
 		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-			if !req.Claim(size, req.Class) {
+			if req.Claim(size, req.Class) == nil {
 				return transport.Response{}
 			}
 			<-release

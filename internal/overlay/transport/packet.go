@@ -193,20 +193,23 @@ func (s *sealer) intro(b []byte, seq int, payload []byte) []byte {
 	return append(b, s.aead.Seal(plain[:0], nonce(b[start:]), plain, b[start:])...)
 }
 
-// piece appends the packet with a piece of body, with a spare, or with a hello.
-func (s *sealer) piece(b, body []byte, seq int) []byte {
+// piece appends the packet with a piece, a spare or a hello.
+func (s *sealer) piece(b []byte, seq int, payload []byte) []byte {
+	if seq == 0 || seq == noPiece {
+		return s.intro(b, seq, payload)
+	}
+	return s.data(b, seq, payload)
+}
+
+// payloadOf returns a piece of body, a spare that it writes over buf, or nothing for a hello.
+func payloadOf(body []byte, seq int, buf []byte) []byte {
 	switch {
 	case seq == noPiece:
-		return s.intro(b, seq, nil)
+		return nil
 	case seq >= firstSpare:
-		spare := fullPieces.Get().(*[dataPayload]byte)
-		defer fullPieces.Put(spare)
-		return s.data(b, seq, makeSpare(spare[:], body, seq-firstSpare))
-	case seq == 0:
-		return s.intro(b, seq, cut(body, seq))
-	default:
-		return s.data(b, seq, cut(body, seq))
+		return makeSpare(buf, body, seq-firstSpare)
 	}
+	return cut(body, seq)
 }
 
 // pieces returns how many pieces a reply takes. The first leaves room for an intro's fields.
@@ -251,15 +254,21 @@ func decodeFeedback(r *codec.Reader) feedback {
 // maxRuns is how many runs of lost pieces fit in a pull.
 const maxRuns = (MaxDatagram - headerSize - 16) / 4
 
+// consecutive returns the length of the run of numbers with which seqs begins.
+func consecutive(seqs []int) int {
+	n := 1
+	for n < len(seqs) && seqs[n] == seqs[0]+n {
+		n++
+	}
+	return n
+}
+
 // encodePull asks for every new piece below limit, and again for the lost ones,
 // of which there are at most maxRuns. So any pull makes up for the limit of one that was lost.
 func encodePull(call callID, f feedback, limit int, lost []int) []byte {
 	b := binary.BigEndian.AppendUint16(f.encode(typePull, call), uint16(limit))
 	for len(lost) > 0 {
-		n := 1
-		for n < len(lost) && lost[n] == lost[0]+n {
-			n++
-		}
+		n := consecutive(lost)
 		b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(lost[0])), uint16(n))
 		lost = lost[n:]
 	}

@@ -35,7 +35,7 @@ func (q *queue) wait(class Class, now time.Time) time.Duration {
 // first returns the request whose turn it is, or nil.
 func (q *queue) first() (first *call) {
 	for _, calls := range q.calls {
-		if len(calls) > 0 && (first == nil || q.shares.before(calls[0].ask.class, first.ask.class)) {
+		if len(calls) > 0 && (first == nil || q.shares.before(calls[0].rank, first.rank)) {
 			first = calls[0]
 		}
 	}
@@ -43,7 +43,7 @@ func (q *queue) first() (first *call) {
 }
 
 func (q *queue) remove(c *call) {
-	calls := &q.calls[c.ask.class.index()]
+	calls := &q.calls[c.rank.index()]
 	i := slices.Index(*calls, c)
 	*calls = slices.Delete(*calls, i, i+1)
 }
@@ -51,11 +51,11 @@ func (q *queue) remove(c *call) {
 // The methods below run with s.mu held, except work and stand.
 
 // overdue reports whether a request that waits so long for a processor is better turned away.
-func (s *server) overdue(c *call, wait time.Duration) bool {
+func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
 	if c.ask.class != Client {
 		return false
 	} else if c.ask.flags&flagLong != 0 {
-		wait += s.linkWait(Client)
+		wait += s.linkWait(s.linkRank(Client, c.asker.host, now))
 	}
 	return wait > clientPatience
 }
@@ -63,7 +63,7 @@ func (s *server) overdue(c *call, wait time.Duration) bool {
 func (s *server) enqueue(c *call) {
 	s.calls[c.id] = c
 	s.handling.add(c.asker, 1)
-	calls := &s.queue.calls[c.ask.class.index()]
+	calls := &s.queue.calls[c.rank.index()]
 	*calls = append(*calls, c)
 	s.summon()
 }
@@ -106,7 +106,8 @@ func (s *server) stand() {
 
 // serve takes a request out of the queue, and releases s.mu while it is answered.
 func (s *server) serve(c *call) {
-	if s.overdue(c, time.Since(c.arrived)) {
+	now := time.Now()
+	if s.overdue(c, now.Sub(c.arrived), now) {
 		s.drop(c)
 		busy := s.busy(c.id)
 		s.mu.Unlock()
@@ -115,9 +116,10 @@ func (s *server) serve(c *call) {
 		return
 	}
 	s.queue.remove(c)
-	s.queue.shares.charge(c.ask.class, 1)
+	s.queue.shares.charge(c.rank, 1)
 	s.summon()
 	req := Request{From: c.id.from, Proved: c.proof == addressProved, Room: MaxReply, Class: c.ask.class, Body: c.ask.body, server: s, call: c}
+	req.Wait = s.linkWait(s.linkRank(Client, c.asker.host, now))
 	if c.proof == unproved {
 		req.Room = roomFor(c.credit)
 	}
@@ -132,7 +134,6 @@ func (s *server) serve(c *call) {
 // handled frees a call's place, and ends it unless it has a transfer.
 func (s *server) handled(c *call) {
 	if s.handling.add(c.asker, -1); c.transfer == nil {
-		s.unclaim(c)
-		delete(s.calls, c.id)
+		s.end(c)
 	}
 }

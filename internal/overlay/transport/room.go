@@ -1,6 +1,13 @@
 package transport
 
-import "net/netip"
+import (
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// UsualReply is the longest reply that is sent in one turn. A longer one is better sent from a [Source].
+const UsualReply = turnPieces * dataPayload
 
 const (
 	defaultMaxTransfers = 256
@@ -18,9 +25,9 @@ type owner struct {
 	proved bool
 }
 
-// A pool divides something scarce by one rule: nobody may take more who already
-// holds as much as is free, and no host that holds a third as much. So one class
-// gets at most half, one host a quarter, and some is always left for a newcomer.
+// A pool divides something scarce by one rule: a class may take more while it holds less
+// than is free, and a host while it holds half of the difference at most. So one class gets at most
+// half, and one host a quarter, and it takes as many hosts as there are replies to fill a class's half.
 // These are the dynamic thresholds of Choudhury and Hahne (1998).
 type pool struct {
 	free int
@@ -38,7 +45,8 @@ func (o owner) accounts() (group, host owner) {
 
 func (p *pool) admits(o owner) bool {
 	group, host := o.accounts()
-	return p.free > 0 && p.held[group] < p.free && 3*p.held[host] <= p.free
+	left := p.free - p.held[group]
+	return left > 0 && 2*p.held[host] <= left
 }
 
 // add takes n units, or gives them back if n is negative.
@@ -52,45 +60,87 @@ func (p *pool) add(o owner, n int) {
 	}
 }
 
+// bufferStep is the step between the sizes of reused buffers, which bounds what one wastes.
+const bufferStep = 16 << 10
+
+// buffers holds the memory of usual replies that have ended, by size. New memory
+// would be faulted in, cleared and collected, which costs more than sealing it does.
+var buffers [UsualReply/bufferStep + 1]sync.Pool
+
+func newBuffer(bytes int) *[]byte {
+	if size := bytes / bufferStep; size < len(buffers) {
+		if b, ok := buffers[size].Get().(*[]byte); ok {
+			return b
+		}
+		bytes = (size+1)*bufferStep - 1
+	}
+	return new(make([]byte, 0, bytes))
+}
+
 // The methods below run with s.mu held.
 
 // memoryFor returns the pool for a reply of so many bytes.
 func (s *server) memoryFor(bytes int) *pool {
-	if bytes <= turnPieces*dataPayload {
+	if bytes <= UsualReply {
 		return &s.small
 	}
 	return &s.large
 }
 
-// hasRoom reports whether one more long reply may be taken in. An
-// unproved one must also fit the accounts to which its first pull will move it.
-func (s *server) hasRoom(o owner, bytes int) bool {
-	proved, memory := owner{o.host, o.class, true}, s.memoryFor(bytes)
-	return s.replies.admits(o) && memory.admits(o) && s.replies.admits(proved) && memory.admits(proved)
+// fits reports whether a pool has room for one more. An unproved
+// call must also fit the accounts to which its first pull will move it.
+func (p *pool) fits(o owner) bool { return p.admits(o) && p.admits(owner{o.host, o.class, true}) }
+
+// makeRoom reports whether a reply may take from a pool. A host that holds none of it may take the
+// place of a reply that is a second old and waits for its reader: so slow readers, however many, keep nobody out.
+func (s *server) makeRoom(p *pool, o owner, now time.Time) bool {
+	_, host := o.accounts()
+	for i := 0; !p.fits(o); {
+		if !o.proved || p.held[host] > 0 || i == len(s.sender.calls) {
+			return false
+		}
+		c := s.sender.calls[i]                                       // they are in order of age
+		frees := p == &s.replies || p == c.pool && o.class == Client // peers wait for memory, and come back
+		if frees && c.holder.class == o.class && now.Sub(c.arrived) > quietWait && s.ready(c) == 0 {
+			s.drop(c)
+		} else {
+			i++
+		}
+	}
+	return true
 }
 
 // claim sets memory aside for a call's reply, in place of any that it had.
 func (s *server) claim(c *call, bytes int, class Class) bool {
 	s.unclaim(c)
-	o := owner{c.asker.host, class, c.asker.proved}
-	if c.crowded = !s.hasRoom(o, bytes); c.crowded {
+	o, memory := owner{c.asker.host, class, c.asker.proved}, s.memoryFor(bytes)
+	if c.crowded = !s.replies.fits(o) || !memory.fits(o); c.crowded {
 		return false
 	}
-	s.hold(c, o, bytes)
+	s.hold(c, o, memory, bytes)
 	return true
 }
 
-func (s *server) hold(c *call, o owner, bytes int) {
+func (s *server) hold(c *call, o owner, memory *pool, bytes int) {
 	s.unclaim(c)
-	c.holder, c.memory = o, max(bytes, 1)
+	c.holder, c.pool, c.memory = o, memory, bytes
 	s.replies.add(o, 1)
-	s.memoryFor(c.memory).add(o, c.memory)
+	memory.add(o, bytes)
 }
 
 func (s *server) unclaim(c *call) {
-	if c.memory > 0 {
+	if c.pool != nil {
 		s.replies.add(c.holder, -1)
-		s.memoryFor(c.memory).add(c.holder, -c.memory)
-		c.memory = 0
+		c.pool.add(c.holder, -c.memory)
+		c.pool = nil
+	}
+}
+
+// end forgets a call, and frees its reply's memory.
+func (s *server) end(c *call) {
+	s.unclaim(c)
+	delete(s.calls, c.id)
+	if b := c.buffer; b != nil && cap(*b)/bufferStep < len(buffers) && s.sender.sending != c {
+		buffers[cap(*b)/bufferStep].Put(b)
 	}
 }

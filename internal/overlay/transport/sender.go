@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/recent"
 )
 
 const (
@@ -22,12 +24,14 @@ const (
 type transfer struct {
 	seal  *sealer
 	body  []byte
+	rest  Source // follows body, or is nil
 	total int
 	class Class
 	rank  Class // its class, unless it goes ahead
 
 	// confirmed is set once the caller has echoed the salt. Until then, sending takes from the call's budget.
 	confirmed bool
+	filling   bool // a train is being read from its source
 	hello     helloState
 	fresh     int   // the first piece that has never been sent
 	limit     int   // the caller wants the pieces below this
@@ -81,6 +85,9 @@ type sender struct {
 	timer *time.Timer // wakes it too
 
 	calls    []*call // those with transfers
+	sending  *call   // whose train is being sealed from memory, or nil
+	filling  int     // transfers
+	usage    *recent.Map[netip.Prefix, usage]
 	shares   shares
 	link     uplink
 	courtesy courtesy
@@ -95,10 +102,13 @@ func newSender(limit int) sender {
 		began:    time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
 		wake:     make(chan struct{}, 1),
 		timer:    time.NewTimer(keepReply),
+		usage:    recent.New[netip.Prefix, usage](defaultMaxTransfers),
 		link:     newUplink(limit),
 		courtesy: newCourtesy(),
 	}
 }
+
+func (s *sender) signal() { beat.Signal(s.wake) }
 
 func (s *sender) remove(c *call) {
 	if s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c }); len(s.calls) == 0 {
@@ -179,14 +189,18 @@ func (s *server) ready(c *call) int {
 // start takes a long reply in, unless there is no room for it.
 func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []byte {
 	o := owner{c.asker.host, resp.Class, c.asker.proved}
-	if c.memory == 0 && !s.hasRoom(o, cap(resp.Body)) {
+	memory, bytes := cmp.Or(c.pool, s.memoryFor(cap(resp.Body))), cap(resp.Body) // one that was built piece by piece may take twice its length
+	if resp.Rest != nil {
+		memory, bytes = &s.large, bytes+resp.Rest.Memory() // so that it has room when usual replies have none
+	}
+	if c.pool == nil && (!s.makeRoom(&s.replies, o, now) || !s.makeRoom(memory, o, now)) {
 		return s.noRoom(c, now)
 	}
-	s.hold(c, o, cap(resp.Body)) // a reply that was built piece by piece may take twice its length
+	s.hold(c, o, memory, bytes)
 	seal.token = s.validator.mint(c.id.from, stampOf(now))
-	t := &transfer{seal: seal, body: resp.Body, total: pieces(len(resp.Body)), class: resp.Class, rank: resp.Class, served: now}
+	t := &transfer{seal: seal, body: resp.Body, rest: resp.Rest, total: pieces(seal.length), class: resp.Class, served: now}
 	t.limit = min(max(c.ask.window, 1), maxFirstWindow, t.total)
-	if resp.Ahead {
+	if t.rank = s.linkRank(t.class, o.host, now); resp.Ahead {
 		t.rank = LastCopy
 	}
 	if t.class <= Background {
@@ -196,7 +210,7 @@ func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []by
 	if c.proof == unproved && wait > 0 {
 		t.hello = helloDue // so that its pull comes while it waits, and its whole length counts in the queue
 	}
-	if t.class == Client && !resp.NoSpares && wait+s.queue.wait(Client, now) < clientPatience/4 { // on a full link or processor they would cost more time than they save
+	if t.class == Client && !resp.NoSpares && t.rest == nil && wait+s.queue.wait(Client, now) < clientPatience/4 { // on a full link or processor they would cost more time than they save
 		t.spares = sparesFor(t.total, c.ask.flags.lossiness())
 	}
 	c.transfer, c.ask.body = t, nil
@@ -211,7 +225,7 @@ func (s *server) start(c *call, seal *sealer, resp Response, now time.Time) []by
 func (s *server) wakeFor(c *call, now time.Time) {
 	if t := c.transfer; t != nil {
 		if t.active = now; t.wanted() > 0 || t.hello == helloDue {
-			beat.Signal(s.sender.wake)
+			s.sender.signal()
 		}
 	}
 }
@@ -267,7 +281,7 @@ func (s *server) feedback(c *call, f feedback, now time.Time) bool {
 		}
 		t.confirmed = true
 		s.validator.clear(c.asker.host)
-		s.hold(c, owner{c.asker.host, t.class, true}, c.memory)
+		s.hold(c, owner{c.asker.host, t.class, true}, c.pool, c.memory)
 	}
 	s.sender.report(c.asker.host.Addr(), t, f, now)
 	return true

@@ -28,6 +28,7 @@ type call struct {
 	id      transferID
 	ask     askPacket
 	proof   proof
+	rank    Class // in the queue
 	asker   owner // of its place among the requests being handled
 	arrived time.Time
 	// credit is three times what has come from the caller, less what has been sent on that account.
@@ -35,8 +36,10 @@ type call struct {
 
 	cancel   context.CancelFunc // set while it is handled
 	holder   owner              // of its reply's memory
-	memory   int                // zero if it holds none
-	crowded  bool               // its handler has found no room
+	pool     *pool              // from which that is taken, or nil
+	memory   int
+	buffer   *[]byte // which its handler has claimed, or nil
+	crowded  bool    // its handler has found no room
 	transfer *transfer
 }
 
@@ -115,10 +118,10 @@ func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []by
 	}
 	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now, credit: amplification * size}
 	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
-	switch {
-	case s.overdue(&c, s.queue.wait(ask.class, now)):
+	switch c.rank = s.queueRank(&c); {
+	case s.overdue(&c, s.queue.wait(c.rank, now), now):
 		return s.busy(id)
-	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.hasRoom(c.asker, 0):
+	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.makeRoom(&s.replies, c.asker, now):
 		return s.noRoom(&c, now)
 	}
 	c.ask.body = bytes.Clone(ask.body)
@@ -173,17 +176,19 @@ func (s *server) drop(c *call) {
 		s.queue.remove(c)
 		s.handling.add(c.asker, -1)
 	}
-	s.unclaim(c)
-	delete(s.calls, c.id)
+	s.end(c)
 }
 
 // answer runs the handler, and sends a short reply or starts a long one.
 func (s *server) answer(ctx context.Context, c *call, req Request) {
 	digest := sha256.Sum256(req.Body)
 	resp := s.handler.Serve(ctx, req)
+	if pieces(resp.Len()) <= shortPieces {
+		resp = resp.Whole()
+	}
 	var seal *sealer
-	if ctx.Err() == nil && resp.Body != nil && len(resp.Body) <= MaxReply && (req.Proved || !resp.NeedProof) {
-		seal = s.sealer(c, digest, len(resp.Body))
+	if ctx.Err() == nil && resp.Body != nil && resp.Len() <= MaxReply && (req.Proved || !resp.NeedProof) {
+		seal = s.sealer(c, digest, resp.Len())
 	}
 	var packets []byte
 	var short, intro bool
@@ -191,16 +196,17 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 	s.mu.Lock()
 	switch {
 	case ctx.Err() != nil:
-	case resp.NeedProof && !req.Proved, c.crowded && c.proof == unproved:
+	case resp.NeedProof && !req.Proved, c.crowded && c.proof == unproved && resp.Rest == nil:
 		packets = s.retry(c, 0, now)
 	case seal == nil:
 		packets = signal(typeReset, c.id)
-	case pieces(len(resp.Body)) > shortPieces:
+	case pieces(resp.Len()) > shortPieces:
 		packets = s.start(c, seal, resp, now)
 	case wireSize(len(resp.Body)) > s.budget(c):
 		packets = s.retry(c, price(wireSize(len(resp.Body))), now)
 	default:
 		// A new token lets the caller's next ask clear what this reply adds to its debt.
+		c.buffer = nil // it is still to be sealed
 		short, intro = true, wireSize(len(resp.Body)) > c.credit || wantsIntro(c, now) || pieces(len(resp.Body)) > 1
 		if s.spend(c, wireSize(len(resp.Body)), now); intro {
 			seal.token = s.validator.mint(c.id.from, stampOf(now))
@@ -225,7 +231,7 @@ func sealShort(seal *sealer, body []byte, intro bool) []byte {
 		return seal.data(packets, 0, body)
 	}
 	for seq := range pieces(len(body)) {
-		packets = seal.piece(packets, body, seq)
+		packets = seal.piece(packets, seq, cut(body, seq))
 	}
 	return packets
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,6 +20,7 @@ func (s *server) next(seqs []int) (*call, []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	out := &s.sender
+	out.sending = nil
 	var first *call
 	now, wait := time.Now(), keepReply
 	for i := len(out.calls) - 1; i >= 0; i-- {
@@ -37,6 +39,7 @@ func (s *server) next(seqs []int) (*call, []int) {
 			if now.Sub(t.active) >= keepReply {
 				s.drop(c)
 			}
+		case t.filling, t.rest != nil && out.filling == maxFilling:
 		case ahead > slack:
 			wait = min(wait, ahead-slack/2)
 		case first == nil || out.before(t, first.transfer):
@@ -78,12 +81,20 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 		seqs = append(seqs, t.pop(now.Sub(out.began)))
 	}
 	if t.fresh/turnPieces > turn {
-		t.rank = t.rank.after(t.fresh)
+		t.rank = s.linkRank(t.rank, c.asker.host, now)
 		out.beginTurn(t, now)
 	}
 	bytes := len(seqs) * MaxDatagram
 	if !t.confirmed {
 		s.spend(c, bytes, now)
+	}
+	if t.class == Client && c.holder.proved {
+		s.use(c.asker.host, bytes, now)
+	}
+	if t.filling = t.rest != nil; t.filling {
+		out.filling++
+	} else {
+		out.sending = c
 	}
 	out.shares.charge(t.rank, len(seqs))
 	out.free = later(out.free, now).Add(timeFor(bytes, linkPace))
@@ -131,17 +142,19 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-var trains = sync.Pool{New: func() any { return new([MaxTrain * MaxDatagram]byte) }}
+type train [MaxTrain * MaxDatagram]byte
+
+var trains = sync.Pool{New: func() any { return new(train) }}
 
 // transmit seals pieces end to end, and sends them in as few trains as it can.
-func (s *server) transmit(c *call, seqs []int) {
-	buf := trains.Get().(*[MaxTrain * MaxDatagram]byte)
+func (s *server) transmit(c *call, seqs []int, payload func(seq int) []byte) {
+	buf := trains.Get().(*train)
 	defer trains.Put(buf)
-	t, train := c.transfer, buf[:0]
+	t, packets := c.transfer, buf[:0]
 	for i, seq := range seqs {
-		if train = t.seal.piece(train, t.body, seq); len(train)%MaxDatagram != 0 || i == len(seqs)-1 {
-			s.e.send(train, c.id.from, t.class)
-			train = train[:0]
+		if packets = t.seal.piece(packets, seq, payload(seq)); len(packets)%MaxDatagram != 0 || i == len(seqs)-1 {
+			s.e.send(packets, c.id.from, t.class)
+			packets = packets[:0]
 		}
 	}
 }
@@ -149,10 +162,14 @@ func (s *server) transmit(c *call, seqs []int) {
 // send is the goroutine that sends all long replies.
 func (s *server) send() {
 	defer s.sender.timer.Stop()
-	seqs := make([]int, 0, MaxTrain)
+	buf, spare := make([]int, 0, MaxTrain), make([]byte, dataPayload)
 	for s.e.ctx.Err() == nil {
-		if c, train := s.next(seqs); c != nil {
-			s.transmit(c, train)
+		if c, seqs := s.next(buf); c != nil && c.transfer.rest != nil && seqs[0] != noPiece {
+			seqs := slices.Clone(seqs)
+			s.e.tasks.Go(func() { s.transmitSource(c, seqs) })
+			continue
+		} else if c != nil {
+			s.transmit(c, seqs, func(seq int) []byte { return payloadOf(c.transfer.body, seq, spare) })
 			continue
 		}
 		select {

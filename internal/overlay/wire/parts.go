@@ -20,27 +20,33 @@ import (
 func appendPart(b []byte, p item.PackedPart, place func(item.BlobHash) int) []byte {
 	b = codec.AppendBytes(b, p.Data)
 	for _, blob := range p.Blobs {
-		if i := place(blob.Hash); i >= 0 {
-			b = binary.AppendUvarint(b, uint64(2*i+1))
-		} else {
-			b = append(binary.AppendUvarint(b, uint64(2*len(blob.Packed))), blob.Packed...)
-		}
+		tag, size := blobTag(place(blob.Hash), len(blob.Packed))
+		b = append(binary.AppendUvarint(b, uint64(tag)), blob.Packed[:size]...)
 	}
 	return b
 }
 
+// blobTag returns the varint for a blob of a packed size, and how many bytes follow it. place is negative if the reader lacks the blob.
+func blobTag(place, packed int) (tag, size int) {
+	if place >= 0 {
+		return 2*place + 1, 0
+	}
+	return 2 * packed, packed
+}
+
 // partSize returns the length of what appendPart appends.
 func partSize(p item.PackedPart, place func(item.BlobHash) int) int {
+	return frameSize(len(p.Data), p.Blobs, func(b item.PackedBlob) int { return len(b.Packed) }, place)
+}
+
+func frameSize(data int, blobs []item.PackedBlob, packed func(item.PackedBlob) int, place func(item.BlobHash) int) int {
 	varint := func(v int) int { return (bits.Len(uint(v)|1) + 6) / 7 }
-	size := varint(len(p.Data)) + len(p.Data)
-	for _, blob := range p.Blobs {
-		if i := place(blob.Hash); i >= 0 {
-			size += varint(2*i + 1)
-		} else {
-			size += varint(2*len(blob.Packed)) + len(blob.Packed)
-		}
+	total := varint(data) + data
+	for _, blob := range blobs {
+		tag, size := blobTag(place(blob.Hash), packed(blob))
+		total += varint(tag) + size
 	}
-	return size
+	return total
 }
 
 // DecodePart reads one part's frame. have holds the blobs that the reader said

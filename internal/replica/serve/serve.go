@@ -9,6 +9,7 @@ package serve
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"sync"
@@ -30,7 +31,9 @@ type Config struct {
 	Root *history.Root
 	Log  *history.Log
 	// View reads the peer's disk. Any error counts as not holding the item.
-	View    View
+	View View
+	// Outline, if not nil, is the store's method of that name. Without it, a read for which there is no memory is told "busy".
+	Outline func(item.Key, store.Want) (*store.Outline, error)
 	Table   *routing.Table
 	Fetcher *fetch.Fetcher
 	Keeper  *pointer.Keeper
@@ -98,9 +101,9 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return transport.Response{}
 	}
 	var resp transport.Response
-	if view, done := s.source(ctx, q); view != nil {
+	if from, done := s.source(ctx, q); from.view != nil {
 		defer done()
-		resp = s.answer(q, req, view)
+		resp = s.answer(q, req, from)
 	}
 	resp.Class, resp.NoSpares = classOf(q), q.Bulk
 	return resp
@@ -113,59 +116,87 @@ func classOf(q wire.Read) transport.Class {
 	return transport.Client
 }
 
-func (s *Server) answer(q wire.Read, req transport.Request, view View) (resp transport.Response) {
-	parts := store.Want{From: q.From, To: q.To, Skip: q.Has}
-	first := parts
-	first.Sized = max(q.To, q.Describe)
-	// A read that is likely to get an offer or "busy" costs the disk only the sizes.
-	_, wait := s.cfg.Load()
-	likely := q.Key.Kind != item.Bundle || !q.Probe && wait <= eagerWait
-	if !likely {
-		first.From, first.To = 0, 0
+// A source is where a read is answered from.
+type source struct {
+	view    View
+	outline func(item.Key, store.Want) (*store.Outline, error) // may be nil
+}
+
+func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp transport.Response) {
+	want := store.Want{From: q.From, To: q.To, Skip: q.Has, Sized: max(q.To, q.Describe)}
+	switch {
+	case q.Key.Kind != item.Bundle:
+	case getsOffer(q, req):
+		want.Most = maxInline
+	case from.outline != nil:
+		want.Most = transport.UsualReply
 	}
-	held := false
-	_ = view(q.Key, first, func(rec *item.Record, sizes []int) {
+	_ = from.view(q.Key, want, func(rec *item.Record, sizes []int) {
 		var proof []byte
 		var err error
 		if q.From == 0 {
 			proof, err = s.cfg.Log.Prove(rec.Block, rec.Stub, q.Known)
 		}
 		a := s.directions(q, rec)
-		if held = true; errors.Is(err, history.ErrBehind) {
+		if errors.Is(err, history.ErrBehind) {
 			a.Status = wire.StatusBehind
-		} else if err != nil {
-			a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
-			// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
-			if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
-				a.Offer = wire.Offer{Speed: speed, Wait: wait}
-			}
-		} else {
-			s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
-		}
-		send := func(rec *item.Record, _ []int) {
-			resp = transport.Response{Body: q.AppendParts(a.Encode(), proof, q.Wanted(rec)), Ahead: q.ForCache && len(a.Contacts) > 0}
-		}
-		switch {
-		case a.Status != wire.StatusParts:
 			resp.Body = a.Encode()
-		case likely:
-			send(rec, nil)
-		default:
-			held = view(q.Key, parts, send) == nil
+		} else if err == nil {
+			size := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
+			resp = s.reply(q, req, a, proof, rec, size, from)
 		}
 	})
-	if !held {
+	if resp.Body == nil {
 		s.missed(q, req.From.Addr())
 		a := s.directions(q, nil)
 		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
 		// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
-		if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
-			a.Offer = wire.Offer{Speed: speed, Wait: wait}
+		if req.Wait > loadedWait && !q.Upkeep {
+			a.Offer.Speed, _ = s.cfg.Load()
+			a.Offer.Wait = req.Wait
 		}
 		resp.Body = a.Encode()
 	}
 	return resp
 }
+
+// reply encodes an answer, with about size bytes of proof and parts if its status says so. A usual reply is built in
+// memory, if there is room. Any other stays on the disk, and rec may lack its bytes. The zero Response means that they are gone.
+func (s *Server) reply(q wire.Read, req transport.Request, a wire.Answer, proof []byte, rec *item.Record, size int, from source) transport.Response {
+	resp := transport.Response{Body: a.Encode(), Ahead: q.ForCache && len(a.Contacts) > 0}
+	if a.Status != wire.StatusParts {
+		return resp
+	}
+	if isShort(q, size) {
+		resp.Body = q.AppendParts(resp.Body, proof, q.Wanted(rec))
+		return resp
+	}
+	if size <= transport.UsualReply || from.outline == nil {
+		if buf := req.Claim(len(resp.Body)+binary.MaxVarintLen32+size, classOf(q)); buf != nil {
+			resp.Body = q.AppendParts(append(buf, resp.Body...), proof, q.Wanted(rec))
+			return resp
+		}
+	}
+	if from.outline == nil {
+		if a.Status, a.Offer = wire.StatusBusy, (wire.Offer{}); !q.Upkeep {
+			s.demand.refund(q.Key, size)
+		}
+		return transport.Response{Body: a.Encode()}
+	}
+	outline, err := from.outline(q.Key, store.Want{From: q.From, To: q.To, Skip: q.Has})
+	if err != nil {
+		return transport.Response{}
+	}
+	resp.Body, resp.Rest = q.AppendParts(resp.Body, proof, nil), q.Stream(outline)
+	return resp
+}
+
+// getsOffer reports whether a read gets an offer in place of its parts, unless they are short.
+func getsOffer(q wire.Read, req transport.Request) bool {
+	return q.Probe || q.Describe > 0 && req.Wait > eagerWait
+}
+
+func isShort(q wire.Read, size int) bool { return size < maxInline || q.Key.Kind == item.Locator }
 
 func sum(sizes []int) (total int) {
 	for _, size := range sizes {
@@ -175,12 +206,12 @@ func sum(sizes []int) (total int) {
 }
 
 // admit decides whether a read of an item that the peer holds gets the parts, an
-// offer or "busy". sizes are those of the parts that an offer would describe.
-func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) {
+// offer or "busy". sizes are those of the parts that an offer would describe. It returns the length of the proof and the wanted parts.
+func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) int {
 	size := proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
-	speed, wait := s.cfg.Load()
-	short := size < maxInline || q.Key.Kind == item.Locator
-	if a.Status = wire.StatusParts; !short && (q.Probe || q.Describe > 0 && wait > eagerWait) {
+	speed, _ := s.cfg.Load()
+	short, wait := isShort(q, size), req.Wait
+	if a.Status = wire.StatusParts; !short && getsOffer(q, req) {
 		a.Status = wire.StatusOffer
 	}
 	cost, wanted := size, 0
@@ -207,29 +238,29 @@ func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSiz
 		// A short reply skips the queue, so only its own item's share of the link can rule it out.
 		refused = short && load.overShare && !q.ForCache || !short && wait > patience
 	}
-	if refused || !short && cost > 0 && !req.Claim(cost, classOf(q)) {
-		if a.Status, a.Offer = wire.StatusBusy, (wire.Offer{}); !q.Upkeep {
-			s.demand.refund(q.Key, cost)
-		}
+	if refused {
+		a.Status, a.Offer = wire.StatusBusy, wire.Offer{}
+		s.demand.refund(q.Key, cost)
 	}
+	return size
 }
 
 // source returns where a read is answered from, and what to call afterwards; or
-// nil if ctx ends first. Only a client's read is answered from the cache.
-func (s *Server) source(ctx context.Context, q wire.Read) (view View, done func()) {
+// no view if ctx ends first. Only a client's read is answered from the cache.
+func (s *Server) source(ctx context.Context, q wire.Read) (_ source, done func()) {
 	if !q.Upkeep {
 		if rec := s.cache.get(q.Key, q.To); rec != nil {
-			return ViewOf(func(item.Key) (*item.Record, error) { return rec, nil }), func() {}
+			return source{view: ViewOf(func(item.Key) (*item.Record, error) { return rec, nil })}, func() {}
 		}
 	}
 	if q.Key.Kind != item.Bundle {
-		return s.cfg.View, func() {}
+		return source{view: s.cfg.View}, func() {}
 	}
 	select {
 	case s.reading <- struct{}{}:
-		return s.cfg.View, func() { <-s.reading }
+		return source{s.cfg.View, s.cfg.Outline}, func() { <-s.reading }
 	case <-ctx.Done():
-		return nil, nil
+		return source{}, nil
 	}
 }
 

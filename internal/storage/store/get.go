@@ -25,7 +25,13 @@ type Want struct {
 	Sized int
 	// Skip, if not nil, tells the blobs that the reader has already.
 	Skip func(item.BlobHash) bool
+	// Most, if not zero, bounds the sizes of the wanted parts together. If they are larger, their bytes may be missing.
+	Most int
 }
+
+func (w Want) skips(hash item.BlobHash) bool { return w.Skip != nil && w.Skip(hash) }
+
+func (w Want) covers(bytes int) bool { return w.Most == 0 || bytes <= w.Most }
 
 // Get returns an item whose checksums, and those of its blobs, have just
 // passed. If there is none, the error is [ErrNotFound].
@@ -77,24 +83,34 @@ func (r *reading) take(size int) []byte {
 func (s *Store) readItem(r *reading, key item.Key, want Want) error {
 	_, err := view(s, func() (entry, error) {
 		t := s.tableFor(key)
-		r.taken = 0
-		e, err := t.search(key.Name, func(e entry) (bool, error) {
-			h, err := r.read(t, e, want)
-			return h.name == key.Name, t.blame(err, e)
-		})
+		e, err := r.find(t, key, want)
 		if err != nil {
 			return e, err
 		}
-		r.Key, r.Block = key, e.block
 		return e, s.readBlobs(r, t, e, want)
 	})
 	return err
+}
+
+// find reads the wanted parts of an item, without their blobs.
+func (r *reading) find(t *table, key item.Key, want Want) (entry, error) {
+	r.taken = 0
+	e, err := t.search(key.Name, func(e entry) (bool, error) {
+		h, err := r.read(t, e, want)
+		return h.name == key.Name, t.blame(err, e)
+	})
+	r.Key, r.Block = key, e.block
+	return e, err
 }
 
 // readBlobs reads the blobs of the wanted parts, and works out the wanted sizes.
 func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) {
 	from, to := want.within(len(r.Parts))
 	r.sizes = r.sizes[:0]
+	total := 0 // of the wanted bytes
+	for i := from; i < to; i++ {
+		total += r.dataSize(i)
+	}
 	for i, p := range r.Parts {
 		wanted, sized := from <= i && i < to, i < want.Sized
 		if !wanted && !sized {
@@ -103,12 +119,12 @@ func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) 
 		size := r.dataSize(i)
 		for j := range p.Blobs {
 			blob := &p.Blobs[j]
-			if want.Skip != nil && want.Skip(blob.Hash) {
+			if want.skips(blob.Hash) {
 				continue
 			}
-			if blobs := s.lookIn(blobTable(blob.Hash)); wanted {
+			if blobs := s.lookIn(blobTable(blob.Hash)); wanted && want.covers(total) {
 				blob.Packed, err = blobs.get(blob.Hash, r.take)
-				size += len(blob.Packed)
+				size, total = size+len(blob.Packed), total+len(blob.Packed)
 			} else {
 				// The index alone is asked. Should two blobs share an id, a size is wrong, and no more.
 				var found entry
@@ -130,7 +146,7 @@ func (w Want) within(parts int) (from, to int) { return min(w.From, w.To, parts)
 
 // read reads and checks the wanted parts of an entry, without their blobs.
 func (r *reading) read(t *table, e entry, want Want) (head, error) {
-	if e.size >= minSplit && (want.From > 0 || want.To < item.MaxParts) {
+	if e.size >= minSplit && (want.From > 0 || want.To < item.MaxParts || !want.covers(e.size)) {
 		start := r.take(sectorSize)
 		if err := t.readAt(t.dataFile, start, e.off); err != nil {
 			return head{}, err
@@ -164,6 +180,9 @@ func (r *reading) readSplit(t *table, e entry, want Want, start []byte) (head, e
 	}
 	from, to := want.within(len(r.Parts))
 	first, last := r.cuts[from], r.cuts[to]
+	if first == last || !want.covers(last.off-first.off) {
+		return h, nil
+	}
 	data := r.take(last.off - first.off)
 	if err := t.readAt(t.dataFile, data, e.off+int64(bodyStart+first.off)); err != nil {
 		return h, err
