@@ -67,7 +67,7 @@ func readRequests(path string) (requests []request, err error) {
 		switch r := e.Request; {
 		case err != nil:
 			return nil, err
-		case e.Run != nil && !e.Run.Scenario.Overloaded:
+		case e.Run != nil && !e.Run.Scenario.Overloaded && *program == "":
 			return nil, fmt.Errorf("%s is not of a workload from `lab generate --variant overload`", path)
 		case e.Run != nil:
 			zero = record.Millis(e.Run.Scenario.Warmup.Duration())

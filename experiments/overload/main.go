@@ -36,6 +36,7 @@ var (
 	cpuRate    = flag.Float64("cpu-capacity", 400, "about how many traces a second one core of peers serves")
 	uplinkRate = flag.Float64("uplinks-capacity", 150, "likewise for the 48 uplinks")
 	core       = flag.Int("core", runtime.NumCPU()-1, "the core that the peers share")
+	program    = flag.String("program", "", "another build of tracewell to measure with the cpu as the limit, such as the first release")
 	step       = flag.Duration("step", 20*time.Second, "how long each load lasts")
 	kill       = flag.Float64("kill", 0, "the share of hosts that die as the load reaches 3 times capacity")
 	seed       = flag.Uint64("seed", 1, "seeds the ledger and the requests")
@@ -55,10 +56,17 @@ func main() {
 	case "peer":
 		host.BeFrugal()
 		check(world.ServeChild(os.Stdin, os.Stdout, logger))
+	case "lab":
+		peer := []string{"env", roleVariable + "=peer", must(os.Executable())}
+		must(lab.RunProcesses(context.Background(), must(workload.Load(flag.Arg(0))), peer, flag.Arg(1), logger)).Summarize(os.Stderr)
 	case "cpu":
-		peer := []string{"env", roleVariable + "=peer", "taskset", "-c", fmt.Sprint(*core), must(os.Executable())}
-		w := staircase(*cpuRate, func(s *workload.Scenario) { s.Peers = 12 })
-		must(lab.RunProcesses(context.Background(), w, peer, filepath.Join(*out, role), logger)).Summarize(os.Stderr)
+		w, dir, run := staircase(*cpuRate, func(s *workload.Scenario) { s.Peers = 12 }), filepath.Join(*out, "workload"), filepath.Join(*out, role)
+		cmd := exec.Command("env", roleVariable+"=lab", must(os.Executable()), dir, run)
+		if *program != "" {
+			cmd, w.Overloaded = exec.Command(*program, "lab", "run", dir, "--out", run), false // the first release has no such field
+		}
+		check(w.Save(dir))
+		runOnOneCore(cmd, *core)
 	case "uplinks":
 		w := staircase(*uplinkRate, func(s *workload.Scenario) { s.Peers, s.Network, s.UplinkMbit = 48, workload.WAN, 5 })
 		simkit.Main(func(t *testing.T) {
@@ -75,7 +83,7 @@ func main() {
 func staircase(capacity float64, network func(*workload.Scenario)) *workload.Workload {
 	const clients = 1000
 	s := workload.DefaultScenario()
-	s.Seed, s.Blocks, s.Warmup = *seed, 500, workload.Seconds(step.Seconds())
+	s.Seed, s.Blocks, s.Settle, s.Warmup = *seed, 500, 0, workload.Seconds(step.Seconds())
 	if network(&s); *kill > 0 {
 		at := workload.Seconds(step.Seconds() * float64(1+generate.ThreefoldStep))
 		s.Events = []workload.Event{{At: at, Do: workload.Kill, Share: *kill}}
