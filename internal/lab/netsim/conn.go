@@ -44,6 +44,7 @@ type Conn struct {
 	router   *router
 	inLine   int // packets that wait on the wheel for the line down
 	inbox    queue
+	arrived  time.Duration // of the packet that was read last
 	stats    Stats
 	paused   bool
 	closed   bool
@@ -228,8 +229,12 @@ func (c *Conn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	}
 	p := c.inbox.pop()
 	defer p.free()
+	c.arrived = p.due - p.waited
 	return copy(b, p.data), p.from, nil
 }
+
+// Waited returns how long ago the packet arrived that was read last. Only its reader may ask.
+func (c *Conn) Waited() time.Duration { return max(c.network.now()-c.arrived, 0) }
 
 // Close frees the address and wakes every reader.
 func (c *Conn) Close() error {

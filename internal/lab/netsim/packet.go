@@ -12,6 +12,7 @@ type packet struct {
 	data     []byte
 	from, to netip.AddrPort
 	due      time.Duration // since the network's epoch
+	waited   time.Duration // in the kernel, beyond its time of travel
 	stage    stage
 	conn     *Conn // the socket that the stage names
 }

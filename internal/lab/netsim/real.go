@@ -119,6 +119,7 @@ func (c *Conn) drain() {
 	_ = c.socket.SetReadBuffer(kernelBuffer) // a smaller buffer works too
 	buf := make([]byte, holdBytes+maxRealPayload)
 	var senders order
+	stamped, _ := c.socket.(interface{ Waited() time.Duration })
 	for {
 		size, from, err := c.socket.ReadFromUDPAddrPort(buf)
 		if errors.Is(err, net.ErrClosed) {
@@ -129,6 +130,9 @@ func (c *Conn) drain() {
 		}
 		now, hold := c.network.now(), time.Duration(binary.BigEndian.Uint32(buf))*time.Microsecond
 		p := newPacket(buf[holdBytes:size], from, c.addr, senders.keep(from, now+hold))
+		if stamped != nil {
+			p.waited = max(stamped.Waited()-hold, 0)
+		}
 		if p.due <= now {
 			c.arrive(p)
 		} else {

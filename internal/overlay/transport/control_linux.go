@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -63,20 +64,28 @@ func appendSource(b []byte, family uint16, source netip.Addr) []byte {
 	}
 }
 
-// parseControl returns the size of a train's datagrams, or zero, and the address to which it was sent.
-func parseControl(b []byte) (size int, called netip.Addr) {
+// An arrival is what the kernel says of a train. What it leaves out is zero.
+type arrival struct {
+	size    int        // of its datagrams
+	called  netip.Addr // to which it was sent
+	arrived time.Time
+}
+
+func parseControl(b []byte) (a arrival) {
 	for len(b) >= unix.SizeofCmsghdr {
 		header, value, rest, err := unix.ParseOneSocketControlMessage(b)
 		switch b = rest; {
 		case err != nil:
-			return size, called
+			return a
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS_NEW && len(value) >= 16:
+			a.arrived = time.Unix(int64(binary.NativeEndian.Uint64(value)), int64(binary.NativeEndian.Uint64(value[8:])))
 		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(value) >= 4:
-			size = int(binary.NativeEndian.Uint32(value))
+			a.size = int(binary.NativeEndian.Uint32(value))
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO && len(value) >= 8:
-			called = netip.AddrFrom4([4]byte(value[4:]))
+			a.called = netip.AddrFrom4([4]byte(value[4:]))
 		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO && len(value) >= 16:
-			called = netip.AddrFrom16([16]byte(value))
+			a.called = netip.AddrFrom16([16]byte(value))
 		}
 	}
-	return size, called
+	return a
 }

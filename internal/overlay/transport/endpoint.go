@@ -60,6 +60,7 @@ type Stats struct {
 // An Endpoint makes and answers calls. It is safe for concurrent use.
 type Endpoint struct {
 	conn     Conn
+	waited   func() time.Duration // as [Stamped] has it, for the goroutine that receives
 	public   PublicKey
 	exchange *exchange
 	upload   *rate.Limiter    // nil without a cap
@@ -94,6 +95,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 	}
 	e := &Endpoint{
 		conn:     conn,
+		waited:   waitedAt(conn),
 		onSend:   cfg.OnSend,
 		public:   PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
 		exchange: newExchange(cfg.Key, secrets),
@@ -107,7 +109,6 @@ func New(conn Conn, cfg Config) *Endpoint {
 	if cfg.Handler != nil {
 		e.server = newServer(e, cfg)
 		e.tasks.Go(e.server.send)
-		e.tasks.Go(e.server.stand)
 	}
 	e.tasks.Go(e.receive)
 	return e

@@ -17,8 +17,9 @@ type Request struct {
 	// Class is the caller's word.
 	Class Class
 	Body  []byte
-	// Wait is how long a client's long reply to this caller would wait for the link.
-	Wait time.Duration
+	// Speed and Wait are what [Endpoint.Load] would return, for a reply to this caller.
+	Speed int
+	Wait  time.Duration
 
 	server *server // nil if the request has not come through an endpoint
 	call   *call

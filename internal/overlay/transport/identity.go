@@ -54,7 +54,7 @@ type Contact struct {
 
 func (c Contact) String() string { return c.ID.String() + "@" + c.Addr.String() }
 
-// Each key is derived with HKDF-SHA-256 (RFC 5869), under a label of its own.
+// Each key is derived under a label of its own.
 const (
 	labelSecret = "tracewell transport 2 secret"
 	labelReply  = "tracewell transport 2 reply"
@@ -111,10 +111,12 @@ func (x *exchange) agree(remote x25519.Key) (secret, error) {
 // replyCipher returns the cipher for one reply. It depends on the peer's Ed25519 key,
 // as two of those have each X25519 form; on the request, so a reply cannot be passed off
 // as the answer to another; and on the peer's fresh salt, so no key serves two replies.
+// The derivation is the one-step one of NIST SP 800-56C, which is a single hash.
 func (s secret) replyCipher(peer PublicKey, request [sha256.Size]byte, call callID, salt uint64) cipher.AEAD {
-	info := append(append(append(make([]byte, 0, 128), labelReply...), peer[:]...), request[:]...)
-	info = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(info, uint64(call)), salt)
-	return must(cipher.NewGCM(must(aes.NewCipher(must(hkdf.Expand(sha256.New, s[:], string(info), 16))))))
+	in := append(binary.BigEndian.AppendUint32(make([]byte, 0, 160), 1), s[:]...)
+	in = append(append(append(in, labelReply...), peer[:]...), request[:]...)
+	key := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(in, uint64(call)), salt))
+	return must(cipher.NewGCM(must(aes.NewCipher(key[:16]))))
 }
 
 // must is for primitives that fail only when given a key of the wrong length.

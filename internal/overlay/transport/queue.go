@@ -6,10 +6,19 @@ import (
 	"time"
 )
 
-// clientPatience is the longest that a client's request waits, for a processor and for
-// the uplink together. Past that another holder is quicker, even on another continent.
-// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
-const clientPatience = 250 * time.Millisecond
+const (
+	// clientPatience is the longest that a client's request waits, for a processor and for
+	// the uplink together. Past that another holder is quicker, even on another continent.
+	// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
+	clientPatience = 250 * time.Millisecond
+	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that
+	// begun traces end: once shortQueue clients are waiting, which spreads the cost of waking, and
+	// have waited for shortPatience, which is when they start to hedge.
+	shortQueue, shortPatience = 16, 10 * time.Millisecond
+	// standingWorkers stay when idle, as two take turns at a queue. Their stacks have
+	// grown, where a new goroutine's is copied several times on its way to the disk.
+	standingWorkers = 2
+)
 
 // A queue holds the requests that wait for a processor.
 //
@@ -20,7 +29,7 @@ type queue struct {
 	calls    [classCount][]*call // oldest first
 	shares   shares
 	summoned bool // a worker is about to look at the queue
-	parked   bool // the standing worker is free
+	parked   int  // workers that wait for wake
 	wake     chan struct{}
 }
 
@@ -48,7 +57,7 @@ func (q *queue) remove(c *call) {
 	*calls = slices.Delete(*calls, i, i+1)
 }
 
-// The methods below run with s.mu held, except work and stand.
+// The methods below run with s.mu held, except work.
 
 // overdue reports whether a request that waits so long for a processor is better turned away.
 func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
@@ -58,6 +67,13 @@ func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
 		wait += s.linkWait(s.linkRank(Client, c.asker.host, now))
 	}
 	return wait > clientPatience
+}
+
+// sheds reports whether a new request is turned away.
+func (s *server) sheds(c *call, now time.Time) bool {
+	wait := max(s.queue.wait(c.rank, now), now.Sub(c.arrived))
+	crowded := len(s.queue.calls[c.rank.index()]) >= shortQueue && wait > shortPatience
+	return crowded && c.ask.class == Client && c.ask.flags&flagLong == 0 || s.overdue(c, wait, now)
 }
 
 func (s *server) enqueue(c *call) {
@@ -73,31 +89,29 @@ func (s *server) summon() {
 	if q.summoned || q.first() == nil {
 		return
 	}
-	if q.summoned = true; q.parked {
-		q.parked = false
+	if q.summoned = true; q.parked > 0 {
+		q.parked--
 		q.wake <- struct{}{}
 	} else {
-		s.e.tasks.Go(func() { s.work(false) })
+		s.e.tasks.Go(s.work)
 	}
 }
 
 // work answers requests until another worker is ready to. Stepping aside then lets the sender run.
-func (s *server) work(standing bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	q := &s.queue
-	for q.summoned = false; !q.summoned && q.first() != nil && s.e.ctx.Err() == nil; {
-		s.serve(q.first())
-	}
-	q.parked = q.parked || standing
-}
-
-// stand is the standing worker. Its stack has grown, where a new goroutine's is copied several times on its way to the disk.
-func (s *server) stand() {
-	for {
+func (s *server) work() {
+	for q := &s.queue; ; {
+		s.mu.Lock()
+		for q.summoned = false; !q.summoned && q.first() != nil && s.e.ctx.Err() == nil; {
+			s.serve(q.first())
+		}
+		if q.parked == standingWorkers {
+			s.mu.Unlock()
+			return
+		}
+		q.parked++
+		s.mu.Unlock()
 		select {
-		case <-s.queue.wake:
-			s.work(true)
+		case <-q.wake:
 		case <-s.e.ctx.Done():
 			return
 		}
@@ -119,7 +133,7 @@ func (s *server) serve(c *call) {
 	s.queue.shares.charge(c.rank, 1)
 	s.summon()
 	req := Request{From: c.id.from, Proved: c.proof == addressProved, Room: MaxReply, Class: c.ask.class, Body: c.ask.body, server: s, call: c}
-	req.Wait = s.linkWait(s.linkRank(Client, c.asker.host, now))
+	req.Speed, req.Wait = s.sender.link.expected(), s.linkWait(s.linkRank(Client, c.asker.host, now))
 	if c.proof == unproved {
 		req.Room = roomFor(c.credit)
 	}

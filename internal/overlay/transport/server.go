@@ -28,9 +28,9 @@ type call struct {
 	id      transferID
 	ask     askPacket
 	proof   proof
-	rank    Class // in the queue
-	asker   owner // of its place among the requests being handled
-	arrived time.Time
+	rank    Class     // in the queue
+	asker   owner     // of its place among the requests being handled
+	arrived time.Time // at the socket
 	// credit is three times what has come from the caller, less what has been sent on that account.
 	credit int
 
@@ -71,7 +71,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		replies:   newPool(places),
 		small:     newPool(smallMemory),
 		large:     newPool(largeMemory),
-		queue:     queue{parked: true, wake: make(chan struct{}, 1)},
+		queue:     queue{wake: make(chan struct{}, 1)},
 		sender:    newSender(cfg.UploadLimit),
 	}
 }
@@ -116,10 +116,10 @@ func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []by
 	case size == MaxDatagram || ask.flags.lossiness() > 0:
 		s.past.Put(id, false) // padding or an echo may follow
 	}
-	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now, credit: amplification * size}
+	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now.Add(-s.e.waited()), credit: amplification * size}
 	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
 	switch c.rank = s.queueRank(&c); {
-	case s.overdue(&c, s.queue.wait(c.rank, now), now):
+	case s.sheds(&c, now):
 		return s.busy(id)
 	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.makeRoom(&s.replies, c.asker, now):
 		return s.noRoom(&c, now)

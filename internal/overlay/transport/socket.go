@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // A Conn is a UDP socket. [Socket] is the real one.
@@ -36,6 +37,20 @@ func readBuffer(conn Conn) int {
 		return b.ReadBuffer()
 	}
 	return math.MaxInt32
+}
+
+// A Stamped is a [Conn] that knows when datagrams arrive. When the processor is
+// the limit, most of a request's wait is in the socket, and shows in no other way.
+type Stamped interface {
+	// Waited returns how long ago the datagram arrived that was read last. Only its reader may ask.
+	Waited() time.Duration
+}
+
+func waitedAt(conn Conn) func() time.Duration {
+	if s, ok := conn.(Stamped); ok {
+		return s.Waited
+	}
+	return func() time.Duration { return 0 }
 }
 
 // Listen opens a UDP socket with buffers that hold a burst of replies.

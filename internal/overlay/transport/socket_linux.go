@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +46,7 @@ func newSocket(conn *net.UDPConn) (*Socket, error) {
 		err = s.raw.Control(func(fd uintptr) {
 			// A kernel that can join datagrams can also cut them.
 			s.out.trains = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1) == nil
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1) // before Linux 5.1, no wait is seen
 			if local.IsUnspecified() && unix.SetsockoptInt(int(fd), level, option, 1) == nil {
 				s.called = &calledAddresses{by: recent.New[packedAddr, [16]byte](peerSessions)}
 			}
@@ -92,6 +94,14 @@ func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	return copy(b, datagram), r.address(), nil
 }
 
+// Waited implements [Stamped].
+func (s *Socket) Waited() time.Duration {
+	if s.in.arrived.IsZero() {
+		return 0
+	}
+	return max(time.Since(s.in.arrived), 0)
+}
+
 // WriteToUDPAddrPort sends a datagram. It waits only while the kernel's buffer is full.
 func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	if s.WriteTrain(b, len(b), to) {
@@ -133,7 +143,7 @@ func (s *Socket) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 type message struct {
 	header  unix.Msghdr
 	bytes   unix.Iovec
-	control [64]byte              // aligned, as it follows a struct of words
+	control [96]byte              // aligned, as it follows a struct of words
 	name    unix.RawSockaddrInet6 // or an Inet4, which starts alike
 	errno   unix.Errno
 }
@@ -201,11 +211,10 @@ var trainBuffers = sync.Pool{New: func() any { return new(trainBuffer) }}
 type socketReader struct {
 	mu sync.Mutex
 	message
-	buf      *trainBuffer
-	unread   []byte     // the rest of a train
-	size     int        // of its datagrams
-	called   netip.Addr // to which it was sent, if the kernel says
-	unwaking int        // bytes read since the last ordinary call
+	buf    *trainBuffer
+	unread []byte // the rest of a train
+	arrival
+	unwaking int // bytes read since the last ordinary call
 	try      func(fd uintptr) bool
 }
 
@@ -228,12 +237,8 @@ func (r *socketReader) receive(fd uintptr) bool {
 		r.buf, r.unread, r.bytes.Base = nil, nil, nil
 		return r.errno != unix.EAGAIN
 	}
-	r.unread, r.size = r.buf[:n], int(n)
+	r.unread, r.arrival = r.buf[:n], parseControl(r.control[:r.header.Controllen])
+	r.size = cmp.Or(r.size, int(n))
 	r.unwaking += int(n)
-	if r.header.Controllen != 0 {
-		var size int
-		size, r.called = parseControl(r.control[:r.header.Controllen])
-		r.size = cmp.Or(size, r.size)
-	}
 	return true
 }

@@ -50,8 +50,9 @@ func TestASecondCallerReadsAReply(t *testing.T) {
 		hello := receive()
 		salt, peer, digest := hello[9:17], hello[23:55], sha256.Sum256(sized(size))
 		shared := must(key.ECDH(must(ecdh.X25519().NewPublicKey(must(new(edwards25519.Point).SetBytes(peer)).BytesMontgomery()))))
-		info := slices.Concat([]byte("tracewell transport 2 reply"), peer, digest[:], call, salt)
-		aead := must(cipher.NewGCM(must(aes.NewCipher(must(hkdf.Key(sha256.New, shared, []byte("tracewell transport 2 secret"), string(info), 16))))))
+		secret := must(hkdf.Extract(sha256.New, shared, []byte("tracewell transport 2 secret")))
+		replyKey := sha256.Sum256(slices.Concat([]byte{0, 0, 0, 1}, secret, []byte("tracewell transport 2 reply"), peer, digest[:], call, salt))
+		aead := must(cipher.NewGCM(must(aes.NewCipher(replyKey[:16]))))
 
 		must(conn.WriteToUDPAddrPort(slices.Concat([]byte{0x22}, call, salt, []byte{0, 0, 0, 0, 0xff, 0xff, 0, total}), serverAddr))
 		pieces := map[uint16][]byte{}

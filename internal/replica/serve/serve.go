@@ -152,8 +152,7 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
 		// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
 		if req.Wait > loadedWait && !q.Upkeep {
-			a.Offer.Speed, _ = s.cfg.Load()
-			a.Offer.Wait = req.Wait
+			a.Offer = wire.Offer{Speed: req.Speed, Wait: req.Wait}
 		}
 		resp.Body = a.Encode()
 	}
@@ -209,8 +208,7 @@ func sum(sizes []int) (total int) {
 // offer or "busy". sizes are those of the parts that an offer would describe. It returns the length of the proof and the wanted parts.
 func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) int {
 	size := proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
-	speed, _ := s.cfg.Load()
-	short, wait := isShort(q, size), req.Wait
+	short, speed, wait := isShort(q, size), req.Speed, req.Wait
 	if a.Status = wire.StatusParts; !short && getsOffer(q, req) {
 		a.Status = wire.StatusOffer
 	}
