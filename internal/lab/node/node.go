@@ -178,6 +178,6 @@ func (n *Node) holds(key item.Key, cached bool) bool {
 	if !cached { // a probe reads too little of the disk to find damage
 		read.To, read.Probe, read.Upkeep = item.MaxParts, false, true
 	}
-	reply := n.handler.Serve(context.Background(), transport.Request{Proved: true, Room: transport.MaxReply, Body: read.Encode()})
+	reply := n.handler.Serve(context.Background(), transport.Request{Proved: true, Room: transport.MaxReply, Body: read.Encode()}).Whole()
 	return len(reply.Body) > 0 && wire.Status(reply.Body[0]) != wire.StatusNotHere
 }
