@@ -101,5 +101,5 @@ func (r *replay) Code(hash larchain.Hash) (*vm.Code, error) {
 		return nil, &item.WrongBlobError{Index: r.used, Want: want}
 	}
 	r.used++
-	return vm.NewCode(hash, blob.Bytes()), nil
+	return blob.Note(func() any { return vm.NewCode(hash, blob.Bytes()) }).(*vm.Code), nil
 }

@@ -19,10 +19,22 @@ type Blob struct {
 	raw  []byte
 	// packed, if not nil, is the frame that raw came from.
 	packed []byte
+	note   *atomic.Value
 }
 
 // NewBlob hashes raw, which the caller must not change afterwards.
-func NewBlob(raw []byte) Blob { return Blob{hash: sha256.Sum256(raw), raw: raw} }
+func NewBlob(raw []byte) Blob {
+	return Blob{hash: sha256.Sum256(raw), raw: raw, note: new(atomic.Value)}
+}
+
+// Note returns what a [Verifier] has worked out from the blob's bytes, and calls work if that is nothing
+// yet. Copies of a blob share their note, so it lasts as long as a cache keeps the blob.
+func (b Blob) Note(work func() any) any {
+	if b.note.Load() == nil {
+		b.note.CompareAndSwap(nil, work())
+	}
+	return b.note.Load()
+}
 
 // Hash returns the SHA-256 of the blob.
 func (b Blob) Hash() BlobHash { return b.hash }
