@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -41,7 +42,11 @@ type replay struct {
 	task   *budget.Task
 	size   int    // of the block in memory
 	block  *Block // set under the cache's lock before done is closed, unless the call failed
+	// prefixes are those of the block's transactions. Every request by hash scans them, in an eighth of the memory.
+	prefixes []uint32
 }
+
+func prefix(hash larchain.Hash) uint32 { return binary.LittleEndian.Uint32(hash[:]) }
 
 func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error) {
 	if at, ok := c.locate(hash); ok {
@@ -60,7 +65,7 @@ func (c *cache) locate(hash larchain.Hash) (Position, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.replays {
-		if r.block == nil {
+		if !slices.Contains(r.prefixes, prefix(hash)) {
 			continue
 		}
 		if i := slices.Index(r.block.TxHashes, hash); i >= 0 {
@@ -156,7 +161,10 @@ func (c *cache) finish(r *replay, block *Block) {
 	defer c.mu.Unlock()
 	defer close(r.done)
 	if r.block = block; block != nil {
-		r.size = block.memory()
+		r.size, r.prefixes = block.memory(), make([]uint32, len(block.TxHashes))
+		for i, hash := range block.TxHashes {
+			r.prefixes[i] = prefix(hash)
+		}
 	}
 	if block == nil || r.size > cacheBytes {
 		c.replays = slices.DeleteFunc(c.replays, func(other *replay) bool { return other == r })
