@@ -109,7 +109,10 @@ func UnpackToKeep(packed []byte) (Blob, error) {
 }
 
 // Bare returns the blob without the frame that it came in, for a cache.
-func (b Blob) Bare() Blob { return Blob{hash: b.hash, raw: b.raw} }
+func (b Blob) Bare() Blob {
+	b.packed = nil
+	return b
+}
 
 // isOneFrame reports whether data that decodes is one frame of one block, and nothing after it.
 func isOneFrame(packed []byte) bool {
