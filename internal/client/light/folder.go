@@ -61,13 +61,14 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 		stateDir = filepath.Join(cache, "tracewell")
 	}
 	// No ban for wrong data is taken to another network: the honest peers of one
-	// would look like liars to a client of the other. Nor is a ban for a false history
-	// proof taken to another pin, since nothing here can show that two pins are of one history.
+	// would look like liars to a client of the other. A ban for a false history
+	// proof is taken to another pin only once the two are shown to be of one history.
 	c.folder = &folder{
 		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
 		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
 	}
 	c.folder.load(c.fetcher)
+	c.folder.adoptBans(c.fetcher)
 	return c, nil
 }
 
@@ -113,7 +114,7 @@ func (f *folder) load(into *fetch.Fetcher) {
 	loadBans(f.chain, fetch.ThisChain, into)
 	loadBans(f.pin, fetch.ThisRoot, into)
 	if len(loadBans(f.own, fetch.ThisRoot, into)) > 0 { // where version 1 of the bans was kept
-		_ = mergeBans(f.pin, fetch.ThisRoot, into)
+		_ = f.savePinnedBans(into)
 	}
 	_ = into.LoadRoutes(f.own.read(routesFile))
 	f.noteRoutes(into.Table())
@@ -172,7 +173,7 @@ func (f *folder) saveBans(from *fetch.Fetcher) error {
 	if version == f.bansVersion {
 		return nil
 	}
-	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), mergeBans(f.pin, fetch.ThisRoot, from))
+	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), f.savePinnedBans(from))
 	if err == nil {
 		f.bansVersion = version
 	}

@@ -241,3 +241,23 @@ func TestCheckpointLastsAcrossRestarts(t *testing.T) {
 		t.Errorf("the checkpoint covers %d blocks, want %d", got, want)
 	}
 }
+
+func TestBansForAFalseHistoryProofOutlastANewerPin(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	old, liar := open(t, n, dir), n.Peers[0].Contact
+	old.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
+	must(t, errors.Join(old.Close(), n.Archive.Mine(5), n.Publish()))
+
+	n.Root = n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap)
+	newer := open(t, n, dir)
+	if must(t, newer.Close()); !newer.Fetcher().Banned(liar) {
+		t.Error("a newer pin has lifted the ban")
+	}
+	for _, p := range n.Peers {
+		p.Stop()
+	}
+	offline := open(t, n, dir)
+	if must(t, offline.Close()); !offline.Fetcher().Banned(liar) {
+		t.Error("the ban needs the network at each start")
+	}
+}

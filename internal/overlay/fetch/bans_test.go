@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -61,11 +63,10 @@ func TestNewKeysBuyALiarFewLies(t *testing.T) {
 func TestALiarWithAnHonestPeersIDDoesNotGetItBanned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 4, listItem(0, 0))
+		w.root.Bootstrap = w.root.Bootstrap[1:] // or it is called under no ID
 		c, honest := w.client(), w.place(0, w.peers[:1])[0].Contact
 		liar := transport.Contact{ID: honest.ID, Addr: netip.MustParseAddrPort("127.3.0.1:1")}
 		c.Ban(t.Context(), liar, transport.PublicKey{1}, item.ErrInvalid)
-		c.Banned(honest)
-		time.Sleep(time.Second)
 		w.mustGet(c, 0, 0)
 
 		restarted := w.client()
@@ -73,7 +74,7 @@ func TestALiarWithAnHonestPeersIDDoesNotGetItBanned(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(48 * time.Hour)
-		if restarted.Banned(honest) || !restarted.Banned(liar) {
+		if w.mustGet(restarted, 0, 0); restarted.Banned(honest) || !restarted.Banned(liar) {
 			t.Errorf("after a restart, the honest peer is banned: %t, and the liar: %t", restarted.Banned(honest), restarted.Banned(liar))
 		}
 	})
@@ -115,11 +116,101 @@ func TestBansThatWereSavedWithoutKeysStillHold(t *testing.T) {
 			if err := c.LoadBans(fetch.ThisChain, saved); err != nil {
 				t.Fatal(err)
 			}
-			c.Banned(liar)
+			_, _ = c.From(t.Context(), liar, fetch.Want{Key: item.BundleKey(0)}) // which gives it an appeal
 			if time.Sleep(time.Minute); !c.Banned(liar) {
 				t.Error("the ban is lost")
 			}
 			saved = c.SaveBans(fetch.ThisChain)
+		}
+	})
+}
+
+// The peers here are real ones, since an appeal asks a holder's neighbours what their pings have shown.
+func TestALastHolderIsReadThoughALiarHasBorrowedItsAddressOrItsID(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 24, Blocks: 8})
+		for _, key := range []item.Key{item.BundleKey(3), n.Keys()[len(n.Keys())-1]} {
+			// Others have copies too. The client has caught them lying, so they are as good as gone.
+			var holders []*peertest.Node
+			for _, node := range n.Nearest(key) {
+				if node.Peer.Has(key) {
+					holders = append(holders, node)
+				}
+			}
+			last := holders[0].Contact
+			for name, forger := range map[string]transport.Contact{
+				"address": {ID: last.ID + 1, Addr: last.Addr}, "address and ID": last,
+				"ID": {ID: last.ID, Addr: netip.MustParseAddrPort("127.3.0.1:1")},
+			} {
+				endpoint := transport.New(n.Socket(), transport.Config{})
+				c := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: n.Chain})
+				for _, other := range holders[1:] {
+					pong, err := c.Do(t.Context(), other.Contact, transport.Ask{Body: wire.Ping{}.Encode()})
+					if err != nil {
+						t.Fatal(err)
+					}
+					c.Ban(t.Context(), other.Contact, pong.Key, item.ErrInvalid)
+				}
+				c.Ban(t.Context(), forger, transport.PublicKey{1}, item.ErrInvalid)
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				if got, err := c.Get(ctx, fetch.Want{Key: key}); err != nil || got.From != last {
+					t.Errorf("%v, after a lie with its last holder's %s: from %v, %v", key, name, got.From, err)
+				}
+				cancel()
+				c.Close()
+				endpoint.Close()
+			}
+		}
+	})
+}
+
+func TestAClientRejoinsThroughAnEntryWhoseAddressWasBorrowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 8, listItem(0, 0))
+		w.place(0, w.peers[4:])
+		c := w.client()
+		for i, entry := range w.peers[:4] {
+			c.Ban(t.Context(), transport.Contact{ID: entry.ID + 1, Addr: entry.Addr}, transport.PublicKey{byte(1 + i)}, item.ErrInvalid)
+		}
+		time.Sleep(10 * time.Minute)
+		w.mustGet(c, 0, 0)
+	})
+}
+
+func TestNoBanIsForgottenAndOldOnesTakeLittleRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const liars = 20_000
+		w := newWorld(t, wan, 4, listItem(0, 0))
+		c, restarted := w.client(), w.client()
+		liar := func(i int) transport.Contact {
+			return transport.Contact{ID: transport.ID(1 + i), Addr: netip.AddrPortFrom(netip.MustParseAddr("127.3.0.1"), uint16(1+i))}
+		}
+		for i := range liars {
+			c.Ban(t.Context(), liar(i), transport.PublicKey{1}, item.ErrInvalid)
+		}
+		time.Sleep(24 * time.Hour)
+		saved := c.SaveBans(fetch.ThisChain)
+		if err := restarted.LoadBans(fetch.ThisChain, saved); err != nil || len(saved) > 17*liars {
+			t.Fatalf("the bans take %d bytes: %v", len(saved), err)
+		}
+		for i := range liars {
+			if !restarted.Banned(liar(i)) {
+				t.Fatalf("liar %d is forgotten", i)
+			}
+		}
+	})
+}
+
+func TestBansOfVersionTwoStillHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 4, listItem(0, 0))
+		key := transport.PublicKey{1}
+		saved := wire.AppendContacts(wire.AppendContacts([]byte{2}, nil), []transport.Contact{{ID: key.ID(), Addr: w.peers[1].Addr}})
+		saved = append(append(saved, 1), key[:]...)
+		c := w.client()
+		if err := c.LoadBans(fetch.ThisChain, binary.BigEndian.AppendUint32(saved, crc32.ChecksumIEEE(saved))); err != nil || !c.BannedKey(key, w.peers[1].Addr) {
+			t.Errorf("the ban is lost: %v", err)
 		}
 	})
 }

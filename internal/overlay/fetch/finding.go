@@ -41,6 +41,7 @@ type finding struct {
 
 	bootstrapped bool
 	met          acquaintances
+	barred       []transport.Contact                // passed over as liars, and not yet given an appeal
 	onward       map[transport.Contact][]hint.Entry // what each holder of a locator says of its block
 }
 
@@ -153,9 +154,13 @@ func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 
 func (n *finding) peer(e hint.Entry, from hint.Place) plan.Peer {
 	measured, _ := n.f.cfg.Endpoint.RTT(e.Addr)
+	banned := n.f.Banned(e.Contact)
+	if banned && !slices.Contains(n.barred, e.Contact) {
+		n.barred = append(n.barred, e.Contact)
+	}
 	return plan.Peer{
 		Contact: e.Contact, RTT: cmp.Or(measured, from.RTT(e.Place)), Speed: e.Uplink.Bytes(),
-		Proved: n.f.cfg.Endpoint.HasToken(e.Addr), Banned: n.f.surelyBanned(e.Contact),
+		Proved: n.f.cfg.Endpoint.HasToken(e.Addr), Banned: banned,
 	}
 }
 

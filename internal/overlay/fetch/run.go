@@ -47,6 +47,7 @@ type run struct {
 	calls       map[plan.CallID]*openCall
 	repeatEvery atomic.Int64
 
+	appeals int   // under way
 	pastPin error // of a proof that rested on a checkpoint that cannot be checked
 }
 
@@ -136,9 +137,6 @@ func (r *run) step() plan.Actions {
 	r.stop(next.Stop...)
 	for _, c := range next.Start {
 		if err := r.begin(c, line); err != nil {
-			if !r.f.surelyBanned(c.To) {
-				err = transport.ErrTimeout // it is asked again once its key has been seen
-			}
 			r.planner.Failed(c.ID, err, time.Now())
 			next.Wake = time.Now()
 		}
@@ -147,6 +145,7 @@ func (r *run) step() plan.Actions {
 		r.background(func() []transport.Contact { return r.f.entries(r.ctx) },
 			func(entries []transport.Contact) { r.planner.AddEntries(r.finding.entryGuides(entries)) })
 	}
+	r.appeal(&next)
 	if next.Beyond {
 		for _, lookup := range r.finding.lookups(r.ctx) {
 			r.background(lookup, func(found []transport.Contact) { r.planner.AddBeyond(r.finding.peers(found)) })

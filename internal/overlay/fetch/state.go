@@ -19,9 +19,9 @@ import (
 // A light client keeps three things between runs, each as its own byte string.
 // None is trusted: a false one costs time, and never changes an answer.
 
-// The versions of the formats. Bans of version 1 have no keys, and still load.
+// The versions of the formats. Bans of version 1 have no keys, and those of 2 an address for each. Both still load.
 const (
-	bansVersion   = 2
+	bansVersion   = 3
 	routesVersion = 2
 	blobsVersion  = 1
 )
@@ -65,46 +65,77 @@ func (f *Fetcher) BansVersion() uint64 {
 	return f.bans.news
 }
 
-// SaveBans returns the bans of one scope: the cleared namesakes as a list of
-// contacts, and then for each ban its contact, time and key.
+// SaveBans returns the bans of one scope: a count of keys, each as its ID and first 8 bytes. Then
+// for each address that is still shunned, the last liar's contact and the times of the first and last lie.
 func (f *Fetcher) SaveBans(scope Scope) []byte {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	var cleared []transport.Contact
-	for c := range f.bans.cleared.All {
-		cleared = append(cleared, c)
-	}
-	b := wire.AppendContacts(nil, cleared)
-	for id, list := range f.bans.ids.All {
+	var keys []byte
+	for id, list := range f.bans.keys {
 		for _, entry := range list {
 			if entry.scope == scope {
-				b = appendTime(wire.AppendContacts(b, []transport.Contact{{ID: id, Addr: entry.addr}}), entry.at)
-				b = append(b, entry.key[:]...)
+				keys = append(binary.BigEndian.AppendUint64(keys, uint64(id)), entry.key[:]...)
 			}
 		}
 	}
+	b := append(binary.AppendUvarint(nil, uint64(len(keys)/savedKeySize)), keys...)
+	for addr, o := range f.bans.addrs.All {
+		if o.scope == scope && time.Since(o.last) < mostShun {
+			b = appendTime(appendTime(wire.AppendContacts(b, []transport.Contact{{ID: o.id, Addr: addr}}), o.first), o.last)
+		}
+	}
 	return seal(bansVersion, b)
+}
+
+const savedKeySize = 8 + len(keyPrefix{})
+
+// HasBans reports whether any key is banned in a scope.
+func (f *Fetcher) HasBans(scope Scope) bool {
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	for _, list := range f.bans.keys {
+		if slices.ContainsFunc(list, func(entry ban) bool { return entry.scope == scope }) {
+			return true
+		}
+	}
+	return false
 }
 
 // LoadBans adds saved bans to those in force.
 func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	r := unseal(saved, 1, bansVersion)
-	hasKeys := r.Err() == nil && saved[0] == bansVersion
-	if hasKeys {
-		for _, c := range wire.ReadContacts(r, nil) {
-			f.bans.cleared.Put(c, struct{}{})
+	r := unseal(saved, 1, 2, bansVersion)
+	if r.Err() != nil {
+		return r.Err()
+	}
+	version := saved[0]
+	switch version {
+	case 2:
+		wire.ReadContacts(r, nil) // those that had been cleared
+	case bansVersion:
+		for range r.Int(r.Len() / savedKeySize) {
+			id, entry := transport.ID(r.Uint64()), ban{scope: scope}
+			if r.Fill(entry.key[:]); r.Err() == nil && id != 0 {
+				f.bans.addKey(id, entry)
+			}
 		}
 	}
 	for r.Len() > 0 {
-		liars, entry := wire.ReadContacts(r, nil), ban{at: readTime(r), scope: scope}
-		if hasKeys {
-			r.Fill(entry.key[:])
+		liars, first := wire.ReadContacts(r, nil), readTime(r)
+		var key transport.PublicKey
+		last := first
+		switch version {
+		case 2:
+			r.Fill(key[:])
+		case bansVersion:
+			last = readTime(r)
 		}
-		if r.Err() == nil && len(liars) == 1 && liars[0].ID != 0 {
-			entry.addr = liars[0].Addr
-			f.bans.add(liars[0].ID, entry)
+		if r.Err() != nil || len(liars) != 1 || liars[0].ID == 0 {
+			continue
+		}
+		if f.bans.addOffence(liars[0].Addr, offence{first, last, liars[0].ID, scope}); version != bansVersion {
+			f.bans.addKey(liars[0].ID, ban{keyPrefix(key[:]), scope})
 		}
 	}
 	return r.Finish()

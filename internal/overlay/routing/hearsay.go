@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -62,6 +63,18 @@ func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (
 	}
 	pong, err := wire.DecodePong(reply.Body)
 	return reply.Key, pong, err
+}
+
+// AskKey asks a peer for the key of its neighbour with an ID. Any key that it returns has that ID.
+func AskKey(ctx context.Context, c Caller, to transport.Contact, id transport.ID) (key transport.PublicKey, err error) {
+	reply, err := c.Do(ctx, to, transport.Ask{Body: wire.KeyOf(id).Encode(), Class: transport.Client, Expect: len(key), Limit: 1})
+	if err != nil {
+		return key, err
+	}
+	if copy(key[:], reply.Body); len(reply.Body) != len(key) || key.ID() != id {
+		return key, errors.New("the key does not have the ID")
+	}
+	return key, nil
 }
 
 // AskNearest asks a peer for n peers round a point, as [Table.EntriesAround] picks them. It also returns who answered.

@@ -79,7 +79,7 @@ type Member struct {
 }
 
 // Types lists the requests that a [Member] serves.
-var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
+var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
 
 // NewMember returns a member that has not yet joined.
 func NewMember(cfg MemberConfig) *Member {
@@ -218,6 +218,9 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 	if q, err := wire.DecodePing(req.Body); err == nil {
 		return m.pong(req, q)
 	}
+	if id, err := wire.DecodeKeyOf(req.Body); err == nil {
+		return m.keyOf(transport.ID(id))
+	}
 	if q, err := wire.DecodeObserve(req.Body); err == nil {
 		return m.observe(req, q)
 	}
@@ -262,4 +265,14 @@ func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
 		pong.Status = m.cfg.Status()
 	}
 	return transport.Response{Body: pong.Encode(), Class: transport.Urgent}
+}
+
+func (m *Member) keyOf(id transport.ID) transport.Response {
+	held, _ := m.table.get(id)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.alive(held.Contact); p != nil {
+		return transport.Response{Body: slices.Clone(p.Key[:]), Class: transport.Client}
+	}
+	return transport.Response{}
 }

@@ -104,11 +104,20 @@ func (a Anchor) Marshal() []byte { return a.cp.marshal() }
 // Restore checks a saved checkpoint's signatures again, and returns the newer
 // of it and a. After an error it returns a.
 func (a Anchor) Restore(saved []byte) (Anchor, error) {
+	other, err := a.Other(saved)
+	if err != nil {
+		return a, err
+	}
+	return a.Newer(other)
+}
+
+// Other is like [Anchor.Restore], but returns the saved checkpoint even if it is the older.
+func (a Anchor) Other(saved []byte) (Anchor, error) {
 	o, err := a.open(saved, formCheckpoint, 0)
 	if err != nil {
 		return a, err
 	}
-	return a.Newer(Anchor{a.policy, o.checkpoint})
+	return Anchor{a.policy, o.checkpoint}, nil
 }
 
 // VerifyPortable checks a proof from [Proven.Portable], made under an older or
