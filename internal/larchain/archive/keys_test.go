@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"context"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
@@ -84,4 +87,36 @@ func FuzzParseKey(f *testing.F) {
 			t.Errorf("a key of %d bytes, and %v", len(key), err)
 		}
 	})
+}
+
+func TestKeysMoveOffANodeWithoutANewRootFile(t *testing.T) {
+	c := small(2)
+	c.Dir, c.Keys = t.TempDir(), SecretKeys
+	first := open(t, c)
+	check(t, first.Close())
+	var keys []ed25519.PrivateKey
+	for i := range attesters {
+		text, err := os.ReadFile(filepath.Join(c.Dir, keyFile(i)))
+		key, unread := ParseKey(text)
+		check(t, errors.Join(err, unread, os.Remove(filepath.Join(c.Dir, keyFile(i)))))
+		keys, c.Attesters = append(keys, key), append(c.Attesters, key.Public().(ed25519.PublicKey))
+	}
+	moved := open(t, c)
+	var frontier history.Frontier
+	for _, hash := range moved.headerHashes(0, 3) {
+		frontier, _ = frontier.Extend(hash)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel() // so a vote waits for nothing
+	for _, key := range keys[1:] {
+		_, err := moved.Cast(ended, frontier.Sign(larchain.ChainID, key))
+		check(t, err)
+	}
+	verifyItems(t, rootOf(first), moved, 1, 2)
+	check(t, moved.Close())
+
+	c.Attesters = nil
+	if _, err := Open(t.Context(), c); err == nil || !strings.Contains(err.Error(), "--attesters") {
+		t.Errorf("without its attesters, the folder gives %v", err)
+	}
 }

@@ -129,7 +129,10 @@ document.getElementById("lookup").onsubmit = (event) => {
   const hash = fragmentFor(input.value);
   keepPlace();
   if (hash === location.hash) reload();
-  else location.hash = hash;
+  else {
+    location.hash = hash;
+    route(); // "hashchange" comes later, and would overwrite what has been typed since
+  }
 };
 history.scrollRestoration = "manual";
 addEventListener("click", keepPlace, { capture: true });
