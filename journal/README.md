@@ -72,6 +72,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [replay-speed](replay-speed.md) | What made replay faster, pass by pass, beside geth |
 | [state-tree](state-tree.md) | The full tree is immutable, and made of Go pointers |
 | [vm-gas-and-weight](vm-gas-and-weight.md) | Ethereum's gas prices, and a separate limit on a block's weight |
+| [attesters](attesters.md) | Each replays every block, and saves its history before it signs |
 | [ledger](ledger.md) | A model beside the contracts lets a small machine start at any block |
 
 ## The gateway and the command line
