@@ -40,11 +40,12 @@ type directory struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu      sync.Mutex
-	closing bool
-	failed  bool                  // the latest fetch did, so its caller may be out of time
-	copied  [sliceCount]time.Time // zero if never
-	tried   [sliceCount]time.Time
+	mu       sync.Mutex
+	closing  bool
+	failed   bool                  // the latest fetch did
+	deadline time.Time             // of the latest fetch, or zero. Closing never waits past it
+	copied   [sliceCount]time.Time // zero if never
+	tried    [sliceCount]time.Time
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
 	heardOf []transport.Contact
 }
@@ -79,11 +80,15 @@ func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
 func (d *directory) close() {
 	d.mu.Lock()
 	d.closing = true
-	wait := d.sparse() && !d.failed
+	wait := lastCopies
+	if !d.deadline.IsZero() {
+		wait = min(wait, time.Until(d.deadline))
+	}
+	waits := d.sparse() && !d.failed && wait > 0
 	d.mu.Unlock()
 	defer d.stop()
-	if wait {
-		defer time.AfterFunc(lastCopies, d.stop).Stop()
+	if waits {
+		defer time.AfterFunc(wait, d.stop).Stop()
 	} else {
 		d.stop()
 	}
@@ -91,12 +96,17 @@ func (d *directory) close() {
 }
 
 // beforeFetch has near peers send a little of the table, if any needs it.
-func (d *directory) beforeFetch() {
+func (d *directory) beforeFetch(ctx context.Context) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.deadline, _ = ctx.Deadline()
+	stale := func(copied time.Time) bool { return time.Since(copied) > staleAfter }
+	if d.failed || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
+		return
+	}
 	guides := d.f.experience.guides()
-	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1 && !d.failed; i++ {
-		if time.Since(d.copied[i]) > staleAfter && d.claim(i) {
+	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1; i++ {
+		if stale(d.copied[i]) && d.claim(i) {
 			d.copy(i, 0, byPlace(guides, copySources))
 			if started++; !d.copied[i].IsZero() {
 				break
@@ -122,12 +132,13 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || len(met.answered)+len(entries) == 0 {
 		return
 	}
-	delay, known := linger, slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
+	delay := linger
 	if d.sparse() {
 		delay = 0
 	}
 	for i := range sliceCount {
 		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
+			known := slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
 			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
 			d.copy(i, delay, append(byPlace(known, copySources), entries...))
 		}

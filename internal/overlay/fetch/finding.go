@@ -57,9 +57,6 @@ type acquaintances struct {
 
 func (f *Fetcher) find(key item.Key) *finding {
 	shard := f.sharding().Of(key)
-	if f.directory != nil {
-		f.directory.beforeFetch()
-	}
 	return &finding{f: f, key: key, shard: shard, point: f.sharding().Point(shard)}
 }
 

@@ -60,6 +60,12 @@ type openCall struct {
 // Get finds the holders of an item and reads it. It keeps trying until ctx
 // ends, unless the item seems not to exist.
 func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
+	if err := ctx.Err(); err != nil {
+		return Result{}, fmt.Errorf("%w: none was asked (%w)", ErrUnavailable, err)
+	}
+	if f.directory != nil {
+		f.directory.beforeFetch(ctx)
+	}
 	r := &run{
 		assembly: f.newAssembly(want), start: time.Now(),
 		events: make(chan func() error, 64), calls: map[plan.CallID]*openCall{},

@@ -137,6 +137,24 @@ func TestARefusedClientDoesNotWaitForItsTable(t *testing.T) {
 	})
 }
 
+func TestAClientDoesNotWaitForItsTablePastItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 300 * time.Millisecond
+		w := newWorld(t, delayed(10*time.Millisecond), 5, listItem(0, 10))
+		w.place(0, w.peers)
+		c, start := w.client(), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
+		for _, p := range w.peers {
+			p.ep.Close()
+		}
+		if c.Close(); err != nil || time.Since(start) > timeout {
+			t.Errorf("the client ended after %v of simulated time, with %v", time.Since(start), err)
+		}
+	})
+}
+
 // With a wrong root file every peer that answers seems to lie. Once they are banned, only the dead are left to ask.
 func TestTheDeadDoNotHideThatEveryoneElseIsBanned(t *testing.T) {
 	for _, dead := range []int{1, 0} {
