@@ -20,7 +20,11 @@ func Map[In, Out any](ctx context.Context, inputs iter.Seq[In], window int, f fu
 		var queue []chan Out
 		for in := range inputs {
 			result := make(chan Out, 1)
-			running.Go(func() { result <- f(ctx, in) })
+			if ctx.Err() == nil {
+				running.Go(func() { result <- f(ctx, in) })
+			} else {
+				result <- f(ctx, in) // it has nothing to wait for, and on a busy machine each hand-over takes milliseconds
+			}
 			if queue = append(queue, result); len(queue) < window {
 				continue
 			}
