@@ -30,9 +30,9 @@ type Config struct {
 
 	// Key is the peer's identity. If nil, it is [Identity] of FS.
 	Key ed25519.PrivateKey
-	// Known is other peers, with which the table starts, and Place where this one is among them.
-	Known []hint.Entry
-	Place hint.Place
+	// Known is other peers, with which the table starts, and Measured has this one's place among them, and its uplink.
+	Known    []hint.Entry
+	Measured hint.Hint
 	// Advertise is where others reach the peer, if not where its packets come from.
 	Advertise netip.AddrPort
 	// Forward, if not nil, is kept once others have seen the peer at an address on

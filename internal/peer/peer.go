@@ -117,6 +117,7 @@ func (p *Peer) run(cfg Config) {
 		OnSend:        sent.Record,
 		Key:           cfg.Key,
 		UploadLimit:   int(cfg.UploadLimit),
+		LineSpeed:     cfg.Measured.Uplink.Bytes(),
 		DownloadLimit: int(cfg.DownloadLimit),
 		MaxTransfers:  cfg.MaxTransfers,
 		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
@@ -135,7 +136,7 @@ func (p *Peer) run(cfg Config) {
 		Table:         p.table,
 		Bootstrap:     cfg.Root.Bootstrap,
 		Known:         addressbook.Load(p.folder),
-		Place:         cfg.Place,
+		Place:         cfg.Measured.Place,
 		Uplink:        p.endpoint.LineSpeed,
 		Sent:          sent,
 		Local:         localAddrs(p.bound.Addr()),

@@ -152,7 +152,7 @@ func (f *Fleet) Introduce(peers []int, describe func([]transport.Contact) []hint
 	entries := describe(contacts)
 	known := slices.SortedFunc(slices.Values(entries), func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) }) // which a table takes in quickest
 	for i, peer := range peers {
-		f.members[peer].spec.Known, f.members[peer].spec.Place = known, entries[i].Place
+		f.members[peer].spec.Known, f.members[peer].spec.Measured = known, entries[i].Hint
 	}
 	return entries
 }

@@ -31,8 +31,8 @@ type Spec struct {
 	Key   ed25519.PrivateKey
 	Root  []byte // the root file
 	// Known fills its table at the start, which spares a large simulation the join.
-	Known []hint.Entry `json:"-"`
-	Place hint.Place   `json:"-"`
+	Known    []hint.Entry `json:"-"`
+	Measured hint.Hint    `json:"-"`
 	Conduct
 }
 
@@ -98,7 +98,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Place: spec.Place, NoMirrors: spec.NoMirrors, Logger: log,
+		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

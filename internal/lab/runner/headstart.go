@@ -44,7 +44,7 @@ func (r *run) headStart(ctx context.Context) error {
 	for _, peer := range reachable {
 		group.Go(func() error { return r.fill(ctx, sim.Folder(peer), r.plan.Cast[peer].Capacity, holdings[peer]) })
 	}
-	r.setWeather(unlimited)
+	r.setWeather(limited) // nothing is left to copy, and the peers go on measuring their lines
 	first := r.fleet.All()[:r.plan.Peers]
 	if err := errors.Join(group.Wait(), r.fleet.Start(first, r.root().Marshal())); err != nil {
 		return err

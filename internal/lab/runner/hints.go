@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,7 +18,8 @@ import (
 
 // SettledHints returns the hints that a settled network would have of some peers.
 // Places come from the product's own fitting, over noisy round trips and among
-// liars. No uplink has been measured, and nobody keeps mirrors yet.
+// liars. An uplink is as clients would have reported it: no faster than their own
+// lines, and out by a fifth or so. Nobody keeps mirrors yet.
 func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hint.Entry {
 	// The founders settle on a frame, and the others join it as newcomers do.
 	const founders, foundersPasses, newcomersPasses, timed, meanQueue = 400, 16, 6, 96, time.Millisecond
@@ -72,6 +74,11 @@ func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hin
 	// Audits have found those that fail them, and one neighbour has timed each peer.
 	for i := range entries {
 		j := random.IntN(len(peers))
+		if !dishonest.Boasts(behaviour(i)) {
+			const spread = 0.2
+			rate := min(model.AccessOf(contacts[i].Addr, netsim.Peer).Up, model.AccessOf(contacts[i].Addr, netsim.Client).Down)
+			entries[i].Uplink = hint.SpeedOf(int(float64(rate/8) * math.Exp(spread*random.NormFloat64())))
+		}
 		entries[i].Failing = !behaviour(i).PassesAudits() || j != i && trackers[j].Contradicts(hint.Sample{Place: entries[i].Place, RTT: rtt(i, j)})
 	}
 	return entries

@@ -102,9 +102,8 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 // once it has answered a ping, and so does a peer that has been dropped.
 func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
 	var near []hint.Entry
-	neighbours := m.neighbours()
 	m.mu.Lock()
-	m.weigh(home, neighbours, contacts)
+	m.weigh(home, contacts)
 	far := make([]hint.Entry, 0, len(contacts))
 	for c, p := range m.peers {
 		if p.state == live && s.Contains(c.ID) {
@@ -145,12 +144,17 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) ne
 	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
 		sources = append(sources[:min(len(sources), maxSources-1)], witness)
 	}
-	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []hint.Entry) bool { return m.vet(ctx, c, home, s, answer) })
+	var disputed []transport.Contact
+	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []hint.Entry) bool {
+		disputed = append(disputed, m.disputed(answer)...)
+		return m.vet(ctx, c, home, s, answer)
+	})
 	if !ok {
 		return news{}
 	}
 	believed := m.table.EntriesIn(s)
 	m.learn(home, s, append(contacts, m.overlooked(ctx, c, home, contacts, believed)...), m.table.ReplaceEntries)
+	m.inquire(ctx, c, slices.DeleteFunc(disputed, func(c transport.Contact) bool { return !home.Contains(c.ID) }))
 	now := m.table.EntriesIn(s)
 	known := shared(now, believed)
 	same, _ := compareHints(now, believed)
@@ -206,8 +210,9 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
 	return sum, true
 }
 
-// copyNext refreshes two slices. One is as large as a home slice and near it, and comes from
-// a peer that knows it at first hand. The other is a whole district, from one of its members.
+// copyNext refreshes three slices. One is the home slice, whose members so pool what their
+// audits have found, since each audits only a few of the others. One is as large as a home slice and near it, and comes from
+// a peer that knows it at first hand. The last is a whole district, from one of its members.
 func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool) {
 	home, size := m.home(), m.size.Load()
 	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
@@ -215,6 +220,9 @@ func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool
 	due := []wire.Slice{wire.SliceOf(district.Prefix|turn<<(64-narrow)<<wide>>wide, narrow)}
 	if far := wire.SliceOf(turn<<(64-wide), wide); far != district {
 		due = append(due, far)
+	}
+	if due[0] != home {
+		due = append(due, home)
 	}
 	for _, s := range due {
 		brought := m.copySlice(ctx, c, home, s)

@@ -22,9 +22,9 @@ type hints struct {
 	own, published hint.Hint
 	// findings holds what this peer has itself found of others.
 	findings *recent.Map[transport.Contact, finding]
-	// These bound the pings that publish a change, and those that check a doubtful round trip or hint.
-	publishing, checking *rate.Limiter
-	landmarks            landmarks
+	// These bound the pings that publish a change, those that check a doubtful round trip or hint, and the calls to witnesses.
+	publishing, checking, inquiring *rate.Limiter
+	landmarks                       landmarks
 	// surprise is a running share of the answers that showed a new place or a changed path.
 	surprise float64
 }
@@ -37,12 +37,20 @@ type finding struct {
 
 const findingLife = 10 * time.Minute
 
-func newHints(place hint.Place) hints {
-	own := hint.Hint{Place: place, Settled: true}
+func newHints(cfg MemberConfig) hints {
+	own := hint.Hint{Place: cfg.Place, Uplink: cfg.uplink(), Settled: true}
 	return hints{
 		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
+		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize),
 	}
+}
+
+func (cfg MemberConfig) uplink() hint.Speed {
+	if cfg.Uplink == nil {
+		return 0
+	}
+	return hint.SpeedOf(cfg.Uplink())
 }
 
 // Hint returns what this peer says of itself.
@@ -73,11 +81,7 @@ func (m *Member) SetFailing(c transport.Contact, failing bool) {
 
 // publish tells the home slice of a change in this peer's hint.
 func (m *Member) publish() {
-	speed := hint.Speed(0)
-	if m.cfg.Uplink != nil {
-		speed = hint.SpeedOf(m.cfg.Uplink())
-	}
-	home := m.table.In(m.home())
+	speed, home := m.cfg.uplink(), m.table.In(m.home())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if old := m.own.Uplink; old == 0 || max(speed, old)-min(speed, old) > 1 { // not at every rounding
@@ -130,7 +134,7 @@ const mostSurprise = 1.0 / 3
 // described takes in a peer's word on itself. Others' word that it fails stands until it has moved.
 func (m *Member) described(p *peer, said hint.Hint) {
 	held := m.table.Hint(p.Contact)
-	said.Place = cmp.Or(said.Place, held.Place) // one that has restarted is where it was
+	said.Place, said.Uplink = cmp.Or(said.Place, held.Place), cmp.Or(said.Uplink, held.Uplink) // one that has restarted is as it was
 	p.said = said
 	m.table.SetHint(p.Contact, m.judged(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
 }
@@ -153,14 +157,14 @@ func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hin
 
 // weigh puts what this peer knows at first hand in place of the hints in a copy. A
 // peer of which the copy says otherwise is pinged, in case its last word was missed.
-func (m *Member) weigh(home wire.Slice, neighbours []transport.Contact, copied []hint.Entry) {
+func (m *Member) weigh(home wire.Slice, copied []hint.Entry) {
 	for i, e := range copied {
 		if e.Hint == (hint.Hint{}) {
 			continue
 		}
 		h, hearsay := e.Hint, e.Failing
 		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || time.Since(p.heard) < round) {
-			h, hearsay = p.said, hearsay && !slices.Contains(neighbours, e.Contact)
+			h = p.said
 			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(p.heard) > round && m.checking.Allow() {
 				m.pingIfEasy(e.Contact)
 			}

@@ -92,7 +92,7 @@ func NewMember(cfg MemberConfig) *Member {
 		dials:   rate.NewLimiter(dialsASecond, dialBurst),
 		alarms:  rate.NewLimiter(rate.Every(alarmEvery), 2),
 		flows:   rate.NewLimiter(newFlows, newFlows),
-		hints:   newHints(cfg.Place),
+		hints:   newHints(cfg),
 		callers: recent.New[transport.Contact, time.Time](callersKept),
 	}
 	m.roster = roster{

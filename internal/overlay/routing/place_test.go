@@ -112,11 +112,11 @@ func TestStandingSpreads(t *testing.T) {
 		mirror, failing := nodes[10], nodes[11]
 		mirror.member.SetStanding(true, true)
 		for _, p := range nodes {
-			if slices.Contains(failing.table.Nearest(uint64(failing.ID), 16), p.Contact) {
+			if slices.Contains(failing.table.Nearest(uint64(failing.ID), 8), p.Contact) {
 				p.member.SetFailing(failing.Contact, true)
 			}
 		}
-		time.Sleep(4 * time.Minute)
+		time.Sleep(2 * time.Minute)
 		mirrors, fails := 0, 0
 		for _, p := range nodes {
 			if p.table.Hint(mirror.Contact).Mirrors {
@@ -126,7 +126,7 @@ func TestStandingSpreads(t *testing.T) {
 				fails++
 			}
 		}
-		if t.Logf("%d know of the mirror, and %d of the failure", mirrors, fails); mirrors < 95 || fails < 70 {
+		if t.Logf("%d know of the mirror, and %d of the failure", mirrors, fails); mirrors < 95 || fails < 95 {
 			t.Fail()
 		}
 	})

@@ -40,6 +40,8 @@ type Config struct {
 	Handler Handler
 	// UploadLimit caps all that is sent, in bytes a second. Zero is no cap.
 	UploadLimit int
+	// LineSpeed is what [Endpoint.LineSpeed] has been, if that is known at the start.
+	LineSpeed int
 	// DownloadLimit caps the replies to its own calls, in bytes a second. Zero is no cap.
 	DownloadLimit int
 	// MaxTransfers caps the requests that are being answered at once. Zero means 256.

@@ -157,6 +157,9 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 	if s.window.front <= s.request.window && seq >= s.request.window {
 		s.speed, s.run = s.runSpeed(), Progress{} // the peer may have waited for a pull
 	}
+	if now.Sub(s.run.Last) > max(s.session.rtt/2, timerSlack) { // a wait for lost pieces is not the line's speed
+		s.speed = max(s.speed, s.runSpeed())
+	}
 	s.window.arrived(seq, now.Add(-s.session.rtt/2))
 	if s.pieces[seq] = payload; seq < s.bought {
 		s.e.payer.arrived(now)

@@ -97,13 +97,13 @@ type sender struct {
 	free, backgroundFree time.Time
 }
 
-func newSender(limit int) sender {
+func newSender(cfg Config) sender {
 	return sender{
 		began:    time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
 		wake:     make(chan struct{}, 1),
 		timer:    time.NewTimer(keepReply),
 		usage:    recent.New[netip.Prefix, usage](defaultMaxTransfers),
-		link:     newUplink(limit),
+		link:     newUplink(cfg.UploadLimit, cfg.LineSpeed),
 		courtesy: newCourtesy(),
 	}
 }
@@ -133,7 +133,8 @@ func (s *sender) report(caller netip.Addr, t *transfer, f feedback, now time.Tim
 	}
 	t.sample = sample{}
 	if !m.heldBack {
-		s.link.report(f.speed, timeFor(m.pieces*dataPayload, f.speed)*7/8 < m.end.Sub(m.start))
+		// Repeats stretch a sample, and pieces that overflowed a queue did not keep up.
+		s.link.report(f.speed, t.repeated*8 < t.sent && timeFor(m.pieces*dataPayload, f.speed)*7/8 < m.end.Sub(m.start))
 	}
 }
 

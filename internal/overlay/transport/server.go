@@ -72,7 +72,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		small:     newPool(smallMemory),
 		large:     newPool(largeMemory),
 		queue:     queue{wake: make(chan struct{}, 1)},
-		sender:    newSender(cfg.UploadLimit),
+		sender:    newSender(cfg),
 	}
 }
 

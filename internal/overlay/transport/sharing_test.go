@@ -145,6 +145,22 @@ func TestSlowUplinkIsLearnedFromStrangers(t *testing.T) {
 	})
 }
 
+func TestALineThatSlowsIsSoonMeasuredAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, slow = 150_000, 10_000_000 / 8
+		path := netsim.Path{Delay: 30 * time.Millisecond}
+		n := netsim.New(link(10, path), 1)
+		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent), LineSpeed: 100 * slow}, nil)
+		for i := range 2 {
+			fetchAndCompare(t, start(t, n, callerAddr(i), transport.Config{}, nil), transport.Contact{ID: server.ID(), Addr: serverAddr}, size)
+			time.Sleep(time.Second)
+		}
+		if got := server.LineSpeed(); got < slow*3/4 || got > slow*5/4 {
+			t.Errorf("after two replies on a line of %d bytes a second, it is taken for %d", slow, got)
+		}
+	})
+}
+
 // A tunnel that has been idle holds packets back until it is set up again.
 func TestLateFirstPacketsCauseNoStorm(t *testing.T) {
 	for _, hold := range []time.Duration{time.Second, 3 * time.Second, 4500 * time.Millisecond} {

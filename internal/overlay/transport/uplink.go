@@ -17,6 +17,10 @@ const (
 	leastCeiling = 1_000_000 / 8
 )
 
+// Two reports in a row of under one in steepFall of the estimate show that it is of another
+// line, or of callers next door. A caller that shares its line among senders sees a half or a third.
+const steepFall = 4
+
 // An uplink estimates the speed of the endpoint's own link, from the speeds at
 // which callers say that replies arrived. Pacing near that speed keeps the queue
 // here, where it can be ranked, and not in a router, where it is dropped.
@@ -36,12 +40,18 @@ type uplink struct {
 	losers  [2]netip.Addr // the last callers to lose much
 }
 
-func newUplink(limit int) uplink {
+// newUplink takes a limit and an earlier measurement, either of which may be zero.
+func newUplink(limit, measured int) uplink {
 	if limit <= 0 {
 		limit = math.MaxInt32
 	}
 	limit = max(limit-limit/8, 1) // the rest is for requests and short replies
-	return uplink{limit: limit, speed: min(limit, assumedSpeed), tally: tally{start: time.Now()}}
+	u := uplink{limit: limit, speed: min(limit, assumedSpeed), tally: tally{start: time.Now()}}
+	if measured > 0 {
+		u.report(measured, false)
+		u.report(measured, false)
+	}
+	return u
 }
 
 // report takes the second best of the last reports: a slow caller or a single
@@ -53,10 +63,18 @@ func (u *uplink) report(arrived int, keptUp bool) {
 	if u.probe = 0; keptUp {
 		u.probe = max(pace, int(min(2*int64(min(arrived, pace)), int64(u.limit))))
 	}
-	if u.count == 0 {
+	switch {
+	case u.count == 0:
 		u.ceiling = 0
-	} else if keptUp {
+	case keptUp && arrived < u.speed/2:
+		return // it does not bear the estimate out, and must not keep an old one alive
+	case keptUp:
 		speed = max(arrived, u.speed)
+	}
+	if last := u.reports[(u.count+len(u.reports)-1)%len(u.reports)]; u.count > 0 && max(speed, last) < u.speed/steepFall {
+		for i := range u.reports {
+			u.reports[i] = min(u.reports[i], max(speed, last))
+		}
 	}
 	u.reports[u.count%len(u.reports)] = speed
 	u.count++
