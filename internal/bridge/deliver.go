@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -37,7 +38,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		out.receipt = p.keep(ctx, o, result.Receipt)
 	}
 	loaded := time.Since(o.began) > minPatience
-	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && send(ctx, p.answered, o) {
+	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec)

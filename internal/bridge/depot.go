@@ -37,7 +37,7 @@ type depot struct {
 
 func newDepot(b *Bridge) *depot {
 	d := &depot{
-		Bridge: b, receiver: admit.NewReceiver(b.log, b.cfg.Verifier), arrivals: make(chan []*lot),
+		Bridge: b, receiver: admit.NewReceiver(b.log, b.cfg.Verifier, b.packer.blob), arrivals: make(chan []*lot),
 		memory: semaphore.NewWeighted(maxWave), change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
 	}
 	for i, partner := range b.cfg.Partners {
@@ -51,7 +51,7 @@ func newDepot(b *Bridge) *depot {
 // gather has lots placed with the next wave.
 func (d *depot) gather(ctx context.Context, lots []*lot) {
 	if len(lots) > 0 {
-		send(ctx, d.arrivals, lots)
+		beat.Send(ctx, d.arrivals, lots)
 	}
 }
 
@@ -75,7 +75,7 @@ func (d *depot) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		send(ctx, d.placer.arrivals, w.lots)
+		beat.Send(ctx, d.placer.arrivals, w.lots)
 		w, due = d.newWave(backfill), nil
 	}
 }
@@ -117,7 +117,7 @@ func (d *depot) place(ctx context.Context, items []item.Verified, room *int64) (
 		w.add(rec, ticket{parcel, weight})
 		*room -= weight
 	}
-	if !send(ctx, d.arrivals, w.lots) {
+	if !beat.Send(ctx, d.arrivals, w.lots) {
 		*room += w.weight
 		return nil, ctx.Err()
 	}

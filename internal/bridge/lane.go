@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/pipeline"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -122,7 +124,7 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 	if l.shuffler != nil && l.priority == backfill {
 		l.shuffler.deal(ctx, w.lots)
 	} else {
-		send(ctx, l.placer.arrivals, w.lots)
+		beat.Send(ctx, l.placer.arrivals, w.lots)
 	}
 	return ctx.Err()
 }
@@ -178,15 +180,25 @@ type packer struct {
 
 func newPacker() *packer { return &packer{packed: recent.New[item.BlobHash, item.PackedBlob](2048)} }
 
-func (p *packer) pack(blob item.Blob) item.PackedBlob {
+var errNotPacked = errors.New("the blob has not been packed lately")
+
+func (p *packer) blob(hash item.BlobHash) (item.PackedBlob, error) {
 	p.mu.Lock()
-	packed, ok := p.packed.Get(blob.Hash())
-	p.mu.Unlock()
-	if !ok {
+	defer p.mu.Unlock()
+	if packed, ok := p.packed.Get(hash); ok {
+		return packed, nil
+	}
+	return item.PackedBlob{}, errNotPacked
+}
+
+func (p *packer) pack(blob item.Blob) item.PackedBlob {
+	packed, err := p.blob(blob.Hash())
+	if err != nil {
 		packed = blob.Pack()
+		packed.Packed = slices.Clone(packed.Packed) // or it would keep the reply that it came in
 		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.packed.Put(blob.Hash(), packed)
-		p.mu.Unlock()
 	}
 	return packed
 }

@@ -78,7 +78,7 @@ func (p *placer) run(ctx context.Context) error {
 		speed, _ := p.endpoint.Load()
 		do := pl.take(min(max(int(float64(speed)*uplinkQueue.Seconds()), offersPerPeer*admit.BatchBytes), 2*minWave))
 		for _, o := range do.offers {
-			couriers.Go(func() { send(ctx, p.outcomes, p.deliver(ctx, o)) })
+			couriers.Go(func() { beat.Send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
 		for _, l := range do.stored {
 			quorum := l.quorum()
@@ -107,15 +107,5 @@ func (p *placer) report(stuck shortage) {
 	p.vitals.update(func(v *vitals) { v.stuck = stuck })
 	if stuck.state != "" {
 		p.warner.warn("waiting for more peers to take an item", "why", stuck.advice)
-	}
-}
-
-// send delivers a value unless ctx ends first, and reports whether it did.
-func send[T any](ctx context.Context, to chan<- T, value T) bool {
-	select {
-	case to <- value:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

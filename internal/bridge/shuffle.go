@@ -75,7 +75,7 @@ func (s *shuffler) deal(ctx context.Context, lots []*lot) {
 	s.tasks.Go(func() {
 		s.depot.gather(ctx, own)
 		for _, p := range parcels {
-			if send(ctx, s.slots, struct{}{}) {
+			if beat.Send(ctx, s.slots, struct{}{}) {
 				s.tasks.Go(func() {
 					left := s.handOver(ctx, p)
 					<-s.slots
@@ -185,7 +185,7 @@ func (s *shuffler) farewell(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for i, partner := range s.cfg.Partners {
-		if i != s.cfg.Self && !s.failed[i].Load() && send(ctx, s.slots, struct{}{}) {
+		if i != s.cfg.Self && !s.failed[i].Load() && beat.Send(ctx, s.slots, struct{}{}) {
 			calls.Go(func() {
 				defer func() { <-s.slots }()
 				// A partner that misses this only waits longer before it exits.

@@ -2,6 +2,7 @@ package bridge_test
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -101,7 +102,7 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomic.Int32) {
 	var (
 		log      = historydisk.Open(n.root, disktest.NewMem())
-		receiver = admit.NewReceiver(log, bundle.Verifier{})
+		receiver = admit.NewReceiver(log, bundle.Verifier{}, func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errors.ErrUnsupported })
 		sender   = admit.NewSender(n.root.ChainID, log)
 		mux      wire.Mux
 		endpoint atomic.Pointer[transport.Endpoint]

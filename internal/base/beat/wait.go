@@ -25,3 +25,13 @@ func Signal(wake chan<- struct{}) {
 	default:
 	}
 }
+
+// Send delivers a value unless ctx ends first, and reports whether it did.
+func Send[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

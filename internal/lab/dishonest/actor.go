@@ -161,7 +161,7 @@ func dripShort(ctx context.Context, x exchange) []byte {
 func withhold(x exchange) []byte {
 	switch {
 	case isPull(x.kind()):
-		return wire.NewItemWriter(nil).Bytes()
+		return wire.NewItemWriter().Bytes()
 	case x.reads(wire.StatusParts) || x.reads(wire.StatusOffer):
 		return wire.Answer{Status: wire.StatusNotHere}.Encode()
 	}

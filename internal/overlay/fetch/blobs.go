@@ -42,6 +42,17 @@ func (c *BlobCache) Best(n int) []item.Blob {
 	return blobs
 }
 
+func (c *BlobCache) find(hash item.BlobHash) (item.Blob, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.entries {
+		if c.entries[i].Hash() == hash {
+			return c.entries[i].Blob, true
+		}
+	}
+	return item.Blob{}, false
+}
+
 // Used records the blobs of one fetch.
 func (c *BlobCache) Used(blobs []item.Blob) {
 	if len(blobs) == 0 || c.limit == 0 {

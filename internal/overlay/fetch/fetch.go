@@ -56,8 +56,8 @@ type Fetcher struct {
 	blobs      *BlobCache
 	experience *experience
 	bans       *bans
-	sharers    atomic.Int32  // searches for bundles, which share the line
-	checking   chan struct{} // has a value for each item of a batch that is being verified
+	sharers    atomic.Int32 // searches for bundles, which share the line
+	puller     *Puller
 
 	mu     sync.Mutex
 	anchor history.Anchor
@@ -77,7 +77,7 @@ func New(cfg Config) *Fetcher {
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
 	f.onward = recent.New[item.Key, []hint.Entry](onwardKept)
-	f.checking = make(chan struct{}, parallelChecks)
+	f.puller = NewPuller(cfg.Log, cfg.Verifier, f.blobs)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
 		f.directory = newDirectory(f)

@@ -11,130 +11,206 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// parallelChecks is how many items all batches and audits together replay at once. A replay
-// takes several times its item's size, and a peer has no more processors.
+// parallelChecks is how many items a [Puller] replays at once. A replay takes
+// several times its item's size, and a peer has no more processors.
 const parallelChecks = 2
 
 // A BlobSource returns a blob from a node's disk. Any error counts as not having it.
 type BlobSource func(item.BlobHash) (item.PackedBlob, error)
 
-// A Batch is a request whose reply comes from wire.NewNamingWriter.
+// A Pace is the least that a source must send in each spell, of whole seconds, that it is waited for. The zero Pace is none.
+type Pace struct {
+	Bytes int64
+	Spell time.Duration
+}
+
+// A Batch is a request whose reply comes from a [wire.ItemWriter].
 type Batch struct {
-	Request []byte
-	// LeastSpeed, if not zero, ends the batch after a minute in which fewer bytes a second have come.
-	LeastSpeed int
+	// Ask has the request, and perhaps its class and limit.
+	Ask  transport.Ask
+	Pace Pace
 	// Received, if not nil, has the bytes of the reply and its blobs added to it each second.
 	Received *atomic.Int64
 	// Stored has the blobs that need not be asked for.
 	Stored BlobSource
+	// Swell, if not nil, is called before the blobs take more memory than a usual batch's. It may wait, and returns the pace for the rest.
+	Swell func(context.Context) (Pace, error)
 	// Wanted, if not nil, chooses the items that are worth checking.
 	Wanted func(item.Key) bool
 	// Each takes every item that passes. Its error ends the batch.
 	Each func(item.Verified) error
 }
 
-// Items reads a batch from one peer, and checks each item against the node's
-// log as it arrives. A lie ends the batch with item.ErrInvalid and bans the
-// peer. Items that the log cannot judge yet are passed over, and then the
-// error is history.ErrBehind. A peer may send fewer items than it was asked for.
-func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) error {
+// A Puller reads batches of whole items, for repair and for a bridge's offers. It is safe for concurrent use.
+type Puller struct {
+	log      *history.Log
+	verifier item.Verifier
+	blobs    *BlobCache
+	checking chan struct{} // has a value for each item that is being verified
+}
+
+// NewPuller returns a puller that checks items against a log, and keeps the most used blobs unpacked in a cache.
+func NewPuller(log *history.Log, verifier item.Verifier, blobs *BlobCache) *Puller {
+	return &Puller{log, verifier, blobs, make(chan struct{}, parallelChecks)}
+}
+
+// Verify checks one item.
+func (p *Puller) Verify(it item.Item, stub history.Stub) (item.Verified, error) {
+	header, err := p.log.Check(it.Block, stub)
+	if err != nil {
+		return item.Verified{}, err
+	}
+	p.checking <- struct{}{}
+	defer func() { <-p.checking }()
+	return item.Verify(p.verifier, it.Key, header, it.Parts)
+}
+
+// A Source begins calls to one node.
+type Source func(context.Context, transport.Ask) (*transport.Stream, error)
+
+// Items reads a batch, and checks each item as it arrives. Items that the log cannot judge
+// yet are passed over, and then the error is history.ErrBehind. A source may send fewer
+// items than it was asked for.
+func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
 	defer cancel()
-	stream, err := f.open(ctx, from, transport.Ask{Body: b.Request, Buffer: transport.MaxReply})
+	b.Ask.Buffer = transport.MaxReply // it goes on arriving while the blobs are asked for
+	stream, err := source(ctx, b.Ask)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	var blobBytes atomic.Int64
-	watcher.Go(func() {
-		b.watch(ctx, func() int64 { return int64(stream.Progress().Received) + blobBytes.Load() })
-		cancel()
-	})
-	// judge bans the sender if err is a lie.
-	judge := func(err error) error {
-		if !IsLie(err) {
-			return err
-		}
-		liar, key := stream.Peer()
-		f.Ban(ctx, liar, key, err)
-		return fmt.Errorf("%w from %v: %w", item.ErrInvalid, liar, err)
-	}
+	pull := &pull{Batch: b, source: source, stream: stream, cache: p.blobs}
+	defer pull.watch(cancel)()
 	reply := bufio.NewReader(stream)
 	names, err := wire.ReadNames(reply)
 	if errors.Is(err, io.EOF) {
 		return nil
 	} else if err != nil {
-		return judge(err)
+		return err
 	}
-	// The rest of the reply goes on arriving meanwhile.
-	sender, _ := stream.Peer()
 	// If some blobs do not come, the items before them are still taken, so the next pull needs fewer.
-	blobs, short := f.named(ctx, sender, names, b.Stored, &blobBytes)
+	blobs, short := pull.named(ctx, names)
 	if IsLie(short) {
-		return judge(short)
+		return short
 	}
 	var behind error
 	for items := wire.NewItemReader(reply, blobs); ; {
+		pull.working.Store(false)
 		it, stub, err := items.Next()
-		if errors.Is(err, io.EOF) {
+		pull.working.Store(true)
+		switch {
+		case errors.Is(err, io.EOF):
 			return behind
-		}
-		if err == nil && b.Wanted != nil && !b.Wanted(it.Key) {
+		case err != nil:
+			return err
+		case b.Wanted != nil && !b.Wanted(it.Key):
 			continue
-		}
-		if short != nil && slices.ContainsFunc(it.Parts, lacksBlob) {
+		case slices.ContainsFunc(it.Parts, lacksBlob):
 			return short
 		}
-		var verified item.Verified
-		if err == nil {
-			verified, err = f.verify(it, stub)
-		}
-		switch {
-		case errors.Is(err, history.ErrBehind):
+		verified, err := p.Verify(it, stub)
+		if errors.Is(err, history.ErrBehind) {
 			behind = err
-		case err != nil:
-			return judge(err)
-		default:
-			if err := b.Each(verified); err != nil {
-				return err
-			}
+			continue
+		} else if err != nil {
+			return err
+		}
+		p.blobs.Used(bareBlobs(it))
+		if err := b.Each(verified); err != nil {
+			return err
 		}
 	}
 }
 
-// watch passes on what has been received. It returns after a minute that was too slow, or when ctx ends.
-func (b Batch) watch(ctx context.Context, received func() int64) {
-	const minute = 60
-	var last, minuteAgo int64
-	for second := 1; beat.Sleep(ctx, time.Second) == nil; second++ {
-		now := received()
-		if b.Received != nil {
-			b.Received.Add(now - last)
+func bareBlobs(it item.Item) (blobs []item.Blob) {
+	for _, part := range it.Parts {
+		for _, blob := range part.Blobs {
+			blobs = append(blobs, blob.Bare())
 		}
-		if last = now; second%minute == 0 {
-			if now-minuteAgo < int64(b.LeastSpeed)*minute {
-				return
+	}
+	return blobs
+}
+
+// A pull is a batch that is being read.
+type pull struct {
+	Batch
+	source Source
+	stream *transport.Stream
+	cache  *BlobCache
+	// blobBytes counts the replies with blobs that have ended, and asking is the one that has not, or nil.
+	blobBytes atomic.Int64
+	asking    atomic.Pointer[transport.Stream]
+	// working says that the reader is not waiting for the source, so that time does not count against its pace.
+	working atomic.Bool
+
+	mu sync.Mutex // guards Pace, and the watch
+}
+
+// watch passes on what has been received each second, and calls giveUp after a spell that was too slow.
+func (p *pull) watch(giveUp func()) (stop func()) {
+	var (
+		timer        *time.Timer // nil once stopped
+		waited       time.Duration
+		last, before int64 // the bytes at the last second, and at the start of the spell
+	)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	timer = time.AfterFunc(time.Second, func() {
+
+		now := int64(p.stream.Progress().Received) + p.blobBytes.Load()
+		if asking := p.asking.Load(); asking != nil {
+			now += int64(asking.Progress().Received)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if timer == nil {
+			return
+		}
+		timer.Reset(time.Second)
+		if now = max(now, last); p.Received != nil {
+			p.Received.Add(now - last)
+		}
+		if last = now; !p.working.Load() {
+			waited += time.Second
+		}
+		if waited >= p.Pace.Spell {
+			if now-before < p.Pace.Bytes {
+				giveUp()
 			}
-			minuteAgo = now
+			waited, before = 0, now
 		}
+	})
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		timer.Stop()
+		timer = nil
 	}
 }
 
-func (f *Fetcher) verify(it item.Item, stub history.Stub) (item.Verified, error) {
-	header, err := f.cfg.Log.Check(it.Block, stub)
-	if err != nil {
-		return item.Verified{}, err
+// Items is [Puller.Items] from a peer that is not banned. A lie ends the batch with item.ErrInvalid and bans the peer.
+func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) error {
+	var first *transport.Stream
+	err := f.puller.Items(ctx, func(ctx context.Context, ask transport.Ask) (stream *transport.Stream, err error) {
+		if first != nil { // only the key that named the blobs may answer for them
+			from, ask.Key = first.Peer()
+		}
+		if stream, err = f.open(ctx, from, ask); first == nil {
+			first = stream
+		}
+		return stream, err
+	}, b)
+	if !IsLie(err) {
+		return err
 	}
-	f.checking <- struct{}{}
-	defer func() { <-f.checking }()
-	return item.Verify(f.cfg.Verifier, it.Key, header, it.Parts)
+	liar, key := first.Peer()
+	f.Ban(ctx, liar, key, err)
+	return fmt.Errorf("%w from %v: %w", item.ErrInvalid, liar, err)
 }

@@ -66,7 +66,7 @@ func (s *batchSource) Serve(_ context.Context, req transport.Request) transport.
 
 // pullBatch reads the world's items, in the form sent, from a source.
 func (w *world) pullBatch(source *batchSource, stored shelf, sent ...item.Item) (got []item.Item, banned bool, err error) {
-	writer := wire.NewNamingWriter()
+	writer := wire.NewItemWriter()
 	for _, it := range sent {
 		header, err := w.log.Header(it.Block)
 		if err != nil {
@@ -84,7 +84,7 @@ func (w *world) pullBatch(source *batchSource, stored shelf, sent ...item.Item) 
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: ours, Verifier: listVerifier{}, Table: w.peers[0].table, Log: w.log})
 	ctx, cancel := context.WithTimeout(w.t.Context(), 30*time.Second)
 	defer cancel()
-	err = f.Items(ctx, from, fetch.Batch{Request: []byte{0xff}, Stored: stored.get, Each: func(v item.Verified) error {
+	err = f.Items(ctx, from, fetch.Batch{Ask: transport.Ask{Body: []byte{0xff}}, Stored: stored.get, Each: func(v item.Verified) error {
 		got = append(got, v.Item())
 		return nil
 	}})

@@ -10,9 +10,9 @@ import (
 
 const (
 	// MaxNamed bounds the blobs that a batch names in place of sending them.
-	MaxNamed = 256
-	// MaxBlobsAsked is the most hashes in one [Blobs], as many as fit a datagram.
-	MaxBlobsAsked = 36
+	MaxNamed = 4096
+	// MaxBlobsAsked is the most hashes in one [Blobs], as many as fit a datagram beside a ticket.
+	MaxBlobsAsked = 35
 	// The reply to one ends with the blob that takes it to fullBlobReply.
 	fullBlobReply = 128 << 10
 	// MaxBlobReply bounds that reply.
@@ -35,7 +35,7 @@ func readHashes(r *codec.Reader, most int) ([]item.BlobHash, error) {
 	return hashes, r.Finish()
 }
 
-// ReadNames reads the start of what [NewNamingWriter] wrote: the blobs that
+// ReadNames reads the start of what an [ItemWriter] wrote: the blobs that
 // [NewItemReader] needs for the rest. An empty reply gives io.EOF.
 func ReadNames(r *bufio.Reader) ([]item.BlobHash, error) {
 	frame, err := ReadFrame(r)
@@ -76,7 +76,7 @@ func (q Blobs) DecodeReply(reply []byte) ([]item.Blob, error) {
 	var blobs []item.Blob
 	r := codec.NewReader(reply)
 	for r.Len() > 0 && len(blobs) < len(q) {
-		blob, err := item.Unpack(r.Bytes())
+		blob, err := item.UnpackToKeep(r.Bytes())
 		if err != nil {
 			return nil, err
 		}

@@ -52,10 +52,6 @@ func frameSize(data int, blobs []item.PackedBlob, packed func(item.PackedBlob) i
 // DecodePart reads one part's frame. have holds the blobs that the reader said
 // it had, in that order; own tells which of the part's blobs came from there.
 func DecodePart(frame []byte, have []item.Blob) (part item.Part, own []bool, err error) {
-	return decodePart(frame, have, item.Unpack)
-}
-
-func decodePart(frame []byte, have []item.Blob, unpack func([]byte) (item.Blob, error)) (part item.Part, own []bool, err error) {
 	r := codec.NewReader(frame)
 	part.Data = r.Bytes()
 	for size := 0; r.Len() > 0; {
@@ -63,7 +59,7 @@ func decodePart(frame []byte, have []item.Blob, unpack func([]byte) (item.Blob, 
 		v := r.Int(2 * transport.MaxReply)
 		switch {
 		case v%2 == 0:
-			if blob, err = unpack(r.Take(v / 2)); err != nil {
+			if blob, err = item.Unpack(r.Take(v / 2)); err != nil {
 				r.Fail("blob does not unpack")
 			}
 		case v/2 < len(have):

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,18 +79,35 @@ func TestMessagesComeBackTheSame(t *testing.T) {
 }
 
 func batch() []byte {
-	w := wire.NewItemWriter([]item.BlobHash{shared.Hash()})
+	w := wire.NewItemWriter()
 	for range 2 {
 		w.Add(sample.Pack(nil, item.Blob.Pack), history.Stub("stub"))
 	}
 	return w.Bytes()
 }
 
-func TestBatchSendsEachBlobOnce(t *testing.T) {
-	if own, had := bytes.Count(batch(), []byte("own")), bytes.Count(batch(), []byte("shared")); own != 1 || had != 0 {
-		t.Errorf("a new blob was sent %d times, and one that the reader has %d times", own, had)
+// readerOf reads a reply's names, which must be of the sample's blobs.
+func readerOf(t *testing.T, reply []byte) *wire.ItemReader {
+	in := bufio.NewReader(bytes.NewReader(reply))
+	names, err := wire.ReadNames(in)
+	if err != nil {
+		t.Fatal(err)
 	}
-	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(batch())), []item.Blob{shared})
+	blobs := make([]item.Blob, len(names))
+	for _, part := range sample.Parts {
+		for _, blob := range part.Blobs {
+			blobs[slices.Index(names, blob.Hash())] = blob
+		}
+	}
+	return wire.NewItemReader(in, blobs)
+}
+
+func TestBatchNamesEachBlobOnce(t *testing.T) {
+	hash := shared.Hash()
+	if named, sent := bytes.Count(batch(), hash[:]), bytes.Count(batch(), []byte("shared")); named != 1 || sent != 0 {
+		t.Errorf("a blob was named %d times, and sent %d times", named, sent)
+	}
+	r := readerOf(t, batch())
 	for range 2 {
 		if got, stub, err := r.Next(); err != nil || string(stub) != "stub" || !reflect.DeepEqual(got, sample) {
 			t.Fatalf("read %+v, %v", got, err)
@@ -103,11 +121,11 @@ func TestBatchSendsEachBlobOnce(t *testing.T) {
 // A reader that numbered blobs differently would take an honest sender for a liar.
 func TestBlobTwiceInOnePartShiftsNoOther(t *testing.T) {
 	twice := item.Item{Key: sample.Key, Parts: []item.Part{{Data: []byte("head"), Blobs: []item.Blob{shared, shared}}}}
-	items, w := []item.Item{twice, sample, sample}, wire.NewItemWriter(nil)
+	items, w := []item.Item{twice, sample, sample}, wire.NewItemWriter()
 	for _, it := range items {
 		w.Add(it.Pack(nil, item.Blob.Pack), nil)
 	}
-	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(w.Bytes())), nil)
+	r := readerOf(t, w.Bytes())
 	for i, want := range items {
 		if got, _, err := r.Next(); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("item %d came out changed: %v", i, err)
@@ -124,7 +142,7 @@ func TestBatchSendsTheSharedEndOfStubsOnce(t *testing.T) {
 		}
 		stubs = append(stubs, stub)
 	}
-	w := wire.NewItemWriter(nil)
+	w := wire.NewItemWriter()
 	for _, stub := range stubs {
 		w.Add(sample.Pack(nil, item.Blob.Pack), stub)
 	}
@@ -134,7 +152,7 @@ func TestBatchSendsTheSharedEndOfStubsOnce(t *testing.T) {
 			t.Errorf("hash %c was sent %d times", letter, n)
 		}
 	}
-	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(reply)), nil)
+	r := readerOf(t, reply)
 	for i, want := range stubs {
 		if _, got, err := r.Next(); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("stub %d came out as %s, %v", i, got, err)
@@ -144,10 +162,10 @@ func TestBatchSendsTheSharedEndOfStubsOnce(t *testing.T) {
 
 // Otherwise each few bytes of a reply could have the reader copy megabytes.
 func TestStubsDoNotGrowThroughABatch(t *testing.T) {
-	stub, w := make(history.Stub, history.StubSize+32), wire.NewItemWriter(nil)
+	stub, w := make(history.Stub, history.StubSize+32), wire.NewItemWriter()
 	w.Add(sample.Pack(nil, item.Blob.Pack), stub[32:])
 	w.Add(sample.Pack(nil, item.Blob.Pack), stub)
-	r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(w.Bytes())), nil)
+	r := readerOf(t, w.Bytes())
 	for _, want := range []error{nil, codec.ErrMalformed} {
 		if _, _, err := r.Next(); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)

@@ -24,6 +24,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 	"github.com/larchain/tracewell/internal/storage/historydisk"
@@ -107,8 +108,10 @@ func (w *world) holder(change func(*Config), wrap wrapper) *holder {
 	if change != nil {
 		change(&cfg)
 	}
-	s := New(cfg)
-	e, contact := w.listen(historytest.Attesters(99)[50+w.nodes], s, wrap)
+	s, mux := New(cfg), &wire.Mux{}
+	mux.Handle(s, Types...)
+	mux.Handle(holdings.NewServer(h.store, cfg.Log, nil, nil), wire.TypeBlobs)
+	e, contact := w.listen(historytest.Attesters(99)[50+w.nodes], mux, wrap)
 	s.Attach(e)
 	h.Contact = contact
 	w.table.Add(contact)
@@ -118,7 +121,7 @@ func (w *world) holder(change func(*Config), wrap wrapper) *holder {
 type sender struct {
 	*Sender
 	endpoint *transport.Endpoint
-	pulls    chan struct{} // one for each pull that it has answered
+	pulls    chan struct{} // one for each pull of items that it has answered
 }
 
 func (w *world) sender(wrap wrapper) *sender {
@@ -127,7 +130,10 @@ func (w *world) sender(wrap wrapper) *sender {
 	mux.Handle(s.Sender, SenderTypes...)
 	mux.Handle(logsync.New(logsync.Config{Log: w.log}), logsync.Types...)
 	s.endpoint, _ = w.listen(nil, &mux, func(ctx context.Context, req transport.Request, honest transport.Response) transport.Response {
-		if s.pulls <- struct{}{}; wrap != nil {
+		if wire.Type(req.Body[1+len(ticket{})]) == TypePull {
+			s.pulls <- struct{}{}
+		}
+		if wrap != nil {
 			return wrap(ctx, req, honest)
 		}
 		return honest
@@ -185,7 +191,7 @@ func TestABatchIsServedOnlyAFewTimesAndOnlyForItsTicket(t *testing.T) {
 		o, _, done := s.open(s.endpoint, netip.MustParseAddrPort("10.0.0.1:7"), Batch{Lots: []Lot{{Records: []*item.Record{rec}}}})
 		defer done()
 		collect := func(with ticket) int {
-			body := append(with.request(TypeCollect), pull{keys: []item.Key{rec.Key}}.encode()[1:]...)
+			body := append(with.request(TypeCollect), encodePull([]item.Key{rec.Key})...)
 			return len(s.Serve(t.Context(), transport.Request{Proved: true, Body: body}).Body)
 		}
 		sent := 0
@@ -251,7 +257,7 @@ func (forgetful) View(item.Key, store.Want, func(*item.Record, []int)) error {
 	return store.ErrNotFound
 }
 
-func TestCodeThatAPeerHasJustUsedIsNotSentAgain(t *testing.T) {
+func TestCodeThatAPeerHasIsNotSentAgain(t *testing.T) {
 	simulate(t, func(w *world) {
 		h, tour := w.holder(func(c *Config) { c.Store = forgetful{c.Store} }, nil), w.bundles[bundletest.Tour]
 		var sizes []int
@@ -259,13 +265,20 @@ func TestCodeThatAPeerHasJustUsedIsNotSentAgain(t *testing.T) {
 			sizes = append(sizes, len(resp.Body))
 			return resp
 		})
-		for range 2 {
-			must(s.offer(h, Lot{Records: []*item.Record{tour}}))
-		}
-		if len(sizes) != 2 || sizes[1] >= sizes[0] {
-			t.Errorf("the replies had %v bytes", sizes)
+		must(s.offer(h, Lot{Records: []*item.Record{tour}}))
+		first := len(sizes)
+		if must(s.offer(h, Lot{Records: []*item.Record{tour}})); first < 2 || len(sizes) != first+1 || sizes[first] != sizes[0] {
+			t.Errorf("the replies had %v bytes, of which %d were for the first offer", sizes, first)
 		}
 	})
+}
+
+func TestTheLongestRequestsFitADatagram(t *testing.T) {
+	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]item.Key{{Kind: item.Locator}}, pullKeys))} {
+		if size := len(ticket{}.request(TypeCollect)) + len(body); size > transport.MaxRequest {
+			t.Errorf("a request of type %#x takes %d bytes of %d", body[0], size, transport.MaxRequest)
+		}
+	}
 }
 
 func TestWrongItemsEarnNoReceipt(t *testing.T) {
@@ -452,7 +465,7 @@ func FuzzMessages(f *testing.F) {
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1, true}, {keys[1], 0, false}}}
 	f.Add(m.encode())
 	f.Add(offer{form: Flat, size: 9}.encode(TypeOffer))
-	f.Add(pull{[]item.BlobHash{{1}}, keys}.encode())
+	f.Add(encodePull(keys))
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
 	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
 	f.Add(Receipt{Holder: source, Keys: keys, leaves: 2}.Cutter().Cut(keys[1:]).Append(nil))
@@ -479,8 +492,8 @@ func FuzzMessages(f *testing.F) {
 		if o, err := decodeOffer(codec.NewReader(message)); err == nil {
 			same(o.encode(TypeOffer)[1:], message)
 		}
-		if p, err := decodePull(codec.NewReader(message)); err == nil {
-			same(p.encode()[1:], message)
+		if keys, err := decodePull(message); err == nil {
+			same(encodePull(keys), message)
 		}
 		NewSender(1, nil).Serve(t.Context(), transport.Request{Proved: true, Body: message})
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -42,8 +43,9 @@ func (s *Sender) HandOver(ctx context.Context, e *transport.Endpoint, to netip.A
 type Receiver struct{ puller *puller }
 
 // NewReceiver returns a receiver that checks items against log, and brings that up to date if need be.
-func NewReceiver(log *history.Log, verifier item.Verifier) *Receiver {
-	return &Receiver{newPuller(log, verifier, func(transport.Contact) bool { return false })}
+// It asks only for the blobs that are not stored.
+func NewReceiver(log *history.Log, verifier item.Verifier, stored fetch.BlobSource) *Receiver {
+	return &Receiver{newPuller(log, verifier, stored, func(transport.Contact) bool { return false })}
 }
 
 // Serve answers a [TypeHandOver] from a proved address. It gives the items to

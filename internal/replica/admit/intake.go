@@ -3,10 +3,10 @@ package admit
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,12 +27,10 @@ import (
 const (
 	// Each batch has one pull under way, and all together sparePulls more.
 	sparePulls = 4
-	// flushBytes is how much a batch gathers before it stores it.
-	flushBytes = pullBytes
-	// parallelChecks is how many items all batches together replay at once.
-	parallelChecks = 2
-	// blobCache bytes hold the contracts that make up most of the code in bundles.
-	blobCache = 384 << 10
+	// flushBytes is how much a batch gathers before it stores it: three usual bundles, with code that they mostly share.
+	flushBytes = 1 << 20
+	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
+	blobCache = 1 << 20
 	// prefaceTimeout bounds the fetching of the manifest and of history.
 	prefaceTimeout = 20 * time.Second
 
@@ -50,22 +48,18 @@ var errWithheld = errors.New("the items were not sent")
 
 // A puller is what all of one node's intakes share, which bounds their memory.
 type puller struct {
-	log      *history.Log
-	verifier item.Verifier
+	*fetch.Puller
+	log    *history.Log
+	stored fetch.BlobSource
 	// knows reports whether a sender may direct the node to a source.
 	knows func(transport.Contact) bool
 
-	large    chan struct{}    // a lock, held from pulling a reply past pullBytes until its item is stored
-	spare    chan struct{}    // has a value for each pull beyond its batch's first
-	checking chan struct{}    // has a value for each item that is being verified
-	blobs    *fetch.BlobCache // that pulls name
+	large chan struct{} // a lock, held from pulling a long item, or much code, until that is stored
+	spare chan struct{} // has a value for each pull beyond its batch's first
 }
 
-func newPuller(log *history.Log, verifier item.Verifier, knows func(transport.Contact) bool) *puller {
-	return &puller{
-		log: log, verifier: verifier, knows: knows, large: make(chan struct{}, 1),
-		spare: make(chan struct{}, sparePulls), checking: make(chan struct{}, parallelChecks), blobs: fetch.NewBlobCache(blobCache),
-	}
+func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, knows func(transport.Contact) bool) *puller {
+	return &puller{fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log, stored, knows, make(chan struct{}, 1), make(chan struct{}, sparePulls)}
 }
 
 // begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
@@ -124,14 +118,17 @@ func (in *intake) unwrap(lacking []entry) []entry {
 	for _, e := range lacking {
 		wanted[e.key] = true
 	}
-	for reader := wire.NewItemReader(bufio.NewReader(bytes.NewReader(in.enclosed)), nil); ; {
+	enclosed := bufio.NewReader(bytes.NewReader(in.enclosed))
+	in.enclosed = nil
+	_, _ = wire.ReadNames(enclosed) // locators have no blobs
+	for reader := wire.NewItemReader(enclosed, nil); ; {
 		it, stub, err := reader.Next()
 		if err != nil {
 			break
 		} else if !wanted[it.Key] {
 			continue
 		}
-		verified, err := in.verify(it.Key, it, stub)
+		verified, err := in.Verify(it, stub)
 		if err != nil {
 			break
 		}
@@ -177,40 +174,37 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 // fetch gets items from a named peer for as long as that goes well, and the
 // rest from the sender.
 func (in *intake) fetch(ctx context.Context, entries []entry) error {
-	source, limit, keys := entries[0].source, pullBytes, make([]item.Key, len(entries))
+	source, keys := entries[0].source, make([]item.Key, len(entries))
 	for i, e := range entries {
 		keys[i] = e.key
-	}
-	if entries[0].long {
-		select {
-		case in.large <- struct{}{}:
-			defer func() { <-in.large }()
-		case <-ctx.Done():
-			return blame(ctx.Err())
-		}
-		limit = transport.MaxReply
 	}
 	for len(keys) > 0 {
 		patience := in.patience
 		if !in.usable(source) {
 			source, patience = 0, senderPatience
 		}
-		var items []item.Verified
-		err := whileBusy(ctx, patience, func() (err error) {
-			items, err = in.read(ctx, source, keys, limit, patience)
-			return err
+		var refusal error
+		before := len(keys)
+		err := whileBusy(ctx, patience, func() error {
+			return in.read(ctx, source, keys, entries[0].long, patience, func(v item.Verified) error {
+				i := slices.Index(keys, v.Item().Key)
+				if i < 0 {
+					return fmt.Errorf("%w: %v was not asked for", item.ErrInvalid, v.Item().Key)
+				}
+				keys, refusal = slices.Delete(keys, i, i+1), in.keep(v)
+				return refusal
+			})
 		})
 		switch {
-		case err != nil && source == 0:
-			return blame(err)
-		case err != nil:
+		case refusal != nil:
+			return refusal
+		case len(keys) < before && (err == nil || errors.Is(err, fetch.ErrSwollen)):
+		case source == 0:
+			return blame(cmp.Or(err, errWithheld))
+		default:
 			in.mu.Lock()
 			in.poor.set(source)
 			in.mu.Unlock()
-		}
-		keys = keys[len(items):]
-		if err := in.keep(items); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -222,94 +216,41 @@ func (in *intake) usable(source int) bool {
 	return source > 0 && !in.poor.has(source) && in.knows(in.sources[source])
 }
 
-// read returns the verified items of the first keys, at least one unless it also returns an error.
-func (in *intake) read(ctx context.Context, source int, keys []item.Key, limit int, patience time.Duration) (items []item.Verified, err error) {
-	p, have := pull{keys: keys}, in.blobs.Best(roomForBlobs(keys))
-	for _, blob := range have {
-		p.have = append(p.have, blob.Hash())
-	}
-	request := p.encode()
-	if source == 0 {
-		request = append(in.ticket.request(TypeCollect), request[1:]...)
-	}
-	stream := in.endpoint.Open(ctx, in.sources[source], transport.Ask{Body: request, Class: in.class, Limit: limit})
-	defer stream.Close()
-	least := leastProgress
-	if limit > pullBytes {
-		least = int(patience.Seconds() * leastLongSpeed)
-	}
-	defer closeIfSlow(stream, least, patience)()
-	reader := wire.NewItemReader(bufio.NewReader(stream), have)
-	for _, key := range keys {
-		it, stub, err := reader.Next()
-		switch {
-		case errors.Is(err, io.EOF) && len(items) > 0:
-			return items, nil
-		case errors.Is(err, io.EOF):
-			return nil, errWithheld
-		case err != nil:
-			return items, err
+// read makes one pull, and gives each item that passes to keep.
+func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bool, patience time.Duration, keep func(item.Verified) error) (err error) {
+	locked := false
+	defer func() {
+		if locked {
+			<-in.large
 		}
-		verified, err := in.verify(key, it, stub)
-		if err != nil {
-			return items, err
-		}
-		var blobs []item.Blob
-		for _, part := range it.Parts {
-			for _, blob := range part.Blobs {
-				blobs = append(blobs, blob.Bare())
-			}
-		}
-		in.blobs.Used(blobs)
-		items = append(items, verified)
+	}()
+	b := fetch.Batch{
+		Ask: transport.Ask{Body: encodePull(keys), Class: in.class, Limit: pullBytes}, Stored: in.stored, Each: keep,
+		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience},
+		Swell: func(ctx context.Context) (fetch.Pace, error) {
+			locked = locked || beat.Send(ctx, in.large, struct{}{})
+			return fetch.Pace{Bytes: int64(patience.Seconds() * leastLongSpeed), Spell: patience}, ctx.Err()
+		},
 	}
-	return items, nil
+	if long {
+		b.Ask.Limit = transport.MaxReply
+		if b.Pace, err = b.Swell(ctx); err != nil {
+			return err
+		}
+	}
+	return in.Items(ctx, func(ctx context.Context, ask transport.Ask) (*transport.Stream, error) {
+		if source == 0 {
+			ask.Body = append(in.ticket.request(TypeCollect), ask.Body...)
+		}
+		return in.endpoint.Open(ctx, in.sources[source], ask), nil
+	}, b)
 }
 
-func (in *intake) verify(key item.Key, it item.Item, stub history.Stub) (item.Verified, error) {
-	header, err := in.log.Check(it.Block, stub)
-	if err != nil {
-		return item.Verified{}, err
-	}
-	in.checking <- struct{}{}
-	defer func() { <-in.checking }()
-	return item.Verify(in.verifier, key, header, it.Parts)
-}
-
-// closeIfSlow closes a stream that brings under so many bytes in a spell of patience, until stop is called.
-func closeIfSlow(stream *transport.Stream, least int, patience time.Duration) (stop func()) {
-	var (
-		mu     sync.Mutex
-		timer  *time.Timer // nil once stopped
-		before int
-	)
-	mu.Lock()
-	defer mu.Unlock()
-	timer = time.AfterFunc(patience, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		if now := stream.Progress(); now.Received-before < least && !now.Paused {
-			stream.Close()
-		} else if before = now.Received; timer != nil {
-			timer.Reset(patience)
-		}
-	})
-	return func() {
-		mu.Lock()
-		defer mu.Unlock()
-		timer.Stop()
-		timer = nil
-	}
-}
-
-// keep gathers items, and stores all that are gathered if they grow too large.
-func (in *intake) keep(items []item.Verified) error {
-	in.mu.Lock()
-	for _, v := range items {
-		in.size += item.Size(v.Item().Parts)
-	}
+// keep gathers an item, and stores all that are gathered if they grow too large.
+func (in *intake) keep(v item.Verified) error {
 	var flush []item.Verified
-	if in.gathered = append(in.gathered, items...); in.size >= flushBytes {
+	in.mu.Lock()
+	if in.gathered, in.size = append(in.gathered, v), in.size+item.Size(v.Item().Parts); in.size >= flushBytes {
 		flush, in.gathered, in.size = in.gathered, nil, 0
 	}
 	in.mu.Unlock()

@@ -14,12 +14,11 @@ import (
 
 // A stuckReads is a store whose reads wait for the disk to wake.
 type stuckReads struct {
+	Store
 	rec   *item.Record
 	awake chan struct{}
 	begun atomic.Int32
 }
-
-func (s *stuckReads) Put([]item.Verified) error { return nil }
 
 func (s *stuckReads) View(_ item.Key, want store.Want, use func(*item.Record, []int)) error {
 	if want.To > 0 {
@@ -35,7 +34,7 @@ func TestPullsWaitForAStuckDiskWithEmptyHands(t *testing.T) {
 		const patient, hasty = 40, 60
 		stuck := &stuckReads{rec: w.bundles[1], awake: make(chan struct{})}
 		h := w.holder(func(c *Config) { c.Store, c.Log = stuck, w.log }, nil)
-		ask := transport.Ask{Body: pull{keys: []item.Key{stuck.rec.Key}}.encode()}
+		ask := transport.Ask{Body: encodePull([]item.Key{stuck.rec.Key})}
 		var pulls sync.WaitGroup
 		for i := range patient + hasty {
 			e := w.sender(nil).endpoint

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -12,8 +13,22 @@ const pullBytes = 512 << 10
 // itemOverhead is the most that an item takes in a reply, beside its parts.
 const itemOverhead = 64 + history.StubSize
 
-// Size returns at least the bytes that a record takes in the reply to a pull.
+// partOverhead is the most that a part takes there, beside its data: lengths, and its blobs' names and places.
+func partOverhead(p item.PackedPart) int { return 8 + (3+len(item.BlobHash{}))*len(p.Blobs) }
+
+// Size returns at least the bytes that it takes to send a record to a peer that has none of its blobs.
 func Size(rec *item.Record) int {
-	_, parts := wire.Read{}.Sizes(rec.Parts)
-	return itemOverhead + parts + 2*len(rec.Parts)
+	size := itemOverhead
+	for _, p := range rec.Parts {
+		size += partOverhead(p) + len(p.Data)
+		for _, blob := range p.Blobs {
+			size += len(blob.Packed)
+		}
+	}
+	return size
+}
+
+// reply answers a pull, in memory that the transport uses again if it can.
+func reply(req transport.Request, w *wire.ItemWriter, class transport.Class) transport.Response {
+	return transport.Response{Body: w.Append(req.Claim(w.Size(), class)), Class: class}
 }

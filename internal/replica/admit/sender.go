@@ -79,6 +79,7 @@ const servings = 4
 type openBatch struct {
 	preface []byte // the manifest, and the items that come with it
 	records map[item.Key]*item.Record
+	blobs   []item.PackedBlob
 	class   transport.Class
 	credit  atomic.Int64 // the bytes that may still be sent
 }
@@ -103,6 +104,9 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 	for _, lot := range batch.Lots {
 		for _, rec := range lot.Records {
 			b.records[rec.Key], size = rec, size+Size(rec)
+			for _, p := range rec.Parts {
+				b.blobs = append(b.blobs, p.Blobs...)
+			}
 		}
 	}
 	b.credit.Store(servings * int64(size))
@@ -160,7 +164,7 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 // enclosure returns the locators that go with a batch's manifest. They are
 // small, so sending some that the peer has is cheaper than a call for the rest.
 func (s *Sender) enclosure(batch Batch) []byte {
-	w := wire.NewItemWriter(nil)
+	w := wire.NewItemWriter()
 	for _, lot := range batch.Lots {
 		for _, rec := range lot.Records {
 			if lot.Source == (transport.Contact{}) && rec.Key.Kind == item.Locator && w.Size()+Size(rec) <= maxEnclosed {
@@ -210,22 +214,37 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	if b == nil || b.credit.Load() <= 0 {
 		return transport.Response{}
 	}
-	body := b.preface
+	resp := transport.Response{Body: b.preface, Class: b.class}
 	if kind == TypeCollect {
-		p, err := decodePull(r)
-		if err != nil {
-			return transport.Response{}
-		}
-		w := wire.NewItemWriter(p.have)
-		for _, key := range p.keys {
-			rec := b.records[key]
-			if rec == nil || w.Size() > 0 && w.Size()+Size(rec) > pullBytes {
-				break
-			}
-			w.Add(rec, s.stub(rec))
-		}
-		body = w.Bytes()
+		resp = s.collect(req, b, r.Take(r.Len()))
 	}
-	b.credit.Add(-int64(len(body)))
-	return transport.Response{Body: body, Class: b.class}
+	b.credit.Add(-int64(len(resp.Body)))
+	return resp
+}
+
+// collect answers a request for some of a batch's items or blobs.
+func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) transport.Response {
+	if blobs, err := wire.DecodeBlobs(body); err == nil {
+		return transport.Response{Body: blobs.Reply(b.blob), Class: b.class}
+	}
+	keys, err := decodePull(body)
+	if err != nil {
+		return transport.Response{}
+	}
+	w := wire.NewItemWriter()
+	for _, key := range keys {
+		rec := b.records[key]
+		if rec == nil || w.Size() > 0 && w.Size()+Size(rec) > pullBytes {
+			break
+		}
+		w.Add(rec, s.stub(rec))
+	}
+	return reply(req, w, b.class)
+}
+
+func (b *openBatch) blob(hash item.BlobHash) (item.PackedBlob, error) {
+	if i := slices.IndexFunc(b.blobs, func(blob item.PackedBlob) bool { return blob.Hash == hash }); i >= 0 {
+		return b.blobs[i], nil
+	}
+	return item.PackedBlob{}, errWithheld
 }

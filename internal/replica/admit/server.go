@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -45,7 +46,9 @@ var Types = []wire.Type{TypeOffer, TypePull}
 type Store interface {
 	// View shows what is wanted of an item, only if that is sound.
 	View(key item.Key, want store.Want, use func(rec *item.Record, sizes []int)) error
-	// Put returns once the items, perhaps none, and all that View has shown
+	// Blob returns a blob only if it is sound.
+	Blob(item.BlobHash) (item.PackedBlob, error)
+	// Put returns once the items, perhaps none, and all that has been read
 	// are durable. An error for lack of room matches disk.ErrFull.
 	Put([]item.Verified) error
 }
@@ -85,7 +88,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
-		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
+		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Store.Blob, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
 		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
@@ -105,40 +108,45 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 			return transport.Response{Body: s.answer(ctx, req, o), Class: transport.Urgent}
 		}
 	case TypePull:
-		if p, err := decodePull(r); err == nil {
-			return s.handOn(ctx, p, classOf(req))
+		if keys, err := decodePull(req.Body); err == nil {
+			return s.handOn(ctx, req, keys)
 		}
 	}
 	return transport.Response{}
 }
 
 // handOn answers another peer's pull, unless that peer gives up before its turn.
-func (s *Server) handOn(ctx context.Context, p pull, class transport.Class) transport.Response {
-	select {
-	case s.replying <- struct{}{}:
-		defer func() { <-s.replying }()
-	case <-ctx.Done():
+func (s *Server) handOn(ctx context.Context, req transport.Request, keys []item.Key) transport.Response {
+	if !beat.Send(ctx, s.replying, struct{}{}) {
 		return transport.Response{}
 	}
-	w := wire.NewItemWriter(p.have)
-	for _, key := range p.keys {
-		room := BatchBytes
-		if w.Size() > 0 {
-			room = pullBytes - w.Size()
+	defer func() { <-s.replying }()
+	w := wire.NewItemWriter()
+	for _, key := range keys {
+		room, before := BatchBytes, w.Size()
+		if before > 0 {
+			room = pullBytes - before
 		}
-		if room < 0 || key.Kind == item.Bundle && !s.fits(key, room, w.Has) || !s.view(key, store.Want{To: item.MaxParts, Skip: w.Has}, w.Add) {
+		if key.Kind == item.Locator || s.fits(key, room) {
+			s.view(key, store.Want{To: item.MaxParts, Skip: w.Name}, func(rec *item.Record, stub history.Stub) {
+				if Size(rec) <= room {
+					w.Add(rec, stub)
+				}
+			})
+		}
+		if w.Size() == before {
 			break
 		}
 	}
-	return transport.Response{Class: class, Body: w.Bytes()}
+	return reply(req, w, classOf(req))
 }
 
 // fits reports whether an item would take no more than some room in a reply. It reads only its list of parts.
-func (s *Server) fits(key item.Key, room int, skip func(item.BlobHash) bool) bool {
-	return s.cfg.Store.View(key, store.Want{Sized: item.MaxParts, Skip: skip}, func(rec *item.Record, sizes []int) {
-		room -= itemOverhead + 2*len(sizes)
-		for _, size := range wire.Framed(rec.Parts, sizes) {
-			room -= size
+func (s *Server) fits(key item.Key, room int) bool {
+	return s.cfg.Store.View(key, store.Want{Sized: item.MaxParts, Skip: anyBlob}, func(rec *item.Record, sizes []int) {
+		room -= itemOverhead
+		for i, size := range sizes {
+			room -= size + partOverhead(rec.Parts[i])
 		}
 	}) == nil && room >= 0
 }
@@ -153,8 +161,21 @@ func (s *Server) view(key item.Key, want store.Want, use func(*item.Record, hist
 	}) == nil && shown
 }
 
+func anyBlob(item.BlobHash) bool { return true }
+
+// has reports whether an item is held and sound. It reads one blob at a time, since they may come to megabytes.
 func (s *Server) has(key item.Key) bool {
-	return s.view(key, store.Want{To: item.MaxParts}, func(*item.Record, history.Stub) {})
+	var blobs []item.BlobHash
+	return s.view(key, store.Want{To: item.MaxParts, Skip: anyBlob}, func(rec *item.Record, _ history.Stub) {
+		for _, p := range rec.Parts {
+			for _, blob := range p.Blobs {
+				blobs = append(blobs, blob.Hash)
+			}
+		}
+	}) && !slices.ContainsFunc(blobs, func(hash item.BlobHash) bool {
+		_, err := s.cfg.Store.Blob(hash)
+		return err != nil
+	})
 }
 
 func (s *Server) answer(ctx context.Context, req transport.Request, o offer) []byte {

@@ -26,7 +26,7 @@ const (
 	TypeManifest wire.Type = 0x29
 	// TypePull asks a peer for whole items.
 	TypePull wire.Type = 0x2a
-	// TypeCollect asks a sender for whole items of a batch that it has offered.
+	// TypeCollect asks a sender for items or blobs of a batch that it has offered.
 	TypeCollect wire.Type = 0x2b
 	// TypeHandOver asks another bridge to place a batch, and is answered with receipts.
 	TypeHandOver wire.Type = 0x2c
@@ -50,8 +50,6 @@ const (
 	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
 	// pullKeys is the most keys in one pull, as many as fit a datagram.
 	pullKeys = 32
-	// maxHave is the most blobs that one names.
-	maxHave = 36
 )
 
 // A peer's reasons to refuse a whole batch.
@@ -159,38 +157,17 @@ func decodeManifest(b []byte, sender transport.Contact) (manifest, error) {
 	return m, r.Finish()
 }
 
-// A pull asks for items, and names blobs that need not come with them.
-type pull struct {
-	have []item.BlobHash
-	keys []item.Key
-}
+// encodePull returns a request for items.
+func encodePull(keys []item.Key) []byte { return appendKeys([]byte{byte(TypePull)}, keys) }
 
-// roomForBlobs returns how many blobs a pull of some keys can name, or zero if they would be of no use.
-func roomForBlobs(keys []item.Key) int {
-	if !slices.ContainsFunc(keys, func(key item.Key) bool { return key.Kind == item.Bundle }) {
-		return 0
-	}
-	return min(maxHave, (transport.MaxRequest-len(pull{keys: keys}.encode())-len(ticket{}))/len(item.BlobHash{}))
-}
-
-func (p pull) encode() []byte {
-	b := []byte{byte(TypePull), byte(len(p.have))}
-	for _, hash := range p.have {
-		b = append(b, hash[:]...)
-	}
-	return appendKeys(b, p.keys)
-}
-
-func decodePull(r *codec.Reader) (p pull, err error) {
-	for range r.Int(maxHave) {
-		p.have = append(p.have, r.Hash())
-	}
+func decodePull(body []byte) (keys []item.Key, err error) {
+	r := wire.OpenRequest(body, TypePull)
 	for r.Len() > 0 {
-		if p.keys = append(p.keys, wire.ReadKey(r)); len(p.keys) > pullKeys {
+		if keys = append(keys, wire.ReadKey(r)); len(keys) > pullKeys {
 			r.Fail("too many keys")
 		}
 	}
-	return p, r.Finish()
+	return keys, r.Finish()
 }
 
 // An answer is the reply to an offer that was not refused.

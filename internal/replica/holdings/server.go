@@ -108,7 +108,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 // prove, so a bad disk makes a reply short and never wrong.
 func (s *Server) items(p Pull) []byte {
 	const leastItem = 64 // bytes in the store
-	w := wire.NewNamingWriter()
+	w := wire.NewItemWriter()
 	size := 0
 	for _, blocks := range p.Blocks {
 		entries, err := s.store.List(p.Shard, p.Kind, blocks, (2*PullSize-size)/leastItem)

@@ -208,6 +208,9 @@ func (d *Desk) View(key item.Key, want store.Want, use func(*item.Record, []int)
 	return d.store.View(key, want, use)
 }
 
+// Blob is [store.Store.Blob].
+func (d *Desk) Blob(hash item.BlobHash) (item.PackedBlob, error) { return d.store.Blob(hash) }
+
 // Put stores what a bridge has sent, as [store.Store.Put] does.
 func (d *Desk) Put(items []item.Verified) error {
 	d.mu.Lock()

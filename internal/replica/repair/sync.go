@@ -146,7 +146,8 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 	var bytes uint64
 	seen := map[item.Key]bool{}
 	err := t.cfg.Fetcher.Items(ctx, t.job.Peer, fetch.Batch{
-		Request: pull.Append(nil), LeastSpeed: leastSpeed, Received: &t.run.received, Stored: t.cfg.Store.Blob,
+		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute},
+		Received: &t.run.received, Stored: t.cfg.Store.Blob,
 		Wanted: func(key item.Key) bool { return !seen[key] && !t.cfg.Store.Has(key) },
 		Each: func(v item.Verified) error {
 			if !pull.Asks(v.Item(), t.cfg.Sharding) {
