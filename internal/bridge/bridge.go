@@ -225,6 +225,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		start(b.backfill)
 		if b.depot != nil {
 			start(b.depot.run)
+			start(b.shuffler.run)
 		}
 		return b.followTip(ctx, max(tip, b.cfg.From), settled)
 	})

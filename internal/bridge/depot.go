@@ -15,8 +15,13 @@ import (
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
-// gatherFor is how long the first items of an owner's wave wait for others, unless it fills.
-const gatherFor = 3 * time.Second
+const (
+	// gatherFor is how long the first items of an owner's wave wait for others, unless it fills.
+	gatherFor = 3 * time.Second
+	// maxUnstored is the bytes of parcels that an owner takes in before it says "busy": a wave that is being
+	// gathered, and two on their way. Without it, every partner's parcels would come to wait at the slowest owner.
+	maxUnstored = 3 * minWave
+)
 
 // A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
 // them into waves for the placer, and answers each with its receipts.
@@ -24,9 +29,9 @@ type depot struct {
 	*Bridge
 	receiver *admit.Receiver
 	arrivals chan []*lot
-	// memory is taken by the bytes of partners' unsettled items.
-	memory *semaphore.Weighted
-	change chan struct{} // is signalled when a partner's call ends
+	// memory is taken by the bytes of partners' unsettled items, and unstored by those of their open parcels.
+	memory, unstored *semaphore.Weighted
+	change           chan struct{} // is signalled when a partner's call ends
 
 	mu sync.Mutex
 	// busy says for each other partner whether it has yet to say farewell.
@@ -38,7 +43,8 @@ type depot struct {
 func newDepot(b *Bridge) *depot {
 	d := &depot{
 		Bridge: b, receiver: admit.NewReceiver(b.log, b.cfg.Verifier, b.packer.blob), arrivals: make(chan []*lot),
-		memory: semaphore.NewWeighted(maxWave), change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
+		memory: semaphore.NewWeighted(maxWave), unstored: semaphore.NewWeighted(maxUnstored),
+		change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
 	}
 	for i, partner := range b.cfg.Partners {
 		if i != b.cfg.Self {
@@ -46,13 +52,6 @@ func newDepot(b *Bridge) *depot {
 		}
 	}
 	return d
-}
-
-// gather has lots placed with the next wave.
-func (d *depot) gather(ctx context.Context, lots []*lot) {
-	if len(lots) > 0 {
-		beat.Send(ctx, d.arrivals, lots)
-	}
 }
 
 func (d *depot) run(ctx context.Context) error {
@@ -93,18 +92,18 @@ func (d *depot) Serve(ctx context.Context, req transport.Request) transport.Resp
 	if farewell {
 		return transport.Response{Body: []byte{}}
 	}
-	if d.memory.Acquire(ctx, admit.BatchBytes) != nil {
-		return transport.Response{}
+	if !d.unstored.TryAcquire(admit.BatchBytes) {
+		return admit.Busy()
 	}
-	room := int64(admit.BatchBytes)
-	defer func() { d.memory.Release(room) }()
+	size := int64(admit.BatchBytes) // until the parcel has come
+	defer func() { d.unstored.Release(size) }()
 	return d.receiver.Serve(ctx, d.endpoint, req, func(items []item.Verified) ([]admit.Receipt, error) {
-		return d.place(ctx, items, &room)
+		return d.place(ctx, items, &size)
 	})
 }
 
-// place returns the receipts for a parcel once it is stored. What it takes of room is released as the items settle.
-func (d *depot) place(ctx context.Context, items []item.Verified, room *int64) (receipts []admit.Receipt, err error) {
+// place returns the receipts for a parcel once it is stored. It gives back what the parcel does not need of its share of unstored.
+func (d *depot) place(ctx context.Context, items []item.Verified, share *int64) (receipts []admit.Receipt, err error) {
 	if len(items) == 0 {
 		return nil, nil
 	}
@@ -113,16 +112,18 @@ func (d *depot) place(ctx context.Context, items []item.Verified, room *int64) (
 	parcel.receipts = map[*admit.Cutter][]item.Key{}
 	for _, v := range items {
 		rec := v.Item().Pack(v.Stub(), d.packer.pack)
-		weight := min(int64(admit.Size(rec)), *room)
-		w.add(rec, ticket{parcel, weight})
-		*room -= weight
+		w.add(rec, ticket{parcel, int64(admit.Size(rec))})
+	}
+	spare := max(*share-w.weight, 0)
+	d.unstored.Release(spare)
+	*share -= spare
+	if err := d.memory.Acquire(ctx, w.weight); err != nil {
+		return nil, err
 	}
 	if !beat.Send(ctx, d.arrivals, w.lots) {
-		*room += w.weight
+		d.memory.Release(w.weight)
 		return nil, ctx.Err()
 	}
-	d.memory.Release(*room)
-	*room = 0
 	select {
 	case <-stored:
 	case <-ctx.Done():

@@ -40,7 +40,7 @@ type lane struct {
 
 func newLane(b *Bridge, p priority) *lane { return &lane{b, p, semaphore.NewWeighted(2 * maxWave)} }
 
-// A loaded block is verified, and ready to send.
+// A loaded block is ready to send.
 type loaded struct {
 	number  uint64
 	records []*item.Record
@@ -119,9 +119,11 @@ func (w *wave) add(rec *item.Record, t ticket) {
 	w.size, w.weight = w.size+size, w.weight+t.weight
 }
 
+func (l *lane) shuffles() bool { return l.shuffler != nil && l.priority == backfill }
+
 // send hands a wave to the placer, or shares it with the partners.
 func (l *lane) send(ctx context.Context, w *wave) error {
-	if l.shuffler != nil && l.priority == backfill {
+	if l.shuffles() {
 		l.shuffler.deal(ctx, w.lots)
 	} else {
 		beat.Send(ctx, l.placer.arrivals, w.lots)
@@ -132,7 +134,7 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 // errBulky is for a new block that is left to the backfill, since it would hold up those after it.
 var errBulky = errors.New("the block is larger than a batch")
 
-// load reads a block from the source, and verifies and packs its wanted items.
+// load reads a block from the source, and verifies and packs its wanted items. A shuffler replays bundles later.
 func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bool) (records []*item.Record, err error) {
 	var (
 		header history.Proven
@@ -161,15 +163,25 @@ func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bo
 		if !wanted(it.Key) {
 			continue
 		}
-		v, err := item.Verify(l.cfg.Verifier, it.Key, header, it.Parts)
-		if errors.Is(err, item.ErrUnsupported) {
-			return nil, fmt.Errorf("block %d needs a newer version of this program: %w", number, err)
-		} else if err != nil {
-			return nil, fmt.Errorf("the source gave a wrong %v: %w", it.Key, err)
+		if it.Block = number; it.Key.Kind != item.Bundle || !l.shuffles() {
+			if err := l.verify(it, header); err != nil {
+				return nil, err
+			}
 		}
-		records = append(records, v.Item().Pack(stub, l.packer.pack))
+		records = append(records, it.Pack(stub, l.packer.pack))
 	}
 	return records, nil
+}
+
+// verify checks one of the source's items.
+func (b *Bridge) verify(it item.Item, header history.Proven) error {
+	_, err := item.Verify(b.cfg.Verifier, it.Key, header, it.Parts)
+	if errors.Is(err, item.ErrUnsupported) {
+		return fmt.Errorf("block %d needs a newer version of this program: %w", it.Block, err)
+	} else if err != nil {
+		return fmt.Errorf("the source gave a wrong %v: %w", it.Key, err)
+	}
+	return nil
 }
 
 // A packer compresses each popular blob once.

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +23,11 @@ const (
 	// openParcels is how many parcels a bridge has out at once, and so about how many
 	// an owner has in hand. At half a megabyte each, they fill a batch for each of its peers.
 	openParcels = 48
-	// partnerPatience is how long a partner may take to start, or to store a parcel.
+	// partnerPatience is how long a partner may take to start, and how long a parcel is
+	// waited for while no other comes back. Machines differ, so no partner is late while some work.
 	partnerPatience = 3 * time.Minute
+	// busyAsks is how many times a second all partners together ask an owner that is busy.
+	busyAsks = 50
 )
 
 // A shuffler shares a backfill with other bridges. Alone, each would have a sliver
@@ -31,17 +35,24 @@ const (
 // the others' items for it. Its batches are then large, and go to few peers.
 //
 // An owner is not trusted. Its receipts are checked, and whatever they do not
-// cover is placed by the bridge that read it.
+// cover is placed by the bridge that read it. Whoever places a bundle replays it first, so that happens once.
 type shuffler struct {
 	*Bridge
 	started time.Time
 	slots   chan struct{} // has a value for each parcel that is out
 	failed  []atomic.Bool // partners that are handed nothing more
-	tasks   sync.WaitGroup
+	// answered is when a parcel last came back, as the time since started.
+	answered atomic.Int64
+	replays  chan struct{} // has a value for each parcel that is being replayed here
+	wrong    chan error    // has the first fault that is found in the source's bundles
+	tasks    sync.WaitGroup
 }
 
 func newShuffler(b *Bridge) *shuffler {
-	return &shuffler{Bridge: b, started: time.Now(), slots: make(chan struct{}, openParcels), failed: make([]atomic.Bool, len(b.cfg.Partners))}
+	return &shuffler{
+		Bridge: b, started: time.Now(), slots: make(chan struct{}, openParcels), failed: make([]atomic.Bool, len(b.cfg.Partners)),
+		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), wrong: make(chan error),
+	}
 }
 
 // A parcel is lots for one owner that fit a batch.
@@ -55,14 +66,12 @@ type parcel struct {
 func (s *shuffler) deal(ctx context.Context, lots []*lot) {
 	var (
 		parcels []*parcel
-		own     []*lot
 		filling = map[int]*parcel{}
 	)
 	for _, l := range lots {
 		owner, _ := bits.Mul64(l.point, uint64(len(s.cfg.Partners)))
-		if int(owner) == s.cfg.Self || l.size > admit.BatchBytes {
-			own = append(own, l)
-			continue
+		if l.size > admit.BatchBytes {
+			owner = uint64(s.cfg.Self)
 		}
 		p := filling[int(owner)]
 		if p == nil || p.size+l.size > admit.BatchBytes || p.keys+len(l.records) > admit.MaxKeys {
@@ -72,18 +81,46 @@ func (s *shuffler) deal(ctx context.Context, lots []*lot) {
 		p.lots, p.size, p.keys = append(p.lots, l), p.size+l.size, p.keys+len(l.records)
 	}
 	rand.Shuffle(len(parcels), func(i, j int) { parcels[i], parcels[j] = parcels[j], parcels[i] })
-	s.tasks.Go(func() {
-		s.depot.gather(ctx, own)
-		for _, p := range parcels {
-			if beat.Send(ctx, s.slots, struct{}{}) {
-				s.tasks.Go(func() {
-					left := s.handOver(ctx, p)
-					<-s.slots
-					s.depot.gather(ctx, left)
-				})
+	for _, p := range parcels {
+		s.tasks.Go(func() {
+			if p.owner != s.cfg.Self {
+				p.lots = s.handOver(ctx, p)
+			}
+			s.place(ctx, p.lots)
+		})
+	}
+}
+
+// place replays the bundles among some lots, and has this bridge place them all.
+func (s *shuffler) place(ctx context.Context, lots []*lot) {
+	if len(lots) == 0 || !beat.Send(ctx, s.replays, struct{}{}) {
+		return
+	}
+	defer func() { <-s.replays }()
+	for _, l := range lots {
+		if rec := l.records[0]; rec.Key.Kind == item.Bundle {
+			it, err := rec.Unpack()
+			header, unproved := s.log.Check(rec.Block, rec.Stub)
+			if err = errors.Join(err, unproved); err == nil {
+				err = s.verify(it, header)
+			}
+			if err != nil {
+				beat.Send(ctx, s.wrong, err)
+				return
 			}
 		}
-	})
+	}
+	beat.Send(ctx, s.depot.arrivals, lots)
+}
+
+// run ends if the source has given a wrong bundle.
+func (s *shuffler) run(ctx context.Context) error {
+	select {
+	case err := <-s.wrong:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // handOver has a parcel stored by its owner, and returns the lots that are not.
@@ -112,24 +149,64 @@ func (s *shuffler) handOver(ctx context.Context, p *parcel) (left []*lot) {
 	return left
 }
 
-var errPartnerFailed = errors.New("it has failed before")
+var (
+	errPartnerFailed = errors.New("it has failed before")
+	errUnanswered    = errors.New("it has kept a parcel waiting too long")
+)
 
-// ask sends a parcel, and again while the owner may be starting or is busy.
+// ask sends a parcel, and again while the owner may be starting or is busy. Others go out meanwhile.
 func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) {
-	var records []*item.Record
+	var (
+		records []*item.Record
+		began   time.Time
+	)
 	for _, l := range p.lots {
 		records = append(records, l.records...)
 	}
-	ctx, cancel := context.WithTimeout(ctx, partnerPatience)
-	defer cancel()
-	for tries := 1; !s.failed[p.owner].Load(); tries++ {
-		receipts, err := s.sender.HandOver(ctx, s.endpoint, s.cfg.Partners[p.owner], records)
-		again := errors.Is(err, transport.ErrBusy) || tries == 1 || time.Since(s.started) < partnerPatience
-		if err == nil || errors.Is(err, admit.ErrRejected) || !again || beat.Sleep(ctx, time.Second) != nil {
-			return receipts, err
+	for tries := 1; beat.Send(ctx, s.slots, struct{}{}); tries++ {
+		if tries == 1 {
+			began = time.Now()
 		}
+		receipts, err := s.call(ctx, p.owner, records)
+		switch <-s.slots; {
+		case err == nil:
+			s.answered.Store(int64(time.Since(s.started)))
+			return receipts, nil
+		case errors.Is(err, admit.ErrBusy), errors.Is(err, transport.ErrBusy):
+			if s.patience(began) <= 0 {
+				return nil, err
+			}
+		case errors.Is(err, context.Canceled):
+			return nil, errUnanswered
+		case errors.Is(err, admit.ErrRejected), errors.Is(err, errPartnerFailed), tries > 1 && time.Since(s.started) >= partnerPatience:
+			return nil, err
+		}
+		pause := time.Second + time.Duration(len(s.cfg.Partners))*time.Second/busyAsks
+		_ = beat.Sleep(ctx, pause/2+rand.N(pause)) // the loop ends with ctx
 	}
-	return nil, errPartnerFailed
+	return nil, ctx.Err()
+}
+
+// call makes one handover, and cancels it when patience runs out.
+func (s *shuffler) call(ctx context.Context, owner int, records []*item.Record) ([]admit.Receipt, error) {
+	if s.failed[owner].Load() {
+		return nil, errPartnerFailed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	s.tasks.Go(func() {
+		defer cancel()
+		for left := partnerPatience; left > 0 && beat.Sleep(ctx, left) == nil; {
+			left = s.patience(began)
+		}
+	})
+	return s.sender.HandOver(ctx, s.endpoint, s.cfg.Partners[owner], records)
+}
+
+// patience returns how much longer to go on with a wait, if no parcel comes back.
+func (s *shuffler) patience(began time.Time) time.Duration {
+	return partnerPatience - min(time.Since(began), time.Since(s.started)-time.Duration(s.answered.Load()))
 }
 
 var errUnread = errors.New("a peer whose receipt it showed does not give the item back")

@@ -3,8 +3,11 @@ package bridge_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,6 +74,80 @@ func TestAnAbsentPartnerOnlyDelays(t *testing.T) {
 		n.await(n.share(2, 3), 7*time.Minute)
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
 	})
+}
+
+// A stuck partner answers no handover, or says "busy" to each.
+func TestAStuckPartnerOnlyDelays(t *testing.T) {
+	for name, answer := range map[string]func(context.Context) transport.Response{
+		"silent": func(ctx context.Context) transport.Response { resp, _ := stall(ctx); return resp },
+		"busy":   func(context.Context) transport.Response { return admit.Busy() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{peers: 12, blocks: 10}, func(t *testing.T, n *network) {
+				handler := transport.HandlerFunc(func(ctx context.Context, _ transport.Request) transport.Response { return answer(ctx) })
+				defer transport.New(must(n.sim.Listen(bridgeAddr(2), netsim.Peer)), transport.Config{Handler: handler}).Close()
+				r := n.share(1, 2)[0]
+				for block := range uint64(n.blocks) {
+					r.until(t, block+1, 4*time.Minute)
+				}
+			})
+		})
+	}
+}
+
+func TestASlowPartnerIsNotGivenUpWhileParcelsComeBack(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 8}, func(t *testing.T, n *network) {
+		partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2), bridgeAddr(3)}
+		for i, addr := range partners[1:] {
+			free := time.Now().Add(time.Duration(i+1) * 2 * time.Minute)
+			handler := transport.HandlerFunc(func(context.Context, transport.Request) transport.Response {
+				if time.Now().Before(free) {
+					return admit.Busy()
+				}
+				return transport.Response{Body: []byte{0}} // with no receipts
+			})
+			defer transport.New(must(n.sim.Listen(addr, netsim.Peer)), transport.Config{Handler: handler}).Close()
+		}
+		var log lockedBuffer
+		r := n.bridge(bridge.Config{To: 8, Partners: partners, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+		r.until(t, 8, 5*time.Minute)
+		if r.stop(); strings.Contains(log.String(), "partner") {
+			t.Error(log.String())
+		}
+	})
+}
+
+// spoilt is a source with a wrong byte in one bundle.
+type spoilt struct {
+	bridge.Source
+	block uint64
+}
+
+func (s spoilt) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	items, err := s.Source.Items(ctx, block)
+	if err == nil && block == s.block {
+		items = slices.Clone(items)
+		items[0].Parts = slices.Clone(items[0].Parts)
+		items[0].Parts[0].Data = append(slices.Clip(items[0].Parts[0].Data), 0)
+	}
+	return items, err
+}
+
+func TestAWrongBundleStopsItsBuilderWhoeverOwnsIt(t *testing.T) {
+	for _, block := range []uint64{1, 2} {
+		t.Run(fmt.Sprint(block), func(t *testing.T) {
+			simulate(t, layout{peers: 8, blocks: 4}, func(t *testing.T, n *network) {
+				partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
+				builder := n.bridge(bridge.Config{To: 2, Partners: partners, Source: spoilt{n.archive, block}})
+				owner := n.bridge(bridge.Config{From: 3, To: 4, Partners: partners, Self: 1})
+				if err := builder.wait(10 * time.Second); err == nil || !strings.Contains(err.Error(), fmt.Sprint("the source gave a wrong bundle ", block)) {
+					t.Errorf("the builder ended with %v", err)
+				}
+				owner.until(t, 3, 5*time.Minute)
+				owner.until(t, 4, 5*time.Minute)
+			})
+		})
+	}
 }
 
 func TestALyingPartnerOnlyDelays(t *testing.T) {

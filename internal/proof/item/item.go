@@ -68,3 +68,19 @@ func (it Item) Pack(stub history.Stub, pack func(Blob) PackedBlob) *Record {
 	}
 	return r
 }
+
+// Unpack is the reverse of [Item.Pack].
+func (r *Record) Unpack() (Item, error) {
+	it := Item{Key: r.Key, Block: r.Block, Parts: make([]Part, len(r.Parts))}
+	for i, p := range r.Parts {
+		it.Parts[i].Data = p.Data
+		for _, packed := range p.Blobs {
+			blob, err := Unpack(packed.Packed)
+			if err != nil {
+				return Item{}, err
+			}
+			it.Parts[i].Blobs = append(it.Parts[i].Blobs, blob)
+		}
+	}
+	return it, nil
+}

@@ -48,6 +48,11 @@ func NewReceiver(log *history.Log, verifier item.Verifier, stored fetch.BlobSour
 	return &Receiver{newPuller(log, verifier, stored, func(transport.Contact) bool { return false })}
 }
 
+// Busy is the answer to a handover that should come again later.
+func Busy() transport.Response {
+	return transport.Response{Body: encodeRefusal(ErrBusy), Class: transport.Urgent}
+}
+
 // Serve answers a [TypeHandOver] from a proved address. It gives the items to
 // place, which returns their receipts.
 func (r *Receiver) Serve(ctx context.Context, e *transport.Endpoint, req transport.Request, place func([]item.Verified) ([]Receipt, error)) transport.Response {
