@@ -3,6 +3,7 @@ package hint
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestEverySiteHasAHolderAtLittleCost(t *testing.T) {
 			walk[i].Hint = Hint{Settled: true, Mirrors: true, Failing: r.IntN(5) == 0}
 			sites[walk[i].Contact], walk[i].Place = somewhere(r)
 		}
-		durable, mirrors := Holders(walk, func(c transport.Contact) netip.Prefix { return netip.PrefixFrom(c.Addr.Addr(), 32) })
+		durable, mirrors := Holders(walk, byAddress)
 		served := map[int]bool{}
 		for _, e := range append(durable, mirrors...) {
 			if served[sites[e.Contact]] = true; e.Failing || len(durable) != item.Copies {
@@ -80,5 +81,53 @@ func TestEverySiteHasAHolderAtLittleCost(t *testing.T) {
 	}
 	if t.Logf("%.1f mirrors a shard; %d sites without a holder", float64(mirrored)/shards, unserved); mirrored > 5*shards || unserved > shards/50 {
 		t.Fail()
+	}
+}
+
+// scattered returns a walk of peers that are anywhere within some ms of a middle.
+func scattered(r *rand.Rand, ms float64) []Entry {
+	walk := make([]Entry, Depth)
+	for i := range walk {
+		walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(r.IntN(200))}), uint16(i))
+		walk[i].Hint = Hint{Place: point{}.scatter(ms, r).place(), Settled: true, Mirrors: r.IntN(4) > 0, Failing: r.IntN(5) == 0}
+	}
+	return walk
+}
+
+func byAddress(c transport.Contact) netip.Prefix { return netip.PrefixFrom(c.Addr.Addr(), 32) }
+
+func TestMirrorsAreBoundedOnAnyMapAndNoneIsRuledOut(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 3))
+	for range 500 {
+		walk := scattered(r, 100*r.Float64())
+		_, mirrors := Holders(walk, byAddress)
+		if len(mirrors) > MostMirrors {
+			t.Fatalf("%d mirrors", len(mirrors))
+		}
+		for _, e := range mirrors {
+			if rank := slices.Index(walk, e); RulesOut(walk[:r.IntN(rank+1)], byAddress, e.Place, rank) {
+				t.Fatalf("the mirror at rank %d is ruled out", rank)
+			}
+		}
+	}
+}
+
+func TestARemotePeerOutranksTheNeedsOfCrowdedSites(t *testing.T) {
+	walk := scattered(rand.New(rand.NewPCG(4, 4)), 20)
+	remote := &walk[Depth-1]
+	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Mirrors: true}
+	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors || !slices.Contains(mirrors, *remote) {
+		t.Errorf("the mirrors are %v", mirrors)
+	}
+}
+
+func BenchmarkHolders(b *testing.B) {
+	r := rand.New(rand.NewPCG(5, 5))
+	walk := scattered(r, 0)
+	for i := range walk {
+		_, walk[i].Place = somewhere(r)
+	}
+	for b.Loop() {
+		Holders(walk, byAddress)
 	}
 }

@@ -1,6 +1,7 @@
 package hint
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,54 +13,107 @@ import (
 const (
 	// Near is how far apart two sites may be for a copy at one to serve the other. It is
 	// about what the slower half of a transfer takes, so a nearer copy would gain little.
-	Near = 40 * time.Millisecond
+	Near   = nearMS * time.Millisecond
+	nearMS = 40
 	// Depth is how many of the peers nearest a shard may mirror it. So a site with
-	// a twentieth of the peers has a copy of nearly every shard, and no peer keeps over 16 times its share.
-	Depth = 128
+	// a fiftieth of the peers has a copy of nearly every shard, if its peers have the room.
+	Depth = 256
+	// MostMirrors of a shard are kept, whatever the map. Churn makes each cost about a sixth as much upkeep as the durable copies together.
+	MostMirrors = 5
 )
 
-// depths has, for each count of near holders, how far out a peer adds one more. A first copy
-// near a client saves it two long round trips. Further ones only cover a failure or share the work.
-var depths = [...]int{Depth, Depth * 3 / 8, Depth / 4}
+// A need is a reason for a peer to keep a mirror: under so many holders are within so many ms of it.
+type need struct {
+	within, under int
+	// depth is how far out on a walk it holds.
+	depth int
+}
+
+// needs has the greatest and widest first. A first copy saves a client long round trips, and most where
+// the next is far off. A second covers a failure or a slow line, and a third both.
+var needs = [...]need{{2 * nearMS, 1, Depth}, {nearMS, 1, Depth}, {nearMS, 2, Depth}, {nearMS, 3, Depth / 8}}
+
+// A HostOf names the host of a peer.
+type HostOf func(transport.Contact) netip.Prefix
 
 // Holders returns who is expected to hold a shard, going by the hints of the [Depth]
 // peers nearest it, nearest first. Peers choose their mirrors by it, and clients whom to ask.
 //
-// The durable copies are on the nearest sound hosts, wherever they are. Walking on
-// outward, a peer keeps a mirror if too few of the holders so far are near it.
-func Holders(walk []Entry, host func(transport.Contact) netip.Prefix) (durable, mirrors []Entry) {
-	var holders []Entry
-	var hosts []netip.Prefix
-	for rank, e := range walk[:min(len(walk), Depth)] {
-		if e.Sound() && (len(holders) < item.Copies || e.Mirrors && e.Wanted(rank, holders)) && !slices.Contains(hosts, host(e.Contact)) {
-			holders, hosts = append(holders, e), append(hosts, host(e.Contact))
-		}
+// The durable copies are on the nearest sound hosts, wherever they are. Walking on outward, a peer is a
+// candidate if too few of those so far are near it. The [MostMirrors] with the greatest needs keep mirrors.
+func Holders(walk []Entry, host HostOf) (durable, mirrors []Entry) {
+	found := gather(walk, host)
+	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(a.need, b.need) })
+	holders := make([]Entry, min(len(found), item.Copies+MostMirrors))
+	for i := range holders {
+		holders[i] = found[i].Entry
 	}
 	n := min(len(holders), item.Copies)
 	return holders[:n:n], holders[n:]
 }
 
-// Wanted reports whether a peer at some rank on a walk should add a mirror to the holders
-// before it. If some of them rule it out, so do all.
-func (e Entry) Wanted(rank int, holders []Entry) bool {
-	near := 0
-	for _, h := range holders {
-		if h.Place.isNear(e.Place) {
-			if near++; near == len(depths) || rank >= depths[near] {
-				return false
+// RulesOut reports whether the start of a walk shows that a peer at some later rank holds nothing.
+func RulesOut(start []Entry, host HostOf, p Place, rank int) bool {
+	found := gather(start, host)
+	_, needed := found.needAt(p, rank)
+	return len(found) >= item.Copies && !needed
+}
+
+// A candidate has an index into needs, or is an owner.
+type candidate struct {
+	Entry
+	host netip.Prefix
+	need int
+}
+
+const owner = -1
+
+type candidates []candidate
+
+func gather(walk []Entry, host HostOf) candidates {
+	found := make(candidates, 0, 2*item.Copies)
+	for rank := range min(len(walk), Depth) {
+		e := &walk[rank]
+		need, wanted := owner, e.Sound()
+		if wanted && len(found) >= item.Copies {
+			if wanted = e.Mirrors; wanted {
+				need, wanted = found.needAt(e.Place, rank)
+			}
+		}
+		if !wanted {
+			continue
+		}
+		if at := host(e.Contact); !slices.ContainsFunc(found, func(c candidate) bool { return c.host == at }) {
+			found = append(found, candidate{*e, at, need})
+		}
+	}
+	return found
+}
+
+// needAt returns the greatest need at a place. Only those with one as great count
+// against it, since the others may not be kept. So a need never grows along a walk.
+func (found candidates) needAt(p Place, rank int) (index int, ok bool) {
+	var near [len(needs)]int
+	for k := range found {
+		c := &found[k]
+		square := c.Place.squareApart(p)
+		if square >= needs[0].within*needs[0].within || !c.Place.Known() {
+			continue
+		}
+		for i := max(c.need, 0); i < len(needs) && square < needs[i].within*needs[i].within; i++ {
+			near[i]++
+		}
+		for near[index] >= needs[index].under || rank >= needs[index].depth {
+			if index++; index == len(needs) {
+				return 0, false
 			}
 		}
 	}
-	return e.Place.Known() && rank < depths[near]
+	return index, p.Known() && rank < needs[index].depth
 }
 
-// isNear reports whether p is known, and less than [Near] apart from q. It takes no root, since a walk asks a thousand times.
-func (p Place) isNear(q Place) bool {
-	const near = int(Near / time.Millisecond)
-	square := 0
-	for i, x := range p.axes {
-		d := axisUnit * (int(x) - int(q.axes[i]))
-		square += d * d
-	}
-	return p.Known() && square < near*near
+// squareApart is [Place.Apart] in ms, squared. It takes no root, since a walk asks thousands of times.
+func (p Place) squareApart(q Place) int {
+	x, y, z := int(p.axes[0])-int(q.axes[0]), int(p.axes[1])-int(q.axes[1]), int(p.axes[2])-int(q.axes[2])
+	return axisUnit * axisUnit * (x*x + y*y + z*z)
 }

@@ -19,7 +19,7 @@ const (
 	firstRound = 250 * time.Millisecond
 	// districtSize is the least number of peers in a member's district, the slice
 	// round it that it keeps freshest. It holds the peers with which it may share a mirror.
-	districtSize = 2 * hint.Depth
+	districtSize = hint.Depth
 	// lookupEvery is the time between lookups of a settled member's own identity.
 	lookupEvery = 2 * time.Minute
 	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.

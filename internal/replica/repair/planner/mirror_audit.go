@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 
-	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -12,7 +11,7 @@ import (
 const (
 	// watchedDepth is how far out on a walk a partner is held to its offer. The
 	// nearest mirrors are the first that it takes, so it has room for those.
-	watchedDepth = hint.Depth / 4
+	watchedDepth = 4 * item.Copies
 	// A partner shirks if it claims under one in shirkRatio of the mirrors that are expected
 	// of it, and so many are. That allows for two tables that differ.
 	shirkRatio = 4

@@ -82,26 +82,23 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 	for i := range count {
 		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
 		point := p.Sharding.Point(id)
-		holders := func(n int) (durable, mirrors []hint.Entry) {
-			return hint.Holders(appendNearest(walk, region, point, n), p.Overlay.Host)
-		}
 		rank := rankIn(region, point, p.Self.ID)
-		if rank >= hint.Depth || rank >= watchedDepth && !self.Mirrors {
+		// The start of a walk rules most peers out, which spares the rest of it.
+		ruledOut := func(n int) bool {
+			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Place, rank)
+		}
+		if rank >= hint.Depth || rank >= watchedDepth && (!self.Mirrors || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
 			continue
 		}
-		// The first few holders rule most peers out, which spares a long walk.
-		if rank >= watchedDepth {
-			if durable, mirrors := holders(2 * item.Copies); len(durable) == item.Copies && !self.Wanted(rank, append(durable, mirrors...)) {
-				continue
-			}
-		}
-		durable, mirrors := holders(max(rank+1, watchedDepth))
+		durable, mirrors := hint.Holders(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host)
 		if standIn := slices.Contains(durable, self); standIn || slices.Contains(mirrors, self) {
 			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), standIn})
 		}
 		if rank < watchedDepth {
 			for _, e := range mirrors {
-				expected[e.ID] = append(expected[e.ID], id)
+				if rankIn(region, point, e.ID) < watchedDepth {
+					expected[e.ID] = append(expected[e.ID], id)
+				}
 			}
 		}
 		if rank < item.Copies/2 {
@@ -124,7 +121,7 @@ func (p *Planner) holdsAny(id item.Shard) bool {
 // [hint.Depth] peers, and the bits that they share. A point outside it has about as many nearer.
 func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 	// A crowd in the slice hides what lies behind it, which costs only mirrors.
-	region = p.Hints.Walk(uint64(self.ID), 3*hint.Depth)
+	region = p.Hints.Walk(uint64(self.ID), 2*hint.Depth+hint.Depth/2)
 	if len(region) >= hint.Depth {
 		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
 		depth = shared(region[hint.Depth-1])

@@ -17,7 +17,7 @@ const sourcesPerMirror = 2
 // following is how a mirror keeps in touch with its shard's owners.
 //
 // A walk would watch, poll and audit all eight, and a peer's mirrors have up to
-// 128 between them. One audited owner is enough to show that somebody answers for the shard.
+// 256 between them. One audited owner is enough to show that somebody answers for the shard.
 type following struct {
 	sources []*tie
 	// followed says that the sources stand in for a walk in this plan.

@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/runner"
+	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -15,7 +19,10 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
-var upkeepFlag = flag.Duration("upkeep", 0, "measure what mirrors add to copying, over so much churn")
+var (
+	upkeepFlag = flag.Duration("upkeep", 0, "measure what mirrors add to copying, over so much churn")
+	citiesFlag = flag.Bool("cities", false, "for -upkeep: spread the peers over 32 cities, in place of four sites")
+)
 
 // sites are far apart, and have 40, 35, 20 and 5% of the peers.
 var sites = [...]struct {
@@ -23,7 +30,22 @@ var sites = [...]struct {
 	percent uint64
 }{{[3]byte{0, 0, 0}, 40}, {[3]byte{25, 0, 0}, 75}, {[3]byte{50, 30, 0}, 95}, {[3]byte{40, 0, 40}, 100}}
 
+// cities has the places that peers fit on the lab's map of that name.
+var cities = sync.OnceValue(func() []hint.Entry {
+	s := workload.DefaultScenario()
+	s.Seed, s.Peers, s.Network = 1, 400, workload.Cities
+	p := plan.Make(&workload.Workload{Scenario: s})
+	contacts := make([]transport.Contact, s.Peers)
+	for i := range contacts {
+		contacts[i].Addr = p.Cast[i].Addr
+	}
+	return runner.SettledHints(p, p.Reachable(), contacts)
+})
+
 func (n *node) place() (place hint.Place) {
+	if n.w.spread && *citiesFlag {
+		return cities()[uint64(n.ID)%uint64(len(cities()))].Place
+	}
 	for _, s := range sites {
 		if n.w.spread && (uint64(n.ID)+n.moved)%100 < s.percent {
 			return hint.From([hint.Size]byte{s.axes[0], s.axes[1], s.axes[2], 20}).Place
