@@ -89,7 +89,7 @@ func scattered(r *rand.Rand, ms float64) []Entry {
 	walk := make([]Entry, Depth)
 	for i := range walk {
 		walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(r.IntN(200))}), uint16(i))
-		walk[i].Hint = Hint{Place: point{}.scatter(ms, r).place(), Settled: true, Mirrors: r.IntN(4) > 0, Failing: r.IntN(5) == 0}
+		walk[i].Hint = Hint{Place: point{}.scatter(ms, r).place(), Uplink: Speed(r.IntN(24)), Settled: true, Mirrors: r.IntN(4) > 0, Failing: r.IntN(5) == 0}
 	}
 	return walk
 }
@@ -105,7 +105,7 @@ func TestMirrorsAreBoundedOnAnyMapAndNoneIsRuledOut(t *testing.T) {
 			t.Fatalf("%d mirrors", len(mirrors))
 		}
 		for _, e := range mirrors {
-			if rank := slices.Index(walk, e); RulesOut(walk[:r.IntN(rank+1)], byAddress, e.Place, rank) {
+			if rank := slices.Index(walk, e); RulesOut(walk[:r.IntN(rank+1)], byAddress, e.Hint, rank) {
 				t.Fatalf("the mirror at rank %d is ruled out", rank)
 			}
 		}
@@ -118,6 +118,22 @@ func TestARemotePeerOutranksTheNeedsOfCrowdedSites(t *testing.T) {
 	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Mirrors: true}
 	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors || !slices.Contains(mirrors, *remote) {
 		t.Errorf("the mirrors are %v", mirrors)
+	}
+}
+
+func TestAFastPeerJoinsSlowHolders(t *testing.T) {
+	walk := scattered(rand.New(rand.NewPCG(6, 6)), 0)
+	for i := range walk {
+		walk[i].Uplink = SpeedOf(5e6 / 8)
+	}
+	if _, mirrors := Holders(walk, byAddress); len(mirrors) > 0 {
+		t.Errorf("slow peers add %v", mirrors)
+	}
+	for i := Depth / 2; i < Depth; i++ {
+		walk[i].Uplink = SpeedOf(50e6 / 8)
+	}
+	if _, mirrors := Holders(walk, byAddress); len(mirrors) != 1 || slices.Index(walk, mirrors[0]) < Depth/2 {
+		t.Errorf("fast peers add %v", mirrors)
 	}
 }
 

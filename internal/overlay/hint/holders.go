@@ -22,16 +22,38 @@ const (
 	MostMirrors = 5
 )
 
-// A need is a reason for a peer to keep a mirror: under so many holders are within so many ms of it.
+// A need is a reason for a peer to keep a mirror: the holders within so many ms of it are
+// under some count, or their lines together are under some Mbit/s.
 type need struct {
-	within, under int
+	within, count, mbit int
 	// depth is how far out on a walk it holds.
 	depth int
 }
 
-// needs has the greatest and widest first. A first copy saves a client long round trips, and most where
-// the next is far off. A second covers a failure or a slow line, and a third both.
-var needs = [...]need{{2 * nearMS, 1, Depth}, {nearMS, 1, Depth}, {nearMS, 2, Depth}, {nearMS, 3, Depth / 8}}
+// needs has the greatest and widest first. A first copy saves a client long round trips, and most where the next
+// is far off. A second covers a failure. Slow lines hold up a long trace as much as a round trip to another continent.
+var needs = [...]need{
+	{within: 2 * nearMS, count: 1, depth: Depth},
+	{within: nearMS, count: 1, depth: Depth},
+	{within: nearMS, count: 2, depth: Depth},
+	{within: nearMS, mbit: enoughMbit, depth: Depth},
+	{within: nearMS, count: 3, depth: Depth / 8},
+}
+
+const (
+	// enoughMbit is a little less than a usual client takes in, since that is the most that one can report of a line.
+	enoughMbit = 45
+	// A line of fastMbit makes up for slow ones. One that has not been measured counts as usualMbit.
+	fastMbit, usualMbit = 30, 20
+)
+
+var mbits = func() (mbits [1 << speedBits]int) {
+	for s := range mbits {
+		mbits[s] = Speed(s).Bytes() * 8 / 1e6
+	}
+	mbits[0] = usualMbit
+	return mbits
+}()
 
 // A HostOf names the host of a peer.
 type HostOf func(transport.Contact) netip.Prefix
@@ -53,9 +75,9 @@ func Holders(walk []Entry, host HostOf) (durable, mirrors []Entry) {
 }
 
 // RulesOut reports whether the start of a walk shows that a peer at some later rank holds nothing.
-func RulesOut(start []Entry, host HostOf, p Place, rank int) bool {
+func RulesOut(start []Entry, host HostOf, h Hint, rank int) bool {
 	found := gather(start, host)
-	_, needed := found.needAt(p, rank)
+	_, needed := found.needOf(h, rank)
 	return len(found) >= item.Copies && !needed
 }
 
@@ -77,7 +99,7 @@ func gather(walk []Entry, host HostOf) candidates {
 		need, wanted := owner, e.Sound()
 		if wanted && len(found) >= item.Copies {
 			if wanted = e.Mirrors; wanted {
-				need, wanted = found.needAt(e.Place, rank)
+				need, wanted = found.needOf(e.Hint, rank)
 			}
 		}
 		if !wanted {
@@ -90,26 +112,30 @@ func gather(walk []Entry, host HostOf) candidates {
 	return found
 }
 
-// needAt returns the greatest need at a place. Only those with one as great count
+// needOf returns the greatest need that a peer would meet. Only those with one as great count
 // against it, since the others may not be kept. So a need never grows along a walk.
-func (found candidates) needAt(p Place, rank int) (index int, ok bool) {
-	var near [len(needs)]int
+func (found candidates) needOf(h Hint, rank int) (index int, ok bool) {
+	var count, mbit [len(needs)]int
+	unmet := func() bool {
+		n := &needs[index]
+		return rank < n.depth && (count[index] < n.count || mbit[index] < n.mbit && mbits[h.Uplink] >= fastMbit)
+	}
 	for k := range found {
 		c := &found[k]
-		square := c.Place.squareApart(p)
+		square := c.Place.squareApart(h.Place)
 		if square >= needs[0].within*needs[0].within || !c.Place.Known() {
 			continue
 		}
 		for i := max(c.need, 0); i < len(needs) && square < needs[i].within*needs[i].within; i++ {
-			near[i]++
+			count[i], mbit[i] = count[i]+1, mbit[i]+mbits[c.Uplink]
 		}
-		for near[index] >= needs[index].under || rank >= needs[index].depth {
+		for !unmet() {
 			if index++; index == len(needs) {
 				return 0, false
 			}
 		}
 	}
-	return index, p.Known() && rank < needs[index].depth
+	return index, h.Place.Known() && unmet()
 }
 
 // squareApart is [Place.Apart] in ms, squared. It takes no root, since a walk asks thousands of times.

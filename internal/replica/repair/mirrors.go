@@ -3,9 +3,19 @@ package repair
 import (
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
+
+// hints implements [planner.Hints].
+type hints struct {
+	*routing.Table
+	member *routing.Member
+}
+
+func (h hints) Own() hint.Hint { return h.member.Hint() }
 
 // Mirrors returns, in order, the shards that this peer keeps only for speed.
 func (d *Desk) Mirrors() (shards []item.Shard) {

@@ -79,7 +79,7 @@ func New(cfg Config) *Repairer {
 		cfg: cfg, desk: newDesk(cfg), events: make(chan func() bool),
 		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
 	}
-	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: cfg.Table, Seed: rand.Uint64()})
+	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64()})
 	return r
 }
 

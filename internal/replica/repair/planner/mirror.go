@@ -32,6 +32,8 @@ type Hints interface {
 	Walk(point uint64, n int) []hint.Entry
 	// HintsVersion changes whenever the answers of Walk do.
 	HintsVersion() uint64
+	// Own returns what this peer has measured of itself.
+	Own() hint.Hint
 }
 
 // mirrors is how a peer stands towards mirrors as a whole.

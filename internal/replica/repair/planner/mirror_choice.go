@@ -43,7 +43,8 @@ type choosing struct {
 // expected of partners depends on this peer's items too, so no look stands for ever.
 func (p *Planner) watchHints() {
 	m := &p.mirrors
-	self := hint.Entry{Contact: p.Self, Hint: hint.Hint{Place: p.local.Place, Settled: true, Mirrors: m.offered}}
+	self := hint.Entry{Contact: p.Self, Hint: p.Hints.Own()}
+	self.Settled, self.Mirrors = true, m.offered
 	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < memory
 	// Nothing signals a change, and one is likely soon after another.
 	if stands && (p.waitUntil(m.restUntil) || version == m.version) {
@@ -85,7 +86,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 		rank := rankIn(region, point, p.Self.ID)
 		// The start of a walk rules most peers out, which spares the rest of it.
 		ruledOut := func(n int) bool {
-			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Place, rank)
+			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Hint, rank)
 		}
 		if rank >= hint.Depth || rank >= watchedDepth && (!self.Mirrors || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
 			continue
@@ -126,9 +127,6 @@ func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
 		depth = shared(region[hint.Depth-1])
 		region = slices.DeleteFunc(region, func(e hint.Entry) bool { return shared(e) < depth })
-	}
-	for i := range region {
-		region[i].Uplink = 0 // which decides no holder
 	}
 	region = append(region, self)
 	slices.SortFunc(region, func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) })

@@ -109,5 +109,5 @@ func (p *Planner) findSources(s *shard) {
 
 // pullTime guesses how long the smallest sync takes from a peer: a listing, a pull and its blobs.
 func (p *Planner) pullTime(h hint.Hint) time.Duration {
-	return 3*cmp.Or(p.local.Place.RTT(h.Place), beat) + leastCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
+	return 3*cmp.Or(p.mirrors.own.Place.RTT(h.Place), beat) + leastCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
 }

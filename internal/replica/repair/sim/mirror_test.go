@@ -76,14 +76,19 @@ func (n *node) heed(ready planner.Ready) {
 
 // advertise brings every table's hint of a node up to date. Two accusers are believed.
 func (n *node) advertise() {
-	h := hint.Hint{Place: n.place(), Settled: n.notice.Settled, Mirrors: n.notice.Mirrors, Failing: len(n.accusers) >= 2}
+	h := n.Own()
+	h.Settled, h.Mirrors, h.Failing = n.notice.Settled, n.notice.Mirrors, len(n.accusers) >= 2
 	if h != n.hint {
 		n.hint = h
 		n.w.hints++
 	}
 }
 
-// Walk and HintsVersion implement [planner.Hints].
+// Own, Walk and HintsVersion implement [planner.Hints].
+func (n *node) Own() hint.Hint {
+	return hint.Hint{Place: n.place(), Uplink: hint.SpeedOf([...]int{10e6, 20e6, 50e6, 50e6}[n.ID>>8%4] / 8)}
+}
+
 func (n *node) Walk(point uint64, count int) (walk []hint.Entry) {
 	for _, c := range n.Nearest(point, count) {
 		walk = append(walk, hint.Entry{Contact: c, Hint: n.w.byID[c.ID].hint})
