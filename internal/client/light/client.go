@@ -85,7 +85,7 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 		return nil, query.Refuse(query.Unsupported, "block 0 has no transactions, and peers do not store it")
 	}
 	defer c.keep()
-	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: usualPartSize}
+	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: UsualPartSize}
 	if txs == query.AllTransactions {
 		want.Parts = 0
 	}
@@ -103,8 +103,8 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	return blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(result.Header, b, index) }), nil
 }
 
-// usualPartSize returns the bytes that a bundle's part usually takes on the wire.
-func usualPartSize(index int) int {
+// UsualPartSize returns the bytes that a bundle's part usually takes on the wire.
+func UsualPartSize(index int) int {
 	if index == 0 {
 		return 8000
 	}

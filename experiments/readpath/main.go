@@ -1,0 +1,173 @@
+// Command readpath times traces by hash on a simulated wan of any size, in a few milliseconds of CPU each.
+//
+//	go run ./readpath -peers 20000 -seed 1
+//
+// Clients, reads and the transport are the product's, and the liars are the lab's. The rest is a model of a
+// network that has settled: there is no repair, copies lie where the hints expect them, hints are the truth with noise,
+// and a part is checked by comparing it with the archive's. So it ranks designs of the client. The lab gives the figures.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/experiments/simkit"
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+var (
+	seed    = flag.Uint64("seed", 1, "of the map, the liars and the requests")
+	peers   = flag.Int("peers", 20000, "four share a host")
+	clients = flag.Int("clients", 1000, "each asks once in 20 s")
+	traces  = flag.Int("traces", 9, "by each client, the first included")
+	aged    = flag.Int("aged", 0, "traces that each client has made before")
+	flagged = flag.Float64("flagged", 0.8, "the share of liars whom the hints mark")
+	dead    = flag.Float64("dead", 0.02, "the share of hosts that have left since the table was made")
+	hot     = flag.Float64("hot", 0, "the share of requests that are for one transaction")
+	sly     = flag.Bool("sly", false, "all liars are sly, so none is marked")
+	mobile  = flag.Bool("mobile", false, "all clients are on mobile lines")
+)
+
+const (
+	meanGap  = 20 * time.Second
+	deadline = 10 * time.Second
+)
+
+func main() {
+	flag.Parse()
+	simkit.Main(func(t *testing.T) { fmt.Println(simkit.Simulate(t, measure)) })
+}
+
+// A tally collects the traces of all clients.
+type tally struct {
+	mu                    sync.Mutex
+	first, warm, hot      []time.Duration
+	asked, sent, received int // in the warm ones
+}
+
+func measure() (string, error) {
+	c, err := newChain()
+	if err != nil {
+		return "", err
+	}
+	n := newNetwork(c)
+	defer n.close()
+	var all tally
+	var users, ageing sync.WaitGroup
+	ageing.Add(*clients)
+	for i := range *clients {
+		u := n.newUser(i)
+		users.Go(func() { u.run(&all, &ageing) })
+	}
+	users.Wait()
+	ms := func(of []time.Duration, share float64) int64 { return simkit.Percentile(of, share).Milliseconds() }
+	per := func(sum int) float64 { return float64(sum) / float64(len(all.warm)) }
+	line := fmt.Sprintf("%d warm: p50 %d, p90 %d, p99 %d, p99.9 %d ms; first p99 %d; %.1f asked, %.0f KB down, %.0f up",
+		len(all.warm), ms(all.warm, 0.5), ms(all.warm, 0.9), ms(all.warm, 0.99), ms(all.warm, 0.999), ms(all.first, 0.99),
+		per(all.asked), per(all.received)/1000, per(all.sent)/1000)
+	if len(all.hot) > 0 {
+		line += fmt.Sprintf("; hot p50 %d, p99 %d", ms(all.hot, 0.5), ms(all.hot, 0.99))
+	}
+	return line, nil
+}
+
+// A user is one client behind a router.
+type user struct {
+	*fetch.Fetcher
+	chain    *chain
+	conn     *counter
+	endpoint *transport.Endpoint
+	random   *rand.Rand
+}
+
+// A counter notes the addresses to which a socket sends.
+type counter struct {
+	*netsim.Conn
+	mu    sync.Mutex
+	asked map[netip.AddrPort]bool
+}
+
+func (c *counter) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	c.mu.Lock()
+	c.asked[to] = true
+	c.mu.Unlock()
+	return c.Conn.WriteToUDPAddrPort(b, to)
+}
+
+// take returns how many there have been since it was last called.
+func (c *counter) take() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer clear(c.asked)
+	return len(c.asked)
+}
+
+func (n *network) newUser(i int) *user {
+	conn := n.listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 200, byte(i >> 8), byte(i)}), 1), netsim.Client)
+	conn.BehindRouter()
+	u := &user{chain: n.chain, conn: &counter{Conn: conn, asked: map[netip.AddrPort]bool{}}, random: rand.New(rand.NewPCG(*seed, uint64(i)))}
+	u.endpoint = transport.New(u.conn, transport.Config{})
+	u.Fetcher = fetch.New(fetch.Config{Root: n.root, Endpoint: u.endpoint, Verifier: n.chain})
+	return u
+}
+
+// run makes the user's requests. Each is at least a second after the last, which is the time that its costs are counted for.
+func (u *user) run(all *tally, ageing *sync.WaitGroup) {
+	defer u.endpoint.Close()
+	defer u.Close()
+	pause := func() { time.Sleep(time.Duration(u.random.ExpFloat64() * float64(meanGap-time.Second))) }
+	for range *aged {
+		pause()
+		u.trace(u.chain.draw(u.random))
+	}
+	ageing.Done()
+	ageing.Wait()
+	for i := range *traces {
+		pause()
+		tx, isHot := u.chain.draw(u.random), u.random.Float64() < *hot
+		if isHot {
+			tx = u.chain.draw(rand.New(rand.NewPCG(*seed, 1<<32)))
+		}
+		u.conn.take()
+		before, first := u.conn.Stats(), i+*aged == 0
+		took := u.trace(tx)
+		time.Sleep(time.Second)
+		after := u.conn.Stats()
+		all.mu.Lock()
+		switch {
+		case first:
+			all.first = append(all.first, took)
+		case isHot:
+			all.hot = append(all.hot, took)
+		default:
+			all.warm = append(all.warm, took)
+			all.asked, all.sent, all.received = all.asked+u.conn.take(), all.sent+int(after.SentBytes-before.SentBytes), all.received+int(after.ArrivedBytes-before.ArrivedBytes)
+		}
+		all.mu.Unlock()
+	}
+}
+
+// trace returns how long a transaction's parts took. A refusal takes until the deadline.
+func (u *user) trace(tx transaction) time.Duration {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), deadline)
+	defer cancel()
+	_, err := u.Get(ctx, fetch.Want{Key: tx.locator})
+	if err == nil {
+		_, err = u.Get(ctx, fetch.Want{Key: item.BundleKey(tx.block), Parts: tx.index + 2, Guess: light.UsualPartSize})
+	}
+	if err != nil {
+		return deadline
+	}
+	return time.Since(start)
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"io/fs"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/plan"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/serve"
+)
+
+const (
+	liarShare = 0.2
+	perHost   = 4
+)
+
+var lies = []workload.Behaviour{workload.Junk, workload.Stall, workload.Drip, workload.Deny, workload.Misroute, workload.Forget}
+
+// A network is peers that only answer reads, and share one table.
+type network struct {
+	*chain
+	sim     *netsim.Network
+	table   *routing.Table
+	holders sync.Map // a shard's point to its []hint.Entry
+	liars   []transport.Contact
+	stops   []func()
+}
+
+func newNetwork(c *chain) *network {
+	links := plan.Links{Seed: *seed, Network: workload.WAN}
+	if *mobile {
+		links.MobileClients = 1
+	}
+	n := &network{chain: c, sim: netsim.NewCoarse(links.Model(), *seed, time.Millisecond), table: routing.NewTable(0, c.root.Hosts)}
+	random, wan := rand.New(rand.NewPCG(*seed, 1<<33)), netsim.WAN{Seed: *seed}
+	var entries []hint.Entry
+	gone := false
+	for i := range *peers {
+		host := i / perHost
+		if i%perHost == 0 {
+			gone = random.Float64() < *dead
+		}
+		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 16), *seed), uint64(i)))
+		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, byte(host >> 8), byte(host)}), uint16(1+i%perHost))
+		uplink := int(wan.AccessOf(addr, netsim.Peer).Up / 8)
+		e := hint.Entry{
+			Contact: transport.Contact{ID: transport.PublicKey(key[32:]).ID(), Addr: addr},
+			Hint:    hint.Hint{Place: placeOf(wan.SiteOf(addr), random), Uplink: hint.SpeedOf(uplink), Settled: true, Mirrors: true},
+		}
+		behaviour := workload.Honest
+		if random.Float64() < liarShare {
+			behaviour, e.Failing = lies[random.IntN(len(lies))], random.Float64() < *flagged
+			if n.liars = append(n.liars, e.Contact); *sly {
+				behaviour, e.Failing, e.Uplink = workload.Sly, false, hint.SpeedOf(100_000_000/8)
+			}
+		}
+		if entries = append(entries, e); i%(*peers/8) == 0 {
+			c.root.Bootstrap = append(c.root.Bootstrap, addr.String())
+		}
+		if !gone {
+			n.start(e, key, uplink, behaviour)
+		}
+	}
+	n.table.ReplaceEntries(wire.Slice{}, entries)
+	return n
+}
+
+// placeOf returns about the place that a peer would fit. No places give the map's round trips exactly.
+func placeOf(site netsim.Site, random *rand.Rand) hint.Place {
+	region := [...]struct{ x, y, height float64 }{{0, 0, 12.5}, {68, 0, 20}, {135, 118, 30}, {128, -105, 20}}[site.Region]
+	axis := func(ms float64) byte { return byte(int8((ms + 3*random.NormFloat64()) / 3)) }
+	height := region.height + site.Extra.Seconds()*1000 + 2*random.NormFloat64()
+	return hint.From([hint.Size]byte{axis(region.x), axis(region.y), axis(0), byte(height)}).Place
+}
+
+func (n *network) listen(addr netip.AddrPort, role netsim.Role) *netsim.Conn {
+	conn, err := n.sim.Listen(addr, role)
+	if err != nil {
+		panic(err) // each address is used once
+	}
+	return conn
+}
+
+// start runs a peer. Its upload limit stands in for what it would have learnt of its line.
+func (n *network) start(self hint.Entry, key ed25519.PrivateKey, uplink int, behaviour workload.Behaviour) {
+	config := peer.Config{Root: n.root, Conn: n.listen(self.Addr, netsim.Peer), Key: key}
+	dishonest.Infect(&config, dishonest.Config{
+		Behaviour: behaviour, Seed: uint64(self.ID), Dead: plan.DeadAddr, Accomplices: func() []transport.Contact { return n.liars },
+	}).SetLying(true)
+	mux := &wire.Mux{}
+	endpoint := transport.New(config.Conn, transport.Config{Key: key, Handler: config.Wrap(mux), UploadLimit: uplink + uplink/10})
+	get := func(key item.Key) (*item.Record, error) {
+		if rec := n.records[key]; rec != nil && slices.Contains(n.holdersOf(key), self) {
+			return rec, nil
+		}
+		return nil, fs.ErrNotExist
+	}
+	reads := serve.New(serve.Config{
+		Root: n.root, Log: n.log, View: serve.ViewOf(get), Table: n.table, Self: func() hint.Hint { return self.Hint }, Load: endpoint.Load,
+		Fetcher: fetch.New(fetch.Config{Root: n.root, Endpoint: endpoint, Verifier: n.chain, Table: n.table, Log: n.log}),
+		Keeper:  pointer.NewKeeper(item.Sharding(n.root.ShardBits), n.root.Hosts),
+	})
+	mux.Handle(reads, wire.TypeRead)
+	mux.Handle(routing.NewMember(routing.MemberConfig{Table: n.table}), routing.Types...)
+	n.stops = append(n.stops, func() {
+		endpoint.Close()
+		reads.Close()
+	})
+}
+
+func (n *network) holdersOf(key item.Key) []hint.Entry {
+	sharding := item.Sharding(n.root.ShardBits)
+	point := sharding.Point(sharding.Of(key))
+	holders, ok := n.holders.Load(point)
+	if !ok {
+		holders = slices.Concat(hint.Holders(n.table.Walk(point, hint.Depth), n.table.Host))
+		n.holders.Store(point, holders)
+	}
+	return holders.([]hint.Entry)
+}
+
+func (n *network) close() {
+	for _, stop := range n.stops {
+		stop()
+	}
+}
