@@ -72,8 +72,8 @@ func measure() (string, error) {
 	users.Wait()
 	ms := func(of []time.Duration, share float64) int64 { return simkit.Percentile(of, share).Milliseconds() }
 	per := func(sum int) float64 { return float64(sum) / float64(len(all.warm)) }
-	line := fmt.Sprintf("%d warm: p50 %d, p90 %d, p99 %d, p99.9 %d ms; first p99 %d; %.1f asked, %.0f KB down, %.0f up",
-		len(all.warm), ms(all.warm, 0.5), ms(all.warm, 0.9), ms(all.warm, 0.99), ms(all.warm, 0.999), ms(all.first, 0.99),
+	line := fmt.Sprintf("%d warm: p50 %d, p97 %d, p99 %d, p99.9 %d ms; first p99 %d; %.1f asked, %.0f KB down, %.0f up",
+		len(all.warm), ms(all.warm, 0.5), ms(all.warm, 0.97), ms(all.warm, 0.99), ms(all.warm, 0.999), ms(all.first, 0.99),
 		per(all.asked), per(all.received)/1000, per(all.sent)/1000)
 	if len(all.hot) > 0 {
 		line += fmt.Sprintf("; hot p50 %d, p99 %d", ms(all.hot, 0.5), ms(all.hot, 0.99))

@@ -24,7 +24,7 @@ const (
 	alongside = 2
 	// linger is how long a client outlives a trace before it copies the rest. A
 	// command that ends with its trace would throw those copies away half done.
-	linger = 100 * time.Millisecond
+	linger = 25 * time.Millisecond
 	// maxHeardOf peers give each of the slices sources of its own.
 	maxHeardOf = 4 * sliceCount
 	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
@@ -162,14 +162,16 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 		if beat.Sleep(d.ctx, delay) != nil {
 			return
 		}
-		entries, ok := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
-		if !ok || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
+		entries, verdict := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
+		if verdict == noCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 			return
 		}
 		d.f.table.ReplaceEntries(slice, entries)
 		d.f.experience.rehinted()
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.copied[i] = time.Now()
+		if d.copied[i] = time.Now(); verdict == disputed {
+			d.copied[i] = d.copied[i].Add(-staleAfter)
+		}
 	})
 }

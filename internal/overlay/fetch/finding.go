@@ -129,8 +129,10 @@ func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 		switch p := n.peer(e, place); {
 		case e.ID == n.f.cfg.Endpoint.ID():
 		case !e.Sound() || p.RTT == 0:
+			p.Doubtful = true
 			doubtful = append(doubtful, p)
 		case n.f.experience.distrusts(e.Contact):
+			p.Doubtful = true
 			distrusted = append(distrusted, p)
 		default:
 			sound = append(sound, p)
@@ -145,6 +147,8 @@ func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 		if list.Width = known; sure {
 			list.Width = n.f.experience.width()
 		}
+	} else if sure {
+		list.Hearsay = n.f.directory != nil // the client has hints of other peers, so these may be invented
 	}
 	return list
 }

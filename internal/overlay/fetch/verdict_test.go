@@ -96,6 +96,40 @@ func TestAFewQuickDenialsDoNotEndANewClientsSearch(t *testing.T) {
 	})
 }
 
+func TestSlicesThatNoTwoPeersAgreeOnAreSoonCopiedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 200, listItem(0, 10))
+		w.place(0, w.ranked(0)[:8])
+		c := w.client()
+		invented := func() (n int) {
+			for _, known := range c.Table().In(wire.Slice{}) {
+				if known.Addr.Port() == inventedPort {
+					n++
+				}
+			}
+			return n
+		}
+		for _, p := range w.peers {
+			p.invents.Store(true)
+		}
+		w.mustGet(c, 0, 0)
+		time.Sleep(time.Minute)
+		if invented() == 0 {
+			t.Fatal("the liars have not spoilt the table")
+		}
+		for _, p := range w.peers {
+			p.invents.Store(false)
+		}
+		for range 20 {
+			w.mustGet(c, 0, 0)
+			time.Sleep(10 * time.Second)
+		}
+		if n := invented(); n > 0 {
+			t.Errorf("%d invented peers are left in a table of %d", n, c.Table().Len())
+		}
+	})
+}
+
 // The first fetch can end when just one peer has answered, besides the bootstrap entry.
 func TestOneLiarDoesNotFillANewClientsTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -168,7 +168,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 		if _, err := wire.DecodeSlice(req.Body); err == nil && p.invents.Load() && resp.Body != nil {
 			entries, _ := wire.DecodeEntries(resp.Body)
 			for i, c := range entries {
-				entries[i].Contact = transport.Contact{ID: c.ID ^ 1, Addr: netip.AddrPortFrom(c.Addr.Addr(), inventedPort)}
+				entries[i].Contact = transport.Contact{ID: c.ID ^ (p.ID>>32 | 1), Addr: netip.AddrPortFrom(c.Addr.Addr(), inventedPort)}
 			}
 			resp.Body = wire.AppendEntries(nil, entries)
 		}

@@ -46,7 +46,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q, prompt := c.peer, !now.After(p.due(c))
 	c.begun = true
 	p.timed(now.Sub(c.sent), !prompt && !q.hoped)
-	q.misplaced = q.misplaced || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin
+	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied = true, a.Status == wire.StatusNotHere
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))

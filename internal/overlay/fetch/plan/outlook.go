@@ -26,10 +26,10 @@ func timeFor(bytes, speed int) time.Duration {
 }
 
 // share returns what one fetch may hope for. What a line has shown is only a floor, set
-// by its senders, so it is tried at half as much again. An untried one is taken to carry two peers.
+// by its senders, so it is tried at half as much again. Any line is taken to carry two peers, or one slow sender would keep it from trying a second.
 func (l Line) share() Line {
 	l.Sharers = max(l.Sharers, 1)
-	l.Down = cmp.Or(l.Down*3/2, 2*assumedSpeed)
+	l.Down = max(l.Down*3/2, 2*assumedSpeed)
 	l.Up = max(l.Up*3/2, l.Down/4) / l.Sharers // short paddings say little, and few lines are more lopsided
 	l.Down /= l.Sharers
 	return l
@@ -171,7 +171,7 @@ type bid struct {
 func (p *Planner) bid(q *peer) bid {
 	b := bid{q, max(p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q)}
 	switch {
-	case q.misplaced && !q.delivered:
+	case q.Doubtful && !q.delivered:
 		b.start += p.rtt(q) // it will probably cost another round trip
 	case q.standing != holds:
 		b.start += p.rtt(q) / 8 // as one in eight do that are only likely to hold an item

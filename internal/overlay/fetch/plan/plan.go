@@ -38,6 +38,8 @@ type Peer struct {
 	Speed int
 	// Proved is set if the peer will send a long reply without being paid in padding.
 	Proved bool
+	// Doubtful is set if its hint, or the asker's own experience, says that it may not deliver.
+	Doubtful bool
 	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
 	Banned bool
 }
@@ -176,7 +178,6 @@ type peer struct {
 
 	offer     wire.Offer
 	shown     int  // the speed at which it was sending when others had to take over, or zero
-	misplaced bool // it is much further away than its hint said
 	delivered bool // it has completed a transfer
 }
 

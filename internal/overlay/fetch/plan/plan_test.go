@@ -22,6 +22,23 @@ func TestAHealthyFetchAsksThreePeersAndTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAFarHolderIsReadWithoutWaitingForItsOffer(t *testing.T) {
+	const near, far = 40 * time.Millisecond, 150 * time.Millisecond
+	for _, does := range []behaviour{denies, dead, stalls, drips} {
+		w := newWorld(1)
+		holders := slices.Concat(w.add(1, does), w.add(10, serves))
+		for _, n := range holders {
+			n.rtt, n.RTT, n.speed = far, far, lineSpeed
+		}
+		holders[0].rtt, holders[0].RTT = near, near
+		w.region(holders)
+		w.exists = true
+		if got, took := w.fetch(); !got || took >= 2*far {
+			t.Errorf("where the near one %v: got %t after %v, in calls %v", does, got, took, w.log)
+		}
+	}
+}
+
 func TestNoCrowdHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {
@@ -89,10 +106,10 @@ func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
 }
 
 func TestAQueueThatDelaysAllHasNoPartSentMoreThanTwice(t *testing.T) {
-	for seed := range uint64(seeds) {
+	for seed := range uint64(2 * seeds) {
 		w := newWorld(seed)
 		w.region(w.add(16, serves))
-		w.delay = time.Second
+		w.delay, w.exists = time.Second, seed >= seeds
 		if got, _ := w.fetch(); !got || w.partsSent > 2*partCount || w.planner.Queue() < time.Second {
 			t.Errorf("seed %d: got %t, with %d parts sent and a queue of %v", seed, got, w.partsSent, w.planner.Queue())
 		}

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// farRTT is the round trip from which a second holder is asked for the same parts
-	// at once. Nearer, it costs less to find out first whether the one will deliver.
+	// farRTT is the mean round trip of the best two holders from which both are asked for the same
+	// parts at once. Nearer, it costs less to find out first whether the one will deliver.
 	farRTT = 100 * time.Millisecond
-	// The parts must also take under a farShare of that round trip, since they will take twice as long.
+	// The parts must also take under a farShare of the second's round trip, since they will take twice as long.
 	farShare = 6
 )
 
@@ -24,6 +24,9 @@ func (p *Planner) trim() {
 		for !c.wanted.empty() && p.parts.Has(c.wanted.From) {
 			c.wanted.From++
 		}
+		if c.wanted.empty() && c.begun {
+			p.runOn(c)
+		}
 		return c.wanted.empty() && c.peer.standing == holds
 	})
 	for _, q := range p.peers {
@@ -31,6 +34,17 @@ func (p *Planner) trim() {
 		if q.standing == holds && q.trouble.writtenOff && !p.sending(q) && !p.guiding(q) {
 			p.rest(q, silent, p.now)
 		}
+	}
+}
+
+// runOn lets a call race for the parts that were taken from it, if they are likely to be on their way already.
+func (p *Planner) runOn(c *call) {
+	rest := Span{c.wanted.To, min(c.Parts.To, p.parts.End())}
+	for !rest.empty() && p.parts.Has(rest.From) {
+		rest.From++
+	}
+	if !rest.empty() && p.outlook(c).until(p.share(c, rest.From+1)) < p.rtt(c.peer) {
+		c.wanted, c.spare = Span{rest.From, rest.From + 1}, true
 	}
 }
 
@@ -99,14 +113,23 @@ func (p *Planner) gap(from int) Span {
 }
 
 // bids returns what the peers that can be given parts would make of them: holders
-// in no trouble, and likely ones whose probe has not been sent, unless the line is in doubt.
+// in no trouble, and likely ones that have yet to answer, unless the line is in doubt.
 func (p *Planner) bids() (bids []bid) {
 	for _, q := range p.peers {
-		if q.standing == holds && q.trouble.since.IsZero() || q.likely && p.silence.trials == 0 && p.unsent(q) != nil {
+		if q.standing == holds && q.trouble.since.IsZero() || q.likely && p.silence.trials == 0 && p.unsent(q) != nil || p.awaited(q) {
 			bids = append(bids, p.bid(q))
 		}
 	}
 	return bids
+}
+
+// awaited reports whether a likely holder has been probed, and its answer is not yet due. To wait for that would cost a round trip.
+func (p *Planner) awaited(q *peer) bool {
+	if !p.goal.Exists || !q.likely || q.standing != asked || q.tries > 1 || !q.trouble.since.IsZero() || p.guiding(q) || p.sending(q) {
+		return false
+	}
+	// One silence is usually that peer's own, and worth one more read.
+	return p.silence.trials == 0 || p.silence.trials == 1 && p.count(p.sending) < 2
 }
 
 // unsent returns a peer's probe that can still be given parts, or nil.
@@ -139,32 +162,22 @@ func (p *Planner) fill(gap Span) bool {
 		return cmp.Compare(a.finish(size), b.finish(size))
 	})
 	best := bids[0]
-	if best.peer.standing != holds && p.betterIsAnswering(best, gap) {
-		return false
-	}
 	p.read(best, gap)
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
 	copies := p.letDowns
-	if p.rtt(best.peer) >= max(farRTT, farShare*timeFor(size, p.intake(best.peer))) {
+	if len(bids) > 1 && p.worthRacing(best.peer, bids[1].peer, size) {
 		copies = max(copies, 2)
 	}
 	for _, b := range bids[1:min(max(copies, 1), len(bids))] {
-		if !best.peer.delivered && !p.sending(b.peer) && b.peer.offer.Wait < margin {
+		if !best.peer.delivered && !p.sending(b.peer) && b.peer.offer.Wait < margin && (b.peer.standing == holds || p.silence.trials == 0) {
 			p.read(b, gap).spare = true
 		}
 	}
 	return true
 }
 
-// betterIsAnswering reports whether a likely holder's answer is about to come, and it would beat a bid even so.
-func (p *Planner) betterIsAnswering(than bid, parts Span) bool {
-	return slices.ContainsFunc(p.calls, func(c *call) bool {
-		if c.unsent || c.begun || !c.peer.likely || !c.peer.trouble.since.IsZero() || c.peer.standing != asked {
-			return false
-		}
-		b, size := p.bid(c.peer), p.size(c.peer, parts)
-		return max(c.sent.Add(p.rtt(c.peer)).Sub(p.now), 0)+b.finish(size) < than.finish(size)
-	})
+func (p *Planner) worthRacing(first, second *peer, size int) bool {
+	return p.rtt(first)+p.rtt(second) >= 2*farRTT && farShare*timeFor(size, p.intake(first)) <= p.rtt(second)
 }
 
 func rank(b bool) int {
@@ -186,7 +199,9 @@ func (p *Planner) sending(q *peer) bool {
 func (p *Planner) read(b bid, parts Span) *call {
 	c, mode := p.unsent(b.peer), Eager
 	if c == nil {
-		c, mode = p.open(b.peer), Firm
+		if c = p.open(b.peer); b.peer.standing == holds {
+			mode = Firm
+		}
 	}
 	c.Mode, c.Parts, c.wanted, c.ahead = mode, parts, parts, b.start
 	if c.ahead -= p.rtt(b.peer); mode == Eager {
@@ -214,7 +229,7 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 	var thief bid
 	at, best := 0, finish-p.slack()-finish/16
 	for _, b := range p.bids() {
-		if b.peer == c.peer || c.unsent && p.sending(b.peer) {
+		if b.peer == c.peer || c.unsent && p.sending(b.peer) || b.peer.standing != holds && p.unsent(b.peer) == nil {
 			continue
 		}
 		// More holders cannot make the asker's own line any faster.
