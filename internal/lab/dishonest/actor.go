@@ -93,8 +93,8 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 		return honest
 	}
 	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-		if _, err := wire.DecodeDialBack(req.Body); err == nil && a.lying.Load() && a.config.Behaviour == workload.Misroute {
-			return transport.Response{Body: []byte{1}} // it says that it has dialed, and has not
+		if lie := a.testify(req.Body); lie != nil {
+			return transport.Response{Body: lie}
 		}
 		resp := honest.Serve(ctx, req)
 		if !a.lying.Load() || resp.NeedProof {

@@ -41,6 +41,14 @@ func Request(b []byte) (wire.Type, bool) {
 	return wire.Type(b[requestOffset]), true
 }
 
+// Body returns the request in a datagram, without its padding, or nil if it has none.
+func Body(b []byte) []byte {
+	if _, ok := Request(b); !ok {
+		return nil
+	}
+	return b[requestOffset:min(len(b), requestOffset+int(binary.BigEndian.Uint16(b[requestOffset-2:])))]
+}
+
 // ClearToken takes the token out of a datagram that has a request.
 func ClearToken(b []byte) { clear(b[tokenOffset:][:8]) }
 

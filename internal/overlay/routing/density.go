@@ -18,19 +18,17 @@ import (
 
 // Size estimates how many peers the network has, the table's owner included.
 // It is their exact number unless the table has a crowd, which it leaves out.
-//
-// A node that has copied only some slices names them, and the rest of the table
-// is then ignored. Slices of more than [SurveyBits] bits count for nothing.
-func (t *Table) Size(copied ...wire.Slice) int {
+func (t *Table) Size() int {
 	const perSlice = 1 << (bucketBits - SurveyBits)
 	var fine, coarse []int
 	t.mu.RLock()
+	version := t.version
+	if known := t.size.Load(); known != nil && known.version == version {
+		t.mu.RUnlock()
+		return known.size
+	}
 	for i := range uint64(1 << SurveyBits) {
 		s := wire.SliceOf(i<<(64-SurveyBits), SurveyBits)
-		covers := func(c wire.Slice) bool { return c.Bits <= s.Bits && c.Contains(transport.ID(s.Prefix)) }
-		if len(copied) > 0 && !slices.ContainsFunc(copied, covers) {
-			continue
-		}
 		sum := 0
 		for b := bucketOf(s.Prefix); b < bucketOf(s.Prefix)+perSlice; b++ {
 			n := t.buckets[b].len()
@@ -43,7 +41,15 @@ func (t *Table) Size(copied ...wire.Slice) int {
 	}
 	t.mu.RUnlock()
 	// Many tight crowds stand out among buckets, and one loose crowd among slices.
-	return int(math.Round(min(evenMean(fine)*(1<<bucketBits), evenMean(coarse)*(1<<SurveyBits))))
+	size := int(math.Round(min(evenMean(fine)*(1<<bucketBits), evenMean(coarse)*(1<<SurveyBits))))
+	t.size.Store(&sizeAt{size, version})
+	return size
+}
+
+// A sizeAt is what [Table.Size] gave for one version of the table.
+type sizeAt struct {
+	size    int
+	version uint64
 }
 
 // evenMean returns the mean of counts that should be alike, without those that

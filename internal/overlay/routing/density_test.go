@@ -62,18 +62,6 @@ func TestCrowdsDoNotInflateSize(t *testing.T) {
 	}
 }
 
-func TestSizeFromSomeSlices(t *testing.T) {
-	rng := rand.New(rand.NewPCG(3, 3))
-	copied := []wire.Slice{wire.SliceOf(0, routing.SurveyBits), wire.SliceOf(1<<63, 3)}
-	all, table := scatter(rng, 5000, 0, math.MaxUint64, 0), tableOf(scatter(rng, 300, 1<<63, 1<<50, 30_000))
-	for _, s := range copied {
-		table.Merge(s, all)
-	}
-	if got := table.Size(copied...); !near(got, len(all), 0.1) {
-		t.Errorf("%d peers were taken for %d", len(all), got)
-	}
-}
-
 func TestACrowdPushesNobodyOut(t *testing.T) {
 	rng := rand.New(rand.NewPCG(4, 4))
 	for _, c := range []struct{ size, crowd, tighter int }{{60, 300, 64}, {2000, 300, 64}, {20_000, 300, 1}, {20_000, 5000, 1 << 10}} {

@@ -110,12 +110,19 @@ func (m *Member) consents(ctx context.Context, c Caller, addr netip.AddrPort) bo
 	return err == nil && malformed == nil && pong.Reach != wire.Elsewhere
 }
 
-// dial sends a dial, unless it has sent too many. It uses a new port if it can,
-// which a router that filters by port keeps out whatever it remembers of this host.
+// dial sends a dial, unless it has sent too many.
 func (m *Member) dial(ctx context.Context, c Caller, q wire.DialBack) bool {
-	if !m.dials.Allow() {
-		return false
-	}
+	return m.dials.Allow() && m.asStranger(c, func(c Caller) {
+		// There is no reply to wait for, only the datagram's leaving.
+		ctx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+		defer cancel()
+		_, _ = c.Do(ctx, transport.Contact{Addr: q.Addr}, once(q.Dial.Encode()))
+	})
+}
+
+// asStranger makes calls from a new port if it can, which a router that filters by
+// port keeps out whatever it remembers of this host. It reports whether it made them.
+func (m *Member) asStranger(c Caller, calls func(Caller)) bool {
 	if m.cfg.NewSocket != nil {
 		conn, err := m.cfg.NewSocket()
 		if err != nil {
@@ -125,9 +132,6 @@ func (m *Member) dial(ctx context.Context, c Caller, q wire.DialBack) bool {
 		defer endpoint.Close()
 		c = endpoint
 	}
-	// There is no reply to wait for, only the datagram's leaving.
-	ctx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
-	defer cancel()
-	_, _ = c.Do(ctx, transport.Contact{Addr: q.Addr}, once(q.Dial.Encode()))
+	calls(c)
 	return true
 }

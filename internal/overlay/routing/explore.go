@@ -141,7 +141,7 @@ func (n *news) add(more news) {
 func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) news {
 	// The last source has answered a ping, in case all that the table has there is false.
 	sources := m.table.Sources(s)
-	if witness, ok := m.anyLive(); ok && !slices.Contains(sources, witness) {
+	if witness, ok := m.anyLive(transport.Contact{}); ok && !slices.Contains(sources, witness) {
 		sources = append(sources[:min(len(sources), maxSources-1)], witness)
 	}
 	var disputed []transport.Contact
@@ -161,11 +161,11 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) ne
 	return news{len(now) - known, known - same, same}
 }
 
-func (m *Member) anyLive() (transport.Contact, bool) {
+func (m *Member) anyLive(but transport.Contact) (transport.Contact, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for c, p := range m.peers {
-		if p.state == live {
+		if p.state == live && c != but {
 			return c, true
 		}
 	}

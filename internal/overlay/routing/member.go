@@ -60,26 +60,28 @@ type Neighbour struct {
 // pings the peers near it, and keeps the rest of its table fresh. Route
 // [Types] to it, and call Run. It is safe for concurrent use.
 type Member struct {
-	cfg     MemberConfig
-	checker *checker
-	caller  atomic.Pointer[Caller] // set by Run
+	cfg       MemberConfig
+	checker   *checker
+	witnesses *Witnesses
+	caller    atomic.Pointer[Caller] // set by Run
 	// size is the network's, once the table is full enough to tell.
 	size atomic.Int64
 	// changes is for the member's owner. wake has queued pings sent, remeasure the
 	// peer's place measured, and recopy the whole table copied.
 	changes, wake, remeasure, recopy chan struct{}
-	dials, alarms, flows             *rate.Limiter
+	dials, probes, alarms, flows     *rate.Limiter
 
 	mu sync.Mutex
 	roster
 	hints
-	watched []transport.Contact
-	callers *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
-	alarmed time.Time
+	watched   []transport.Contact
+	callers   *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
+	alarmed   time.Time
+	inquiries int // under way
 }
 
 // Types lists the requests that a [Member] serves.
-var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
+var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey, wire.TypeProbe, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
 
 // NewMember returns a member that has not yet joined.
 func NewMember(cfg MemberConfig) *Member {
@@ -88,8 +90,9 @@ func NewMember(cfg MemberConfig) *Member {
 	}
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	m := &Member{
-		cfg: cfg, changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
+		cfg: cfg, witnesses: NewWitnesses(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
 		dials:   rate.NewLimiter(dialsASecond, dialBurst),
+		probes:  rate.NewLimiter(probesASecond, dialBurst),
 		alarms:  rate.NewLimiter(rate.Every(alarmEvery), 2),
 		flows:   rate.NewLimiter(newFlows, newFlows),
 		hints:   newHints(cfg),
@@ -153,7 +156,7 @@ func (m *Member) those(s state, among []transport.Contact) (found []Neighbour) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, c := range among {
-		if p := m.peers[c]; p != nil && p.state == s && !p.stale {
+		if p := m.peers[c]; p != nil && p.standing() == s && !p.stale {
 			found = append(found, p.Neighbour)
 		}
 	}
@@ -220,6 +223,9 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 	}
 	if id, err := wire.DecodeKeyOf(req.Body); err == nil {
 		return m.keyOf(transport.ID(id))
+	}
+	if q, err := wire.DecodeProbe(req.Body); err == nil {
+		return m.probe(ctx, req, q.Peer)
 	}
 	if q, err := wire.DecodeObserve(req.Body); err == nil {
 		return m.observe(req, q)

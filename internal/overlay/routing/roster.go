@@ -59,10 +59,22 @@ type peer struct {
 	// heir, if its ID is not zero, has the same ID and waits to see whether this peer has gone.
 	heir transport.Contact
 
+	// counted says that witnesses are to try it. They were last asked to at inquired, and hidden says that they failed.
+	counted, hidden bool
+	inquired        time.Time
+
 	// said is its last word on itself, and owed says that it has yet to be told that this peer's hint or address has changed.
 	said hint.Hint
 	owed bool
 	rtt  hint.RoundTrip
+}
+
+// standing is the peer's state, or guest if witnesses belie its word.
+func (p *peer) standing() state {
+	if p.state == live && p.hidden {
+		return guest
+	}
+	return p.state
 }
 
 // A roster is the peers that a member pings. It decides who is live, who is
@@ -230,7 +242,7 @@ func (r *roster) vouched(p *peer, a answer) {
 		return
 	}
 	if p.state != live {
-		p.Since = time.Now()
+		p.Since, p.hidden, p.inquired = time.Now(), false, time.Time{} // witnesses may have tried while it was away
 	}
 	if !r.table.Has(p.Contact) {
 		r.table.Add(p.Contact)

@@ -19,6 +19,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -42,6 +43,7 @@ const (
 type Table struct {
 	self  transport.ID
 	hosts history.HostRule
+	size  atomic.Pointer[sizeAt]
 
 	mu                    sync.RWMutex
 	buckets               [1 << bucketBits]bucket

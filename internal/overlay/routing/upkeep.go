@@ -104,7 +104,10 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 			timer.Reset(round / roundTurns)
 			turn++
 			for _, p := range m.takeDue(turn) {
-				tasks.Go(func() { m.send(ctx, c, p) })
+				tasks.Go(func() {
+					m.send(ctx, c, p)
+					m.inquire(ctx, c, p)
+				})
 			}
 		case <-m.wake:
 			for _, p := range m.takeQueued(len(slots)) {
@@ -113,6 +116,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 					m.send(ctx, c, p)
 					<-slots
 					beat.Signal(m.wake)
+					m.inquire(ctx, c, p)
 				})
 			}
 		}

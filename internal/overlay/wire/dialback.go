@@ -8,8 +8,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
-// The requests with which a peer finds out whether strangers can reach it.
+// The requests with which a node finds out whether strangers can reach it, or another.
 const (
+	TypeProbe    Type = 0x0c
 	TypeObserve  Type = 0x0d
 	TypeDialBack Type = 0x0e
 	TypeDial     Type = 0x0f
@@ -92,4 +93,17 @@ func (d Dial) Encode() []byte {
 func DecodeDial(body []byte) (Dial, error) {
 	r := OpenRequest(body, TypeDial)
 	return Dial(r.Uint64()), r.Finish()
+}
+
+// A Probe asks a witness to call a peer as a stranger. The reply is one byte: 1 if
+// anything came back, and 0 if not. A witness that cannot tell resets the call.
+type Probe struct{ Peer transport.Contact }
+
+// Encode returns the request.
+func (p Probe) Encode() []byte { return appendContact([]byte{byte(TypeProbe)}, p.Peer) }
+
+// DecodeProbe reads a request.
+func DecodeProbe(body []byte) (Probe, error) {
+	r := OpenRequest(body, TypeProbe)
+	return Probe{readContact(r)}, r.Finish()
 }

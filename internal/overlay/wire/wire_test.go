@@ -191,6 +191,7 @@ func FuzzMessages(f *testing.F) {
 		roundTrip(t, wire.DecodeObservation, b)
 		roundTrip(t, wire.DecodeDialBack, b)
 		roundTrip(t, wire.DecodeDial, b)
+		roundTrip(t, wire.DecodeProbe, b)
 		roundTrip(t, wire.DecodeKeyOf, b)
 		roundTrip(t, wire.DecodeNearest, b)
 		roundTrip(t, wire.DecodeSlice, b)

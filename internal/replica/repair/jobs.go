@@ -38,7 +38,9 @@ func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (resul
 	case *planner.Nudge:
 		err = r.remote(j.Peer).Nudge(ctx, j.Shards)
 	case *planner.Audit:
-		err = r.audit(ctx, j)
+		if err = r.audit(ctx, j); err == nil && !j.Mirrors {
+			r.cfg.Member.Count(j.Peer)
+		}
 	case *planner.Sync:
 		result.Items, err = r.sync(ctx, j, run)
 	case *planner.Proof:
@@ -108,7 +110,7 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 // prove returns the first holder that fails. The reads may weigh more than the
 // shard, so they wait until nothing else can fail.
 func (r *Repairer) prove(ctx context.Context, j *planner.Proof) (transport.ID, error) {
-	for _, step := range []func(context.Context, holdings.Remote, holdings.Claim) error{r.covers, r.serves} {
+	for _, step := range []func(context.Context, holdings.Remote, holdings.Claim) error{r.covers, r.witnessed, r.serves} {
 		errs := make([]error, len(j.Holders))
 		var steps sync.WaitGroup
 		for i, holder := range j.Holders {
@@ -141,6 +143,11 @@ func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours hold
 		}
 	}
 	return nil
+}
+
+// witnessed checks that strangers can reach a peer.
+func (r *Repairer) witnessed(ctx context.Context, remote holdings.Remote, _ holdings.Claim) error {
+	return r.cfg.Member.Witness(ctx, remote.Endpoint, remote.Peer)
 }
 
 // serves checks that a peer serves an item of each kind that this peer draws from ours.
