@@ -61,3 +61,13 @@ of its 32 shards had copies out to the 23rd nearest peer, where chance had put m
 A liar can announce every shard to every keeper, at one pointer each. A search for an unknown hash then has as many false
 holders to ask as there are such liars. They cannot hide a true one, but they cost time. Keepers name the nearest first,
 which favours a holder that was once in place, though an identity in an announcement is unproved.
+
+## Liars on the holder's own host
+
+A keeper took 8 pointers from a host, so 8 liars behind the holder's router or in its subnet could keep it out by coming first. Reading an item from each would not tell them apart: a liar can serve keepers and not clients.
+So a keeper has to keep them all. A host now gets 1,024, which is all that an answer can name, and hosts take turns in a reply so that one cannot bury the rest.
+
+The price is that one host with 1,024 ports can make a search for an unknown hash ask them all, which took 128 hosts before. Any keeper could already name as many.
+Some number must remain, since memory and a request's time are finite. It is now the size of crowd that any search is built for, and no longer a cheaper way in.
+
+The same 8 liars could keep a *near* holder out of every table, by grinding their IDs into its bucket. A holder that sees its host's places there taken now announces all its shards.

@@ -82,10 +82,12 @@ func (f *Fetcher) appeal(ctx context.Context, c transport.Contact, known []trans
 
 // hasNamesake reports whether a peer near a liar's ID knows another key that has it.
 func (f *Fetcher) hasNamesake(ctx context.Context, liar transport.Contact, known []transport.Contact) bool {
-	near := slices.DeleteFunc(slices.Concat(routing.Contacts(f.table.EntriesAround(uint64(liar.ID), 4*referees)), known), f.Banned)
-	routing.SortByDistance(near, uint64(liar.ID))
-	near = slices.Compact(near)
-	near = near[:min(len(near), 2*referees)]
+	near := slices.DeleteFunc(routing.Contacts(f.table.EntriesAround(uint64(liar.ID), 2*referees)), f.Banned)
+	if len(near) < 2*referees { // the table's are better, since they stand apart from any crowd
+		known = slices.DeleteFunc(known, func(c transport.Contact) bool { return f.Banned(c) || slices.Contains(near, c) })
+		routing.SortByDistance(known, uint64(liar.ID))
+		near = append(near, known[:min(len(known), 2*referees-len(near))]...)
+	}
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 
 	var calls sync.WaitGroup

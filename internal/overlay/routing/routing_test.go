@@ -442,3 +442,26 @@ func TestANetworkThatStartsAtOnceKeepsItsTables(t *testing.T) {
 		during(t, 30*time.Second, full, "keeping its table", func(p *node) bool { return p.table.Len() >= size-5 })
 	})
 }
+
+// The newcomers have the bootstrap addresses, so they form a network of their own and call none of the survivors.
+func TestSurvivorsSoonMeetNewPeersAtOldAddresses(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size, wiped = 20, 13
+		n, nodes := network(t, size)
+		time.Sleep(150 * time.Second) // just after their lookups, which would find the newcomers too
+		for _, p := range nodes[:wiped] {
+			p.stop()
+		}
+		for i := range wiped {
+			nodes[i] = start(t, listen(t, n, addr(i)), size+i, workload.Honest, func(cfg *routing.MemberConfig) {
+				cfg.Local = []netip.Addr{addr(i).Addr()}
+			})
+			nodes[i].Addr = addr(i)
+		}
+		time.Sleep(40 * time.Second)
+		if share := known(nodes[:wiped], nodes[wiped:]); share < 0.99 {
+			t.Errorf("the newcomers know %.0f%% of the survivors", 100*share)
+		}
+	})
+}

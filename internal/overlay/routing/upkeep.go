@@ -165,8 +165,15 @@ func (m *Member) send(ctx context.Context, c Caller, p *peer) {
 	a := answer{heard: err == nil, Pong: pong, key: key, took: time.Since(start)}
 	// If the ping took longer than it may, it was this process that stood still.
 	a.excused = ctx.Err() != nil || busy(err) || a.took > pingTimeout+time.Second
+	var successor []transport.Contact
+	if errors.Is(err, transport.ErrWrongPeer) { // and the new peer there may know nobody who knows this one
+		if key, _, err := askPing(call, c, transport.Contact{Addr: p.Addr}, wire.Ping{}); err == nil {
+			successor = append(successor, transport.Contact{ID: key.ID(), Addr: p.Addr})
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.heardOf(successor)
 	if m.ended(p, a); a.heard && p.state == live {
 		m.measured(p, pong.Hint, a.took)
 	}
