@@ -86,21 +86,21 @@ func (c *Config) form() admit.Form {
 // A Bridge publishes one range of blocks. Any number may run at once, on the
 // same blocks or others.
 type Bridge struct {
-	cfg       Config
-	sharding  item.Sharding
-	journal   *journal
-	log       *history.Log
-	table     *routing.Table
-	syncer    *logsync.Syncer
-	sender    *admit.Sender
-	endpoint  *transport.Endpoint
-	stranger  *transport.Endpoint
-	witnesses *routing.Witnesses
-	backlog   *backlog
-	placer    *placer
-	packer    *packer
-	warner    warner
-	vitals    *vitals
+	cfg      Config
+	sharding item.Sharding
+	journal  *journal
+	log      *history.Log
+	table    *routing.Table
+	syncer   *logsync.Syncer
+	sender   *admit.Sender
+	endpoint *transport.Endpoint
+	stranger *transport.Endpoint
+	dialers  *routing.Dialers
+	backlog  *backlog
+	placer   *placer
+	packer   *packer
+	warner   warner
+	vitals   *vitals
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -136,7 +136,7 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
-	b.witnesses = routing.NewWitnesses(b.table)
+	b.dialers = routing.NewDialers(b.table)
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
 	if b.placer = newPlacer(b); len(cfg.Partners) > 1 {

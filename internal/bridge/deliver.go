@@ -83,7 +83,7 @@ func sample(batch admit.Batch, held []bool) *item.Record {
 }
 
 // check reads some of a record back as a stranger would: from a socket, and
-// under a key, that the peer has never called. It has called this host, so witnesses try it from others.
+// under a key, that the peer has never called. It has called this host, so dialers try it from others.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
 	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
@@ -91,7 +91,7 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		return unreachable
 	}
 	switch err := spot.Check(ctx, b.stranger, from); {
-	case err == nil && b.witnesses.Check(ctx, b.endpoint, from) != nil:
+	case err == nil && b.dialers.Check(ctx, b.endpoint, from) != nil:
 		return unreachable
 	case err == nil:
 		return passed

@@ -60,10 +60,10 @@ type Neighbour struct {
 // pings the peers near it, and keeps the rest of its table fresh. Route
 // [Types] to it, and call Run. It is safe for concurrent use.
 type Member struct {
-	cfg       MemberConfig
-	checker   *checker
-	witnesses *Witnesses
-	caller    atomic.Pointer[Caller] // set by Run
+	cfg     MemberConfig
+	checker *checker
+	dialers *Dialers
+	caller  atomic.Pointer[Caller] // set by Run
 	// size is the network's, once the table is full enough to tell.
 	size atomic.Int64
 	// changes is for the member's owner. wake has queued pings sent, remeasure the
@@ -90,7 +90,7 @@ func NewMember(cfg MemberConfig) *Member {
 	}
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	m := &Member{
-		cfg: cfg, witnesses: NewWitnesses(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
+		cfg: cfg, dialers: NewDialers(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
 		dials:   rate.NewLimiter(dialsASecond, dialBurst),
 		probes:  rate.NewLimiter(probesASecond, dialBurst),
 		alarms:  rate.NewLimiter(rate.Every(alarmEvery), 2),

@@ -59,7 +59,7 @@ type peer struct {
 	// heir, if its ID is not zero, has the same ID and waits to see whether this peer has gone.
 	heir transport.Contact
 
-	// counted says that witnesses are to try it. They were last asked to at inquired, and hidden says that they failed.
+	// counted says that dialers are to try it. They were last asked to at inquired, and hidden says that they failed.
 	counted, hidden bool
 	inquired        time.Time
 
@@ -69,7 +69,7 @@ type peer struct {
 	rtt  hint.RoundTrip
 }
 
-// standing is the peer's state, or guest if witnesses belie its word.
+// standing is the peer's state, or guest if dialers belie its word.
 func (p *peer) standing() state {
 	if p.state == live && p.hidden {
 		return guest
@@ -242,7 +242,7 @@ func (r *roster) vouched(p *peer, a answer) {
 		return
 	}
 	if p.state != live {
-		p.Since, p.hidden, p.inquired = time.Now(), false, time.Time{} // witnesses may have tried while it was away
+		p.Since, p.hidden, p.inquired = time.Now(), false, time.Time{} // dialers may have tried while it was away
 	}
 	if !r.table.Has(p.Contact) {
 		r.table.Add(p.Contact)

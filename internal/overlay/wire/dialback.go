@@ -95,8 +95,8 @@ func DecodeDial(body []byte) (Dial, error) {
 	return Dial(r.Uint64()), r.Finish()
 }
 
-// A Probe asks a witness to call a peer as a stranger. The reply is one byte: 1 if
-// anything came back, and 0 if not. A witness that cannot tell resets the call.
+// A Probe asks a dialer to call a peer as a stranger. The reply is one byte: 1 if
+// anything came back, and 0 if not. A dialer that cannot tell resets the call.
 type Probe struct{ Peer transport.Contact }
 
 // Encode returns the request.

@@ -110,7 +110,7 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 // prove returns the first holder that fails. The reads may weigh more than the
 // shard, so they wait until nothing else can fail.
 func (r *Repairer) prove(ctx context.Context, j *planner.Proof) (transport.ID, error) {
-	for _, step := range []func(context.Context, holdings.Remote, holdings.Claim) error{r.covers, r.witnessed, r.serves} {
+	for _, step := range []func(context.Context, holdings.Remote, holdings.Claim) error{r.covers, r.reachable, r.serves} {
 		errs := make([]error, len(j.Holders))
 		var steps sync.WaitGroup
 		for i, holder := range j.Holders {
@@ -145,9 +145,9 @@ func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours hold
 	return nil
 }
 
-// witnessed checks that strangers can reach a peer.
-func (r *Repairer) witnessed(ctx context.Context, remote holdings.Remote, _ holdings.Claim) error {
-	return r.cfg.Member.Witness(ctx, remote.Endpoint, remote.Peer)
+// reachable checks that strangers can reach a peer.
+func (r *Repairer) reachable(ctx context.Context, remote holdings.Remote, _ holdings.Claim) error {
+	return r.cfg.Member.CheckReach(ctx, remote.Endpoint, remote.Peer)
 }
 
 // serves checks that a peer serves an item of each kind that this peer draws from ours.

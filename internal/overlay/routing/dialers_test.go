@@ -18,13 +18,13 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
-// refusals returns how many of some nodes find by witnesses that a peer is hidden.
+// refusals returns how many of some nodes find by dialers that a peer is hidden.
 func refusals(t *testing.T, nodes []*node, peer transport.Contact) int {
 	var checks sync.WaitGroup
 	var count atomic.Int64
 	for _, p := range nodes {
 		checks.Go(func() {
-			if errors.Is(routing.NewWitnesses(p.table).Check(t.Context(), p.ep, peer), routing.ErrHidden) {
+			if errors.Is(routing.NewDialers(p.table).Check(t.Context(), p.ep, peer), routing.ErrHidden) {
 				count.Add(1)
 			}
 		})
@@ -33,8 +33,8 @@ func refusals(t *testing.T, nodes []*node, peer transport.Contact) int {
 	return int(count.Load())
 }
 
-// A fifth of the witnesses say that nobody can be reached.
-func TestWitnessesFindOutAFalseClaimAndPassATrueOne(t *testing.T) {
+// A fifth of the dialers say that nobody can be reached.
+func TestDialersFindOutAFalseClaimAndPassATrueOne(t *testing.T) {
 	t.Parallel()
 	for f, size := range map[filter]int{byPort: 16, byAddress: *crowd / 2} {
 		t.Run(fmt.Sprint(f, " among ", size), func(t *testing.T) {
@@ -69,7 +69,7 @@ func (c sending) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 }
 
 // Every host here has a firewall that admits only its peer's port.
-func TestWitnessesThatHearNothingOnANewPortAccuseNobody(t *testing.T) {
+func TestDialersThatHearNothingOnANewPortAccuseNobody(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 12}, 12)
@@ -101,7 +101,7 @@ func TestAProbeSendsABystanderLessThanItCost(t *testing.T) {
 		request := wire.Probe{Peer: contactOf(90)}.Encode()
 		reply, err := nodes[1].ep.Do(t.Context(), nodes[0].Contact, transport.Ask{Body: request, Slow: true})
 		if err != nil || len(reply.Body) != 1 || reply.Body[0] != 0 {
-			t.Fatalf("the witness says %v, %v", reply.Body, err)
+			t.Fatalf("the dialer says %v, %v", reply.Body, err)
 		}
 		if got := bystander.Stats(); got.ReceivedPackets != 1 || got.ReceivedBytes >= uint64(transport.MaxDatagram-transport.MaxRequest+len(request)) {
 			t.Errorf("the bystander got %+v", got)

@@ -15,14 +15,13 @@ import (
 )
 
 // A peer's word that it is reachable may be a lie or a mistake, and those who count its copies
-// are no test of it, since it has called them. So they have witnesses call it from elsewhere.
+// are no test of it, since it has called them. So they have dialers call it from elsewhere.
 
 const (
-	// Witnesses are asked until those who got through lead by passLead, or trail by failLead: Wald's
+	// Dialers are asked until those who got through lead by passLead, or trail by failLead: Wald's
 	// sequential test. If a fifth lie, that passes a hidden peer once in 60 times, and fails an open one once in 60,000.
 	passLead, failLead = 3, 8
-	maxWitnesses       = 32
-	// probesASecond bounds a witness's work. A peer asks for about one in 10 s.
+	// probesASecond bounds a dialer's work. A peer asks for about one in 10 s.
 	probesASecond = 16
 	// passHolds is how long a pass is believed. An honest peer checks itself meanwhile, and a liar can change at any time.
 	passHolds = 30 * time.Minute
@@ -32,27 +31,27 @@ const (
 	passesKept = 4 * maxWatched
 )
 
-// ErrHidden means that witnesses could not reach a peer.
+// ErrHidden means that dialers could not reach a peer.
 var ErrHidden = errors.New("strangers cannot reach the peer")
 
-// Witnesses finds out whether strangers can reach other peers. It is safe for concurrent use.
-type Witnesses struct {
+// Dialers finds out whether strangers can reach other peers. It is safe for concurrent use.
+type Dialers struct {
 	table *Table
 
 	mu     sync.Mutex
 	passed *recent.Map[transport.Contact, time.Time]
 }
 
-// NewWitnesses returns witnesses that are drawn from a table.
-func NewWitnesses(t *Table) *Witnesses {
-	return &Witnesses{table: t, passed: recent.New[transport.Contact, time.Time](passesKept)}
+// NewDialers returns dialers that are drawn from a table.
+func NewDialers(t *Table) *Dialers {
+	return &Dialers{table: t, passed: recent.New[transport.Contact, time.Time](passesKept)}
 }
 
-// Check returns [ErrHidden] if most witnesses fail to reach a peer. A network with too few
+// Check returns [ErrHidden] if most dialers fail to reach a peer. A network with too few
 // to tell passes every peer.
 //
-// Witnesses can lie, so a failure must only keep the peer's copies from counting, and never from being read.
-func (w *Witnesses) Check(ctx context.Context, c Caller, peer transport.Contact) error {
+// Dialers can lie, so a failure must only keep the peer's copies from counting, and never from being read.
+func (w *Dialers) Check(ctx context.Context, c Caller, peer transport.Contact) error {
 	w.mu.Lock()
 	at, _ := w.passed.Get(peer)
 	w.mu.Unlock()
@@ -64,8 +63,8 @@ func (w *Witnesses) Check(ctx context.Context, c Caller, peer transport.Contact)
 	for pool := w.draw(peer); len(pool) > 0 && lead.Load() < passLead; {
 		n := min(passLead-int(lead.Load()), len(pool))
 		var round sync.WaitGroup
-		for _, witness := range pool[:n] {
-			round.Go(func() { lead.Add(askWitness(ctx, c, witness, peer)) })
+		for _, dialer := range pool[:n] {
+			round.Go(func() { lead.Add(askDialer(ctx, c, dialer, peer)) })
 		}
 		if round.Wait(); lead.Load() <= -failLead {
 			return ErrHidden
@@ -81,11 +80,11 @@ func (w *Witnesses) Check(ctx context.Context, c Caller, peer transport.Contact)
 	return nil
 }
 
-// draw returns witnesses on distinct hosts. Those in the other half of the space
+// draw returns dialers on distinct hosts. Those in the other half of the space
 // come first, since a peer has called its neighbours.
-func (w *Witnesses) draw(peer transport.Contact) []transport.Contact {
+func (w *Dialers) draw(peer transport.Contact) []transport.Contact {
 	hosts := map[netip.Prefix]bool{w.table.Host(peer): true}
-	pool := slices.DeleteFunc(w.table.Sample(maxWitnesses), func(c transport.Contact) bool {
+	pool := slices.DeleteFunc(w.table.Sample(wire.MaxDialers), func(c transport.Contact) bool {
 		if hosts[w.table.Host(c)] || c.Addr.Addr().Is4() != peer.Addr.Addr().Is4() {
 			return true
 		}
@@ -96,18 +95,18 @@ func (w *Witnesses) draw(peer transport.Contact) []transport.Contact {
 	return pool
 }
 
-// askWitness returns 1 if a witness says that it reached the peer, -1 if that it did not, and otherwise 0.
-func askWitness(ctx context.Context, c Caller, witness, peer transport.Contact) int64 {
+// askDialer returns 1 if a dialer says that it reached the peer, -1 if that it did not, and otherwise 0.
+func askDialer(ctx context.Context, c Caller, dialer, peer transport.Contact) int64 {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	reply, err := c.Do(ctx, witness, transport.Ask{Body: wire.Probe{Peer: peer}.Encode(), Limit: 1, Slow: true})
+	reply, err := c.Do(ctx, dialer, transport.Ask{Body: wire.Probe{Peer: peer}.Encode(), Limit: 1, Slow: true})
 	if err != nil || len(reply.Body) != 1 || reply.Body[0] > 1 {
 		return 0
 	}
 	return 2*int64(reply.Body[0]) - 1
 }
 
-// Count says that a watched peer's copies are counted. Witnesses try it from
+// Count says that a watched peer's copies are counted. Dialers try it from
 // then on, and while they cannot reach it, it is among the [Member.Guests].
 func (m *Member) Count(c transport.Contact) {
 	m.mu.Lock()
@@ -118,12 +117,12 @@ func (m *Member) Count(c transport.Contact) {
 	}
 }
 
-// Witness is [Witnesses.Check], for a caller that cannot act before it knows.
-func (m *Member) Witness(ctx context.Context, c Caller, peer transport.Contact) error {
-	return m.witnesses.Check(ctx, c, peer)
+// CheckReach is [Dialers.Check], for a caller that cannot act before it knows.
+func (m *Member) CheckReach(ctx context.Context, c Caller, peer transport.Contact) error {
+	return m.dialers.Check(ctx, c, peer)
 }
 
-// inquire has witnesses try a peer that has just answered a ping, if that is due.
+// inquire has dialers try a peer that has just answered a ping, if that is due.
 func (m *Member) inquire(ctx context.Context, c Caller, p *peer) {
 	m.mu.Lock()
 	due := p.counted && p.state == live && m.strain() == 1 && m.inquiries < maxInquiries && time.Since(p.inquired) > longestMemory
@@ -133,7 +132,7 @@ func (m *Member) inquire(ctx context.Context, c Caller, p *peer) {
 	if m.mu.Unlock(); !due {
 		return
 	}
-	hidden := errors.Is(m.witnesses.Check(ctx, c, p.Contact), ErrHidden)
+	hidden := errors.Is(m.dialers.Check(ctx, c, p.Contact), ErrHidden)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.inquiries--; hidden != p.hidden {
@@ -142,7 +141,7 @@ func (m *Member) inquire(ctx context.Context, c Caller, p *peer) {
 	}
 }
 
-// probe is a witness's part. The peer gets one datagram, shorter than the request.
+// probe is a dialer's part. The peer gets one datagram, shorter than the request.
 func (m *Member) probe(ctx context.Context, req transport.Request, peer transport.Contact) transport.Response {
 	if !req.Proved {
 		return transport.Response{NeedProof: true}
