@@ -103,7 +103,7 @@ func once(body []byte) transport.Ask {
 
 // consents reports whether a peer answers at an address, and does not disown it.
 func (m *Member) consents(ctx context.Context, c Caller, addr netip.AddrPort) bool {
-	ctx, cancel := context.WithTimeout(ctx, dialWait)
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
 	defer cancel()
 	reply, err := c.Do(ctx, transport.Contact{Addr: addr}, once(wire.Ping{To: addr}.Encode()))
 	pong, malformed := wire.DecodePong(reply.Body)

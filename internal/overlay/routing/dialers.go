@@ -25,8 +25,8 @@ const (
 	probesASecond = 16
 	// passHolds is how long a pass is believed. An honest peer checks itself meanwhile, and a liar can change at any time.
 	passHolds = 30 * time.Minute
-	// maxInquiries run at once, which gets through a holder's partners in about 10 s.
-	maxInquiries = 4
+	// maxChecks run at once, which gets through a holder's partners in about 10 s.
+	maxChecks = 4
 	// passesKept is more peers than one holder audits.
 	passesKept = 4 * maxWatched
 )
@@ -122,12 +122,12 @@ func (m *Member) CheckReach(ctx context.Context, c Caller, peer transport.Contac
 	return m.dialers.Check(ctx, c, peer)
 }
 
-// inquire has dialers try a peer that has just answered a ping, if that is due.
-func (m *Member) inquire(ctx context.Context, c Caller, p *peer) {
+// checkClaim has dialers try a peer that has just answered a ping, if that is due.
+func (m *Member) checkClaim(ctx context.Context, c Caller, p *peer) {
 	m.mu.Lock()
-	due := p.counted && p.state == live && m.strain() == 1 && m.inquiries < maxInquiries && time.Since(p.inquired) > longestMemory
+	due := p.counted && p.state == live && m.strain() == 1 && m.checks < maxChecks && time.Since(p.checked) > longestMemory
 	if due {
-		m.inquiries, p.inquired = m.inquiries+1, time.Now()
+		m.checks, p.checked = m.checks+1, time.Now()
 	}
 	if m.mu.Unlock(); !due {
 		return
@@ -135,7 +135,7 @@ func (m *Member) inquire(ctx context.Context, c Caller, p *peer) {
 	hidden := errors.Is(m.dialers.Check(ctx, c, p.Contact), ErrHidden)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.inquiries--; hidden != p.hidden {
+	if m.checks--; hidden != p.hidden {
 		p.hidden = hidden
 		m.changed()
 	}
@@ -163,7 +163,7 @@ func (m *Member) probe(ctx context.Context, req transport.Request, peer transpor
 
 // responds sends a dial that nobody has asked for, and reports whether the peer resets it.
 func responds(ctx context.Context, c Caller, to transport.Contact) bool {
-	ctx, cancel := context.WithTimeout(ctx, dialWait)
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
 	defer cancel()
 	_, err := c.Do(ctx, to, once(wire.Dial(0).Encode()))
 	return errors.Is(err, transport.ErrReset) || busy(err)

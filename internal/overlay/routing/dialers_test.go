@@ -36,7 +36,7 @@ func refusals(t *testing.T, nodes []*node, peer transport.Contact) int {
 // A fifth of the dialers say that nobody can be reached.
 func TestDialersFindOutAFalseClaimAndPassATrueOne(t *testing.T) {
 	t.Parallel()
-	for f, size := range map[filter]int{byPort: 16, byAddress: *crowd / 2} {
+	for f, size := range map[filter]int{byPort: 16, byAddress: *crowd} {
 		t.Run(fmt.Sprint(f, " among ", size), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

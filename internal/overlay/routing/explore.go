@@ -116,7 +116,7 @@ func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wir
 			near = append(near, c)
 			known = m.table.Has(c.Contact)
 		}
-		if known || !home.Contains(c.ID) && !m.shunned(c.Contact) {
+		if known || !home.Contains(c.ID) && !m.tombstoned(c.Contact) {
 			far = append(far, c)
 		}
 	}

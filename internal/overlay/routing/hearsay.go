@@ -7,10 +7,20 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+const (
+	// listTimeout bounds the wait for a list of peers. It allows for a first packet
+	// that takes seconds, and for a sixteenth of 20,000 peers at 100 kbit/s.
+	listTimeout = 6 * time.Second
+	// shortWait is for an answer that can be done without, or that another has
+	// already given. It covers the longest path, with two packets lost.
+	shortWait = 2 * time.Second
 )
 
 // Credible drops the contacts that source has no business naming.

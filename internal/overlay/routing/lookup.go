@@ -19,10 +19,6 @@ const (
 	tablePaths  = 3
 	maxEntries  = 8
 	lookupSteps = 8
-	// stepTimeout allows for a first packet that takes seconds. But once one
-	// path has arrived, the others get only stragglerTime.
-	stepTimeout   = 6 * time.Second
-	stragglerTime = 2 * time.Second
 )
 
 // Lookup asks its way toward a point, and returns the peers that it heard of,
@@ -52,7 +48,7 @@ func lookUp(ctx context.Context, c Caller, t *Table, bootstrap []string, point u
 				}
 				steps, arrived := l.follow(ctx, to)
 				if arrived {
-					l.arrived.Do(func() { l.deadline = time.AfterFunc(stragglerTime, cancel) })
+					l.arrived.Do(func() { l.deadline = time.AfterFunc(shortWait, cancel) })
 				}
 				if steps > 0 || ctx.Err() != nil {
 					return
@@ -108,7 +104,7 @@ func (l *lookup) claim(to transport.Contact) bool {
 // a peer that knows of nobody better to ask.
 func (l *lookup) follow(ctx context.Context, to transport.Contact) (steps int, arrived bool) {
 	for steps < lookupSteps {
-		call, cancel := context.WithTimeout(ctx, stepTimeout)
+		call, cancel := context.WithTimeout(ctx, listTimeout)
 		from, answer, err := AskNearest(call, l.caller, to, l.point, l.n)
 		if cancel(); err != nil {
 			return steps, false

@@ -74,10 +74,10 @@ type Member struct {
 	mu sync.Mutex
 	roster
 	hints
-	watched   []transport.Contact
-	callers   *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
-	alarmed   time.Time
-	inquiries int // under way
+	watched []transport.Contact
+	callers *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
+	alarmed time.Time
+	checks  int // under way
 }
 
 // Types lists the requests that a [Member] serves.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -16,7 +15,6 @@ import (
 const (
 	// spotSize is how many entries are asked of a second peer, to try a copy against.
 	spotSize = 24
-	spotTime = 2 * time.Second
 )
 
 // compareHints counts the contacts in both lists whose hints agree, and those of
@@ -49,7 +47,7 @@ func (t *Table) borneOut(ctx context.Context, c Caller, answer, believed []hint.
 	if agree, differ := compareHints(answer, believed); 2*(agree+differ) >= len(answer) {
 		return differ == 0 || t.self == 0 && 7*differ <= agree
 	}
-	ctx, cancel := context.WithTimeout(ctx, spotTime)
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
 	defer cancel()
 	_, spot, _ := AskNearestEntries(ctx, c, others[0], uint64(answer[rand.N(len(answer))].ID), spotSize)
 	agree, differ := compareHints(answer, spot)

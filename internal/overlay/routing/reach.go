@@ -29,11 +29,9 @@ const (
 	recheckEvery = 45 * time.Second
 	widestRound  = 8
 	// roundGap is the least time between rounds.
-	roundGap = time.Second / 2
+	roundGap = 2 * firstRound
 	// spareGap is the two round trips in which a relay on the far side of the world answers.
 	spareGap = 700 * time.Millisecond
-	// dialWait is how long a dial may take longer than the word that it was sent.
-	dialWait = 2 * time.Second
 	// poolSize is how many peers the relays are drawn from.
 	poolSize = 48
 	// addressQuorum is how many hosts must agree on an address, if so many answer.
@@ -221,7 +219,7 @@ func (k *checker) round(ctx context.Context, c Caller, drawn draw) (next step, a
 	someone := make(chan struct{})
 	heard := sync.OnceFunc(func() {
 		close(someone)
-		time.AfterFunc(stragglerTime, giveUp)
+		time.AfterFunc(shortWait, giveUp)
 	})
 	for i, relay := range slices.Concat(drawn.relays, drawn.spares) {
 		trials.Go(func() {
@@ -287,7 +285,7 @@ func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, se
 		select {
 		case <-d.arrived:
 			r.arrived = true
-		case <-time.After(dialWait):
+		case <-time.After(shortWait):
 		case <-ctx.Done():
 		}
 	}
@@ -301,7 +299,7 @@ func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, se
 
 // observe asks a relay where this peer's packets come from. It returns the relay with its identity.
 func (k *checker) observe(ctx context.Context, c Caller, relay transport.Contact) (transport.Contact, wire.Observation, bool) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	self := k.cfg.Table.self
 	k.mu.Lock()

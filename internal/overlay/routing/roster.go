@@ -15,8 +15,9 @@ const (
 	// grace is how long a peer that has fallen silent stays in the table. Others
 	// copy that table, so a restart or a short partition must leave no hole in it.
 	grace = 90 * time.Second
-	// shunFor is how long hearsay cannot bring back a peer that has been dropped: others need that long to drop it too.
-	shunFor = 2 * time.Minute
+	// tombstone is how long hearsay cannot bring back a peer that has been dropped.
+	// Others drop it within their own grace, and their copies follow in a few rounds.
+	tombstone = grace + 3*round
 	// maxLost bounds the peers that are tried again, in case a partition hid them.
 	maxLost = 32
 	// maxQueued and maxPeers bound what strangers can make a roster hold.
@@ -59,9 +60,9 @@ type peer struct {
 	// heir, if its ID is not zero, has the same ID and waits to see whether this peer has gone.
 	heir transport.Contact
 
-	// counted says that dialers are to try it. They were last asked to at inquired, and hidden says that they failed.
+	// counted says that dialers are to try it. They were last asked to at checked, and hidden says that they failed.
 	counted, hidden bool
-	inquired        time.Time
+	checked         time.Time
 
 	// said is its last word on itself, and owed says that it has yet to be told that this peer's hint or address has changed.
 	said hint.Hint
@@ -112,10 +113,10 @@ func (r *roster) alive(c transport.Contact) *peer {
 	return nil
 }
 
-// shunned reports whether a peer has been dropped so lately that others still name it.
-func (r *roster) shunned(c transport.Contact) bool {
+// tombstoned reports whether a peer has been dropped so lately that others still name it.
+func (r *roster) tombstoned(c transport.Contact) bool {
 	p := r.peers[c]
-	return p != nil && p.dropped && time.Since(p.pinged) < shunFor && p.pinged.After(r.healedAt)
+	return p != nil && p.dropped && time.Since(p.pinged) < tombstone && p.pinged.After(r.healedAt)
 }
 
 // claim returns a peer that may now be pinged, or nil if it is being pinged already or there is no room.
@@ -153,7 +154,7 @@ func (r *roster) pingIfEasy(c transport.Contact) {
 // heardOf pings the peers of which nothing is known, or nothing recent.
 func (r *roster) heardOf(contacts []transport.Contact) {
 	for _, c := range contacts {
-		if p := r.peers[c]; p == nil || p.state != live && (time.Since(p.pinged) > shunFor || p.pinged.Before(r.healedAt)) {
+		if p := r.peers[c]; p == nil || p.state != live && (time.Since(p.pinged) > tombstone || p.pinged.Before(r.healedAt)) {
 			r.ping(c)
 		}
 	}
@@ -242,7 +243,7 @@ func (r *roster) vouched(p *peer, a answer) {
 		return
 	}
 	if p.state != live {
-		p.Since, p.hidden, p.inquired = time.Now(), false, time.Time{} // dialers may have tried while it was away
+		p.Since, p.hidden, p.checked = time.Now(), false, time.Time{} // dialers may have tried while it was away
 	}
 	if !r.table.Has(p.Contact) {
 		r.table.Add(p.Contact)
@@ -305,7 +306,7 @@ func (r *roster) due(turn int, neighbours []transport.Contact, home func() []tra
 	for c, p := range r.peers {
 		keep := 2 * homeSweep
 		if p.heard.IsZero() {
-			keep = shunFor
+			keep = tombstone
 		}
 		if !p.busy && time.Since(p.pinged) > keep {
 			delete(r.peers, c)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -16,9 +15,7 @@ const (
 	// SurveyBits is the length of the slices in which a whole table is copied.
 	// Each comes from another peer, so one liar spoils a sixteenth at most.
 	SurveyBits = 4
-	// copyTimeout bounds the wait for one slice from one peer.
-	copyTimeout = 7 * time.Second
-	maxSources  = 3
+	maxSources = 3
 	// loners is how many of a slice's peers that stand apart from any crowd a copy is checked against.
 	loners = 8
 )
@@ -38,7 +35,7 @@ func (t *Table) copyVetted(ctx context.Context, c Caller, s wire.Slice, sources 
 	var confirmed []hint.Entry
 	sources = sources[:min(len(sources), maxSources)]
 	for i, source := range sources {
-		call, cancel := context.WithTimeout(ctx, copyTimeout)
+		call, cancel := context.WithTimeout(ctx, listTimeout)
 		entries, err := AskSliceEntries(call, c, source, s)
 		cancel()
 		if err != nil || !vet(entries) {

@@ -106,7 +106,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 			for _, p := range m.takeDue(turn) {
 				tasks.Go(func() {
 					m.send(ctx, c, p)
-					m.inquire(ctx, c, p)
+					m.checkClaim(ctx, c, p)
 				})
 			}
 		case <-m.wake:
@@ -116,7 +116,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 					m.send(ctx, c, p)
 					<-slots
 					beat.Signal(m.wake)
-					m.inquire(ctx, c, p)
+					m.checkClaim(ctx, c, p)
 				})
 			}
 		}

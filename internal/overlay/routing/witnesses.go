@@ -29,7 +29,7 @@ func (m *Member) disputed(answer []hint.Entry) (peers []transport.Contact) {
 
 // inquire settles whether some peers fail, as far as its budget goes.
 func (m *Member) inquire(ctx context.Context, c Caller, peers []transport.Contact) {
-	ctx, cancel := context.WithTimeout(ctx, spotTime)
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
 	defer cancel()
 	var inquiries sync.WaitGroup
 	defer inquiries.Wait()
