@@ -13,7 +13,9 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [places](places.md) | Peers fit their own network coordinates, so clients can ask a few near ones | |
 | [routing](routing.md) | Everyone keeps a table of all peers, copied in slices | |
 | [routers](routers.md) | A peer counts only once a stranger gets through to it | |
-| [bans-by-key](bans-by-key.md) | Bans are by whole key, and those for a false history proof are kept for each pin | |
+| [false-reach](false-reach.md) | Those who count a copy have other peers call its holder | |
+| [wide-crowds](wide-crowds.md) | In a small network, the rest of the key space shows a crowd up | |
+| [bans-by-key](bans-by-key.md) | Bans are by whole key and for good, and a contact that only looks like a liar gets an appeal | |
 | [crowds](crowds.md) | The holders of a hot item name enough caches at once. "Crowd" means clients here | |
 | [refusal-reasons](refusal-reasons.md) | `invalid_proof` needs both lies and a network that answers | |
 | [auditor-parallelism](auditor-parallelism.md) | A range of blocks steers its own parallelism | its turns on the line, by [one-queue](one-queue.md) |

@@ -21,7 +21,8 @@ strangers and saying otherwise, one shard stayed at 2 open copies for 5 minutes,
 Whole rounds are counted, because a lie comes at once and a true "no" takes 2 s. Counting answers as they came would have let the quicker side win.
 A dialer tries a second peer before it says no. Otherwise a fleet whose firewalls admit only the peer's own port would have accused everyone.
 
-With a fifth of the dialers saying that nobody can be reached, 8 of 8 holders found a liar out behind a filter by port among 16 peers, and behind one by address among 150. None failed an open peer.
+With a fifth of the dialers saying that nobody can be reached, 8 of 8 holders found a liar out behind a filter by port among 16 peers, and none failed an open peer.
+Behind a filter by address, in four runs each, 0 of 32 did among 100 peers, 28 among 200, and all 32 among 300. I first took 150 for enough, from one run of 8 in 8; the next gave 5.
 The odds in the protocol are those of a random walk, and were not measured.
 
 ## What cannot be found out
@@ -30,5 +31,5 @@ The odds in the protocol are those of a random walk, and were not measured.
 That is the liar who "signs and keeps nothing" at the moment that it matters. Promise 2 holds while one honest copy is in reach, and does not say that a liar's is.
 
 **A filter by address, where nobody is a stranger.** A peer that has called every host of its network in the last 2 minutes gets the same packets from them with the filter as without it.
-Dialers need most hosts to be strangers, since a fifth may lie. An honest peer needs only one stranger for its own check, and keeps quiet to get one. So what is left is a liar in a network of under about 150 hosts,
+Dialers need most hosts to be strangers, since a fifth may lie. An honest peer needs only one stranger for its own check, and keeps quiet to get one. So what is left is a liar in a network of under about 300 hosts,
 and an honest peer among about five. A bridge on a host of its own is a stranger even there: a peer calls it only once an offer has got through.
