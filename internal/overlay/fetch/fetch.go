@@ -64,6 +64,7 @@ type Fetcher struct {
 	// late is the queue that the last search met, at lateAt.
 	late   time.Duration
 	lateAt time.Time
+	strain plan.Strain
 	onward *recent.Map[item.Key, []hint.Entry]
 }
 
@@ -179,6 +180,22 @@ func (f *Fetcher) setQueue(late time.Duration) {
 
 func (f *Fetcher) line() plan.Line {
 	return plan.Line{Down: f.cfg.Endpoint.Downlink(), Up: f.cfg.Endpoint.Uplink(), Sharers: int(f.sharers.Load())}
+}
+
+// step steps a planner. Only clients are turned away in overload, so only their fetches heed it.
+func (f *Fetcher) step(p *plan.Planner, parts plan.Parts, line plan.Line, class transport.Class) plan.Actions {
+	now := time.Now()
+	if class != transport.Client {
+		return p.Step(now, parts, line)
+	}
+	f.mu.Lock()
+	line.Load = f.strain.Load(now)
+	f.mu.Unlock()
+	next := p.Step(now, parts, line)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.strain.Add(next.Strain, now)
+	return next
 }
 
 // Timing says where the time of one fetch went. Times count from its start.

@@ -108,6 +108,8 @@ func (r *run) loop() error {
 			next := r.step()
 			if next.Absent {
 				return r.verdict()
+			} else if next.Swamped {
+				return fmt.Errorf("%w: the network is overloaded", ErrUnavailable)
 			}
 			timer.Reset(time.Until(next.Wake))
 		}
@@ -138,7 +140,7 @@ func (r *run) step() plan.Actions {
 		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load()})
 	}
 	line := r.f.line()
-	next := r.planner.Step(time.Now(), &r.assembly, line)
+	next := r.f.step(r.planner, &r.assembly, line, r.want.class())
 	r.repeatEvery.Store(int64(next.RepeatEvery))
 	r.stop(next.Stop...)
 	for _, c := range next.Start {

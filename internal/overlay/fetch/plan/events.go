@@ -52,6 +52,9 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
 	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
 	prompt = prompt && a.Offer.Wait < loadedWait
+	if strained := a.Offer.Wait >= loadedWait || a.Status == wire.StatusBusy; strained || prompt {
+		p.weigh(c, strained)
+	}
 	if a.Status != wire.StatusParts {
 		p.end(c)
 	}
@@ -131,6 +134,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 		p.search.anyone = append(p.search.anyone, q)
 	case errors.Is(err, transport.ErrBusy):
 		p.rest(q, busy, now)
+		p.weigh(c, true)
 		q.denied = false
 		q.trouble.begin(c.sent)
 	default:

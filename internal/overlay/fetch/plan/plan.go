@@ -114,6 +114,10 @@ type Actions struct {
 	Wake time.Time
 	// Absent ends the fetch: all who might have the item have been asked.
 	Absent bool
+	// Swamped ends it too: see [Swamped].
+	Swamped bool
+	// Strain is for [Strain.Add].
+	Strain int
 	// Lost asks for the root file's peers, as more guides.
 	Lost bool
 	// Beyond asks for the next peers outward: the item exists, and nobody in its region offers it.
@@ -138,6 +142,8 @@ type Line struct {
 	Down, Up int
 	// Sharers counts the fetches that use the link, this one included.
 	Sharers int
+	// Load is that of the network beyond it.
+	Load Load
 }
 
 // A standing is what a peer has said last.
@@ -209,6 +215,7 @@ type Planner struct {
 
 	search   search
 	silence  silence
+	strain   int  // since the last step
 	letDowns int  // offers that were taken up, and not kept
 	pastPin  bool // a proof has rested on a checkpoint that cannot be checked
 
@@ -231,11 +238,13 @@ func New(goal Goal, seed uint64) *Planner {
 // Step returns what to do now.
 func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.now, p.parts, p.line = now, parts, line.share()
-	p.out = Actions{Wake: now.Add(never)}
+	p.out, p.strain = Actions{Wake: now.Add(never), Strain: p.strain}, 0
 	p.trim()
 	p.judgeSilence()
-	if !p.schedule() && p.ask() {
-		p.schedule()
+	if !p.schedule() {
+		if p.out.Swamped = p.swamped(); !p.out.Swamped && p.ask() {
+			p.schedule()
+		}
 	}
 	for _, c := range p.calls {
 		if c.unsent {

@@ -199,13 +199,17 @@ func (p *Planner) ask() bool {
 	for _, q := range s.anyone {
 		p.probe(q).To.ID = 0
 	}
+	window := s.window
+	if p.line.Load != Normal {
+		s.urgent, window = nil, window-leastWindow+1
+	}
 	for _, q := range s.urgent {
 		if q.standing == unasked {
 			p.probe(q)
 		}
 	}
 	s.urgent, s.anyone = nil, nil
-	for free := s.window - p.count(p.inPlay); free > 0; free-- {
+	for free := window - p.count(p.inPlay); free > 0; free-- {
 		q := p.next()
 		if q == nil {
 			break

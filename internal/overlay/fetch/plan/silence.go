@@ -80,8 +80,13 @@ func (s *silence) heard(sent time.Time) {
 
 func (p *Planner) rtt(q *peer) time.Duration { return max(cmp.Or(q.RTT, assumedRTT), p.silence.queue) }
 
-// slack is how much later than expected a byte may be. Other fetches on the line add to that.
-func (p *Planner) slack() time.Duration { return margin * time.Duration(p.line.Sharers) }
+// slack is how much later than expected a byte may be. Other fetches on the line add to that, as do peers' queues in overload.
+func (p *Planner) slack() time.Duration {
+	if p.line.Load != Normal {
+		return peerPatience + margin*time.Duration(p.line.Sharers)
+	}
+	return margin * time.Duration(p.line.Sharers)
+}
 
 // due is when a reply should have begun.
 func (p *Planner) due(c *call) time.Time {

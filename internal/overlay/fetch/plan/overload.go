@@ -1,0 +1,80 @@
+package plan
+
+import (
+	"slices"
+	"time"
+)
+
+// A Load is what a client believes of the whole network.
+type Load uint8
+
+const (
+	// Normal is any load at which asking more peers helps.
+	Normal Load = iota
+	// Overloaded has a fetch ask one peer at a time, and wait out that peer's queue.
+	Overloaded
+	// Swamped also ends a fetch that has been turned away. Asking on would only take the peers from those whom they have let in.
+	Swamped
+)
+
+const (
+	// A fifth of guides may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
+	overloadedAt, swampedAt = 3, 5
+	// A network is swamped only after swampedAfter, which outlasts a stall, and
+	// only within swampedFor of a guide's word, so that recovery is seen as soon.
+	swampedAfter, swampedFor = 2 * time.Second, time.Second
+	// strainLife is how long a guide's word counts. Overload seldom passes sooner.
+	strainLife = 5 * time.Second
+	// peerPatience is the longest that a peer lets a client's request wait.
+	peerPatience = 250 * time.Millisecond
+)
+
+// A Strain counts the guides that were busy or had a queue, less those that had none, over all of a
+// client's fetches. Holders are not counted: those round one key could feign it. The zero Strain is ready.
+type Strain struct {
+	level       int
+	since, last time.Time // when it reached overloadedAt, and when it last changed
+}
+
+// Add takes [Actions.Strain].
+func (s *Strain) Add(guides int, now time.Time) {
+	if guides == 0 {
+		return
+	}
+	if now.Sub(s.last) > strainLife {
+		s.level = 0
+	}
+	if s.level < overloadedAt {
+		s.since = now
+	}
+	s.level, s.last = min(max(s.level+guides, 0), swampedAt), now
+}
+
+// Load returns what the guides have shown.
+func (s *Strain) Load(now time.Time) Load {
+	switch age := now.Sub(s.last); {
+	case s.level < overloadedAt || age > strainLife:
+		return Normal
+	case s.level < swampedAt || age > swampedFor || now.Sub(s.since) < swampedAfter:
+		return Overloaded
+	}
+	return Swamped
+}
+
+// weigh takes a call that was turned away or met a queue, or else was answered in time.
+func (p *Planner) weigh(c *call, strained bool) {
+	switch {
+	case !c.guiding:
+	case strained:
+		p.strain++
+	default:
+		p.strain--
+	}
+}
+
+// swamped reports whether to give up: a peer has turned the fetch away, and no other has it in hand.
+func (p *Planner) swamped() bool {
+	inHand := func(c *call) bool { return !c.guiding && c.peer.trouble.since.IsZero() }
+	return p.line.Load == Swamped && !slices.ContainsFunc(p.calls, inHand) &&
+		p.count(func(q *peer) bool { return q.standing == busy }) > 0
+}
