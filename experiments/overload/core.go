@@ -11,7 +11,9 @@ import (
 )
 
 // runOnOneCore runs a lab, and moves all its peers to one core once they are loaded. It ends the measurement if an answer was wrong.
-func runOnOneCore(lab *exec.Cmd, core int) {
+func runOnOneCore(command []string, core int) {
+	// The core before theirs may be its twin.
+	lab := exec.Command("taskset", append([]string{"--cpu-list", fmt.Sprint("0-", max(core-2, 0))}, command...)...)
 	output := must(lab.StderrPipe())
 	lab.Stdout = lab.Stderr
 	check(lab.Start())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"os"
@@ -63,7 +64,15 @@ func readRequests(path string) (requests []request, err error) {
 	}
 	defer history.Close()
 	var zero record.MS
-	for e, err := range record.Read(history) {
+	for entries := json.NewDecoder(history); entries.More(); {
+		// These fields are the same in the first release's histories, which record.Read refuses.
+		var e struct {
+			At      record.MS `json:"at_ms"`
+			Run     *record.Run
+			Phase   *record.Phase
+			Request *record.Request
+		}
+		err := entries.Decode(&e)
 		switch r := e.Request; {
 		case err != nil:
 			return nil, err

@@ -35,7 +35,7 @@ var (
 	limits     = flag.String("limits", "cpu,uplinks", "the runs to make")
 	cpuRate    = flag.Float64("cpu-capacity", 400, "about how many traces a second one core of peers serves")
 	uplinkRate = flag.Float64("uplinks-capacity", 150, "likewise for the 48 uplinks")
-	core       = flag.Int("core", runtime.NumCPU()-1, "the core that the peers share")
+	core       = flag.Int("core", runtime.NumCPU()-1, "the core that the peers share; the clients have those before it, but one")
 	program    = flag.String("program", "", "another build of tracewell to measure with the cpu as the limit, such as the first release")
 	step       = flag.Duration("step", 20*time.Second, "how long each load lasts")
 	kill       = flag.Float64("kill", 0, "the share of hosts that die as the load reaches 3 times capacity")
@@ -61,12 +61,12 @@ func main() {
 		must(lab.RunProcesses(context.Background(), must(workload.Load(flag.Arg(0))), peer, flag.Arg(1), logger)).Summarize(os.Stderr)
 	case "cpu":
 		w, dir, run := staircase(*cpuRate, func(s *workload.Scenario) { s.Peers = 12 }), filepath.Join(*out, "workload"), filepath.Join(*out, role)
-		cmd := exec.Command("env", roleVariable+"=lab", must(os.Executable()), dir, run)
+		command := []string{"env", roleVariable + "=lab", must(os.Executable()), dir, run}
 		if *program != "" {
-			cmd, w.Overloaded = exec.Command(*program, "lab", "run", dir, "--out", run), false // the first release has no such field
+			command, w.Overloaded = []string{*program, "lab", "run", dir, "--out", run}, false // the first release has no such field
 		}
 		check(w.Save(dir))
-		runOnOneCore(cmd, *core)
+		runOnOneCore(command, *core)
 	case "uplinks":
 		w := staircase(*uplinkRate, func(s *workload.Scenario) { s.Peers, s.Network, s.UplinkMbit = 48, workload.WAN, 5 })
 		simkit.Main(func(t *testing.T) {

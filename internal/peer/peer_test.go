@@ -176,3 +176,20 @@ func TestARestartedPeerKnowsAtOnceThatItHasShardsToHandOver(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerOnASmallDeviceDownloadsLittleMoreThanItKeeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const device = 16_000_000
+		n := peertest.New(t, peertest.Options{Seed: 3, Peers: 7, Blocks: 128, BundleSize: 200_000, Locators: 1, Configure: func(node *peertest.Node, _ *peer.Config) {
+			if node.Index == 7 {
+				node.Disk.SetSize(device)
+			}
+		}})
+		small := n.Join()
+		time.Sleep(6 * time.Minute)
+		stats := small.Peer.Stats()
+		if t.Logf("it received %d bytes, and keeps %d", stats.Transport.Received, stats.Store.Bundles.Bytes); stats.Transport.Received > 2*device || stats.Store.Bundles.Bytes < device/2 {
+			t.Fail()
+		}
+	})
+}

@@ -182,20 +182,13 @@ func (f *Fetcher) line() plan.Line {
 	return plan.Line{Down: f.cfg.Endpoint.Downlink(), Up: f.cfg.Endpoint.Uplink(), Sharers: int(f.sharers.Load())}
 }
 
-// step steps a planner. Only clients are turned away in overload, so only their fetches heed it.
-func (f *Fetcher) step(p *plan.Planner, parts plan.Parts, line plan.Line, class transport.Class) plan.Actions {
-	now := time.Now()
-	if class != transport.Client {
-		return p.Step(now, parts, line)
-	}
-	f.mu.Lock()
-	line.Load = f.strain.Load(now)
-	f.mu.Unlock()
-	next := p.Step(now, parts, line)
+// load returns that of the network, after what a fetch has lately heard.
+func (f *Fetcher) load(p *plan.Planner) plan.Load {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.strain.Add(next.Strain, now)
-	return next
+	now := time.Now()
+	f.strain.Add(p, now)
+	return f.strain.Load(now)
 }
 
 // Timing says where the time of one fetch went. Times count from its start.

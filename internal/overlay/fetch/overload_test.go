@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -119,6 +121,51 @@ func TestOneLossDoesNotHideTheOnlyLiveBootstrapPeer(t *testing.T) {
 				t.Errorf("it took %v of simulated time", c.last.Done)
 			}
 			c.Close()
+		}
+	})
+}
+
+// turnAway has peers answer every read with "busy", until the function that it returns is called.
+func turnAway(peers []*testPeer) (stop func()) {
+	var over atomic.Bool
+	for _, p := range peers {
+		p.mu.Lock()
+		p.twist = func(_ context.Context, _ wire.Read, reply []byte) []byte {
+			if over.Load() {
+				return reply
+			}
+			return wire.Answer{Status: wire.StatusBusy}.Encode()
+		}
+		p.mu.Unlock()
+	}
+	return func() { over.Store(true) }
+}
+
+func TestASwampedNetworkIsAskedLittleAndRefusedEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		stop := turnAway(w.peers)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for i, most := range []int{20, 3, 1, 1} {
+			_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
+			if !errors.Is(err, fetch.ErrUnavailable) || c.last.Asked > most || c.last.Done > 5*time.Second || i == 0 && c.last.Done < 2*time.Second {
+				t.Errorf("fetch %d asked %d peers in %v, and the error is %v", i, c.last.Asked, c.last.Done, err)
+			}
+		}
+		stop()
+		if w.mustGet(c, 0, 0); c.last.Done > 300*time.Millisecond {
+			t.Errorf("a fetch just after the load took %v", c.last.Done)
+		}
+	})
+}
+
+func TestBusyPeersRoundAKeyDoNotEndASearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		for range 10 {
+			time.AfterFunc(6*time.Second, turnAway(w.ranked(0)[:20]))
+			w.mustGet(c, 0, 0)
 		}
 	})
 }

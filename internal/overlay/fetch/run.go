@@ -140,7 +140,10 @@ func (r *run) step() plan.Actions {
 		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load()})
 	}
 	line := r.f.line()
-	next := r.f.step(r.planner, &r.assembly, line, r.want.class())
+	if r.want.class() == transport.Client { // no other is turned away in overload
+		line.Load = r.f.load(r.planner)
+	}
+	next := r.planner.Step(time.Now(), &r.assembly, line)
 	r.repeatEvery.Store(int64(next.RepeatEvery))
 	r.stop(next.Stop...)
 	for _, c := range next.Start {

@@ -36,9 +36,10 @@ type Strain struct {
 	since, last time.Time // when it reached overloadedAt, and when it last changed
 }
 
-// Add takes [Actions.Strain].
-func (s *Strain) Add(guides int, now time.Time) {
-	if guides == 0 {
+// Add takes what a fetch's guides have said since it last did.
+func (s *Strain) Add(p *Planner, now time.Time) {
+	guides := p.strain
+	if p.strain = 0; guides == 0 {
 		return
 	}
 	if now.Sub(s.last) > strainLife {

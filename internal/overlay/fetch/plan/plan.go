@@ -116,8 +116,6 @@ type Actions struct {
 	Absent bool
 	// Swamped ends it too: see [Swamped].
 	Swamped bool
-	// Strain is for [Strain.Add].
-	Strain int
 	// Lost asks for the root file's peers, as more guides.
 	Lost bool
 	// Beyond asks for the next peers outward: the item exists, and nobody in its region offers it.
@@ -215,7 +213,7 @@ type Planner struct {
 
 	search   search
 	silence  silence
-	strain   int  // since the last step
+	strain   int  // that [Strain.Add] has yet to take
 	letDowns int  // offers that were taken up, and not kept
 	pastPin  bool // a proof has rested on a checkpoint that cannot be checked
 
@@ -238,7 +236,7 @@ func New(goal Goal, seed uint64) *Planner {
 // Step returns what to do now.
 func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.now, p.parts, p.line = now, parts, line.share()
-	p.out, p.strain = Actions{Wake: now.Add(never), Strain: p.strain}, 0
+	p.out = Actions{Wake: now.Add(never)}
 	p.trim()
 	p.judgeSilence()
 	if !p.schedule() {

@@ -358,5 +358,6 @@ func (p *Planner) nextGuide(test bool) *peer {
 		return fresh
 	}
 	denier := func(q *peer) bool { return q.standing == lacks }
-	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier))
+	rested := func(q *peer) bool { return q.standing == busy && !q.retry.After(p.now) }
+	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier), first(p.search.guides, rested))
 }
