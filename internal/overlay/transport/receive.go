@@ -24,6 +24,7 @@ func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	case t == typeWorking:
 		s.heard = now
 	case t == typeBusy && s.short():
+		s.answered(now) // or asks would be repeated into the queue that it has come through
 		s.end(ErrBusy)
 	case t == typeReset:
 		s.end(ErrReset)
