@@ -3,6 +3,7 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	entryRTT = 40 * time.Millisecond
 	// farGuides are drawn from the table, in case the near ones are gone.
 	farGuides = 3
+	// witnesses more are drawn from the other half of the space than the key, to tell overload from a crowd's pretence of it.
+	witnesses = 5
 	// The nearest beyond peers are asked for an item that is known to exist, in case its
 	// holder has left no pointers yet. Without a table, beyondSources peers say who they are.
 	beyond        = 128
@@ -91,6 +94,9 @@ func (n *finding) guides() []plan.Peer {
 		if c, ok := n.f.table.Random(); ok {
 			guides = append(guides, c)
 		}
+	}
+	for range witnesses {
+		guides = append(guides, n.f.table.Nearest(n.point^(1<<63|rand.Uint64()), 1)...)
 	}
 	return n.peers(guides)
 }

@@ -125,7 +125,7 @@ func TestOneLossDoesNotHideTheOnlyLiveBootstrapPeer(t *testing.T) {
 	})
 }
 
-// turnAway has peers answer every read with "busy", until the function that it returns is called.
+// turnAway has peers answer every read as if their links were full, until the function that it returns is called.
 func turnAway(peers []*testPeer) (stop func()) {
 	var over atomic.Bool
 	for _, p := range peers {
@@ -133,6 +133,8 @@ func turnAway(peers []*testPeer) (stop func()) {
 		p.twist = func(_ context.Context, _ wire.Read, reply []byte) []byte {
 			if over.Load() {
 				return reply
+			} else if wire.Status(reply[0]) == wire.StatusNotHere {
+				return wire.Answer{Status: wire.StatusNotHere, Offer: wire.Offer{Speed: 1 << 20, Wait: time.Second}}.Encode()
 			}
 			return wire.Answer{Status: wire.StatusBusy}.Encode()
 		}

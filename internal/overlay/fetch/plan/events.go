@@ -52,7 +52,8 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
 	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
 	prompt = prompt && a.Offer.Wait < loadedWait
-	if strained := a.Offer.Wait >= loadedWait || a.Status == wire.StatusBusy; strained || prompt {
+	// A guide that has the item may be loaded by that alone.
+	if strained := a.Offer.Wait >= loadedWait && q.denied; strained || prompt && a.Status != wire.StatusBusy {
 		p.weigh(c, strained)
 	}
 	if a.Status != wire.StatusParts {

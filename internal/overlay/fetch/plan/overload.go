@@ -19,7 +19,8 @@ const (
 
 const (
 	// A fifth of guides may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
-	overloadedAt, swampedAt = 3, 5
+	// The count stops at mostStrain, so that the few who get through an overload do not end it.
+	overloadedAt, swampedAt, mostStrain = 3, 5, 8
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
 	// only within swampedFor of a guide's word, so that recovery is seen as soon.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
@@ -30,7 +31,7 @@ const (
 )
 
 // A Strain counts the guides that were busy or had a queue, less those that had none, over all of a
-// client's fetches. Holders are not counted: those round one key could feign it. The zero Strain is ready.
+// client's fetches. Peers round the key are not counted, since they could feign it. The zero Strain is ready.
 type Strain struct {
 	level       int
 	since, last time.Time // when it reached overloadedAt, and when it last changed
@@ -48,7 +49,7 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 	if s.level < overloadedAt {
 		s.since = now
 	}
-	s.level, s.last = min(max(s.level+guides, 0), swampedAt), now
+	s.level, s.last = min(max(s.level+guides, 0), mostStrain), now
 }
 
 // Load returns what the guides have shown.
@@ -64,13 +65,42 @@ func (s *Strain) Load(now time.Time) Load {
 
 // weigh takes a call that was turned away or met a queue, or else was answered in time.
 func (p *Planner) weigh(c *call, strained bool) {
-	switch {
-	case !c.guiding:
+	switch c.peer.strained = strained; {
+	case !c.guiding || !p.unrelated(c.peer):
 	case strained:
 		p.strain++
 	default:
 		p.strain--
 	}
+}
+
+// unrelated reports whether a peer is a guide from the other half of the space than the key, where no crowd round that can be.
+func (p *Planner) unrelated(q *peer) bool {
+	return q.guide && q.ID != 0 && (uint64(q.ID)^p.goal.Point)>>63 == 1
+}
+
+// witness returns the guide that should test the line once there are signs of overload, or nil.
+// One that is strained is asked again only if all are, and they are several.
+func (p *Planner) witness() (best *peer) {
+	if p.line.Load == Normal && p.count(func(q *peer) bool { return q.strained && q.guide }) == 0 {
+		return nil
+	}
+	strained := 0
+	for _, q := range p.search.guides {
+		switch {
+		case !p.unrelated(q) || q.standing != unasked && q.standing != lacks && q.standing != busy:
+		case !q.strained && q.standing != busy:
+			return q
+		case q.strained:
+			if strained++; best == nil || q.tries < best.tries {
+				best = q
+			}
+		}
+	}
+	if strained < overloadedAt {
+		return nil
+	}
+	return best
 }
 
 // swamped reports whether to give up: a peer has turned the fetch away, and no other has it in hand.

@@ -172,11 +172,12 @@ type peer struct {
 
 	trouble trouble
 
-	likely  bool // it is on a shortlist whose round trips are known, so it may be asked for parts unseen
-	guide   bool
-	entry   bool // the root file names it
-	hoped   bool // nothing else does, so its round trip is only a hope
-	gaveWay bool // or has been asked to
+	likely   bool // it is on a shortlist whose round trips are known, so it may be asked for parts unseen
+	guide    bool
+	strained bool // when it last answered, it had a queue
+	entry    bool // the root file names it
+	hoped    bool // nothing else does, so its round trip is only a hope
+	gaveWay  bool // or has been asked to
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
 

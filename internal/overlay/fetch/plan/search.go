@@ -305,7 +305,7 @@ func (p *Planner) askGuides() {
 	if wanted > 0 {
 		p.loadGuides()
 	}
-	if p.silence.testLine && !p.silence.heardAny {
+	if p.silence.testLine && !p.silence.heardAny && p.count(isBusy) == 0 {
 		// Most of an old root file's peers may be gone, and a new client has no others.
 		batch := 1 << min(p.silence.trials, 4)
 		for _, q := range s.guides {
@@ -338,7 +338,9 @@ func (q *peer) wayless() bool { return !q.gaveWay && (q.standing == unasked || q
 
 func (p *Planner) askGuide(q *peer) {
 	c := p.probe(q)
-	c.guiding, c.Way, q.gaveWay = true, !q.gaveWay, true
+	// The way costs a peer more than a read does. In overload, only a search that has no other asks it.
+	c.guiding, c.Way = true, !q.gaveWay && (p.line.Load == Normal || p.goal.Shortlist.Hearsay || p.search.wentWide)
+	q.gaveWay = q.gaveWay || c.Way
 }
 
 // nextGuide returns a guide that has not been asked the way, or else any such peer that
@@ -350,6 +352,9 @@ func (p *Planner) nextGuide(test bool) *peer {
 		}
 		return nil
 	}
+	if q := p.witness(); test && q != nil {
+		return q
+	}
 	fresh := cmp.Or(
 		first(p.search.guides, (*peer).wayless),
 		first(p.peers, func(q *peer) bool { return !q.gaveWay && (q.standing == lacks || q.standing == holds) }),
@@ -357,7 +362,6 @@ func (p *Planner) nextGuide(test bool) *peer {
 	if !test || fresh != nil && p.search.ways < waysWanted {
 		return fresh
 	}
-	denier := func(q *peer) bool { return q.standing == lacks }
-	rested := func(q *peer) bool { return q.standing == busy && !q.retry.After(p.now) }
-	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier), first(p.search.guides, rested))
+	denier := func(q *peer) bool { return q.standing == lacks && !q.strained }
+	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier))
 }
