@@ -27,7 +27,7 @@ const (
 
 // clog takes in a bridge's batch, and then keeps the bridge waiting for the
 // receipt. It pulls from the peers that ask what it holds, which are its neighbours,
-// and tells them for ever that a bridge is still filling its shards.
+// and tells them for ever that a bridge is still filling its shards, with every block fresh.
 func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 	switch x.kind() {
 	case admit.TypeOffer:
@@ -36,6 +36,7 @@ func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 	case holdings.TypeSummary:
 		a.puller.meet(x.req.From)
 		return a.restated(x, func(s *holdings.Summary) {
+			s.Fresh = holdings.Blocks{store.All}
 			for i := range s.Claims {
 				s.Claims[i].Filling = true
 			}

@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Claims: []Claim{
-		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}},
+	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: Blocks{{From: 4, To: 90}}, Claims: []Claim{
+		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}, InFlight: Contents{{Count: 1, Digest: 4}, {}}},
 		{Shard: 200, Filling: true},
 	}}
 	samplePull = Pull{
@@ -43,7 +43,11 @@ func TestTheLargestRequestsFitADatagram(t *testing.T) {
 	for range MaxNudged {
 		nudge.Shards = append(nudge.Shards, maxShard)
 	}
-	for _, request := range [][]byte{pull.Append(nil), nudge.Append(nil)} {
+	summary := SummaryRequest{Below: math.MaxUint64, Limit: MaxClaims, Near: maxShard}
+	for i := range uint64(maxFresh) { // over a chain of 2^32 blocks
+		summary.Fresh = append(summary.Fresh, store.Range{From: (2*i + 1) << 24, To: (2*i + 2) << 24})
+	}
+	for _, request := range [][]byte{pull.Append(nil), nudge.Append(nil), summary.Append(nil)} {
 		if len(request) > transport.MaxRequest {
 			t.Errorf("a request of type %#x takes %d bytes", request[0], len(request))
 		}
@@ -75,7 +79,7 @@ func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
 }
 
 func FuzzRequests(f *testing.F) {
-	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
+	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3, Fresh: sampleSummary.Fresh}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
 	f.Add(appendList(nil, Slice{Shard: 1, Kind: item.Bundle, Blocks: store.All}))

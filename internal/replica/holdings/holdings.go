@@ -43,6 +43,21 @@ func (c Contents) Same(d Contents) bool { return c[0].Same(d[0]) && c[1].Same(d[
 // Fewer reports whether c has fewer items than d of either kind.
 func (c Contents) Fewer(d Contents) bool { return c[0].Count < d[0].Count || c[1].Count < d[1].Count }
 
+// Plus returns the sum of two sets that have no item in common.
+func (c Contents) Plus(d Contents) Contents {
+	for k, t := range d {
+		c[k] = Tally{c[k].Count + t.Count, c[k].Bytes + t.Bytes, c[k].Digest + t.Digest}
+	}
+	return c
+}
+
+func (c Contents) minus(d Contents) Contents {
+	for k, t := range d {
+		c[k] = Tally{c[k].Count - t.Count, c[k].Bytes - t.Bytes, c[k].Digest - t.Digest}
+	}
+	return c
+}
+
 // Count returns the number of items of both kinds.
 func (c Contents) Count() int { return c[0].Count + c[1].Count }
 
@@ -83,6 +98,10 @@ func (t Tally) append(b []byte) []byte {
 	}
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(t.Bytes)), t.Digest)
 }
+
+func (c Contents) append(b []byte) []byte { return c[1].append(c[0].append(b)) }
+
+func readContents(r *codec.Reader) Contents { return Contents{readTally(r), readTally(r)} }
 
 func readTally(r *codec.Reader) Tally {
 	count := r.Int(maxCount)
@@ -128,6 +147,24 @@ func appendRange(b []byte, blocks store.Range, base uint64) []byte {
 func readRange(r *codec.Reader, base uint64) store.Range {
 	from := readAfter(r, base)
 	return store.Range{From: from, To: readAfter(r, from)}
+}
+
+func (b Blocks) append(to []byte) []byte {
+	to = binary.AppendUvarint(to, uint64(len(b)))
+	var base uint64
+	for _, blocks := range b {
+		to, base = appendRange(to, blocks, base), blocks.To
+	}
+	return to
+}
+
+func readBlocks(r *codec.Reader, limit int) (b Blocks) {
+	var base uint64
+	for range r.Int(limit) {
+		blocks := readRange(r, base)
+		b, base = append(b, blocks), blocks.To
+	}
+	return b
 }
 
 // flags packs booleans into a byte, the first into the lowest bit.

@@ -2,7 +2,6 @@ package holdings
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -20,29 +19,22 @@ const (
 // The reply is a batch that names its blobs, and may stop early after twice [PullSize].
 // A peer whose line is booked resets the call: see [Uplink].
 type Pull struct {
-	Shard item.Shard
-	Kind  item.Kind
-	// Blocks are in order, and do not overlap.
-	Blocks []store.Range
+	Shard  item.Shard
+	Kind   item.Kind
+	Blocks Blocks
 	// Mirror asks for only the capacity that nothing else needs.
 	Mirror bool
 }
 
 // Asks reports whether an item is among those that the pull asks for.
 func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
-	return it.Key.Kind == p.Kind && sharding.Of(it.Key) == p.Shard &&
-		slices.ContainsFunc(p.Blocks, func(r store.Range) bool { return r.From <= it.Block && it.Block < r.To })
+	return it.Key.Kind == p.Kind && sharding.Of(it.Key) == p.Shard && p.Blocks.has(it.Block)
 }
 
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	b = append(b, byte(p.Kind), flags(p.Mirror), byte(len(p.Blocks)))
-	var base uint64
-	for _, blocks := range p.Blocks {
-		b, base = appendRange(b, blocks, base), blocks.To
-	}
-	return b
+	return p.Blocks.append(append(b, byte(p.Kind), flags(p.Mirror)))
 }
 
 // ParsePull reads what [Pull.Append] wrote.
@@ -50,11 +42,7 @@ func ParsePull(body []byte) (Pull, error) {
 	r := wire.OpenRequest(body, TypePull)
 	p := Pull{Shard: readShard(r), Kind: readKind(r)}
 	readFlags(r, &p.Mirror)
-	var base uint64
-	for range r.Int(maxRanges) {
-		blocks := readRange(r, base)
-		p.Blocks, base = append(p.Blocks, blocks), blocks.To
-	}
+	p.Blocks = readBlocks(r, maxRanges)
 	return p, r.Finish()
 }
 

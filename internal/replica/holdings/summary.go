@@ -16,6 +16,8 @@ const (
 	MaxSuspects = 8
 	// MaxClaims bounds [SummaryRequest.Limit].
 	MaxClaims = 1 << 16
+	// maxFresh bounds the ranges of fresh blocks. It is one for each of many bridges, and fits a request.
+	maxFresh = 128
 )
 
 // A SummaryRequest asks a peer what it holds.
@@ -27,13 +29,15 @@ type SummaryRequest struct {
 	// those whose shards are nearest to Near.
 	Limit int
 	Near  item.Shard
+	// Fresh holds the blocks that are fresh at the asker: see [Arrivals].
+	Fresh Blocks
 }
 
 func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
 
 // replySize bounds the reply.
 func (q SummaryRequest) replySize() int {
-	const header, claim = 128, 48
+	const header, claim = 128 + 20*maxFresh, 76
 	return header + claim*q.limit()
 }
 
@@ -50,13 +54,13 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near))
+	return q.Fresh.append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)))
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
-	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
+	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r), Fresh: readBlocks(r, maxFresh)}
 	return q, r.Finish()
 }
 
@@ -68,10 +72,11 @@ type Claim struct {
 	Surplus bool
 	// Mirror says that it is surplus which the peer keeps current, for speed. It counts as no copy.
 	Mirror bool
-	// Filling says that a bridge has just written such blocks as the tallies
-	// cover, so what other holders lack is probably on its way to them.
+	// Filling says that a bridge has lately written such blocks as the tallies cover.
 	Filling  bool
 	Contents Contents
+	// InFlight is the part of Contents that has just arrived in blocks that are fresh here or at the asker. It has no sizes.
+	InFlight Contents
 }
 
 // IsMirror reports whether the claim is of a mirror that has items.
@@ -90,6 +95,8 @@ type Summary struct {
 	// Suspects have lately failed its audits. That is a reason to audit them,
 	// and no more.
 	Suspects []transport.ID
+	// Fresh holds the blocks that are fresh at this peer: see [Arrivals].
+	Fresh Blocks
 	// Claims are in order of shard.
 	Claims []Claim
 }
@@ -131,11 +138,13 @@ func (s *Summary) Append(b []byte) []byte {
 	for _, id := range s.Suspects {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
 	}
-	b = binary.AppendUvarint(b, uint64(len(s.Claims)))
+	b = binary.AppendUvarint(s.Fresh.append(b), uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
-		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling, c.Mirror))
-		b = c.Contents[1].append(c.Contents[0].append(b))
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling, c.Mirror, c.InFlight.Count() > 0))
+		if b = c.Contents.append(b); c.InFlight.Count() > 0 {
+			b = c.InFlight.append(b)
+		}
 		next = c.Shard + 1
 	}
 	return b
@@ -150,6 +159,7 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 	for range r.Int(MaxSuspects) {
 		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
 	}
+	s.Fresh = readBlocks(r, maxFresh)
 	s.Claims = make([]Claim, r.Count(leastClaim))
 	var next item.Shard
 	for i := range s.Claims {
@@ -157,10 +167,15 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
 			r.Fail("no such shard")
 		}
-		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror); c.Mirror && !c.Surplus {
+		var inFlight bool
+		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror, &inFlight); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
-		c.Contents = Contents{readTally(r), readTally(r)}
+		if c.Contents = readContents(r); inFlight {
+			if c.InFlight = readContents(r); c.InFlight.Count() == 0 || c.Contents.Fewer(c.InFlight) {
+				r.Fail("what is in flight is no part of the claim")
+			}
+		}
 		next = c.Shard + 1
 	}
 	if err := r.Finish(); err != nil {

@@ -1,11 +1,11 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -25,15 +25,8 @@ import (
 // Types lists the requests that a [Desk] serves.
 var Types = []wire.Type{holdings.TypeSummary, holdings.TypeNudge}
 
-const (
-	// A shard is filling for fillingFor after a bridge has written to it, in which
-	// a busy bridge gets round to all its holders. That ends early for all
-	// shards once no bridge has written for idleBridge, since the load is over.
-	fillingFor = 45 * time.Second
-	idleBridge = 10 * time.Second
-	// maxNudges bounds those that wait for the planner.
-	maxNudges = 128
-)
+// maxNudges bounds those that wait for the planner.
+const maxNudges = 128
 
 // Stats is what repair knows at one moment. Totals run from the peer's start.
 type Stats struct {
@@ -67,15 +60,13 @@ type Desk struct {
 	// retired is closed once a retiring peer has handed everything over.
 	retired chan struct{}
 
-	mu     sync.Mutex
-	notice planner.Notice
-	plans  uint64 // counts the notices
-	status []byte
-	stats  Stats
-	below  uint64
-	// filling holds the time of a bridge's last write to each shard that is, and filledAt the latest.
-	filling  map[item.Shard]time.Time
-	filledAt time.Time
+	mu       sync.Mutex
+	notice   planner.Notice
+	plans    uint64 // counts the notices
+	status   []byte
+	stats    Stats
+	below    uint64
+	arrivals holdings.Arrivals
 	// full says that a write has found no room since the last plan.
 	full, retiring bool
 	// No shard is in both of these.
@@ -88,7 +79,7 @@ func newDesk(cfg Config) *Desk {
 		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log,
 		nudges: make(chan nudge, maxNudges), changed: make(chan struct{}, 1), retired: make(chan struct{}),
 		notice:  planner.Notice{Spare: cfg.Store.Free(), Accepts: everything},
-		filling: map[item.Shard]time.Time{}, writers: map[item.Shard]int{}, dropping: map[item.Shard]bool{},
+		writers: map[item.Shard]int{}, dropping: map[item.Shard]bool{},
 	}
 }
 
@@ -114,33 +105,38 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 // moment, so a peer never vouches for what it has lost or not yet fetched.
 func (d *Desk) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
 	d.mu.Lock()
-	n, filling := d.notice, maps.Clone(d.filling)
+	n := d.notice
 	d.mu.Unlock()
 	s := n.Summary(q, asker, d.store.Shards(), func(shard item.Shard) planner.Holding {
 		// What cannot be read is not claimed.
 		all, _ := holdings.ContentsOf(d.store, shard, everything)
 		settled, _ := holdings.ContentsOf(d.store, shard, q.Below)
-		return planner.Holding{All: all, Settled: settled, Filling: !filling[shard].IsZero()}
+		return planner.Holding{All: all, Settled: settled}
 	})
 	s.LogSize = d.log.Size()
+	d.withArrivals(func(a *holdings.Arrivals) { a.Mark(time.Now(), q, s) })
 	return s
+}
+
+func (d *Desk) withArrivals(use func(*holdings.Arrivals)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	use(&d.arrivals)
 }
 
 // describe adds to local what has happened at the desk, and returns when to ask again.
 func (d *Desk) describe(local *planner.Local) time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.filling, func(_ item.Shard, at time.Time) bool {
-		return time.Since(at) >= fillingFor || time.Since(d.filledAt) >= idleBridge
-	})
+	now := time.Now()
 	for i, h := range local.Held {
-		_, local.Held[i].Filling = d.filling[h.Shard]
+		local.Held[i].Filling = d.arrivals.Filling(now, h.Shard)
 	}
-	local.Full, local.Retiring, d.full = d.full, d.retiring, false
-	if len(d.filling) == 0 {
-		return time.Now().Add(time.Hour)
+	local.Backfill, local.Full, local.Retiring, d.full = d.arrivals.Backfill(), d.full, d.retiring, false
+	if ends := d.arrivals.BackfillEnds(); ends.After(now) {
+		return ends
 	}
-	return d.filledAt.Add(idleBridge)
+	return now.Add(time.Hour)
 }
 
 // post publishes a plan, which was made from an inventory.
@@ -169,7 +165,7 @@ func (d *Desk) Status() []byte {
 func (d *Desk) Backfilling() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.filling) > 0
+	return time.Now().Before(d.arrivals.BackfillEnds())
 }
 
 // Copies returns how many hosts seem to have a shard.
@@ -212,23 +208,17 @@ func (d *Desk) View(key item.Key, want store.Want, use func(*item.Record, []int)
 func (d *Desk) Blob(hash item.BlobHash) (item.PackedBlob, error) { return d.store.Blob(hash) }
 
 // Put stores what a bridge has sent, as [store.Store.Put] does.
-func (d *Desk) Put(items []item.Verified) error {
-	d.mu.Lock()
-	for _, v := range items {
-		if it := v.Item(); it.Block < d.below || d.below == 0 {
-			d.filling[d.sharding.Of(it.Key)], d.filledAt = time.Now(), time.Now()
-		}
-	}
-	d.mu.Unlock()
-	return d.put(items)
-}
+func (d *Desk) Put(items []item.Verified) error { return d.put(items, true) }
 
 var errLeaving = fmt.Errorf("%w: the shard is being given up", disk.ErrFull)
 
-func (d *Desk) put(items []item.Verified) error {
-	var shards []item.Shard
-	for _, v := range items {
-		shards = append(shards, d.sharding.Of(v.Item().Key))
+// put stores items that the store lacks, which have come from a bridge or by repair.
+func (d *Desk) put(items []item.Verified, byBridge bool) error {
+	shards, arrivals := make([]item.Shard, len(items)), make([]holdings.Arrival, len(items))
+	for i, v := range items {
+		it := v.Item()
+		shards[i] = d.sharding.Of(it.Key)
+		arrivals[i] = holdings.Arrival{Shard: shards[i], Kind: it.Key.Kind, Block: it.Block, Digest: store.Digest(it.Key)}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -241,6 +231,11 @@ func (d *Desk) put(items []item.Verified) error {
 	d.mu.Unlock()
 	err := d.store.Put(items)
 	d.mu.Lock()
+	if err == nil && byBridge {
+		d.arrivals.Written(time.Now(), arrivals, cmp.Or(d.below, everything))
+	} else if err == nil {
+		d.arrivals.Pulled(time.Now(), arrivals)
+	}
 	for _, shard := range shards {
 		if d.writers[shard]--; d.writers[shard] == 0 {
 			delete(d.writers, shard)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -32,9 +33,7 @@ func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (resul
 	var err error
 	switch j := job.(type) {
 	case *planner.Poll:
-		if result.Summary, err = r.remote(j.Peer).Summary(ctx, j.Request); err == nil {
-			r.cfg.Hint(j.Peer, result.Summary.LogSize)
-		}
+		result, err = r.poll(ctx, j)
 	case *planner.Nudge:
 		err = r.remote(j.Peer).Nudge(ctx, j.Shards)
 	case *planner.Audit:
@@ -78,6 +77,16 @@ func outcome(err error) planner.Outcome {
 
 func (r *Repairer) remote(peer transport.Contact) holdings.Remote {
 	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: peer}
+}
+
+func (r *Repairer) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {
+	q := j.Request
+	r.desk.withArrivals(func(a *holdings.Arrivals) { q.Fresh = a.Fresh(time.Now(), q.Below) })
+	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
+		r.desk.withArrivals(func(a *holdings.Arrivals) { result.Baselines = a.Baselines(time.Now(), q, result.Summary) })
+		r.cfg.Hint(j.Peer, result.Summary.LogSize)
+	}
+	return result, err
 }
 
 // audit draws from this peer's own disk where the tallies match, which saves a listing.

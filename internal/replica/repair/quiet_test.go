@@ -66,3 +66,23 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 		}
 	})
 }
+
+func TestABackfillIsLeftToTheBridge(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
+		const batches, blocks = 60, 8
+		first := n.Chain.Size()
+		n.Chain.Grow(4000)
+		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(pulled), n.Total(stored)
+		var bridges sync.WaitGroup
+		for i := range uint64(batches) { // for longer than any wait of repair's
+			b := n.Bridge(first+i*blocks, first+(i+1)*blocks-1)
+			bridges.Go(func() { _ = b.Run(t.Context()) })
+			time.Sleep(4 * time.Second)
+		}
+		bridges.Wait()
+		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(pulled)-pulledBefore, n.Total(stored)-storedBefore
+		if t.Logf("%d listings; %d of %d new copies came by repair", listed, copied, kept); listed+copied > kept/50 {
+			t.Fail()
+		}
+	})
+}

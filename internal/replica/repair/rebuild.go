@@ -139,7 +139,7 @@ func (b *rebuilder) step(ctx context.Context, work *rebuild) {
 		reads.Go(func() { found[i], errs[i] = b.locatorsOf(ctx, work.Shards, block) })
 	}
 	reads.Wait()
-	unwritten := errors.Join(b.cfg.Log.Sync(), b.desk.put(slices.Concat(found...)))
+	unwritten := errors.Join(b.cfg.Log.Sync(), b.desk.put(slices.Concat(found...), false))
 	for i, block := range blocks {
 		switch n := len(work.Missed); {
 		case errs[i] == nil && unwritten == nil:

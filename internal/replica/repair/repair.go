@@ -44,8 +44,8 @@ type Config struct {
 	NoMirrors bool
 }
 
-// A plan waits for more news to gather: newsPause after any from other peers,
-// and writePause after a write, of which there are many.
+// A plan waits for more news to gather: newsPause after any from other peers, and writePause
+// after a write, of which there are many. A peer whose machine or line has a queue waits longer.
 const (
 	newsPause  = 150 * time.Millisecond
 	writePause = time.Second
@@ -93,13 +93,13 @@ func (r *Repairer) Run(ctx context.Context) {
 	timer, wake := time.NewTimer(0), time.Now()
 	defer timer.Stop()
 	for {
-		pause := newsPause
+		pause := min(newsPause+2*r.cfg.Endpoint.Lateness(), writePause)
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 			wake = r.plan(ctx)
-			timer.Reset(beat.Align(max(time.Until(wake), newsPause)))
+			timer.Reset(beat.Align(max(time.Until(wake), pause)))
 			continue
 		case event := <-r.events:
 			if !event() {

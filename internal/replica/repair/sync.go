@@ -165,7 +165,7 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 	if len(items) == 0 {
 		return err
 	}
-	if err := t.desk.put(items); err != nil {
+	if err := t.desk.put(items, false); err != nil {
 		return fmt.Errorf("%w: %w", errUnwritten, err)
 	}
 	t.items.Add(int64(len(items)))

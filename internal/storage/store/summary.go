@@ -36,6 +36,9 @@ func (s *Summary) merge(o Summary) {
 func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), scramble(e.id)}) }
 func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -scramble(e.id)}) }
 
+// Digest returns the [Summary.Digest] of one item.
+func Digest(key item.Key) uint64 { return scramble(idOf(key.Name)) }
+
 // scramble returns the first output of SplitMix64 with this seed.
 func scramble(x uint64) uint64 {
 	x += 0x9e3779b97f4a7c15

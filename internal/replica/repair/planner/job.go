@@ -40,8 +40,9 @@ const (
 // A Result is what a job has found.
 type Result struct {
 	Outcome Outcome
-	// Summary is the answer to a [Poll].
-	Summary *holdings.Summary
+	// Summary is the answer to a [Poll], and Baselines are its [holdings.Arrivals.Baselines].
+	Summary   *holdings.Summary
+	Baselines []holdings.Contents
 	// Items counts those that a [Sync] has stored, whatever its outcome.
 	Items int
 	// Culprit is the holder that failed a [Proof].

@@ -43,7 +43,7 @@ func (p *Planner) follow(s *shard) bool {
 	vouched := false
 	for _, t := range s.sources {
 		p.watch(t.partner)
-		vouched = vouched || t.counts() && (!t.current || !t.claim.Contents.Fewer(s.held.Settled))
+		vouched = vouched || t.counts() && (!t.current || !t.has.Fewer(s.held.Settled))
 	}
 	if vouched {
 		s.trustUntil = p.now

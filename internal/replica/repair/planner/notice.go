@@ -43,19 +43,23 @@ func (n *Notice) Standing(id item.Shard) Standing {
 	return Standing{Shard: id, State: Surplus, Likely: item.Copies}
 }
 
-// Summary answers a request, for a peer that now holds some of the shards in held.
+// Summary answers a request, for a peer that now has items of the shards in held, which are in order.
 func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held []item.Shard, of func(item.Shard) Holding) *holdings.Summary {
+	claimed := slices.Clone(held)
 	for _, s := range n.Shards {
 		if s.State == Owned {
-			held = append(held, s.Shard)
+			claimed = append(claimed, s.Shard)
 		}
 	}
-	slices.Sort(held)
-	held = q.Select(slices.Compact(held))
-	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(held))}
-	for i, id := range held {
-		h, state := of(id), n.Standing(id).State
-		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != Owned, Mirror: state == Mirror, Filling: h.Filling, Contents: h.Settled}
+	slices.Sort(claimed)
+	claimed = q.Select(slices.Compact(claimed))
+	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(claimed))}
+	for i, id := range claimed {
+		h, state := Holding{}, n.Standing(id).State
+		if _, has := slices.BinarySearch(held, id); has {
+			h = of(id)
+		}
+		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != Owned, Mirror: state == Mirror, Contents: h.Settled}
 		s.Newer = s.Newer || !h.All.Same(h.Settled)
 	}
 	return s

@@ -101,7 +101,7 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudges == 0 && s.leftToBridge() {
+			if t.nudges == 0 && !t.owns() && s.leftToBridge() {
 				due = due.Add(absence)
 			}
 			if t.liveness == live && !p.waitUntil(due) && (t.nudge != nil || !p.waitUntil(t.nudgedAt.Add(beat))) {
@@ -123,12 +123,12 @@ func (p *Planner) needsNudge(s *shard, t *tie) bool {
 		return false
 	case !t.owns():
 		return s.fits(t)
-	case s.leftToBridge(), t.claim.Contents.Same(s.held.Settled):
+	case s.filling && s.state == Owned, t.has.Same(s.held.Settled):
 		return false
 	case !t.current:
 		return t.nudges > 0
 	}
-	return t.claim.Contents.Fewer(s.held.Settled) || s.state != Owned && !t.told.Same(s.held.Settled)
+	return t.has.Fewer(s.held.Settled) || s.state != Owned && !t.told.Same(s.held.Settled)
 }
 
 func (p *Planner) nudge(s *shard, t *tie) {

@@ -64,6 +64,7 @@ type report struct {
 	// summary is its last, or nil. It was asked for at polledAt, for the blocks
 	// under below, when the partner's status was polledStatus.
 	summary      *holdings.Summary
+	baselines    []holdings.Contents
 	below        uint64
 	polledAt     Time
 	polledStatus uint64
@@ -125,7 +126,7 @@ func (p *Planner) observe(q *partner) {
 			q.since = p.now
 		}
 	case was != silent:
-		q.liveness, q.since, q.misses = silent, seen.SilentSince, 0
+		q.liveness, q.since, q.misses, p.lostAt = silent, seen.SilentSince, 0, p.now
 		if q.poll != nil {
 			p.stop(q.poll) // or the dead would take every slot from the living
 		}
@@ -166,7 +167,12 @@ func (p *Planner) planPolls() {
 		}
 		gap := backoff(beat, q.misses+1)
 		switch {
-		case q.summary == nil, q.stale, q.misses > 0, q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
+		case q.summary == nil, q.stale, q.misses > 0:
+		case p.filledAt > q.polledAt: // every write changes the status, and what was in flight should have arrived
+			if gap = 2 * haste; p.lostAt > q.polledAt {
+				gap = beat
+			}
+		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
 		case p.denies(q): // no audit can clear it
 			gap = memory / 2
 		default:
@@ -212,8 +218,8 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 	if len(r.Summary.Claims) > 0 {
 		q.ignoredSince = 0
 	}
-	news := q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || q.stale || q.status != q.polledStatus
-	q.summary, q.below, q.items, q.misses = r.Summary, j.Request.Below, items, 0
+	news := q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || !slices.Equal(r.Baselines, q.baselines) || q.stale || q.status != q.polledStatus
+	q.summary, q.baselines, q.below, q.items, q.misses = r.Summary, r.Baselines, j.Request.Below, items, 0
 	p.heedSuspects(q)
 	return news || p.polls == maxPolls-1
 }

@@ -70,6 +70,8 @@ type Local struct {
 	// Held lists the shards that have any item, in order.
 	Held           []Holding
 	Capacity, Free int64
+	// Backfill is the peer's [holdings.Arrivals.Backfill].
+	Backfill map[item.Shard]holdings.Contents
 	// Damaged grows whenever the store loses items by itself.
 	Damaged uint64
 	// Full says that a write has found no room since the last plan, and Faulty
@@ -144,6 +146,9 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
+	// filledAt is the time of the last plan in which a bridge was filling a shard
+	// here, and lostAt of the last in which a partner was found to be silent.
+	filledAt, lostAt Time
 
 	// The rest describes the present plan.
 	round   uint64

@@ -86,9 +86,11 @@ type survey struct {
 // A tie is what this peer knows of one partner's dealings with one shard.
 type tie struct {
 	*partner
-	// claim is nil unless the partner is believed, and claims the shard. current
-	// says that its tallies are of the same blocks as this peer's.
-	claim          *holdings.Claim
+	// claim is nil unless the partner is believed, and claims the shard. has is what it
+	// claims, but with the items that bridges have in flight taken to be just as they are here.
+	claim *holdings.Claim
+	has   holdings.Contents
+	// current says that its tallies are of the same blocks as this peer's.
 	current, whole bool
 	// most says that it has three quarters of the largest claim.
 	most bool
@@ -109,17 +111,9 @@ type tie struct {
 func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
 func (s *shard) scarce() bool               { return s.likely < safeCopies }
 
-// leftToBridge reports whether differences between holders are probably items
-// on their way from a bridge. The loss of a holder of a scarce shard overrules that.
-func (s *shard) leftToBridge() bool {
-	return s.filling && !s.stranded() && (!s.scarce() || s.awaited == 0)
-}
-
-// stranded reports whether this peer has surplus to which no bridge is adding. What the
-// owners lack of that is not on its way, however full their copies look.
-func (s *shard) stranded() bool {
-	return s.state <= Yielded && s.held.All.Count() > 0 && !s.held.Filling
-}
+// leftToBridge reports whether a bridge is choosing the shard's holders, and bringing
+// each of them up to date. The loss of a holder of a scarce shard overrules that.
+func (s *shard) leftToBridge() bool { return s.filling && (!s.scarce() || s.awaited == 0) }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
 func (s *shard) urgent() bool { return s.scarce() && !s.leftToBridge() }
@@ -153,7 +147,9 @@ func (p *Planner) observeShards() {
 		s.held = Holding{}
 	}
 	for _, h := range p.local.Held {
-		p.shard(h.Shard).held = h
+		if p.shard(h.Shard).held = h; h.Filling {
+			p.filledAt = p.now
+		}
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
@@ -181,6 +177,7 @@ func (p *Planner) observeShards() {
 			default:
 				t := s.tie(q)
 				t.claim, t.current = c, !q.summary.Newer || q.below == p.local.Below
+				t.has = q.baselines[len(q.baselines)-len(claims)].Plus(p.local.Backfill[s.id])
 				shards, claims = shards[1:], claims[1:]
 			}
 		}
@@ -211,8 +208,8 @@ func (p *Planner) weigh(s *shard) {
 			continue
 		}
 		// A claim from before the horizon moved stands until it has been asked for again.
-		t.whole = isWhole(t.claim.Contents, usual) || t.whole && !t.current
-		t.most = hasMost(t.claim.Contents, largest) || t.whole && !t.current
+		t.whole = isWhole(t.has, usual) || t.whole && !t.current
+		t.most = hasMost(t.has, largest) || t.whole && !t.current
 		s.filling = s.filling || t.claim.Filling && t.record.Sound()
 		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
@@ -234,21 +231,23 @@ type counts [len(holdings.Kinds)]int
 
 // measure sets a shard's size, and returns two measures of a whole copy, neither
 // under this peer's own. The usual one is the median of the sound claims, which a
-// minority cannot move. A false claim can raise the largest, which only hurries repair.
+// minority cannot move. Surplus falls behind, so it counts only if no sound peer owns
+// the shard. A false claim can raise the largest, which only hurries repair.
 func (s *shard) measure() (usual, largest counts) {
 	var buffer [len(usual) + 1][2 * hostSetSize]int64
 	bundles, locators, sizes := buffer[0][:0], buffer[1][:0], buffer[2][:0]
 	var unproved int64
+	sound := func(t *tie) bool { return t.claim != nil && t.has.Count() > 0 && t.record.Sound() && !t.claim.Mirror }
+	owned := slices.ContainsFunc(s.ties, func(t *tie) bool { return sound(t) && t.owns() })
 	for _, t := range s.ties {
-		if t.claim == nil || t.claim.Contents.Count() == 0 {
+		if t.claim == nil || t.has.Count() == 0 {
 			continue
 		}
-		has := t.claim.Contents
-		if unproved = max(unproved, has.Bytes()); !t.discredited() {
-			largest = counts{max(largest[0], has[0].Count), max(largest[1], has[1].Count)}
+		if unproved = max(unproved, t.has.Bytes()); !t.discredited() {
+			largest = counts{max(largest[0], t.has[0].Count), max(largest[1], t.has[1].Count)}
 		}
-		if t.record.Sound() && !t.claim.Mirror {
-			bundles, locators, sizes = append(bundles, int64(has[0].Count)), append(locators, int64(has[1].Count)), append(sizes, has.Bytes())
+		if sound(t) && (t.owns() || !owned) {
+			bundles, locators, sizes = append(bundles, int64(t.has[0].Count)), append(locators, int64(t.has[1].Count)), append(sizes, t.has.Bytes())
 		}
 	}
 	for k, claimed := range [...][]int64{bundles, locators} {

@@ -114,10 +114,11 @@ func (p *Planner) planSyncs() {
 	}
 	var behind []*shard
 	for _, s := range p.shards {
-		lacks := false
+		lacks, ahead := false, 0
 		for _, t := range s.ties {
 			if p.offers(s, t) {
-				lacks = true
+				lacks, ahead = true, ahead+int(bit(t.counts() && s.held.Settled.Fewer(t.has)))
+				t.stale = t.stale || s.filling && s.behindSince == 0
 				p.watch(t.partner)
 			}
 		}
@@ -128,7 +129,7 @@ func (p *Planner) planSyncs() {
 		if s.behindSince == 0 {
 			s.behindSince = p.now
 		}
-		if !p.waitUntil(p.syncTime(s)) {
+		if !p.waitUntil(p.syncTime(s, ahead)) {
 			behind = append(behind, s)
 		}
 	}
@@ -149,7 +150,7 @@ func (p *Planner) review(j *Sync) {
 	case j.stopped:
 	case j.Mirror && (s.state != Mirror || !p.waitUntil(j.deadline())),
 		!j.Mirror && s.state != Owned, t.liveness == silent, p.local.Faulty, s.heeds(t),
-		j.salvage && t.claim != nil && t.claim.Contents.Same(s.held.Settled):
+		j.salvage && t.claim != nil && t.has.Same(s.held.Settled):
 		p.halt(j)
 	case !j.salvage && !p.waitUntil(j.deadline()):
 		if t.slow, t.suspectedAt = true, p.now; p.makeRoomToSalvage(s, j.speed(p.now)) {
@@ -168,14 +169,14 @@ func (p *Planner) halt(j *Sync) {
 // offers reports whether a partner may have items of an owned shard that this peer lacks.
 // One that has fewer is left to pull from this peer first, unless it seems that it never will.
 func (p *Planner) offers(s *shard, t *tie) bool {
-	if t.claim == nil || t.claim.Contents.Same(s.held.Settled) || !p.pulls(s) {
+	if t.claim == nil || t.has.Same(s.held.Settled) || !p.pulls(s) {
 		return false
 	}
 	if s.heeds(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
 		return false
 	}
 	more, differs := false, false
-	for k, theirs := range t.claim.Contents {
+	for k, theirs := range t.has {
 		ours := s.held.Settled[k]
 		if theirs.Count > 0 && !theirs.Same(ours) {
 			differs, more = true, more || theirs.Count >= ours.Count
@@ -191,18 +192,22 @@ func (s *shard) heeds(t *tie) bool {
 	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
 }
 
-// syncTime returns when a shard that is behind may be synced. A peer that has
-// been nudged does not wait: whoever nudged it has.
-func (p *Planner) syncTime(s *shard) Time {
+// syncTime returns when a shard may be synced that is behind so many sound owners.
+// A peer that has been nudged does not wait: whoever nudged it has.
+//
+// While a bridge writes, a tally can be read halfway through a write, so a second
+// one is awaited. Only a copy that five others are ahead of waits for the bridge
+// itself. So the five fullest owners always gather every item that any holder has.
+func (p *Planner) syncTime(s *shard, ahead int) Time {
 	switch {
 	case s.invitedUntil > p.now:
 		return s.restUntil
-	case !s.leftToBridge():
+	case !s.filling:
 		return max(s.restUntil, p.settledAt)
-	case s.mostHere: // the little that it lacks is nearly always on its way
-		return max(s.restUntil, s.behindSince.Add(2*longestPause))
+	case ahead >= safeCopies && s.awaited == 0:
+		return max(s.restUntil, s.behindSince.Add(absence))
 	}
-	return max(s.restUntil, s.behindSince.Add(absence))
+	return max(s.restUntil, s.behindSince.Add(trialTime))
 }
 
 // trySync starts a sync of a shard from its best source, if there is room for one.

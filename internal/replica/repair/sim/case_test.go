@@ -283,35 +283,87 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 	})
 }
 
-func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
-	each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		const stranded, written = 1 << 9, 1<<10 | 1<<11
-		shard := w.anyShard()
-		owners := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.has(shard) == 0 })
-		far := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
-		far.set(shard, firstItems)
-		w.run(3 * time.Minute)
+// backfill has a bridge write a block to a shard's holders every few seconds. It reaches each at a time of its own.
+func (w *world) backfill(shard item.Shard, holders []*node, blocks items) {
+	const gap, skew = 5 * time.Second, 8 * time.Second
+	for at := time.Duration(0); blocks != 0; at, blocks = at+gap, blocks&(blocks-1) {
+		block := blocks & -blocks * (1<<32 + 1)
+		for _, n := range holders {
+			n.later(at+w.between(0, skew), func() { n.store(shard, block, true) })
+		}
+	}
+}
 
-		var fill func()
-		fill = func() {
-			for _, n := range owners {
-				n.set(shard, n.has(shard)|written)
-				n.disk[shard].filledAt = w.now
-				n.changed()
+// laterBlocks are bundles that no shard has at first, and oldItem is another.
+const laterBlocks, oldItem items = 0x7ffffe00, 1 << 8
+
+func (w *world) owners(shard item.Shard) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Standing(shard).State != planner.Owned })
+}
+
+// The items in flight outnumber the one that is scarce, and its holder may have the fewest.
+func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
+	for _, holder := range []string{"an owner", "surplus", "surplus that the bridge fills too"} {
+		t.Run(holder, func(t *testing.T) {
+			each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+				shard := w.anyShard()
+				filled := w.owners(shard)
+				lone := filled[0]
+				if holder != "an owner" {
+					lone = w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
+					lone.set(shard, firstItems)
+					w.run(3 * time.Minute)
+				}
+				if holder == "surplus that the bridge fills too" {
+					filled = append(filled, lone)
+				}
+				w.backfill(shard, filled, laterBlocks)
+				w.run(40 * time.Second)
+				lone.store(shard, oldItem, true)
+				w.run(rescueTime)
+				if have := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
+					t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
+				}
+			})
+		})
+	}
+}
+
+func TestRepairDoesNotRaceABackfill(t *testing.T) {
+	each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		for shard := range item.Shard(len(w.shards)) {
+			w.backfill(shard, w.owners(shard), laterBlocks)
+		}
+		for range 2000 {
+			w.run(100 * time.Millisecond)
+			for _, n := range w.nodes {
+				for _, j := range n.jobs {
+					if sync, ok := j.Job.(*planner.Sync); ok {
+						t.Fatalf("at %v, %v syncs shard %d", w.now, n, sync.Claim.Shard)
+					}
+				}
 			}
-			w.after(fillingFor/2, fill)
 		}
-		w.shards[shard].published |= written
-		w.disturb(shard, 0)
-		fill()
-		w.run(2 * fillingFor)
+	})
+}
 
-		far.set(shard, firstItems|stranded)
-		w.shards[shard].published |= stranded
-		w.disturb(shard, 0)
-		w.run(rescueTime)
-		if owners = slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&stranded == 0 }); len(owners) < holdings.Plenty {
-			t.Errorf("%d owners have the item%s", len(owners), w.describe(shard))
+// The surplus lacks the newest block. So does one owner, whose disk takes no more.
+func TestStaleSurplusDoesNotMakeAPartPassForWhole(t *testing.T) {
+	each(t, 4, options{peers: 30, shardBits: 2, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard = 1
+		for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers) {
+			w.byID[c.ID].set(shard, firstItems)
 		}
+		w.run(repairTime)
+		owners := w.owners(shard)
+		for _, n := range owners[item.Copies-1:] {
+			n.faulty = true
+		}
+		for _, n := range owners[:item.Copies-1] {
+			n.store(shard, oldItem, true)
+		}
+		w.shards[shard].published |= oldItem
+		w.disturb(shard, 0)
+		w.await(t, item.Copies, repairTime)
 	})
 }

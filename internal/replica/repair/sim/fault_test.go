@@ -24,11 +24,9 @@ func (w *world) publish(shard item.Shard, fresh items, copies int) {
 		n := w.byID[c.ID]
 		state := n.notice.Standing(shard).State
 		if !n.counts(shard) || state == planner.Yielded || state == planner.Mirror || state == planner.Dropping ||
-			slices.ContainsFunc(hosts, func(other *node) bool { return other.host == n.host }) || !n.set(shard, n.has(shard)|fresh) {
+			slices.ContainsFunc(hosts, func(other *node) bool { return other.host == n.host }) || !n.store(shard, fresh, true) {
 			continue
 		}
-		n.disk[shard].filledAt = w.now
-		n.later(fillingFor, func() { n.planSoon(0) })
 		if hosts = append(hosts, n); len(hosts) == copies {
 			break
 		}

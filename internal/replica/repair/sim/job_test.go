@@ -38,7 +38,12 @@ func (n *node) begin(started planner.Job) {
 	switch job := started.(type) {
 	case *planner.Poll:
 		peer = job.Peer
-		j.call(peer, func(other *node) { j.end(planner.Result{Summary: other.summary(job.Request, n)}) })
+		q := job.Request
+		q.Fresh = n.arrivals.Fresh(w.time(), q.Below)
+		j.call(peer, func(other *node) {
+			s := other.summary(q, n)
+			j.end(planner.Result{Summary: s, Baselines: n.arrivals.Baselines(w.time(), q, s)})
+		})
 	case *planner.Nudge:
 		peer = job.Peer
 		j.call(peer, func(other *node) {
@@ -201,7 +206,7 @@ func (j *job) receive(sync *planner.Sync, from *node, batch items) {
 		switch j.flow = 0; {
 		case !n.reaches(from):
 			j.fail(callTimeout, planner.Unanswered)
-		case !n.set(sync.Claim.Shard, n.has(sync.Claim.Shard)|batch):
+		case !n.store(sync.Claim.Shard, batch, false):
 			j.end(planner.Result{Outcome: planner.Unwritten})
 		default:
 			j.items, j.checked, w.pulled = j.items+batch.count(), j.checked+size, w.pulled+size

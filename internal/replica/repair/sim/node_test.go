@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,7 +22,6 @@ const (
 	tableGrace  = 90 * time.Second
 	neighbours  = 12
 	newsPause   = 200 * time.Millisecond
-	fillingFor  = 10 * time.Second
 	downlink    = 50e6 / 8
 	horizon     = 1 << 20
 )
@@ -65,7 +65,7 @@ type node struct {
 	transport.Contact
 	spec
 	w    *world
-	disk map[item.Shard]*holding
+	disk map[item.Shard]items
 	used int64
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused bool
@@ -83,22 +83,18 @@ type node struct {
 	*life
 }
 
-type holding struct {
-	items
-	filledAt time.Duration
-}
-
 // A life is what a peer loses when it stops.
 type life struct {
-	planner *planner.Planner
-	notice  planner.Notice
-	uplink  holdings.Uplink
-	held    []planner.Holding
-	shards  []item.Shard // of the disk, in order
-	planAt  time.Duration
-	pings   map[transport.ID]*ping
-	watch   []transport.Contact
-	jobs    []*job
+	planner  *planner.Planner
+	notice   planner.Notice
+	uplink   holdings.Uplink
+	arrivals holdings.Arrivals
+	held     []planner.Holding
+	shards   []item.Shard // of the disk, in order
+	planAt   time.Duration
+	pings    map[transport.ID]*ping
+	watch    []transport.Contact
+	jobs     []*job
 	// proved is what its last good proof of each shard was about, and provedAt when its last began.
 	proved   map[item.Shard]items
 	provedAt map[item.Shard]time.Duration
@@ -129,7 +125,7 @@ func (w *world) join(s spec) *node {
 	if w.born++; !s.host.IsValid() {
 		s.host = netip.AddrFrom4([4]byte{10, byte(w.born >> 16), byte(w.born >> 8), byte(w.born)})
 	}
-	n := &node{Contact: transport.Contact{ID: s.id, Addr: netip.AddrPortFrom(s.host, uint16(w.born))}, spec: s, w: w, disk: map[item.Shard]*holding{}}
+	n := &node{Contact: transport.Contact{ID: s.id, Addr: netip.AddrPortFrom(s.host, uint16(w.born))}, spec: s, w: w, disk: map[item.Shard]items{}}
 	w.nodes, w.byID[n.ID] = append(w.nodes, n), n
 	n.start()
 	return n
@@ -142,7 +138,7 @@ func (n *node) start() {
 	n.life = &life{pings: map[transport.ID]*ping{}, proved: map[item.Shard]items{}, provedAt: map[item.Shard]time.Duration{}, planAt: -1}
 	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Hints: n.hints(), Seed: w.random.Uint64()})
 	for shard := range item.Shard(w.shardBits.Count()) {
-		if n.disk[shard] != nil {
+		if n.has(shard) != 0 {
 			n.shards = append(n.shards, shard)
 		}
 	}
@@ -288,20 +284,12 @@ func (n *node) planSoon(wait time.Duration) {
 }
 
 func (n *node) holding(shard item.Shard) planner.Holding {
-	h := planner.Holding{Shard: shard}
-	if on := n.disk[shard]; on != nil {
-		h.All, h.Filling = n.w.contents(on.items), on.filledAt > 0 && n.w.now < on.filledAt+fillingFor
-		h.Settled = h.All
-	}
+	h := planner.Holding{Shard: shard, All: n.w.contents(n.has(shard))}
+	h.Settled, h.Filling = h.All, n.arrivals.Filling(n.w.time(), shard)
 	return h
 }
 
-func (n *node) has(shard item.Shard) items {
-	if h := n.disk[shard]; h != nil {
-		return h.items
-	}
-	return 0
-}
+func (n *node) has(shard item.Shard) items { return n.disk[shard] }
 
 func (n *node) plan() {
 	w := n.w
@@ -312,7 +300,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Place: n.place()}
+	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Place: n.place()}
 	if !n.faulty {
 		local.Free = n.capacity - n.used
 	}
@@ -361,9 +349,9 @@ func (n *node) set(shard item.Shard, has items) bool {
 		n.shards = slices.Delete(n.shards, i, i+1)
 		delete(n.disk, shard)
 	case found:
-		n.disk[shard].items = has
+		n.disk[shard] = has
 	case has != 0:
-		n.shards, n.disk[shard] = slices.Insert(n.shards, i, shard), &holding{items: has}
+		n.shards, n.disk[shard] = slices.Insert(n.shards, i, shard), has
 		if r := &n.w.shards[shard]; !slices.Contains(r.holders, n) {
 			r.holders = append(r.holders, n)
 		}
@@ -373,8 +361,28 @@ func (n *node) set(shard item.Shard, has items) bool {
 	return true
 }
 
+// store adds items to the disk, if they fit. They come from a bridge or by repair.
+func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
+	var arrivals []holdings.Arrival
+	for rest := more &^ n.has(shard); rest != 0; rest &= rest - 1 {
+		i := bits.TrailingZeros64(uint64(rest))
+		arrivals = append(arrivals, holdings.Arrival{Shard: shard, Kind: holdings.Kinds[i/32], Block: uint64(i % 32), Digest: 1 << i})
+	}
+	if !n.set(shard, n.has(shard)|more) {
+		return false
+	}
+	if byBridge {
+		n.arrivals.Written(n.w.time(), arrivals, horizon)
+		n.later(holdings.FreshFor, func() { n.planSoon(0) })
+	} else {
+		n.arrivals.Pulled(n.w.time(), arrivals)
+	}
+	return true
+}
+
 func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary {
 	s := n.notice.Summary(q, asker.Addr, slices.Clone(n.shards), n.holding)
+	n.arrivals.Mark(n.w.time(), q, s)
 	switch n.behaviour {
 	case deny:
 		s.Claims = nil
