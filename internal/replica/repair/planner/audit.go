@@ -40,6 +40,9 @@ type rota struct {
 
 // planAudits audits the partners that are new or in doubt, since repair waits
 // on those, and then the next in turn, if nothing else is being done.
+//
+// In a backfill every partner is new, and their audits would outweigh the load. The bridge
+// checks its holders, so all wait for their turn until a shard that they hold has lost a holder.
 func (p *Planner) planAudits() {
 	var next *partner
 	for _, q := range p.partners {
@@ -47,6 +50,10 @@ func (p *Planner) planAudits() {
 			continue
 		}
 		switch wait, inDoubt := q.record.Retry(); {
+		case (p.filledAt == p.now || p.overloaded) && q.needed != p.round && q.guestUntil <= p.now:
+			if next == nil || q.auditedAt < next.auditedAt {
+				next = q
+			}
 		case inDoubt || q.excuses > 0:
 			if !p.waitUntil(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*beat))) {
 				p.audit(q)
@@ -65,6 +72,9 @@ func (p *Planner) planAudits() {
 		p.audit(next)
 	}
 	gap := min(max(p.now.Sub(r.calmSince)/4, longestPause/6), longestPause)
+	if p.overloaded {
+		gap = longestPause
+	}
 	r.next = p.now.Add(gap/2 + time.Duration(p.random.Int64N(int64(gap))))
 	p.waitUntil(r.next)
 }

@@ -101,8 +101,8 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudges == 0 && !t.owns() && s.leftToBridge() {
-				due = due.Add(absence)
+			if t.nudges == 0 && s.leftToBridge() && (!t.owns() || p.overloaded && !s.lostHolder) {
+				due = due.Add(p.bridgeTime())
 			}
 			if t.liveness == live && !p.waitUntil(due) && (t.nudge != nil || !p.waitUntil(t.nudgedAt.Add(beat))) {
 				p.nudge(s, t)

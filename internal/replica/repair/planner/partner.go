@@ -44,6 +44,8 @@ type partner struct {
 	// watched is the last round in which it was, at watchedAt.
 	watched   uint64
 	watchedAt Time
+	// needed is the last round in which it had a place for a shard that has lost a holder.
+	needed uint64
 	// guestUntil is how long it is watched for having nudged this peer.
 	guestUntil Time
 
@@ -126,7 +128,7 @@ func (p *Planner) observe(q *partner) {
 			q.since = p.now
 		}
 	case was != silent:
-		q.liveness, q.since, q.misses, p.lostAt = silent, seen.SilentSince, 0, p.now
+		q.liveness, q.since, q.misses = silent, seen.SilentSince, 0
 		if q.poll != nil {
 			p.stop(q.poll) // or the dead would take every slot from the living
 		}
@@ -168,9 +170,9 @@ func (p *Planner) planPolls() {
 		gap := backoff(beat, q.misses+1)
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
-		case p.filledAt > q.polledAt: // every write changes the status, and what was in flight should have arrived
-			if gap = 2 * haste; p.lostAt > q.polledAt {
-				gap = beat
+		case p.filledAt > q.polledAt, p.overloaded: // every write changes the status, and what was in flight should have arrived
+			if gap = 2 * haste; q.needed == p.round {
+				gap = haste / 2
 			}
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
 		case p.denies(q): // no audit can clear it

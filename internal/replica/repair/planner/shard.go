@@ -73,7 +73,9 @@ type survey struct {
 	// awaited counts the silent peers whose places are kept, and lostAt is when the first of them fell silent.
 	awaited int
 	lostAt  Time
-	// filling says that a bridge is writing to the shard, here or at a sound holder.
+	// lostHolder says that one is awaited; or two, in an overload, where pings often fail.
+	lostHolder bool
+	// filling says that a bridge is writing to the shard, here or at another holder.
 	filling bool
 
 	// places are the other peers on which the shard belongs, nearest first.
@@ -113,7 +115,7 @@ func (s *shard) scarce() bool               { return s.likely < safeCopies }
 
 // leftToBridge reports whether a bridge is choosing the shard's holders, and bringing
 // each of them up to date. The loss of a holder of a scarce shard overrules that.
-func (s *shard) leftToBridge() bool { return s.filling && (!s.scarce() || s.awaited == 0) }
+func (s *shard) leftToBridge() bool { return s.filling && !(s.scarce() && s.lostHolder) }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
 func (s *shard) urgent() bool { return s.scarce() && !s.leftToBridge() }
@@ -147,9 +149,7 @@ func (p *Planner) observeShards() {
 		s.held = Holding{}
 	}
 	for _, h := range p.local.Held {
-		if p.shard(h.Shard).held = h; h.Filling {
-			p.filledAt = p.now
-		}
+		p.shard(h.Shard).held = h
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
@@ -189,7 +189,7 @@ func (p *Planner) weigh(s *shard) {
 	usual, largest := s.measure()
 	ours := s.held.Settled
 	s.whole, s.mostHere = s.held.All.Count() > 0 && isWhole(ours, usual), s.held.All.Count() > 0 && hasMost(ours, largest)
-	s.filling, s.awaited, s.lostAt = s.held.Filling, 0, 0
+	s.filling, s.awaited, s.lostAt = s.held.Filling || p.overloaded, 0, 0
 	var copies, kept, likely hostSet
 	if s.whole && !p.local.Hidden {
 		if copies.add(p.host); s.state == Owned {
@@ -210,7 +210,7 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.has, usual) || t.whole && !t.current
 		t.most = hasMost(t.has, largest) || t.whole && !t.current
-		s.filling = s.filling || t.claim.Filling && t.record.Sound()
+		s.filling = s.filling || t.claim.Filling && !t.record.Faulted()
 		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
@@ -224,6 +224,7 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely = copies.len, kept.len, likely.len
+	s.lostHolder = s.awaited > int(bit(p.overloaded))
 }
 
 // counts is a number of items of each kind.

@@ -117,8 +117,8 @@ func (p *Planner) planSyncs() {
 		lacks, ahead := false, 0
 		for _, t := range s.ties {
 			if p.offers(s, t) {
-				lacks, ahead = true, ahead+int(bit(t.counts() && s.held.Settled.Fewer(t.has)))
-				t.stale = t.stale || s.filling && s.behindSince == 0
+				lacks, ahead = true, ahead+int(bit(t.owns() && !t.record.Faulted() && s.held.Settled.Fewer(t.has)))
+				t.stale = t.stale || s.filling && s.behindSince == 0 && !p.overloaded
 				p.watch(t.partner)
 			}
 		}
@@ -192,7 +192,7 @@ func (s *shard) heeds(t *tie) bool {
 	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
 }
 
-// syncTime returns when a shard may be synced that is behind so many sound owners.
+// syncTime returns when a shard may be synced that is behind so many owners.
 // A peer that has been nudged does not wait: whoever nudged it has.
 //
 // While a bridge writes, a tally can be read halfway through a write, so a second
@@ -204,8 +204,8 @@ func (p *Planner) syncTime(s *shard, ahead int) Time {
 		return s.restUntil
 	case !s.filling:
 		return max(s.restUntil, p.settledAt)
-	case ahead >= safeCopies && s.awaited == 0:
-		return max(s.restUntil, s.behindSince.Add(absence))
+	case !s.lostHolder && (ahead >= safeCopies || p.overloaded):
+		return max(s.restUntil, s.behindSince.Add(p.bridgeTime()))
 	}
 	return max(s.restUntil, s.behindSince.Add(trialTime))
 }

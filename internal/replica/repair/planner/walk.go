@@ -110,7 +110,9 @@ func (p *Planner) visit(s *shard, t *tie, w *walker, want int) {
 		return
 	}
 	w.hosts.add(t.host)
-	s.places = append(s.places, t)
+	if s.places = append(s.places, t); s.lostHolder {
+		t.needed = p.round
+	}
 	w.unsure = w.unsure || !p.believed(t.partner)
 	// The next ping may be ten seconds off, which a scarce shard cannot spare.
 	t.stale = t.stale || s.urgent() && !t.whole && (t.owns() || t.nudges > 0)

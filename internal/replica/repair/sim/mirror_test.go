@@ -268,16 +268,16 @@ func TestNoMirrorIsBegunDuringABackfill(t *testing.T) {
 			return sum
 		}
 		before := kept()
-		for turn := range 30 {
+		for turn := range 20 {
 			for shard := 0; shard < len(w.shards); shard += 2 {
-				w.publish(item.Shard(shard), 1<<8, item.Copies)
+				w.publish(item.Shard(shard), 1<<(8+turn), item.Copies)
 			}
 			for _, n := range w.nodes {
 				if n.planSoon(0); turn == 1 {
 					n.moved = 50
 				}
 			}
-			w.run(fillingFor / 2)
+			w.run(holdings.FreshFor / 2)
 		}
 		if kept() > before {
 			t.Errorf("%d mirrors became %d", before, kept())
