@@ -83,7 +83,7 @@ func (a *Arrivals) add(w write) {
 	a.writes, a.count = append(a.writes, w), a.count+len(w.items)
 	for a.count > maxArrivals || len(a.writes) > 0 && w.at.Sub(a.writes[0].at) >= rememberFor {
 		a.count -= len(a.writes[0].items)
-		a.writes[0], a.writes = write{}, a.writes[1:]
+		a.writes = a.writes[1:]
 	}
 }
 
@@ -146,7 +146,8 @@ func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 // Baselines returns a baseline for each claim of another peer's answer to a request.
 //
 // A baseline, plus this peer's [Arrivals.Backfill] at any later time, is what the other
-// peer would hold if it had just the same items in flight as this one.
+// peer would hold if it had just the same items in flight as this one. Call it on a copy
+// of the arrivals from when the request was made, which later writes do not change.
 func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Contents {
 	ours, baselines := a.within(now, Union(q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
 	for i, c := range s.Claims {

@@ -80,10 +80,12 @@ func (r *Repairer) remote(peer transport.Contact) holdings.Remote {
 }
 
 func (r *Repairer) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {
-	q := j.Request
-	r.desk.withArrivals(func(a *holdings.Arrivals) { q.Fresh = a.Fresh(time.Now(), q.Below) })
+	var arrivals holdings.Arrivals
+	r.desk.withArrivals(func(a *holdings.Arrivals) { arrivals = *a })
+	q, now := j.Request, time.Now()
+	q.Fresh = arrivals.Fresh(now, q.Below)
 	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
-		r.desk.withArrivals(func(a *holdings.Arrivals) { result.Baselines = a.Baselines(time.Now(), q, result.Summary) })
+		result.Baselines = arrivals.Baselines(now, q, result.Summary)
 		r.cfg.Hint(j.Peer, result.Summary.LogSize)
 	}
 	return result, err

@@ -38,11 +38,11 @@ func (n *node) begin(started planner.Job) {
 	switch job := started.(type) {
 	case *planner.Poll:
 		peer = job.Peer
-		q := job.Request
-		q.Fresh = n.arrivals.Fresh(w.time(), q.Below)
+		q, arrivals, asked := job.Request, n.arrivals, w.time()
+		q.Fresh = arrivals.Fresh(asked, q.Below)
 		j.call(peer, func(other *node) {
 			s := other.summary(q, n)
-			j.end(planner.Result{Summary: s, Baselines: n.arrivals.Baselines(w.time(), q, s)})
+			j.end(planner.Result{Summary: s, Baselines: arrivals.Baselines(asked, q, s)})
 		})
 	case *planner.Nudge:
 		peer = job.Peer
