@@ -115,7 +115,7 @@ func (s *shard) scarce() bool               { return s.likely < safeCopies }
 
 // leftToBridge reports whether a bridge is choosing the shard's holders, and bringing
 // each of them up to date. The loss of a holder of a scarce shard overrules that.
-func (s *shard) leftToBridge() bool { return s.filling && !(s.scarce() && s.lostHolder) }
+func (s *shard) leftToBridge() bool { return s.filling && (!s.scarce() || !s.lostHolder) }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
 func (s *shard) urgent() bool { return s.scarce() && !s.leftToBridge() }
