@@ -175,7 +175,7 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(p.ifReachable(writes), admit.Types...)
 	mux.Handle(p.desk, repair.Types...)
-	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.desk.Copies), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
+	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.desk), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
 	var h transport.Handler = mux
 	if cfg.Wrap != nil {
 		h = cfg.Wrap(h)

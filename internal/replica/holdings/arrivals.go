@@ -178,6 +178,12 @@ func (b Blocks) has(block uint64) bool {
 	return i < len(b) && b[i].From <= block
 }
 
+func (b Blocks) overlaps(other Blocks) bool {
+	return slices.ContainsFunc(b, func(r store.Range) bool {
+		return slices.ContainsFunc(other, func(o store.Range) bool { return r.From < o.To && o.From < r.To })
+	})
+}
+
 // coarsen fills the shortest gaps, until so many ranges are left.
 func (b Blocks) coarsen(limit int) Blocks {
 	if len(b) <= limit {

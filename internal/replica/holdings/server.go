@@ -16,13 +16,21 @@ import (
 // maxLists bounds the lists, and requests for blobs, that read the disk at once.
 const maxLists = 4
 
+// A Planner is the part of repair that a [Server] consults. No method may block.
+type Planner interface {
+	// Demand adds to a pull what is known of its shard and its sender.
+	Demand(Pull, netip.AddrPort) Demand
+	// Rescuing is told each new [Uplink.RescueEnds].
+	Rescuing(until time.Time)
+}
+
 // A Server answers requests of [TypeList], [TypePull] and [wire.TypeBlobs] from a store.
 type Server struct {
-	store  *store.Store
-	log    *history.Log
-	line   *transport.Endpoint
-	copies func(item.Shard) int
-	lists  chan struct{}
+	store   *store.Store
+	log     *history.Log
+	line    *transport.Endpoint
+	planner Planner
+	lists   chan struct{}
 	// turn is held by the pull that is being read, and guards uplink.
 	turn   chan struct{}
 	uplink Uplink
@@ -30,10 +38,9 @@ type Server struct {
 	rescueUntil atomic.Int64
 }
 
-// NewServer returns a server of a store, whose stubs the log completes. It
-// answers on line, and copies says how many hosts seem to have a shard.
-func NewServer(s *store.Store, log *history.Log, line *transport.Endpoint, copies func(item.Shard) int) *Server {
-	return &Server{store: s, log: log, line: line, copies: copies, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+// NewServer returns a server of a store, whose stubs the log completes. It answers on line.
+func NewServer(s *store.Store, log *history.Log, line *transport.Endpoint, planner Planner) *Server {
+	return &Server{store: s, log: log, line: line, planner: planner, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
 }
 
 // Serve implements [transport.Handler].
@@ -83,10 +90,9 @@ func (s *Server) list(slice Slice) transport.Response {
 }
 
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
-	held, err := ContentsOf(s.store, p.Shard, store.All.To)
 	speed, _ := s.line.Load()
-	demand := Demand{From: from, Shard: p.Shard, Copies: s.copies(p.Shard), Size: held.Bytes(), Mirror: p.Mirror}
-	if err != nil || !s.uplink.Admits(time.Now(), speed, s.line.Queued(), demand) {
+	demand := s.planner.Demand(p, from)
+	if !s.uplink.Admit(time.Now(), speed, s.line.Queued(), demand) {
 		return transport.Response{}
 	}
 	resp := transport.Response{Body: s.items(p), Class: transport.Background}
@@ -101,6 +107,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	if s.uplink.Book(time.Now(), speed, demand, len(resp.Body)); resp.Class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
 	}
+	s.planner.Rescuing(s.uplink.RescueEnds())
 	return resp
 }
 

@@ -2,14 +2,12 @@ package holdings
 
 import (
 	"net/netip"
+	"slices"
 	"time"
-
-	"github.com/larchain/tracewell/internal/base/recent"
-	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (
-	// Plenty is the number of copies at which a block counts as stored. Pulls of shards with as many all rank alike.
+	// Plenty is the number of copies at which a block counts as stored. Pulls of items with as many all rank alike.
 	Plenty = 5
 	// backlog is how much of the line's time may be booked for a pull to be answered.
 	// It covers a puller's round trip and its write, so the line does not stand idle.
@@ -17,28 +15,28 @@ const (
 	// A faster line is treated as one of this many bytes a second. That bounds the
 	// memory, and the harm from an estimate that was made before the line got slower.
 	backlogSpeed = 2 << 20
-	// sentFor is how long a shard that was sent counts as one more copy. Its puller has been heard from by then.
+	// sentFor is how long items that were sent count as one more copy. Their puller has been heard from by then.
 	sentFor = time.Minute
+	// maxSent bounds the pulls that are remembered: sentFor of a line at backlogSpeed, in small ones.
+	maxSent = 1024
 )
 
-// A Demand is a pull, as far as its rank goes.
+// A Demand is a pull, and what its holder knows of it. The puller's word can only lower its rank.
 type Demand struct {
-	From  netip.AddrPort
-	Shard item.Shard
-	// Copies is how many the holder knows of, and Size the bytes of its own. The puller's word counts for nothing.
+	Pull
+	From netip.AddrPort
+	// Copies is how many hosts seem to have the shard, and Sound says that the puller passes this peer's audits.
 	Copies int
-	Size   int64
-	// Mirror is the puller's word, which can only lower its rank.
-	Mirror bool
+	Sound  bool
 }
 
 // An Uplink decides which pulls a holder's line is spent on. It does no I/O.
 //
-// A pull of a scarce shard ranks by its copies, counting one for each other peer
-// that has lately been sent some. A peer that has had a shard twice over ranks
-// last. A pull is refused while the line is taken by one of a better rank. So a
-// last holder sends each shard once, to one peer, before it sends any twice, and
-// a liar that pulls without end wastes two copies' worth.
+// A pull of a scarce shard ranks by the copies of its items, counting one for each
+// other peer that has lately been sent them. Among equals a sound puller goes first,
+// and for it only what went to sound peers counts. A peer that asks for the same
+// items again goes last. A pull is refused while the line is taken by one of a better
+// rank. So a last holder sends each item once, to a peer that will pass it on, before it sends any twice.
 type Uplink struct {
 	// owed is the bytes that the line had yet to send at owedAt.
 	owed   float64
@@ -46,49 +44,52 @@ type Uplink struct {
 	// Pulls that rank worse than rank are kept off until rankUntil.
 	rank      int
 	rankUntil time.Time
-	sent      *recent.Map[item.Shard, []sending]
+	sent      []sending // oldest first
+	// rescueUntil is when the line will have sent the scarce items that it has booked for sound peers.
+	rescueUntil time.Time
 }
 
-// A sending is what one peer has lately had of a shard.
+// A sending is a pull that has lately been answered.
 type sending struct {
-	to    netip.AddrPort
-	bytes int64
+	Demand
 	until time.Time
 }
 
-// lookUp returns a pull's rank, and the shard's sendings with the puller's last.
-func (u *Uplink) lookUp(now time.Time, d Demand) (int, []sending) {
-	const shards, pullers = 512, 4 * item.Copies
-	if u.sent == nil {
-		u.sent = recent.New[item.Shard, []sending](shards)
-	}
-	old, _ := u.sent.Get(d.Shard)
-	own := sending{to: d.From}
-	var others []sending
-	for _, s := range old[max(len(old)-pullers, 0):] {
-		if s.until.After(now) && s.to == own.to {
-			own = s
-		} else if s.until.After(now) {
-			others = append(others, s)
+// rankOf returns a pull's rank, of which lower is better, and whether its puller has begun on the shard.
+func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
+	copies, sendings := d.Copies, 0
+	for _, s := range u.sent {
+		if s.Shard != d.Shard || !s.until.After(now) {
+			continue
+		}
+		begun = begun || s.From == d.From
+		switch {
+		case s.Kind != d.Kind || !s.Blocks.overlaps(d.Blocks):
+		case s.From == d.From:
+			return 2*Plenty + 1, false
+		case s.Sound || !d.Sound:
+			if sendings++; s.Copies+sendings > copies { // or it has been counted since
+				copies++
+			}
 		}
 	}
-	rank := Plenty
-	if own.bytes > 2*d.Size+PullSize {
-		rank++
-	} else if d.Copies < Plenty {
-		rank = min(d.Copies+len(others), Plenty-1)
+	if d.Copies >= Plenty {
+		return 2 * Plenty, false
 	}
-	return rank, append(others, own)
+	if rank = 2 * min(copies, Plenty-1); !d.Sound {
+		rank++
+	}
+	return rank, begun
 }
 
-// Admits reports whether a line should take a pull now, given its speed in bytes
+// Admit decides whether a line takes a pull now, given its speed in bytes
 // a second and the bytes in its queue. The speed is an estimate that may be
 // twice too high, and pullers can keep bytes queued by taking them slowly. So
 // the queue is believed for as long as a third of the speed would explain it.
-func (u *Uplink) Admits(now time.Time, speed, queued int, d Demand) bool {
+func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	speed = min(speed, backlogSpeed)
 	u.owed, u.owedAt = min(max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed)/3, 0), float64(queued)), now
-	rank, sendings := u.lookUp(now, d)
+	rank, begun := u.rankOf(now, d)
 	if rank > u.rank && now.Before(u.rankUntil) {
 		return false
 	}
@@ -97,7 +98,7 @@ func (u *Uplink) Admits(now time.Time, speed, queued int, d Demand) bool {
 		return d.Copies >= Plenty && u.owed <= room/4
 	}
 	// A scarce shard that has been begun is finished first, so that it can be passed on.
-	if had := sendings[len(sendings)-1].bytes; rank < Plenty && (had == 0 || had > d.Size) {
+	if rank < 2*Plenty && !begun {
 		room /= 3
 	}
 	booked := u.owed > room
@@ -113,13 +114,19 @@ func (u *Uplink) drained(speed int) time.Time {
 
 // Book notes the reply to a pull that has just been admitted.
 func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
-	rank, sendings := u.lookUp(now, d)
+	u.rank, _ = u.rankOf(now, d)
 	u.owed += float64(bytes)
-	own, sent := &sendings[len(sendings)-1], u.drained(speed)
-	own.bytes, own.until = own.bytes+int64(bytes), sent.Add(sentFor)
-	u.sent.Put(d.Shard, sendings)
-	// The line waits a moment, and on a slow line longer, for the rest of a long shard to be asked for.
-	if u.rank, u.rankUntil = rank, sent; bytes >= PullSize/2 && own.bytes < d.Size {
-		u.rankUntil = sent.Add(max(backlog/2, sent.Sub(now)/8))
+	sent := u.drained(speed)
+	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool { return !s.until.After(now) })
+	u.sent = append(u.sent, sending{d, sent.Add(sentFor)})
+	// The line then waits a moment, and a slow one longer, for more that is as scarce to be asked for.
+	if u.rankUntil = sent; u.rank < 2*Plenty {
+		u.rankUntil = sent.Add(max(backlog/2, sent.Sub(now)/4))
+		if d.Sound {
+			u.rescueUntil = u.rankUntil
+		}
 	}
 }
+
+// RescueEnds returns until when the line is or was taken by sound peers' pulls of scarce items.
+func (u *Uplink) RescueEnds() time.Time { return u.rescueUntil }

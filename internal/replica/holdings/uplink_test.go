@@ -10,11 +10,13 @@ import (
 
 // A puller asks for a shard every so often, until it has had so many bytes.
 type puller struct {
-	shard  item.Shard
-	copies int
-	gap    time.Duration
-	wants  int64
-	mirror bool
+	shard    item.Shard
+	copies   int
+	gap      time.Duration
+	wants    int64
+	mirror   bool
+	unproved bool
+	had      uint64 // batches
 	// doneAt is when the last of them was admitted.
 	doneAt time.Duration
 }
@@ -32,11 +34,12 @@ func share(pullers []*puller) {
 	for at := time.Duration(0); at < 10*lineTime; at += 10 * time.Millisecond {
 		for i, p := range pullers {
 			now := time.Unix(1e9, 0).Add(at)
-			d := Demand{netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.shard, p.copies, testShard, p.mirror}
-			if p.wants > 0 && at%p.gap == 0 && u.Admits(now, estimate, int(max(free-at, 0).Seconds()*testSpeed), d) {
+			batch := p.had % (testShard / PullSize)
+			d := Demand{Pull{p.shard, item.Bundle, Blocks{{From: batch, To: batch + 1}}, p.mirror}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.copies, !p.unproved}
+			if p.wants > 0 && at%p.gap == 0 && u.Admit(now, estimate, int(max(free-at, 0).Seconds()*testSpeed), d) {
 				u.Book(now, estimate, d, PullSize)
 				free = max(free, at) + PullSize*time.Second/testSpeed
-				p.wants, p.doneAt = p.wants-PullSize, at
+				p.wants, p.had, p.doneAt = p.wants-PullSize, p.had+1, at
 			}
 		}
 	}
@@ -73,5 +76,16 @@ func TestAPeerThatPullsWithoutEndDelaysALastCopyOnlyBriefly(t *testing.T) {
 		if share([]*puller{liar, honest}); honest.wants > 0 || honest.doneAt > lineTime*time.Duration(3-2*shard)+3*backlog {
 			t.Errorf("%s: %d bytes lacked after %v; the line needs %v", name, honest.wants, honest.doneAt, lineTime)
 		}
+	}
+}
+
+func TestALastCopyGoesToASoundPeerFirst(t *testing.T) {
+	var pullers []*puller
+	for range 5 {
+		pullers = append(pullers, &puller{copies: 1, gap: 10 * time.Millisecond, wants: testShard, unproved: true})
+	}
+	sound := &puller{copies: 1, gap: 300 * time.Millisecond, wants: testShard}
+	if share(append(pullers, sound)); sound.wants > 0 || sound.doneAt > lineTime+2*backlog {
+		t.Errorf("%d bytes lacked after %v; the line needs %v", sound.wants, sound.doneAt, lineTime)
 	}
 }

@@ -67,6 +67,8 @@ type Desk struct {
 	stats    Stats
 	below    uint64
 	arrivals holdings.Arrivals
+	// rescueEnds is the uplink's [holdings.Uplink.RescueEnds].
+	rescueEnds time.Time
 	// full says that a write has found no room since the last plan.
 	full, retiring bool
 	// No shard is in both of these.
@@ -125,7 +127,7 @@ func (d *Desk) withArrivals(use func(*holdings.Arrivals)) {
 }
 
 // describe adds to local what has happened at the desk, and returns when to ask again.
-func (d *Desk) describe(local *planner.Local) time.Time {
+func (d *Desk) describe(local *planner.Local, clock func(time.Time) planner.Time) time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -133,6 +135,9 @@ func (d *Desk) describe(local *planner.Local) time.Time {
 		local.Held[i].Filling = d.arrivals.Filling(now, h.Shard)
 	}
 	local.Backfill, local.Full, local.Retiring, d.full = d.arrivals.Backfill(), d.full, d.retiring, false
+	if !d.rescueEnds.IsZero() {
+		local.RescueEnds = clock(d.rescueEnds)
+	}
 	if ends := d.arrivals.BackfillEnds(); ends.After(now) {
 		return ends
 	}
@@ -168,11 +173,18 @@ func (d *Desk) Backfilling() bool {
 	return time.Now().Before(d.arrivals.BackfillEnds())
 }
 
-// Copies returns how many hosts seem to have a shard.
-func (d *Desk) Copies(shard item.Shard) int {
+// Demand implements [holdings.Planner].
+func (d *Desk) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.notice.Standing(shard).Likely
+	return d.notice.Demand(pull, from)
+}
+
+// Rescuing implements [holdings.Planner].
+func (d *Desk) Rescuing(until time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rescueEnds = until
 }
 
 // Stats returns what the last plan found.

@@ -55,7 +55,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 		Hidden: r.cfg.Member.Reach() == routing.Unreachable, Faulty: st.Fault() != nil, Place: r.cfg.Member.Hint().Place, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness,
 	}
-	stale := r.desk.describe(&local)
+	stale := r.desk.describe(&local, r.overlay.clock)
 	if in.next > in.below && in.at.Before(stale) {
 		stale = in.at
 	}

@@ -25,7 +25,9 @@ type Notice struct {
 	// Suspects have lately begun to fail audits, and Doubts are the addresses of those whose copies do not count.
 	Suspects []transport.ID
 	Doubts   []netip.AddrPort
-	Counts   Counts
+	// Sound holds the addresses of the partners that pass audits.
+	Sound  []netip.AddrPort
+	Counts Counts
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
@@ -41,6 +43,11 @@ func (n *Notice) Standing(id item.Shard) Standing {
 		return n.Shards[i]
 	}
 	return Standing{Shard: id, State: Surplus, Likely: item.Copies}
+}
+
+// Demand adds to a pull what is known of its shard and its sender.
+func (n *Notice) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
+	return holdings.Demand{Pull: pull, From: from, Copies: n.Standing(pull.Shard).Likely, Sound: slices.Contains(n.Sound, from)}
 }
 
 // Summary answers a request, for a peer that now has items of the shards in held, which are in order.
@@ -184,6 +191,8 @@ func (p *Planner) announce() {
 		}
 		if p.doubts(q) {
 			n.Doubts = append(n.Doubts, q.Addr)
+		} else if q.record.Sound() {
+			n.Sound = append(n.Sound, q.Addr)
 		}
 		if q.record.Failing() {
 			c.Failing++

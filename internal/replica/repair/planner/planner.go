@@ -83,6 +83,8 @@ type Local struct {
 	// Strained says that the peer's own line or machine has a queue, so that a
 	// late answer says little about its sender.
 	Strained bool
+	// RescueEnds is its uplink's [holdings.Uplink.RescueEnds], or zero.
+	RescueEnds Time
 	// Retiring says that it is leaving, and Hidden that strangers cannot reach it.
 	// Either way it owns nothing, and sees to it that others have what it holds.
 	Retiring, Hidden bool
@@ -214,7 +216,7 @@ func (p *Planner) begin(now Time, local Local) {
 		p.filledAt = now
 	}
 	p.ready = Ready{Watch: p.ready.Watch[:0], Wake: now.Add(longestPause)}
-	p.overloaded = local.Strained && p.waitUntil(p.filledAt.Add(absence))
+	p.overloaded = local.Strained && p.waitUntil(p.filledAt.Add(longestPause))
 	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
 		p.version, p.peers = version, p.Overlay.Size()
 	}

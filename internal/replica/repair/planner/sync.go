@@ -23,6 +23,8 @@ const (
 	salvagesPerShard = 2
 	// usualSpeed is expected of an untried source, in bytes a second.
 	usualSpeed = 1 << 20
+	// slowestLine is the lowest upload limit that a peer may set.
+	slowestLine = 100_000 / 8
 )
 
 // budget returns the bytes that may be in flight when a sync starts for a shard
@@ -200,6 +202,8 @@ func (s *shard) heeds(t *tie) bool {
 // itself. So the five fullest owners always gather every item that any holder has.
 func (p *Planner) syncTime(s *shard, ahead int) Time {
 	switch {
+	case s.rank() <= 1 && p.local.RescueEnds > p.now: // a last copy should go to a peer whose line is free to pass it on
+		return max(s.restUntil, p.local.RescueEnds)
 	case s.invitedUntil > p.now:
 		return s.restUntil
 	case !s.filling:
@@ -244,7 +248,7 @@ func (p *Planner) trySync(s *shard) {
 	if batch := min(max(lacking, 0), holdings.PullSize); p.local.Faulty || p.local.Free <= batch+batch/4+load/2 {
 		return
 	}
-	if best.lastResort() && !p.makeRoomToSalvage(s, best.speed) || !best.lastResort() && (load+cost > budget(s.rank()) || rivals >= p.local.lanes()) {
+	if best.lastResort() && !p.makeRoomToSalvage(s, best.promise()) || !best.lastResort() && (load+cost > budget(s.rank()) || rivals >= p.local.lanes()) {
 		return
 	}
 	best.sync = &Sync{
@@ -254,6 +258,14 @@ func (p *Planner) trySync(s *shard) {
 	p.syncs = append(p.syncs, best.sync)
 	p.start(best.sync)
 	p.waitUntil(p.now.Add(audit.Allowance(0)))
+}
+
+// promise returns the speed that a salvage from a partner may have: what it has shown, or else that of the slowest honest line.
+func (t *tie) promise() int64 {
+	if t.speed == 0 && t.letdowns == 0 {
+		return slowestLine
+	}
+	return t.speed
 }
 
 func (t *tie) lastResort() bool { return t.slow || t.discredited() }
@@ -352,7 +364,9 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 		// A last holder refuses all but one puller of a shard, and its line must not stand idle when that one is done.
 		t.refusals++
 		wait := backoff(beat/4, t.refusals)
-		if j.Copies < safeCopies && !t.lastResort() {
+		if j.Salvage { // on so slow a line, even refusals weigh
+			wait = min(wait, haste)
+		} else if j.Copies < safeCopies {
 			wait = min(wait, beat)
 		}
 		t.nextSync, t.restUntil = p.now.Add(min(wait, term)), p.now.Add(beat/8)

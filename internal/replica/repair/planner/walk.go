@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -148,14 +149,20 @@ func (p *Planner) keepsPlace(s *shard, t *tie, w *walker) bool {
 
 // progresses reports whether a peer that should get a whole copy is still in
 // time. It has a patience, doubled so many times, from when it last grew.
+//
+// Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
+// once that has been free for long enough to send the shard, nobody is waiting for it.
 func (p *Planner) progresses(s *shard, t *tie, doublings int) bool {
 	patience := absence
 	if s.urgent() {
 		patience = haste
 	}
 	patience = backoff(patience, 1+doublings)
-	if !t.owns() {
+	switch {
+	case !t.owns():
 		return p.waitUntil(t.waitingSince.Add(patience))
+	case s.urgent() && s.whole:
+		return p.waitUntil(max(t.waitingSince, p.local.RescueEnds).Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
 	}
 	return p.waitUntil(max(t.waitingSince, t.grewAt).Add(patience)) && p.waitUntil(t.waitingSince.Add(mostPatiences*patience))
 }
@@ -194,7 +201,7 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 
 // displaced reports whether eight nearer hosts, or a nearer peer on this one,
 // have proved that they hold the shard. If this peer's copy is not whole, it
-// is enough that they pass audits and are getting theirs.
+// is enough that they pass audits and are getting theirs, unless the shard is scarce.
 func (p *Planner) displaced(s *shard, distance uint64) bool {
 	var nearer hostSet
 	inCrowd := s.near.crowds.Has(distance)
@@ -218,7 +225,7 @@ func (s *shard) suffices(t *tie) bool {
 	if t.whole {
 		return t.most || s.mostHere
 	}
-	return !s.whole && t.placed
+	return !s.whole && t.placed && !s.urgent()
 }
 
 // rescuing reports whether this peer is being sent more of a shard than a partner has, by what may

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -59,6 +60,30 @@ func (w *world) lineTime() (longest time.Duration) {
 	return longest
 }
 
+// rescueLimits returns the time that each shard has to get five copies. It is more than the lone
+// holders' lines need only where every holder of a shard has more than that to send, of shards that few share.
+func (w *world) rescueLimits() (limits []time.Duration) {
+	lone, busy := w.lineTime(), map[*node]time.Duration{}
+	holders := make([][]*node, len(w.shards))
+	for shard, r := range w.shards {
+		holders[shard] = slices.DeleteFunc(slices.Clone(r.holders), func(n *node) bool { return !n.counts(item.Shard(shard)) })
+		speed := 0
+		for _, n := range holders[shard] {
+			speed += n.speed
+		}
+		for _, n := range holders[shard] {
+			if r.copies < holdings.Plenty {
+				busy[n] += time.Duration(w.bytes(r.published)) * time.Second / time.Duration(speed)
+			}
+		}
+	}
+	for _, some := range holders {
+		freest := slices.MinFunc(some, func(a, b *node) int { return cmp.Compare(busy[a], busy[b]) })
+		limits = append(limits, rescueTime+max(lone, busy[freest]))
+	}
+	return limits
+}
+
 func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 	for name, o := range map[string]options{
 		"among liars":  {peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2},
@@ -69,7 +94,17 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 				survivor, _ := w.strand(w.anyShard())
 				survivor.speed = 10e6 / 8
 				w.excuseAll(w.lineTime())
-				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+				began, limits := w.now, w.rescueLimits()
+				for w.violation == nil && slices.ContainsFunc(w.shards, func(r shardRecord) bool { return r.copies < holdings.Plenty }) {
+					w.run(time.Second)
+					for shard, r := range w.shards {
+						if r.copies < holdings.Plenty && w.now-began >= limits[shard] {
+							t.Fatalf("after %v, shard %d has %d copies, want 5%s", limits[shard], shard, r.copies, w.describe(item.Shard(shard)))
+						}
+					}
+				}
+				w.await(t, holdings.Plenty, 0)
+				t.Logf("5 copies after %v", w.now-began)
 				w.await(t, item.Copies, repairTime)
 			})
 		})
@@ -161,7 +196,7 @@ func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
 		for !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.jobs) > 0 && n.notice.Counts.Behind > 0 }) {
 			w.run(time.Second)
 		}
-		w.await(t, holdings.Plenty, w.lineTime()+10*time.Minute)
+		w.await(t, holdings.Plenty, w.lineTime()+rescueTime)
 	})
 }
 
@@ -365,5 +400,53 @@ func TestStaleSurplusDoesNotMakeAPartPassForWhole(t *testing.T) {
 		w.shards[shard].published |= oldItem
 		w.disturb(shard, 0)
 		w.await(t, item.Copies, repairTime)
+	})
+}
+
+// A fifth of the peers lie, and one honest holder of a shard is left, on the slowest line.
+func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
+	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2}, func(t *testing.T, w *world) {
+		survivor, killed := w.strand(w.anyShard())
+		for range killed {
+			w.recruit()
+		}
+		survivor.speed = slowSpeed
+		w.excuseAll(survivor.slowLineTime())
+		const underWay = holdings.PullSize / slowSpeed * time.Second // a batch that it took on before the deaths showed
+		w.await(t, 2, underWay+w.lineTime()+rescueTime/2)
+	})
+}
+
+// Squatters hold other shards soundly, and always seem to be copying something.
+func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
+	for _, squatters := range []int{4, 7} {
+		t.Run(fmt.Sprint(squatters), func(t *testing.T) {
+			each(t, 4, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+				shard := w.anyShard()
+				w.strand(shard)
+				for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers) {
+					if n := w.byID[c.ID]; n.up && n.has(shard) == 0 && len(n.shards) > 0 && len(w.squatters()) < squatters {
+						n.behaviour = squat
+						w.backfill(n.shards[0], []*node{n}, laterBlocks)
+					}
+				}
+				w.excuseAll(auditTime)
+				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+			})
+		})
+	}
+}
+
+func (w *world) squatters() []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.behaviour != squat })
+}
+
+// So many deaths look like a partition, and are waited out for as long as the time allows.
+func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
+	each(t, 4, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		for range 40 {
+			w.any().die()
+		}
+		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 const (
@@ -172,7 +173,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 		for rest := lacking & other.has(shard); rest != 0 && (batch == 0 || w.bytes(batch|rest&-rest) <= holdings.PullSize); rest &= rest - 1 {
 			batch |= rest & -rest
 		}
-		demand := holdings.Demand{From: n.Addr, Shard: shard, Copies: other.notice.Standing(shard).Likely, Size: w.bytes(other.has(shard)), Mirror: sync.Mirror}
+		demand := other.notice.Demand(pullOf(sync, batch), n.Addr)
 		switch {
 		case lacking == 0:
 			j.end(planner.Result{})
@@ -187,7 +188,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			j.fail(item.MaxSize/trickleSpeed*time.Second, planner.Failed)
 		case batch == 0 || !other.behaviour.serves():
 			j.end(planner.Result{Outcome: planner.Failed})
-		case other.uplink.Admits(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand):
+		case other.uplink.Admit(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand):
 			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
 			j.receive(sync, other, batch)
 		case j.items > 0 && refused < 10:
@@ -196,6 +197,16 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			j.end(planner.Result{Outcome: planner.Busy})
 		}
 	})
+}
+
+// pullOf asks for a batch. Every item has a block of its own here.
+func pullOf(sync *planner.Sync, batch items) holdings.Pull {
+	pull := holdings.Pull{Shard: sync.Claim.Shard, Mirror: sync.Mirror}
+	for ; batch != 0; batch &= batch - 1 {
+		block := uint64(bits.TrailingZeros64(uint64(batch)))
+		pull.Blocks = append(pull.Blocks, store.Range{From: block, To: block + 1})
+	}
+	return pull
 }
 
 func (j *job) receive(sync *planner.Sync, from *node, batch items) {
