@@ -77,6 +77,7 @@ type Status struct {
 // A Node is a running peer. It is safe for concurrent use.
 type Node struct {
 	peer        *peer.Peer
+	running     atomic.Bool // peer is set
 	actor       *dishonest.Actor
 	handler     transport.Handler // inside any dishonesty
 	root        *history.Root
@@ -108,12 +109,17 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	distort := config.Wrap
 	config.Wrap = func(h transport.Handler) transport.Handler {
 		n.handler = h
-		return n.meter.wrap(distort(h))
+		return n.meter.wrap(distort(dishonest.Hollow(h, spec.MirrorFault, n.isMirror)))
 	}
 	if n.peer, err = peer.Start(config); err != nil {
 		return nil, err
 	}
+	n.running.Store(true)
 	return n, nil
+}
+
+func (n *Node) isMirror(key item.Key) bool {
+	return n.running.Load() && slices.Contains(n.peer.Mirrors(), item.Sharding(n.root.ShardBits).Of(key))
 }
 
 // Contact returns the identity and address of the peer.

@@ -84,7 +84,7 @@ func (p *planner) addPeers(behaviours []workload.Behaviour, perHost int, capacit
 			least, most := capacityMB[0], capacityMB[1]
 			capacity := int64((least + p.random.Float64()*(most-least)) * 1e6)
 			h.peers = append(h.peers, len(p.Cast))
-			p.Cast = append(p.Cast, Peer{Host: len(p.hosts), Addr: peerAddr(len(p.hosts), slot), Capacity: capacity, Behaviour: b, NoMirrors: p.NoMirrors})
+			p.Cast = append(p.Cast, Peer{Host: len(p.hosts), Addr: peerAddr(len(p.hosts), slot), Capacity: capacity, Behaviour: b, NoMirrors: p.NoMirrors, MirrorFault: p.MirrorFault})
 		}
 		p.hosts, added = append(p.hosts, h), append(added, h.peers...)
 	}

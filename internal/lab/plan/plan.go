@@ -35,6 +35,7 @@ type Peer struct {
 	// Unreachable says that the peer is behind a router which admits only answers.
 	Unreachable bool
 	NoMirrors   bool
+	MirrorFault workload.MirrorFault
 }
 
 // A Step is one thing that the lab does at one time.

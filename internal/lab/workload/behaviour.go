@@ -83,3 +83,14 @@ func (s Shares) Draw(random *rand.Rand) Behaviour {
 	}
 	return Honest
 }
+
+// A MirrorFault is what is wrong with every mirror, as clients find it. Audits pass, so the hints go on naming them.
+type MirrorFault string
+
+// The faults.
+const (
+	// MirrorsDeleted has a peer say that it lacks the items of its mirrors.
+	MirrorsDeleted MirrorFault = "deleted"
+	// MirrorsFalse has it offer them, and never send them.
+	MirrorsFalse MirrorFault = "false"
+)

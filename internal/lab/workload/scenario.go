@@ -34,35 +34,36 @@ func (s Shape) IsZero() bool { return s == 1 }
 
 // A Scenario is everything in a workload but its requests.
 type Scenario struct {
-	Seed            uint64    `json:"seed"`
-	Blocks          uint64    `json:"blocks"`
-	BlockScale      float64   `json:"block_scale"`
-	StateScale      float64   `json:"state_scale"`
-	Peers           int       `json:"peers"`
-	PeersPerHost    int       `json:"peers_per_host"`
-	CapacityMB      []float64 `json:"capacity_mb"` // least and most
-	ShardBits       uint8     `json:"shard_bits,omitempty"`
-	Network         Network   `json:"network"`
-	UplinkMbit      float64   `json:"uplink_mbit,omitempty"` // 0: as the network has it
-	MobileClients   float64   `json:"mobile_clients,omitempty"`
-	Unreachable     float64   `json:"unreachable,omitempty"`
-	FirstPacket     Seconds   `json:"first_packet_s,omitempty"`
-	BlockIntervalMS float64   `json:"block_interval_ms,omitempty"`
-	Dishonest       Shares    `json:"dishonest,omitempty"`
-	HonestUntil     *Seconds  `json:"honest_until_s,omitempty"` // nil: dishonest from the load on
-	ChurnPerHour    float64   `json:"churn_per_hour,omitempty"`
-	ChurnShape      Shape     `json:"churn_shape,omitzero"`
-	ChurnReturn     float64   `json:"churn_return,omitempty"`
-	ReturnAfter     Seconds   `json:"return_after_s"`
-	NoMirrors       bool      `json:"no_mirrors,omitempty"`
-	HeadStart       bool      `json:"head_start,omitempty"`
-	LoadSettle      Seconds   `json:"load_settle_s,omitempty"` // 0: no limit
-	ClientAge       Seconds   `json:"client_age_s,omitempty"`
-	Overloaded      bool      `json:"overloaded,omitempty"`
-	Warmup          Seconds   `json:"warmup_s,omitempty"`
-	Deadline        Seconds   `json:"deadline_s"`
-	Settle          Seconds   `json:"settle_s"`
-	Events          []Event   `json:"events,omitempty"`
+	Seed            uint64      `json:"seed"`
+	Blocks          uint64      `json:"blocks"`
+	BlockScale      float64     `json:"block_scale"`
+	StateScale      float64     `json:"state_scale"`
+	Peers           int         `json:"peers"`
+	PeersPerHost    int         `json:"peers_per_host"`
+	CapacityMB      []float64   `json:"capacity_mb"` // least and most
+	ShardBits       uint8       `json:"shard_bits,omitempty"`
+	Network         Network     `json:"network"`
+	UplinkMbit      float64     `json:"uplink_mbit,omitempty"` // 0: as the network has it
+	MobileClients   float64     `json:"mobile_clients,omitempty"`
+	Unreachable     float64     `json:"unreachable,omitempty"`
+	FirstPacket     Seconds     `json:"first_packet_s,omitempty"`
+	BlockIntervalMS float64     `json:"block_interval_ms,omitempty"`
+	Dishonest       Shares      `json:"dishonest,omitempty"`
+	HonestUntil     *Seconds    `json:"honest_until_s,omitempty"` // nil: dishonest from the load on
+	ChurnPerHour    float64     `json:"churn_per_hour,omitempty"`
+	ChurnShape      Shape       `json:"churn_shape,omitzero"`
+	ChurnReturn     float64     `json:"churn_return,omitempty"`
+	ReturnAfter     Seconds     `json:"return_after_s"`
+	NoMirrors       bool        `json:"no_mirrors,omitempty"`
+	MirrorFault     MirrorFault `json:"mirror_fault,omitempty"`
+	HeadStart       bool        `json:"head_start,omitempty"`
+	LoadSettle      Seconds     `json:"load_settle_s,omitempty"` // 0: no limit
+	ClientAge       Seconds     `json:"client_age_s,omitempty"`
+	Overloaded      bool        `json:"overloaded,omitempty"`
+	Warmup          Seconds     `json:"warmup_s,omitempty"`
+	Deadline        Seconds     `json:"deadline_s"`
+	Settle          Seconds     `json:"settle_s"`
+	Events          []Event     `json:"events,omitempty"`
 }
 
 // DefaultScenario returns the values of the fields that a file may leave out.
@@ -119,6 +120,9 @@ func (s *Scenario) Validate() error {
 	}
 	p.capacity(s.CapacityMB)
 	spell(&p, "network", &s.Network, LAN, WAN, Cities)
+	if s.MirrorFault != "" {
+		spell(&p, "mirror_fault", &s.MirrorFault, MirrorsDeleted, MirrorsFalse)
+	}
 	p.add(s.Dishonest.Validate())
 	for i := range s.Events {
 		for _, err := range s.Events[i].validate(s) {
