@@ -19,7 +19,7 @@ import (
 
 // BenchmarkLargestBlocks has a bridge store six blocks that each load 500 contracts of 24 KB, on eight
 // peers. All are processes of their own. It reports their peak memory, and how long an ordinary block
-// right after those waited. $TRACEWELL may name another build of the program.
+// right after those waited, and how long a trace of one takes. $TRACEWELL may name another build of the program.
 func BenchmarkLargestBlocks(b *testing.B) {
 	const peers, large = 8, 6
 	check := func(err error) {
@@ -70,6 +70,11 @@ func BenchmarkLargestBlocks(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds(), "ordinary-s")
 		await(func(p bridge.Progress) bool { return p.Settled.Count(first, first+large) > large })
 		b.ReportMetric(time.Since(began).Seconds(), "all-s")
+		began = time.Now()
+		start("trace", "--json", "--state", "client", fmt.Sprint(first))
+		check(programs[len(programs)-1].Wait())
+		b.ReportMetric(time.Since(began).Seconds(), "trace-s")
+		programs = programs[:len(programs)-1]
 		peaks := map[string]int{}
 		for _, cmd := range programs {
 			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cmd.Process.Pid))

@@ -24,6 +24,8 @@ type assembly struct {
 	result  Result
 	end     int                // the number of parts wanted; exact once the head is checked
 	waiting map[int][]delivery // by index
+	// gathered has the blobs that parts have named, as far as they have come.
+	gathered map[item.BlobHash]item.Blob
 }
 
 func (f *Fetcher) newAssembly(want Want) assembly {
@@ -74,6 +76,9 @@ func (a *assembly) discard(match func(delivery) bool) {
 func (a *assembly) advance(ctx context.Context) (delivery, error) {
 	for !a.complete() && len(a.waiting[a.Next()]) > 0 {
 		d := a.waiting[a.Next()][0]
+		if len(a.lacking(d)) > 0 {
+			break
+		}
 		a.waiting[d.index] = a.waiting[d.index][1:]
 		if err := a.check(ctx, d); err != nil {
 			return d, err
@@ -87,7 +92,9 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	var part item.Part
 	var own []bool
 	err := d.broken
-	if err == nil {
+	if err == nil && d.named {
+		part, err = wire.DecodeNamedPart(d.frame, func(hash item.BlobHash) item.Blob { return a.gathered[hash] })
+	} else if err == nil {
 		part, own, err = wire.DecodePart(d.frame, d.have)
 	}
 	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, d.proof, a.anchor.Size(), part, err != nil})

@@ -23,6 +23,7 @@ type delivery struct {
 	from  sender
 	index int
 	have  []item.Blob // as named in the request
+	named bool        // the frame has its blobs' hashes in place of their bytes
 	proof []byte      // with part 0
 	frame []byte
 	// broken is set if the reply ended cleanly in place of this part. That is
@@ -86,7 +87,7 @@ func (r *reply) answer(f *Fetcher) (wire.Answer, error) {
 // parts delivers the frames that follow wire.StatusParts. Its error is no lie.
 func (r *reply) parts(deliver func(delivery)) error {
 	for i := r.q.From; i < r.q.To; i++ {
-		d := delivery{from: r.from, index: i, have: r.have}
+		d := delivery{from: r.from, index: i, have: r.have, named: r.q.Named}
 		var err error
 		if i == 0 {
 			d.proof, err = wire.ReadFrame(r.in)

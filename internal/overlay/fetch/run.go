@@ -47,12 +47,14 @@ type run struct {
 	calls       map[plan.CallID]*openCall
 	repeatEvery atomic.Int64
 
+	naming  naming
 	appeals int   // under way
 	pastPin error // of a proof that rested on a checkpoint that cannot be checked
 }
 
 type openCall struct {
 	stream *transport.Stream
+	framed int // the bytes that had come when a part was last complete
 	// blocked is set while the asker's own memory holds the reply up.
 	blocked atomic.Bool
 }
@@ -135,6 +137,7 @@ func (r *run) post(event func() error) {
 }
 
 func (r *run) step() plan.Actions {
+	r.gather()
 	for id, c := range r.calls {
 		p := c.stream.Progress()
 		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load()})
@@ -192,7 +195,12 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	if c.Mode == plan.Probe {
 		in.have = r.have[:min(len(r.have), probeHave)]
 	}
+	named := r.naming.asks(c.To)
+	if named {
+		in.have = nil
+	}
 	in.q = r.request(c.Parts.From, c.Parts.To, in.have)
+	in.q.Named = named
 	in.q.Probe, in.q.Way, in.q.Bulk = c.Mode == plan.Probe, c.Way, line.Sharers > bulkFetches
 	if c.Mode == plan.Eager {
 		in.q.Describe = r.end
@@ -244,6 +252,7 @@ type news struct {
 	answer *wire.Answer
 	at     time.Time // when that came
 	parts  []delivery
+	framed int // the bytes up to their end
 	ended  bool
 	err    error
 }
@@ -261,7 +270,7 @@ func (r *run) receive(id plan.CallID, in *reply) {
 	answer, err := in.answer(r.f)
 	if err == nil {
 		if n.answer, n.at = &answer, time.Now(); answer.Status == wire.StatusParts {
-			err = in.parts(func(d delivery) { n.parts = append(n.parts, d) })
+			err = in.parts(func(d delivery) { n.parts, n.framed = append(n.parts, d), in.consumed })
 		}
 	}
 	n.ended, n.err = true, err
@@ -279,6 +288,7 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 	}
 	for _, d := range n.parts {
 		r.add(d)
+		r.calls[id].framed = n.framed
 	}
 	if n.ended {
 		r.stop(id)

@@ -100,6 +100,9 @@ type testPeer struct {
 	held  map[item.Key]*item.Record
 	twist func(ctx context.Context, q wire.Read, honest []byte) []byte
 
+	// blobs, if it is set, answers requests for blobs.
+	blobs func(context.Context, wire.Blobs) []byte
+
 	// invents makes it put a peer that does not exist in the place of each one in a slice.
 	invents atomic.Bool
 }
@@ -184,6 +187,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 		}
 		return resp
 	}), wire.TypeRead)
+	mux.Handle(transport.HandlerFunc(p.serveBlobs), wire.TypeBlobs)
 	w.t.Cleanup(func() {
 		p.ep.Close()
 		server.Close()

@@ -52,6 +52,30 @@ func frameSize(data int, blobs []item.PackedBlob, packed func(item.PackedBlob) i
 // DecodePart reads one part's frame. have holds the blobs that the reader said
 // it had, in that order; own tells which of the part's blobs came from there.
 func DecodePart(frame []byte, have []item.Blob) (part item.Part, own []bool, err error) {
+	return decodePart(frame, have, item.Unpack)
+}
+
+// DecodeNamedPart is [DecodePart] for the reply to a [Read] that is Named. It asks find for each blob, in order.
+func DecodeNamedPart(frame []byte, find func(item.BlobHash) item.Blob) (item.Part, error) {
+	part, _, err := decodePart(frame, nil, func(name []byte) (item.Blob, error) {
+		if len(name) != len(item.BlobHash{}) {
+			return item.Blob{}, codec.ErrMalformed
+		}
+		return find(item.BlobHash(name)), nil
+	})
+	return part, err
+}
+
+// withNames returns a part that has its blobs' hashes in place of their bytes.
+func withNames(p item.PackedPart) item.PackedPart {
+	p.Blobs = slices.Clone(p.Blobs)
+	for i := range p.Blobs {
+		p.Blobs[i].Packed = p.Blobs[i].Hash[:]
+	}
+	return p
+}
+
+func decodePart(frame []byte, have []item.Blob, unpack func([]byte) (item.Blob, error)) (part item.Part, own []bool, err error) {
 	r := codec.NewReader(frame)
 	part.Data = r.Bytes()
 	for size := 0; r.Len() > 0; {
@@ -59,7 +83,7 @@ func DecodePart(frame []byte, have []item.Blob) (part item.Part, own []bool, err
 		v := r.Int(2 * transport.MaxReply)
 		switch {
 		case v%2 == 0:
-			if blob, err = item.Unpack(r.Take(v / 2)); err != nil {
+			if blob, err = unpack(r.Take(v / 2)); err != nil {
 				r.Fail("blob does not unpack")
 			}
 		case v/2 < len(have):
@@ -83,8 +107,8 @@ func (q Read) Wanted(rec *item.Record) []item.PackedPart {
 	return rec.Parts[min(q.From, len(rec.Parts)):min(q.To, len(rec.Parts))]
 }
 
-// Has reports whether the reader has a blob, which then need not be sent.
-func (q Read) Has(h item.BlobHash) bool { return q.place(h) >= 0 }
+// Has reports whether a blob's bytes need not be sent.
+func (q Read) Has(h item.BlobHash) bool { return q.Named || q.place(h) >= 0 }
 
 // framing returns about how many bytes of a reply go to the lengths in a part.
 func framing(p item.PackedPart) int { return 6 + 3*len(p.Blobs) }
@@ -127,6 +151,9 @@ func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 		b = codec.AppendBytes(b, proof)
 	}
 	for _, p := range parts {
+		if q.Named {
+			p = withNames(p)
+		}
 		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, q.place))), p, q.place)
 	}
 	return b

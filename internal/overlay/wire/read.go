@@ -62,13 +62,15 @@ type Read struct {
 	ForCache bool
 	// Bulk marks one of many reads that share the asker's line, which wants no spare pieces.
 	Bulk bool
+	// Named asks for each blob's hash in place of its bytes, so that those can come from several holders.
+	Named bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
 }
 
 // flags lists the fields that are sent as bits, lowest first.
 func (q *Read) flags() []*bool {
-	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward}
+	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward, &q.Named}
 }
 
 // Encode returns the request.

@@ -34,8 +34,21 @@ type run struct {
 	part, blob      int32 // blob is -1 for the data
 }
 
+// namedOutline has its blobs' hashes in place of their bytes.
+type namedOutline struct{ Outline }
+
+func (namedOutline) BlobSize(hash item.BlobHash) int { return len(hash) }
+
+func (namedOutline) ReadBlob(p []byte, hash item.BlobHash, off int) error {
+	copy(p, hash[off:])
+	return nil
+}
+
 // Stream returns the parts that a read asks for.
 func (q Read) Stream(o Outline) *PartStream {
+	if q.Named {
+		o = namedOutline{o}
+	}
 	s := &PartStream{outline: o, parts: o.Parts(), runs: []run{{}}}
 	add := func(part, blob, length, size int) {
 		last := s.runs[len(s.runs)-1]

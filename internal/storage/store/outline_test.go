@@ -19,7 +19,7 @@ func TestAnOutlineStreamsWhatAReplyWouldHold(t *testing.T) {
 		v := items[m.IntN(len(items))]
 		whole := v.Item().Pack(v.Stub(), item.Blob.Pack)
 		q := wire.Read{From: 1 + m.IntN(len(whole.Parts)-1), Have: []wire.ShortHash{wire.Short(whole.Parts[m.IntN(4)].Blobs[0].Hash)}}
-		q.To = q.From + 1 + m.IntN(len(whole.Parts))
+		q.To, q.Named = q.From+1+m.IntN(len(whole.Parts)), q.From%4 == 0
 		outline, err := s.Outline(whole.Key, Want{From: q.From, To: q.To, Skip: q.Has})
 		must(t, err)
 		stream, want := q.Stream(outline), q.AppendParts(nil, nil, q.Wanted(whole))

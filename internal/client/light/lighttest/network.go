@@ -34,6 +34,7 @@ type Network struct {
 	log       *history.Log
 	published uint64
 	records   sync.Map // item.Key to *item.Record
+	blobs     sync.Map // item.BlobHash to item.PackedBlob
 }
 
 // Loopback returns real sockets for n peers.
@@ -96,12 +97,13 @@ func (n *Network) Publish() error {
 	if err := n.log.Pull(ctx, n.Archive); err != nil {
 		return err
 	}
-	packed := map[item.BlobHash]item.PackedBlob{}
 	pack := func(b item.Blob) item.PackedBlob {
-		if _, ok := packed[b.Hash()]; !ok {
-			packed[b.Hash()] = b.Pack()
+		packed, ok := n.blobs.Load(b.Hash())
+		if !ok {
+			packed = b.Pack()
+			n.blobs.Store(b.Hash(), packed)
 		}
-		return packed[b.Hash()]
+		return packed.(item.PackedBlob)
 	}
 	for n.published = max(n.published, 1); n.published < n.log.Size(); n.published++ {
 		header, err := n.log.Header(n.published)

@@ -72,6 +72,7 @@ func (p *Peer) start() {
 	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Self: member.Hint, Load: endpoint.Load})
 	mux := &wire.Mux{}
 	mux.Handle(reads, wire.TypeRead)
+	mux.Handle(transport.HandlerFunc(n.serveBlobs), wire.TypeBlobs)
 	mux.Handle(member, routing.Types...)
 	mux.Handle(logsync.New(logsync.Config{Log: n.log, Table: table}), logsync.Types...)
 	routes.Store(mux)
@@ -102,4 +103,17 @@ func changed(data []byte) []byte {
 	data = bytes.Clone(data)
 	data[len(data)-1] ^= 1
 	return data
+}
+
+func (n *Network) serveBlobs(_ context.Context, req transport.Request) transport.Response {
+	q, err := wire.DecodeBlobs(req.Body)
+	if err != nil || !req.Proved {
+		return transport.Response{NeedProof: err == nil}
+	}
+	return transport.Response{Class: transport.Urgent, Body: q.Reply(func(hash item.BlobHash) (item.PackedBlob, error) {
+		if blob, ok := n.blobs.Load(hash); ok {
+			return blob.(item.PackedBlob), nil
+		}
+		return item.PackedBlob{}, fs.ErrNotExist
+	})}
 }

@@ -1,0 +1,98 @@
+package fetch_test
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func (p *testPeer) serveBlobs(ctx context.Context, req transport.Request) transport.Response {
+	q, err := wire.DecodeBlobs(req.Body)
+	if err != nil || p.blobs == nil {
+		return transport.Response{}
+	}
+	return transport.Response{Body: p.blobs(ctx, q), Class: transport.Urgent}
+}
+
+func TestBlobsAreGatheredPastLiars(t *testing.T) {
+	blobs, packed := make([]item.Blob, 200), map[item.BlobHash]item.PackedBlob{}
+	for i := range blobs {
+		raw := make([]byte, 40<<10)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(raw)
+		blobs[i] = item.NewBlob(raw)
+		packed[blobs[i].Hash()] = blobs[i].Pack()
+	}
+	// A part of the toy chain has one blob, so it is the data that makes the first one long.
+	it, rest := listItem(0, 600<<10, blobs[0]), listItem(0, 100, blobs[1:]...)
+	it.Parts = append(it.Parts, rest.Parts[1:]...)
+	it.Parts[0].Data = append(it.Parts[0].Data, rest.Parts[0].Data...)
+	honest := func(_ context.Context, q wire.Blobs) []byte {
+		return q.Reply(func(hash item.BlobHash) (item.PackedBlob, error) {
+			if blob, ok := packed[hash]; ok {
+				return blob, nil
+			}
+			return item.PackedBlob{}, fs.ErrNotExist
+		})
+	}
+	// rename gives the last blob another name.
+	rename := func(to item.BlobHash) func(context.Context, wire.Read, []byte) []byte {
+		return func(_ context.Context, q wire.Read, reply []byte) []byte {
+			if from := blobs[len(blobs)-1].Hash(); q.Named {
+				return bytes.ReplaceAll(reply, append([]byte{2 * byte(len(from))}, from[:]...), append([]byte{2 * byte(len(to))}, to[:]...))
+			}
+			return reply
+		}
+	}
+	for name, c := range map[string]struct {
+		liars   int
+		blobs   func(context.Context, wire.Blobs) []byte
+		twist   func(context.Context, wire.Read, []byte) []byte
+		mayBan  bool
+		mustBan bool
+	}{
+		"nobody lies":        {},
+		"some withhold":      {liars: 4, blobs: func(context.Context, wire.Blobs) []byte { return []byte{} }},
+		"all withhold":       {liars: 8, blobs: func(context.Context, wire.Blobs) []byte { return []byte{} }},
+		"some stall":         {liars: 4, blobs: func(ctx context.Context, _ wire.Blobs) []byte { <-ctx.Done(); return nil }},
+		"some send others":   {liars: 4, mayBan: true, mustBan: true, blobs: func(ctx context.Context, q wire.Blobs) []byte { return honest(ctx, wire.Blobs{q[0], q[0], q[0]}) }},
+		"all name a phantom": {liars: 8, blobs: honest, twist: rename(item.BlobHash{1})},
+		"most name another":  {liars: 7, blobs: honest, mayBan: true, twist: rename(blobs[0].Hash())},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				line := netsim.Access{Up: 10 * netsim.Mbit, Down: 100 * netsim.Mbit, Queue: 100 * time.Millisecond}
+				w := newWorld(t, netsim.Uniform{Access: line, Path: netsim.Path{Delay: 20 * time.Millisecond}}, 8, it)
+				for i, p := range w.place(0, w.peers) {
+					if p.blobs = honest; i < c.liars {
+						p.blobs = c.blobs
+						p.behave(c.twist)
+					}
+				}
+				client := w.client()
+				w.mustGet(client, 0, 0)
+				for addr := range client.banned {
+					if !c.mayBan || !slices.ContainsFunc(w.peers[:c.liars], func(p *testPeer) bool { return p.Addr == addr }) {
+						t.Errorf("%v is banned", addr)
+					}
+				}
+				if c.mustBan && len(client.banned) == 0 {
+					t.Error("nobody is banned")
+				}
+				// One holder takes 7 s to send them all.
+				if took := client.last.Done; name != "all withhold" && took > 5*time.Second {
+					t.Errorf("it took %v of simulated time", took)
+				}
+			})
+		})
+	}
+}
