@@ -113,10 +113,10 @@ func TestMirrorsAreBoundedOnAnyMapAndNoneIsRuledOut(t *testing.T) {
 }
 
 func TestARemotePeerOutranksTheNeedsOfCrowdedSites(t *testing.T) {
-	walk := scattered(rand.New(rand.NewPCG(4, 4)), 20)
+	walk := scattered(rand.New(rand.NewPCG(4, 4)), 30)
 	remote := &walk[Depth-1]
 	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Mirrors: true}
-	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors || !slices.Contains(mirrors, *remote) {
+	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors-1 || !slices.Contains(mirrors, *remote) {
 		t.Errorf("the mirrors are %v", mirrors)
 	}
 }

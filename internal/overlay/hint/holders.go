@@ -18,7 +18,8 @@ const (
 	// Depth is how many of the peers nearest a shard may mirror it. So a site with
 	// a fiftieth of the peers has a copy of nearly every shard, if its peers have the room.
 	Depth = 256
-	// MostMirrors of a shard are kept, whatever the map. Churn makes each cost about a sixth as much upkeep as the durable copies together.
+	// MostMirrors keeps the mean near four on any map. Under churn each costs a fifth as much
+	// upkeep as the durable copies together, and those take half of what a peer may spend.
 	MostMirrors = 5
 )
 
@@ -66,7 +67,11 @@ type HostOf func(transport.Contact) netip.Prefix
 func Holders(walk []Entry, host HostOf) (durable, mirrors []Entry) {
 	found := gather(walk, host)
 	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(a.need, b.need) })
-	holders := make([]Entry, min(len(found), item.Copies+MostMirrors))
+	kept := min(len(found), item.Copies+MostMirrors)
+	if kept == item.Copies+MostMirrors && needs[found[kept-1].need].count == 1 {
+		kept-- // with so many sites every shard would have the most, and not only some
+	}
+	holders := make([]Entry, kept)
 	for i := range holders {
 		holders[i] = found[i].Entry
 	}
