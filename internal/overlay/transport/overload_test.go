@@ -1,12 +1,14 @@
 package transport_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -327,4 +329,81 @@ func TestASmallReplyPassesLargeOnes(t *testing.T) {
 			t.Errorf("a read took %v on average", mean)
 		}
 	})
+}
+
+// A stopped process leaves its requests in the socket, where only their times of arrival show the wait.
+func TestRequestsThatWaitedInTheSocketAreShed(t *testing.T) {
+	for _, c := range []struct {
+		stall                 time.Duration
+		leastShort, mostShort int64
+		long                  bool
+	}{{5 * time.Millisecond, 100, 100, true}, {50 * time.Millisecond, 16, 99, true}, {300 * time.Millisecond, 0, 0, false}} {
+		run(t, fmt.Sprint(c.stall), func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that the socket is read before any request is served
+			n := netsim.New(netsim.LAN(), 1)
+			conn, _ := n.Listen(serverAddr, netsim.Peer)
+			server := transport.New(conn, transport.Config{Handler: transport.HandlerFunc(serveClass)})
+			defer server.Close()
+			conn.SetPaused(true)
+			time.AfterFunc(c.stall, func() { conn.SetPaused(false) })
+			read := func(i, size int) bool {
+				ask := transport.Ask{Body: sized(size), Expect: size, Class: transport.Client, Repeat: func() bool { return false }}
+				_, err := start(t, n, crowdAddr(i), transport.Config{}, nil).Do(t.Context(), transport.Contact{Addr: serverAddr}, ask)
+				if err != nil && !errors.Is(err, transport.ErrBusy) {
+					t.Error(err)
+				}
+				return err == nil
+			}
+			var short atomic.Int64
+			var tasks sync.WaitGroup
+			for i := range 100 {
+				tasks.Go(func() {
+					if read(i, 100) {
+						short.Add(1)
+					}
+				})
+			}
+			time.Sleep(time.Millisecond)
+			long := read(100, 10_000)
+			if tasks.Wait(); short.Load() < c.leastShort || short.Load() > c.mostShort || long != c.long {
+				t.Errorf("%d short reads were served, and the long one: %v", short.Load(), long)
+			}
+		})
+	}
+}
+
+// zeros is a source that fails past an offset.
+type zeros struct {
+	size, sound int
+	read        atomic.Int64
+}
+
+func (z *zeros) Len() int    { return z.size }
+func (z *zeros) Memory() int { return 0 }
+func (z *zeros) Fill(p []byte, off int) error {
+	if z.read.Add(int64(len(p))); off+len(p) > z.sound {
+		return io.ErrUnexpectedEOF
+	}
+	clear(p)
+	return nil
+}
+
+func TestASourceIsReadAsTheWindowOpens(t *testing.T) {
+	const size = 8 << 20
+	for sound, want := range map[int]error{size: nil, size / 2: transport.ErrReset} {
+		run(t, fmt.Sprint(sound), func(t *testing.T) {
+			rest := &zeros{size: size, sound: sound}
+			_, client, to := pair(t, link(100, netsim.Path{Delay: 10 * time.Millisecond, Loss: 0.01}), func(context.Context, transport.Request) transport.Response {
+				return transport.Response{Body: content(3000), Rest: rest, Class: transport.Client}
+			})
+			s := client.Open(t.Context(), to, transport.Ask{})
+			if time.Sleep(10 * time.Second); rest.read.Load() > size/5 {
+				t.Errorf("%d bytes were read for a caller that has taken none", rest.read.Load())
+			}
+			reply, err := s.Finish()
+			if !errors.Is(err, want) || err == nil && !bytes.Equal(reply.Body, append(content(3000), make([]byte, size)...)) {
+				t.Errorf("got %d bytes, and error %v", len(reply.Body), err)
+			}
+		})
+	}
 }

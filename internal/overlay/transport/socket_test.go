@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
@@ -20,6 +21,27 @@ func listen(t testing.TB, addr string) (*transport.Socket, netip.AddrPort) {
 	}
 	t.Cleanup(func() { _ = socket.Close() })
 	return socket, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), socket.LocalAddr().(*net.UDPAddr).AddrPort().Port())
+}
+
+func TestSocketKnowsHowLongADatagramWaited(t *testing.T) {
+	const wait = 20 * time.Millisecond
+	socket, addr := listen(t, ":0")
+	stamped, ok := any(socket).(transport.Stamped)
+	if !ok {
+		t.Skip("only Linux tells")
+	}
+	// The kernel turns its stamps on a moment after it is first asked to.
+	for range 100 {
+		began := time.Now()
+		must(socket.WriteToUDPAddrPort([]byte{1}, addr))
+		time.Sleep(wait)
+		if _, _, err := socket.ReadFromUDPAddrPort(make([]byte, 1)); err != nil || stamped.Waited() > time.Since(began) {
+			t.Fatalf("it waited %v, with error %v", stamped.Waited(), err)
+		} else if stamped.Waited() >= wait {
+			return
+		}
+	}
+	t.Error("no wait was seen")
 }
 
 func TestSocketKeepsDatagramsApart(t *testing.T) {

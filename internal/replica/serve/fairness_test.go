@@ -25,8 +25,11 @@ func TestOtherHostsCannotKeepAHolderFromAClient(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n := peertest.New(t, peertest.Options{Peers: 8, Blocks: 1})
+				n.Kill(n.Nodes...) // they read the sizes
 				n.Chain.BundleSize = func(block uint64) int { return max(sizes[block], 2000) }
 				n.Chain.Grow(2)
+				n.Start(n.Nodes...)
+				time.Sleep(10 * time.Second)
 				if err := n.Publish(t.Context(), 2, 3); err != nil {
 					t.Fatal(err)
 				}
