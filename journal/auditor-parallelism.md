@@ -79,7 +79,7 @@ and insured, and a block cost 210 to 430 KB for 182. They would also have helped
 **A queue for the line won** (`internal/fetch/line.go`). Fetches probe at once, but ask for parts in turn, while the bytes on their way fit a room that follows
 losses. A fetch is bulk if any has lately waited. The look-ahead is now 256 blocks, as slack. Seed 61 was not used in tuning; each cell is three runs, in simulated time.
 
-    cd experiments && go test ./auditor -v -args -seed 61 -line 20 -rate 30
+    cd experiments && go run ./auditor -seed 61 -line 20 -rate 30
 
 | | blocks/s at `a300edb` | after | slowest fetch, s | after |
 | --- | --- | --- | --- | --- |

@@ -14,7 +14,7 @@ The rival is `experiments/newcomers/lazy.patch`, against a7a7c95. It lets those 
 lost copy is replaced, on the nearest peer without one. It also turns the radius off, which would bring every
 near newcomer back in. Setting its `tenure` to 12 or 0 gives the two rows between.
 
-    cd experiments && go test ./newcomers -v
+    cd experiments && go run ./newcomers
 
 64 simulated peers on `wan`; one dies and one joins every 25 s; the 64 deaths after the first 64 are
 measured. A share is what one peer holds at exactly 8 copies. Mbit/s is computed from it, for item bytes only.

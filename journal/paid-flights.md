@@ -13,7 +13,7 @@ Reed-Solomon spares. [transport.md](../docs/protocol/transport.md) has the rules
 
 ## Measured
 
-    cd experiments && go test ./flights -v -reads 3000
+    cd experiments && go run ./flights -reads 3000
 
 One read of 130 KB from one holder at 50 Mbit/s, 60 ms away, in simulated time. Every client is new unless it says *lasting*.
 `wan` loses 0.3% each way. `mobile` is 15 down and 5 up, and loses 1% in fades of 4 ms. Cells are p50 / p99 / p99.9 in ms, from one run each.

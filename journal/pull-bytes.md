@@ -8,7 +8,7 @@ A client with many fetches in flight does without spare pieces, and gets 5% more
 
 Nearly all [upkeep](upkeep.md) is pulls. A request could name 24 blobs that the puller had, and all other code came again in each batch of three or four blocks.
 
-    cd experiments && go test ./pullbytes -v -args -seed 51
+    cd experiments && go run ./pullbytes -seed 51
 
 Seven real peers on the simulated `wan` hold 40 of the 512 shards of 65,536 blocks of the default ledger: 5,120 blocks, and about 1 GB. An eighth copies them.
 It starts *empty*, or with *half* of the shards. The table has the KB that all eight sent for each block copied, without IP and UDP headers.
@@ -45,7 +45,7 @@ would have pulled that batch for ever. The puller waits instead, and a test cove
 A wrong name is now withholding, and no longer a lie: the puller cannot tell it from code that the sender has just lost. It keeps the items before the one that needs it
 ([at first it kept none](review.md#a-fourth-reading)), and audits the sender. A wrong blob, or the name of a real one in the wrong place, is still a ban.
 
-The further call might slow a rescue. `TestLoneSurvivor` in `experiments/repairtime` has almost no code to save, so it shows only that cost. These are means
+The further call might slow a rescue. `experiments/repairtime -lone` has almost no code to save, so it shows only that cost. These are means
 and standard errors of 19 runs each on seed 71, which was the worst of seeds 71 to 73 for the change:
 
 | seconds until | before | after |

@@ -33,8 +33,8 @@ Real peers on the simulated clock and `wan`, one run each unless two are given. 
 | named durations in repair | 54 | 22, of which the planner has 8 |
 | lines, without tests | 3,640 | 3,561 at `7307a34`: 2,300 that decide, and the driver |
 
-    cd experiments && go test ./repairtime -run Lone -v -args -seed 3
-    go test ./upkeep -v -args -seed 2 -blocks 1024 -bundle 40000 -deaths 8 -gap 3m
+    cd experiments && go run ./repairtime -lone -seed 3
+    go run ./upkeep -seed 2 -blocks 1024 -bundle 40000 -deaths 8 -gap 3m
 
 Upkeep is 0 to 6% higher, and nearly all of that is stallers and drippers, which copy until a first audit has timed out. On seed 1, with three deaths, it was 8% higher, with 9.4 copies against 9.1.
 **The code is not much shorter.** Pacing, turns and salvage went, and crowds, the sample, peers behind routers and the rebuild's record came.

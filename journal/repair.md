@@ -22,7 +22,7 @@ of 2 KB that took 20 to 30 s from the start, and hid the problem. At real weight
 XOR space share many shards, so the survivor is the last holder of several, and seven new holders each pulled
 all of them over its one line.
 
-    cd experiments && go test ./repairtime -run Lone -v -args -seed 1
+    cd experiments && go run ./repairtime -lone -seed 1
 
 48 peers, 3,000 blocks of 170 KB, and always the holder with the slowest line, 10 Mbit/s, as the survivor. Times
 are until the last shard that was left with one copy had 5, and until every shard had 8.
@@ -43,7 +43,7 @@ last holder of over some 30 MB.** In seed 2 its line needs 104 s to send each by
 
 ## One death at 1 GB
 
-    cd experiments && go test ./repairtime -run RepairTime -v -timeout 1h
+    cd experiments && go run ./repairtime
 
 40 peers, of which the one that dies holds 1 GB. The aim is 3 minutes.
 

@@ -75,7 +75,7 @@ whoever answered. `TestCrowdConverges` requires tables to be over 99.5% full.
 
 ## A crowd with liars
 
-    cd experiments && go test ./crowd -v -timeout 0 -args -peers 20000 -first-packet 3s -for 100s
+    cd experiments && go run ./crowd -peers 20000 -first-packet 3s -for 100s
 
 20,000 whole peers start at one instant from 16 bootstrap peers, on `wan`. A fifth are dishonest, and a first packet takes up to 3 s each way. They have no
 blocks, computing takes no time, and packets move every 20 ms. A run takes about 100 CPU-minutes and 25 GB. Tables are those of 200 honest peers.

@@ -67,7 +67,7 @@ Much of the rest is probably audits, which go on, and share the line.
 
 ## A survivor at 10 Mbit/s
 
-    cd experiments && go test ./repairtime -run Lone -v -args -seed 2
+    cd experiments && go run ./repairtime -lone -seed 2
 
 The last holder of 130 MB needed about 167 s for 5 copies. Newcomers do not each pull everything from it: of 897 MB pulled for its 64 shards, it sent 165.
 Its line was full for 153 s, at about 1.1 MB/s. The 35 MB too many went mostly to peers that knew of a second source, while the survivor still took itself for the last.

@@ -7,7 +7,7 @@ wait in reserve. The radius rule stays as it was.
 
 Run J had 100 peers of 1.26 GB, and sent 2.5 Mbit/s a peer against a target of 1. Honest peers' items grew by 15% after the load.
 
-    cd experiments && go test ./upkeep -v -args -seed 1 -blocks 1536
+    cd experiments && go run ./upkeep -seed 1 -blocks 1536
 
 That simulates 100 peers, of which a sixth lie, and counts what each kind pulls. A *share* is what one peer holds at exactly 8 copies.
 In run J's 12 minutes, 1 Mbit/s is about 9 shares. At `960e979`:

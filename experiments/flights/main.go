@@ -1,6 +1,6 @@
-// Package flights times one read from one holder on a simulated line, to show what
+// Command flights times one read from one holder on a simulated line, to show what
 // paying, tokens and spares each gain. journal/paid-flights.md has the results.
-package flights
+package main
 
 import (
 	"context"
@@ -13,12 +13,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 var (
-	reads  = flag.Int("reads", 0, "reads for each row; 3000 give a steady p99")
+	reads  = flag.Int("reads", 3000, "reads for each row; 3000 give a steady p99")
 	uplink = flag.Int("uplink", 50, "the holder's, in Mbit/s")
 )
 
@@ -85,10 +86,12 @@ type way struct {
 	noSpares bool
 }
 
-func TestFlights(t *testing.T) {
-	if *reads == 0 {
-		t.Skip("give -reads")
-	}
+func main() {
+	flag.Parse()
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	const queue = 100 * time.Millisecond
 	for _, l := range []line{
 		{"wan", netsim.Access{Up: 10 * netsim.Mbit, Down: 50 * netsim.Mbit, Queue: queue}, 0.003},

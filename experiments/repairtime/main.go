@@ -1,17 +1,19 @@
-// Package repairtime measures how long the shards of a peer with 1 GB take to
+// Command repairtime measures how long the shards of a peer with 1 GB take to
 // get back to eight copies, on the wan model and a simulated clock. It needs
 // about 15 GB of memory.
 //
-//	go test ./repairtime -v -timeout 1h -args -seed 1
-package repairtime
+//	go run ./repairtime -seed 1
+package main
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -21,9 +23,17 @@ import (
 var (
 	seed = flag.Uint64("seed", 1, "draws the identities and the links")
 	size = flag.Int("bytes", 1e9, "what the victim holds")
+	lone = flag.Bool("lone", false, "time a lone survivor's shards instead")
 )
 
-func TestRepairTime(t *testing.T) {
+func main() {
+	if flag.Parse(); *lone {
+		simkit.Main(loneSurvivor)
+	}
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards, bundleSize = 128, 600_000
 		n := peertest.New(t, peertest.Options{Seed: *seed, Peers: 40, ShardBits: 7, Blocks: shards, Locators: 1})
@@ -80,7 +90,7 @@ func TestRepairTime(t *testing.T) {
 				takers, most = takers+1, max(most, got)
 			}
 		}
-		t.Logf("seed %d: the victim held %d MB in %d shards; 8 copies of all after %v, last copy after %v; %d peers pulled %d MB (most %d); %d MB sent",
+		fmt.Printf("seed %d: the victim held %d MB in %d shards; 8 copies of all after %v, last copy after %v; %d peers pulled %d MB (most %d); %d MB sent\n",
 			*seed, held/1e6, len(heavy), whole, last.Sub(died), takers, (n.Total(pulled)-pulledBefore)/1e6, most/1e6, (sentThen-sentBefore)/1e6)
 		n.AwaitCopies(item.Copies, 0)
 	})

@@ -1,8 +1,8 @@
-// Package auditor times a new client that reads a range of whole blocks from 24
+// Command auditor times a new client that reads a range of whole blocks from 24
 // simulated peers: as a batch, or at a fixed rate that its line may not carry.
 //
-//	go test ./auditor -v -args -line 20 -rate 30
-package auditor
+//	go run ./auditor -line 20 -rate 30
+package main
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/client/batch"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
@@ -72,7 +73,12 @@ func (s *slowest) Fetched(_ context.Context, _ item.Key, t fetch.Timing, _ error
 	s.took = max(s.took, t.Done)
 }
 
-func TestRange(t *testing.T) {
+func main() {
+	flag.Parse()
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	var links netsim.Model = netsim.WAN{Seed: *seed}
 	if *rtt > 0 {
 		links = netsim.Uniform{
@@ -92,8 +98,9 @@ func TestRange(t *testing.T) {
 			client := light.New(light.Config{Root: n.Root, Conn: conn, Observer: &worst})
 			start := time.Now()
 			answered := read(t, client)
-			t.Logf("%d refused, %.1f blocks/s, %d KB a block, slowest %.1f s", blocks-answered,
-				float64(answered)/time.Since(start).Seconds(), int64(conn.Stats().ReceivedBytes)/1000/max(answered, 1), worst.took.Seconds())
+			fmt.Printf("%d refused, %.1f blocks/s, %d KB a block, line %.1f%% full, slowest %.1f s\n", blocks-answered,
+				float64(answered)/time.Since(start).Seconds(), int64(conn.Stats().ReceivedBytes)/1000/max(answered, 1),
+				float64(conn.Stats().ReceivedBytes)*8/1e4/float64(*line)/time.Since(start).Seconds(), worst.took.Seconds())
 			must(t, client.Close())
 			time.Sleep(timeout)
 		}

@@ -1,8 +1,8 @@
-// Package upkeep counts who copies what after a load, and then under churn, in
+// Command upkeep counts who copies what after a load, and then under churn, in
 // a simulated network of 100 peers of which 16 lie.
 //
-//	go test ./upkeep -v -args -seed 1
-package upkeep
+//	go run ./upkeep -seed 1
+package main
 
 import (
 	"flag"
@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -81,12 +82,17 @@ func (m *meter) report(t *testing.T, phase string) {
 		parts = append(parts, fmt.Sprintf("%s %.2f", kind, by[kind]))
 	}
 	other := (sent - all*share) * 8 / 1e3 / peers / time.Since(m.since).Seconds()
-	t.Logf("%-6s %4.0f s: pulled %5.2f shares (%s); other traffic %.0f kbit/s; honest copies %.2f, fewest %d",
+	fmt.Printf("%-6s %4.0f s: pulled %5.2f shares (%s); other traffic %.0f kbit/s; honest copies %.2f, fewest %d\n",
 		phase, time.Since(m.since).Seconds(), all, strings.Join(parts, ", "), other, float64(copies)/float64(len(m.Keys())), fewest)
 	m.since = time.Now()
 }
 
-func TestUpkeep(t *testing.T) {
+func main() {
+	flag.Parse()
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := *bundleSize // which also sizes the blobs of all
 		if *small > 0 {

@@ -1,4 +1,4 @@
-package pullbytes
+package main
 
 import (
 	"context"

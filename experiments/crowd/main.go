@@ -1,14 +1,15 @@
-// Package crowd starts many whole peers at one instant, a fifth of them
+// Command crowd starts many whole peers at one instant, a fifth of them
 // dishonest, on the wan model and a simulated clock, and follows their tables.
 //
-//	go test ./crowd -v -timeout 0 -args -peers 20000 -first-packet 3s
-package crowd
+//	go run ./crowd -peers 20000 -first-packet 3s
+package main
 
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
@@ -62,7 +64,12 @@ func (c *countedConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, erro
 	return c.Conn.WriteToUDPAddrPort(b, to)
 }
 
-func TestCrowd(t *testing.T) {
+func main() {
+	flag.Parse()
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := start(t)
 		for at := 10 * time.Second; at <= *duration; at += 10 * time.Second {
@@ -154,8 +161,8 @@ func report(t *testing.T, at time.Duration, members []*member) {
 	}
 	percent := func(n, of int) float64 { return 100 * float64(n) / float64(of) }
 	others := len(members) - 1
-	t.Logf("%v: tables %.2f%% full (least %.1f%%), with %.1f%% more that are false; %.2f%% of the nearest %d; "+
-		"a peer has sent %d KB in %d datagrams, the busiest bootstrap peer %d datagrams",
+	fmt.Printf("%v: tables %.2f%% full (least %.1f%%), with %.1f%% more that are false; %.2f%% of the nearest %d; "+
+		"a peer has sent %d KB in %d datagrams, the busiest bootstrap peer %d datagrams\n",
 		at, percent(known, sampled*others), percent(least, others), percent(ghosts, sampled*others), percent(neighbours, sampled*near), near,
 		sent/uint64(len(members))/1000, datagrams/int64(len(members)), busiest)
 }

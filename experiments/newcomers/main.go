@@ -1,15 +1,17 @@
-// Package newcomers measures what a placement policy costs under churn. Run it
+// Command newcomers measures what a placement policy costs under churn. Run it
 // on the product, and again with lazy.patch applied:
 //
-//	go test ./newcomers -v
-package newcomers
+//	go run ./newcomers
+package main
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -22,10 +24,13 @@ const (
 	gap    = 25 * time.Second
 )
 
-func TestChurn(t *testing.T) {
+func main() {
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	for _, seed := range []uint64{1, 2} {
 		t.Run("", func(t *testing.T) {
-			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { churn(t, seed) })
 		})
 	}
@@ -60,6 +65,6 @@ func churn(t *testing.T, seed uint64) {
 	// A share is what one peer holds if every item has exactly eight copies.
 	shares := float64(pulled()-before) / (deaths / 2) / (float64(len(keys)*item.Copies) / peers)
 	const gigabytePerPeer = 8e3 * 0.15 / 3600 // Mbit/s for one share a death, at 15% churn an hour
-	t.Logf("seed %d: %.2f shares copied a death (%.2f Mbit/s at 1 GB); %.1f copies, %.1f among the nearest 10 (fewest %d)",
+	fmt.Printf("seed %d: %.2f shares copied a death (%.2f Mbit/s at 1 GB); %.1f copies, %.1f among the nearest 10 (fewest %d)\n",
 		seed, shares, shares*gigabytePerPeer, float64(copies)/float64(len(keys)), float64(near)/float64(len(keys)), fewestNear)
 }

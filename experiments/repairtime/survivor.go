@@ -1,6 +1,7 @@
-package repairtime
+package main
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,10 +16,10 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// TestLoneSurvivor kills all holders of a block but the one with the slowest
+// loneSurvivor kills all holders of a block but the one with the slowest
 // line, among 48 peers with 3,000 blocks, and times every shard that is left
 // with one copy.
-func TestLoneSurvivor(t *testing.T) {
+func loneSurvivor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards, blocks, bundleSize = 256, 3000, 170_000
 		n := peertest.New(t, peertest.Options{Seed: *seed, Peers: 48, ShardBits: 8, Blocks: 1, Locators: 1})
@@ -87,11 +88,11 @@ func TestLoneSurvivor(t *testing.T) {
 			}
 		}
 		pulled := n.Total(func(s peer.Stats) uint64 { return s.Repair.BytesPulled }) - pulledBefore
-		t.Logf("seed %d: %d killed, survivor at %d Mbit/s, %d MB pulled, all whole after %v",
+		fmt.Printf("seed %d: %d killed, survivor at %d Mbit/s, %d MB pulled, all whole after %v\n",
 			*seed, len(holders)-1, up(0)/netsim.Mbit, pulled/1e6, time.Since(died).Round(time.Second))
 		for _, goal := range []int{2, 5, item.Copies} {
 			times := reached[goal]
-			t.Logf("%d lone shards had %d copies after %v (median) and %v (last)", len(times), goal, times[len(times)/2], times[len(times)-1])
+			fmt.Printf("%d lone shards had %d copies after %v (median) and %v (last)\n", len(times), goal, times[len(times)/2], times[len(times)-1])
 		}
 	})
 }

@@ -1,8 +1,8 @@
-// Package pullbytes counts where the bytes go while a peer copies its share of
+// Command pullbytes counts where the bytes go while a peer copies its share of
 // the default ledger from seven holders, on the simulated wan.
 //
-//	go test ./pullbytes -v -args -seed 1
-package pullbytes
+//	go run ./pullbytes -seed 1
+package main
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -36,7 +37,12 @@ var (
 // A data packet has so many bytes of a reply, and so many of its own.
 const piece, pieceHeader = 1195, 37
 
-func TestPullBytes(t *testing.T) {
+func main() {
+	flag.Parse()
+	simkit.Main(measure)
+}
+
+func measure(t *testing.T) {
 	s := drawShare(*seed, *blocks, item.Sharding(*bits), item.Shard(*shards))
 	whole := s.folder(s.items)
 	for name, had := range map[string]uint{"empty": 0, "half": *shards / 2} {
@@ -45,7 +51,7 @@ func TestPullBytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for run := range *runs {
 				t.Run(fmt.Sprint(*seed+run), func(t *testing.T) {
-					t.Parallel()
+					fmt.Printf("%s, seed %d\n", name, *seed+run)
 					synctest.Test(t, func(t *testing.T) { s.measure(t, *seed+run, whole, start.Clone(), lacked) })
 				})
 			}
@@ -133,6 +139,6 @@ func (s share) measure(t *testing.T, seed uint64, whole, start *disktest.Mem, la
 			report += fmt.Sprintf("%8.2f %s, %d calls\n", perBlock(m.bytes[what]), what, m.calls[what])
 		}
 	}
-	t.Logf("%s%8.2f requests, and pieces sent again\n%8.2f in all, for %.2f of bundles' data, %.2f of locators' and %.2f of stubs",
+	fmt.Printf("%s%8.2f requests, and pieces sent again\n%8.2f in all, for %.2f of bundles' data, %.2f of locators' and %.2f of stubs\n",
 		report, perBlock(rest), perBlock(total), perBlock(data[item.Bundle]), perBlock(data[item.Locator]), perBlock(stubs))
 }
