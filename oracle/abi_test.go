@@ -64,11 +64,12 @@ func fill(r *rand.Rand, t gethabi.Type, v reflect.Value) {
 		if t.T == gethabi.IntTy {
 			n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(t.Size-1)))
 		}
-		if v.CanInt() {
+		switch {
+		case v.CanInt():
 			v.SetInt(n.Int64())
-		} else if v.CanUint() {
+		case v.CanUint():
 			v.SetUint(n.Uint64())
-		} else {
+		default:
 			v.Set(reflect.ValueOf(n))
 		}
 	case gethabi.TupleTy:

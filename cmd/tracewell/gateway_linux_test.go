@@ -76,6 +76,7 @@ func heavyTrials(b *testing.B, a *archive.Archive) []trial {
 
 // BenchmarkHeavyCallers runs a gateway on two cores, as a process of its own. It reports the process's peak
 // memory, the slowest of the ordinary requests that were sent beside a trial's, and how that trial's ended.
+// It fails past 512 MB or a second, so it needs a machine with cores to spare.
 // $TRACEWELL may name another build of the program.
 func BenchmarkHeavyCallers(b *testing.B) {
 	conns, err := lighttest.Loopback(8)
@@ -101,7 +102,7 @@ func BenchmarkHeavyCallers(b *testing.B) {
 }
 
 func (t trial) run(b *testing.B, root string) {
-	url, stop := startGateway(b, root, 2)
+	url, stop := startGateway(b, root)
 	ctx, hangUp := context.WithTimeout(b.Context(), time.Minute)
 	defer hangUp()
 	var (
@@ -135,48 +136,12 @@ func (t trial) run(b *testing.B, root string) {
 	for outcome, times := range outcomes {
 		b.Logf("%d %s; median %v, last %v", len(times), outcome, times[len(times)/2], times[len(times)-1])
 	}
-	peak, _ := stop()
+	peak := stop()
 	b.ReportMetric(float64(peak)/1e6, "peak-MB")
 	b.ReportMetric(float64(slowest.Milliseconds()), "ordinary-ms")
-	b.ReportMetric(float64(refused), "ordinary-refused")
-}
-
-// BenchmarkUncachedTraces reports the CPU time of a gateway's process for each trace by hash, with 8 callers
-// and blocks that it has not kept. With $TRACEWELL_PROFILE set, the process writes a CPU profile there.
-func BenchmarkUncachedTraces(b *testing.B) {
-	const blocks, callers = 500, 8
-	conns, err := lighttest.Loopback(24)
-	checkBench(b, err)
-	n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: blocks}, conns)
-	checkBench(b, err)
-	defer n.Close()
-	root := filepath.Join(b.TempDir(), "root.json")
-	checkBench(b, os.WriteFile(root, n.Root.Marshal(), 0o600))
-	url, stop := startGateway(b, root, 1)
-	bodies := make(chan string)
-	var running sync.WaitGroup
-	for range callers {
-		running.Go(func() {
-			for body := range bodies {
-				if outcome := post(b.Context(), url, body, false); outcome != "answered" {
-					b.Error(outcome)
-				}
-			}
-		})
+	if peak > 512e6 || refused > 0 || slowest > time.Second {
+		b.Errorf("the gateway took %d MB and refused %d ordinary requests, and the slowest took %v", peak/1e6, refused, slowest)
 	}
-	for block := uint64(0); b.Loop(); {
-		var hashes [][32]byte
-		for ; len(hashes) == 0; block++ {
-			hashes, err = n.Archive.TxHashes(1 + block%blocks)
-			checkBench(b, err)
-		}
-		bodies <- call("debug_traceTransaction", `"%#x",%s`, hashes[int(block)%len(hashes)], callTracer)
-	}
-	close(bodies)
-	running.Wait()
-	peak, cpu := stop()
-	b.ReportMetric(float64(cpu.Microseconds())/float64(b.N), "CPU-µs/trace")
-	b.ReportMetric(float64(peak)/1e6, "peak-MB")
 }
 
 var errorText = regexp.MustCompile(`"error":\{"code":-\d+,"message":"([^"\d]{0,80})`)
@@ -206,10 +171,10 @@ func post(ctx context.Context, url, body string, paused bool) string {
 	return "answered"
 }
 
-// startGateway returns a gateway's URL, and a function that stops it and returns its peak memory and its CPU time.
-func startGateway(b *testing.B, root string, cores int) (url string, stop func() (int, time.Duration)) {
+// startGateway returns a gateway's URL, and a function that stops it and returns its peak memory.
+func startGateway(b *testing.B, root string) (url string, stop func() int) {
 	cmd := exec.CommandContext(b.Context(), cmp.Or(os.Getenv("TRACEWELL"), "tracewell"), "gateway", "--root", root, "--state", b.TempDir(), "--listen", "127.0.0.1:0")
-	cmd.Env, cmd.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores)), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=2"), os.Stderr
 	out, err := cmd.StdoutPipe()
 	if err = cmp.Or(err, cmd.Start()); err == nil {
 		url, err = bufio.NewReader(out).ReadString('\n')
@@ -217,13 +182,13 @@ func startGateway(b *testing.B, root string, cores int) (url string, stop func()
 	if err != nil {
 		b.Fatal(err)
 	}
-	return strings.TrimSpace(url), func() (bytes int, cpu time.Duration) {
+	return strings.TrimSpace(url), func() (bytes int) {
 		// The peak in a child's rusage would count this process's memory, from before the exec.
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cmd.Process.Pid))
 		_, peak, _ := strings.Cut(string(status), "VmHWM:")
 		if _, err := fmt.Sscan(peak, &bytes); cmp.Or(err, cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()) != nil {
 			b.Error("the gateway did not last, or did not stop cleanly")
 		}
-		return bytes << 10, cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		return bytes << 10
 	}
 }

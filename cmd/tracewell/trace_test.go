@@ -21,6 +21,7 @@ import (
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"tracewell": func() {
+		// A test binary that is named tracewell can stand in for the program, and be profiled.
 		if profile, err := os.Create(os.Getenv("TRACEWELL_PROFILE")); err == nil {
 			_ = pprof.StartCPUProfile(profile) // it fails only if one is running
 		}

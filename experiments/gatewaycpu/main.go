@@ -35,6 +35,7 @@ import (
 var (
 	blocks = flag.Int("blocks", 1000, "blocks of the devnet")
 	seed   = flag.Uint64("seed", 1, "seeds the chain and the requests")
+	settle = flag.Duration("settle", 90*time.Second, "the time that new devnets get for their hints to spread")
 	passes = flag.Int("passes", 4, "times that each block is traced, after one pass to warm up")
 )
 
@@ -59,7 +60,8 @@ func run(ctx context.Context, programs []string) error {
 	}
 	defer os.RemoveAll(dir)
 	var net manifest // all have the same chain
-	gateways := make([]*gateway, len(programs))
+	var settled time.Time
+	roots := make([]string, len(programs))
 	for i, arg := range programs {
 		program, folder, runs := strings.Cut(arg, "@")
 		if !runs {
@@ -73,7 +75,15 @@ func run(ctx context.Context, programs []string) error {
 		if net, err = awaitManifest(folder); err != nil {
 			return err
 		}
-		if gateways[i], err = startGateway(ctx, program, net.Root, filepath.Join(dir, fmt.Sprint("state", i))); err != nil {
+		if roots[i] = net.Root; !runs {
+			settled = time.Now().Add(*settle)
+		}
+	}
+	time.Sleep(time.Until(settled))
+	gateways := make([]*gateway, len(programs))
+	for i, arg := range programs {
+		program, _, _ := strings.Cut(arg, "@")
+		if gateways[i], err = startGateway(ctx, program, roots[i], filepath.Join(dir, fmt.Sprint("state", i))); err != nil {
 			return err
 		}
 		defer stop(gateways[i].Cmd)

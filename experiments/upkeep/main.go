@@ -59,7 +59,7 @@ type meter struct {
 	since        time.Time
 }
 
-func (m *meter) report(t *testing.T, phase string) {
+func (m *meter) report(phase string) {
 	share := float64(*blocks**bundleSize) * item.Copies / peers
 	by, all, sent := map[string]float64{}, 0.0, 0.0
 	for _, node := range m.Live() {
@@ -115,17 +115,17 @@ func measure(t *testing.T) {
 			t.Fatal(err)
 		}
 		n.Sim.SetModel(netsim.WAN{Seed: *seed})
-		m.report(t, "load")
+		m.report("load")
 		time.Sleep(time.Minute)
-		m.report(t, "minute")
+		m.report("minute")
 		time.Sleep(5 * time.Minute)
-		m.report(t, "calm")
+		m.report("calm")
 		for range *deaths {
 			live := n.Live()
 			n.Kill(live[8+n.Rand.IntN(len(live)-8)])
 			n.Join()
 			time.Sleep(*gap)
 		}
-		m.report(t, "churn")
+		m.report("churn")
 	})
 }
