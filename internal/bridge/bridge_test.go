@@ -413,6 +413,33 @@ func BenchmarkLoad(b *testing.B) {
 	}
 }
 
+// BenchmarkBackfillOnWAN is a lone bridge among volunteers' lines, in real time, with its folder on a real disk.
+func BenchmarkBackfillOnWAN(b *testing.B) {
+	for name, liars := range map[string][]workload.Behaviour{
+		"honest": nil, "clog": {workload.Clog}, "sly": {workload.Sly}, "mixed": workload.Mixed(),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				liars := slices.Repeat(liars, 12/max(len(liars), 1))
+				n := start(b, layout{peers: 60, blocks: 600, blockScale: 1, shardBits: 8, model: netsim.WAN{Seed: 1}, behaviours: liars})
+				folder, began := must(disk.Open(b.TempDir())), time.Now()
+				r := n.bridge(bridge.Config{FS: folder, To: uint64(n.blocks)})
+				for block := range uint64(n.blocks) {
+					r.until(b, block+1, 10*time.Minute)
+				}
+				b.ReportMetric(time.Since(began).Seconds(), "stored-s")
+				if err := errors.Join(r.wait(10*time.Minute), folder.Close()); err != nil {
+					b.Fatal(err)
+				}
+				b.ReportMetric(time.Since(began).Seconds(), "settled-s")
+				size := float64(n.oneCopy())
+				b.ReportMetric(float64(r.conn.Stats().SentBytes)/size, "copies-sent")
+				b.ReportMetric(8*size/float64(n.model.AccessOf(r.addr, netsim.Peer).Up), "one-copy-s")
+			}
+		})
+	}
+}
+
 // The first release wrote this folder, after it had stored two blocks.
 func TestAReleasedFolderOpensWhole(t *testing.T) {
 	simulate(t, layout{peers: 5, blocks: 2}, func(t *testing.T, n *network) {
