@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	// gatherFor is how long the first items of an owner's wave wait for others, unless it fills.
-	gatherFor = 3 * time.Second
+	// leastGather is how long the first items of an owner's wave wait for others, unless it fills. They wait
+	// half as long as the last parcel took, if that is more: the slower the peers, the fatter their batches should be.
+	leastGather = 3 * time.Second
 	// maxUnstored is the bytes of parcels that an owner takes in before it says "busy": a wave that is being
 	// gathered, and two on their way. Without it, every partner's parcels would come to wait at the slowest owner.
 	maxUnstored = 3 * minWave
@@ -32,6 +34,7 @@ type depot struct {
 	// memory is taken by the bytes of partners' unsettled items, and unstored by those of their open parcels.
 	memory, unstored *semaphore.Weighted
 	change           chan struct{} // is signalled when a partner's call ends
+	took             atomic.Int64  // the time in which the last parcel was stored
 
 	mu sync.Mutex
 	// busy says for each other partner whether it has yet to say farewell.
@@ -65,7 +68,7 @@ func (d *depot) run(ctx context.Context) error {
 				}
 			}
 			if due == nil {
-				due = time.After(gatherFor)
+				due = time.After(min(max(time.Duration(d.took.Load())/2, leastGather), maxPatience))
 			}
 			if w.size < max(minWave, d.waveSize()/len(d.cfg.Partners)) {
 				continue
@@ -107,7 +110,7 @@ func (d *depot) place(ctx context.Context, items []item.Verified, share *int64) 
 	if len(items) == 0 {
 		return nil, nil
 	}
-	stored, w := make(chan struct{}), d.newWave(backfill)
+	began, stored, w := time.Now(), make(chan struct{}), d.newWave(backfill)
 	parcel := newGroup(len(items), d.memory, func() { close(stored) }, func() {})
 	parcel.receipts = map[*admit.Cutter][]item.Key{}
 	for _, v := range items {
@@ -126,6 +129,7 @@ func (d *depot) place(ctx context.Context, items []item.Verified, share *int64) 
 	}
 	select {
 	case <-stored:
+		d.took.Store(int64(time.Since(began)))
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
