@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -104,18 +105,51 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		entries[i].Mirrors = entries[i].Mirrors || !traits.NoMirrors && planner.HasAmpleRoom(sizeOf(holdings[peer]), traits.Capacity)
 	}
 	table.ReplaceEntries(wire.Slice{}, r.fleet.Introduce(peers, func([]transport.Contact) []hint.Entry { return entries }))
-	for id, shard := range shards {
-		if len(shard.items) == 0 {
-			continue
-		}
-		durable, mirrors := hint.Holders(table.Walk(sharding.Point(item.Shard(id)), hint.Depth), table.Host)
-		for _, e := range append(durable, mirrors...) {
-			if peer := index[e.ID]; e.Mirrors && !r.plan.NoMirrors && !slices.Contains(shard.holders, peer) {
-				holdings[peer] = append(holdings[peer], shard.items...)
+	if !r.plan.NoMirrors {
+		for id, wanted := range wantedMirrors(table, sharding, shards) {
+			peer := index[id]
+			room := planner.MirrorRoom(sizeOf(holdings[peer]), r.plan.Cast[peer].Capacity)
+			for _, m := range wanted {
+				if slices.Contains(m.holders, peer) {
+					continue
+				}
+				if room -= sizeOf(m.items); room >= 0 {
+					holdings[peer] = append(holdings[peer], m.items...)
+				}
 			}
 		}
 	}
 	return holdings, nil
+}
+
+// A wantedMirror is a shard that the hints expect of a peer.
+type wantedMirror struct {
+	*dealt
+	behind   int
+	distance uint64
+}
+
+// wantedMirrors returns each peer's, in the order in which it would take them.
+func wantedMirrors(table *routing.Table, sharding item.Sharding, shards []dealt) map[transport.ID][]wantedMirror {
+	wanted := map[transport.ID][]wantedMirror{}
+	for id := range shards {
+		if len(shards[id].items) == 0 {
+			continue
+		}
+		point := sharding.Point(item.Shard(id))
+		holders := slices.Concat(hint.Holders(table.Walk(point, hint.Depth), table.Host))
+		for i, e := range holders {
+			if e.Mirrors {
+				wanted[e.ID] = append(wanted[e.ID], wantedMirror{&shards[id], hint.Behind(holders, i), point ^ uint64(e.ID)})
+			}
+		}
+	}
+	for _, list := range wanted {
+		slices.SortFunc(list, func(a, b wantedMirror) int {
+			return cmp.Or(cmp.Compare(a.behind, b.behind), cmp.Compare(a.distance, b.distance))
+		})
+	}
+	return wanted
 }
 
 // dealt is a shard's items, and the peers that have its durable copies.

@@ -79,6 +79,17 @@ func Holders(walk []Entry, host HostOf) (durable, mirrors []Entry) {
 	return holders[:n:n], holders[n:]
 }
 
+// Behind counts the holders that come before one of them, and are near it. A peer without
+// room for all of its mirrors keeps those that are behind the fewest.
+func Behind(holders []Entry, i int) (near int) {
+	for _, h := range holders[:i] {
+		if h.Place.squareApart(holders[i].Place) < nearMS*nearMS {
+			near++
+		}
+	}
+	return near
+}
+
 // RulesOut reports whether the start of a walk shows that a peer at some later rank holds nothing.
 func RulesOut(start []Entry, host HostOf, h Hint, rank int) bool {
 	found := gather(start, host)

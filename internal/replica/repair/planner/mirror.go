@@ -80,7 +80,7 @@ func (p *Planner) observeMirrors() {
 	if !m.pressed || m.lookedAt == 0 {
 		p.watchHints()
 	}
-	room := p.local.Capacity/100*fullPercent - owned
+	room := MirrorRoom(owned, p.local.Capacity)
 	for _, c := range m.chosen {
 		s, _ := p.find(c.shard)
 		// A shard that has no items yet is left for a bridge to give to its owners.
@@ -119,6 +119,9 @@ func (p *Planner) isLasting(c *choice) bool { return !p.waitUntil(c.since.Add(ab
 
 // HasAmpleRoom reports whether a peer that owns so many bytes would begin to offer mirrors.
 func HasAmpleRoom(owned, capacity int64) bool { return owned < capacity/100*amplePercent }
+
+// MirrorRoom returns the bytes that such a peer has for the mirrors that it should keep.
+func MirrorRoom(owned, capacity int64) int64 { return capacity/100*fullPercent - owned }
 
 func (p *Planner) offerMirrors(owned int64) {
 	m := &p.mirrors

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// watchedDepth is how far out on a walk a partner is held to its offer. The
-	// nearest mirrors are the first that it takes, so it has room for those.
+	// watchedDepth is how far out on a walk a partner is held to its offer. Of the mirrors
+	// that are equally needed it takes the nearest first, so it has room for many of those.
 	watchedDepth = 4 * item.Copies
 	// A partner shirks if it claims under one in shirkRatio of the mirrors that are expected
 	// of it, and so many are. That allows for two tables that differ.

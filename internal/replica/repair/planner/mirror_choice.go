@@ -23,11 +23,13 @@ type choice struct {
 	since Time
 	// standIn says that they take it for an owner. It may be none, if a nearer one is not sound in the hints.
 	standIn bool
+	// behind counts the near holders that come before it.
+	behind int
 }
 
 // choosing is the outcome of the last look at the hints.
 type choosing struct {
-	// chosen is nearest first.
+	// chosen has the most needed first, and then the nearest.
 	chosen []*choice
 	// established says that most of the peers around offer mirrors.
 	established bool
@@ -92,8 +94,9 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 			continue
 		}
 		durable, mirrors := hint.Holders(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host)
-		if standIn := slices.Contains(durable, self); standIn || slices.Contains(mirrors, self) {
-			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), standIn})
+		holders := append(durable, mirrors...)
+		if i := slices.Index(holders, self); i >= 0 {
+			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), i < len(durable), hint.Behind(holders, i)})
 		}
 		if rank < watchedDepth {
 			for _, e := range mirrors {
@@ -106,6 +109,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
 		}
 	}
+	slices.SortStableFunc(m.chosen, func(a, b *choice) int { return cmp.Compare(a.behind, b.behind) })
 	// Where many shards have no items, a mirror that is not claimed proves nothing.
 	if 8*filled <= 7*nearest {
 		return nil

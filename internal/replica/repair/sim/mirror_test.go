@@ -323,6 +323,40 @@ func TestMirrorsGiveWayToDurableData(t *testing.T) {
 	})
 }
 
+func TestAPeerThatIsShortOfRoomKeepsItsSitesOnlyCopies(t *testing.T) {
+	o := mirrored
+	o.bundleSize = 170_000
+	each(t, 2, o, func(t *testing.T, w *world) {
+		only := map[*node][]item.Shard{}
+		for shard := range item.Shard(len(w.shards)) {
+			client := &node{w: w}
+			holders := slices.Concat(hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host))
+			for i, e := range holders {
+				if n := w.byID[e.ID]; n.mirrors(shard) && hint.Behind(holders, i) == 0 {
+					only[n] = append(only[n], shard)
+				}
+			}
+		}
+		for n, shards := range only {
+			owned := n.used - n.notice.Counts.MirrorBytes
+			n.capacity = max((owned+int64(len(shards)+1)*w.bytes(firstItems))*10/7, 4*owned)
+		}
+		for _, n := range w.nodes {
+			for _, shard := range n.stored() {
+				if only[n] != nil && n.mirrors(shard) {
+					n.damage(shard, ^items(0))
+				}
+			}
+		}
+		w.run(5 * time.Minute)
+		for n, shards := range only {
+			if i := slices.IndexFunc(shards, func(s item.Shard) bool { return n.has(s) == 0 }); i >= 0 {
+				t.Errorf("%v keeps %d mirrors, but not shard %d", n, n.notice.Counts.Mirrors, shards[i])
+			}
+		}
+	})
+}
+
 func TestTightDisksKeepNoMirrors(t *testing.T) {
 	o := mirrored
 	o.tight = 0.3
