@@ -15,9 +15,10 @@ const (
 	// FreshFor is how long a bridge has to bring a block to a shard's other holders once one
 	// has it. With a poll and a sync after it, an item that it fails to bring has five copies in 45 s.
 	FreshFor = 15 * time.Second
-	// Arrivals are remembered for longer, so that one holder can still leave out what
-	// has only just reached another. A busy bridge gets round to all its holders in this time.
+	// Arrivals are remembered for longer, so that one holder can still leave out what has only just reached another.
 	rememberFor = 3 * FreshFor
+	// longestLull is the longest pause between two writes of one backfill. Busy machines have shown a minute.
+	longestLull = 6 * FreshFor
 	// maxArrivals bounds the memory, to 1 MB. It is FreshFor of the fastest load.
 	maxArrivals = 1 << 15
 )
@@ -48,10 +49,11 @@ func (c Contents) with(a Arrival) Contents {
 type Arrivals struct {
 	writes []write // oldest first
 	count  int
-	// backfill sums up what bridges have written under the horizon. They last did so at filledAt, and to any shard at backfilledAt.
-	backfill     map[item.Shard]Contents
-	filledAt     map[item.Shard]time.Time
-	backfilledAt time.Time
+	// backfill sums up what bridges have written under the horizon. They last did so to a shard at filledAt.
+	backfill map[item.Shard]Contents
+	filledAt map[item.Shard]time.Time
+	// The latest backfill has lasted from began to backfilledAt.
+	began, backfilledAt time.Time
 }
 
 type write struct {
@@ -73,6 +75,9 @@ func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 	var blocks Blocks
 	for _, it := range items {
 		if blocks = append(blocks, store.Range{From: it.Block, To: it.Block + 1}); it.Block < horizon {
+			if now.Sub(a.backfilledAt) > longestLull {
+				a.began = now
+			}
 			a.backfill[it.Shard], a.filledAt[it.Shard], a.backfilledAt = a.backfill[it.Shard].with(it), now, now
 		}
 	}
@@ -92,11 +97,14 @@ func (a *Arrivals) Backfill() map[item.Shard]Contents { return a.backfill }
 
 // Filling reports whether a backfill is under way, and has lately written to a shard.
 func (a *Arrivals) Filling(now time.Time, shard item.Shard) bool {
-	return now.Sub(a.filledAt[shard]) < rememberFor && now.Before(a.BackfillEnds())
+	return now.Sub(a.filledAt[shard]) < longestLull && now.Before(a.BackfillEnds())
 }
 
-// BackfillEnds returns when the last block that a bridge has written under the horizon stops being fresh.
-func (a *Arrivals) BackfillEnds() time.Time { return a.backfilledAt.Add(FreshFor) }
+// BackfillEnds returns when the latest backfill is taken to be over, unless more is written.
+// The longer it has lasted, the likelier a pause is only a lull.
+func (a *Arrivals) BackfillEnds() time.Time {
+	return a.backfilledAt.Add(min(max(2*a.backfilledAt.Sub(a.began), FreshFor), longestLull))
+}
 
 // Fresh returns the blocks under a horizon that are fresh here. Past [maxFresh] ranges, it adds the shortest gaps.
 func (a *Arrivals) Fresh(now time.Time, below uint64) Blocks {

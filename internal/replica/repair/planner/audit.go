@@ -50,7 +50,7 @@ func (p *Planner) planAudits() {
 			continue
 		}
 		switch wait, inDoubt := q.record.Retry(); {
-		case (p.filledAt == p.now || p.overloaded) && q.needed != p.round && q.guestUntil <= p.now:
+		case p.loading && q.needed != p.round && q.guestUntil <= p.now:
 			if next == nil || q.auditedAt < next.auditedAt {
 				next = q
 			}
@@ -72,9 +72,6 @@ func (p *Planner) planAudits() {
 		p.audit(next)
 	}
 	gap := min(max(p.now.Sub(r.calmSince)/4, longestPause/6), longestPause)
-	if p.overloaded {
-		gap = longestPause
-	}
 	r.next = p.now.Add(gap/2 + time.Duration(p.random.Int64N(int64(gap))))
 	p.waitUntil(r.next)
 }

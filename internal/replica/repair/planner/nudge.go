@@ -101,8 +101,8 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudges == 0 && s.leftToBridge() && (!t.owns() || p.overloaded && !s.lostHolder) {
-				due = due.Add(p.bridgeTime())
+			if t.nudges == 0 && s.bridged {
+				due = due.Add(bridgeTime)
 			}
 			if t.liveness == live && !p.waitUntil(due) && (t.nudge != nil || !p.waitUntil(t.nudgedAt.Add(beat))) {
 				p.nudge(s, t)
@@ -123,7 +123,7 @@ func (p *Planner) needsNudge(s *shard, t *tie) bool {
 		return false
 	case !t.owns():
 		return s.fits(t)
-	case s.filling && s.state == Owned, t.has.Same(s.held.Settled):
+	case t.has.Same(s.held.Settled):
 		return false
 	case !t.current:
 		return t.nudges > 0

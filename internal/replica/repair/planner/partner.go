@@ -44,7 +44,7 @@ type partner struct {
 	// watched is the last round in which it was, at watchedAt.
 	watched   uint64
 	watchedAt Time
-	// needed is the last round in which it had a place for a shard that has lost a holder.
+	// needed is the last round in which it had a place for a shard that has lost a holder, and is not bridged.
 	needed uint64
 	// guestUntil is how long it is watched for having nudged this peer.
 	guestUntil Time
@@ -115,6 +115,9 @@ func (p *Planner) observePartners() {
 		if p.observe(q); q.guestUntil > p.now {
 			p.watch(q)
 		}
+		if q.liveness == silent && q.summary != nil && !p.waitUntil(q.since.Add(haste)) {
+			p.diedAt = max(p.diedAt, q.since)
+		}
 		return false
 	})
 }
@@ -170,8 +173,8 @@ func (p *Planner) planPolls() {
 		gap := backoff(beat, q.misses+1)
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
-		case p.filledAt > q.polledAt, p.overloaded: // every write changes the status, and what was in flight should have arrived
-			if gap = 2 * haste; q.needed == p.round {
+		case p.loadedAt > q.polledAt: // every write changes the status, and what was in flight should have arrived
+			if gap = 2 * haste; p.now.Sub(p.diedAt) < absence || q.needed == p.round {
 				gap = haste / 2
 			}
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:

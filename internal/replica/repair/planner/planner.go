@@ -20,7 +20,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -149,8 +148,8 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
-	// filledAt is the time of the last plan in which a bridge was filling a shard here.
-	filledAt Time
+	// loadedAt is the time of the last plan in which it was loading, and diedAt when a partner last fell silent for more than a moment.
+	loadedAt, diedAt Time
 
 	// The rest describes the present plan.
 	round   uint64
@@ -159,10 +158,9 @@ type Planner struct {
 	version uint64
 	peers   int
 	radius  uint64
-	// overloaded says that a backfill is writing here, and that the peer cannot keep up.
-	// Whatever repair then does slows the bridge, which makes more seem to need repair.
-	overloaded bool
-	ready      Ready
+	// loading says that a bridge is filling a shard that this peer owns.
+	loading bool
+	ready   Ready
 }
 
 // New returns the planner of a peer that has just started.
@@ -212,11 +210,7 @@ func (p *Planner) begin(now Time, local Local) {
 		}
 	}
 	p.now, p.local = now, local
-	if slices.ContainsFunc(local.Held, func(h Holding) bool { return h.Filling }) {
-		p.filledAt = now
-	}
 	p.ready = Ready{Watch: p.ready.Watch[:0], Wake: now.Add(longestPause)}
-	p.overloaded = local.Strained && p.waitUntil(p.filledAt.Add(longestPause))
 	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
 		p.version, p.peers = version, p.Overlay.Size()
 	}
@@ -225,14 +219,6 @@ func (p *Planner) begin(now Time, local Local) {
 		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(haste), p.startedAt.Add(absence)))
 	}
 	p.radius = placement.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
-}
-
-// bridgeTime returns how long a bridge is given to bring a shard to a peer that lags.
-func (p *Planner) bridgeTime() time.Duration {
-	if p.overloaded {
-		return 2 * longestPause
-	}
-	return absence
 }
 
 // waitUntil asks for a plan at a time, and reports whether that is still to come.

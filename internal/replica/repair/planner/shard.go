@@ -73,10 +73,13 @@ type survey struct {
 	// awaited counts the silent peers whose places are kept, and lostAt is when the first of them fell silent.
 	awaited int
 	lostAt  Time
-	// lostHolder says that one is awaited; or two, in an overload, where pings often fail.
-	lostHolder bool
-	// filling says that a bridge is writing to the shard, here or at another holder.
+	// filling says that a bridge is writing to the shard, here or at a sound holder.
 	filling bool
+	// bridged says that what holders lack is left to a bridge that is writing here. It counts an
+	// item as stored only at five copies, so none is in danger until a peer dies.
+	bridged bool
+	// placing says that the choice of holders is left to it, which lasts until this shard loses one.
+	placing bool
 
 	// places are the other peers on which the shard belongs, nearest first.
 	places []*tie
@@ -113,12 +116,8 @@ type tie struct {
 func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
 func (s *shard) scarce() bool               { return s.likely < safeCopies }
 
-// leftToBridge reports whether a bridge is choosing the shard's holders, and bringing
-// each of them up to date. The loss of a holder of a scarce shard overrules that.
-func (s *shard) leftToBridge() bool { return s.filling && (!s.scarce() || !s.lostHolder) }
-
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
-func (s *shard) urgent() bool { return s.scarce() && !s.leftToBridge() }
+func (s *shard) urgent() bool { return s.scarce() && !s.placing }
 
 // owns reports whether the partner answers for the shard, and counts whether its copy is one of the eight too.
 func (t *tie) owns() bool   { return t.claim != nil && !t.claim.Surplus && !t.hidden }
@@ -148,8 +147,13 @@ func (p *Planner) observeShards() {
 	for _, s := range p.shards {
 		s.held = Holding{}
 	}
+	p.loading = false
 	for _, h := range p.local.Held {
-		p.shard(h.Shard).held = h
+		s := p.shard(h.Shard)
+		// Anyone can write surplus to a peer at any time.
+		if s.held = h; h.Filling && s.state == Owned {
+			p.loading, p.loadedAt = true, p.now
+		}
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
@@ -189,7 +193,7 @@ func (p *Planner) weigh(s *shard) {
 	usual, largest := s.measure()
 	ours := s.held.Settled
 	s.whole, s.mostHere = s.held.All.Count() > 0 && isWhole(ours, usual), s.held.All.Count() > 0 && hasMost(ours, largest)
-	s.filling, s.awaited, s.lostAt = s.held.Filling || p.overloaded, 0, 0
+	s.filling, s.awaited, s.lostAt = s.held.Filling, 0, 0
 	var copies, kept, likely hostSet
 	if s.whole && !p.local.Hidden {
 		if copies.add(p.host); s.state == Owned {
@@ -210,7 +214,7 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.has, usual) || t.whole && !t.current
 		t.most = hasMost(t.has, largest) || t.whole && !t.current
-		s.filling = s.filling || t.claim.Filling && !t.record.Faulted()
+		s.filling = s.filling || t.claim.Filling && t.record.Sound()
 		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
@@ -224,7 +228,10 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely = copies.len, kept.len, likely.len
-	s.lostHolder = s.awaited > int(bit(p.overloaded))
+	// On a busy machine, one ping often fails.
+	loading := p.loading || s.held.Filling
+	s.bridged = loading && s.awaited < 2 && !p.waitUntil(p.diedAt.Add(bridgeTime))
+	s.placing = s.bridged || loading && s.awaited == 0
 }
 
 // counts is a number of items of each kind.

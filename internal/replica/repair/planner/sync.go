@@ -116,11 +116,10 @@ func (p *Planner) planSyncs() {
 	}
 	var behind []*shard
 	for _, s := range p.shards {
-		lacks, ahead := false, 0
+		lacks := false
 		for _, t := range s.ties {
 			if p.offers(s, t) {
-				lacks, ahead = true, ahead+int(bit(t.owns() && !t.record.Faulted() && s.held.Settled.Fewer(t.has)))
-				t.stale = t.stale || s.filling && s.behindSince == 0 && !p.overloaded
+				lacks = true
 				p.watch(t.partner)
 			}
 		}
@@ -131,7 +130,7 @@ func (p *Planner) planSyncs() {
 		if s.behindSince == 0 {
 			s.behindSince = p.now
 		}
-		if !p.waitUntil(p.syncTime(s, ahead)) {
+		if !p.waitUntil(p.syncTime(s)) {
 			behind = append(behind, s)
 		}
 	}
@@ -194,24 +193,18 @@ func (s *shard) heeds(t *tie) bool {
 	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
 }
 
-// syncTime returns when a shard may be synced that is behind so many owners.
-// A peer that has been nudged does not wait: whoever nudged it has.
-//
-// While a bridge writes, a tally can be read halfway through a write, so a second
-// one is awaited. Only a copy that five others are ahead of waits for the bridge
-// itself. So the five fullest owners always gather every item that any holder has.
-func (p *Planner) syncTime(s *shard, ahead int) Time {
+// syncTime returns when a shard that is behind may be synced. A peer that has
+// been nudged does not wait: whoever nudged it has.
+func (p *Planner) syncTime(s *shard) Time {
 	switch {
 	case s.rank() <= 1 && p.local.RescueEnds > p.now: // a last copy should go to a peer whose line is free to pass it on
 		return max(s.restUntil, p.local.RescueEnds)
 	case s.invitedUntil > p.now:
 		return s.restUntil
-	case !s.filling:
-		return max(s.restUntil, p.settledAt)
-	case !s.lostHolder && (ahead >= safeCopies || p.overloaded):
-		return max(s.restUntil, s.behindSince.Add(p.bridgeTime()))
+	case s.bridged:
+		return max(s.restUntil, s.behindSince.Add(bridgeTime))
 	}
-	return max(s.restUntil, s.behindSince.Add(trialTime))
+	return max(s.restUntil, p.settledAt)
 }
 
 // trySync starts a sync of a shard from its best source, if there is room for one.

@@ -111,7 +111,7 @@ func (p *Planner) visit(s *shard, t *tie, w *walker, want int) {
 		return
 	}
 	w.hosts.add(t.host)
-	if s.places = append(s.places, t); s.lostHolder {
+	if s.places = append(s.places, t); s.awaited > 0 && !s.bridged {
 		t.needed = p.round
 	}
 	w.unsure = w.unsure || !p.believed(t.partner)

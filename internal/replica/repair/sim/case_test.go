@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
@@ -319,8 +320,8 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 }
 
 // backfill has a bridge write a block to a shard's holders every few seconds. It reaches each at a time of its own.
-func (w *world) backfill(shard item.Shard, holders []*node, blocks items) {
-	const gap, skew = 5 * time.Second, 8 * time.Second
+func (w *world) backfill(shard item.Shard, holders []*node, blocks items, skew time.Duration) {
+	const gap = 5 * time.Second
 	for at := time.Duration(0); blocks != 0; at, blocks = at+gap, blocks&(blocks-1) {
 		block := blocks & -blocks * (1<<32 + 1)
 		for _, n := range holders {
@@ -340,7 +341,7 @@ func (w *world) owners(shard item.Shard) []*node {
 func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 	for _, holder := range []string{"an owner", "surplus", "surplus that the bridge fills too"} {
 		t.Run(holder, func(t *testing.T) {
-			each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+			each(t, 8, options{peers: 60, shardBits: 7, bundleSize: 170_000}, func(t *testing.T, w *world) {
 				shard := w.anyShard()
 				filled := w.owners(shard)
 				lone := filled[0]
@@ -352,9 +353,15 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 				if holder == "surplus that the bridge fills too" {
 					filled = append(filled, lone)
 				}
-				w.backfill(shard, filled, laterBlocks)
+				w.backfill(shard, filled, laterBlocks, holdings.FreshFor/2)
 				w.run(40 * time.Second)
+				// Its other holder is the next that a bridge would try, so no place falls vacant.
+				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
+				other := w.byID[near[slices.IndexFunc(near, func(c transport.Contact) bool { return !slices.Contains(filled, w.byID[c.ID]) && c.ID != lone.ID })].ID]
 				lone.store(shard, oldItem, true)
+				other.store(shard, oldItem, true)
+				w.run(time.Second)
+				other.die()
 				w.run(rescueTime)
 				if have := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
 					t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
@@ -365,21 +372,33 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 }
 
 func TestRepairDoesNotRaceABackfill(t *testing.T) {
-	each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		for shard := range item.Shard(len(w.shards)) {
-			w.backfill(shard, w.owners(shard), laterBlocks)
-		}
-		for range 2000 {
-			w.run(100 * time.Millisecond)
-			for _, n := range w.nodes {
-				for _, j := range n.jobs {
-					if sync, ok := j.Job.(*planner.Sync); ok {
-						t.Fatalf("at %v, %v syncs shard %d", w.now, n, sync.Claim.Shard)
+	for name, skew := range map[string]time.Duration{"a slow one": time.Minute, "after a death": holdings.FreshFor / 2} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+				if name == "after a death" {
+					w.any().die()
+					w.run(90 * time.Second) // in which it is replaced
+				}
+				var filled [][]*node
+				for shard := range item.Shard(len(w.shards)) {
+					const brisk = 0xffff // so that a pause no longer seems to be its end
+					owners := w.owners(shard)
+					filled = append(filled, owners)
+					w.backfill(shard, owners, laterBlocks&brisk, time.Second)
+					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^brisk, skew) })
+				}
+				for end := w.now + 3*time.Minute; w.now < end; w.run(100 * time.Millisecond) {
+					for _, n := range w.nodes {
+						for _, j := range n.jobs {
+							if sync, ok := j.Job.(*planner.Sync); ok && slices.Contains(filled[sync.Claim.Shard], n) {
+								t.Fatalf("at %v, %v syncs shard %d", w.now, n, sync.Claim.Shard)
+							}
+						}
 					}
 				}
-			}
-		}
-	})
+			})
+		})
+	}
 }
 
 // The surplus lacks the newest block. So does one owner, whose disk takes no more.
@@ -427,7 +446,7 @@ func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
 				for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers) {
 					if n := w.byID[c.ID]; n.up && n.has(shard) == 0 && len(n.shards) > 0 && len(w.squatters()) < squatters {
 						n.behaviour = squat
-						w.backfill(n.shards[0], []*node{n}, laterBlocks)
+						w.backfill(n.shards[0], []*node{n}, laterBlocks, time.Second)
 					}
 				}
 				w.excuseAll(auditTime)
