@@ -50,7 +50,7 @@ func (p *Planner) planAudits() {
 			continue
 		}
 		switch wait, inDoubt := q.record.Retry(); {
-		case p.loading && q.needed != p.round && q.guestUntil <= p.now:
+		case p.loading && q.needed != p.round:
 			if next == nil || q.auditedAt < next.auditedAt {
 				next = q
 			}

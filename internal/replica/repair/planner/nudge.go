@@ -102,7 +102,10 @@ func (p *Planner) planNudges() {
 			}
 			due := t.nextNudge
 			if t.nudges == 0 && s.bridged {
-				due = due.Add(bridgeTime)
+				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
+				if due = due.Add(bridgeTime); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= term {
+					p.beginNudge(t.partner)
+				}
 			}
 			if t.liveness == live && !p.waitUntil(due) && (t.nudge != nil || !p.waitUntil(t.nudgedAt.Add(beat))) {
 				p.nudge(s, t)
@@ -131,11 +134,16 @@ func (p *Planner) needsNudge(s *shard, t *tie) bool {
 	return t.has.Fewer(s.held.Settled) || s.state != Owned && !t.told.Same(s.held.Settled)
 }
 
+// beginNudge starts this plan's nudge of a partner. With no shards, it only has the partner watch this peer.
+func (p *Planner) beginNudge(q *partner) {
+	if q.nudge == nil {
+		q.nudge, q.nudgedAt = &Nudge{Peer: q.Contact}, p.now
+		p.start(q.nudge)
+	}
+}
+
 func (p *Planner) nudge(s *shard, t *tie) {
-	if t.nudge == nil {
-		t.nudge, t.nudgedAt = &Nudge{Peer: t.Contact}, p.now
-		p.start(t.nudge)
-	} else if len(t.nudge.Shards) == holdings.MaxNudged {
+	if p.beginNudge(t.partner); len(t.nudge.Shards) == holdings.MaxNudged {
 		p.waitUntil(p.now.Add(beat))
 		return
 	}

@@ -355,13 +355,15 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 				}
 				w.backfill(shard, filled, laterBlocks, holdings.FreshFor/2)
 				w.run(40 * time.Second)
-				// Its other holder is the next that a bridge would try, so no place falls vacant.
+				// Its four other holders are the next that a bridge would try, so no place falls vacant.
 				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
-				other := w.byID[near[slices.IndexFunc(near, func(c transport.Contact) bool { return !slices.Contains(filled, w.byID[c.ID]) && c.ID != lone.ID })].ID]
+				others := slices.DeleteFunc(near, func(c transport.Contact) bool { return slices.Contains(filled, w.byID[c.ID]) || c.ID == lone.ID })
 				lone.store(shard, oldItem, true)
-				other.store(shard, oldItem, true)
+				for _, c := range others[:holdings.Plenty-1] {
+					w.byID[c.ID].store(shard, oldItem, true)
+					w.after(time.Second, w.byID[c.ID].die)
+				}
 				w.run(time.Second)
-				other.die()
 				w.run(rescueTime)
 				if have := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
 					t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
