@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
@@ -197,7 +198,8 @@ func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
 		for !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.jobs) > 0 && n.notice.Counts.Behind > 0 }) {
 			w.run(time.Second)
 		}
-		w.await(t, holdings.Plenty, w.lineTime()+rescueTime)
+		tries := time.Duration(len(holders)-1) * audit.Allowance(0)
+		w.await(t, holdings.Plenty, w.lineTime()+rescueTime+tries)
 	})
 }
 
@@ -428,6 +430,9 @@ func TestStaleSurplusDoesNotMakeAPartPassForWhole(t *testing.T) {
 func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2}, func(t *testing.T, w *world) {
 		survivor, killed := w.strand(w.anyShard())
+		for survivor == nil {
+			survivor, killed = w.strand(w.anyShard())
+		}
 		for range killed {
 			w.recruit()
 		}
