@@ -159,7 +159,7 @@ func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Contents {
 	ours, baselines := a.within(now, Union(q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
 	for i, c := range s.Claims {
-		baselines[i] = c.Contents.minus(c.InFlight).Plus(ours[c.Shard]).minus(a.backfill[c.Shard])
+		baselines[i] = c.Contents.Minus(c.InFlight).Plus(ours[c.Shard]).Minus(a.backfill[c.Shard])
 	}
 	return baselines
 }

@@ -51,7 +51,8 @@ func (c Contents) Plus(d Contents) Contents {
 	return c
 }
 
-func (c Contents) minus(d Contents) Contents {
+// Minus undoes [Contents.Plus].
+func (c Contents) Minus(d Contents) Contents {
 	for k, t := range d {
 		c[k] = Tally{c[k].Count - t.Count, c[k].Bytes - t.Bytes, c[k].Digest - t.Digest}
 	}

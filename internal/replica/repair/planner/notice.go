@@ -175,7 +175,7 @@ func (p *Planner) announce() {
 				far++
 			}
 		}
-		if s.behindSince != 0 && s.state != Mirror {
+		if s.behind && s.state != Mirror {
 			c.Behind++
 		}
 	}

@@ -103,7 +103,7 @@ func (p *Planner) planNudges() {
 			due := t.nextNudge
 			if t.nudges == 0 && s.bridged {
 				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
-				if due = due.Add(bridgeTime); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= term {
+				if due = max(due, t.gapSince).Add(bridgeTime); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= term {
 					p.beginNudge(t.partner)
 				}
 			}

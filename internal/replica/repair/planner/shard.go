@@ -53,8 +53,8 @@ type shard struct {
 	survey
 	handover
 	mirror
-	// behindSince is when a partner was first seen to have more, or zero.
-	behindSince Time
+	// behind says that a partner may have items that this peer lacks.
+	behind bool
 	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
 	restUntil Time
 }
@@ -95,6 +95,9 @@ type tie struct {
 	// claims, but with the items that bridges have in flight taken to be just as they are here.
 	claim *holdings.Claim
 	has   holdings.Contents
+	// gap is what it has less what this peer has, which has not changed since gapSince.
+	gap      holdings.Contents
+	gapSince Time
 	// current says that its tallies are of the same blocks as this peer's.
 	current, whole bool
 	// most says that it has three quarters of the largest claim.
@@ -182,6 +185,9 @@ func (p *Planner) observeShards() {
 				t := s.tie(q)
 				t.claim, t.current = c, !q.summary.Newer || q.below == p.local.Below
 				t.has = q.baselines[len(q.baselines)-len(claims)].Plus(p.local.Backfill[s.id])
+				if gap := t.has.Minus(s.held.Settled); !gap.Same(t.gap) {
+					t.gap, t.gapSince = gap, p.now
+				}
 				shards, claims = shards[1:], claims[1:]
 			}
 		}

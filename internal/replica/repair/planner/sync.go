@@ -116,21 +116,15 @@ func (p *Planner) planSyncs() {
 	}
 	var behind []*shard
 	for _, s := range p.shards {
-		lacks := false
+		s.behind = false
+		stuckSince := p.now
 		for _, t := range s.ties {
 			if p.offers(s, t) {
-				lacks = true
+				s.behind, stuckSince = true, min(stuckSince, t.gapSince)
 				p.watch(t.partner)
 			}
 		}
-		if !lacks {
-			s.behindSince = 0
-			continue
-		}
-		if s.behindSince == 0 {
-			s.behindSince = p.now
-		}
-		if !p.waitUntil(p.syncTime(s)) {
+		if s.behind && !p.waitUntil(p.syncTime(s, stuckSince)) {
 			behind = append(behind, s)
 		}
 	}
@@ -193,16 +187,16 @@ func (s *shard) heeds(t *tie) bool {
 	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
 }
 
-// syncTime returns when a shard that is behind may be synced. A peer that has
-// been nudged does not wait: whoever nudged it has.
-func (p *Planner) syncTime(s *shard) Time {
+// syncTime returns when a shard that is behind may be synced. A peer that has been nudged does not
+// wait: whoever nudged it has. A gap that keeps changing is a bridge's lag, and is left to it.
+func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
 	switch {
 	case s.rank() <= 1 && p.local.RescueEnds > p.now: // a last copy should go to a peer whose line is free to pass it on
 		return max(s.restUntil, p.local.RescueEnds)
 	case s.invitedUntil > p.now:
 		return s.restUntil
 	case s.bridged:
-		return max(s.restUntil, s.behindSince.Add(bridgeTime))
+		return max(s.restUntil, stuckSince.Add(bridgeTime))
 	}
 	return max(s.restUntil, p.settledAt)
 }

@@ -322,8 +322,7 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 }
 
 // backfill has a bridge write a block to a shard's holders every few seconds. It reaches each at a time of its own.
-func (w *world) backfill(shard item.Shard, holders []*node, blocks items, skew time.Duration) {
-	const gap = 5 * time.Second
+func (w *world) backfill(shard item.Shard, holders []*node, blocks items, gap, skew time.Duration) {
 	for at := time.Duration(0); blocks != 0; at, blocks = at+gap, blocks&(blocks-1) {
 		block := blocks & -blocks * (1<<32 + 1)
 		for _, n := range holders {
@@ -355,7 +354,7 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 				if holder == "surplus that the bridge fills too" {
 					filled = append(filled, lone)
 				}
-				w.backfill(shard, filled, laterBlocks, holdings.FreshFor/2)
+				w.backfill(shard, filled, laterBlocks, 5*time.Second, holdings.FreshFor/2)
 				w.run(40 * time.Second)
 				// Its four other holders are the next that a bridge would try, so no place falls vacant.
 				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
@@ -375,6 +374,20 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 	}
 }
 
+func TestAGapIsFilledDuringABackfillThoughNobodyDies(t *testing.T) {
+	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		owners := w.owners(0)
+		w.backfill(0, owners, laterBlocks, 20*time.Second, holdings.FreshFor/2)
+		w.run(time.Minute)
+		for _, n := range owners[:holdings.Plenty] {
+			n.store(0, oldItem, true)
+		}
+		w.shards[0].published |= oldItem
+		w.disturb(0, 0)
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
 func TestRepairDoesNotRaceABackfill(t *testing.T) {
 	for name, skew := range map[string]time.Duration{"a slow one": time.Minute, "after a death": holdings.FreshFor / 2} {
 		t.Run(name, func(t *testing.T) {
@@ -388,10 +401,10 @@ func TestRepairDoesNotRaceABackfill(t *testing.T) {
 					const brisk = 0xffff // so that a pause no longer seems to be its end
 					owners := w.owners(shard)
 					filled = append(filled, owners)
-					w.backfill(shard, owners, laterBlocks&brisk, time.Second)
-					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^brisk, skew) })
+					w.backfill(shard, owners, laterBlocks&brisk, 5*time.Second, time.Second)
+					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^brisk, 20*time.Second, skew) })
 				}
-				for end := w.now + 3*time.Minute; w.now < end; w.run(100 * time.Millisecond) {
+				for end := w.now + 6*time.Minute; w.now < end; w.run(100 * time.Millisecond) {
 					for _, n := range w.nodes {
 						for _, j := range n.jobs {
 							if sync, ok := j.Job.(*planner.Sync); ok && slices.Contains(filled[sync.Claim.Shard], n) {
@@ -453,7 +466,7 @@ func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
 				for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers) {
 					if n := w.byID[c.ID]; n.up && n.has(shard) == 0 && len(n.shards) > 0 && len(w.squatters()) < squatters {
 						n.behaviour = squat
-						w.backfill(n.shards[0], []*node{n}, laterBlocks, time.Second)
+						w.backfill(n.shards[0], []*node{n}, laterBlocks, 5*time.Second, time.Second)
 					}
 				}
 				w.excuseAll(auditTime)
