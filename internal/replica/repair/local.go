@@ -52,7 +52,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	stats := st.Stats()
 	local := planner.Local{
 		Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free, Damaged: stats.Damaged,
-		Hidden: r.cfg.Member.Reach() == routing.Unreachable, Faulty: st.Fault() != nil, Place: r.cfg.Member.Hint().Place, NoMirrors: r.cfg.NoMirrors,
+		Hidden: r.cfg.Member.Reach() == routing.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness,
 	}
 	stale := r.desk.describe(&local, r.overlay.clock)

@@ -21,7 +21,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
@@ -87,8 +86,6 @@ type Local struct {
 	// Retiring says that it is leaving, and Hidden that strangers cannot reach it.
 	// Either way it owns nothing, and sees to it that others have what it holds.
 	Retiring, Hidden bool
-	// Place is where it has measured itself to be.
-	Place hint.Place
 	// NoMirrors says that it is to offer none.
 	NoMirrors bool
 }

@@ -300,7 +300,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Place: n.place()}
+	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring}
 	if ends := n.uplink.RescueEnds(); !ends.IsZero() {
 		local.RescueEnds = planner.Start.Add(ends.Sub(w.epoch))
 	}
