@@ -179,7 +179,7 @@ func (f *Fetcher) setQueue(late time.Duration) {
 }
 
 func (f *Fetcher) line() plan.Line {
-	return plan.Line{Down: f.cfg.Endpoint.Downlink(), Up: f.cfg.Endpoint.Uplink(), Sharers: int(f.sharers.Load())}
+	return plan.Line{Down: f.cfg.Endpoint.Downlink(), Up: f.cfg.Endpoint.Uplink(), Full: f.sharers.Load() > bulkFetches && f.cfg.Endpoint.DownlinkFull(), Sharers: int(f.sharers.Load())}
 }
 
 // load returns that of the network, after what a fetch has lately heard.

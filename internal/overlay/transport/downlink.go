@@ -34,6 +34,7 @@ type downlink struct {
 	level   int // of the bucket, in bytes; negative after pieces that came unbooked
 	filled  time.Time
 	waiting []*booking
+	queued  time.Time // when one last had to
 	shares  shares
 	timer   *time.Timer // for the first of them
 
@@ -70,6 +71,13 @@ func (e *Endpoint) Downlink() int {
 	e.line.mu.Lock()
 	defer e.line.mu.Unlock()
 	return e.line.meter.best
+}
+
+// DownlinkFull reports whether replies have had to take turns on the endpoint's line within the last few round trips.
+func (e *Endpoint) DownlinkFull() bool {
+	e.line.mu.Lock()
+	defer e.line.mu.Unlock()
+	return time.Since(e.line.queued) < 5*lineQueue
 }
 
 // depth is the most that may be asked for at once: what both the router and the socket can queue.
@@ -154,7 +162,7 @@ func (d *downlink) book(b *booking, want int, now time.Time) (n int) {
 		n = d.grant(b, want, now)
 	}
 	if b.want = want - n; b.want > 0 {
-		d.waiting = append(d.waiting, b)
+		d.waiting, d.queued = append(d.waiting, b), now
 		d.schedule()
 	}
 	return n

@@ -140,6 +140,8 @@ type Line struct {
 	Down, Up int
 	// Sharers counts the fetches that use the link, this one included.
 	Sharers int
+	// Full is set while replies queue for it. A second read of the same parts then only takes bytes from other fetches.
+	Full bool
 	// Load is that of the network beyond it.
 	Load Load
 }
@@ -195,6 +197,7 @@ type call struct {
 	begun   bool          // its reply has
 	ahead   time.Duration // how long its holder needs for what is queued before it
 	flow    Flow
+	held    time.Duration // how long the asker has kept its bytes back
 	// wanted is the parts that the schedule counts on it for. A call that runs on
 	// after they have gone to others, in case it wins, is spare.
 	wanted Span
@@ -236,6 +239,11 @@ func New(goal Goal, seed uint64) *Planner {
 
 // Step returns what to do now.
 func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
+	for _, c := range p.calls {
+		if c.flow.Held {
+			c.held += now.Sub(p.now)
+		}
+	}
 	p.now, p.parts, p.line = now, parts, line.share()
 	p.out = Actions{Wake: now.Add(never)}
 	p.trim()

@@ -59,7 +59,7 @@ func (p *Planner) schedule() bool {
 		gap = p.gap(gap.From)
 	}
 	last, finish, left := p.slowest()
-	for last != nil && p.relieve(last, finish, left) {
+	for last != nil && p.mayRelieve(last) && p.relieve(last, finish, left) {
 		last, finish, left = p.slowest()
 	}
 	confirmed := true
@@ -177,7 +177,7 @@ func (p *Planner) fill(gap Span) bool {
 }
 
 func (p *Planner) worthRacing(first, second *peer, size int) bool {
-	return p.rtt(first)+p.rtt(second) >= 2*farRTT && farShare*timeFor(size, p.intake(first)) <= p.rtt(second)
+	return !p.line.Full && p.rtt(first)+p.rtt(second) >= 2*farRTT && farShare*timeFor(size, p.intake(first)) <= p.rtt(second)
 }
 
 func rank(b bool) int {
@@ -221,6 +221,11 @@ func (p *Planner) slowest() (last *call, finish time.Duration, left int) {
 		}
 	}
 	return last, finish, left
+}
+
+// mayRelieve reports whether a call can be judged by its progress. On a full line, one that waits for its turns looks stalled.
+func (p *Planner) mayRelieve(c *call) bool {
+	return !p.line.Full || p.now.Sub(c.sent)-c.held > crawl
 }
 
 // relieve gives all or the tail of a call's parts to another peer, if that would finish sooner.
