@@ -76,19 +76,18 @@ func (r *run) gather() {
 	if len(names) == 0 {
 		return
 	}
-	g := &gathering{run: r, blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
+	g := &gathering{run: r, holders: r.planner.Sources(item.Copies), blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
 	for _, blob := range r.gathered {
 		g.room -= len(blob.Bytes())
 	}
-	holders := r.planner.Sources(item.Copies)
 	r.naming.gathering = true
 	r.tasks.Go(func() {
-		err := g.fetch(names, holders)
+		err := g.fetch(names)
 		r.post(func() error {
 			if r.naming.gathering = false; err != nil {
 				return err
 			}
-			r.settleNames(g.blobs, namers)
+			r.settleNames(g, namers)
 			return r.verify()
 		})
 	})
@@ -107,10 +106,13 @@ func (r *run) considerNaming() {
 	}
 }
 
-// settleNames takes what a gathering has brought, and gives up on the first sender whose blobs it has not.
-func (r *run) settleNames(blobs map[item.BlobHash]item.Blob, namers []delivery) {
-	maps.Copy(r.gathered, blobs)
-	if i := slices.IndexFunc(namers, func(d delivery) bool { return len(r.lacking(d)) > 0 }); i >= 0 {
+// settleNames takes what a gathering has brought, and gives up on the sender of a name that nobody knows,
+// or else on the first whose blobs have not come.
+func (r *run) settleNames(g *gathering, namers []delivery) {
+	maps.Copy(r.gathered, g.blobs)
+	if i := slices.IndexFunc(namers, func(d delivery) bool {
+		return slices.ContainsFunc(r.lacking(d), func(name item.BlobHash) bool { return g.unknown == nil || name == *g.unknown })
+	}); i >= 0 {
 		namer := namers[i].from.Addr
 		r.naming.plain = append(r.naming.plain, namer)
 		r.discard(func(d delivery) bool { return d.named && d.from.Addr == namer })
@@ -120,12 +122,14 @@ func (r *run) settleNames(blobs map[item.BlobHash]item.Blob, namers []delivery) 
 // A gathering shares some blobs out among holders. Each takes the share that the fewest others are at,
 // so the last shares are asked of several, and one that stalls needs no timer.
 type gathering struct {
-	run *run // of which it reads only what never changes
+	holders []transport.Contact
+	run     *run // of which it reads only what never changes
 
-	mu     sync.Mutex
-	shares []*share
-	blobs  map[item.BlobHash]item.Blob
-	room   int // for unpacked bytes
+	mu      sync.Mutex
+	shares  []*share
+	blobs   map[item.BlobHash]item.Blob
+	room    int            // for unpacked bytes
+	unknown *item.BlobHash // a name that every holder has failed
 }
 
 type share struct {
@@ -135,7 +139,7 @@ type share struct {
 }
 
 // fetch ends when all blobs have come, or no more will. Its error is that of the asker's own memory.
-func (g *gathering) fetch(names []item.BlobHash, holders []transport.Contact) error {
+func (g *gathering) fetch(names []item.BlobHash) error {
 	for some := range slices.Chunk(names, blobsAsked) {
 		g.shares = append(g.shares, &share{names: some})
 	}
@@ -144,7 +148,7 @@ func (g *gathering) fetch(names []item.BlobHash, holders []transport.Contact) er
 	idle := time.AfterFunc(gatherPatience, func() { end(nil) })
 	defer idle.Stop()
 	var askers sync.WaitGroup
-	for _, holder := range slices.Repeat(holders, asksEach) {
+	for _, holder := range slices.Repeat(g.holders, asksEach) {
 		askers.Go(func() {
 			for s, asked := g.take(holder); s != nil && ctx.Err() == nil; s, asked = g.take(holder) {
 				blobs, err := g.ask(ctx, holder, asked)
@@ -153,7 +157,7 @@ func (g *gathering) fetch(names []item.BlobHash, holders []transport.Contact) er
 				}
 				if _, own := errors.AsType[roomError](err); own {
 					end(err)
-				} else if g.finish(s, holder, blobs) {
+				} else if ctx.Err() == nil && g.finish(s, holder, blobs) {
 					end(nil)
 				}
 			}
@@ -195,7 +199,10 @@ func (g *gathering) finish(s *share, holder transport.Contact, blobs []item.Blob
 			s.names, g.blobs[blob.Hash()], g.room = slices.Delete(s.names, i, i+1), blob, g.room-len(blob.Bytes())
 		}
 	}
-	return g.room < 0 || !slices.ContainsFunc(g.shares, func(s *share) bool { return len(s.names) > 0 })
+	if len(s.failed) == len(g.holders) && len(s.names) > 0 && g.unknown == nil {
+		g.unknown = new(s.names[0])
+	}
+	return g.unknown != nil || g.room < 0 || !slices.ContainsFunc(g.shares, func(s *share) bool { return len(s.names) > 0 })
 }
 
 // ask returns the first of some blobs. It bans a holder that sends others.
