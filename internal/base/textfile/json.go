@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 )
 
 // UnmarshalJSON is [json.Unmarshal], with the line of a syntax error named, and
@@ -30,33 +31,43 @@ func lineAt(text []byte, offset int64) int { return len(Lines(string(text[:max(o
 // CheckNames refuses JSON in which an object has the same name twice, in any
 // case. Readers disagree on such a text: some take the first, some the last,
 // and Go's takes "Value" for "value". The text must be valid JSON.
-func CheckNames(text []byte) error { return checkNames(newDecoder(text), text) }
-
-func checkNames(dec *json.Decoder, text []byte) error {
-	token, err := dec.Token()
-	if _, opens := token.(json.Delim); !opens {
-		return err
-	}
-	seen := map[string]string{}
-	for dec.More() {
-		if token == json.Delim('{') {
-			key, err := dec.Token()
-			if err != nil {
-				return err
+func CheckNames(text []byte) error {
+	// It finds the names itself: a decoder's tokens take 50 ms for each megabyte.
+	var open []map[string]string // the names of each object that has not ended, by their folded form
+	for at := 0; at < len(text); at++ {
+		switch text[at] {
+		case '{':
+			open = append(open, map[string]string{})
+		case '}':
+			open = open[:len(open)-1]
+		case '"':
+			start := at
+			for at++; text[at] != '"'; at++ {
+				if text[at] == '\\' {
+					at++
+				}
 			}
-			name, _ := key.(string)
-			if first, twice := seen[Fold(name)]; twice {
+			if !bytes.HasPrefix(bytes.TrimLeft(text[at+1:], " \t\r\n"), []byte(":")) {
+				continue
+			}
+			name := string(text[start+1 : at])
+			if strings.Contains(name, `\`) || !utf8.ValidString(name) {
+				name = unquote(text[start : at+1])
+			}
+			seen, folded := open[len(open)-1], Fold(name)
+			if first, twice := seen[folded]; twice {
 				return fmt.Errorf("line %d has both %.80q and %.80q in one object, and JSON readers disagree on which counts",
-					lineAt(text, dec.InputOffset()), first, name)
+					lineAt(text, int64(at+1)), first, name)
 			}
-			seen[Fold(name)] = name
-		}
-		if err := checkNames(dec, text); err != nil {
-			return err
+			seen[folded] = name
 		}
 	}
-	_, err = dec.Token()
-	return err
+	return nil
+}
+
+func unquote(literal []byte) (text string) {
+	_ = json.Unmarshal(literal, &text) // it is a valid string
+	return text
 }
 
 // Fold returns one spelling for all texts that differ only in case, such as "s", "S" and "ſ".

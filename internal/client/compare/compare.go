@@ -30,6 +30,7 @@ type (
 
 // A Claim is another provider's trace.
 type Claim struct {
+	text     []byte
 	trace    any
 	envelope object // the other members of its JSON-RPC response, if it came in one
 }
@@ -49,7 +50,7 @@ func Load(path string) (Claim, error) {
 
 // Parse is [Load] for a file's text.
 func Parse(text []byte) (Claim, error) {
-	var c Claim
+	c := Claim{text: text}
 	if err := textfile.UnmarshalJSON(text, &c.trace); err != nil {
 		return Claim{}, err
 	}
@@ -97,18 +98,21 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 	if err := r.WriteTrace(ctx, &text, t); err != nil {
 		return Report{}, err
 	}
-	var verified any
-	dec := json.NewDecoder(&text.Buffer)
-	dec.UseNumber()
-	if err := dec.Decode(&verified); err != nil {
-		return Report{}, err
-	}
-	compare := traceRule(t)
-	if r.Index == query.WholeBlock {
-		compare = blockRule(compare)
-	}
+	var d *Difference
 	w := &walk{map[string]bool{}, map[string]bool{}}
-	d := compare(w, "", verified, c.trace)
+	if !c.is(text.Buffer.Bytes()) {
+		var verified any
+		dec := json.NewDecoder(&text.Buffer)
+		dec.UseNumber()
+		if err := dec.Decode(&verified); err != nil {
+			return Report{}, err
+		}
+		compare := traceRule(t)
+		if r.Index == query.WholeBlock {
+			compare = blockRule(compare)
+		}
+		d = compare(w, "", verified, c.trace)
+	}
 	if d == nil && c.envelope != nil {
 		d = w.members("the response", object{}, c.envelope, nil)
 	}
@@ -116,6 +120,15 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 		return Report{Difference: d}, nil
 	}
 	return Report{NotCompared: append(t.Omits(r.Executions()), w.passedOver()...)}, nil
+}
+
+// is reports whether the claim has the very bytes of a trace, as one from geth usually does.
+func (c Claim) is(trace []byte) bool {
+	if c.envelope == nil {
+		return bytes.Equal(bytes.TrimSpace(c.text), trace)
+	}
+	var response map[string]json.RawMessage
+	return json.Unmarshal(c.text, &response) == nil && bytes.Equal(response["result"], trace)
 }
 
 func (w *walk) passedOver() (notes []string) {
