@@ -36,4 +36,4 @@ The first 1.5 s, and most of the memory, go to building block 0's state. After t
 - A killed process can leave a renamed file that is readable and not durable. Signing that, and then losing power, would forget a signature. So a start saves it again.
 - The page's first draft waited for the peers to be ready before it started the bridge. A new network's peers are not ready until a bridge brings a checkpoint.
 - Its drill for a lost block wiped 13 of 20 peers, with all three bootstrap peers among them. Those formed a network of their own, and the other 7 took about 100 s to find it.
-  The page now names every peer in the root file. That avoids the delay, and does not cure it.
+  The page now names every peer in the root file. That avoids the delay, which is routing's to cure.
