@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // maxEntries bootstrap entries are asked a question that any peer can answer.
@@ -46,4 +47,19 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 		peers = append(peers, entries[:min(len(entries), maxEntries)]...)
 	}
 	return slices.DeleteFunc(peers, f.Banned)
+}
+
+// maxSpares is as many peers as a search with a whole table tries on a silent line.
+const maxSpares = 32
+
+// spares returns peers of the table to try beside the root file's, if nobody has answered.
+// The few guides that a search draws at first may all be gone, and the root file's peers too.
+func (n *finding) spares() []transport.Contact {
+	if len(n.met.answered) > 0 || n.covered() {
+		return nil
+	}
+	if t := n.f.table; t.Len() > maxSpares {
+		return t.Sample(maxSpares)
+	}
+	return n.f.table.In(wire.Slice{})
 }

@@ -156,7 +156,8 @@ func (r *run) step() plan.Actions {
 		}
 	}
 	if next.Lost && r.finding.bootstraps() {
-		r.background(func() []transport.Contact { return r.f.entries(r.ctx) },
+		spares := r.finding.spares()
+		r.background(func() []transport.Contact { return append(r.f.entries(r.ctx), spares...) },
 			func(entries []transport.Contact) { r.planner.AddEntries(r.finding.entryGuides(entries)) })
 	}
 	r.appeal(&next)

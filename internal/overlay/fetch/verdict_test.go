@@ -233,3 +233,22 @@ func TestADeadNetworkIsUnavailableThoughHalfOfItIsBanned(t *testing.T) {
 		}
 	})
 }
+
+func TestOneLivePeerInASavedTableIsEnough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 24, listItem(0, 0))
+		live := w.place(0, w.peers[23:])[0]
+		for _, p := range w.peers[:23] {
+			p.ep.Close()
+		}
+		for range 8 {
+			c := w.client()
+			for _, p := range w.peers {
+				c.Table().Add(p.Contact)
+			}
+			if w.mustGet(c, 0, 0); !c.Table().Has(live.Contact) {
+				t.Error("the live peer is forgotten")
+			}
+		}
+	})
+}
