@@ -151,8 +151,9 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 		a := s.directions(q, nil)
 		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
 		// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
-		if req.Wait > loadedWait && !q.Upkeep {
-			a.Offer = wire.Offer{Speed: req.Speed, Wait: req.Wait}
+		// So it is told the wait of usual clients, and not that behind its own bulk reads.
+		if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
+			a.Offer = wire.Offer{Speed: speed, Wait: wait}
 		}
 		resp.Body = a.Encode()
 	}

@@ -26,6 +26,8 @@ const (
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
 	// strainLife is how long a guide's word counts. Overload seldom passes sooner.
 	strainLife = 5 * time.Second
+	// usualSharers is more fetches than a client has in hand, unless it reads in bulk.
+	usualSharers = 4
 	// peerPatience is the longest that a peer lets a client's request wait.
 	peerPatience = 250 * time.Millisecond
 )
@@ -34,7 +36,7 @@ const (
 // client's fetches. Peers round the key are not counted, since they could feign it. The zero Strain is ready.
 type Strain struct {
 	level       int
-	since, last time.Time // when it reached overloadedAt, and when it last changed
+	since, last time.Time // since when it has been at overloadedAt with no long gap, and when it last changed
 }
 
 // Add takes what a fetch's guides have said since it last did.
@@ -46,7 +48,7 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 	if now.Sub(s.last) > strainLife {
 		s.level = 0
 	}
-	if s.level < overloadedAt {
+	if s.level < overloadedAt || now.Sub(s.last) > swampedAfter {
 		s.since = now
 	}
 	s.level, s.last = min(max(s.level+guides, 0), mostStrain), now
@@ -103,9 +105,10 @@ func (p *Planner) witness() (best *peer) {
 	return best
 }
 
-// swamped reports whether to give up: a peer has turned the fetch away, and no other has it in hand.
+// swamped reports whether to give up: a peer has turned the fetch away, and no other has it in hand or has begun it.
+// A client that runs many fetches may be the load itself. It slows down as they wait, so they are not given up.
 func (p *Planner) swamped() bool {
 	inHand := func(c *call) bool { return !c.guiding && c.peer.trouble.since.IsZero() }
-	return p.line.Load == Swamped && !slices.ContainsFunc(p.calls, inHand) &&
+	return p.line.Load == Swamped && p.line.Sharers <= usualSharers && p.parts.Next() == 0 && !slices.ContainsFunc(p.calls, inHand) &&
 		p.count(func(q *peer) bool { return q.standing == busy }) > 0
 }
