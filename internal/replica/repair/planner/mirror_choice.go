@@ -94,7 +94,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 			continue
 		}
 		durable, mirrors := hint.Holders(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host)
-		holders := append(durable, mirrors...)
+		holders := slices.Concat(durable, mirrors)
 		if i := slices.Index(holders, self); i >= 0 {
 			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), i < len(durable), hint.Behind(holders, i)})
 		}
