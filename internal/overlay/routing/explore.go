@@ -33,7 +33,7 @@ const (
 func (m *Member) explore(ctx context.Context, c Caller) {
 	lookedUp := time.Now()
 	turn, wait := rand.Uint64(), firstRound
-	for unsettled := m.table.Len() < largeTable; ; {
+	for unsettled, stale := m.table.Len() < largeTable, false; ; {
 		before := m.table.Len()
 		if unsettled || time.Since(lookedUp) > lookupEvery {
 			m.lookUpSelf(ctx, c)
@@ -43,16 +43,18 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		if unsettled {
 			m.size.Store(0)
 			brought, ripe = m.copyAll(ctx, c)
+			stale = brought.changed > before/8 || before >= largeTable && brought.changed > before/32
 		} else {
 			turn++
 			m.size.Store(int64(m.table.Size()))
-			grew = m.copyNext(ctx, c, turn)
+			next := m.copyNext(ctx, c, turn)
+			grew, stale = next.fresh > 0, stale || next.changed > 0
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.recopy:
-			grew = true
+			stale = true
 			if wait = 2 * firstRound; beat.Sleep(ctx, beat.Align(2*time.Second)) != nil { // for the others to move too
 				return
 			}
@@ -68,7 +70,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		joined := m.joined
 		m.joined = 0
 		m.mu.Unlock()
-		busy := grew || brought.fresh+brought.changed > before/8 || joined > homeSize/4 || m.table.Len() > before+before/8
+		busy := grew || brought.fresh > before/8 || joined > homeSize/4 || m.table.Len() > before+before/8 || stale && m.mayRehint(before)
 		if busy && !unsettled {
 			wait = 4 * firstRound
 		}
@@ -76,7 +78,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 			wait = min(wait, round/4)
 		}
 		// A large table is dear to copy, so that stops once a copy brings next to nothing new.
-		filling := before < largeTable || !ripe || brought.fresh > before/256 || brought.changed > before/32
+		filling := before < largeTable || !ripe || brought.fresh > before/256
 		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
 	}
 }
@@ -213,7 +215,8 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
 // copyNext refreshes three slices. One is the home slice, whose members so pool what their
 // audits have found, since each audits only a few of the others. One is as large as a home slice and near it, and comes from
 // a peer that knows it at first hand. The last is a whole district, from one of its members.
-func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool) {
+// It returns what was brought by those that were largely news.
+func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (surprising news) {
 	home, size := m.home(), m.size.Load()
 	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
 	district := wire.SliceOf(uint64(m.table.self), wide)
@@ -225,8 +228,11 @@ func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (grew bool
 		due = append(due, home)
 	}
 	for _, s := range due {
-		brought := m.copySlice(ctx, c, home, s)
-		grew = grew || brought.fresh+brought.changed > brought.same/2+4
+		if brought := m.copySlice(ctx, c, home, s); brought.fresh > (brought.same+brought.changed)/2+4 {
+			surprising.fresh += brought.fresh
+		} else if brought.fresh+brought.changed > brought.same/2+4 {
+			surprising.changed += brought.changed
+		}
 	}
-	return grew
+	return surprising
 }

@@ -24,7 +24,9 @@ type hints struct {
 	findings *recent.Map[transport.Contact, finding]
 	// These bound the pings that publish a change, those that check a doubtful round trip or hint, and the calls to witnesses.
 	publishing, checking, inquiring *rate.Limiter
-	landmarks                       landmarks
+	// rehinting bounds the entries in whole copies of the table that only changed hints call for.
+	rehinting *rate.Limiter
+	landmarks landmarks
 	// surprise is a running share of the answers that showed a new place or a changed path.
 	surprise float64
 }
@@ -35,6 +37,18 @@ type finding struct {
 	at      time.Time
 }
 
+// Whole copies for the sake of hints take twice what routine copies do at most, after two of the
+// largest table. Without a bound, they fill the queues of small machines, which moves more hints.
+const rehintRate, rehintBurst = 100, 40_000
+
+// mayRehint reports whether a table of some length may be copied now, for its hints.
+// A large one waits until this peer has stopped moving, since the others probably move with it.
+func (m *Member) mayRehint(length int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return (length < largeTable || m.landmarks.calm()) && m.strain() == 1 && m.rehinting.AllowN(time.Now(), min(length, rehintBurst))
+}
+
 const findingLife = 10 * time.Minute
 
 func newHints(cfg MemberConfig) hints {
@@ -42,7 +56,7 @@ func newHints(cfg MemberConfig) hints {
 	return hints{
 		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
-		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize),
+		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize), rehinting: rate.NewLimiter(rehintRate, rehintBurst),
 	}
 }
 
@@ -50,7 +64,8 @@ func (cfg MemberConfig) uplink() hint.Speed {
 	if cfg.Uplink == nil {
 		return 0
 	}
-	return hint.SpeedOf(cfg.Uplink())
+	const fastest = 128e6 / 8 // few clients take in more, and reports of more are mostly noise
+	return hint.SpeedOf(min(cfg.Uplink(), fastest))
 }
 
 // Hint returns what this peer says of itself.
