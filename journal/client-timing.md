@@ -70,3 +70,16 @@ why it is limited to 50,000 logs.
 
 **Reading an ABI** encoded each entry back to JSON to decode it into a struct. Reading the decoded values directly
 took 10,000 entries from 801,000 allocations to 471,000.
+
+**Comparing struct logs ran at 6 MB/s**, while writing them runs at 300. It was the worst gap when 17 command lines and 15 JSON-RPC calls were timed once on a devnet; all the
+others took under 0.3 s for each block or 128 blocks of logs. A third of it was the search for repeated names by a decoder's tokens, and a third was decoding and walking a trace that had the claim's very bytes.
+Without those, `verify --compare` of 28 MB went from 4.5 and 4.8 s to 1.5, and from 500 to 330 MB. A claim in another spelling gains only the first.
+
+## Two late refusals
+
+**A batch on a dead network passed 8 s** on a busy machine. After the deadline, each remaining entry still got a goroutine and began a search, and each hand-over waited for the processor.
+Beside 20 busy loops on 2 cores, a batch of 1,000 was refused after 7.80 and 8.00 s. With the rest run in place, and no search begun once time is up, it took 7.52 and 7.68.
+The failed runs had batches of 100 and a load over 200. That was not reproduced: here they took 7.51 to 7.56 s either way.
+
+**`trace --timeout 1s` ended at 2.008 s** once. The only wait of one second is that of a client which knows few peers, for its table, as it closes. It was skipped only if the last fetch had failed, so a fetch that
+succeeded late was followed by all of it. It now ends at the request's deadline. That this was the run's cause is not shown.

@@ -57,7 +57,7 @@ A paused caller is cut off only when someone waits.
 
 ## What is left
 
-- Under the flood of batches, refusals reached their callers after 9 s, not 8.
+- Under the flood of batches, refusals reached their callers after 9 s, not 8. [One cause](client-timing.md#two-late-refusals) is gone.
 - A replay's work is not known before it runs. So callers of many heavy blocks share the cores evenly, few finish, and the refusals come at the deadline. So do those of tasks that wait for memory.
 - The archive node replays outside its budget.
 
@@ -71,4 +71,4 @@ A gateway with `GOMAXPROCS=1` and 8 callers traced uncached transactions by hash
 | `BenchmarkUncachedTraces`, whose peers give no hints, so that the client asks widely | 3.72; 3.87; 3.99 | 4.69; 4.88; 5.00 |
 
 So it is 1.06 to 1.28 times as fast on a devnet, where the goal was 1.5, and 0.8 times without hints. The second column includes the new read path and transport. Running the collector at five times the live heap,
-and not twice, gave 6 to 13% by itself. In the benchmark's profile replay is 28%, the locator's fetch 13%, planning 10%, system calls 11% and allocation 12%: the rest of the gain is not in the VM.
+and not twice, gave 6 to 13% by itself. In the benchmark's profile replay is 28%, the locator's fetch 13%, planning 10%, system calls 11% and allocation 12%: the rest of the gain is not in the VM. [gateway-cpu.md](gateway-cpu.md) has what came next, and the command that replaced that benchmark.

@@ -1,0 +1,53 @@
+# The CPU of an uncached trace
+
+**Decision.** Take out the client's own waste, and leave replay as it is. No compiler for hot contracts, and no profile-guided build.
+
+## The problem
+
+A gateway's core gave 1.06 to 1.28 times the first release's uncached traces, where the goal was 1.5 and the aim 2. That spread was the first clue: one build was fast on one run and slow on the next.
+
+    cd experiments && go run ./gatewaycpu OLD NEW
+
+starts a devnet of 24 peers for each program, and a gateway with `GOMAXPROCS=1` on each. They take turns at the same bursts of 1 to 16 callers, and every answer is compared with the archive's.
+On a busy machine one build's figure moves between 2.3 and 5 ms, and two copies side by side agree within 4%. So only figures of one run compare.
+
+## The roofline
+
+The floors are estimates, from counts and from each library's speed on a quiet Zen 5 core. The shares are from a profile of the gateway's process after the changes below.
+
+| for one trace | count | floor, µs | share of the profile |
+| --- | --- | --- | --- |
+| instructions | 43,000 | 110 | with state, calls, logs and receipts: 30% |
+| SHA-256: nodes two at a time; keys, leaves and bodies | 3,000; about 700 | 170 | with reading the tape: 18% |
+| Keccak | about 150 | 45 | 2% |
+| code that is not cached | 9 KB | 35 | 3% |
+| AES-GCM, and two copies | 95 KB | 45 | with framing: 11% |
+| system calls: 6 asks, their ends, the replies' trains, and HTTP | about 25 | 170 | 10% |
+| key agreements | none among 24 peers, whose sessions are kept; up to 6 among 20,000 | 0 to 210 | |
+| planning, JSON and HTTP | | 40 | with the collector and the scheduler: 26% |
+| **all** | | **about 600** | |
+
+No function has over a tenth. Verifying and replaying are half, and [four passes](replay-speed.md) have been over them.
+
+## What each change gained
+
+| change | gain by itself |
+| --- | --- |
+| a grudge reorders a shortlist, and does not widen it; guides are worked out only when needed; the cache of code moves one entry for a use | 4,660 to 3,700 µs, side by side. The last two were 6% of the profile |
+| jump targets stay with a cached contract; hashes are found among kept blocks by 4-byte prefixes | 3,700 to 3,631 µs, which is within the noise. They were 1.7% and 1.4% of the profile, and the first was 3.6% of a peer's check |
+| garbage, by all of those | 470 to 325 KB a trace |
+| profile-guided optimisation | 2,406 to 2,513 µs; not kept |
+| `GOGC=1600`, not 400 | 2,406 to 2,333 µs, for three times the heap; not kept |
+
+**Grudges were the spread.** A peer that is late once is distrusted for 10 minutes, and a shortlist with under four trusted peers was asked whole. A light client
+never gets there. A gateway makes 400 traces a second, so on a busy machine four fifths of the peers on its shortlists were distrusted, and it asked 16 peers for a trace in place of 6.
+My first guess was that the devnet's hints had not spread yet. That is also true for its first minute or two, so the command waits.
+
+## Not built
+
+**Translating hot contracts.** Eight contracts run 85% of all instructions, and three quarters of those are pushes, pops, swaps and jumps that a register form would not need. But a block's 85,000 instructions
+would still be about 44,000 steps, with the moves at each of its 7,000 exits. That would save perhaps 5% of a trace, for a second copy of the chain's rules that runs only when a cache is warm.
+
+**Keeping no executions of earlier transactions** would save about 4%. A gateway would then fetch a block again for a transaction that it has already replayed.
+
+**Sixteen lanes of AVX-512** might halve the tree's hashing, which is 8% of a trace and 21% of a peer's check. `gohashtree` prefers the SHA instructions where there are both, and has no switch.
