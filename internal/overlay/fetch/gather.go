@@ -95,7 +95,7 @@ func (r *run) gather() {
 
 func (r *run) considerNaming() {
 	for _, c := range r.calls {
-		if p := c.stream.Progress(); p.Received-c.framed > earnest && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
+		if p := c.stream.Progress(); c.reply.partial.Load() > earnest && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
 			r.naming.on, r.gathered = true, map[item.BlobHash]item.Blob{}
 			for _, blob := range r.have {
 				r.gathered[blob.Hash()] = blob

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -45,6 +46,8 @@ type reply struct {
 	consumed int
 	told     int // the bytes that were consumed at the last call of waiting
 	from     sender
+	// partial counts the bytes consumed since a part was last complete. Any goroutine may read it.
+	partial atomic.Int64
 }
 
 // longestRun lets the replay of a reply overlap its reading, and counts progress while a lost piece is awaited.
@@ -63,6 +66,7 @@ func (r *reply) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := r.stream.Read(p)
+	r.partial.Add(int64(n))
 	if r.consumed += n; n > 0 && r.room != nil {
 		if err := r.room(n); err != nil {
 			return 0, roomError{err}
@@ -103,6 +107,7 @@ func (r *reply) parts(deliver func(delivery)) error {
 		case err != nil:
 			return err
 		}
+		r.partial.Store(0)
 		if deliver(d); d.broken != nil {
 			return nil //nolint:nilerr // the delivery carries it
 		}

@@ -54,7 +54,7 @@ type run struct {
 
 type openCall struct {
 	stream *transport.Stream
-	framed int // the bytes that had come when a part was last complete
+	reply  *reply
 	// blocked is set while the asker's own memory holds the reply up.
 	blocked atomic.Bool
 }
@@ -216,7 +216,7 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	if in.stream, err = r.f.open(r.ctx, c.To, ask); err != nil {
 		return err
 	}
-	call := &openCall{stream: in.stream}
+	call := &openCall{stream: in.stream, reply: in}
 	r.calls[c.ID] = call
 	if r.timing.Asked++; c.Mode != plan.Probe {
 		r.timing.Transfers++
@@ -253,7 +253,6 @@ type news struct {
 	answer *wire.Answer
 	at     time.Time // when that came
 	parts  []delivery
-	framed int // the bytes up to their end
 	ended  bool
 	err    error
 }
@@ -271,7 +270,7 @@ func (r *run) receive(id plan.CallID, in *reply) {
 	answer, err := in.answer(r.f)
 	if err == nil {
 		if n.answer, n.at = &answer, time.Now(); answer.Status == wire.StatusParts {
-			err = in.parts(func(d delivery) { n.parts, n.framed = append(n.parts, d), in.consumed })
+			err = in.parts(func(d delivery) { n.parts = append(n.parts, d) })
 		}
 	}
 	n.ended, n.err = true, err
@@ -289,7 +288,6 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 	}
 	for _, d := range n.parts {
 		r.add(d)
-		r.calls[id].framed = n.framed
 	}
 	if n.ended {
 		r.stop(id)
