@@ -23,7 +23,8 @@ The client's line needs 2 s for the code alone.
 | always name the code | not built. It adds a round trip to most traces, and a liar could add more by naming code that nobody has |
 | name it when an offer says that the item is large | not built. An offer costs a liar nothing |
 | name it when a long reply has brought 256 KiB | it also fired for 2.7 MB of short parts, which need no help |
-| **name it when 256 KiB of one part have come** | chosen |
+| when 256 KiB have arrived since the last whole part | one lost piece had the same effect, in 2% of such fetches |
+| **when 256 KiB of one part have been read in order** | chosen |
 
 Holders take shares of six blobs, and the last shares are asked of several, so stallers need no timer. With 4 of 8 that stall, withhold or forge, 8 MB take 3.0 to 3.7 s, against 2.3 to 2.8 with none.
 
@@ -53,3 +54,4 @@ Cells are blocks a second, and KB received for each, in one or two runs. Seeds 6
 The last two conditions cost nothing here. Without them a busy gateway on a fast line would have no defence against a holder that sends just fast enough not to be written off.
 
 With 5 of 24 peers losing 12% (`-lossy 5`), the line was only 50 to 60% full, before this change and after it. [The first release](auditor-parallelism.md#taking-turns) got 32 blocks a second there, and this got 17.
+With the transport never cutting its pace it got 24, so lossy holders that keep being chosen are the likelier cause.
