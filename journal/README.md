@@ -83,6 +83,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | --- | --- | --- |
 | [gateway-budget](gateway-budget.md) | Requests share one budget of cores and memory, the smallest first | |
 | [verdicts](verdicts.md) | A comparison names what it passes over, a timeout is an error, and keys are secret | |
+| [gateway-cpu](gateway-cpu.md) | A trace's roofline for a client; its own waste goes, and replay gets no compiler | |
+| [long-parts](long-parts.md) | A very long part's code comes by hash from all holders; a full line hedges less | |
 | [client-timing](client-timing.md) | Responses stream behind a hold-back of 1 MiB | |
 | [gateway-requests](gateway-requests.md) | Long bodies share a fixed room, and connections are bounded | that room, by [gateway-budget](gateway-budget.md) |
 

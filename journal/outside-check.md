@@ -425,7 +425,7 @@ The waits therefore say little. Every answer equalled the archive's, and no hone
 | With every peer dead, a batch of 100 was refused after 8.6 and 8.9 s, not within 8. By hand, at a load of 216, it took 7.6 to 7.9 s, and the release 7.6 to 7.8 | probably a starved process: it passed in the four other runs, two of them at a load under 40 |
 | In the first `half` run, 33 of 280 mistyped hashes outside partitions got `unavailable` after the whole timeout, and not `not_found`. All fell in its last 40 s, when the load passed 300. In `full` it was 1 of 440, and in `tight` none of 262 | probably the machine: none of 427 in the second `half` run, at a lower load |
 | In `backfill`, `tracewell receipts` did not list 2,175 blocks within the checker's minute, at a load of 365. On a small folder it takes the same CPU as the release's | probably the machine: it passed in the second `backfill` run |
-| In that second run, `trace --timeout 1s` took 2.008 s to refuse, where 2 are allowed. The client could reach only a liar that it had banned. The machine was calm, and the seven like it were under 0.1 s over their timeouts | **open**. One second exactly suggests [the wait for a table](#what-looping-the-short-mode-found) again; not traced |
+| In that second run, `trace --timeout 1s` took 2.008 s to refuse, where 2 are allowed. The client could reach only a liar that it had banned. The machine was calm, and the seven like it were under 0.1 s over their timeouts | One second exactly suggests [the wait for a table](#what-looping-the-short-mode-found) again. That wait now [ends at the deadline](client-timing.md#two-late-refusals) |
 
 In `tight`, 43 requests for stored blocks got `not_found` during a partition. All were for the newest blocks, 481 to 491, and came 9 s or more into it,
 so those were very likely stored on the far side after the split.
