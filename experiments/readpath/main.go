@@ -35,6 +35,7 @@ var (
 	dead    = flag.Float64("dead", 0.02, "the share of hosts that have left since the table was made")
 	hot     = flag.Float64("hot", 0, "the share of requests that are for one transaction")
 	sly     = flag.Bool("sly", false, "all liars are sly, so none is marked")
+	push    = flag.Bool("push", true, "clients enlist with peers, and send warrants")
 	mobile  = flag.Bool("mobile", false, "all clients are on mobile lines")
 )
 
@@ -162,8 +163,9 @@ func (u *user) trace(tx transaction) time.Duration {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), deadline)
 	defer cancel()
-	_, err := u.Get(ctx, fetch.Want{Key: tx.locator})
+	locator, err := u.Get(ctx, fetch.Want{Key: tx.locator, Onward: *push})
 	if err == nil {
+		u.Follow(locator, tx.index+2)
 		_, err = u.Get(ctx, fetch.Want{Key: item.BundleKey(tx.block), Parts: tx.index + 2, Guess: light.UsualPartSize})
 	}
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
@@ -113,10 +114,11 @@ func (n *network) start(self hint.Entry, key ed25519.PrivateKey, uplink int, beh
 	}
 	reads := serve.New(serve.Config{
 		Root: n.root, Log: n.log, View: serve.ViewOf(get), Table: n.table, Self: func() hint.Hint { return self.Hint }, Load: endpoint.Load,
+		Endpoint: endpoint, Indexer: bundle.Verifier{},
 		Fetcher: fetch.New(fetch.Config{Root: n.root, Endpoint: endpoint, Verifier: n.chain, Table: n.table, Log: n.log}),
 		Keeper:  pointer.NewKeeper(item.Sharding(n.root.ShardBits), n.root.Hosts),
 	})
-	mux.Handle(reads, wire.TypeRead)
+	mux.Handle(reads, wire.TypeRead, wire.TypePass)
 	mux.Handle(routing.NewMember(routing.MemberConfig{Table: n.table}), routing.Types...)
 	n.stops = append(n.stops, func() {
 		endpoint.Close()

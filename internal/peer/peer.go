@@ -156,9 +156,11 @@ func (p *Peer) run(cfg Config) {
 	})
 	p.desk = repairer.Desk()
 	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
+	indexer, _ := cfg.Verifier.(item.Indexer)
 	p.reads = serve.New(serve.Config{
 		Root: cfg.Root, Log: p.log, View: p.store.View, Outline: p.store.Outline,
 		Table: p.table, Fetcher: p.fetcher, Keeper: keeper, Self: p.member.Hint, Load: p.endpoint.Load,
+		Endpoint: p.endpoint, Indexer: indexer,
 	})
 	writes := admit.New(admit.Config{
 		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.desk,
@@ -168,7 +170,7 @@ func (p *Peer) run(cfg Config) {
 
 	mux := &wire.Mux{}
 	mux.Handle(p.member, routing.Types...)
-	mux.Handle(p.reads, wire.TypeRead)
+	mux.Handle(p.reads, wire.TypeRead, wire.TypePass)
 	vitals := census.NewReporter(p.log, p.store.Free)
 	mux.Handle(vitals, census.TypeVitals)
 	mux.Handle(keeper, pointer.Types...)

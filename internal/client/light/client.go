@@ -4,6 +4,7 @@ package light
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"sync"
 
@@ -23,6 +24,8 @@ type Config struct {
 	Root *history.Root
 	// Conn belongs to the client from then on.
 	Conn transport.Conn
+	// Key is the one by which peers know the client. Without one, it gets a new one.
+	Key ed25519.PrivateKey
 	// Observer, if not nil, is told what each request does.
 	Observer fetch.Observer
 }
@@ -40,7 +43,7 @@ type Client struct {
 
 // New returns a client that knows only the root file.
 func New(c Config) *Client {
-	endpoint := transport.New(c.Conn, transport.Config{})
+	endpoint := transport.New(c.Conn, transport.Config{Key: c.Key})
 	return &Client{
 		endpoint: endpoint,
 		fetcher:  fetch.New(fetch.Config{Root: c.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Observer: c.Observer}),
@@ -65,7 +68,7 @@ func (c *Client) RoutingSize() int {
 // Locate implements [query.Backend].
 func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position, error) {
 	defer c.keep()
-	result, err := c.fetcher.Get(ctx, fetch.Want{Key: item.LocatorKey(hash)})
+	result, err := c.fetcher.Get(ctx, fetch.Want{Key: item.LocatorKey(hash), Onward: true})
 	if errors.Is(err, fetch.ErrNotFound) && !errors.Is(err, context.Canceled) {
 		return query.Position{}, query.Refuse(query.NotFound,
 			"the peers do not know %v; a new transaction can be traced once 128 blocks have followed it", hash)
@@ -75,6 +78,8 @@ func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position
 	at, _ := bundle.Located(result.Check)
 	if at.WholeBlock {
 		at.Index = query.WholeBlock
+	} else {
+		c.fetcher.Follow(result, at.Index+2)
 	}
 	return query.Position{Block: at.Block, Index: at.Index}, nil
 }

@@ -3,6 +3,7 @@ package light
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -24,6 +25,7 @@ const (
 	checkpointFile = "checkpoint"
 	routesFile     = "routes"
 	codeFile       = "code"
+	keyFile        = "key"
 	// Bans are the union of the files with this prefix. A process writes all
 	// that it knows to a new one, and only then removes those that it has read,
 	// so processes need no lock to keep each other's bans.
@@ -52,21 +54,23 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	c := New(Config{Root: joining, Conn: conn})
 	if stateDir == "" {
 		cache, err := os.UserCacheDir()
 		if err != nil {
-			return c, nil //nolint:nilerr // A user without a home needs no state.
+			return New(Config{Root: joining, Conn: conn}), nil //nolint:nilerr // A user without a home needs no state.
 		}
 		stateDir = filepath.Join(cache, "tracewell")
 	}
 	// No ban for wrong data is taken to another network: the honest peers of one
 	// would look like liars to a client of the other. A ban for a false history
 	// proof is taken to another pin only once the two are shown to be of one history.
-	c.folder = &folder{
+	f := &folder{
 		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
 		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
 	}
+	f.loadKey()
+	c := New(Config{Root: joining, Conn: conn, Key: f.key})
+	c.folder = f
 	c.folder.load(c.fetcher)
 	c.folder.adoptBans(c.fetcher)
 	return c, nil
@@ -96,6 +100,7 @@ type folder struct {
 	own, pin, chain dir
 	codeSound       bool // as loaded
 	bootstrap       []string
+	key             ed25519.PrivateKey
 
 	mu          sync.Mutex // held while saving, and for the rest
 	bansVersion uint64     // as saved
@@ -145,8 +150,28 @@ func (f *folder) saveNews(from *fetch.Fetcher) {
 	t := from.Table()
 	if t.Version() != f.routes.version && (2*t.Len() > 3*f.routes.peers || time.Since(f.routes.at) > routesFresh) {
 		f.noteRoutes(t)
-		_ = f.own.write(routesFile, from.SaveRoutes())
+		_ = f.saveRoutes(from)
 	}
+}
+
+const (
+	keyVersion = 1
+	// After keyIdle no peer keeps a token for the key, so it would only let them recognise the client.
+	keyIdle = 12 * time.Hour
+)
+
+// loadKey takes the key under which peers keep the client's tokens, or else makes one.
+func (f *folder) loadKey() {
+	saved := f.own.read(keyFile)
+	if info, err := os.Stat(f.own.path(keyFile)); err == nil && time.Since(info.ModTime()) < keyIdle && len(saved) == 1+ed25519.SeedSize && saved[0] == keyVersion {
+		f.key = ed25519.NewKeyFromSeed(saved[1:])
+	} else {
+		_, f.key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails
+	}
+}
+
+func (f *folder) saveRoutes(from *fetch.Fetcher) error {
+	return cmp.Or(f.own.write(routesFile, from.SaveRoutes()), f.own.write(keyFile, append([]byte{keyVersion}, f.key.Seed()...)))
 }
 
 func (f *folder) noteRoutes(t *routing.Table) {
@@ -209,7 +234,7 @@ func (f *folder) save(from *fetch.Fetcher) error {
 	err := cmp.Or(
 		f.saveBans(from),
 		f.saveCheckpoint(from),
-		f.own.write(routesFile, from.SaveRoutes()),
+		f.saveRoutes(from),
 		f.saveCode(from),
 	)
 	if err != nil {

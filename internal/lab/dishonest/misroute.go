@@ -45,6 +45,9 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 			for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Members, &answer.Keepers} {
 				*list = a.around(point, len(*list))
 			}
+			if answer.Pusher != 0 {
+				answer.Pusher = a.around(uint64(answer.Pusher), 2)[a.intN(2)].ID
+			}
 			if len(answer.Shortlist) > 0 {
 				answer.Shortlist = under(answer.Shortlist, a.around(uint64(answer.Shortlist[0].ID), len(answer.Shortlist)))
 			}

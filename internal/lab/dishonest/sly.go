@@ -21,7 +21,7 @@ func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 		return a.slander(ctx, x)
 	case err != nil || read.Upkeep:
 		return x.resp.Body
-	case read.Onward && x.hasData() && a.intN(2) == 0: // a true locator makes its false hints welcome
+	case (read.Onward || read.Warrant != nil) && x.hasData() && a.intN(2) == 0: // a true locator makes its false hints welcome
 		return reworded(x.resp.Body, a.slant)
 	case read.Probe || read.Describe > 0 && !x.hasData():
 		return a.lure(read, x.resp.Body)
@@ -55,6 +55,9 @@ func (a *Actor) lure(read wire.Read, truth []byte) []byte {
 // slant makes an answer's offer the best that it can be, and has its hints name accomplices.
 func (a *Actor) slant(answer *wire.Answer) {
 	boast(answer)
+	if named := a.accomplicesNear(uint64(answer.Pusher), 1); answer.Pusher != 0 && len(named) > 0 {
+		answer.Pusher = named[0].ID
+	}
 	for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Members, &answer.Keepers} {
 		*list = a.inPlaceOf(*list)
 	}

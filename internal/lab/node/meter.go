@@ -38,11 +38,14 @@ func (m *meter) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 	return ok
 }
 
-// wrap counts the reads by which other peers fill their caches for clients.
+// wrap counts the warrants that other peers pass on, and the reads by which they fill their caches for clients.
 // The replies are sealed, so at the socket they count as upkeep too.
 func (m *meter) wrap(h transport.Handler) transport.Handler {
 	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := h.Serve(ctx, req)
+		if len(req.Body) > 0 && wire.Type(req.Body[0]) == wire.TypePass {
+			m.relayed.Add(uint64(len(req.Body) + netsim.HeaderBytes + transport.MaxDatagram - transport.MaxRequest))
+		}
 		if len(resp.Body) > 0 && wire.Type(req.Body[0]) == wire.TypeRead && !plan.IsClient(req.From) {
 			if read, err := wire.DecodeRead(req.Body); err == nil && read.ForCache {
 				m.relays.Add(1)

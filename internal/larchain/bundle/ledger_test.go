@@ -111,3 +111,21 @@ func TestLocatorsCanBeMadeFromAHead(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeadTellsThePartsThatALocatorNeeds(t *testing.T) {
+	blocks, build := ledgerBlocks(t, ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, 3)
+	for _, of := range blocks {
+		for _, b := range blocks {
+			head := build(b).Parts[0].Data
+			for i, tx := range of.Transactions {
+				want := 0
+				if of.Header.Number == b.Header.Number {
+					want = i + 2
+				}
+				if got := (bundle.Verifier{}).PartsFor(item.LocatorKey(tx.Hash()), b.Header.Number, head); got != want {
+					t.Errorf("transaction %d of block %d needs %d parts of block %d", i, of.Header.Number, got, b.Header.Number)
+				}
+			}
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -75,4 +76,18 @@ func openLocator(hash larchain.Hash, header history.Proven, data []byte) (item.C
 		return nil, errors.New("the path does not fit the index")
 	}
 	return locatorCheck{Location{Block: header.Number(), Index: index}}, checkSummary(summary, header)
+}
+
+// PartsFor implements [item.Indexer].
+func (Verifier) PartsFor(locator item.Key, block uint64, head []byte) int {
+	r := codec.NewReader(head)
+	txs := readSummary(r, block).TxCount
+	r.Hash()
+	for range min(block, 1) + 1 { // its header and its parent's
+		larchain.ReadHeader(r)
+	}
+	if i := slices.Index(readHashes(r, txs), larchain.Hash(locator.Name)); i >= 0 && r.Err() == nil {
+		return i + 2
+	}
+	return 0
 }

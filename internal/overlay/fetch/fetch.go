@@ -56,6 +56,7 @@ type Fetcher struct {
 	blobs      *BlobCache
 	experience *experience
 	bans       *bans
+	enlistment enlistment
 	sharers    atomic.Int32 // searches for bundles, which share the line
 	puller     *Puller
 
@@ -66,6 +67,7 @@ type Fetcher struct {
 	lateAt time.Time
 	strain plan.Strain
 	onward *recent.Map[item.Key, []hint.Entry]
+	leads  *recent.Map[lead, *warrant]
 }
 
 // onwardKept is more locators than are ever waiting for their bundles to be asked for.
@@ -78,6 +80,7 @@ func New(cfg Config) *Fetcher {
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
 	f.onward = recent.New[item.Key, []hint.Entry](onwardKept)
+	f.leads = recent.New[lead, *warrant](bulkFetches)
 	f.puller = NewPuller(cfg.Log, cfg.Verifier, f.blobs)
 	if cfg.Table == nil {
 		f.table = routing.NewTable(0, cfg.Root.Hosts)
@@ -124,6 +127,8 @@ type Want struct {
 	Key item.Key
 	// Parts is how many, the head included. Zero, or more than there are, means all.
 	Parts int
+	// Onward marks a locator whose block will be wanted next: see [Fetcher.Follow].
+	Onward bool
 	// Upkeep marks a read that serves no client: see wire.Read.
 	Upkeep bool
 	// ForCache marks a read that fills a cache: see wire.Read. It gives up once
@@ -158,6 +163,8 @@ type Result struct {
 	Parts []item.Part
 	// From sent the head.
 	From transport.Contact
+
+	warrant *warrant
 }
 
 // queueLife is how long one search's queue is expected of the next. Overload seldom passes sooner.

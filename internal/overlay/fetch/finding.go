@@ -46,6 +46,7 @@ type finding struct {
 	met          acquaintances
 	barred       []transport.Contact                // passed over as liars, and not yet given an appeal
 	onward       map[transport.Contact][]hint.Entry // what each holder of a locator says of its block
+	pushers      map[transport.Contact]transport.ID // and to whom it has passed the warrant
 }
 
 // acquaintances are the peers that a search has come across.
@@ -242,6 +243,12 @@ func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
 			n.onward = map[transport.Contact][]hint.Entry{}
 		}
 		n.onward[from] = shortlist
+	}
+	if a.Pusher != 0 {
+		if n.pushers == nil {
+			n.pushers = map[transport.Contact]transport.ID{}
+		}
+		n.pushers[from] = a.Pusher
 	}
 	n.met.named = append(n.met.named, routing.Contacts(shortlist)...)
 	return out

@@ -39,6 +39,7 @@ type run struct {
 	planner *plan.Planner
 	finding *finding
 	have    []item.Blob
+	warrant *warrant // may be nil
 	start   time.Time
 	timing  Timing
 
@@ -81,6 +82,18 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	}
 	r.finding = f.find(want.Key)
 	r.planner = plan.New(r.finding.goal(want, r.end, r.exists()), rand.Uint64())
+	if r.warrant = r.takeWarrant(); r.warrant != nil {
+		r.planner.Pushed(r.warrant.pusher)
+	} else if want.Onward {
+		if place, ok := f.pushable(); ok {
+			r.warrant = r.newWarrant(place)
+			r.events <- func() error { // after the first asks
+				r.step()
+				f.enlist(place)
+				return nil
+			}
+		}
+	}
 	err := r.loop()
 	cancel()
 	for id := range r.calls {
@@ -93,6 +106,9 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	f.cfg.Observer.Fetched(ctx, want.Key, r.timing, err)
 	if err != nil {
 		return Result{}, err
+	}
+	if want.Onward && r.warrant != nil {
+		r.result.warrant, r.warrant.pusher = r.warrant, r.finding.pushers[r.result.From]
 	}
 	var blobs []item.Blob
 	for _, p := range r.result.Parts {
@@ -211,6 +227,12 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	}
 	if in.q.Way || in.q.Onward {
 		ask.Expect += expectWay
+	}
+	switch t := r.warrant; {
+	case c.Pushed:
+		in.have, in.q, ask.Warrant = t.have, t.read.Bundle(r.want.Key.Block(), r.end), t.read.Warrant
+	case t != nil && r.want.Onward && r.timing.Asked < leastWidth && !c.Way:
+		in.q.Have, in.q.Warrant, in.q.Place = t.read.Have, t.read.Warrant, t.read.Place
 	}
 	ask.Body = in.q.Encode()
 	if in.stream, err = r.f.open(r.ctx, c.To, ask); err != nil {

@@ -22,7 +22,7 @@ import (
 // The versions of the formats. Bans of version 1 have no keys, and those of 2 an address for each. Both still load.
 const (
 	bansVersion   = 3
-	routesVersion = 2
+	routesVersion = 3
 	blobsVersion  = 1
 )
 
@@ -149,7 +149,7 @@ func (f *Fetcher) SaveRoutes() []byte {
 		b = appendTime(b, at)
 	}
 	f.directory.mu.Unlock()
-	b = codec.AppendBytes(b, f.cfg.Endpoint.Tokens())
+	b = f.enlistment.append(codec.AppendBytes(b, f.cfg.Endpoint.Tokens()))
 	f.experience.mu.Lock()
 	defer f.experience.mu.Unlock()
 	for _, t := range f.experience.timed {
@@ -170,6 +170,7 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 	}
 	f.directory.mu.Unlock()
 	tokens := r.Bytes()
+	f.enlistment.load(r)
 	for r.Len() > 0 {
 		if e, rtt := wire.ReadEntries(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(e) == 1 {
 			f.experience.time(timing{e[0].Contact, time.Duration(rtt) * time.Microsecond, e[0].Place, e[0].Settled})

@@ -165,7 +165,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)
 	member := routing.NewMember(routing.MemberConfig{Table: table})
-	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: member.Hint, Load: p.ep.Load})
+	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: member.Hint, Load: p.ep.Load, Endpoint: p.ep, Indexer: listVerifier{}})
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := member.Serve(ctx, req)
 		if _, err := wire.DecodeSlice(req.Body); err == nil && p.invents.Load() && resp.Body != nil {
@@ -186,7 +186,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 			resp.Body = twist(ctx, q, resp.Body)
 		}
 		return resp
-	}), wire.TypeRead)
+	}), wire.TypeRead, wire.TypePass)
 	mux.Handle(transport.HandlerFunc(p.serveBlobs), wire.TypeBlobs)
 	w.t.Cleanup(func() {
 		p.ep.Close()

@@ -15,7 +15,14 @@ const echoDelay = 10 * time.Millisecond
 
 func (s *Stream) begin(now time.Time) {
 	s.began, s.asked, s.heard, s.backoff = now, now, now, s.patience()
-	s.plan(now)
+	if s.ask.Warrant != nil { // its reply tells no round trip, and its first window is not the caller's to choose
+		s.asked, s.began, s.request.window = time.Time{}, time.Time{}, maxFirstWindow
+	}
+	if s.ask.enlists {
+		s.request = askPacket{caller: s.e.exchange.public, class: Client}
+	} else {
+		s.plan(now)
+	}
 	s.sendAsk(now)
 	s.alarm, s.timer = now.Add(s.backoff), time.AfterFunc(s.backoff, s.expire)
 }
@@ -78,6 +85,9 @@ func (s *Stream) retry(p retryPacket, now time.Time) {
 	switch {
 	case !s.accepts(p.key, p.key.ID()):
 		s.end(ErrWrongPeer)
+		return
+	case s.ask.enlists:
+		s.enlist(p.token, now)
 		return
 	case !s.short() || s.retries == maxRetries || p.token == s.request.token && p.size <= s.size:
 		return // it may answer a repeat of the earlier ask

@@ -35,6 +35,8 @@ type Ask struct {
 	// 229 KB, and is booked on the downlink. A caller with no token pays for it by sending a third as much.
 	// The rest of a longer reply follows a round trip later, or at once with a token.
 	Expect int
+	// Warrant, if not nil, makes this the call that the peer may have begun already. Body must be the request that it stands for.
+	Warrant *Warrant
 	// Limit is the longest reply that the caller will take, to the next whole
 	// piece. Zero means MaxReply.
 	Limit int
@@ -48,6 +50,8 @@ type Ask struct {
 	// that calls can share a budget. It is called from any goroutine, and must not block.
 	// Such a call costs little to keep open, so it waits twice as long for a late reply.
 	Repeat func() bool
+
+	enlists bool
 }
 
 // A Reply is a whole answer, and who gave it.
@@ -95,6 +99,9 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 		digest: sha256.Sum256(ask.Body),
 		latest: noPiece,
 		ready:  make(chan struct{}, 1),
+	}
+	if ask.Warrant != nil {
+		s.id = callID(ask.Warrant.Call)
 	}
 	s.booking = booking{stream: s, class: ask.Class, since: now}
 	s.mu.Lock()

@@ -46,7 +46,7 @@ type Config struct {
 	DownloadLimit int
 	// MaxTransfers caps the requests that are being answered at once. Zero means 256.
 	MaxTransfers int
-	// Sessions is how many others' tokens an endpoint keeps, at least, and their keys if it has a handler. Zero means 1,024.
+	// Sessions is how many others' tokens an endpoint keeps, at least, and their keys if it has a handler. Zero means 1,024, or 4,096 without a handler.
 	Sessions int
 	// OnSend, if not nil, is told where each datagram or train goes. It must not block.
 	OnSend func(to netip.Addr)
@@ -64,6 +64,7 @@ type Endpoint struct {
 	conn     Conn
 	waited   func() time.Duration // as [Stamped] has it, for the goroutine that receives
 	public   PublicKey
+	private  ed25519.PrivateKey
 	exchange *exchange
 	upload   *rate.Limiter    // nil without a cap
 	server   *server          // nil without a handler
@@ -90,13 +91,14 @@ func New(conn Conn, cfg Config) *Endpoint {
 	if cfg.Key == nil {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails
 	}
-	sessions, secrets := clientSessions, 1 // a caller's sessions hold all that it needs
+	sessions, secrets, tokens := clientSessions, 1, max(cfg.Sessions, clientTokens) // a caller's sessions hold all that it needs
 	if cfg.Handler != nil {
 		sessions = max(cfg.Sessions, peerSessions)
-		secrets = sessions
+		secrets, tokens = sessions, sessions
 	}
 	e := &Endpoint{
 		conn:     conn,
+		private:  cfg.Key,
 		waited:   waitedAt(conn),
 		onSend:   cfg.OnSend,
 		public:   PublicKey(cfg.Key.Public().(ed25519.PublicKey)),
@@ -105,7 +107,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 		line:     newDownlink(cfg.DownloadLimit, readBuffer(conn)),
 		streams:  map[callID]*Stream{},
 		sessions: recent.New[netip.AddrPort, session](sessions),
-		tokens:   recent.New[packedAddr, heldToken](max(cfg.Sessions, peerSessions)),
+		tokens:   recent.New[packedAddr, heldToken](tokens),
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	if cfg.Handler != nil {
@@ -125,6 +127,9 @@ func newLimiter(bytesPerSecond int) *rate.Limiter {
 
 // ID returns the endpoint's identity.
 func (e *Endpoint) ID() ID { return e.public.ID() }
+
+// Key returns the endpoint's public key.
+func (e *Endpoint) Key() PublicKey { return e.public }
 
 // Stats returns the traffic so far.
 func (e *Endpoint) Stats() Stats {

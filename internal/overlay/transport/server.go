@@ -51,6 +51,7 @@ type server struct {
 	mu        sync.Mutex // guards what follows, and every call and transfer
 	calls     map[transferID]*call
 	validator validator
+	regulars  regulars
 	// past has the latest calls of which more asks may be on their way, and whether each is over for its caller.
 	past              *recent.Map[transferID, bool]
 	handling, replies pool // of places
@@ -66,6 +67,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		handler:   cfg.Handler,
 		calls:     map[transferID]*call{},
 		validator: newValidator(cfg.Key),
+		regulars:  newRegulars(),
 		past:      recent.New[transferID, bool](defaultMaxTransfers),
 		handling:  newPool(places),
 		replies:   newPool(places),
@@ -109,6 +111,8 @@ func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id
 // ask queues a new request, or turns it away before it has cost anything.
 func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []byte {
 	switch over, seen := s.past.Get(id); {
+	case ask.enlists() && ask.flags&flagPadding == 0:
+		return s.retry(&call{id: id}, 0, now)
 	case seen && ask.flags&flagPadding != 0:
 		return nil
 	case over:
@@ -118,6 +122,12 @@ func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []by
 	}
 	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now.Add(-s.e.waited()), credit: amplification * size}
 	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
+	if c.asker.proved && ask.class == Client {
+		s.regulars.keep(id.from, ask)
+	}
+	if ask.enlists() {
+		return nil
+	}
 	switch c.rank = s.queueRank(&c); {
 	case s.sheds(&c, now):
 		return s.busy(id)
@@ -195,7 +205,7 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 	now := time.Now()
 	s.mu.Lock()
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, c.ask.caller == [32]byte{}: // it was only told
 	case resp.NeedProof && !req.Proved, c.crowded && c.proof == unproved && resp.Rest == nil:
 		packets = s.retry(c, 0, now)
 	case seal == nil:

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -11,6 +12,9 @@ import (
 
 // An endpoint remembers the keys of at least so many others: more if it also answers calls.
 const clientSessions, peerSessions = 256, 1024
+
+// clientTokens has room for the fast peers of the largest region, in the network that Tracewell is made for.
+const clientTokens = 4096
 
 // A session is what a caller remembers of the peer that last answered from an address.
 type session struct {
@@ -54,8 +58,28 @@ func (e *Endpoint) remember(addr netip.AddrPort, s session, t token, now time.Ti
 		s.rtt = old.rtt // another call has measured it meanwhile
 	}
 	if e.sessions.Put(addr, s); t != 0 {
-		e.tokens.Put(pack(addr), heldToken{[8]byte(binary.BigEndian.AppendUint64(nil, uint64(t))), stampOf(now)})
+		e.tokens.Put(pack(addr), hold(t, now))
 	}
+}
+
+func hold(t token, now time.Time) heldToken {
+	return heldToken{[8]byte(binary.BigEndian.AppendUint64(nil, uint64(t))), stampOf(now)}
+}
+
+func (e *Endpoint) keepToken(addr netip.AddrPort, t token, now time.Time) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.tokens.Put(pack(addr), hold(t, now))
+}
+
+// TokenAge returns how long ago the token for addr came. Without a good one, that is longer than any lasts.
+func (e *Endpoint) TokenAge(addr netip.AddrPort) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if held, ok := e.tokens.Get(pack(addr)); ok && held.got >= e.refused {
+		return held.got.age(time.Now())
+	}
+	return 2 * tokenLife
 }
 
 // HasToken reports whether a call to addr would get its first flight without paying for it.
@@ -87,9 +111,14 @@ func (e *Endpoint) judgeTokens(trusted, taken bool, now time.Time) {
 	}
 }
 
-const tokensVersion = 1
+const tokensVersion = 2
 
-// Tokens returns the endpoint's tokens, at 30 bytes each, for [Endpoint.AddTokens]. They
+// A packed IPv4 address is saved from ipv4Start on.
+const ipv4Start = 12
+
+var ipv4Prefix = pack(netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+
+// Tokens returns the endpoint's tokens, at 19 bytes each on IPv4, for [Endpoint.AddTokens]. They
 // are good for hours, for any endpoint at the same IP address. Keep them from other users.
 func (e *Endpoint) Tokens() []byte {
 	e.mu.Lock()
@@ -97,7 +126,8 @@ func (e *Endpoint) Tokens() []byte {
 	saved, now := []byte{tokensVersion}, time.Now()
 	for addr, held := range e.tokens.All {
 		if held.current(now) && held.got >= e.refused {
-			saved = binary.BigEndian.AppendUint32(append(append(saved, addr[:]...), held.value[:]...), uint32(held.got))
+			saved = codec.AppendBytes(saved, bytes.TrimPrefix(addr[:], ipv4Prefix[:ipv4Start]))
+			saved = binary.BigEndian.AppendUint32(append(saved, held.value[:]...), uint32(held.got))
 		}
 	}
 	return saved
@@ -113,9 +143,13 @@ func (e *Endpoint) AddTokens(saved []byte) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for r.Len() > 0 && r.Err() == nil {
-		var addr packedAddr
+		addr, end := ipv4Prefix, r.Bytes()
 		var held heldToken
-		r.Fill(addr[:])
+		if len(end) != len(addr) && len(end) != len(addr)-ipv4Start {
+			r.Fail("no address")
+			break
+		}
+		copy(addr[len(addr)-len(end):], end)
 		r.Fill(held.value[:])
 		held.got = stamp(r.Uint32())
 		if old, _ := e.tokens.Get(addr); r.Err() == nil && held.got > old.got {

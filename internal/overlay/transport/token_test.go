@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -151,11 +152,17 @@ func TestAPinnedKeyIsTheOnlyOneTaken(t *testing.T) {
 }
 
 func FuzzSavedTokens(f *testing.F) {
-	f.Add(append([]byte{1}, content(60)...))
-	f.Add([]byte{2})
+	f.Add(slices.Concat([]byte{2, 6}, content(18), []byte{18}, content(30)))
+	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, saved []byte) {
 		e := start(t, netsim.New(netsim.LAN(), 1), clientAddr, transport.Config{}, nil)
-		if err := e.AddTokens(saved); (err == nil) != (len(saved)%30 == 1 && saved[0] == 1) {
+		rest, sound := bytes.CutPrefix(saved, []byte{2})
+		for sound && len(rest) > 0 {
+			size := 1 + int(rest[0]) + 12
+			sound = (rest[0] == 6 || rest[0] == 18) && size <= len(rest)
+			rest = rest[min(size, len(rest)):]
+		}
+		if err := e.AddTokens(saved); (err == nil) != sound {
 			t.Errorf("%d bytes: error %v", len(saved), err)
 		}
 		if err := e.AddTokens(e.Tokens()); err != nil {

@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"io"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -49,6 +50,8 @@ type Answer struct {
 	Place hint.Place
 	// Members and Keepers are whom to ask before the item is called absent, if the read asked the way.
 	Members, Keepers []transport.Contact
+	// Pusher, unless it is zero, is the peer to which the read's warrant has been passed.
+	Pusher transport.ID
 }
 
 // An answer's first byte has a bit for each field that follows.
@@ -56,6 +59,7 @@ const (
 	hasOffer = 1 << iota
 	hasShortlist
 	hasFirstList
+	hasPusher = hasFirstList << 3
 )
 
 func (a *Answer) lists() []*[]transport.Contact {
@@ -79,6 +83,10 @@ func (a Answer) Encode() []byte {
 			b = AppendContacts(b, (*list)[:min(len(*list), MaxListed)])
 		}
 	}
+	if a.Pusher != 0 {
+		b[0] |= hasPusher
+		b = binary.BigEndian.AppendUint64(b, uint64(a.Pusher))
+	}
 	return codec.AppendBytes([]byte{byte(a.Status)}, b)
 }
 
@@ -98,7 +106,7 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 		r.Fail("unknown status")
 	}
 	lists := a.lists()
-	bits := r.Int(hasFirstList<<len(lists) - 1)
+	bits := r.Int(2*hasPusher - 1)
 	if bits&hasOffer != 0 {
 		a.Offer = readOffer(r)
 	}
@@ -110,6 +118,11 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 			if *list = ReadContacts(r, nil); len(*list) == 0 || len(*list) > MaxListed {
 				r.Fail("an empty or overlong list of peers")
 			}
+		}
+	}
+	if bits&hasPusher != 0 {
+		if a.Pusher = transport.ID(r.Uint64()); a.Pusher == 0 {
+			r.Fail("no pusher")
 		}
 	}
 	return a, r.Finish()

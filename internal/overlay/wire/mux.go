@@ -19,6 +19,7 @@ const (
 	TypeSlice   Type = 0x03
 	TypeRead    Type = 0x04
 	TypeBlobs   Type = 0x05
+	TypePass    Type = 0x06
 )
 
 // A Mux is a handler that routes requests by their first byte, which it leaves

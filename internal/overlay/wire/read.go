@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -66,17 +68,20 @@ type Read struct {
 	Named bool
 	// Have names blobs that need not be sent.
 	Have []ShortHash
+	// Warrant, if not nil, has the holder of a locator pass the read on to a holder of its block near Place.
+	Warrant *transport.Warrant
+	Place   hint.Place
 }
 
 // flags lists the fields that are sent as bits, lowest first.
-func (q *Read) flags() []*bool {
-	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward, &q.Named}
+func (q *Read) flags(warrant *bool) []*bool {
+	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward, &q.Named, warrant}
 }
 
 // Encode returns the request.
 func (q Read) Encode() []byte {
 	b := append(make([]byte, 0, 56+4*len(q.Have)), byte(TypeRead), 0)
-	for bit, set := range q.flags() {
+	for bit, set := range q.flags(new(q.Warrant != nil)) {
 		if *set {
 			b[1] |= 1 << bit
 		}
@@ -88,13 +93,17 @@ func (q Read) Encode() []byte {
 	for _, h := range q.Have {
 		b = binary.BigEndian.AppendUint32(b, uint32(h))
 	}
+	if q.Warrant != nil {
+		b = appendWarrant(b, q.Warrant, q.Place)
+	}
 	return b
 }
 
 // DecodeRead reads a request.
 func DecodeRead(body []byte) (q Read, err error) {
-	r, flags := OpenRequest(body, TypeRead), q.flags()
-	bits := r.Int(1<<len(flags) - 1)
+	var warrant bool
+	r, flags := OpenRequest(body, TypeRead), q.flags(&warrant)
+	bits := r.Byte()
 	for bit, set := range flags {
 		*set = bits&(1<<bit) != 0
 	}
@@ -106,6 +115,11 @@ func DecodeRead(body []byte) (q Read, err error) {
 	count := r.Int(MaxHave)
 	for q.Have = slices.Grow(q.Have, count); len(q.Have) < count; {
 		q.Have = append(q.Have, ShortHash(r.Uint32()))
+	}
+	if warrant {
+		if q.Warrant, q.Place = readWarrant(r); q.Key.Kind != item.Locator || count > MaxPassedHave {
+			r.Fail("a warrant for no locator, or with too many blobs")
+		}
 	}
 	return q, r.Finish()
 }

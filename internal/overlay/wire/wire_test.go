@@ -174,11 +174,20 @@ func TestStubsDoNotGrowThroughABatch(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
+	withWarrant := wire.Read{Key: item.LocatorKey([32]byte{1}), To: 1, Have: make([]wire.ShortHash, wire.MaxPassedHave), Warrant: &transport.Warrant{Call: 1}}
+	pass := wire.Pass{Client: contacts[0].Addr, Block: 1 << 40, Read: withWarrant}.Encode()
+	if _, err := wire.DecodePass(pass); err != nil || len(pass)+8 > transport.MaxRequest {
+		f.Errorf("the longest pass has %d bytes (%v)", len(pass), err)
+	}
+	f.Add(pass)
+	f.Add(withWarrant.Encode())
+	f.Add(wire.Answer{Pusher: 1}.Encode())
 	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.DialBack{Addr: contacts[0].Addr}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, wire.DecodeRead, b)
+		roundTrip(t, wire.DecodePass, b)
 		roundTrip(t, decodeAnswer, b)
 		roundTrip(t, wire.DecodePing, b)
 		roundTrip(t, wire.DecodePong, b)

@@ -37,6 +37,9 @@ type Config struct {
 	Table   *routing.Table
 	Fetcher *fetch.Fetcher
 	Keeper  *pointer.Keeper
+	// Without an Endpoint and an Indexer, the peer passes on and redeems no warrants.
+	Endpoint *transport.Endpoint
+	Indexer  item.Indexer
 	// Self returns the peer's own hint.
 	Self func() hint.Hint
 	// Load is the endpoint's method of that name.
@@ -59,7 +62,7 @@ const (
 	parallelReads = 3
 )
 
-// A Server is the handler for wire.TypeRead. It is safe for concurrent use.
+// A Server is the handler for wire.TypeRead and wire.TypePass. It is safe for concurrent use.
 type Server struct {
 	cfg      Config
 	sharding item.Sharding
@@ -96,6 +99,12 @@ func (s *Server) Loaded() bool {
 
 // Serve implements [transport.Handler].
 func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Response {
+	if len(req.Body) > 0 && wire.Type(req.Body[0]) == wire.TypePass {
+		if p, err := wire.DecodePass(req.Body); err == nil {
+			s.push(p)
+		}
+		return transport.Response{}
+	}
 	q, err := wire.DecodeRead(req.Body)
 	if err != nil {
 		return transport.Response{}
@@ -143,6 +152,9 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 			resp.Body = a.Encode()
 		} else if err == nil {
 			size := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
+			if a.Status == wire.StatusParts {
+				a.Pusher = s.pass(q, req, rec.Block)
+			}
 			resp = s.reply(q, req, a, proof, rec, size, from)
 		}
 	})

@@ -93,6 +93,9 @@ func (p *Planner) outlook(c *call) outlook {
 	o := outlook{speed: p.speed(q), total: cmp.Or(f.Total, p.size(q, c.Parts)), received: f.Received}
 	if f.Received == 0 {
 		o.delay = max(c.sent.Add(max(p.rtt(q), c.ahead)).Sub(p.now), 0)
+		if c.Pushed {
+			o.delay = max(o.delay-p.rtt(q)/2, 0)
+		}
 		return o
 	}
 	flowing, pulled := p.now.Sub(f.First), p.now.Sub(f.First)-p.rtt(q)

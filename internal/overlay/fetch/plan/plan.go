@@ -102,6 +102,8 @@ type Call struct {
 	Parts Span
 	// Expect is how many bytes of parts should come in the first round trip.
 	Expect int
+	// Pushed is set if the peer may have begun this call already.
+	Pushed bool
 	// Way asks for the peer's own shortlist and region too.
 	Way bool
 }
@@ -214,6 +216,7 @@ type Planner struct {
 	peers  []*peer // in the order of learning
 	calls  []*call // the open ones
 	lastID CallID
+	pusher *peer // until it is asked
 
 	search   search
 	silence  silence
@@ -248,6 +251,11 @@ func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.out = Actions{Wake: now.Add(never)}
 	p.trim()
 	p.judgeSilence()
+	if p.pusher != nil {
+		c := p.probe(p.pusher)
+		c.Mode, c.Parts, c.Pushed, p.pusher = Eager, Span{0, parts.End()}, true, nil
+		c.wanted = c.Parts
+	}
 	if !p.schedule() {
 		if p.out.Swamped = p.swamped(); !p.out.Swamped && p.ask() {
 			p.schedule()
@@ -264,6 +272,16 @@ func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.out.Absent = p.absent()
 	p.out.RepeatEvery = p.repeatEvery()
 	return p.out
+}
+
+// Pushed says, before the first step, that a peer has been passed a request for all the parts. That is
+// another peer's word, so it counts only for a likely holder that knows the asker and is not in doubt.
+func (p *Planner) Pushed(by transport.ID) {
+	for _, q := range p.peers {
+		if q.ID == by && q.likely && q.Proved && !q.Doubtful && q.RTT <= p.peers[0].RTT*3/2+margin {
+			p.pusher = q
+		}
+	}
 }
 
 // wake asks for a step at some time, unless that has come.

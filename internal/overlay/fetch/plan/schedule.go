@@ -253,7 +253,7 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 	if c.spare = at == c.wanted.From; !c.spare {
 		c.wanted.To = at
 	}
-	if c.unsent {
+	if c.unsent && !c.Pushed {
 		c.Parts = c.wanted
 	}
 	return true

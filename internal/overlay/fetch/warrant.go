@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Under pushRTT a push gains too little, and may come before its client is ready for it.
+const pushRTT = 10 * time.Millisecond
+
+// A warrant lets the holder of a locator pass the request on, so that a holder of
+// the block sends it without being asked. That saves half a round trip, and the padding.
+type warrant struct {
+	read   wire.Read // of the locator
+	have   []item.Blob
+	pusher transport.ID // as the locator's holder says
+}
+
+// A lead is the read that a warrant was passed on for.
+type lead struct {
+	key   item.Key
+	parts int
+}
+
+// pushable returns the client's place, and whether pushes would help it now. They
+// do not take turns on its line, and in an overload they may be work for nobody.
+func (f *Fetcher) pushable() (hint.Place, bool) {
+	if f.directory == nil || !f.directory.complete() {
+		return hint.Place{}, false
+	}
+	place, sure := f.experience.where()
+	line := f.line()
+	return place, sure && place.RTT(place) >= pushRTT && line.Load == plan.Normal && line.Sharers <= bulkFetches/2
+}
+
+// newWarrant returns one for the run's locator, or nil.
+func (r *run) newWarrant(place hint.Place) *warrant {
+	if !r.f.enlistment.useful() {
+		return nil
+	}
+	t := &warrant{have: r.f.blobs.Best(wire.MaxPassedHave)}
+	t.read = r.request(0, 1, t.have)
+	t.read.Warrant, t.read.Place = r.f.cfg.Endpoint.Warrant(t.read.Terms()), place
+	return t
+}
+
+// Follow says that a locator, which was wanted with [Want.Onward], needs so many parts of its block.
+// The next Get of just those takes them from the peer that may be sending them already.
+func (f *Fetcher) Follow(locator Result, parts int) {
+	if t := locator.warrant; t != nil && t.pusher != 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.leads.Put(lead{item.BundleKey(locator.Header.Number()), parts}, t)
+	}
+}
+
+// takeWarrant returns the one that was passed on for the run's bundle, or nil.
+func (r *run) takeWarrant() *warrant {
+	r.f.mu.Lock()
+	defer r.f.mu.Unlock()
+	l := lead{r.want.Key, r.end}
+	t, _ := r.f.leads.Get(l)
+	if r.f.leads.Delete(l); t == nil || t.read.Known != r.anchor.Size() {
+		return nil
+	}
+	return t
+}

@@ -1,0 +1,217 @@
+package fetch_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	oneWay = 40 * time.Millisecond
+	// passedParts of a block of the toy chain are what its locator needs.
+	passedParts = 20
+)
+
+func (listVerifier) PartsFor(locator item.Key, _ uint64, head []byte) int {
+	if locator != item.LocatorKey(sha256.Sum256(head)) {
+		return 0
+	}
+	return passedParts
+}
+
+// newPassingWorld has fast peers at one site, and two blocks with their locators.
+func newPassingWorld(t *testing.T) *world {
+	w := newWorld(t, delayed(oneWay), 40, listItem(0, 4000, someBlobs(30)...), listItem(1, 4000, someBlobs(30)...))
+	near := hint.From([hint.Size]byte{3: byte(oneWay / time.Millisecond)})
+	near.Settled, near.Uplink = true, hint.SpeedOf(100_000_000/8)
+	for _, p := range w.peers {
+		for _, other := range w.peers {
+			p.table.SetHint(other.Contact, near)
+		}
+	}
+	for block := range uint64(2) {
+		holder := w.place(block, w.ranked(block)[:8])[0]
+		locator := *holder.held[item.BundleKey(block)]
+		locator.Key, locator.Parts = w.locator(block), locator.Parts[:1]
+		for _, p := range w.rankedFor(locator.Key)[:8] {
+			p.held[locator.Key] = &locator
+		}
+	}
+	return w
+}
+
+func (w *world) locator(block uint64) item.Key {
+	return item.LocatorKey(sha256.Sum256(w.items[block].Parts[0].Data))
+}
+
+// A tracer is a client behind a router, which can be started anew with its key and routes.
+type tracer struct {
+	*client
+	w    *world
+	conn *netsim.Conn
+	key  ed25519.PrivateKey
+	port uint16
+}
+
+func (w *world) tracer() *tracer {
+	c := &tracer{w: w, key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))}
+	c.restart()
+	w.t.Cleanup(c.stop)
+	return c
+}
+
+func (c *tracer) stop() {
+	c.Close()
+	c.ep.Close()
+}
+
+func (c *tracer) addr() netip.AddrPort {
+	return netip.AddrPortFrom(netip.MustParseAddr("127.3.0.1"), c.port)
+}
+
+func (c *tracer) restart() {
+	var routes []byte
+	if c.client != nil {
+		c.stop()
+		routes = c.SaveRoutes()
+	}
+	c.port++
+	c.conn = c.w.listen(c.addr(), netsim.Client).(*netsim.Conn)
+	c.conn.BehindRouter()
+	c.client = &client{ep: transport.New(c.conn, transport.Config{Key: c.key})}
+	c.Fetcher = fetch.New(fetch.Config{Root: c.w.root, Endpoint: c.ep, Verifier: listVerifier{}})
+	if err := c.LoadRoutes(routes); err != nil && routes != nil {
+		c.w.t.Fatal(err)
+	}
+}
+
+// trace returns how long a block took, by its hash.
+func (c *tracer) trace(block uint64) time.Duration {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	locator, err := c.Get(ctx, fetch.Want{Key: c.w.locator(block), Parts: 1, Onward: true})
+	if err != nil {
+		c.w.t.Fatal(err)
+	}
+	c.Follow(locator, passedParts)
+	c.w.mustGet(c.client, block, passedParts)
+	return time.Since(start)
+}
+
+// age makes enough traces to enlist with every peer.
+func (c *tracer) age() {
+	for range 30 {
+		c.trace(0)
+		time.Sleep(20 * time.Second)
+	}
+}
+
+func TestAClientThatGoesOnTracesInThreeLegs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newPassingWorld(t).tracer()
+		c.trace(0)
+		time.Sleep(time.Minute)
+		if took := c.trace(0); took < 4*oneWay {
+			t.Errorf("a new client took %v", took)
+		}
+		c.age()
+		time.Sleep(time.Hour) // its router has forgotten everybody
+		before := c.ep.Stats()
+		if took, sent := c.trace(1), c.ep.Stats().Sent-before.Sent; took >= 4*oneWay || sent > 10_000 {
+			t.Errorf("an old client took %v, and sent %d bytes", took, sent)
+		}
+	})
+}
+
+func TestACommandThatEndsWithEachTraceComesToThreeLegs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newPassingWorld(t).tracer()
+		for range 50 {
+			c.trace(0)
+			c.restart()
+			time.Sleep(20 * time.Second)
+		}
+		if took := c.trace(1); took >= 4*oneWay {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestAFalsePusherCostsNoRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newPassingWorld(t)
+		c := w.tracer()
+		c.age()
+		for _, named := range []transport.ID{1, w.ranked(1)[30].ID, w.ranked(1)[0].ID, w.ranked(1)[1].ID} {
+			for _, p := range w.peers {
+				p.behave(func(_ context.Context, q wire.Read, honest []byte) []byte {
+					a, rest, _ := wire.CutAnswer(honest)
+					if q.Warrant != nil {
+						a.Pusher = named
+					}
+					return append(a.Encode(), rest...)
+				})
+			}
+			if took := c.trace(1); took > 5*oneWay {
+				t.Errorf("with %v named, it took %v", named, took)
+			}
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+// The holder of a locator sees a warrant, and may pass on anything to anyone.
+func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
+	victim := netip.MustParseAddrPort("127.4.0.1:1")
+	for name, change := range map[string]func(*world, *wire.Pass){
+		"as it was":           nil,
+		"to another host":     func(_ *world, p *wire.Pass) { p.Client = victim },
+		"for another block":   func(_ *world, p *wire.Pass) { p.Block = 0 },
+		"for another locator": func(w *world, p *wire.Pass) { p.Block, p.Read.Key = 0, w.locator(0) },
+		"with fewer blobs":    func(_ *world, p *wire.Pass) { p.Read.Have = nil },
+		"as another call":     func(_ *world, p *wire.Pass) { p.Read.Warrant.Call++ },
+		"much later":          func(*world, *wire.Pass) { time.Sleep(3 * time.Minute) },
+		"with a later time":   func(_ *world, p *wire.Pass) { p.Read.Warrant.Made++ },
+		"signed by its carrier": func(w *world, p *wire.Pass) {
+			p.Read.Warrant = w.peers[0].ep.Warrant(p.Read.Terms())
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newPassingWorld(t)
+			c := w.tracer()
+			c.age()
+			p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}}}
+			p.Read.Warrant = c.ep.Warrant(p.Read.Terms())
+			if change != nil {
+				change(w, &p)
+			}
+			other := w.listen(victim, netsim.Peer).(*netsim.Conn)
+			defer other.Close()
+			before, carrier := c.conn.Stats().ArrivedBytes, w.client()
+			for range 10 {
+				for _, peer := range w.peers {
+					carrier.ep.Tell(peer.Addr, p.Encode())
+				}
+				time.Sleep(5 * time.Second)
+			}
+			const prefix = (passedParts - 1) * 4000
+			drawn := c.conn.Stats().ArrivedBytes - before + other.Stats().ArrivedBytes
+			if change != nil && drawn > 0 || change == nil && (drawn < item.Copies*prefix || drawn > item.Copies*prefix*5/4) {
+				t.Errorf("%s, it drew %d bytes", name, drawn)
+			}
+		})
+	}
+}

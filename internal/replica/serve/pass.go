@@ -1,0 +1,37 @@
+package serve
+
+import (
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// pass hands the warrant of a locator's read to a holder of its block, and returns who that is, or zero.
+func (s *Server) pass(q wire.Read, req transport.Request, block uint64) transport.ID {
+	if q.Warrant == nil || s.cfg.Endpoint == nil || req.Wait > loadedWait {
+		return 0
+	}
+	pusher, ok := way.Pusher(way.Shortlist(s.cfg.Table, s.point(item.BundleKey(block))), q.Warrant.Key, q.Place)
+	if ok {
+		s.cfg.Endpoint.Tell(pusher.Addr, wire.Pass{Client: req.From, Block: block, Read: q}.Encode())
+	}
+	return pusher.ID
+}
+
+// push starts to send a client the bundle that its warrant asks for. The block must have
+// the warrant's transaction, or its carrier could draw a reply from every peer that knows the client.
+func (s *Server) push(p wire.Pass) {
+	if s.cfg.Endpoint == nil || s.cfg.Indexer == nil {
+		return
+	}
+	s.cfg.Endpoint.Redeem(p.Read.Warrant, p.Read.Terms(), p.Client, func() (request []byte) {
+		_ = s.cfg.View(item.BundleKey(p.Block), store.Want{To: 1}, func(rec *item.Record, _ []int) {
+			if parts := s.cfg.Indexer.PartsFor(p.Read.Key, p.Block, rec.Parts[0].Data); parts > 0 {
+				request = p.Read.Bundle(p.Block, parts).Encode()
+			}
+		})
+		return request
+	})
+}
