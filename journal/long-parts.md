@@ -54,4 +54,4 @@ Cells are blocks a second, and KB received for each, in one or two runs. Seeds 6
 The last two conditions cost nothing here. Without them a busy gateway on a fast line would have no defence against a holder that sends just fast enough not to be written off.
 
 With 5 of 24 peers losing 12% (`-lossy 5`), the line was only 50 to 60% full, before this change and after it. [The first release](auditor-parallelism.md#taking-turns) got 32 blocks a second there, and this got 17.
-With the transport never cutting its pace it got 24, so lossy holders that keep being chosen are the likelier cause.
+With the transport never cutting its pace it got 24. Transfers from sound peers were nearly as slow as those from lossy ones (1.15 and 1.39 s), so the client holds itself back. That is open.
