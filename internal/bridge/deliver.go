@@ -39,9 +39,15 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	}
 	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
+		// The peer has called this host, so dialers try it from others meanwhile.
+		dialed := make(chan error, 1)
+		go func() { dialed <- p.dialers.Check(ctx, p.endpoint, o.peer.Contact) }()
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec)
+		}
+		if <-dialed != nil && out.verdict == passed {
+			out.verdict = unreachable
 		}
 	}
 	return out
@@ -83,7 +89,7 @@ func sample(batch admit.Batch, held []bool) *item.Record {
 }
 
 // check reads some of a record back as a stranger would: from a socket, and
-// under a key, that the peer has never called. It has called this host, so dialers try it from others.
+// under a key, that the peer has never called.
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
 	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
@@ -91,8 +97,6 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		return unreachable
 	}
 	switch err := spot.Check(ctx, b.stranger, from); {
-	case err == nil && b.dialers.Check(ctx, b.endpoint, from) != nil:
-		return unreachable
 	case err == nil:
 		return passed
 	case errors.Is(err, audit.ErrRefuted):

@@ -96,14 +96,17 @@ func (b *Bridge) weigh(rec *item.Record) int64 {
 type wave struct {
 	sharding item.Sharding
 	priority priority
-	lots     []*lot
-	filling  map[item.Shard]*lot
-	size     int
-	weight   int64
+	// directLocators says that its locators are not worth passing on. A new block's would wait. And once
+	// eight bridges share a backfill, the peers' calls cost more than the bytes: see journal/load-cpu.md.
+	directLocators bool
+	lots           []*lot
+	filling        map[item.Shard]*lot
+	size           int
+	weight         int64
 }
 
 func (b *Bridge) newWave(p priority) *wave {
-	return &wave{sharding: b.sharding, priority: p, filling: map[item.Shard]*lot{}}
+	return &wave{sharding: b.sharding, priority: p, directLocators: p == urgent || len(b.cfg.Partners) >= item.Copies, filling: map[item.Shard]*lot{}}
 }
 
 func (w *wave) add(rec *item.Record, t ticket) {
@@ -112,7 +115,7 @@ func (w *wave) add(rec *item.Record, t ticket) {
 	if rec.Key.Kind == item.Bundle || l == nil || len(l.records) == maxLot {
 		l = &lot{point: w.sharding.Point(shard), priority: w.priority}
 		if w.lots = append(w.lots, l); rec.Key.Kind == item.Locator {
-			w.filling[shard] = l
+			w.filling[shard], l.direct = l, w.directLocators
 		}
 	}
 	l.records, l.tickets, l.size = append(l.records, rec), append(l.tickets, t), l.size+size

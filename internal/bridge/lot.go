@@ -25,6 +25,8 @@ type lot struct {
 	size     int
 	point    uint64
 	priority priority
+	// direct says that the bridge sends every copy itself.
+	direct bool
 
 	placings        []placing
 	stored, settled bool
@@ -46,11 +48,8 @@ func (l *lot) crowded(p *peer) bool {
 // counts reports whether a placing has a receipt that counts.
 func (l *lot) counts(at placing) bool { return at.stage == sound && !l.crowded(at.peer) }
 
-// fansOut reports whether the lot is sent to one peer, from which the others get
-// it. A new block's locators are too small to be worth the wait.
-func (l *lot) fansOut() bool {
-	return l.size <= admit.BatchBytes && (l.priority == backfill || l.records[0].Key.Kind == item.Bundle)
-}
+// fansOut reports whether the lot is sent to one peer, from which the others get it.
+func (l *lot) fansOut() bool { return !l.direct && l.size <= admit.BatchBytes }
 
 // A placing is where a lot stands with one peer.
 type placing struct {

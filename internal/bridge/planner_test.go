@@ -54,7 +54,7 @@ func (m *model) addLot(point uint64, pr priority) {
 	if m.random.IntN(2) == 0 {
 		key, size = item.BundleKey(1), 200_000
 	}
-	m.lots = append(m.lots, &lot{records: []*item.Record{{Key: key}}, size: size, point: point, priority: pr})
+	m.lots = append(m.lots, &lot{records: []*item.Record{{Key: key}}, size: size, point: point, priority: pr, direct: pr == urgent && key.Kind == item.Locator})
 }
 
 // A modelRun is how long a model's lots took, and a digest of all that the planner did.

@@ -38,9 +38,9 @@ const (
 // cover is placed by the bridge that read it. Whoever places a bundle replays it first, so that happens once.
 type shuffler struct {
 	*Bridge
-	started time.Time
-	slots   chan struct{} // has a value for each parcel that is out
-	failed  []atomic.Bool // partners that are handed nothing more
+	started  time.Time
+	slots    chan struct{} // has a value for each parcel that is out
+	partners []partner
 	// answered is when a parcel last came back, as the time since started.
 	answered atomic.Int64
 	replays  chan struct{} // has a value for each parcel that is being replayed here
@@ -48,11 +48,21 @@ type shuffler struct {
 	tasks    sync.WaitGroup
 }
 
+// A partner is one of the bridges, as an owner.
+type partner struct {
+	turns  chan struct{} // has a value for each parcel that is out to it, or waits to go again
+	failed atomic.Bool   // it is handed nothing more
+}
+
 func newShuffler(b *Bridge) *shuffler {
-	return &shuffler{
-		Bridge: b, started: time.Now(), slots: make(chan struct{}, openParcels), failed: make([]atomic.Bool, len(b.cfg.Partners)),
+	s := &shuffler{
+		Bridge: b, started: time.Now(), slots: make(chan struct{}, openParcels), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), wrong: make(chan error),
 	}
+	for i := range s.partners {
+		s.partners[i].turns = make(chan struct{}, 1+openParcels/(len(s.partners)-1))
+	}
+	return s
 }
 
 // A parcel is lots for one owner that fit a batch.
@@ -132,7 +142,7 @@ func (s *shuffler) handOver(ctx context.Context, p *parcel) (left []*lot) {
 		stored, left, err = s.audit(ctx, p.lots, receipts)
 	}
 	if err != nil {
-		if ctx.Err() == nil && !s.failed[p.owner].Swap(true) {
+		if ctx.Err() == nil && !s.partners[p.owner].failed.Swap(true) {
 			s.warner.warn("placing a partner's share without it", "partner", s.cfg.Partners[p.owner], "err", err)
 		}
 		return p.lots
@@ -163,6 +173,11 @@ func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) 
 	for _, l := range p.lots {
 		records = append(records, l.records...)
 	}
+	turns := s.partners[p.owner].turns
+	if !beat.Send(ctx, turns, struct{}{}) {
+		return nil, ctx.Err()
+	}
+	defer func() { <-turns }()
 	for tries := 1; beat.Send(ctx, s.slots, struct{}{}); tries++ {
 		if tries == 1 {
 			began = time.Now()
@@ -189,7 +204,7 @@ func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) 
 
 // call makes one handover, and cancels it when patience runs out.
 func (s *shuffler) call(ctx context.Context, owner int, records []*item.Record) ([]admit.Receipt, error) {
-	if s.failed[owner].Load() {
+	if s.partners[owner].failed.Load() {
 		return nil, errPartnerFailed
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -249,6 +264,7 @@ func (s *shuffler) audit(ctx context.Context, lots []*lot, receipts []admit.Rece
 		return nil, lots, nil
 	}
 	// One peer's bad moment must not condemn its owner, so a second has the last word.
+	// The signers have called the owner and not this bridge, so it needs no dialers.
 	order := slices.Collect(maps.Values(holders))
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	if s.check(ctx, order[0], rec) != passed && s.check(ctx, order[1], rec) != passed {
@@ -262,7 +278,7 @@ func (s *shuffler) farewell(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for i, partner := range s.cfg.Partners {
-		if i != s.cfg.Self && !s.failed[i].Load() && beat.Send(ctx, s.slots, struct{}{}) {
+		if i != s.cfg.Self && !s.partners[i].failed.Load() && beat.Send(ctx, s.slots, struct{}{}) {
 			calls.Go(func() {
 				defer func() { <-s.slots }()
 				// A partner that misses this only waits longer before it exits.

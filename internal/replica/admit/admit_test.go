@@ -238,12 +238,12 @@ func TestAnOfferToAStrangerTakesThreeRoundTrips(t *testing.T) {
 func TestAFalseInvitationEarnsNoReceipt(t *testing.T) {
 	simulate(t, func(w *world) {
 		h, s, other := w.holder(nil, nil), w.sender(nil), w.sender(nil)
-		o, m, done := s.open(s.endpoint, h.Addr, Batch{Lots: []Lot{{Records: w.all}}})
+		o, _, done := s.open(s.endpoint, h.Addr, Batch{Lots: []Lot{{Records: w.all}}})
 		defer done()
 		theirs := other.endpoint.Invite(h.Addr)
 		copy(o.invitation[:len(transport.PublicKey{})], theirs[:])
 		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: o.encode(TypeOffer), Slow: true}))
-		if _, err := decodeAnswer(reply.Body, m); !errors.Is(err, ErrUnreachable) {
+		if _, err := decodeAnswer(reply.Body, manifest{}); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("in another's name: %v", err)
 		}
 		must(s.offer(h, Lot{Records: w.all}))

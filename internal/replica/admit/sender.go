@@ -77,11 +77,14 @@ const servings = 4
 
 // An openBatch is what one ticket fetches.
 type openBatch struct {
-	preface []byte // the manifest, and the items that come with it
-	records map[item.Key]*item.Record
-	blobs   []item.PackedBlob
-	class   transport.Class
-	credit  atomic.Int64 // the bytes that may still be sent
+	// prepare fills the other fields. It waits for their first use, since a busy node has none.
+	prepare  func()
+	manifest manifest
+	preface  []byte // the manifest, and the items that come with it
+	records  map[item.Key]*item.Record
+	blobs    []item.PackedBlob
+	class    transport.Class
+	credit   atomic.Int64 // the bytes that may still be sent
 }
 
 // NewSender returns a sender that completes short stubs from log.
@@ -90,46 +93,66 @@ func NewSender(chainID uint64, log *history.Log) *Sender {
 }
 
 // open serves a batch until done is called, and returns an offer of it.
-func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o offer, m manifest, done func()) {
-	m, o.size = batch.manifest()
+func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o offer, b *openBatch, done func()) {
+	for _, lot := range batch.Lots {
+		for _, rec := range lot.Records {
+			o.size = max(o.size, rec.Block+1)
+		}
+	}
 	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
 	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
-	b := &openBatch{
-		preface: append(codec.AppendBytes(nil, m.encode()), s.enclosure(batch)...),
-		records: make(map[item.Key]*item.Record, len(m.entries)),
-		class:   batch.class(),
-	}
-	size := len(b.preface)
-	for _, lot := range batch.Lots {
-		for _, rec := range lot.Records {
-			b.records[rec.Key], size = rec, size+Size(rec)
-			for _, p := range rec.Parts {
-				b.blobs = append(b.blobs, p.Blobs...)
-			}
-		}
-	}
-	b.credit.Store(servings * int64(size))
+	b = &openBatch{class: batch.class()}
+	b.prepare = sync.OnceFunc(func() { s.prepare(b, batch) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.batches[o.ticket] = b
-	return o, m, func() {
+	return o, b, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.batches, o.ticket)
 	}
 }
 
+// prepare lists a batch. Some locators go with the manifest: they are small,
+// so sending some that the peer has is cheaper than a call for the rest.
+func (s *Sender) prepare(b *openBatch, batch Batch) {
+	m, enclosed, total := manifest{sources: []transport.Contact{{}}}, wire.NewItemWriter(), 0
+	b.records = map[item.Key]*item.Record{}
+	for _, lot := range batch.Lots {
+		source := slices.Index(m.sources, lot.Source)
+		if source < 0 {
+			source, m.sources = len(m.sources), append(m.sources, lot.Source)
+		}
+		for _, rec := range lot.Records {
+			size := Size(rec)
+			m.entries, b.records[rec.Key], total = append(m.entries, entry{rec.Key, source, size > pullBytes}), rec, total+size
+			for _, p := range rec.Parts {
+				b.blobs = append(b.blobs, p.Blobs...)
+			}
+			if source == 0 && rec.Key.Kind == item.Locator && enclosed.Size()+size <= maxEnclosed {
+				enclosed.Add(rec, s.stub(rec))
+			}
+		}
+	}
+	b.manifest, b.preface = m, enclosed.Append(codec.AppendBytes(nil, m.encode()))
+	b.credit.Store(servings * int64(len(b.preface)+total))
+}
+
 // Offer has a peer store a batch, and waits for its receipt for as long as ctx
 // lasts. A refusal is [ErrBusy], [ErrFull], [ErrUnreachable], [ErrRejected] or [ErrFailing].
 func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
-	o, m, done := s.open(e, to.Addr, batch)
+	o, b, done := s.open(e, to.Addr, batch)
 	defer done()
 	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Class: batch.class(), Limit: maxAnswer, Slow: true})
 	if err != nil {
 		return Result{}, err
 	}
-	a, err := decodeAnswer(reply.Body, m)
+	if refusal := readRefusal(codec.NewReader(reply.Body)); refusal != nil {
+		return Result{}, refusal
+	}
+	b.prepare()
+	a, err := decodeAnswer(reply.Body, b.manifest)
 	if err != nil {
 		return Result{}, err
 	}
@@ -150,7 +173,7 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 	}
 	result.Receipt = newReceipt(o.form, keys)
 	result.Receipt.Holder, result.Receipt.Signer, result.Receipt.Signature = reply.From, reply.Key, a.signature
-	for i, source := range m.sources {
+	for i, source := range b.manifest.sources {
 		if i > 0 && a.poor.has(i) {
 			result.Poor = append(result.Poor, source)
 		}
@@ -161,20 +184,6 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 	return result, nil
 }
 
-// enclosure returns the locators that go with a batch's manifest. They are
-// small, so sending some that the peer has is cheaper than a call for the rest.
-func (s *Sender) enclosure(batch Batch) []byte {
-	w := wire.NewItemWriter()
-	for _, lot := range batch.Lots {
-		for _, rec := range lot.Records {
-			if lot.Source == (transport.Contact{}) && rec.Key.Kind == item.Locator && w.Size()+Size(rec) <= maxEnclosed {
-				w.Add(rec, s.stub(rec))
-			}
-		}
-	}
-	return w.Bytes()
-}
-
 // stub returns a record's stub, as complete as the log can make it.
 func (s *Sender) stub(rec *item.Record) history.Stub {
 	if len(rec.Stub) < history.StubSize {
@@ -183,21 +192,6 @@ func (s *Sender) stub(rec *item.Record) history.Stub {
 		}
 	}
 	return rec.Stub
-}
-
-// manifest also returns the size of history that the batch needs.
-func (b Batch) manifest() (m manifest, size uint64) {
-	m.sources = []transport.Contact{{}}
-	for _, lot := range b.Lots {
-		source := slices.Index(m.sources, lot.Source)
-		if source < 0 {
-			source, m.sources = len(m.sources), append(m.sources, lot.Source)
-		}
-		for _, rec := range lot.Records {
-			m.entries, size = append(m.entries, entry{rec.Key, source, Size(rec) > pullBytes}), max(size, rec.Block+1)
-		}
-	}
-	return m, size
 }
 
 // Serve implements [transport.Handler].
@@ -211,7 +205,10 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	s.mu.Lock()
 	b := s.batches[t]
 	s.mu.Unlock()
-	if b == nil || b.credit.Load() <= 0 {
+	if b == nil {
+		return transport.Response{}
+	}
+	if b.prepare(); b.credit.Load() <= 0 {
 		return transport.Response{}
 	}
 	resp := transport.Response{Body: b.preface, Class: b.class}
