@@ -39,14 +39,12 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	}
 	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
-		// The peer has called this host, so dialers try it from others meanwhile.
-		dialed := make(chan error, 1)
-		go func() { dialed <- p.dialers.Check(ctx, p.endpoint, o.peer.Contact) }()
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec)
 		}
-		if <-dialed != nil && out.verdict == passed {
+		// The peer has called this host, so dialers try it from others.
+		if out.verdict == passed && beat.Send(ctx, p.readBack, o) && p.dialers.Check(ctx, p.endpoint, o.peer.Contact) != nil {
 			out.verdict = unreachable
 		}
 	}

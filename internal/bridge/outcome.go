@@ -61,6 +61,9 @@ func (pl *planner) answered(o *offer, now time.Time) {
 	pl.taken(o)
 }
 
+// readBack notes a spot check that has passed. Its dialers take longer, and are no fault of the peer's.
+func (pl *planner) readBack(o *offer, now time.Time) { pl.now, o.due = now, now.Add(pl.patience()) }
+
 // taken learns from the time that a receipt took.
 func (pl *planner) taken(o *offer) {
 	took := pl.now.Sub(o.began)

@@ -24,7 +24,7 @@ const (
 
 // A planner decides which peers are offered which lots, and counts their
 // receipts. It does no I/O and reads no clock: the same events give the same
-// actions. Its events are meet, add, answered, conclude and tick, and after any
+// actions. Its events are meet, add, answered, readBack, conclude and tick, and after any
 // of them its owner takes the actions.
 //
 // A lot is stored only with receipts from [Quorum] distinct hosts and identities, each

@@ -27,8 +27,8 @@ import (
 const (
 	// Each batch has one pull under way, and all together sparePulls more.
 	sparePulls = 4
-	// flushBytes is how much a batch gathers before it stores it: three usual bundles, with code that they mostly share.
-	flushBytes = 1 << 20
+	// flushBytes is how much a batch gathers before it stores it. Twice as much raised the worst peer's memory to 55 MB.
+	flushBytes = pullBytes
 	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
 	blobCache = 1 << 20
 	// prefaceTimeout bounds the fetching of the manifest and of history.
