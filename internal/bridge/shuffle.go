@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -23,8 +24,8 @@ const (
 	// openParcels is how many parcels a bridge has out at once, and so about how many
 	// an owner has in hand. At half a megabyte each, they fill a batch for each of its peers.
 	openParcels = 48
-	// partnerPatience is how long a partner may take to start, and how long a parcel is
-	// waited for while no other comes back. Machines differ, so no partner is late while some work.
+	// partnerPatience is how long a parcel is waited for while no other comes
+	// back. Machines start apart and differ in speed, so no partner is late while some work.
 	partnerPatience = 3 * time.Minute
 	// busyAsks is how many times a second all partners together ask an owner that is busy.
 	busyAsks = 50
@@ -164,7 +165,7 @@ var (
 	errUnanswered    = errors.New("it has kept a parcel waiting too long")
 )
 
-// ask sends a parcel, and again while the owner may be starting or is busy. Others go out meanwhile.
+// ask sends a parcel, and again while the owner is busy or silent. Others go out meanwhile.
 func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) {
 	var (
 		records []*item.Record
@@ -178,22 +179,16 @@ func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) 
 		return nil, ctx.Err()
 	}
 	defer func() { <-turns }()
-	for tries := 1; beat.Send(ctx, s.slots, struct{}{}); tries++ {
-		if tries == 1 {
-			began = time.Now()
-		}
+	for beat.Send(ctx, s.slots, struct{}{}) {
+		began = cmp.Or(began, time.Now())
 		receipts, err := s.call(ctx, p.owner, records)
 		switch <-s.slots; {
 		case err == nil:
 			s.answered.Store(int64(time.Since(s.started)))
 			return receipts, nil
-		case errors.Is(err, admit.ErrBusy), errors.Is(err, transport.ErrBusy):
-			if s.patience(began) <= 0 {
-				return nil, err
-			}
 		case errors.Is(err, context.Canceled):
 			return nil, errUnanswered
-		case errors.Is(err, admit.ErrRejected), errors.Is(err, errPartnerFailed), tries > 1 && time.Since(s.started) >= partnerPatience:
+		case errors.Is(err, admit.ErrRejected), errors.Is(err, errPartnerFailed), s.patience(began) <= 0:
 			return nil, err
 		}
 		pause := time.Second + time.Duration(len(s.cfg.Partners))*time.Second/busyAsks
