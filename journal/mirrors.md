@@ -22,10 +22,46 @@ A mirror follows two owners instead, preferring those already watched, and walks
 others, with mirrors or without. Walking every mirror was not built. When every other copy is killed, whole peers are back at 5 copies
 in 15 s and at 8 in 48 s (`TestAMirrorIsRescuedWhenEveryOtherCopyIsLost`).
 
-## What they gain
+## Where they go
 
-120 peers on `wan`, a fifth of them liars, with a real load and real copying, and blocks a tenth of the usual size: the median trace took 111 ms against 113, and
-the p99 of 100 traces 218 against 353. That is one run of each. The mirrors were 99% filled 90 s after the delays began.
+The first rule gave each site up to three holders, among the nearest 128, 48 and 32 peers. Two simulated seeds missed the p99 by 50 to 100 ms. The lab was then
+made to say why each of the slowest 1% was slow (`slowest.txt`), and that showed four causes, not the one that we had assumed.
+
+    tracewell lab generate --out w --blocks 300 --head-start 10s --settle 0s --clients 1500 --rate 120 --duration 60s --seed 3
+    go run ./workloads/simulate -workload $PWD/w
+
+Seed 3 has three hosts in `south`. One run each, with 4,786 warm requests; a rerun of the fourth row gave 290. Each row adds to the one before, and the client is the same throughout.
+
+| step | p50 / p99, ms | mirrors | of the slowest 48, with no near holder |
+| --- | --- | --- | --- |
+| the first rule | 155 / 419 | 3.2 | 28 |
+| [true hints](places.md#hints-that-were-not-true) of liars and lines | 148 / 358 | 3.3 | 25 |
+| two holders a site among the nearest 256, and at most 5 mirrors (`b7d8d8c`) | 146 / 314 | 4.4 | 0 |
+| **a fast mirror where the near lines add up to under 45 Mbit/s** | **146 / 286** | 4.5 | 0 |
+| the same without third copies | 147 / 302 | 3.6 | 0 |
+| the same with at most 4 | 146 / 311 | 4.0 | 0 |
+
+Seed 2, with one or two hosts in `south`, went from 153 / 371 to 142 / 273.
+
+- **Depth.** The nearest 128 of 500 peers are one quarter of the key space. A site of a dozen peers often has nobody in it, and then lacks a quarter of all shards.
+  That is a gain of small networks, and of small sites in large ones. The rule takes 12 µs.
+- **Slow lines.** Once every site had holders, the tail was long traces whose near holders all sent at 10 Mbit/s. A fast peer is *added* to those, and never takes a slow one's place.
+  So a line that is measured anew, or a liar's boast, moves no copy that clients count on.
+- **A budget.** On `cities` the first rule kept 13 to 14 mirrors. Now needs are ranked and the greatest are met. Remote sites come first, since without that the crowded ones, which come early in a walk, use it up.
+
+`experiments/mirrors` compares rules in a model, with the lab's peers and fitted places. On `cities`, at 2,000 peers and four seeds:
+
+| rule | modelled p50 / p99 | mirrors |
+| --- | --- | --- |
+| none | 127 / 415 | 0 |
+| the first rule | 89 / 315 | 16.1 |
+| 5, first copies first | 102 / 332 | 5 |
+| 5, remote sites (80 ms) first; with 60, 100 or 120 ms the p99 is 318 to 322 | 107 / 317 | 5 |
+| 4, remote sites first | 110 / 325 | 4 |
+
+The model was wrong about `wan`: it gave 300 to 309 for every rule with two copies a site, and 4 ms for fast mirrors, where whole clients gained 28. It has no popular blocks and no overflowing queues.
+
+RESULTS
 
 ## What they cost
 

@@ -42,6 +42,33 @@ In the first, small lies passed from table to table, and the changes kept every 
 in one site who claims another looks right from a third, so those who can tell are outvoted. Clients' own experience has to catch those. Failed audits spread more slowly too: in one
 run 74 of 100 peers knew after two minutes, in place of 99. No whole network over 1,500 peers was run from scratch.
 
+## Hints that were not true
+
+The lab now logs how true the hints in some tables are. The first figures, at 160 to 200 peers, were far worse than the tests of routing alone had suggested.
+
+| | before, after a load | before, a minute after a head start | now, after a load, 500 peers |
+| --- | --- | --- | --- |
+| `deny` peers that pass for sound | 55% | 92% | 0 |
+| `stall` | 32% | 16% | 0 |
+| `drip` | 17% | 26% | 0 |
+| `misroute`, of which the 40% in `eu` are where they say | 77% | 62% | 43% |
+
+**Liars.** A dozen peers audit each one, and its home slice has 32 to 64. Its other neighbours cleared the mark because they had found nothing themselves. With them abstaining, and the home slice copied
+every round, a mark still reached only 35 tables of 100 in two minutes: a change needs two sources that agree, and a minority seldom supplies both. Believing one source would let `sly` peers mark anyone.
+So a member that hears two stories now asks the peers next to the accused, and 99 of 100 know.
+
+**Lines.** A peer on 10 Mbit/s went on offering a gigabit, and lost 100 packets of a reply in its own queue. There were four faults:
+
+- A reply that came as fast as it was paid for confirmed the old estimate, however slow that was.
+- It took five slow reports of six to lower the estimate.
+- A reply that overflowed counted as having kept up, since its repeats stretched the time of sending.
+- The caller's speed included its wait for those repeats, and so was 4 Mbit/s.
+
+Two replies now correct it. A line of 100 Mbit/s reads as about 50, which is what clients take in. Together with the marks this took the p99 of one seed from 419 to 358 ms; they were not run apart.
+After a load in the lab every hint is still too high, since no line has had a limit: 87% are after 30 s of traffic, and 27% after 90 s. Peers do not probe their lines, and learn them only by serving.
+
+**Copies.** On 40 one-core machines, 1,600 peers went on copying whole tables because queues moved hints, and the copies made the queues. Such copies now have a budget. That has not been tried on those machines.
+
 ## Tables that emptied
 
 When a whole network started at once, sources that knew few peers were believed, and full tables fell to half within 2 s. Repair then made 15 copies. A copy that drops many

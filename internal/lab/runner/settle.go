@@ -28,6 +28,8 @@ const (
 	copyPatience = 45 * time.Second
 	// placeTime is how long peers may take to measure their places and choose their first mirrors.
 	placeTime = 100 * time.Second
+	// mirrorPatience outlasts the 45 s for which a peer waits before it begins a mirror.
+	mirrorPatience = time.Minute
 )
 
 func (r *run) load(ctx context.Context) error {
@@ -65,13 +67,13 @@ func (r *run) awaitMirrors(ctx context.Context) error {
 	limit := cmp.Or(r.plan.LoadSettle.Duration(), forever)
 	var least int64
 	reported := time.Now()
-	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < loadPatience; {
+	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < mirrorPatience; {
 		if err := beat.Sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
 			return err
 		}
-		// A growing chain adds items for ever, so progress is a mirror less to fill.
+		// A growing chain adds items for ever, and hints wobble, so progress is a hundredth of the mirrors less to fill.
 		now := r.fleet.Measure()
-		if time.Since(began) < placeTime || now.MirrorsDue < least {
+		if time.Since(began) < placeTime || now.MirrorsDue < least-now.Mirrors/100 {
 			least, fell = now.MirrorsDue, time.Now()
 		}
 		if time.Since(reported) >= reportEvery {
