@@ -2,15 +2,19 @@
 // processes and a real disk. It needs only the standard library and Linux, so
 // it can time any build of the program:
 //
-//	go run ./load -program OLD -bridges 333
-//	go run ./load -program NEW -bridges 32 -shuffle
+//	taskset -c 0-7 go run ./load -program OLD -bridges 333
+//	taskset -c 0-7 go run ./load -program NEW -bridges 32 -shuffle
+//
+// Build both with CGO_ENABLED=0. Keep them to so few threads that both fill
+// them, since a thread does less in a second while its twin is busy.
 //
 // At full size a bridge has 2,000 blocks for 20,000 peers. With 60 peers that
 // is 6 blocks, so 333 bridges with fresh keys make as many offers as one machine
 // gets. Bridges that shuffle have 2 blocks for each of 1,000 partners, and 32 of
 // 64 blocks each make as many handovers. No one shape has both proportions.
 //
-// The archive node's work is the same either way, and is shown apart.
+// The archive node is shown apart. It works harder for partners, which read
+// all their ranges at once, but at full size each range has a builder of its own.
 package main
 
 import (
@@ -38,7 +42,7 @@ var (
 	peers   = flag.Int("peers", 60, "each on a host of its own")
 	blocks  = flag.Int("blocks", 1998, "in all")
 	bridges = flag.Int("bridges", 333, "with equal ranges")
-	atOnce  = flag.Int("at-once", 8, "bridges that run together, unless they shuffle")
+	atOnce  = flag.Int("at-once", 16, "bridges that run together, unless they shuffle")
 	extra   = flag.String("peer-flags", "", "more options for each peer, such as --no-mirrors")
 	shuffle = flag.Bool("shuffle", false, "make the bridges partners")
 )

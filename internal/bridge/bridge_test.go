@@ -421,7 +421,7 @@ func BenchmarkBackfillOnWAN(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				liars := slices.Repeat(liars, 12/max(len(liars), 1))
-				n := start(b, layout{peers: 60, blocks: 600, blockScale: 1, shardBits: 8, model: netsim.WAN{Seed: 1}, behaviours: liars})
+				n := start(b, layout{peers: 60, blocks: 300, blockScale: 1, shardBits: 8, model: netsim.WAN{Seed: 1}, behaviours: liars})
 				folder, began := must(disk.Open(b.TempDir())), time.Now()
 				r := n.bridge(bridge.Config{FS: folder, To: uint64(n.blocks)})
 				for block := range uint64(n.blocks) {
