@@ -28,7 +28,10 @@ type ItemWriter struct {
 	body   *[]byte
 }
 
-var bodies = sync.Pool{New: func() any { return new([]byte) }}
+// usualBody is room for a pull's reply, which would otherwise be copied a dozen times as it grew.
+const usualBody = 512 << 10
+
+var bodies = sync.Pool{New: func() any { return new(make([]byte, 0, usualBody)) }}
 
 // NewItemWriter starts a reply.
 func NewItemWriter() *ItemWriter {
@@ -79,8 +82,7 @@ func (w *ItemWriter) Append(b []byte) []byte {
 	if len(body) > 0 {
 		b = append(codec.AppendBytes(b, w.names), body...)
 	}
-	const usual = 1 << 20 // a rare long item gives its memory up
-	if *w.body = body[:0]; cap(body) <= usual {
+	if *w.body = body[:0]; cap(body) <= 2*usualBody { // a rare long item gives its memory up
 		bodies.Put(w.body)
 	}
 	w.body = nil
