@@ -7,6 +7,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 | entry | decision | replaced |
 | --- | --- | --- |
+| [warrants](warrants.md) | A client that goes on enlists with near peers, and a locator's holder has one of them send the bundle unasked | |
+| [slowest-traces](slowest-traces.md) | False slices of the table and third round trips make the tail. Asking twice does not cure it | |
 | [near-holders](near-holders.md) | Ask three near holders, for the parts at once. What each step gains | |
 | [fetch-planner](fetch-planner.md) | A pure planner widens a search by one peer for each failure, so no crowd stops it | |
 | [pointers](pointers.md) | A holder that growth has left behind tells keepers at four points | |

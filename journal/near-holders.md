@@ -44,7 +44,7 @@ The last three rows are one-line changes: `likely` is never set in `plan.addShor
 | one transaction with half the traffic | 723, 685, 515 | 700 | not traced |
 | the aim of 100 / 240 | 152 / 304 | | two round trips are 107 ms of the median, and the transfer 40 |
 
-Only standing tokens, with a request that the locator's holder passes on, can get under two round trips. **That design has not been built.** Tokens already last 12 hours and are saved.
+Only standing tokens, with a request that the locator's holder passes on, can get under two round trips. [warrants.md](warrants.md) has that design.
 
 ## What failed, and wrong guesses
 
