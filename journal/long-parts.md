@@ -54,4 +54,13 @@ Cells are blocks a second, and KB received for each, in one or two runs. Seeds 6
 The last two conditions cost nothing here. Without them a busy gateway on a fast line would have no defence against a holder that sends just fast enough not to be written off.
 
 With 5 of 24 peers losing 12% (`-lossy 5`), the line was only 50 to 60% full, before this change and after it. [The first release](auditor-parallelism.md#taking-turns) got 32 blocks a second there, and this got 17.
-With the transport never cutting its pace it got 24. Transfers from sound peers were nearly as slow as those from lossy ones (1.15 and 1.39 s), so the client holds itself back. That is open.
+With the transport never cutting its pace it got 24. Transfers from sound peers were nearly as slow as those from lossy ones (1.15 and 1.39 s), which looked as if the client held itself back. There were two causes.
+
+| blocks a second, three clients in turn | seed 1 | seed 2 |
+| --- | --- | --- |
+| neither change | 17, 21, 27 | 19, 18, 24 |
+| the line counts as overflowed only if most pieces come from hosts that lose some | 21, 22, 26 | 19, 27, 27 |
+| a peer whose reply lost a sixteenth is asked last, also where there are no hints | 27, 27, 31 | 28, 31, 31 |
+| **both** | 30, 30, 31 | 31, 31, 32 |
+
+Letting the planner judge a call with a small window while it waited its turn gained nothing.

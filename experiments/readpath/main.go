@@ -36,7 +36,6 @@ var (
 	hot     = flag.Float64("hot", 0, "the share of requests that are for one transaction")
 	sly     = flag.Bool("sly", false, "all liars are sly, so none is marked")
 	push    = flag.Bool("push", true, "clients enlist with peers, and send warrants")
-	mobile  = flag.Bool("mobile", false, "all clients are on mobile lines")
 )
 
 const (

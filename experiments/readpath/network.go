@@ -44,12 +44,9 @@ type network struct {
 }
 
 func newNetwork(c *chain) *network {
-	links := plan.Links{Seed: *seed, Network: workload.WAN}
-	if *mobile {
-		links.MobileClients = 1
-	}
-	n := &network{chain: c, sim: netsim.NewCoarse(links.Model(), *seed, time.Millisecond), table: routing.NewTable(0, c.root.Hosts)}
-	random, wan := rand.New(rand.NewPCG(*seed, 1<<33)), netsim.WAN{Seed: *seed}
+	wan := netsim.WAN{Seed: *seed}
+	n := &network{chain: c, sim: netsim.NewCoarse(wan, *seed, time.Millisecond), table: routing.NewTable(0, c.root.Hosts)}
+	random := rand.New(rand.NewPCG(*seed, 1<<33))
 	var entries []hint.Entry
 	gone := false
 	for i := range *peers {

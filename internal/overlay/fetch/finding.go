@@ -136,7 +136,7 @@ func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 		switch p := n.peer(e, place); {
 		case e.ID == n.f.cfg.Endpoint.ID():
 		case !e.Sound() || p.RTT == 0:
-			p.Doubtful = true
+			p.Doubtful = e.Hint != hint.Hint{} || n.f.experience.distrusts(e.Contact)
 			doubtful = append(doubtful, p)
 		case n.f.experience.distrusts(e.Contact):
 			p.Doubtful = true

@@ -201,7 +201,11 @@ func (r *run) stop(ids ...plan.CallID) {
 		c := r.calls[id]
 		delete(r.calls, id)
 		c.stream.Close()
-		r.timing.Bytes += c.stream.Progress().Received
+		flow := c.stream.Progress()
+		if r.timing.Bytes += flow.Received; flow.Lossy {
+			sender, _ := c.stream.Peer()
+			r.f.experience.letDown(sender)
+		}
 	}
 }
 

@@ -41,6 +41,7 @@ type downlink struct {
 	meter  speedometer
 	tally  tally         // of pieces that came, and were lost
 	losers [2]netip.Addr // the last two hosts whose replies overflowed the line
+	hosts  lossByHost    // in that tally
 	cutAt  int           // the speed when they did, or zero
 	// losses is the most pieces that a reply has lately lost to noise. It fades with each reply.
 	losses float64
@@ -60,7 +61,7 @@ func newDownlink(limit, buffer int) *downlink {
 	if limit <= 0 {
 		limit = math.MaxInt32
 	}
-	d := &downlink{limit: limit, buffer: buffer, pace: min(assumedSpeed, limit), filled: time.Now()}
+	d := &downlink{limit: limit, buffer: buffer, pace: min(assumedSpeed, limit), filled: time.Now(), hosts: lossByHost{}}
 	d.level = d.depth()
 	return d
 }
@@ -249,6 +250,9 @@ func (d *downlink) arrived(b *booking, size int, now time.Time) {
 	}
 	if size == MaxDatagram {
 		d.measure(now)
+		if b.stream != nil {
+			d.hosts.sent(HostOf(b.stream.to.Addr.Addr()).Addr())
+		}
 	}
 }
 
@@ -256,6 +260,7 @@ func (d *downlink) arrived(b *booking, size int, now time.Time) {
 func (d *downlink) measure(now time.Time) {
 	if d.tally.sent++; d.tally.sent >= tallyPieces && now.Sub(d.tally.start) >= tallyTime {
 		d.tally = tally{start: now}
+		clear(d.hosts)
 	}
 	if d.meter.add(now); d.meter.best > d.cutAt+d.cutAt/2 {
 		d.cutAt, d.losers = 0, [2]netip.Addr{} // those losses were not the line's
@@ -271,7 +276,12 @@ func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 	d.settle(&booking{}, pieces*MaxDatagram) // they are pulled again at once
 	t := &d.tally
 	t.repeats += pieces
+	d.hosts.lost(host)
 	if t.settling || t.repeats*100 <= max(t.sent, 2*tallyPieces)*3 || d.meter.latest <= d.meter.best/2 {
+		return
+	}
+	// A full line loses pieces of every reply, and a bad path only its own.
+	if !d.hosts.mostLose() {
 		return
 	}
 	d.fill(now)
@@ -287,4 +297,32 @@ func (d *downlink) usable() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return min(d.pace, max(d.meter.best, assumedSpeed))
+}
+
+// lossByHost counts the pieces of each host that came, and were lost.
+type lossByHost map[netip.Addr]struct{ came, lost int }
+
+func (l lossByHost) sent(host netip.Addr) {
+	n := l[host]
+	n.came++
+	l[host] = n
+}
+
+func (l lossByHost) lost(host netip.Addr) {
+	n := l[host]
+	n.lost++
+	l[host] = n
+}
+
+// mostLose reports whether most pieces have come from hosts that lose some.
+func (l lossByHost) mostLose() bool {
+	balance := 0
+	for _, n := range l {
+		if n.lost > 0 {
+			balance += n.came
+		} else {
+			balance -= n.came
+		}
+	}
+	return balance >= 0
 }

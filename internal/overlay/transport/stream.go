@@ -76,6 +76,8 @@ type Progress struct {
 	RTT time.Duration
 	// Flight is the most bytes that come without waiting for a pull's round trip.
 	Flight int
+	// Lossy is true once the reply has lost enough pieces to slow it.
+	Lossy bool
 	// Paused is true while the caller itself holds the reply back, for its own
 	// downlink or its reader. The peer is then not to blame for a stall.
 	Paused bool
@@ -100,6 +102,7 @@ func (s *Stream) Progress() Progress {
 	defer s.mu.Unlock()
 	p := s.flow
 	p.RTT, p.Flight = s.session.rtt, offset(s.request.window, MaxReply)
+	p.Lossy = s.window != nil && s.window.losses > maxSpares/2 && s.window.losses > s.window.front/16
 	p.Paused = s.window != nil && !s.ended && (s.queued || s.window.idle())
 	return p
 }
