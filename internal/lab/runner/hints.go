@@ -71,15 +71,21 @@ func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hin
 			step(i, landmarks)
 		}
 	}
-	// Audits have found those that fail them, and one neighbour has timed each peer.
+	// Audits have found those that fail them, and a place is false if most of the witnesses who time it say so.
+	const witnesses = 5
 	for i := range entries {
-		j := random.IntN(len(peers))
+		against := 0
+		for range witnesses {
+			if j := random.IntN(len(peers)); j != i && trackers[j].Contradicts(hint.Sample{Place: entries[i].Place, RTT: rtt(i, j)}) {
+				against++
+			}
+		}
 		if !dishonest.Boasts(behaviour(i)) {
 			const spread = 0.2
 			rate := min(model.AccessOf(contacts[i].Addr, netsim.Peer).Up, model.AccessOf(contacts[i].Addr, netsim.Client).Down)
 			entries[i].Uplink = hint.SpeedOf(int(float64(rate/8) * math.Exp(spread*random.NormFloat64())))
 		}
-		entries[i].Failing = !behaviour(i).PassesAudits() || j != i && trackers[j].Contradicts(hint.Sample{Place: entries[i].Place, RTT: rtt(i, j)})
+		entries[i].Failing = !behaviour(i).PassesAudits() || 2*against > witnesses
 	}
 	return entries
 }
