@@ -17,7 +17,7 @@ Mirrors stop at 70% of the capacity, so durable data has 30% in hand meanwhile.
 
 ## Following two owners
 
-Surplus is walked: all 8 owners are pinged, polled and audited. A peer at a small site mirrors shards of up to 128 peers.
+Surplus is walked: all 8 owners are pinged, polled and audited. A peer at a small site mirrors shards of up to 256 peers.
 A mirror follows two owners instead, preferring those already watched, and walks only if neither vouches for it. A peer watches 13 to 16
 others, with mirrors or without. Walking every mirror was not built. When every other copy is killed, whole peers are back at 5 copies
 in 15 s and at 8 in 48 s (`TestAMirrorIsRescuedWhenEveryOtherCopyIsLost`).
@@ -61,7 +61,33 @@ Seed 2, with one or two hosts in `south`, went from 153 / 371 to 142 / 273.
 
 The model was wrong about `wan`: it gave 300 to 309 for every rule with two copies a site, and 4 ms for fast mirrors, where whole clients gained 28. It has no popular blocks and no overflowing queues.
 
-RESULTS
+### At other sizes, and when things go wrong
+
+One run each. All answers were right, and no stored transaction was refused. Unless a row says otherwise they are of seed 4, with `--rate 100 --duration 42s --clients 1000`, on which the first release has 203 / 544.
+
+| case | p50 / p99, ms | mirrors |
+| --- | --- | --- |
+| seed 3 after a real load, in place of the head start | 148 / 304 | 4.5 |
+| 2,000 peers, seed 5, 15% churn: head start | 144 / 252 | 4.3 |
+| the same after a real load and real copying | 149 / 266 | 4.7 |
+| 300 peers and 3,000 blocks, with room for mirrors in the proportion of the full size | 140 / 313 | 3.3 |
+| `cities` | 123 / 345 | 4.2 |
+| no mirrors | 159 / 469 | 0 |
+| every mirror deleted (`mirror_fault`) | 161 / 541 | |
+| every mirror false | 164 / 576 | |
+| tight disks, 160 peers, a real load | 149 / 418 | 0 |
+| all of `asia`'s hosts killed, while its clients go on asking | 144 / 745 | 3.1 |
+| all liars `sly`, two runs | 172 / 530, 171 / 470 | 4.5 |
+
+- **The head start flatters** the p99 by about 15 ms. After a load, uplink hints are wrong for the first minute, and so fast mirrors are not yet where they should be.
+- **The wait for mirrors** after a load took 275 s at 500 peers and 150 s at 2,000. Large sites are filled in 70 s, but each of `south`'s dozen peers has hundreds of shards to pull.
+  The earlier real runs, which missed the p99, had cut it to 120 s. That is their likely cause; they were not run again.
+- **At full size a site with a twentieth of the peers has room for about one mirror of a shard**, not two. So a peer takes its site's only copies first. Hints do not say which it lacks.
+- **`sly` peers** all claim the largest site, where they count as holders and keep honest mirrors out. Only 11 to 16% are marked, since most witnesses are too far off to tell.
+  Marking at 1.5 times the round trip plus 20 ms caught 39%, and gave 433 ms. It also marked more honest peers, and `cities` went from 345 to 370, so it was not kept. Witnesses near the claimed place would be the better judges.
+- **On `cities`** most of the tail is clients that expect a mirror which is not there. One changed mark moves several mirrors, and each takes 45 s to begin. Whether the head start's own marks cause that is not settled.
+- A run of 5,000 peers was stopped before it ended.
+
 
 ## What they cost
 
@@ -81,14 +107,24 @@ and 0.6. That is an extrapolation. **No run of whole peers at this size was made
 
 The wait applies only to an empty peer that joins a network which has mirrors. A fixed uptime would leave a new network with none.
 
-**Disk.** 4.0 to 4.5 honest mirrors a shard on `wan`, which took the lab's folders from 240 to 329 MB. After ten hours of churn the planners' disks have 15 to 16 copies,
-against 10 without mirrors, since unwanted ones stay while there is room. On `cities` the same rule gives **11.9** mirrors, so about three times the copying
-that it adds on `wan`. That was not measured, and would be over the limit. `hint.Near` and the depths are what to change.
+That table is of the first rule. The present one, by the same test over 8 to 12 hours, and by `experiments/mirrors -churn` at 2,000 peers with 0.57 added for the durable copies:
+
+| Mbit/s of copying: planners; model | no memory | shape 0.5 |
+| --- | --- | --- |
+| `wan` | 0.93 to 1.09; 1.02 | 0.80 to 0.84; 0.81 |
+| `cities`, 5 mirrors | 1.15; 1.16 | 1.02; 0.92 |
+| **`cities`, 4 mirrors** | not run; 1.06 | 0.91; 0.86 |
+
+A block takes [about as many bytes on the wire](pull-bytes.md) as on a disk, and whole peers spent 0.03 to 0.07 on all else. So the totals are at most about 1.15 and 0.98.
+A mirror costs twice what replacing its deaths would, since a rule with no memory also moves it when a nearer peer joins or an owner changes. Ranking peers by age would end that, but ages can be claimed; it was not built.
+A probation of 6 hours saves 0.05 at shape 0.5, and leaves under half of the peers to mirror when lifetimes have no memory.
+In one run at shape 0.5 a shard stayed at 7 owners for too long, beside several whole mirrors. That is not traced.
+
+**Disk.** 4 to 4.5 mirrors a shard took the lab's folders from 700 to 1,030 MB. After ten hours of churn the planners' disks have 16 to 19 copies,
+against 10 without mirrors, since unwanted ones stay while there is room.
 
 **Traffic and CPU when nothing changes.** 200 peers with a head start, in their first 50 s: 191 kbit/s against 187, and 129 CPU-s against 115.
 Choosing was 11% of that run at first. It is 4% since a look is skipped unless the peer's own region has changed, a far shard is ruled out by its first 16 peers, and nearness takes no root.
-
-**The head start** agrees with real copying at 200 peers: 4.5 mirrors against 4.3, and a median of 113 ms against 111. It has not been compared at 2,000.
 
 ## What went wrong
 
