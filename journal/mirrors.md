@@ -85,7 +85,7 @@ One run each. All answers were right, and no stored transaction was refused. Unl
 - **At full size a site with a twentieth of the peers has room for about one mirror of a shard**, not two. So a peer takes its site's only copies first. Hints do not say which it lacks.
 - **`sly` peers** all claim the largest site, where they count as holders and keep honest mirrors out. Only 11 to 16% are marked, since most witnesses are too far off to tell.
   Marking at 1.5 times the round trip plus 20 ms caught 39%, and gave 433 ms. It also marked more honest peers, and `cities` went from 345 to 370, so it was not kept. Witnesses near the claimed place would be the better judges.
-- **On `cities`** most of the tail is clients that expect a mirror which is not there. One changed mark moves several mirrors, and each takes 45 s to begin. Whether the head start's own marks cause that is not settled.
+- **On `cities`** most of the tail is clients that expect a mirror which is not there. One changed mark moves several mirrors, and each takes 45 s to begin. With the head start's marks made by five witnesses, and not one, the p99 was 354 (361 with the stricter marking), so those are not the cause.
 - A run of 5,000 peers was stopped before it ended.
 
 
@@ -113,12 +113,12 @@ That table is of the first rule. The present one, by the same test over 8 to 12 
 | --- | --- | --- |
 | `wan` | 0.93 to 1.09; 1.02 | 0.80 to 0.84; 0.81 |
 | `cities`, 5 mirrors | 1.15; 1.16 | 1.02; 0.92 |
-| **`cities`, 4 mirrors** | not run; 1.06 | 0.91; 0.86 |
+| **`cities`, 4 mirrors** | 1.12; 1.06 | 0.85 to 0.91; 0.86 |
 
-A block takes [about as many bytes on the wire](pull-bytes.md) as on a disk, and whole peers spent 0.03 to 0.07 on all else. So the totals are at most about 1.15 and 0.98.
+A block takes [about as many bytes on the wire](pull-bytes.md) as on a disk, and whole peers spent 0.03 to 0.07 on all else. So the totals are at most about 1.2 and 0.98.
 A mirror costs twice what replacing its deaths would, since a rule with no memory also moves it when a nearer peer joins or an owner changes. Ranking peers by age would end that, but ages can be claimed; it was not built.
 A probation of 6 hours saves 0.05 at shape 0.5, and leaves under half of the peers to mirror when lifetimes have no memory.
-In one run at shape 0.5 a shard stayed at 7 owners for too long, beside several whole mirrors. That is not traced.
+In one run at shape 0.5 a shard stayed at 7 owners for too long, beside several whole mirrors. That is not traced: `go test ./internal/replica/repair/sim -v -run Upkeep/shape_0.5 -args -upkeep 5h` logs it.
 
 **Disk.** 4 to 4.5 mirrors a shard took the lab's folders from 700 to 1,030 MB. After ten hours of churn the planners' disks have 16 to 19 copies,
 against 10 without mirrors, since unwanted ones stay while there is room.
