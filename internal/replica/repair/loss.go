@@ -31,6 +31,7 @@ func (r *Repairer) watchForLosses(ctx context.Context) {
 	var wasThin []item.Shard
 	for rest := searchRest / 2; beat.Sleep(ctx, rest) == nil; rest = searchRest {
 		norm := r.norm()
+		rebuilder.usual.Store(int64(norm.locators))
 		lost, thin := r.search(ctx, norm)
 		stats := r.desk.Stats()
 		if lost > stats.LostBlocks || len(thin) > stats.LostLocatorShards {

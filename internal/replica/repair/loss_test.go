@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,26 @@ func (h logHook) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+func onRebuild(do func()) *slog.Logger {
+	return slog.New(slog.NewTextHandler(logHook(func(line string) {
+		if strings.Contains(line, "rebuilding a shard") {
+			do()
+		}
+	}), nil))
+}
+
+// checkLocators fails unless every block that survives has eight copies of each locator.
+func checkLocators(t *testing.T, n *peertest.Network) {
+	t.Helper()
+	holders := n.Sweep()
+	for block := uint64(1); block < n.Chain.Size(); block++ {
+		keys := n.Chain.Keys(block)
+		if i := slices.IndexFunc(keys, func(k item.Key) bool { return len(holders[k]) < item.Copies }); i > 0 {
+			t.Errorf("%v, of block %d, has %d copies", keys[i], block, len(holders[keys[i]]))
+		}
+	}
+}
+
 func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
 	for name, fault := range map[string]func(*peertest.Network, *peertest.Node){
 		"a partition": func(n *peertest.Network, node *peertest.Node) {
@@ -66,11 +87,7 @@ func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
 				if began == nil {
 					began = make(chan *peertest.Node, o.Peers)
 				}
-				cfg.Logger = slog.New(slog.NewTextHandler(logHook(func(line string) {
-					if strings.Contains(line, "rebuilding a shard") {
-						began <- node
-					}
-				}), nil))
+				cfg.Logger = onRebuild(func() { began <- node })
 			}
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
 				n.Kill(n.Sweep()[item.BundleKey(30)]...)
@@ -81,14 +98,47 @@ func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
 					t.Fatal("no rebuild began")
 				}
 				time.Sleep(3 * time.Minute)
-				holders := n.Sweep()
-				for block := uint64(1); block < n.Chain.Size(); block++ {
-					keys := n.Chain.Keys(block)
-					if i := slices.IndexFunc(keys, func(k item.Key) bool { return len(holders[k]) < item.Copies }); i > 0 {
-						t.Errorf("%v, of block %d, has %d copies", keys[i], block, len(holders[keys[i]]))
-					}
-				}
+				checkLocators(t, n)
 			})
 		})
 	}
+}
+
+// A dawdler takes a minute over the locators of each old block, while slow is set.
+type dawdler struct {
+	*peertest.Chain
+	slow *atomic.Bool
+}
+
+func (d dawdler) Locators(head item.Check) []item.Item {
+	locators := d.Chain.Locators(head)
+	if locators[0].Block <= 16 && d.slow.Load() {
+		time.Sleep(time.Minute)
+	}
+	return locators
+}
+
+// The rebuilding peer has read four fifths of the blocks, which would pass for all by their count of locators.
+func TestARebuildOfLocatorsOutlastsItsPeer(t *testing.T) {
+	var slow atomic.Bool
+	var rebuilder atomic.Pointer[peertest.Node]
+	o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 80, Locators: 12}
+	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
+		cfg.Verifier = dawdler{cfg.Verifier.(*peertest.Chain), &slow}
+		cfg.Logger = onRebuild(func() { rebuilder.Store(node) })
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		slow.Store(true)
+		n.Kill(n.Sweep()[item.BundleKey(30)]...)
+		for began := time.Now(); rebuilder.Load() == nil; time.Sleep(time.Second) {
+			if time.Since(began) > 7*time.Minute {
+				t.Fatal("no rebuild began")
+			}
+		}
+		time.Sleep(50 * time.Second)
+		slow.Store(false)
+		n.Kill(rebuilder.Load())
+		time.Sleep(8 * time.Minute)
+		checkLocators(t, n)
+	})
 }

@@ -4,13 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -56,6 +60,11 @@ type rebuilder struct {
 	orders  chan rebuild
 	// ordered holds the thin shards that have been ordered.
 	ordered []item.Shard
+	// usual is the number of locators in a shard, as of the last search for losses.
+	usual atomic.Int64
+	// withheld are the locators that would make a shard pass for whole. They are stored
+	// together at the end of a pass, so that if this peer dies, the next nearest sees work to do.
+	withheld []item.Verified
 }
 
 func (r *Repairer) startRebuilder(ctx context.Context) *rebuilder {
@@ -103,6 +112,9 @@ func (b *rebuilder) run(ctx context.Context, work rebuild) {
 		switch {
 		case len(work.Unread) > 0:
 			b.step(ctx, &work)
+		case len(b.withheld) > 0:
+			_ = b.store(b.withheld) // their blocks are among the missed
+			b.withheld = nil
 		case len(work.Missed) > 0:
 			work.Unread, work.Missed = work.Missed, nil
 			next, retry = time.After(retry), min(2*retry, longestRetry)
@@ -139,16 +151,37 @@ func (b *rebuilder) step(ctx context.Context, work *rebuild) {
 		reads.Go(func() { found[i], errs[i] = b.locatorsOf(ctx, work.Shards, block) })
 	}
 	reads.Wait()
-	unwritten := errors.Join(b.cfg.Log.Sync(), b.desk.put(slices.Concat(found...), false))
+	locators := slices.Concat(found...)
+	last := b.nearlyWhole(work.Shards, int(b.usual.Load()), len(locators))
+	withheld := func(v item.Verified) bool { return slices.Contains(last, b.cfg.Sharding.Of(v.Item().Key)) }
+	for _, v := range locators {
+		if withheld(v) {
+			b.withheld = append(b.withheld, v)
+		}
+	}
+	unwritten := b.store(slices.DeleteFunc(locators, withheld))
 	for i, block := range blocks {
 		switch n := len(work.Missed); {
-		case errs[i] == nil && unwritten == nil:
+		case errs[i] == nil && unwritten == nil && !slices.ContainsFunc(found[i], withheld):
 		case n == maxRanges, n > 0 && work.Missed[n-1].From == block+1:
 			work.Missed[n-1].From = block
 		default:
 			work.Missed = append(work.Missed, store.Range{From: block, To: block + 1})
 		}
 	}
+}
+
+func (b *rebuilder) store(locators []item.Verified) error {
+	return errors.Join(b.cfg.Log.Sync(), b.desk.put(locators, false))
+}
+
+// nearlyWhole returns the shards that are thin, and might not seem so to another peer with some more locators.
+func (b *rebuilder) nearlyWhole(shards []item.Shard, usual, more int) []item.Shard {
+	margin := more + int(math.Sqrt(float64(usual)))
+	return slices.DeleteFunc(slices.Clone(shards), func(id item.Shard) bool {
+		has, _ := holdings.ContentsOf(b.cfg.Store, id, everything)
+		return !placement.TooFew(has[1].Count, usual) || placement.TooFew(has[1].Count+margin, usual)
+	})
 }
 
 func (b *rebuilder) locatorsOf(ctx context.Context, shards []item.Shard, block uint64) ([]item.Verified, error) {
@@ -160,7 +193,7 @@ func (b *rebuilder) locatorsOf(ctx context.Context, shards []item.Shard, block u
 	}
 	var locators []item.Verified
 	for _, it := range b.indexer.Locators(head.Check) {
-		if slices.Contains(shards, b.cfg.Sharding.Of(it.Key)) {
+		if slices.Contains(shards, b.cfg.Sharding.Of(it.Key)) && !b.cfg.Store.Has(it.Key) {
 			v, err := item.Verify(b.indexer, it.Key, head.Header, it.Parts)
 			if err != nil {
 				return nil, err
