@@ -20,6 +20,8 @@ type copyOf struct {
 	contents holdings.Contents
 	// mirror says that it shows that the blocks exist, and counts as no copy.
 	mirror bool
+	// surplus says that it is not kept current.
+	surplus bool
 }
 
 // count works out a census from what the members have proved.
@@ -38,7 +40,7 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 		}
 		for _, claim := range m.claims {
 			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror})
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror, claim.Surplus})
 			}
 		}
 	}
@@ -82,11 +84,15 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 	return c
 }
 
-// reference returns how many items of the kth kind a whole copy has.
+// reference returns how many items of the kth kind a whole copy has. Surplus
+// may be any part of one, so as in repair it counts only if nobody owns the shard.
 func reference(copies []copyOf, k int) int {
-	counts := make([]int, len(copies))
-	for i, c := range copies {
-		counts[i] = c.contents[k].Count
+	owned := slices.ContainsFunc(copies, func(c copyOf) bool { return !c.surplus })
+	var counts []int
+	for _, c := range copies {
+		if !c.surplus || !owned {
+			counts = append(counts, c.contents[k].Count)
+		}
 	}
 	return placement.Median(counts)
 }
