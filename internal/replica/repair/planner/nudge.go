@@ -93,7 +93,7 @@ func (p *Planner) planNudges() {
 	}
 	for _, s := range p.shards {
 		for _, t := range s.ties {
-			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
+			if s.deferred || t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 				t.nudges, t.nextNudge = 0, 0
 				continue
 			}

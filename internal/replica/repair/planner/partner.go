@@ -173,8 +173,8 @@ func (p *Planner) planPolls() {
 		gap := backoff(beat, q.misses+1)
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
-		case p.loadedAt > q.polledAt: // every write changes the status, and what was in flight should have arrived
-			if gap = 2 * haste; p.now.Sub(p.diedAt) < absence || q.needed == p.round {
+		case p.loading, p.loadedAt > q.polledAt: // every write changes the status, and what was in flight should have arrived
+			if gap = 2 * haste; !p.overloaded && p.now.Sub(p.diedAt) < absence || q.needed == p.round {
 				gap = haste / 2
 			}
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:

@@ -55,6 +55,8 @@ type shard struct {
 	mirror
 	// behind says that a partner may have items that this peer lacks.
 	behind bool
+	// damagedAt is when it was last seen to have lost holders beyond doubt.
+	damagedAt Time
 	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
 	restUntil Time
 }
@@ -75,6 +77,8 @@ type survey struct {
 	lostAt  Time
 	// filling says that a bridge is writing to the shard, here or at a sound holder.
 	filling bool
+	// deferred says that nothing is copied for it until an overload ends.
+	deferred bool
 	// bridged says that what holders lack is left to a bridge that is writing here. It counts an
 	// item as stored only at five copies, so none is in danger until a peer dies.
 	bridged bool
@@ -150,14 +154,20 @@ func (p *Planner) observeShards() {
 	for _, s := range p.shards {
 		s.held = Holding{}
 	}
-	p.loading = false
 	for _, h := range p.local.Held {
 		s := p.shard(h.Shard)
-		// Anyone can write surplus to a peer at any time.
-		if s.held = h; h.Filling && s.state == Owned {
-			p.loading, p.loadedAt = true, p.now
+		if s.held = h; h.Filling {
+			p.filledAt = p.now
+		}
+		if h.Filling && s.state == Owned { // anyone can write surplus to a peer at any time
+			p.loadedAt = p.now
 		}
 	}
+	if p.local.Strained {
+		p.strainedAt = p.now
+	}
+	p.overloaded = p.waitUntil(min(p.filledAt, p.strainedAt).Add(longestPause))
+	p.loading = p.loadedAt == p.now || p.overloaded
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
 		return s.held.All.Count() == 0 && s.state <= Yielded && !p.waitUntil(s.consideredUntil)
@@ -234,9 +244,13 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely = copies.len, kept.len, likely.len
-	// On a busy machine, one ping often fails.
+	// On a busy machine one ping often fails, and in an overload two do.
+	if s.awaited > 2 {
+		s.damagedAt = p.now
+	}
+	s.deferred = p.overloaded && !p.waitUntil(s.damagedAt.Add(bridgeTime))
 	loading := p.loading || s.held.Filling
-	s.bridged = loading && s.awaited < 2 && !p.waitUntil(p.diedAt.Add(bridgeTime))
+	s.bridged = s.deferred || loading && s.awaited < 2 && !p.waitUntil(p.diedAt.Add(bridgeTime))
 	s.placing = s.bridged || loading && s.awaited == 0
 }
 

@@ -124,7 +124,7 @@ func (p *Planner) planSyncs() {
 				p.watch(t.partner)
 			}
 		}
-		if s.behind && !p.waitUntil(p.syncTime(s, stuckSince)) {
+		if s.behind && !s.deferred && !p.waitUntil(p.syncTime(s, stuckSince)) {
 			behind = append(behind, s)
 		}
 	}

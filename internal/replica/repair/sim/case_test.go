@@ -489,3 +489,33 @@ func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
 		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
 	})
 }
+
+// Pings fail, and some holders lag by minutes.
+func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
+	each(t, 2, options{peers: 30, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.strained = true
+		}
+		for shard := range item.Shard(len(w.shards)) {
+			if owners := w.owners(shard); shard%4 == 0 {
+				w.backfill(shard, owners[:holdings.Plenty], oldItem, 0, time.Second)
+			} else {
+				w.backfill(shard, owners, laterBlocks, 20*time.Second, 10*time.Second)
+			}
+		}
+		for range 6 {
+			w.run(30 * time.Second)
+			n := w.any()
+			n.paused = true
+			n.changed()
+			w.run(30 * time.Second)
+			n.paused = false
+			n.changed()
+		}
+		if w.pulled > 0 {
+			t.Errorf("repair pulled %d bytes", w.pulled)
+		}
+		w.strand(1)
+		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+	})
+}

@@ -68,12 +68,12 @@ type node struct {
 	disk map[item.Shard]items
 	used int64
 	// up is false while it is stopped, and gone true once it will not be back.
-	up, gone, apart, paused bool
-	faulty, full, retiring  bool
-	damaged                 uint64
-	failedAt                time.Duration // when it last stopped, paused or began to lie
-	lineFree                time.Duration
-	watchers                []*node
+	up, gone, apart, paused          bool
+	faulty, full, retiring, strained bool
+	damaged                          uint64
+	failedAt                         time.Duration // when it last stopped, paused or began to lie
+	lineFree                         time.Duration
+	watchers                         []*node
 	// hint is what tables say of it, and moved is added to what decides its site.
 	hint  hint.Hint
 	moved uint64
@@ -300,7 +300,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring}
+	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
 	if ends := n.uplink.RescueEnds(); !ends.IsZero() {
 		local.RescueEnds = planner.Start.Add(ends.Sub(w.epoch))
 	}
