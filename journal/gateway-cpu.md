@@ -43,6 +43,22 @@ No function has over a tenth. Verifying and replaying are half, and [four passes
 never gets there. A gateway makes 400 traces a second, so on a busy machine four fifths of the peers on its shortlists were distrusted, and it asked 16 peers for a trace in place of 6.
 My first guess was that the devnet's hints had not spread yet. That is also true for its first minute or two, so the command waits.
 
+## Beside the first release
+
+Commits 7bd8610 and b6ef0fa, on a machine of their own with 32 AMD EPYC threads, on seeds 7301 to 7303, which no tuning had used. The gateways had one chain, and three draws of 2,919 traces, all answered rightly.
+
+| | the first release | now | ratio |
+| --- | --- | --- | --- |
+| uncached traces for a gateway's core-second | 340; 368; 373 | 474; 529; 536 | 1.39; 1.44; 1.44 |
+| geth's time over Tracewell's, with all code to unpack (`go run ./race -rounds 7` in `oracle`) | 1.27; 1.19; 1.28 | 1.24; 1.28; 1.26 | unchanged |
+| the same, with the code unpacked already | 1.62; 1.51; 1.58 | 1.55; 1.57; 1.56 | unchanged |
+| a peer's check of a block, ms (`BenchmarkLedger/verify`, seed 1) | 2.57; 2.23; 2.38 | 2.30; 2.11; 2.09 | 5 to 12% less |
+
+**The goal of 1.5 is missed**, by 4 to 7%. A trace takes 1.9 ms, about three times its floor. The race starts each trace with no code, so kept jump targets do not help it.
+The check's benchmark keeps every blob between rounds, so it flatters a real peer, which keeps only the most used.
+
+`BenchmarkHeavyCallers` ran once there, and passed its 11 trials. The gateway peaked at 357 MB (the largest blocks), and the slowest ordinary request took 0.45 s (beside the logs).
+
 ## Not built
 
 **Translating hot contracts.** Eight contracts run 85% of all instructions, and three quarters of those are pushes, pops, swaps and jumps that a register form would not need. But a block's 85,000 instructions

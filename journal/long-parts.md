@@ -51,6 +51,8 @@ Cells are blocks a second, and KB received for each, in one or two runs. Seeds 6
 | the same, only while replies queue for the line | 31.7; 180 | 31.3; 175 |
 | **the same, but a transfer that has had 1 s unhindered may lose its parts** | | **31.4; 175** |
 
+With the chosen row the line is 88% full on `wan`, start and end included, and it was 91 to 92% on the other with the row before.
+
 The last two conditions cost nothing here. Without them a busy gateway on a fast line would have no defence against a holder that sends just fast enough not to be written off.
 
 With 5 of 24 peers losing 12% (`-lossy 5`), the line was only 50 to 60% full, before this change and after it. [The first release](auditor-parallelism.md#taking-turns) got 32 blocks a second there, and this got 17.
