@@ -31,6 +31,9 @@ Holders take shares of six blobs, and the last shares are asked of several, so s
 Two faults of the first version: it asked only the holders of the goal's shortlist, of which a new client has none, and so took one holder's time after all. And where nobody served blobs,
 each holder was asked for every share before the fetch fell back, which sometimes took past 10 s. It now ends once all have failed one, and that case takes 3.6 to 6.7 s.
 
+A third fault showed in 4 of 24 later runs. Starting again stopped only the transfers of peers that stood as holders, so one could run on without names, and the trace was refused.
+With every transfer stopped, 90 runs of 90 passed, in 3.1 to 3.8 s and 3.2 to 4.4 s.
+
 A part that is long for its proofs, about 6 MB at most, still comes from one holder.
 
 ## Hedging on a full line

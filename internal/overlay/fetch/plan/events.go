@@ -184,7 +184,8 @@ func (p *Planner) PastPin(addr netip.AddrPort, now time.Time) []CallID {
 
 // Restart gives up every transfer, so that the parts are asked for anew. It returns the calls to stop.
 func (p *Planner) Restart() []CallID {
-	return p.drop(func(c *call) bool { return c.peer.standing == holds })
+	// A peer that is sending may since have said "busy" to another call, or have yet to answer.
+	return p.drop(func(c *call) bool { return c.peer.standing == holds || c.Mode != Probe })
 }
 
 func (p *Planner) drop(match func(*call) bool) (ids []CallID) {
