@@ -43,10 +43,11 @@ func writeQuestions(args []string) {
 
 func call(url, method string, params ...any) json.RawMessage {
 	request := must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}))
-	response := must(http.Post(url, "application/json", bytes.NewReader(request)))
-	defer response.Body.Close()
+	response, err := http.Post(url, "application/json", bytes.NewReader(request))
+	check(err)
 	var reply struct{ Result, Error json.RawMessage }
-	if check(json.NewDecoder(response.Body).Decode(&reply)); reply.Error != nil {
+	check(json.NewDecoder(response.Body).Decode(&reply))
+	if check(response.Body.Close()); reply.Error != nil {
 		log.Fatalf("%s: %s", method, reply.Error)
 	}
 	return reply.Result
