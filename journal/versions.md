@@ -221,3 +221,18 @@ What weakens it:
   the release's highest upkeep and p99 followed its shortest load. On seed 7101 the new code's upkeep was the higher.
 - The worst peer's memory was higher in all three pairs, and a client's state nearly doubled.
 - Three pairs, the release always first, with 1,500 of the reference's 10,000 blocks and half of its clients, rate and duration.
+
+## Mirrors by need, and warrants
+
+`b6ef0fa` against `469d3d3`, as above but on seeds 7201 to 7203 and with `load_settle_s` 240. [performance.md](../docs/performance.md#on-real-processes) has the waits. No run was repeated or dropped, and the lab kept up in all six.
+Clients made 4.5 traces each, so [warrants](warrants.md) played almost no part.
+
+| seed | load with its waits, s; the release's | mirrors | stolen, s; the release's | the slowest 1%: a liar or dead peer asked, a long transfer, a near holder not asked first, a lost packet |
+| --- | --- | --- | --- | --- |
+| 7201 | 386; 68 | 5.1 | 53; 11 | 101, 22, 17, 7 |
+| 7202 | 371; 24 | 4.8 | 61; 6 | 50, 58, 21, 14 |
+| 7203 | 337; 26 | 5.3 | 24; 169 | 32, 61, 13, 38 |
+
+- The p99 is about 40 ms over the simulation's. After a real load, uplink hints are still those of `lan` speed, and the median transfer takes 39 ms, not 31.
+- The wait for mirrors had twice the cap of the runs above, so part of the gain since `524e183` is that.
+- The first version, `091bbb6`, was not timed again.
