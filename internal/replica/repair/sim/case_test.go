@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -62,30 +61,6 @@ func (w *world) lineTime() (longest time.Duration) {
 	return longest
 }
 
-// rescueLimits returns the time that each shard has to get five copies. It is more than the lone
-// holders' lines need only where every holder of a shard has more than that to send, of shards that few share.
-func (w *world) rescueLimits() (limits []time.Duration) {
-	lone, busy := w.lineTime(), map[*node]time.Duration{}
-	holders := make([][]*node, len(w.shards))
-	for shard, r := range w.shards {
-		holders[shard] = slices.DeleteFunc(slices.Clone(r.holders), func(n *node) bool { return !n.counts(item.Shard(shard)) })
-		speed := 0
-		for _, n := range holders[shard] {
-			speed += n.speed
-		}
-		for _, n := range holders[shard] {
-			if r.copies < holdings.Plenty {
-				busy[n] += time.Duration(w.bytes(r.published)) * time.Second / time.Duration(speed)
-			}
-		}
-	}
-	for _, some := range holders {
-		freest := slices.MinFunc(some, func(a, b *node) int { return cmp.Compare(busy[a], busy[b]) })
-		limits = append(limits, rescueTime+max(lone, busy[freest]))
-	}
-	return limits
-}
-
 func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 	for name, o := range map[string]options{
 		"among liars":  {peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2},
@@ -96,17 +71,7 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 				survivor, _ := w.strand(w.anyShard())
 				survivor.speed = 10e6 / 8
 				w.excuseAll(w.lineTime())
-				began, limits := w.now, w.rescueLimits()
-				for w.violation == nil && slices.ContainsFunc(w.shards, func(r shardRecord) bool { return r.copies < holdings.Plenty }) {
-					w.run(time.Second)
-					for shard, r := range w.shards {
-						if r.copies < holdings.Plenty && w.now-began >= limits[shard] {
-							t.Fatalf("after %v, shard %d has %d copies, want 5%s", limits[shard], shard, r.copies, w.describe(item.Shard(shard)))
-						}
-					}
-				}
-				w.await(t, holdings.Plenty, 0)
-				t.Logf("5 copies after %v", w.now-began)
+				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
 				w.await(t, item.Copies, repairTime)
 			})
 		})
@@ -517,5 +482,49 @@ func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
 		}
 		w.strand(1)
 		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+	})
+}
+
+func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
+	each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		shard := w.anyShard()
+		owners := w.owners(shard)
+		far := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
+		far.set(shard, firstItems)
+		w.run(3 * time.Minute)
+		w.backfill(shard, owners, laterBlocks, 5*time.Second, time.Second)
+		w.run(20 * time.Second)
+		far.set(shard, far.has(shard)|oldItem)
+		w.run(rescueTime)
+		if have := slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
+			t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
+		}
+	})
+}
+
+// The last honest holder fails audits for its speed, so it is a last resort like the others.
+func TestSendersOfJunkDoNotHoldUpASlowLastHolder(t *testing.T) {
+	each(t, 4, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		holders := slices.Clone(w.shards[0].holders)
+		for i, n := range holders[1:] {
+			n.behaviour = []behaviour{junk, junk, trickle}[i%3]
+		}
+		holders[0].speed = slowSpeed
+		w.excuseAll(auditTime)
+		w.check()
+		syncs := map[*job]bool{}
+		for end := w.now + auditTime; w.now < end && w.shards[0].copies < holdings.Plenty; w.run(100 * time.Millisecond) {
+			for _, n := range w.nodes {
+				for _, j := range n.jobs {
+					if sync, ok := j.Job.(*planner.Sync); ok && sync.Claim.Shard == 0 && w.byID[sync.Peer.ID].behaviour == junk {
+						syncs[j] = true
+					}
+				}
+			}
+		}
+		// A source that brings nothing is tried eight times in its first ten minutes.
+		if w.await(t, holdings.Plenty, 0); len(syncs) > 8*len(holders)*item.Copies {
+			t.Errorf("%d syncs from senders of junk", len(syncs))
+		}
 	})
 }
