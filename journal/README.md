@@ -41,6 +41,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision | replaced |
 | --- | --- | --- |
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
+| [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | |
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | |

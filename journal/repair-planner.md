@@ -159,6 +159,8 @@ The machine's load was the first guess, until the simulation gave the same figur
 
 ## Left open
 
+[Later work](rescue-in-a-backfill.md) took up the backfill, idle recruits, the rebuild, the slow line and seed 2045.
+
 - In a backfill, old items that most owners lack [wait for the bridge](outside-check.md#a-rescue-that-failed).
 - A peer that holds other shards soundly, claims a scarce one and copies none of it keeps its place for 200 s while its other holdings grow. Four of those among seven recruits would pass the 45 s.
 - Where over a quarter of the network dies at once, or a small network's sample is unlucky, a third to fifth copy waits 30 s more.
