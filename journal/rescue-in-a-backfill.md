@@ -67,7 +67,7 @@ Ranking a shard lower while another holder was sending it gained nothing, and wa
 
 - **Stale surplus lowered the measure of a whole copy** (seed 2045). Only owners set it now, if there are any. `status` had the same fault, and reported locators as lost.
 - **A rebuild whose peer died** was not taken up, once the shard passed for whole. The locators that would make it pass are now stored last, together.
-- **A sender of junk is tried again at once**, and keeps a slow honest holder out of the salvage slots: 1,669 to 6,863 syncs in a test. The backoff that cures it is in `55c285e`, and was taken out again because it came after the final checks had begun.
+- **A sender of junk was tried again at once**, and kept a slow honest holder out of the salvage slots: 1,669 to 6,863 syncs in the test that now holds it.
 
 ## The long runs
 

@@ -363,6 +363,7 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 		}
 	case Lied:
 		p.judge(t.partner, Lied)
+		p.letDown(t)
 	default:
 		// It has most likely changed since its last summary, so an audit decides.
 		if p.letDown(t); t.letdowns == 1 {

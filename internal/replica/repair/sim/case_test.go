@@ -501,3 +501,30 @@ func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
 		}
 	})
 }
+
+// The last honest holder fails audits for its speed, so it is a last resort like the others.
+func TestSendersOfJunkDoNotHoldUpASlowLastHolder(t *testing.T) {
+	each(t, 4, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		holders := slices.Clone(w.shards[0].holders)
+		for i, n := range holders[1:] {
+			n.behaviour = []behaviour{junk, junk, trickle}[i%3]
+		}
+		holders[0].speed = slowSpeed
+		w.excuseAll(auditTime)
+		w.check()
+		syncs := map[*job]bool{}
+		for end := w.now + auditTime; w.now < end && w.shards[0].copies < holdings.Plenty; w.run(100 * time.Millisecond) {
+			for _, n := range w.nodes {
+				for _, j := range n.jobs {
+					if sync, ok := j.Job.(*planner.Sync); ok && sync.Claim.Shard == 0 && w.byID[sync.Peer.ID].behaviour == junk {
+						syncs[j] = true
+					}
+				}
+			}
+		}
+		// A source that brings nothing is tried eight times in its first ten minutes.
+		if w.await(t, holdings.Plenty, 0); len(syncs) > 8*len(holders)*item.Copies {
+			t.Errorf("%d syncs from senders of junk", len(syncs))
+		}
+	})
+}
