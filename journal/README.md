@@ -54,6 +54,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [calm-repair](calm-repair.md) | Repair waits by the copies left, and uses idle processor time | by [repair-planner](repair-planner.md) |
 | [slow-holders](slow-holders.md) | A slow last copy has slots and turns of its own | by [repair-planner](repair-planner.md) |
 | [tight-disks](tight-disks.md) | Shards spill to the nearest 88 hosts, and liars' receipts alone store nothing | that limit, by [repair-planner](repair-planner.md) |
+| [backfill-and-repair](backfill-and-repair.md) | An overloaded peer defers repair in a backfill, which is not enough on 100 small machines | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
 ## A peer's disk and memory
@@ -104,4 +105,5 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |
+| [first-release-at-scale](first-release-at-scale.md) | Its runs on many machines | |
 | [first-release](first-release.md) | The figures of the first release | |

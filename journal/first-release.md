@@ -6,7 +6,7 @@ The number that matters is the p99 of a warm trace by hash on [`wan`](../docs/wo
 
 All runs are on one virtual machine with 32 AMD EPYC threads, which other tenants share. In a *real* run, each peer is a process
 and the network is emulated round real sockets. In a *simulated* run the same code runs on a simulated clock, so computing takes
-no time. Every answer was compared with the archive's, and none differed. Runs on many machines are in [scale.md](../docs/scale.md).
+no time. Every answer was compared with the archive's, and none differed. Runs on many machines are in [first-release-at-scale.md](first-release-at-scale.md).
 
 ## Latency
 
@@ -79,7 +79,7 @@ Misses are in bold. Rows with three figures are of three seeds.
 | the same, in the hot and death runs | 60 MB | 35 MB | median 31 MB; worst **38 to 44 MB** | both rows leave out the lab's dripping peers, whose wrapper keeps the packets that it delays. Those reached 48, and once **61** |
 | a peer's idle CPU | 1% | 0.3% | 0.15% | a devnet of 24 peers with `--block-interval 0`, over 40 s |
 | a client's routing state | 1 MB | 300 KB | 285 KB | 20,000 peers, simulated. It sends nothing while idle |
-| one copy, over `witness_bytes` | 1.5 | 1.25 | **1.32** | [real stores of 1.1 GB](../docs/scale.md#churn-at-real-weight); locators are 0.24 of it |
+| one copy, over `witness_bytes` | 1.5 | 1.25 | **1.32** | [real stores of 1.1 GB](first-release-at-scale.md#churn-at-real-weight); locators are 0.24 of it |
 
 The death runs are `--variant auditor --auditor-rate 34 --block-interval 2s --blocks 3100 --duration 90s`, with a `kill` of a fifth of the hosts at 45 s, on
 seeds 1211 to 1213. The hot runs are `--variant hot --tight --blocks 3000 --duration 90s`, with `settle_s` 10, on seeds 1221 to 1223. All had `load_settle_s` 30, and left every item at least 5 honest copies.
@@ -88,7 +88,7 @@ In the two slower hot runs, traffic began right after the load, with twice the u
 all warm requests was 0.53, 0.91 and 1.98 s, and under 0.6 s in all three from 30 s after the crowd came.
 
 With all holders of a block but one killed (`workloads/long/kill-holders`, seeds 1231 to 1233), it had 5 copies again after 36, 37 and 37 s, and 8 after 50, 78 and 77 s.
-Repair time and upkeep traffic at real weight are in [scale.md](../docs/scale.md#churn-at-real-weight).
+Repair time and upkeep traffic at real weight are in [first-release-at-scale.md](first-release-at-scale.md#churn-at-real-weight).
 
 ## Each interface
 

@@ -75,7 +75,7 @@ when the checker could not unmount a disk, and was run again on the same seed.
 - It makes no unreadable sector and no hot item, and no run outlasts a shunned address. Only the product's own tests hold those promises.
 - It counts copies of bundles. Locators are tried only through the whole network, one for each block.
 - Every peer here is a near neighbour of every other, on links with no delay, so no client is introduced. Routing at scale is the lab's to test.
-- Its peers hold a few hundred blocks. Memory at real weight is in [scale.md](../docs/scale.md#churn-at-real-weight).
+- Its peers hold a few hundred blocks. Memory at real weight is in [first-release-at-scale.md](first-release-at-scale.md#churn-at-real-weight).
 - Its judge is shown to fail on doctored records, and `disks` on an emptied journal, but no fault was planted in the product for it.
 
 ## A probe that was wrong

@@ -118,7 +118,7 @@ These are the runs that the sections above refer to, all with `wan`, 20% liars a
 ## The same machines, later
 
 After [calm repair](calm-repair.md), the [thin backfill](write-path.md#a-thin-backfill) and [fewer wakings](waking.md), 2,000 blocks a machine were stored in 525 s on
-20 machines and 794 s on 100, where run C never finished. The p99 was 746 and 666 ms through a destruction and a partition. [scale.md](../docs/scale.md) has the figures.
+20 machines and 794 s on 100, where run C never finished. The p99 was 746 and 666 ms through a destruction and a partition. [first-release-at-scale.md](first-release-at-scale.md) has the figures.
 The three changes were not timed apart, and these runs had no power loss, which is what B and C suffered from most.
 
 Two things remain. At 1.26 GB a peer, repair still added 15% to the items after the load, so upkeep was 2.5 Mbit/s, as in run A. I had put A's figure down to

@@ -13,12 +13,15 @@ import (
 	"github.com/larchain/tracewell"
 )
 
+const ageingGap = 500 * time.Millisecond
+
 // An answer is how one request fared.
 type answer struct {
 	Site string `json:"site"`
 	// Nth counts its client's earlier requests, and Repeat says that one of them was for the same block.
 	Nth     int     `json:"nth"`
 	Repeat  bool    `json:"repeat,omitempty"`
+	Ageing  bool    `json:"ageing,omitempty"`
 	MS      float64 `json:"ms"`
 	Refusal string  `json:"refusal,omitempty"`
 	Wrong   bool    `json:"wrong,omitempty"`
@@ -33,6 +36,7 @@ func ask(args []string) {
 	clients := flags.Int("clients", 40, "how many clients it runs")
 	gap := flags.Duration("gap", 20*time.Second, "the mean time between one client's requests")
 	duration := flags.Duration("duration", 4*time.Minute, "how long they ask")
+	age := flags.Int("age", 0, "how many untimed requests each client makes first, two a second, to be like one that has run for a while")
 	seed := flags.Uint64("seed", 1, "draws the times and the transactions; give each machine its own")
 	check(flags.Parse(args))
 	var questions []question
@@ -51,14 +55,20 @@ func ask(args []string) {
 				asked    = map[int]bool{}
 				random   = rand.New(rand.NewPCG(*seed, uint64(i)))
 			)
-			pause := func() time.Duration { return time.Duration(random.ExpFloat64() * float64(*gap)) }
-			for nth, at := 0, pause(); at < *duration; nth, at = nth+1, at+pause() {
+			pause := func(nth int) time.Duration {
+				if nth < *age {
+					return time.Duration(random.Int64N(int64(2 * ageingGap)))
+				}
+				return time.Duration(random.ExpFloat64() * float64(*gap))
+			}
+			end := time.Duration(*age)*ageingGap + *duration
+			for nth, at := 0, pause(0); at < end; nth, at = nth+1, at+pause(nth+1) {
 				q, due := questions[random.IntN(len(questions))], start.Add(at)
 				if time.Sleep(time.Until(due)); client == nil {
 					client = must(tracewell.Open(tracewell.Config{Root: *root}))
 					defer client.Close()
 				}
-				a := answer{Site: *site, Nth: nth, Repeat: asked[q.Block]}
+				a := answer{Site: *site, Nth: nth, Ageing: nth < *age, Repeat: asked[q.Block]}
 				asked[q.Block] = true
 				requests.Go(func() {
 					a.fill(client, q, due)

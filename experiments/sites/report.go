@@ -23,9 +23,11 @@ func report(paths []string) {
 			} else if a.Refusal != "" {
 				refused, a.MS = refused+1, math.Inf(1)
 			}
-			if a.Nth == 0 {
+			switch {
+			case a.Ageing:
+			case a.Nth == 0:
 				waits["first"] = append(waits["first"], a.MS)
-			} else if !a.Repeat {
+			case !a.Repeat:
 				waits["warm"], waits["warm, "+a.Site] = append(waits["warm"], a.MS), append(waits["warm, "+a.Site], a.MS)
 			}
 		}
