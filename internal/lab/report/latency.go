@@ -36,6 +36,8 @@ type Latency struct {
 	Hot Group `json:"hottest_transaction"`
 	// Mobile covers the warm requests of clients on mobile lines.
 	Mobile Group `json:"mobile"`
+	// Unsplit covers the warm requests that met no partition.
+	Unsplit Group `json:"outside_partitions"`
 	// AfterKill covers the warm requests in the 30 s after each kill or power loss.
 	AfterKill   Group `json:"after_kills"`
 	WholeBlocks Group `json:"whole_blocks"`
@@ -187,6 +189,7 @@ func (h *history) latency(stored outcomes) Latency {
 		FirstMedianSpent: first.breakdown(0.45, 0.55),
 		Windows:          h.windows(warm),
 		Hot:              commonest(byHash, func(o outcome) [2]uint64 { return [2]uint64{o.Block, uint64(o.Index)} }).group(),
+		Unsplit:          warm.where(func(o outcome) bool { return !h.partitions.meet(o.Due, o.end) }).group(),
 		AfterKill:        warm.where(func(o outcome) bool { return h.aftermaths.meet(o.Due, o.Due) }).group(),
 		Mobile:           warm.where(func(o outcome) bool { return links.IsMobile(o.Client) }).group(),
 		WholeBlocks:      whole.group(),

@@ -23,6 +23,9 @@ func (r *Report) Summarize(w io.Writer) {
 		row("  causes", "%s", r.causes())
 		row("  cost", "%.1f peers asked; peers sent %.0f KB, and the client %.1f KB", r.AskedMean, r.PeersSentKBMean, r.ClientSentKBMean)
 	}
+	if r.Unsplit.Requests < r.Warm {
+		row("  unsplit", "p50 %.0f ms, p99 %.0f ms (%d requests outside partitions)", r.Unsplit.P50MS, r.Unsplit.P99MS, r.Unsplit.Requests)
+	}
 	for _, g := range []struct {
 		name string
 		Group
