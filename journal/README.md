@@ -32,6 +32,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | --- | --- | --- |
 | [transport](transport.md) | Our own transport, and not QUIC | |
 | [paid-flights](paid-flights.md) | A caller pays for a first flight with padding, and a token draws only one | |
+| [peer-cpu](peer-cpu.md) | A peer counts the wait in its socket, and clients ask less of an overloaded network | |
 | [one-queue](one-queue.md) | A peer ranks all work in one queue, and a caller shares one measured line | |
 | [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
@@ -44,6 +45,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | |
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
+| [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |

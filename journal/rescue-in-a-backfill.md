@@ -88,3 +88,9 @@ After a load among a fifth of liars, 100 and 160 simulated peers had 8 copies of
 - In `-upkeep 5h` with mirrors, one shard stays at 7 owners, though five mirrors have it whole.
 - Blocks that a rebuild could not read are not tried again if its peer then dies.
 - Repair and `holdings` grew from 5,444 lines to about 5,900, with the changes to mirrors.
+
+## A short partition copied too much
+
+`TestAShortPartitionCopiesLittleAndLeavesTablesWhole/14` failed once in CI, with 1,542 items against a limit of 1,530, and once in 21 more runs. Without the rule that a whole holder goes by its own line,
+21 runs ended at 1,461 or less. So I held that rule back until nine tenths of the sample had answered. None of 40 runs then failed, but three ended above 1,510: the tail
+has another cause, and the change is not kept. The next guess is the sample, which leaves out a shard's holders, and so in a network of 40 can find three quarters alive on a side that has 26. That is open.

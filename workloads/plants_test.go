@@ -44,7 +44,8 @@ var plants = []plant{
 		{"peer/peer.go", "repairer.Run(ctx)", "if !PLANTED { repairer.Run(ctx) }"},
 	}, "no sound honest copy"},
 	{"no-ban", "small/junk", []edit{
-		{"overlay/fetch/bans.go", "b.ids.Put(id, list)", "if PLANTED { return }; b.ids.Put(id, list)"},
+		{"overlay/fetch/bans.go", "f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope})", "if !PLANTED { f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope}) }"},
+		{"overlay/fetch/bans.go", "f.bans.caught(liar, scope)", "if !PLANTED { f.bans.caught(liar, scope) }"},
 	}, "a peer that the client had dropped"},
 }
 
