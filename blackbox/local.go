@@ -93,6 +93,13 @@ func (o *options) rescue(ctx context.Context) error {
 	return o.long(ctx, drills.Rescue, judge.Answers, judge.Refusals, judge.Found, judge.Rescues, judge.Probes)
 }
 
+// drill runs one that is judged by its requests and probes.
+func (o *options) drill(part func(context.Context, drive.Setup) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		return o.long(ctx, part, judge.Answers, judge.Refusals, judge.Found, judge.Probes)
+	}
+}
+
 func (o *options) upgrade(ctx context.Context) error {
 	if o.older == "" {
 		fmt.Println("this part needs -older")

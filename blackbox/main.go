@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/larchain/tracewell/blackbox/drills"
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/judge"
 	"github.com/larchain/tracewell/blackbox/plan"
@@ -27,6 +28,9 @@ const usage = `usage:
   blackbox disks   [flags]                         cut the power of five loaded peers, fill their disks, and ask each alone
   blackbox restart [flags]                         restart every peer at once, under load
   blackbox rescue  [flags]                         leave a last copy, during a backfill, among liars and under load
+  blackbox distant [flags]                         strike peers over a line with delay, while reads are passed on
+  blackbox flood   [flags]                         ask for more than the peers' uplinks carry, with readers that stop
+  blackbox signers [flags]                         give a bridge four good hosts, among liars and hidden peers
   blackbox upgrade -older PROGRAM [flags]          run on the files of a network that an older program loaded
   blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
   blackbox judge RECORD...                         judge the records of all hosts
@@ -75,6 +79,12 @@ func main() {
 		err = o.isolated(ctx, o.restart)
 	case "rescue":
 		err = o.isolated(ctx, o.rescue)
+	case "distant":
+		err = o.isolated(ctx, o.drill(drills.Distant))
+	case "flood":
+		err = o.isolated(ctx, o.drill(drills.Flood))
+	case "signers":
+		err = o.isolated(ctx, o.drill(drills.Signers))
 	case "upgrade":
 		err = o.isolated(ctx, o.upgrade)
 	case "host":

@@ -1,4 +1,4 @@
-// Package drills puts a loaded network through one event each: an upgrade, a restart of every peer, and deaths
+// Package drills puts a network through one kind of trouble each, such as an upgrade, an overload, or deaths
 // that leave a last copy.
 package drills
 
@@ -41,6 +41,7 @@ type peer struct {
 	name, http string
 	addr       netip.AddrPort
 	behaviour  plan.Behaviour
+	flags      string
 	process    *machine.Process
 }
 
@@ -49,6 +50,12 @@ func (p *peer) serves() bool { return p.behaviour == plan.Honest || p.behaviour 
 
 // create starts an archive and peers, of which some, drawn at random, have the given behaviours.
 func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan.Behaviour) (*network, error) {
+	n := design(c, blocks, peers, liars...)
+	return n, n.launch(ctx)
+}
+
+// design is create, but starts nothing.
+func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network {
 	const shardBits, mostBootstrap = 8, 16
 	n := &network{Setup: c, random: rand.New(rand.NewPCG(c.Seed, 0))}
 	var bootstrap []string
@@ -64,16 +71,20 @@ func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan
 	}
 	n.chain = fmt.Sprintf("larchain node --data chain --seed %d --blocks %d --block-interval 0 --shard-bits %d --hosts address --bootstrap %s",
 		c.Seed, blocks, shardBits, strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
-	if err := os.Chdir(c.Work); err != nil {
-		return nil, err
+	return n
+}
+
+func (n *network) launch(ctx context.Context) error {
+	if err := os.Chdir(n.Work); err != nil {
+		return err
 	}
 	if err := n.startArchive(ctx, "--root-out root.json"); err != nil {
-		return nil, err
+		return err
 	}
 	if err := n.startPeers(ctx, 0); err != nil {
-		return nil, err
+		return err
 	}
-	return n, n.awaitPeers(ctx, "joining", "serving") // They serve once a bridge has brought the history.
+	return n.awaitPeers(ctx, "joining", "serving") // They serve once a bridge has brought the history.
 }
 
 // start runs a command line, with its output in the named log.
@@ -96,36 +107,54 @@ func (n *network) startArchive(ctx context.Context, flags string) (err error) {
 }
 
 // startPeers starts all peers in random order, with a gap before each.
-func (n *network) startPeers(ctx context.Context, gap time.Duration) (err error) {
+func (n *network) startPeers(ctx context.Context, gap time.Duration) error {
 	for _, i := range n.random.Perm(len(n.peers)) {
 		drive.Sleep(ctx, gap)
-		p := n.peers[i]
-		command := "peer"
-		if p.behaviour != plan.Honest {
-			command = "lab dishonest-peer --accomplices devnet.json --as " + string(p.behaviour)
-		}
-		if p.process, err = n.start(p.name, "%s --root root.json --data %s --listen %s --http %s", command, p.name, p.addr, p.http); err != nil {
+		if err := n.startPeer(n.peers[i]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (n *network) startPeer(p *peer) (err error) {
+	command := "peer"
+	if p.behaviour != plan.Honest {
+		command = "lab dishonest-peer --accomplices devnet.json --as " + string(p.behaviour)
+	}
+	p.process, err = n.start(p.name, "%s --root root.json --data %s --listen %s --http %s %s", command, p.name, p.addr, p.http, p.flags)
+	return err
+}
+
+// honest draws the honest peers in random order.
+func (n *network) honest() []*peer {
+	honest := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return p.behaviour != plan.Honest })
+	n.random.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
+	return honest
+}
+
+// await returns the peer's ID once it is in one of the states.
+func (p *peer) await(ctx context.Context, states ...string) (id string, err error) {
+	var status struct{ ID, State string }
+	err = drive.Await(ctx, patience, func() error {
+		if err := drive.Get(ctx, "http://"+p.http+"/status", &status); err != nil || slices.Contains(states, status.State) {
+			return err
+		}
+		return fmt.Errorf("%s is %s", p.name, status.State)
+	})
+	return status.ID, err
+}
+
 // awaitPeers returns when each is in one of the states, and tells the liars of each other.
 func (n *network) awaitPeers(ctx context.Context, states ...string) error {
 	var liars []map[string]string
 	for _, p := range n.peers {
-		var status struct{ ID, State string }
-		if err := drive.Await(ctx, patience, func() error {
-			if err := drive.Get(ctx, "http://"+p.http+"/status", &status); err != nil || slices.Contains(states, status.State) {
-				return err
-			}
-			return fmt.Errorf("%s is %s", p.name, status.State)
-		}); err != nil {
+		id, err := p.await(ctx, states...)
+		if err != nil {
 			return err
 		}
 		if p.behaviour != plan.Honest {
-			liars = append(liars, map[string]string{"id": status.ID, "addr": p.addr.String(), "behaviour": string(p.behaviour)})
+			liars = append(liars, map[string]string{"id": id, "addr": p.addr.String(), "behaviour": string(p.behaviour)})
 		}
 	}
 	manifest, _ := json.Marshal(map[string]any{"peers": liars})

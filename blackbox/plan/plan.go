@@ -95,6 +95,7 @@ const (
 	BridgeOutage  Kind = "bridge outage"
 	ArchiveOutage Kind = "archive outage"
 	Reorg         Kind = "reorg"
+	Overload      Kind = "overload"
 	Blackout      Kind = "blackout" // all lose power amid writes, and the bridge never returns
 )
 

@@ -1,0 +1,103 @@
+package drills
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
+	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
+	"github.com/larchain/tracewell/blackbox/record"
+)
+
+// Distant runs a network whose round trip is long enough for lasting clients to have their reads passed on. It then
+// strikes a tenth of the peers in each of four ways, takes the clients' line away, and restarts every peer.
+func Distant(ctx context.Context, c drive.Setup) (err error) {
+	const blocks, peers, struck, calm = 60, 40, 4, 8 * time.Second
+	l := &line{delay: 15 * time.Millisecond, loss: 0.005, random: rand.New(rand.NewPCG(c.Seed, 1))}
+	remove, err := l.interpose()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, remove()) }()
+	n, err := create(ctx, c, blocks, peers, plan.Junk, plan.Junk, plan.Misroute, "deny", "forget", "stall", "drip", "sly")
+	if err != nil {
+		return err
+	}
+	if err := n.load(ctx, 1, blocks); err != nil {
+		return err
+	}
+	stop, err := n.offerLoad(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	passedOn := func(when string) {
+		const enough = 30
+		before := l.pushed.Load()
+		n.Log.Probe("reads are passed on "+when, drive.Await(ctx, patience, func() error {
+			if pushed := l.pushed.Load() - before; pushed < enough {
+				return fmt.Errorf("only %d were", pushed)
+			}
+			return nil
+		}))
+	}
+	passedOn("before the faults")
+
+	kill := func(p *peer) error { return p.process.Kill() }
+	for _, fault := range []struct{ do, undo func(*peer) error }{
+		{kill, n.startPeer},
+		{func(p *peer) error { return p.process.Signal(syscall.SIGSTOP) }, func(p *peer) error { return p.process.Signal(syscall.SIGCONT) }},
+		{func(p *peer) error { l.cut.Store(p.addr.Addr(), true); return nil }, func(p *peer) error { l.cut.Delete(p.addr.Addr()); return nil }},
+		{func(p *peer) error { return errors.Join(kill(p), os.RemoveAll(p.name), n.startPeer(p)) }, func(*peer) error { return nil }},
+	} {
+		victims := n.honest()[:struck]
+		for _, act := range []func(*peer) error{fault.do, fault.undo} {
+			for _, p := range victims {
+				err = errors.Join(err, act(p))
+			}
+			drive.Sleep(ctx, calm)
+		}
+	}
+	if err := errors.Join(err, n.awaitPeers(ctx, "serving")); err != nil {
+		return err
+	}
+	passedOn("after them")
+
+	from := time.Now()
+	l.cut.Store(clientHost, true)
+	drive.Sleep(ctx, 12*time.Second)
+	l.cut.Delete(clientHost)
+	n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Partition}})
+	drive.Sleep(ctx, calm)
+
+	from = time.Now()
+	if err := errors.Join(n.endPeers((*machine.Process).Kill), n.startPeers(ctx, 0), n.awaitPeers(ctx, "serving")); err != nil {
+		return err
+	}
+	n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Blackout}})
+	drive.Sleep(ctx, 2*calm)
+	stop()
+	n.checkBans()
+	return nil
+}
+
+// checkBans looks at the state folders of the lasting clients.
+func (n *network) checkBans() {
+	liars := 0
+	for _, p := range n.peers {
+		banned := folder.Bans("gateway-*", p.addr) || folder.Bans("shared", p.addr)
+		if p.behaviour == plan.Honest {
+			n.expect("no honest peer is banned", !banned, p.name)
+		} else if banned {
+			liars++
+		}
+	}
+	n.expect("liars are banned", liars > 0, liars)
+}

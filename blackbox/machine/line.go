@@ -1,0 +1,80 @@
+package machine
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Datagram is one that enters a line. It is valid only during the call that is given it.
+type Datagram struct {
+	From, To netip.AddrPort
+	Payload  []byte
+}
+
+// Interpose sends every UDP datagram of a prepared namespace through a line with a one-way delay, until remove.
+// The line loses those that passes refuses, and calls it for one at a time.
+func Interpose(delay time.Duration, passes func(Datagram) bool) (remove func() error, err error) {
+	const queue = 10_000
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	request, _ := unix.NewIfreq("line") // The name is short enough.
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	device := os.NewFile(uintptr(fd), "line")
+	if err := errors.Join(
+		os.WriteFile("/proc/sys/net/ipv4/conf/line/route_localnet", []byte("1"), 0),
+		os.WriteFile("/proc/sys/net/ipv4/conf/line/accept_local", []byte("1"), 0),
+		ip("link set line up txqueuelen %d", queue),
+		ip("route add 127.0.0.0/8 dev line src 127.0.0.1 table 400"),
+		ip("rule add priority 400 iif lo ipproto udp table 400"),
+	); err != nil {
+		return nil, errors.Join(err, device.Close())
+	}
+
+	type packet struct {
+		bytes []byte
+		due   time.Time
+	}
+	underWay := make(chan packet, queue)
+	go func() {
+		defer close(underWay)
+		for {
+			b := make([]byte, 1500)
+			n, err := device.Read(b)
+			if err != nil {
+				return
+			}
+			if d, ok := parse(b[:n]); ok && passes(d) {
+				underWay <- packet{b[:n], time.Now().Add(delay)}
+			}
+		}
+	}()
+	go func() {
+		for p := range underWay {
+			time.Sleep(time.Until(p.due))
+			_, _ = device.Write(p.bytes) // A line may lose packets.
+		}
+	}()
+	return device.Close, nil
+}
+
+// parse reads a UDP datagram from an IPv4 packet with no options.
+func parse(packet []byte) (Datagram, bool) {
+	const version, protocolAt, fromAt, toAt, udpAt, payloadAt = 0x45, 9, 12, 16, 20, 28
+	if len(packet) < payloadAt || packet[0] != version || packet[protocolAt] != unix.IPPROTO_UDP {
+		return Datagram{}, false
+	}
+	end := func(addrAt, portAt int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[addrAt:])), binary.BigEndian.Uint16(packet[portAt:]))
+	}
+	return Datagram{From: end(fromAt, udpAt), To: end(toAt, udpAt+2), Payload: packet[payloadAt:]}, true
+}
