@@ -279,3 +279,35 @@ One simulated run each of the original inputs, at `d5917ae`.
 | `aimed/surround-forget-200-bundle` | 31 of 50 refused | 0 | by `-workload` only |
 | `aimed/last-copy-among-misroute` | one copy after 2 min | 5 after 8 s | by `-workload` only |
 | `aimed/hot-last-copy` | 224 of 1,200 refused in one run of four | 0, with a p99 of 813 ms | by `-workload` only |
+
+## The tests that changed with warrants and dialers
+
+A reader who had written none of them read each hunk that takes a line out of a test, from `c1140fe` to `97d5068`. Hunks that only add were not read,
+nor were the nine experiments that became commands.
+
+| test | verdict |
+| --- | --- |
+| `sim.TestEveryScarceShardIsRescuedInTime` | Loosened by up to 10 s. The old limit held in 8 of 8 runs, and is back |
+| `sim.TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill` | Removed, and its heirs all had a death. A port passed 8 of 8, and is back. An item that a bridge wrote still waits 3 minutes unless a peer dies |
+| `bridge`, the two tests in which no peer passes a spot check | They asserted the fault. Their heirs are stricter |
+| `fetch.TestALiarWithAnHonestPeersIDDoesNotGetItBanned` | A little looser: after a restart the honest peer counts as banned until it has been read from |
+| `fetch.TestNewKeysBuyALiarFewLies` | Unchanged, but it shows less. It checks only `Banned`, and an appeal now gives each new key one lie |
+| `wire.TestBatchNamesItsFirstBlobsAndSendsTheRest` | Looser, with the format: blobs past the first 4,096 are sent for each part that has them |
+| `host.TestTheCollectorFollowsTheHeap` | It follows a larger allowance for a busy process. `flood` holds peers to 60 MB |
+| `routing.TestSizeFromSomeSlices` | Removed with the argument that it tested |
+| `routing.TestStandingSpreads`, `sim.TestTricklersDoNotHoldUpASlowLastHolder`, `BenchmarkHeavyCallers` | Stricter |
+| the dashboard's "the count holds up when replaced peers return" | New, but marked as to do, so it cannot fail |
+
+The others follow a changed signature or format, and are as strict.
+
+These limits left [the guarantees](../docs/guarantees.md#where-they-still-fall-short). The verdicts are from the docs and the tests' names, unless they name a drill.
+
+| limit | is it gone? |
+| --- | --- |
+| A bridge counts peers that failed a spot check | Yes for a lone bridge (`signers`). Of a partner's five signers it checks one or two, and uses no dialers. It still counts a crowd when nobody else takes an item |
+| A peer can claim to be reachable | Narrowed, and moved to "Only audited copies count". `signers` does not show the gain: its routers filter by port, which a spot check already found |
+| Scarcity is judged by counts | Yes (`rescue`). A new limit, for overloaded peers, took its place |
+| A crowd that outnumbers a small network | Rarer, not gone. It moved to "A crowd is never all 8" |
+| Three slow readers fill a holder's memory | Yes, by its test. In `flood` paused readers kept nobody out, but its blocks are small. A flooded holder still says "busy" |
+| Eight liars keep a holder's pointers out; a borrowed address; a ban's pin | Narrowed, and still listed |
+| Bans past 8,192 are forgotten | Yes, by its test |
