@@ -477,7 +477,8 @@ These are all the runs at `97d5068`, five at a time on 16 threads, at a load of 
 Before that, `dd690ed` passed `rescue` (470741898 in 16.6 s, 468879641 in 20.5 s), `restart` (279158548), `surface` (20797122) and `full` (431568258), and `469d3d3` passed `upgrade` (525195911).
 
 **Two runs of `rescue` failed.** Held to 2 cores, `469d3d3` took 62 s on seed 514946209, and the drill 133 s, so CI leaves it out. The checker's own passes over the folders
-are part of that time. Repair's author saw 2 of 128 shards take over 110 s at `90a83bb`, on seed 102, which was not run again here.
+are part of that time. Repair's author saw 2 of 128 shards take over 110 s at `90a83bb`, on seed 102.
+At `764a7b5`, where repair also backs off from a source of junk, that seed took 24.5 s, and 674346147 took 13.1 s. No other part was run there.
 
 ### Writing the new drills
 
