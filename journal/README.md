@@ -47,6 +47,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | |
+| [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
 | [pull-bytes](pull-bytes.md) | A pull names its code by hash, and shares stubs | |

@@ -36,13 +36,22 @@ type lot struct {
 	short           time.Time
 	parked, starved bool
 	region          region
-	// crowdsCount is set only for want of a quorum of other hosts.
-	crowdsCount bool
+	resort          resort
 }
+
+// A resort is how far a lot has turned to crowds, for want of a quorum of other hosts.
+// Nothing tells a crowd's honest peers from its owner's, so all are offered the lot before any counts.
+type resort uint8
+
+const (
+	crowdsPassed resort = iota
+	crowdsAsked
+	crowdsCount
+)
 
 // crowded reports whether a peer's copy does not count, since one owner may have all the peers round it.
 func (l *lot) crowded(p *peer) bool {
-	return !l.crowdsCount && l.region.crowds.Has(uint64(p.ID)^l.point)
+	return l.resort < crowdsCount && l.region.crowds.Has(uint64(p.ID)^l.point)
 }
 
 // counts reports whether a placing has a receipt that counts.

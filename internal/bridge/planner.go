@@ -125,7 +125,7 @@ func (pl *planner) tick(now time.Time) {
 			}
 		}
 		if l.parked = false; !l.stored {
-			l.crowdsCount = false // better peers may be back
+			l.resort = crowdsPassed // better peers may be back
 		}
 		pl.plan(l)
 	}
@@ -213,7 +213,7 @@ func (pl *planner) plan(l *lot) {
 		pl.store(l)
 	}
 	switch {
-	case s.awaited:
+	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < longestWait):
 	case holders >= item.Copies:
 		pl.settle(l)
 	default:
@@ -232,12 +232,12 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 		p := pl.listing[i]
 		place, hurry := len(s.eventually) < item.Copies, len(s.soon) < Quorum
 		switch {
-		case distance > pl.directory.radius && !place && !hurry:
+		case distance > pl.directory.radius && !place && !hurry && l.resort == crowdsPassed:
 			return true
 		case distance > l.region.horizon:
 			return false
 		}
-		inside := l.region.inner <= distance && distance <= pl.directory.radius
+		inside := l.region.inner <= distance && distance <= pl.directory.radius || l.resort > crowdsPassed && l.region.crowds.Has(distance)
 		needed := !l.crowded(p) && (place && !s.eventually.has(p) || hurry && !s.soon.has(p) && p.prompt())
 		if !inside && !needed {
 			continue
@@ -276,8 +276,8 @@ func (pl *planner) makeDo(l *lot, s *prospect) {
 			pl.settle(l)
 			return
 		}
-		if !l.crowdsCount {
-			l.crowdsCount = true
+		if l.resort < crowdsCount {
+			l.resort++
 			pl.plan(l)
 			return
 		}

@@ -64,7 +64,8 @@ type modelRun struct {
 	digest          uint64
 }
 
-// run places the lots among peers of which size are in no crowd. Every lot must be stored on honest hosts outside any.
+// run places the lots among peers of which size are in no crowd. Every lot must be stored on honest
+// hosts outside any, or else have gone to every honest peer.
 func (m *model) run(t *testing.T, size int) (r modelRun) {
 	type ending struct {
 		at time.Time
@@ -99,8 +100,10 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		for _, l := range do.stored {
 			r.stored = now.Sub(began)
 			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] != honestly })
-			if liar || l.holders() < Quorum || l.crowdsCount {
-				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; crowds counted: %v", l.holders(), liar, l.crowdsCount)
+			crowd := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && l.region.crowds.Has(uint64(at.peer.ID)^l.point) })
+			passedOver := slices.ContainsFunc(pl.listing, func(p *peer) bool { return m.conducts[p.ID] == honestly && l.stage(p) != sound })
+			if liar || l.holders() < Quorum || crowd && passedOver {
+				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; a crowd counted: %v", l.holders(), liar, crowd)
 			}
 		}
 		if left -= len(do.settled); len(do.settled) > 0 {
@@ -162,6 +165,30 @@ func TestThreeHundredIdentitiesRoundAKeyHardlyDelayStoring(t *testing.T) {
 				if r := m.run(t, peers); r.stored > 2*time.Second {
 					t.Errorf("a crowd that shares %d bits and acts as %+v: %+v", bits, c, r)
 				}
+			}
+		}
+	}
+}
+
+// The only hosts with room lie in a crowd, where nothing tells an honest one from those that will delete the item.
+func TestACrowdCountsOnlyOnceEveryPeerInItHasBeenOfferedTheItem(t *testing.T) {
+	const peers, point = 200, 0x1234 << 48
+	for _, c := range append(slices.Clip(misconducts), honestly) {
+		for pr := range priorities {
+			m := newModel(1)
+			for i := range peers {
+				m.addPeer(m.random.Uint64(), i, conduct{answer: noRoom})
+			}
+			for i := range 300 {
+				if i%60 == 0 {
+					m.addPeer(point^m.random.Uint64()>>5, peers+i, honestly)
+				} else {
+					m.addPeer(point^m.random.Uint64()>>5, peers+i, c)
+				}
+			}
+			m.addLot(point, pr)
+			if r := m.run(t, peers); r.stored > 5*time.Minute {
+				t.Errorf("a crowd that acts as %+v: %+v", c, r)
 			}
 		}
 	}

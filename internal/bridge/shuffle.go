@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math/bits"
 	"math/rand/v2"
-	"net/netip"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,12 +44,16 @@ type shuffler struct {
 	replays  chan struct{} // has a value for each parcel that is being replayed here
 	wrong    chan error    // has the first fault that is found in the source's bundles
 	tasks    sync.WaitGroup
+	// proofs has the [proof] of each signer that has passed its last spot check.
+	proofs sync.Map
 }
 
 // A partner is one of the bridges, as an owner.
 type partner struct {
 	turns  chan struct{} // has a value for each parcel that is out to it, or waits to go again
 	failed atomic.Bool   // it is handed nothing more
+	// doubted says that a signer whose receipt it brought has failed a spot check.
+	doubted atomic.Bool
 }
 
 func newShuffler(b *Bridge) *shuffler {
@@ -138,16 +139,13 @@ func (s *shuffler) run(ctx context.Context) error {
 // The owner goes on to eight copies by itself, so the rest count as settled.
 func (s *shuffler) handOver(ctx context.Context, p *parcel) (left []*lot) {
 	receipts, err := s.ask(ctx, p)
-	var stored []*lot
-	if err == nil {
-		stored, left, err = s.audit(ctx, p.lots, receipts)
-	}
 	if err != nil {
 		if ctx.Err() == nil && !s.partners[p.owner].failed.Swap(true) {
 			s.warner.warn("placing a partner's share without it", "partner", s.cfg.Partners[p.owner], "err", err)
 		}
 		return p.lots
 	}
+	stored, left := s.audit(ctx, p, receipts)
 	for i := range receipts {
 		s.journal.record(ctx, entry{receipt: &receipts[i]})
 	}
@@ -217,55 +215,6 @@ func (s *shuffler) call(ctx context.Context, owner int, records []*item.Record) 
 // patience returns how much longer to go on with a wait, if no parcel comes back.
 func (s *shuffler) patience(began time.Time) time.Duration {
 	return partnerPatience - min(time.Since(began), time.Since(s.started)-time.Duration(s.answered.Load()))
-}
-
-var errUnread = errors.New("a peer whose receipt it showed does not give the item back")
-
-// audit sorts lots by whether receipts make them stored. A signer counts only if
-// this bridge might have chosen it, and one of those is given a spot check.
-func (s *shuffler) audit(ctx context.Context, lots []*lot, receipts []admit.Receipt) (stored, left []*lot, err error) {
-	d, signers := s.placer.directory.Load(), map[item.Key][]transport.Contact{}
-	for _, r := range receipts {
-		if d.has(r.Holder) {
-			for _, key := range r.Keys {
-				signers[key] = append(signers[key], r.Holder)
-			}
-		}
-	}
-	var (
-		rec     *item.Record
-		holders map[netip.Prefix]transport.Contact
-	)
-	for _, i := range rand.Perm(len(lots)) {
-		l, region := lots[i], d.region(lots[i].point, nearShells)
-		if slices.ContainsFunc(l.records, func(r *item.Record) bool {
-			hosts := map[netip.Prefix]transport.Contact{}
-			for _, c := range signers[r.Key] {
-				if distance := uint64(c.ID) ^ l.point; distance <= region.horizon && !region.crowds.Has(distance) {
-					hosts[s.table.Host(c)] = c
-				}
-			}
-			if rec == nil && len(hosts) >= Quorum {
-				rec, holders = r, hosts
-			}
-			return len(hosts) < Quorum
-		}) {
-			left = append(left, l)
-		} else {
-			stored = append(stored, l)
-		}
-	}
-	if rec == nil {
-		return nil, lots, nil
-	}
-	// One peer's bad moment must not condemn its owner, so a second has the last word.
-	// The signers have called the owner and not this bridge, so it needs no dialers.
-	order := slices.Collect(maps.Values(holders))
-	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	if s.check(ctx, order[0], rec) != passed && s.check(ctx, order[1], rec) != passed {
-		return nil, nil, errUnread
-	}
-	return stored, left, nil
 }
 
 // farewell tells the partners that this bridge will hand over no more.

@@ -158,6 +158,7 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 		"too few":                {0, 1, 2, 3},
 		"the same again":         {0, 0, 0, 1, 1, 1},
 		"from peers that forget": {honest, honest + 1, honest + 2, honest + 3, honest + 4},
+		"one of which forgets":   {0, 1, 2, 3, honest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{peers: honest + len(forgetful), blocks: 6, behaviours: forgetful}, func(t *testing.T, n *network) {
