@@ -15,7 +15,16 @@ Twelve peers on one core served about 400 traces a second. At 3 and 10 times tha
 | one loaded guide was asked again and again, so peers round a key could end a search | Only guides from the other half of the key space count | `5c85b35` |
 | the measure's own clients were short of processor | They get all the other cores | `88c5c4b` |
 
-The figures for each change by itself were not kept. So it is not known how much of the gain in capacity comes from these, and how much from asking 8 peers in place of 30 and from the better measure.
+With one change left out at a time, at `73c12a4`, one run each:
+
+| | peak traces a second | share of that at the top step |
+| --- | --- | --- |
+| everything | 1,407 | 14% |
+| clients do not back off | 824 | 0% |
+| short asks are not shed first | 846 | 1% |
+| the wait in the socket does not count | 758 | 14% |
+| no reuse of buffers, and one worker | 2,114 | 19% |
+| everything, and a fifth of the hosts die | 1,662 | 27% |
 
 ## Beside the first release
 
@@ -32,7 +41,8 @@ The figures for each change by itself were not kept. So it is not known how much
 | p99 of the answered at ten times, s | 2.8, 2.2, 1.2 | 10 |
 | back to normal after, s | 1 | 4 |
 
-- The last step misses the must of 60%. The lab sent its requests 260 to 630 ms late there, so its clients may have been short of processor again.
+- The last step misses the must of 60%, and flatters: the lab sent its requests 260 to 630 ms late there. At a true ten times the peak, other runs kept 5 to 27%.
+- The lab's 1,000 clients keep their keys, so peers seldom agree on one. A stranger costs 31 µs more for each call.
 - Steps of 4 s are kind to the release, which answers for 10 s after each. With steps of 20 s it keeps about a tenth.
 - On seed 7302, today's build answered only 907 of 1,190 a second in one step below its peak. That is not traced.
-- The curves with uplinks as the limit, with hosts dying, and on separate machines were not taken on this build.
+- With uplinks as the limit, simulated, goodput is 90% and 100% at 2.7 and 9 times the peak, or 91% and 96% if a fifth of the hosts die. It is back to normal after 5 s.
