@@ -104,3 +104,43 @@ func TestLongItemsDoNotPileUpBehindAStuckDisk(t *testing.T) {
 		}
 	})
 }
+
+// countedWrites counts the writes that have begun.
+type countedWrites struct {
+	Store
+	begun *atomic.Int32
+}
+
+func (s countedWrites) Put(items []item.Verified) error {
+	s.begun.Add(1)
+	return s.Store.Put(items)
+}
+
+// Such an item is short on the wire, so its sender does not call it long.
+func TestItemsWhoseCodeUnpacksToMegabytesComeOneAtATime(t *testing.T) {
+	simulate(t, func(w *world) {
+		var (
+			awake  = make(chan struct{})
+			begun  atomic.Int32
+			offers sync.WaitGroup
+		)
+		h := w.holder(func(c *Config) { c.Verifier, c.Store = anything{}, countedWrites{stuckWrites{c.Store, awake}, &begun} }, nil)
+		for i := range byte(4) {
+			var part item.PackedPart
+			for j := range byte(50) {
+				part.Blobs = append(part.Blobs, item.NewBlob(append(make([]byte, 60<<10), i, j)).Pack())
+			}
+			s, rec := w.sender(nil), &item.Record{Key: item.BundleKey(uint64(i)), Block: 1, Stub: w.bundles[1].Stub, Parts: []item.PackedPart{part}}
+			offers.Go(func() {
+				if _, err := s.offer(h, Lot{Records: []*item.Record{rec}}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if time.Sleep(30 * time.Second); begun.Load() != 1 {
+			t.Errorf("the peer has %d of them in hand", begun.Load())
+		}
+		close(awake)
+		offers.Wait()
+	})
+}
