@@ -1,24 +1,22 @@
 // Command load times one machine's share of the full-size backfill, on real
-// processes and a real disk. It needs only the standard library and Linux, so
-// it can time any build of the program:
+// processes and a real disk: building the blocks, the bridges, and the peers. It
+// needs only the standard library and Linux, so it can time any build of the program:
 //
-//	taskset -c 0-7 go run ./load -program OLD -bridges 333
-//	taskset -c 0-7 go run ./load -program NEW -bridges 32 -shuffle
+//	taskset -c 0-7 go run ./load -program PATH
 //
-// Build both with CGO_ENABLED=0. Keep them to so few threads that both fill
+// Build that with CGO_ENABLED=0. Keep it to so few threads that any build fills
 // them, since a thread does less in a second while its twin is busy.
 //
 // At full size a bridge has 2,000 blocks for 20,000 peers. With 60 peers that
 // is 6 blocks, so 333 bridges with fresh keys make as many offers as one machine
 // gets. Bridges that shuffle have 2 blocks for each of 1,000 partners, and 32 of
-// 64 blocks each make as many handovers. No one shape has both proportions.
-//
-// The archive node is shown apart. It works harder for partners, which read
-// all their ranges at once, but at full size each range has a builder of its own.
+// 64 blocks each make as many handovers. No one shape has both proportions, so
+// a build gets the second if it can shuffle, and otherwise the first.
 package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -41,14 +39,16 @@ var (
 	network = flag.String("net", "127.77", "the first two bytes of the loopback addresses to use")
 	peers   = flag.Int("peers", 60, "each on a host of its own")
 	blocks  = flag.Int("blocks", 1998, "in all")
-	bridges = flag.Int("bridges", 333, "with equal ranges")
+	bridges = flag.Int("bridges", 0, "with equal ranges; by default 32 if they shuffle, and 333 if not")
+	seed    = flag.Int("seed", 1, "of the peers' keys, on which the number of copies depends")
 	atOnce  = flag.Int("at-once", 16, "bridges that run together, unless they shuffle")
 	extra   = flag.String("peer-flags", "", "more options for each peer, such as --no-mirrors")
-	shuffle = flag.Bool("shuffle", false, "make the bridges partners")
+	shuffle = flag.Bool("shuffle", true, "make the bridges partners, if the build can")
 )
 
 func main() {
 	flag.Parse()
+	chooseShape()
 	dir, err := os.MkdirTemp(*parent, "load")
 	if err == nil {
 		r := &run{dir: dir}
@@ -62,6 +62,17 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+func chooseShape() {
+	if strings.Contains(*program, "/") {
+		*program, _ = filepath.Abs(*program) // if it is wrong, nothing starts
+	}
+	help, _ := exec.Command(*program, "bridge", "--help").Output()
+	if *shuffle = *shuffle && strings.Contains(string(help), "--partners"); *shuffle {
+		*bridges = cmp.Or(*bridges, 32)
+	}
+	*bridges = cmp.Or(*bridges, 333)
 }
 
 type run struct {
@@ -95,15 +106,21 @@ func (r *run) start() error {
 	// Eight shard bits give each peer about as many shards as at full size.
 	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
 		"--root-out", "root.json", "--shard-bits", 8, "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
-	node.Env = nil // it stands for a builder on each machine, so it gets every processor
 	out, err := node.StdoutPipe()
 	if err = errors.Join(err, r.serve(node)); err != nil {
 		return err
 	}
-	if r.source, err = bufio.NewReader(out).ReadString('\n'); err != nil {
+	line, err := bufio.NewReader(out).ReadString('\n')
+	if err != nil {
 		return fmt.Errorf("the archive node did not start: %w", err)
 	}
+	if r.source, err = build(strings.TrimSpace(line)); err != nil {
+		return err
+	}
 	for i := range *peers {
+		if err := writeIdentity(filepath.Join(r.dir, fmt.Sprint("peer", i)), i); err != nil {
+			return err
+		}
 		peer := r.command("peer", "--root", "root.json", "--data", fmt.Sprint("peer", i), "--listen", peerAddr(i), "--http", peerAddr(i))
 		peer.Args = append(peer.Args, strings.Fields(*extra)...)
 		if err := r.serve(peer); err != nil {
@@ -180,7 +197,7 @@ func (r *run) publish() (cpu float64, err error) {
 	err = os.WriteFile(filepath.Join(r.dir, "partners.txt"), []byte(list.String()), 0o600)
 	for i := range *bridges {
 		args := []any{
-			"bridge", "--root", "root.json", "--data", fmt.Sprint("bridge", i), "--source", strings.TrimSpace(r.source),
+			"bridge", "--root", "root.json", "--data", fmt.Sprint("bridge", i), "--source", r.source,
 			"--listen", bridgeAddr(i), "--from", i**blocks / *bridges + 1, "--to", (i + 1) * *blocks / *bridges,
 		}
 		if *shuffle {
@@ -210,7 +227,6 @@ func (r *run) measure() error {
 	if err := r.start(); err != nil {
 		return err
 	}
-	archiveBefore, _ := usage(r.servers[:1])
 	peersBefore, writtenBefore := usage(r.servers[1:])
 	began := time.Now()
 	bridgeCPU, err := r.publish()
@@ -218,13 +234,14 @@ func (r *run) measure() error {
 		return err
 	}
 	took := time.Since(began)
-	archiveCPU, _ := usage(r.servers[:1])
+	builderCPU, _ := usage(r.servers[:1])
 	peerCPU, written := usage(r.servers[1:])
 	fmt.Printf("%.2f copies of each bundle; peers received %.2f GB, and wrote %.2f GB\n",
 		r.sum("bundles")/float64(*blocks), r.sum("received_bytes")/1e9, (written-writtenBefore)/1e9)
 	median, most := peaks(r.servers[1:])
 	fmt.Printf("peers' peak memory: median %.0f MB, most %.0f MB\n", median, most)
-	fmt.Printf("CPU-seconds: peers %.1f, bridges %.1f, archive node %.1f\n", peerCPU-peersBefore, bridgeCPU, archiveCPU-archiveBefore)
-	fmt.Printf("%.1f s; %.1f CPU-seconds of peers and bridges\n", took.Seconds(), peerCPU-peersBefore+bridgeCPU)
+	peerCPU -= peersBefore
+	fmt.Printf("stored in %.1f s; builder %.1f, bridges %.1f, peers %.1f, together %.1f CPU-seconds\n",
+		took.Seconds(), builderCPU, bridgeCPU, peerCPU, builderCPU+bridgeCPU+peerCPU)
 	return nil
 }
