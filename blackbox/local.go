@@ -89,14 +89,10 @@ func (o *options) restart(ctx context.Context) error {
 	return o.long(ctx, drills.Restart, judge.Answers, judge.Refusals, judge.Found)
 }
 
-func (o *options) rescue(ctx context.Context) error {
-	return o.long(ctx, drills.Rescue, judge.Answers, judge.Refusals, judge.Found, judge.Rescues, judge.Probes)
-}
-
-// drill runs one that is judged by its requests and probes.
-func (o *options) drill(part func(context.Context, drive.Setup) error) func(context.Context) error {
+// drill runs one that is judged by its requests and probes, and by any further judges.
+func (o *options) drill(part func(context.Context, drive.Setup) error, more ...func([]record.Event) judge.Verdict) func(context.Context) error {
 	return func(ctx context.Context) error {
-		return o.long(ctx, part, judge.Answers, judge.Refusals, judge.Found, judge.Probes)
+		return o.long(ctx, part, append(more, judge.Answers, judge.Refusals, judge.Found, judge.Probes)...)
 	}
 }
 

@@ -31,6 +31,12 @@ const usage = `usage:
   blackbox distant [flags]                         strike peers over a line with delay, while reads are passed on
   blackbox flood   [flags]                         ask for more than the peers' uplinks carry, with readers that stop
   blackbox signers [flags]                         give a bridge four good hosts, among liars and hidden peers
+  blackbox deaths  [flags]                         among 200 peers: a shared backfill, with deaths
+  blackbox split   [flags]                         among 200 peers: a restart of all, during a partition
+  blackbox crush   [flags]                         among 200 peers: a last copy, on an overloaded holder
+  blackbox growth  [flags]                         200 peers with no room join a small network
+  blackbox routers [flags]                         among 200 peers: retirements, while others go behind routers
+  blackbox mirrors [flags]                         among 200 peers: a block's owners die, and its mirrors but one lie
   blackbox upgrade -older PROGRAM [flags]          run on the files of a network that an older program loaded
   blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
   blackbox judge RECORD...                         judge the records of all hosts
@@ -78,13 +84,25 @@ func main() {
 	case "restart":
 		err = o.isolated(ctx, o.restart)
 	case "rescue":
-		err = o.isolated(ctx, o.rescue)
+		err = o.isolated(ctx, o.drill(drills.Rescue, judge.Rescues))
 	case "distant":
 		err = o.isolated(ctx, o.drill(drills.Distant))
 	case "flood":
 		err = o.isolated(ctx, o.drill(drills.Flood))
 	case "signers":
 		err = o.isolated(ctx, o.drill(drills.Signers))
+	case "deaths":
+		err = o.isolated(ctx, o.drill(drills.Deaths, judge.Waits))
+	case "split":
+		err = o.isolated(ctx, o.drill(drills.Split, judge.Waits))
+	case "crush":
+		err = o.isolated(ctx, o.drill(drills.Crush, judge.Waits, judge.Rescues))
+	case "growth":
+		err = o.isolated(ctx, o.drill(drills.Growth, judge.Waits))
+	case "routers":
+		err = o.isolated(ctx, o.drill(drills.Routers, judge.Waits))
+	case "mirrors":
+		err = o.isolated(ctx, o.drill(drills.Mirrors, judge.Waits, judge.Rescues))
 	case "upgrade":
 		err = o.isolated(ctx, o.upgrade)
 	case "host":

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/machine"
 	"github.com/larchain/tracewell/blackbox/record"
 )
 
@@ -43,6 +45,13 @@ func (n *network) learn(ctx context.Context, from, to uint64) error {
 	}
 	return nil
 }
+
+// clientHost gives a view of the network whose clients send from an address of their own.
+func (n *network) clientHost(i int) (*network, error) {
+	return n.as(machine.UserOf(i)), machine.UserOf(i).SendFrom(clientAddr(i))
+}
+
+func clientAddr(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, 78, 50, byte(i + 1)}) }
 
 // A client puts a question, and records what came of it.
 type client func(context.Context, question)
@@ -85,20 +94,20 @@ func (n *network) command(state string) client {
 // offerLoad sends 20 requests a second until stop, whether or not earlier ones have returned. Half go to
 // gateways, a quarter to commands that remember the network, and a quarter to new ones.
 func (n *network) offerLoad(ctx context.Context) (stop func(), err error) {
-	clients := []client{n.command("shared"), n.command("")}
+	clients := []client{n.command(fmt.Sprint("shared-", n.side)), n.command("")}
 	for _, port := range []int{8601, 8602} {
-		gateway, err := n.gateway(ctx, port)
+		gateway, err := n.gateway(ctx, port+10*n.side)
 		if err != nil {
 			return nil, err
 		}
 		clients = append(clients, gateway)
 	}
-	order := n.random.Perm(len(n.stored))
+	stored, order := n.stored, n.random.Perm(len(n.stored))
 	sending, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		for i := 0; drive.Sleep(sending, 50*time.Millisecond); i++ {
-			wg.Go(func() { clients[(i+i/len(order))%len(clients)](ctx, n.stored[order[i%len(order)]]) })
+			wg.Go(func() { clients[(i+i/len(order))%len(clients)](ctx, stored[order[i%len(order)]]) })
 		}
 	})
 	return func() {

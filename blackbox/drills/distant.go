@@ -92,7 +92,7 @@ func Distant(ctx context.Context, c drive.Setup) (err error) {
 func (n *network) checkBans() {
 	liars := 0
 	for _, p := range n.peers {
-		banned := folder.Bans("gateway-*", p.addr) || folder.Bans("shared", p.addr)
+		banned := folder.Bans("gateway-*", p.addr) || folder.Bans("shared-*", p.addr)
 		if p.behaviour == plan.Honest {
 			n.expect("no honest peer is banned", !banned, p.name)
 		} else if banned {

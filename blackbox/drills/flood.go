@@ -3,7 +3,7 @@ package drills
 import (
 	"context"
 	"errors"
-	"net/netip"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -43,9 +43,8 @@ func Flood(ctx context.Context, c drive.Setup) error {
 	from := time.Now()
 	var readers []*machine.Process
 	for i := range greedy {
-		host := *n
-		host.Program.User = machine.UserOf(i)
-		if err := host.Program.User.SendFrom(netip.AddrFrom4([4]byte{127, 78, 50, byte(i + 1)})); err != nil {
+		host, err := n.clientHost(i)
+		if err != nil {
 			return err
 		}
 		reader, err := host.start("greedy", "trace --root root.json --state greedy-%d --out greedy-%[1]d.jsonl --tracer noopTracer --parallel 256 1..%d", i, blocks)
@@ -66,29 +65,35 @@ func Flood(ctx context.Context, c drive.Setup) error {
 	drive.Sleep(ctx, 2*calm)
 	paused := signal(syscall.SIGSTOP)
 	n.expect("many greedy readers are paused amid their transfers", paused >= greedy/3, paused)
-	overload := func() {
-		const drain, remembered = 400 * time.Millisecond, time.Second // a peer's longest queue, and a client's memory of one
-		n.Log.Add(record.Event{From: from, To: time.Now().Add(drain + remembered), Fault: &plan.Fault{Kind: plan.Overload}})
-	}
-	overload()
+	n.overloaded(from)
 	drive.Sleep(ctx, calm) // Readers that have stopped must keep nobody out.
 
 	from = time.Now()
 	signal(syscall.SIGCONT)
 	drive.Sleep(ctx, calm)
 	signal(syscall.SIGKILL)
-	overload()
+	n.overloaded(from)
 	drive.Sleep(ctx, calm)
 	stop()
 
-	for _, p := range n.peers {
-		resident := machine.PeakResident(p.process.PID())
-		n.expect("a flooded peer lives, in under 60 MB", p.behaviour != plan.Honest || resident > 0 && resident < 60e6, resident)
-	}
+	n.checkMemory()
 	log, err := os.ReadFile(filepath.Join(n.Out, "greedy.log"))
 	n.expect("a greedy reader is refused only as unavailable", !untrue.Match(log), string(untrue.Find(log)))
 	n.checkBans()
 	return err
+}
+
+// overloaded records an overload that ends now.
+func (n *network) overloaded(from time.Time) {
+	const drain, remembered = 400 * time.Millisecond, time.Second // a peer's longest queue, and a client's memory of one
+	n.Log.Add(record.Event{From: from, To: time.Now().Add(drain + remembered), Fault: &plan.Fault{Kind: plan.Overload}})
+}
+
+func (n *network) checkMemory() {
+	for _, p := range n.peers {
+		resident := machine.PeakResident(p.process.PID())
+		n.expect("a peer lives, in under 60 MB", p.behaviour != plan.Honest || resident > 0 && resident < 60e6, fmt.Sprint(resident, " for ", p.name))
+	}
 }
 
 var untrue = regexp.MustCompile(`(refused: (not_found|too_recent|invalid_proof)|panic:).*`)

@@ -30,13 +30,14 @@ const (
 
 // A line carries all datagrams of a network. It loses some, has routers, and counts the reads that are passed on.
 type line struct {
-	delay   time.Duration
-	loss    float64
-	random  *rand.Rand
-	routers map[netip.Addr]router
+	delay  time.Duration // one way
+	far    time.Duration // what it adds between two of its four sites
+	loss   float64
+	random *rand.Rand
 
-	cut    sync.Map     // the addresses that are cut off
-	pushed atomic.Int64 // replies that left a peer before any ask for them had come from the client
+	routers sync.Map     // of addresses
+	cut     sync.Map     // the addresses that are cut off
+	pushed  atomic.Int64 // replies that left a peer before any ask for them had come from the client
 
 	called  map[[2]netip.AddrPort]time.Time
 	arrives map[call]time.Time
@@ -52,14 +53,27 @@ var clientHost = netip.MustParseAddr("127.0.0.1")
 
 func (l *line) interpose() (remove func() error, err error) {
 	l.called, l.arrives = map[[2]netip.AddrPort]time.Time{}, map[call]time.Time{}
-	return machine.Interpose(l.delay, l.passes)
+	return machine.Interpose(l.carry)
 }
 
-func (l *line) passes(d machine.Datagram) bool {
+func (l *line) delayOf(d machine.Datagram) time.Duration {
+	if d.From.Addr().As4()[3]%4 != d.To.Addr().As4()[3]%4 {
+		return l.delay + l.far
+	}
+	return l.delay
+}
+
+func (l *line) router(addr netip.Addr) router {
+	value, _ := l.routers.Load(addr)
+	r, _ := value.(router)
+	return r
+}
+
+func (l *line) carry(d machine.Datagram) (delay time.Duration, arrives bool) {
 	l.watch(d)
 	_, fromCut := l.cut.Load(d.From.Addr())
 	_, toCut := l.cut.Load(d.To.Addr())
-	return l.routes(d) && !fromCut && !toCut && l.random.Float64() >= l.loss
+	return l.delayOf(d), l.routes(d) && !fromCut && !toCut && l.random.Float64() >= l.loss
 }
 
 func (l *line) watch(d machine.Datagram) {
@@ -70,7 +84,7 @@ func (l *line) watch(d machine.Datagram) {
 	switch {
 	case d.Payload[0] == ask && d.From.Addr() == clientHost:
 		if c := (call{id, d.To}); l.arrives[c].IsZero() {
-			l.arrives[c] = now.Add(l.delay)
+			l.arrives[c] = now.Add(l.delayOf(d))
 		}
 	case d.Payload[0] == intro && d.To.Addr() == clientHost:
 		if c := (call{id, d.From}); l.arrives[c].IsZero() || now.Before(l.arrives[c]) {
@@ -82,10 +96,10 @@ func (l *line) watch(d machine.Datagram) {
 
 func (l *line) routes(d machine.Datagram) bool {
 	const memory = 2 * time.Minute
-	if l.routers[d.From.Addr()] != noRouter {
+	if l.router(d.From.Addr()) != noRouter {
 		l.called[[2]netip.AddrPort{d.From, d.To}] = time.Now()
 	}
-	r := l.routers[d.To.Addr()]
+	r := l.router(d.To.Addr())
 	p := d.Payload
 	ownCheck := len(p) >= requestAt+9 && p[0] == ask && p[requestAt] == dial && binary.BigEndian.Uint64(p[requestAt+1:]) != 0
 	return r == noRouter || r == flatterer && ownCheck || time.Since(l.called[[2]netip.AddrPort{d.To, d.From}]) < memory

@@ -24,17 +24,20 @@ import (
 const (
 	archive = drive.Node("http://127.0.0.1:8546")
 	// patience bounds the steps that only set a drill up.
-	patience = 5 * time.Minute
+	patience      = 5 * time.Minute
+	leastCapacity = "--capacity 4.37MB"
 )
 
 // A network is an archive, peers and their clients. Its files are in the working directory.
 type network struct {
 	drive.Setup
-	random  *rand.Rand
-	peers   []*peer
-	archive *machine.Process
-	chain   string // the archive's command line
-	stored  []question
+	random   *rand.Rand
+	peers    []*peer // those that run
+	designed []*peer // and those that have ended, or will join
+	archive  *machine.Process
+	chain    string // the archive's command line
+	stored   []question
+	side     int // of a partition, whose clients these are
 }
 
 type peer struct {
@@ -42,11 +45,15 @@ type peer struct {
 	addr       netip.AddrPort
 	behaviour  plan.Behaviour
 	flags      string
+	user       machine.User
+	hidden     bool // behind a router
 	process    *machine.Process
 }
 
 // serves reports whether a copy on the peer's disk is one that clients can get.
-func (p *peer) serves() bool { return p.behaviour == plan.Honest || p.behaviour == plan.Misroute }
+func (p *peer) serves() bool {
+	return !p.hidden && (p.behaviour == plan.Honest || p.behaviour == plan.Misroute)
+}
 
 // create starts an archive and peers, of which some, drawn at random, have the given behaviours.
 func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan.Behaviour) (*network, error) {
@@ -69,6 +76,7 @@ func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network 
 		}
 		n.peers, bootstrap = append(n.peers, p), append(bootstrap, p.addr.String())
 	}
+	n.designed = slices.Clone(n.peers)
 	n.chain = fmt.Sprintf("larchain node --data chain --seed %d --blocks %d --block-interval 0 --shard-bits %d --hosts address --bootstrap %s",
 		c.Seed, blocks, shardBits, strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
 	return n
@@ -89,7 +97,7 @@ func (n *network) launch(ctx context.Context) error {
 
 // start runs a command line, with its output in the named log.
 func (n *network) start(log, format string, args ...any) (*machine.Process, error) {
-	return n.Program.Start(filepath.Join(n.Out, log+".log"), strings.Fields(fmt.Sprintf(format, args...))...)
+	return n.Program.Start(filepath.Join(n.Out, filepath.Base(log)+".log"), strings.Fields(fmt.Sprintf(format, args...))...)
 }
 
 func (n *network) run(ctx context.Context, format string, args ...any) drive.Result {
@@ -122,8 +130,15 @@ func (n *network) startPeer(p *peer) (err error) {
 	if p.behaviour != plan.Honest {
 		command = "lab dishonest-peer --accomplices devnet.json --as " + string(p.behaviour)
 	}
-	p.process, err = n.start(p.name, "%s --root root.json --data %s --listen %s --http %s %s", command, p.name, p.addr, p.http, p.flags)
+	p.process, err = n.as(p.user).start(p.name, "%s --root root.json --data %s --listen %s --http %s %s", command, p.name, p.addr, p.http, p.flags)
 	return err
+}
+
+// as gives a view of the network whose commands run as a user.
+func (n *network) as(user machine.User) *network {
+	view := *n
+	view.Program.User = user
+	return &view
 }
 
 // honest draws the honest peers in random order.

@@ -39,27 +39,33 @@ func Rescue(ctx context.Context, c drive.Setup) error {
 		return err
 	}
 
-	holders := n.holders("*s-*")
-	maps.DeleteFunc(holders, func(item folder.Item, _ []*peer) bool {
-		return item.Block <= backfill || strings.HasPrefix(item.Shard, "blobs")
-	})
+	holders := n.holders(everyShard)
+	maps.DeleteFunc(holders, func(item folder.Item, _ []*peer) bool { return item.Block <= backfill })
 	doomed, err := n.doom(holders)
 	if err != nil {
 		return err
 	}
 	from := time.Now()
-	for _, p := range doomed {
-		err = errors.Join(err, p.process.Kill())
-	}
-	if err != nil {
+	if err := n.kill(doomed); err != nil {
 		return err
 	}
-	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool { return slices.Contains(doomed, p) })
 	n.watch(ctx, from, holders, doomed)
 	progress, err := folder.ReadProgress("backfill")
 	n.expect("the backfill outlasted the rescue", err == nil && len(progress.Stored) < backfill, err)
 	return ctx.Err()
 }
+
+// kill ends peers for good.
+func (n *network) kill(doomed []*peer) (err error) {
+	for _, p := range doomed {
+		err = errors.Join(err, p.process.Kill())
+	}
+	n.peers = without(n.peers, doomed)
+	return err
+}
+
+// everyShard matches the files of bundles and locators, but not of blobs.
+const everyShard = "*[er]s-*"
 
 // holders finds the live peers that serve and have each item of the shards that match a pattern.
 func (n *network) holders(shards string) map[folder.Item][]*peer {
@@ -77,8 +83,20 @@ func (n *network) holders(shards string) map[folder.Item][]*peer {
 	return holders
 }
 
-func left(holders, doomed []*peer) int {
-	return len(slices.DeleteFunc(slices.Clone(holders), func(p *peer) bool { return slices.Contains(doomed, p) }))
+func without(peers, others []*peer) []*peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return slices.Contains(others, p) })
+}
+
+func left(holders, doomed []*peer) int { return len(without(holders, doomed)) }
+
+// survivable reports whether every item has a holder that is not doomed.
+func survivable(holders map[folder.Item][]*peer, doomed []*peer) bool {
+	for _, some := range holders {
+		if left(some, doomed) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // doom draws all holders but one of some block, so that every item keeps a copy, and under a quarter of the network dies.
@@ -86,12 +104,11 @@ func (n *network) doom(holders map[folder.Item][]*peer) ([]*peer, error) {
 	items := slices.Collect(maps.Keys(holders))
 	items = slices.DeleteFunc(items, func(item folder.Item) bool { return !strings.HasPrefix(item.Shard, "bundles") })
 	slices.SortFunc(items, func(a, b folder.Item) int { return cmp.Compare(a.Block, b.Block) })
-	all := slices.Collect(maps.Values(holders))
 	for _, i := range n.random.Perm(len(items)) {
 		doomed := slices.Clone(holders[items[i]])
 		spared := n.random.IntN(len(doomed))
 		doomed = slices.Delete(doomed, spared, spared+1)
-		if 4*len(doomed) < len(n.peers) && !slices.ContainsFunc(all, func(some []*peer) bool { return left(some, doomed) == 0 }) {
+		if 4*len(doomed) < len(n.peers) && survivable(holders, doomed) {
 			return doomed, nil
 		}
 	}

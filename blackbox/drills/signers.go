@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/drive"
@@ -24,12 +22,13 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 	liars := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return p.behaviour == plan.Honest })
 	honest := n.honest()
 	fifth, home, flattered := honest[0], honest[1], honest[2:][:hidden]
-	l := &line{delay: time.Millisecond, random: rand.New(rand.NewPCG(c.Seed, 1)), routers: map[netip.Addr]router{home.addr.Addr(): homeRouter}}
+	l := &line{delay: time.Millisecond, random: rand.New(rand.NewPCG(c.Seed, 1))}
+	l.routers.Store(home.addr.Addr(), homeRouter)
 	for _, p := range flattered {
-		l.routers[p.addr.Addr()] = flatterer
+		l.routers.Store(p.addr.Addr(), flatterer)
 	}
 	for _, p := range honest[len(honest)-full:] {
-		p.flags = "--capacity 4.37MB" // The least that is allowed. They are dialers, and fit only a few items.
+		p.flags = leastCapacity // They are dialers, and fit only a few items.
 	}
 	remove, err := l.interpose()
 	if err != nil {
@@ -52,8 +51,8 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 		drive.Sleep(ctx, watch)
 		progress, err := folder.ReadProgress("bridge")
 		var short []string
-		for item, holders := range n.holders("*s-*") {
-			if !strings.HasPrefix(item.Shard, "blobs") && slices.Contains(progress.Stored, item.Block) && left(holders, flattered) < 5 {
+		for item, holders := range n.holders(everyShard) {
+			if slices.Contains(progress.Stored, item.Block) && left(holders, flattered) < 5 {
 				short = append(short, fmt.Sprintf("block %d in %s on %d", item.Block, item.Shard, left(holders, flattered)))
 			}
 		}

@@ -4,6 +4,7 @@ package folder
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -79,16 +80,32 @@ func Items(dir, shards string) []Item {
 	var items []Item
 	paths, _ := filepath.Glob(filepath.Join(dir, shards+".*.data"))
 	for _, path := range paths {
-		salt, _ := saltOf(path)
-		shard, _, _ := strings.Cut(filepath.Base(path), ".")
-		rest, _ := os.ReadFile(path)
-		for {
-			size, block, ok := salt.head(rest)
-			if !ok || size > len(rest) {
-				break
-			}
-			items, rest = append(items, Item{shard, block, [bodySumAt - nameAt]byte(rest[nameAt:])}), rest[size:]
-		}
+		items = appendItems(items, path)
 	}
 	return items
+}
+
+// appendItems skips the bodies of long frames, since a drill reads hundreds of folders again and again.
+func appendItems(items []Item, path string) []Item {
+	salt, _ := saltOf(path)
+	shard, _, _ := strings.Cut(filepath.Base(path), ".")
+	file, err := os.Open(path)
+	if err != nil {
+		return items
+	}
+	defer file.Close()
+	end, _ := file.Seek(0, io.SeekEnd)
+	var buffer [16 << 10]byte
+	var rest []byte
+	for at := int64(0); ; {
+		if len(rest) < headSize {
+			n, _ := file.ReadAt(buffer[:], at)
+			rest = buffer[:n]
+		}
+		size, block, ok := salt.head(rest)
+		if at += int64(size); !ok || at > end {
+			return items
+		}
+		items, rest = append(items, Item{shard, block, [bodySumAt - nameAt]byte(rest[nameAt:])}), rest[min(size, len(rest)):]
+	}
 }

@@ -43,7 +43,7 @@ func (h history) refusals() Verdict {
 		if !slices.Contains([]string{"not_found", "too_recent", "unavailable", "invalid_proof"}, r.Refused) {
 			v.breach(e, "%s gave %s%s: %s", r.Via, r.Malformed, r.Message, r.Call)
 		} else if took := e.To.Sub(e.From); took-overlap(e, h.stalls) > r.Limit {
-			v.breach(e, "%s took %v to refuse: %s", r.Via, took, r.Message)
+			v.late(e, "%s took %v to refuse: %s", r.Via, took, r.Message)
 		}
 	})
 	v.Figures = fmt.Sprint(reasons)[len("map"):]

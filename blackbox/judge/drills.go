@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/record"
@@ -18,7 +19,11 @@ func Found(events []record.Event) Verdict {
 	v := Verdict{Promise: "found"}
 	var faults []record.Event
 	var longest time.Duration
+	answered := map[string]time.Time{} // each call's last answer
 	for _, e := range events {
+		if e.Request != nil && e.Request.Digest != "" {
+			answered[e.Request.Call] = e.To
+		}
 		if e.Fault != nil {
 			faults, longest = append(faults, e), max(longest, e.To.Sub(e.From))
 		}
@@ -32,7 +37,11 @@ func Found(events []record.Event) Verdict {
 		if struck && r.Refused == "unavailable" {
 			unavailable++
 		} else if r.Digest == "" {
-			v.breach(e, "%s, block %d, after %v: %s%s", r.Via, r.Block, e.To.Sub(e.From).Round(time.Millisecond), r.Message, r.Malformed)
+			breach := v.breach
+			if r.Refused == "unavailable" && answered[r.Call].After(e.To) {
+				breach = v.late
+			}
+			breach(e, "%s, block %d, after %v: %s%s", r.Via, r.Block, e.To.Sub(e.From).Round(time.Millisecond), r.Message, r.Malformed)
 		}
 	})
 	v.require(asked > 0, "nothing was asked")
@@ -51,11 +60,31 @@ func Rescues(events []record.Event) Verdict {
 		if r.Before == 1 {
 			last++
 		}
-		if r.After < 5 || took > 45*time.Second {
+		if r.After < 5 {
 			v.breach(e, "%s went from %d copies to %d in %.1f s", r.Shard, r.Before, r.After, took.Seconds())
+		} else if took > 45*time.Second {
+			v.late(e, "%s went from %d copies to 5 in %.1f s", r.Shard, r.Before, took.Seconds())
 		}
 	})
 	v.require(last > 0, "no shard was down to its last copy")
 	v.Figures = fmt.Sprintf("%d scarce shards of bundles or locators, %d with one copy; the slowest took %.1f s", scarce, last, slowest.Seconds())
+	return v
+}
+
+// Waits judges what is promised within a time.
+func Waits(events []record.Event) Verdict {
+	v := Verdict{Promise: "in time"}
+	var figures []string
+	each(events, func(e record.Event) *record.Wait { return e.Wait }, func(e record.Event, w record.Wait) {
+		took := e.To.Sub(e.From).Round(time.Second)
+		figures = append(figures, fmt.Sprint(w.Name, " ", took))
+		if w.Problem != "" {
+			v.breach(e, "%s: %s", w.Name, w.Problem)
+		} else if took > w.Limit {
+			v.late(e, "%s after %v, not %v", w.Name, took, w.Limit)
+		}
+	})
+	v.require(len(figures) > 0, "nothing was awaited")
+	v.Figures = strings.Join(figures, "; ")
 	return v
 }

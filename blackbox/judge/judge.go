@@ -17,11 +17,18 @@ type Verdict struct {
 	Promise  string
 	Figures  string
 	Breaches []string
+	Late     int // how many of those only missed a time limit
 }
 
 func (v *Verdict) breach(e record.Event, format string, args ...any) {
 	where := fmt.Sprintf("%s host %d: ", e.From.UTC().Format("15:04:05.000"), e.Host)
 	v.Breaches = append(v.Breaches, where+fmt.Sprintf(format, args...))
+}
+
+// late is a breach that a starved machine may explain: the right thing happened, but not in time.
+func (v *Verdict) late(e record.Event, format string, args ...any) {
+	v.Late++
+	v.breach(e, "late: "+format, args...)
 }
 
 func (v *Verdict) require(holds bool, format string, args ...any) {
@@ -66,8 +73,10 @@ func Report(w io.Writer, verdicts []Verdict) bool {
 	held := true
 	for _, v := range verdicts {
 		mark := "ok  "
-		if len(v.Breaches) > 0 {
+		if len(v.Breaches) > v.Late {
 			mark, held = "FAIL", false
+		} else if len(v.Breaches) > 0 {
+			mark, held = "LATE", false
 		}
 		fmt.Fprintf(w, "%s %-12s %s\n", mark, v.Promise, v.Figures)
 		for _, breach := range v.Breaches[:min(len(v.Breaches), shown)] {

@@ -3,6 +3,7 @@ package judge_test
 import (
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,6 +171,22 @@ func TestARescueNeedsALastCopyAndFiveInTime(t *testing.T) {
 	} {
 		if v := judge.Rescues([]record.Event{{From: start, To: start.Add(c.took), Rescue: &c.rescue}}); (len(v.Breaches) == 0) != c.held {
 			t.Errorf("%s: the breaches are %q", name, v.Breaches)
+		}
+	}
+}
+
+func TestALateWaitFailsButIsToldFromOneThatNeverEnded(t *testing.T) {
+	start := time.Now()
+	for mark, e := range map[string]record.Event{
+		"ok":   {To: start.Add(time.Minute), Wait: &record.Wait{Limit: time.Minute}},
+		"LATE": {To: start.Add(time.Hour), Wait: &record.Wait{Limit: time.Minute}},
+		"FAIL": {To: start.Add(time.Hour), Wait: &record.Wait{Limit: time.Minute, Problem: "7 copies"}},
+	} {
+		e.From = start
+		var report strings.Builder
+		held := judge.Report(&report, []judge.Verdict{judge.Waits([]record.Event{e})})
+		if held != (mark == "ok") || !strings.HasPrefix(report.String(), mark) {
+			t.Errorf("want %s, got %q; held: %v", mark, &report, held)
 		}
 	}
 }

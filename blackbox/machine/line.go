@@ -16,9 +16,9 @@ type Datagram struct {
 	Payload  []byte
 }
 
-// Interpose sends every UDP datagram of a prepared namespace through a line with a one-way delay, until remove.
-// The line loses those that passes refuses, and calls it for one at a time.
-func Interpose(delay time.Duration, passes func(Datagram) bool) (remove func() error, err error) {
+// Interpose sends every UDP datagram of a prepared namespace through a line, until remove. It calls carry for one
+// at a time, which gives one of a few delays, or loses the datagram.
+func Interpose(carry func(Datagram) (delay time.Duration, arrives bool)) (remove func() error, err error) {
 	const queue = 10_000
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
@@ -44,24 +44,34 @@ func Interpose(delay time.Duration, passes func(Datagram) bool) (remove func() e
 		bytes []byte
 		due   time.Time
 	}
-	underWay := make(chan packet, queue)
+	deliver := func(underWay <-chan packet) {
+		for p := range underWay {
+			time.Sleep(time.Until(p.due))
+			_, _ = device.Write(p.bytes) // A line may lose packets.
+		}
+	}
 	go func() {
-		defer close(underWay)
+		underWay := map[time.Duration]chan packet{}
 		for {
 			b := make([]byte, 1500)
 			n, err := device.Read(b)
 			if err != nil {
-				return
+				break
 			}
-			if d, ok := parse(b[:n]); ok && passes(d) {
-				underWay <- packet{b[:n], time.Now().Add(delay)}
+			d, ok := parse(b[:n])
+			if !ok {
+				continue
+			}
+			if delay, arrives := carry(d); arrives {
+				if underWay[delay] == nil {
+					underWay[delay] = make(chan packet, queue)
+					go deliver(underWay[delay])
+				}
+				underWay[delay] <- packet{b[:n], time.Now().Add(delay)}
 			}
 		}
-	}()
-	go func() {
-		for p := range underWay {
-			time.Sleep(time.Until(p.due))
-			_, _ = device.Write(p.bytes) // A line may lose packets.
+		for _, packets := range underWay {
+			close(packets)
 		}
 	}()
 	return device.Close, nil

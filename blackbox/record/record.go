@@ -32,6 +32,7 @@ type Event struct {
 	Usage     *Usage      `json:"usage,omitempty"`
 	Recovery  *Recovery   `json:"recovery,omitempty"`
 	Rescue    *Rescue     `json:"rescue,omitempty"`
+	Wait      *Wait       `json:"wait,omitempty"`
 	Probe     *Probe      `json:"probe,omitempty"`
 	Stall     *struct{}   `json:"stall,omitempty"` // the machine did not run the recorder
 	Done      *Done       `json:"done,omitempty"`
@@ -109,6 +110,13 @@ type Rescue struct {
 	Shard  string `json:"shard"`
 	Before int    `json:"before"`
 	After  int    `json:"after"`
+}
+
+// A Wait spans until something that is promised within a limit came true. It has a problem if that never happened.
+type Wait struct {
+	Name    string        `json:"name"`
+	Limit   time.Duration `json:"limit"`
+	Problem string        `json:"problem,omitempty"`
 }
 
 // A Probe is one documented behaviour that was tried. It has a problem if it did not hold.
