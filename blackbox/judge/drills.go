@@ -2,9 +2,11 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/blackbox/plan"
 	"github.com/larchain/tracewell/blackbox/record"
 )
 
@@ -15,6 +17,7 @@ func Answers(events []record.Event) Verdict { return history{events: events}.ans
 func Refusals(events []record.Event) Verdict { return history{events: events}.refusals() }
 
 // Found judges requests for stored blocks. During a fault they may be refused as unavailable, and otherwise not at all.
+// An overload must leave most of them answered.
 func Found(events []record.Event) Verdict {
 	v := Verdict{Promise: "found"}
 	var faults []record.Event
@@ -45,6 +48,8 @@ func Found(events []record.Event) Verdict {
 		}
 	})
 	v.require(asked > 0, "nothing was asked")
+	overload := slices.ContainsFunc(faults, func(e record.Event) bool { return e.Fault.Kind == plan.Overload })
+	v.require(!overload || 2*unavailable <= during, "over half of the requests in an overload were refused")
 	v.Figures = fmt.Sprintf("%d requests; %d in %d outages of up to %.1f s, of which %d were unavailable", asked, during, len(faults), longest.Seconds(), unavailable)
 	return v
 }

@@ -190,3 +190,16 @@ func TestALateWaitFailsButIsToldFromOneThatNeverEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadExcusesOnlyHalf(t *testing.T) {
+	start := time.Now()
+	during := func(e record.Event) record.Event {
+		e.From, e.To = start, start.Add(time.Second)
+		return e
+	}
+	refusal := during(record.Event{Request: &record.Request{Outcome: record.Outcome{Refused: "unavailable"}}})
+	events := []record.Event{during(record.Event{Fault: &plan.Fault{Kind: plan.Overload}}), during(record.Event{Request: &record.Request{Outcome: record.Outcome{Digest: "a"}}}), refusal}
+	if half, more := judge.Found(events), judge.Found(append(events, refusal)); len(half.Breaches) > 0 || len(more.Breaches) == 0 {
+		t.Errorf("the breaches are %q for half, and %q for more", half.Breaches, more.Breaches)
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/folder"
 	"github.com/larchain/tracewell/blackbox/machine"
@@ -130,14 +132,18 @@ func (h *host) record(q question, via string, limit time.Duration, send func() r
 // recordReferences puts every answered question to the archive. It comes last, so that an answer about
 // a block that was later reorganised differs.
 func (h *host) recordReferences(ctx context.Context) error {
+	var g errgroup.Group
+	g.SetLimit(8) // The archive may be far away.
 	for call := range h.answered {
-		digest, err := h.archive.Reference(ctx, call)
-		if err != nil {
+		g.Go(func() error {
+			digest, err := h.archive.Reference(ctx, call)
+			if err == nil {
+				h.log.Add(record.Event{Reference: &record.Reference{Call: string(call), Digest: digest}})
+			}
 			return err
-		}
-		h.log.Add(record.Event{Reference: &record.Reference{Call: string(call), Digest: digest}})
+		})
 	}
-	return nil
+	return g.Wait()
 }
 
 // banned lists the hosts whose addresses are in the ban files of the state folders that match a pattern.
