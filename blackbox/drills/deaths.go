@@ -75,7 +75,7 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 	}
 	from := time.Now()
 	n.expect("the backfill outlasted the deaths", len(counted) < backfill, len(counted))
-	n.within(ctx, "the backfill is stored", from, patience, func() error { return awaitCounted(backfill) })
+	n.within(ctx, "the backfill is stored", from, func() error { return awaitCounted(backfill) })
 	n.expect("a block that is counted is on 5 hosts that serve", len(short) == 0, fmt.Sprint(len(short), " that were not: ", short[:min(len(short), 5)]))
 	for block := uint64(1); block <= backfill; block += sample {
 		if err := n.learn(ctx, block, block); err != nil {

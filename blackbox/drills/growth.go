@@ -51,7 +51,7 @@ func Growth(ctx context.Context, c drive.Setup) error {
 	if err != nil {
 		return err
 	}
-	n.within(ctx, "new blocks are settled", from, patience, exited(ctx, bridge))
+	n.within(ctx, "new blocks are settled", from, exited(ctx, bridge))
 	if err := n.learn(ctx, largeBlocks+1, largeBlocks+more); err != nil {
 		return err
 	}

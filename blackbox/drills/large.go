@@ -44,11 +44,13 @@ func (n *network) join(peers []*peer) (err error) {
 	return err
 }
 
-// within records how long after from something came true. It waits past the limit, to tell late from never.
-func (n *network) within(ctx context.Context, name string, from time.Time, limit time.Duration, try func() error) {
-	const more, gap = 3 * time.Minute, 3 * time.Second
+// within records how long after from something came true, which must be within 5 minutes. It waits longer,
+// to tell late from never.
+func (n *network) within(ctx context.Context, name string, from time.Time, try func() error) {
+	const limit, more, gap = plan.RepairLimit, 3 * time.Minute, 3 * time.Second
 	err := try()
-	for ; err != nil && time.Since(from) < limit+more && drive.Sleep(ctx, gap); err = try() {
+	for err != nil && time.Since(from) < limit+more && drive.Sleep(ctx, gap) {
+		err = try()
 	}
 	wait := record.Wait{Name: name, Limit: limit}
 	if err != nil {
@@ -90,8 +92,8 @@ func (n *network) conclude(ctx context.Context, from time.Time, stop func()) err
 			}
 		}
 	}
-	n.within(ctx, "8 copies on disks", from, plan.RepairLimit, func() error { return shortfall(items, n.holders(everyShard), 8) })
-	n.within(ctx, "8 by status", from, plan.RepairLimit, func() error {
+	n.within(ctx, "8 copies on disks", from, func() error { return shortfall(items, n.holders(everyShard), 8) })
+	n.within(ctx, "8 by status", from, func() error {
 		r := n.run(ctx, "status --root root.json --json --check --grace 0s --max-age 0")
 		var status struct {
 			Shards []int `json:"shards_by_copies"`

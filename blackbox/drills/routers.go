@@ -62,7 +62,7 @@ func Routers(ctx context.Context, c drive.Setup) (err error) {
 		l.routers.Store(p.addr.Addr(), homeRouter)
 	}
 	n.peers = without(n.peers, leavers)
-	n.within(ctx, "all have retired", from, patience, func() error {
+	n.within(ctx, "all have retired", from, func() error {
 		done := slices.DeleteFunc(slices.Collect(maps.Keys(commands)), func(p *peer) bool { return exited(ctx, commands[p])() != nil })
 		holders := n.holders(everyShard) // A port that has just closed may still count.
 		for _, p := range done {

@@ -66,7 +66,7 @@ func Split(ctx context.Context, c drive.Setup) error {
 	}
 	restarted := time.Now()
 	n.Log.Probe("all serve again during the partition", n.awaitPeers(ctx, "serving"))
-	n.within(ctx, "the small side stores new blocks", restarted, patience, exited(ctx, bridge))
+	n.within(ctx, "the small side stores new blocks", restarted, exited(ctx, bridge))
 	drive.Sleep(ctx, time.Until(from.Add(2*time.Minute))) // so that tables drop the other side
 	if err := errors.Join(healSmall(), healLarge()); err != nil {
 		return err
@@ -74,7 +74,7 @@ func Split(ctx context.Context, c drive.Setup) error {
 	healed := time.Now()
 	n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Partition}})
 
-	n.within(ctx, "the large side traces them", healed, plan.RepairLimit, func() error {
+	n.within(ctx, "the large side traces them", healed, func() error {
 		if r := sides[1].run(ctx, "trace --root root.json --state shared-1 --tracer noopTracer %d..%d", largeBlocks+1, largeBlocks+more); r.Code != 0 {
 			return errors.New(r.String())
 		}
