@@ -71,3 +71,21 @@ The price is that one host with 1,024 ports can make a search for an unknown has
 Some number must remain, since memory and a request's time are finite. It is now the size of crowd that any search is built for, and no longer a cheaper way in.
 
 The same 8 liars could keep a *near* holder out of every table, by grinding their IDs into its bucket. A holder that sees its host's places there taken now announces all its shards.
+
+## Lots, in place of first come
+
+That still let liars hide a holder for good, in three ways: 1,024 ports on any machine in its subnet; a keeper that 4,000 hosts had filled with four pointers each; and 1,024 hosts that claim the nearest IDs, after which an answer was cut off.
+The last was in no list of limits. All three were the same fault: where not all fit, the liars could decide who was left out.
+
+| option | why not |
+| --- | --- |
+| keep every pointer | a /24 has 16 million ports, and a search could not ask them anyway |
+| proof of work, rising when refused | not built. It moves the number from ports to processors, and honest holders are the small machines |
+| keep the newest, or evict at random | not built. A flood then pushes a true pointer out within a second of each renewal |
+| **equal shares by host and then by address, and secret lots among equals** | chosen |
+
+A machine beside the holder now gains nothing by any number of ports (`TestAnotherMachineInAHoldersSubnetCannotKeepItOut`). With `n` liars at its very address, each keeper has it with a chance of 1,024 in `n`, drawn afresh every 5 minutes.
+By that formula, a round of 13 keepers finds it 98 times in 100 among 4,000, and 19 among all 65,535 ports. `TestNoNumberOfLiarsHidesAPointerForGood` failed in all four of its cases before.
+
+The price is that an early pointer is no longer safe from over 1,024 liars at its own address. That was worth little, since keepers come and go and a liar can be first at each new one.
+No rule can do better than a chance: a search asks a bounded number of peers, and nothing tells these apart until they are asked. So liars cost time here, as stallers do.

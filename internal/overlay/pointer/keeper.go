@@ -2,6 +2,7 @@ package pointer
 
 import (
 	"context"
+	"hash/maphash"
 	"net/netip"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ type Keeper struct {
 
 // NewKeeper returns a keeper with no pointers.
 func NewKeeper(sharding item.Sharding, hosts history.HostRule) *Keeper {
-	return &Keeper{sharding: sharding, book: book{rule: hosts, hosts: map[netip.Prefix][]pointer{}}}
+	return &Keeper{sharding: sharding, book: book{rule: hosts, seed: maphash.MakeSeed(), hosts: map[netip.Prefix][]pointer{}}}
 }
 
 // Serve implements [transport.Handler].

@@ -65,8 +65,8 @@ func TestLiarsNeitherPushAPointerOutNorKeepOneOut(t *testing.T) {
 		announce(t, k, early, Runs{{5, 5}})
 		for i := range maxPointers / perHost {
 			for port := range perHost + 1 {
-				kept := announce(t, k, transport.Contact{ID: transport.ID(100 + i), Addr: address(100+i, port)}, everything)
-				if kept && port == perHost {
+				announce(t, k, transport.Contact{ID: transport.ID(100 + i), Addr: address(100+i, port)}, everything)
+				if len(k.book.hosts[history.ByAddress.Of(address(100+i, port).Addr())]) > perHost {
 					t.Fatalf("a host has more than %d pointers", perHost)
 				}
 			}
@@ -99,5 +99,77 @@ func TestLiarsOnAHoldersOwnHostNeitherKeepItOutNorBuryAnother(t *testing.T) {
 	}
 	if !slices.Contains(k.Lookup(Lookup{Shard: 5}).Holders, elsewhere) {
 		t.Error("the first reply does not name the holder on another host")
+	}
+}
+
+// named reports whether an answer to a read would name a holder of shard 5.
+func named(k *Keeper, holder transport.Contact) bool {
+	holders := holdersOf(k, 5)
+	return slices.Contains(holders[:min(len(holders), wire.MaxListed)], holder)
+}
+
+// machine returns an address in one of many subnets.
+func machine(subnet, last, port int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(subnet >> 8), byte(subnet), byte(last)}), uint16(1+port))
+}
+
+func TestAnotherMachineInAHoldersSubnetCannotKeepItOut(t *testing.T) {
+	for name, hosts := range map[string]int{"of a keeper with room": 1, "of a full keeper": maxPointers / 4} {
+		k, holder := NewKeeper(sharding, history.BySubnet), transport.Contact{ID: 1, Addr: machine(0, 1, 0)}
+		flood := func() {
+			for i := range min(maxPointers, 2*perHost*hosts) {
+				announce(t, k, transport.Contact{ID: 2, Addr: machine(i%hosts, 2, i/hosts)}, everything)
+			}
+		}
+		flood()
+		announce(t, k, holder, Runs{{5, 5}})
+		if flood(); !slices.Contains(holdersOf(k, 5), holder) {
+			t.Errorf("it is kept out %s", name)
+		}
+	}
+}
+
+// The liars announce before the holder and after it, and claim the IDs nearest the shard.
+// In the worst case a round fails one time in 40, so all six do once in four billion.
+func TestNoNumberOfLiarsHidesAPointerForGood(t *testing.T) {
+	const keepers, rounds, searches = 13, 6, 20
+	for name, c := range map[string]struct {
+		liars int
+		at    func(i int) netip.AddrPort
+	}{
+		"at the holder's address":       {4 * perHost, func(i int) netip.AddrPort { return machine(0, 1, 1+i) }},
+		"on more hosts than are named":  {4 * wire.MaxListed, func(i int) netip.AddrPort { return machine(1+i, 1, 0) }},
+		"on more hosts than are kept":   {maxPointers + 20, func(i int) netip.AddrPort { return machine(1+i, 1, 0) }},
+		"there and on many other hosts": {maxPointers, func(i int) netip.AddrPort { return machine(i/4, 1, 1+i%4) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				point := transport.ID(sharding.Point(5))
+				holder := transport.Contact{ID: ^point, Addr: machine(0, 1, 0)}
+				var all [keepers]*Keeper
+				for turn := range rounds * keepers {
+					k := &all[turn%keepers]
+					if *k == nil {
+						*k = NewKeeper(sharding, history.BySubnet)
+					}
+					for i := range 2*c.liars + 1 {
+						from := transport.Contact{ID: point ^ 1, Addr: c.at(i % c.liars)}
+						if i == c.liars {
+							from = holder
+						}
+						(*k).book.put(from.Addr, Announcement{Holder: from.ID, Lifetime: MaxLifetime, Shards: everything}, time.Now())
+					}
+					for range searches {
+						if named(*k, holder) {
+							return
+						}
+					}
+					if turn%keepers == keepers-1 {
+						time.Sleep(renewal)
+					}
+				}
+				t.Error("no keeper ever names the holder")
+			})
+		})
 	}
 }
