@@ -192,8 +192,8 @@ func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.bars(to) {
-		if b.ctx.Err() == nil && b.mayAppeal(to) {
-			b.appeals.Go(func() { f.appeal(b.ctx, to, nil) })
+		if to.ID != 0 {
+			f.startAppeal(to)
 		}
 		return nil, ErrBanned
 	}

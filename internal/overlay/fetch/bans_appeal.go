@@ -31,15 +31,18 @@ const (
 
 // mayAppeal reports whether a contact that is barred gets an appeal now. It needs b.mu.
 func (b *bans) mayAppeal(c transport.Contact) bool {
-	// With no ID there is nobody to ask but the address, which is left alone for its term.
-	if o, _ := b.addrs.Get(c.Addr); c.ID == 0 && o.recent() {
-		return false
-	}
 	if last, _ := b.appealed.Get(c); time.Since(last) < appealPause {
 		return false
 	}
 	b.appealed.Put(c, time.Now())
 	return true
+}
+
+// startAppeal gives a contact that is barred an appeal that nobody waits for, if one is due. It needs f.bans.mu.
+func (f *Fetcher) startAppeal(c transport.Contact) {
+	if b := f.bans; b.ctx.Err() == nil && b.mayAppeal(c) {
+		b.appeals.Go(func() { f.appeal(b.ctx, c, nil) })
+	}
 }
 
 // takeTurn reports whether a contact that was barred has been cleared since, or gets an appeal now.
@@ -61,6 +64,7 @@ func (f *Fetcher) appeal(ctx context.Context, c transport.Contact, known []trans
 	barred := b.bars(c)
 	o, offended := b.addrs.Get(c.Addr)
 	b.mu.Unlock()
+	shown := c
 	switch {
 	case !barred:
 		return true
@@ -73,10 +77,12 @@ func (f *Fetcher) appeal(ctx context.Context, c transport.Contact, known []trans
 		if err != nil || f.BannedKey(reply.Key, c.Addr) {
 			return false
 		}
+		shown = reply.From // a bootstrap entry goes by its ID from now on
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.cleared.Put(c, struct{}{})
+	b.cleared.Put(shown, struct{}{})
 	return true
 }
 

@@ -173,8 +173,27 @@ func TestAClientRejoinsThroughAnEntryWhoseAddressWasBorrowed(t *testing.T) {
 		for i, entry := range w.peers[:4] {
 			c.Ban(t.Context(), transport.Contact{ID: entry.ID + 1, Addr: entry.Addr}, transport.PublicKey{byte(1 + i)}, item.ErrInvalid)
 		}
-		time.Sleep(10 * time.Minute)
 		w.mustGet(c, 0, 0)
+	})
+}
+
+func TestABannedEntryIsPingedOnlyOnceOthersHaveFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 8, listItem(0, 0))
+		w.place(0, w.peers[4:])
+		c, entry := w.client(), w.peers[0]
+		c.Ban(t.Context(), transport.Contact{ID: entry.ID + 1, Addr: entry.Addr}, transport.PublicKey{1}, item.ErrInvalid)
+		before, anyone := entry.ep.Stats().Received, transport.Contact{Addr: entry.Addr}
+		w.mustGet(c, 0, 0)
+		_, err := c.Do(t.Context(), anyone, transport.Ask{Body: wire.Ping{}.Encode()})
+		c.Peers(t.Context(), 3, false)
+		if time.Sleep(time.Second); !errors.Is(err, fetch.ErrBanned) || entry.ep.Stats().Received != before {
+			t.Errorf("the address was called while others answered: %v", err)
+		}
+		c.Peers(t.Context(), 3, true)
+		if time.Sleep(time.Second); c.Banned(anyone) {
+			t.Error("the entry had no appeal after a round in which nobody answered")
+		}
 	})
 }
 

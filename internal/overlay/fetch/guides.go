@@ -34,7 +34,7 @@ func (f *Fetcher) entries(ctx context.Context) []transport.Contact {
 
 // Peers returns peers for a question that any can answer: up to n that are
 // near, up to n from the table, and bootstrap entries if those are too few or
-// if the caller has already tried them in vain.
+// if the caller has already tried them in vain. In that case those who are barred get appeals.
 func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Contact {
 	peers := byPlace(f.experience.guides(), n)
 	for range n {
@@ -46,7 +46,15 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 		entries := f.entries(ctx)
 		peers = append(peers, entries[:min(len(entries), maxEntries)]...)
 	}
-	return slices.DeleteFunc(peers, f.Banned)
+	f.bans.mu.Lock()
+	defer f.bans.mu.Unlock()
+	return slices.DeleteFunc(peers, func(c transport.Contact) bool {
+		barred := f.bans.bars(c)
+		if barred && again {
+			f.startAppeal(c)
+		}
+		return barred
+	})
 }
 
 // maxSpares is as many peers as a search with a whole table tries on a silent line.
