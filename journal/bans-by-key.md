@@ -45,8 +45,12 @@ A liar on the path could answer a call that named no key, and so have an honest 
 
 That replaced the pings of namesakes above, which ran at first sight. I first started appeals when the planner ran out of guides. A new client does that at once, with nobody yet to ask, and a locator was `not_found`. They now start after 1 s.
 
-**What is left cannot be removed.** A client that knows only bootstrap addresses, and has just been lied to from each, has the same state whether the liars own those addresses or borrowed them.
-It must call them in both cases or in neither, and promise 4 says neither. It waits out the 10 minutes, which used to be a day. One other known peer is enough to avoid that.
+**A bootstrap entry gets the same ping.** A client that knows only bootstrap addresses, and has just been lied to from each, cannot tell whether the liars own them or borrowed them. It used to wait out the 10 minutes,
+on the view that promise 4 forbids any call. But that promise is about routing: a ping asks for nothing, and a banned key that answers it stays banned. The wait broke promise 2, with an honest peer in reach.
+
+Such a client now has its trace within the same request, after the 1 s at which appeals start. A search that ends sooner, and a gateway's joining, send the address nothing.
+The cost is one ping in 10 s to a true liar in the root file, while searches are slow or fail. Two more faults showed up: an entry that won its appeal was barred again as soon as the search used its ID,
+and a request for the newest checkpoint gave entries no appeal at all, for a day.
 
 ## No ban is forgotten
 
@@ -54,4 +58,7 @@ Bans were a cache of 8,192, at 48 bytes each. A Bloom filter would have bounded 
 Exact bans cannot be bounded, so a client that has caught about 9,000 liars passes 500 KB of state. Each cost it a lie to read.
 
 Bans for a false history proof now pass to a new pin, once one peer has extended both checkpoints to the same signed one. That is four calls or so, once. Promoting a ban when any proof passed under the old pin would need no call,
-but a fork shares its early blocks with the true history. A root file with no attesters has no signed checkpoints, so each of its pins is a root of trust by itself, and keeps its own such bans.
+but a fork shares its early blocks with the true history.
+
+A root file with no attesters has no signed checkpoints. There the client has the shorter pin's last block proved against the longer: that one path holds every peak of the shorter, so the test is exact, in both directions.
+The two openings would have served without their signatures too, but they round down to 512 blocks, and would have taken any short fork's pin for the start of a long chain.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -259,5 +260,44 @@ func TestBansForAFalseHistoryProofOutlastANewerPin(t *testing.T) {
 	offline := open(t, n, dir)
 	if must(t, offline.Close()); !offline.Fetcher().Banned(liar) {
 		t.Error("the ban needs the network at each start")
+	}
+}
+
+// pinAlone returns a root file without its attesters.
+func pinAlone(t *testing.T, root *history.Root) *history.Root {
+	t.Helper()
+	root, err := history.ParseRoot(regexp.MustCompile(`"attesters": \[[^\]]*\]`).ReplaceAll(root.Marshal(), []byte(`"attesters": []`)))
+	must(t, err)
+	return root
+}
+
+func TestWithNoAttestersBansPassToEveryPinOfTheHistoryAndNoOther(t *testing.T) {
+	n := onLoopback(t)
+	older, liar := n.Root, n.Peers[0].Contact
+	must(t, errors.Join(n.Archive.Mine(5), n.Publish()))
+	newer := n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap)
+	config := lighttest.SmallChain
+	config.BlockScale /= 2
+	fork, err := archive.Open(t.Context(), config)
+	must(t, err)
+	defer fork.Close()
+	for name, c := range map[string]struct {
+		from, to *history.Root
+		passes   bool
+	}{
+		"to a newer pin":  {older, newer, true},
+		"to an older pin": {newer, older, true},
+		"from a fork":     {fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), newer, false},
+	} {
+		dir := t.TempDir()
+		first, err := light.Open(pinAlone(t, c.from), dir)
+		must(t, err)
+		first.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
+		must(t, first.Close())
+		second, err := light.Open(pinAlone(t, c.to), dir)
+		must(t, err)
+		if must(t, second.Close()); second.Fetcher().Banned(liar) != c.passes {
+			t.Errorf("a ban passes %s: %t", name, !c.passes)
+		}
 	}
 }

@@ -2,18 +2,23 @@ package light
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A history proof that fails shows a lie only if the root file is right. So those bans are kept
-// with their pin, until a client with another pin finds that both pins lead to one checkpoint.
+// with their pin, until a client with another pin finds that both are of one history.
 
 // pinPrefix, and then the name of a pin's folder, is a file in the network's folder. It
 // says that the pin has such bans, and holds the checkpoint by which they were judged.
@@ -36,8 +41,7 @@ func (f *folder) adoptBans(into *fetch.Fetcher) {
 	defer cancel()
 	for _, name := range f.chain.list(pinPrefix) {
 		pin := dir(filepath.Join(filepath.Dir(string(f.chain)), strings.TrimPrefix(name, pinPrefix)))
-		judge, err := into.Anchor().Other(f.chain.read(name))
-		if pin == f.pin || err != nil || !oneHistory(ctx, into, judge) {
+		if pin == f.pin || !oneHistory(ctx, into, f.chain.read(name)) {
 			continue
 		}
 		adopted := loadBans(pin, fetch.ThisChain, into)
@@ -51,8 +55,36 @@ func (f *folder) adoptBans(into *fetch.Fetcher) {
 	}
 }
 
-// oneHistory reports whether some peer proves that a signed checkpoint extends both another anchor and the client's.
-func oneHistory(ctx context.Context, f *fetch.Fetcher, other history.Anchor) bool {
+// oneHistory reports whether peers prove that a saved checkpoint is of the client's history.
+func oneHistory(ctx context.Context, f *fetch.Fetcher, saved []byte) bool {
+	other, err := f.Anchor().Other(saved)
+	if !errors.Is(err, history.ErrBeyondPin) {
+		return err == nil && bothExtended(ctx, f, other)
+	}
+	other, err = f.Anchor().Unsigned(saved) // there are no attesters
+	return err == nil && oneStartsTheOther(ctx, f, other)
+}
+
+// oneStartsTheOther has a holder of the shorter history's last block prove it against the longer.
+func oneStartsTheOther(ctx context.Context, f *fetch.Fetcher, other history.Anchor) bool {
+	short, long := other, f.Anchor()
+	if short.Size() > long.Size() {
+		short, long = long, short
+	}
+	read := wire.Read{Key: item.BundleKey(short.Size() - 1), Known: long.Size(), To: 1}
+	found, err := f.Get(ctx, fetch.Want{Key: read.Key, Parts: read.To})
+	if err != nil {
+		return false
+	}
+	// The other pin may be a fork's, so a proof that misses it is no lie.
+	reply, err := f.Do(ctx, found.From, transport.Ask{Body: read.Encode(), Class: transport.Client})
+	_, parts, malformed := wire.CutAnswer(reply.Body)
+	last, _, unproved := long.Verify(codec.NewReader(parts).Bytes())
+	return errors.Join(err, malformed, unproved) == nil && short.EndsIn(last)
+}
+
+// bothExtended reports whether some peer proves that a signed checkpoint extends both another anchor and the client's.
+func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)

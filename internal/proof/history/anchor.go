@@ -120,6 +120,29 @@ func (a Anchor) Other(saved []byte) (Anchor, error) {
 	return Anchor{a.policy, o.checkpoint}, nil
 }
 
+// Unsigned returns a saved checkpoint that nothing vouches for, to be compared with a by [Anchor.EndsIn].
+func (a Anchor) Unsigned(saved []byte) (Anchor, error) {
+	o, err := decode(saved, formCheckpoint, 0)
+	if err != nil {
+		return a, err
+	}
+	return Anchor{a.policy, o.checkpoint}, nil
+}
+
+// EndsIn reports whether a's history is the start of another's, given the header of a's last
+// block as that one has proved it. Each of a's peaks is then on that path, or is a peak of both.
+func (a Anchor) EndsIn(last Proven) bool {
+	return last.under != nil && last.number+1 == a.Size() && a.cp.agrees(func(n node) (tlog.Hash, bool) {
+		switch h, shared := last.under.peak(n); {
+		case shared:
+			return h, true
+		case n.covers(last.number):
+			return climb(last.number, last.hash, last.path[:n.height]), true
+		}
+		return last.path[n.height], true
+	}) == nil
+}
+
 // VerifyPortable checks a proof from [Proven.Portable], made under an older or
 // a newer checkpoint. It needs a quorum of signatures, and agreement wherever
 // the two checkpoints meet. If either side has no attesters, the header's path

@@ -266,6 +266,23 @@ func TestRootWithoutAttestersTrustsItsPinAlone(t *testing.T) {
 	}
 }
 
+func TestOneHeaderShowsWhetherAPinIsTheStartOfAnother(t *testing.T) {
+	for size := uint64(1); size <= 24; size++ {
+		b := chain(size)
+		for start := uint64(1); start <= size; start++ {
+			last, _, err := anchorAt(size).Verify(prove(b, start-1, size))
+			if err != nil || !anchorAt(start).EndsIn(last) || anchorAt(start+1).EndsIn(last) {
+				t.Fatalf("%d blocks of %d: %v", start, size, err)
+			}
+			for _, block := range []uint64{0, start / 2, start - 1} {
+				if fork(block, start).Root(8).Anchor().EndsIn(last) {
+					t.Fatalf("%d blocks with another block %d pass for the start of %d", start, block, size)
+				}
+			}
+		}
+	}
+}
+
 func FuzzProof(f *testing.F) {
 	b, a := chain(1600), anchorAt(700)
 	f.Add(prove(b, 5, 700))
