@@ -11,7 +11,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [slowest-traces](slowest-traces.md) | False slices of the table and third round trips make the tail. Asking twice does not cure it | |
 | [near-holders](near-holders.md) | Ask three near holders, for the parts at once. What each step gains | |
 | [fetch-planner](fetch-planner.md) | A pure planner widens a search by one peer for each failure, so no crowd stops it | |
-| [pointers](pointers.md) | A holder that growth has left behind tells keepers at four points | |
+| [pointers](pointers.md) | A holder that growth has left behind tells keepers at four points, which draw lots when they are full | |
 | [places](places.md) | Peers fit their own network coordinates, so clients can ask a few near ones | |
 | [routing](routing.md) | Everyone keeps a table of all peers, copied in slices | |
 | [routers](routers.md) | A peer counts only once a stranger gets through to it | |

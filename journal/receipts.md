@@ -43,3 +43,13 @@ A failure used to cost the owner all its later parcels. Now it costs only that s
 - Its lying signers can keep an item until they have been checked, as they can for a lone bridge. No number of checks tells them from honest peers.
 
 So the third option catches only accomplices that could have passed. An item that five of them fake is missing from its shard's honest holders, which a running bridge's census sees, and it publishes the block again.
+
+## Two limits that narrow no promise
+
+The guarantees for peers name two things that cannot be found out: [a router that filters by address](false-reach.md#what-cannot-be-found-out) in a small network, and [a wide crowd](wide-crowds.md#what-cannot-be-found-out).
+Each lets a copy count among the 8 that should not. Promise 2 is about the five receipts, and about reading any copy that is in reach, and neither changes those.
+
+- A peer behind such a router signs nothing for a bridge on another host, since the offer is itself a stranger's call. A reader asks every holder, whether it was counted or not.
+- A crowd that is missed takes no copy from an honest peer within the radius, and the search is by radius too.
+
+An honest holder gives a copy up only when it lacks room or retires, and after 8 hosts have served it. If all 8 then delete it, no copy is in reach. No test can foresee that, with or without a crowd.
