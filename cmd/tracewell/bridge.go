@@ -116,7 +116,7 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s lists no bootstrap address, so no peer can be found; name one with --bootstrap", c.Root)
 	}
 	cfg := bridge.Config{
-		Root: root, FS: folder, Verifier: bundle.Verifier{NoTraces: true},
+		Root: root, FS: folder, Verifier: bundle.ForHolder(),
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Version: version(), Logger: slog.Default(),
 	}
 	if err := c.readPartners(ctx, &cfg); err != nil {

@@ -89,7 +89,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	}
 	defer conn.Close()
 	config := peer.Config{
-		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.Verifier{NoTraces: true}, Logger: logger,
+		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.ForHolder(), Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()

@@ -99,7 +99,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.Verifier{NoTraces: true}, Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Logger: log,
+		Verifier: bundle.ForHolder(), Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

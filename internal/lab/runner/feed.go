@@ -73,7 +73,7 @@ func (f *feed) start() error {
 		return errors.Join(err, conn.Close())
 	}
 	b, err := bridge.Open(bridge.Config{
-		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.Verifier{NoTraces: true},
+		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.ForHolder(),
 		Stranger: stranger, From: f.from, To: f.to, Partners: f.partners, Self: f.self,
 		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
 	})

@@ -176,7 +176,7 @@ func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64)
 	header, err := log.Header(block)
 	verified := make([]item.Verified, len(items))
 	for i := 0; i < len(items) && err == nil; i++ {
-		verified[i], err = item.Verify(bundle.Verifier{NoTraces: true}, items[i].Key, header, items[i].Parts)
+		verified[i], err = item.Verify(bundle.ForHolder(), items[i].Key, header, items[i].Parts)
 	}
 	return verified, err
 }

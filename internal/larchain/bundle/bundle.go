@@ -28,13 +28,19 @@ import (
 
 // A Verifier checks Larchain's bundles and locators.
 type Verifier struct {
-	// NoTraces is for a peer or a bridge. Its checks are the same, but keep no
-	// executions, which are most of the garbage that a check leaves.
+	// NoTraces makes the same checks, but keeps no executions, which are most of the garbage that a check leaves.
 	NoTraces bool
+	// noStateRoot leaves out the state root after the block.
+	noStateRoot bool
 	// Task, if not nil, pays for the cores and the memory of the checks. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
 }
+
+// ForHolder returns the verifier of a peer or a bridge. It proves every byte of an item, as
+// any other does. But it does not work out the state root after a block, which is a fifth of
+// a replay: no byte of a bundle could change that, so it would only check the attesters' work.
+func ForHolder() Verifier { return Verifier{NoTraces: true, noStateRoot: true} }
 
 // Open implements [item.Verifier].
 func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {

@@ -70,7 +70,7 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 	}
 	count := len(h.txHashes)
 	if count == 0 && h.header.Number > 0 {
-		if err := newReplay(h).finish(); err != nil {
+		if err := newReplay(h).finish(v); err != nil {
 			return nil, err
 		}
 	}
@@ -132,7 +132,7 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 	case err != nil:
 		return nil, err
 	case index == len(c.head.txHashes)-1:
-		return x, r.finish()
+		return x, r.finish(c.Verifier)
 	}
 	c.replay.Store(r)
 	return x, nil

@@ -80,8 +80,8 @@ func TestEveryChangedPartIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
-func TestCheckWithNoTracesRefusesAsMuch(t *testing.T) {
-	check, err := bundle.Verifier{NoTraces: true}.Open(tour.Bundle.Key, proven(tour.Header), tour.Bundle.Parts[0])
+func TestAHoldersCheckRefusesAsMuch(t *testing.T) {
+	check, err := bundle.ForHolder().Open(tour.Bundle.Key, proven(tour.Header), tour.Bundle.Parts[0])
 	if err != nil {
 		t.Fatal(err)
 	}

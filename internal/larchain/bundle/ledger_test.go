@@ -78,7 +78,7 @@ func BenchmarkLedger(b *testing.B) {
 		return nil
 	})
 	each("verify", func(i int) error {
-		_, err := item.Verify(bundle.Verifier{NoTraces: true}, bundles[i].Key, headers[i], bundles[i].Parts)
+		_, err := item.Verify(bundle.ForHolder(), bundles[i].Key, headers[i], bundles[i].Parts)
 		return err
 	})
 	each("verify-half", func(i int) error {

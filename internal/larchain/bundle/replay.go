@@ -73,18 +73,19 @@ func (r *replay) apply(tx *larchain.Transaction, keep bool) (x *vm.Execution, re
 }
 
 // finish checks the block's outcome, once every part has run, and ends the replay.
-func (r *replay) finish() error {
+func (r *replay) finish(v Verifier) error {
 	defer r.release()
-	root, err := r.tape.Root(TreeWrites(r.block.Writes()))
-	switch {
-	case err != nil:
-		return err
-	case root != r.head.header.StateRoot:
-		return errors.New("replay gives another state root")
-	case r.block.GasUsed() != r.head.header.GasUsed:
+	if r.block.GasUsed() != r.head.header.GasUsed {
 		return errors.New("replay uses another amount of gas")
 	}
-	return nil
+	if v.noStateRoot {
+		return nil
+	}
+	root, err := r.tape.Root(TreeWrites(r.block.Writes()))
+	if err == nil && root != r.head.header.StateRoot {
+		return errors.New("replay gives another state root")
+	}
+	return err
 }
 
 func (r *replay) Value(key larchain.Key) ([]byte, error) { return r.tape.Get(smt.Path(key.Path())) }
