@@ -52,14 +52,13 @@ func retune(old tuning) {
 	runtime.AddCleanup(new(*byte), retune, next)
 }
 
-// memoryInUse returns the live heap, and what the runtime holds beside the heap:
-// stacks and its own tables.
+// memoryInUse returns the live heap, and what the runtime holds beside the heap: stacks,
+// its own tables, and the gaps between objects, which are several MB in a backfill.
 func memoryInUse() (live, beside uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
 	}
@@ -91,6 +90,6 @@ func gcPercent(live, garbage uint64) int {
 // memoryLimit has the runtime hand back the free pages that a burst leaves,
 // before it takes more. It stays well above all that is in use, for the same reason.
 func memoryLimit(heap, beside uint64) int64 {
-	const least, slack = 24 << 20, 2 << 20 // for the gaps between objects
+	const least, slack = 24 << 20, 2 << 20
 	return int64(max(least, heap+beside+slack))
 }
