@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -106,13 +107,14 @@ func appendHashes(b []byte, hashes []larchain.Hash) []byte {
 	return b
 }
 
-func readHashes(r *codec.Reader, n int) []larchain.Hash {
+// readHashes reads into room, if that is large enough.
+func readHashes(room []larchain.Hash, r *codec.Reader, n int) []larchain.Hash {
 	const size = len(larchain.Hash{})
 	if n > r.Len()/size {
 		r.Fail("cut short")
 		return nil
 	}
-	hashes := make([]larchain.Hash, n)
+	hashes := slices.Grow(room, n)[:n]
 	for i := range hashes {
 		r.Fill(hashes[i][:])
 	}

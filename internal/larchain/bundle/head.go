@@ -41,7 +41,7 @@ func readHead(data []byte, proven history.Proven) (*head, error) {
 	if summary.Number > 0 {
 		h.parent = larchain.ReadHeader(r)
 	}
-	h.txHashes, h.receiptHashes = readHashes(r, summary.TxCount), readHashes(r, summary.TxCount)
+	h.txHashes, h.receiptHashes = readHashes(nil, r, summary.TxCount), readHashes(nil, r, summary.TxCount)
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}

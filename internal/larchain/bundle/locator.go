@@ -67,7 +67,8 @@ func openLocator(hash larchain.Hash, header history.Proven, data []byte) (item.C
 	}
 	summary := readSummary(r, header.Number())
 	index := r.Int(summary.TxCount - 1)
-	path := readHashes(r, larchain.ListPathLen(index, summary.TxCount))
+	var room [10]larchain.Hash
+	path := readHashes(room[:0], r, larchain.ListPathLen(index, summary.TxCount))
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
@@ -86,7 +87,7 @@ func (Verifier) PartsFor(locator item.Key, block uint64, head []byte) int {
 	for range min(block, 1) + 1 { // its header and its parent's
 		larchain.ReadHeader(r)
 	}
-	if i := slices.Index(readHashes(r, txs), larchain.Hash(locator.Name)); i >= 0 && r.Err() == nil {
+	if i := slices.Index(readHashes(nil, r, txs), larchain.Hash(locator.Name)); i >= 0 && r.Err() == nil {
 		return i + 2
 	}
 	return 0

@@ -63,6 +63,26 @@ func (c *BlobCache) Used(blobs []item.Blob) {
 	for _, blob := range blobs {
 		c.use(blob)
 	}
+	c.trim()
+}
+
+// usedBy is [BlobCache.Used] for a whole item.
+func (c *BlobCache) usedBy(it item.Item) {
+	if it.Key.Kind != item.Bundle {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, part := range it.Parts {
+		for _, blob := range part.Blobs {
+			c.use(blob.Bare())
+		}
+	}
+	c.trim()
+}
+
+// trim ends a fetch.
+func (c *BlobCache) trim() {
 	size := 0
 	for i := range c.entries {
 		if size += len(c.entries[i].Bytes()); size > c.limit {

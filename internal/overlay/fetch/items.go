@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -43,6 +44,8 @@ type Batch struct {
 	Swell func(context.Context) (Pace, error)
 	// Wanted, if not nil, chooses the items that are worth checking.
 	Wanted func(item.Key) bool
+	// Memory, if not nil, is where the data of bundles goes. When Each is called, it holds none of a later item.
+	Memory *slab.Bytes
 	// Each takes every item that passes. Its error ends the batch.
 	Each func(item.Verified) error
 }
@@ -88,7 +91,7 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 	defer stream.Close()
 	pull := &pull{Batch: b, source: source, stream: stream, cache: p.blobs}
 	defer pull.watch(cancel)()
-	reply := bufio.NewReader(stream)
+	reply := bufio.NewReaderSize(stream, 0) // so that frames are read straight into their places
 	names, err := wire.ReadNames(reply)
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -101,7 +104,8 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 		return short
 	}
 	var behind error
-	for items := wire.NewItemReader(reply, blobs); ; {
+	items := wire.NewItemReader(reply, blobs)
+	for items.Memory = b.Memory; ; {
 		pull.working.Store(false)
 		it, stub, err := items.Next()
 		pull.working.Store(true)
@@ -122,20 +126,11 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 		} else if err != nil {
 			return err
 		}
-		p.blobs.Used(bareBlobs(it))
+		p.blobs.usedBy(it)
 		if err := b.Each(verified); err != nil {
 			return err
 		}
 	}
-}
-
-func bareBlobs(it item.Item) (blobs []item.Blob) {
-	for _, part := range it.Parts {
-		for _, blob := range part.Blobs {
-			blobs = append(blobs, blob.Bare())
-		}
-	}
-	return blobs
 }
 
 // A pull is a batch that is being read.

@@ -63,16 +63,20 @@ func (p *pool) add(o owner, n int) {
 // bufferStep is the step between the sizes of reused buffers, which bounds what one wastes.
 const bufferStep = 16 << 10
 
-// buffers holds the memory of usual replies that have ended, by size. New memory
-// would be faulted in, cleared and collected, which costs more than sealing it does.
-var buffers [UsualReply/bufferStep + 1]sync.Pool
+// buffers holds the memory of replies that have ended, by size, up to that of a pull between peers. New
+// memory would be faulted in, cleared and collected, which costs more than sealing it does.
+var buffers [(512<<10)/bufferStep + 1]sync.Pool
 
+// newBuffer returns one with room for some bytes, and for at most half as many more and a step.
 func newBuffer(bytes int) *[]byte {
-	if size := bytes / bufferStep; size < len(buffers) {
+	least := bytes / bufferStep
+	for size := least; size < len(buffers) && size <= least+least/2; size++ {
 		if b, ok := buffers[size].Get().(*[]byte); ok {
 			return b
 		}
-		bytes = (size+1)*bufferStep - 1
+	}
+	if least < len(buffers) {
+		bytes = (least+1)*bufferStep - 1
 	}
 	return new(make([]byte, 0, bytes))
 }

@@ -97,7 +97,7 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 	if err != nil {
 		return Answer{}, cutShort(err)
 	}
-	frame, err := readFrame(in, maxAnswer)
+	frame, err := readFrame(in, maxAnswer, nil)
 	if err != nil {
 		return Answer{}, cutShort(err)
 	}

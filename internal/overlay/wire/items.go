@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/slab"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -98,23 +100,30 @@ func appendStub(b []byte, stub, last history.Stub) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(b, uint64(shared)), stub)
 }
 
-func readStub(r *codec.Reader, last history.Stub) history.Stub {
-	shared := last[len(last)-sha256.Size*r.Int(len(last)/sha256.Size):]
-	own := r.Bytes()
-	if len(own)+len(shared) > history.StubSize {
+// readStub reads a stub into the end of room, where the last one is.
+func readStub(r *codec.Reader, room *[history.StubSize]byte, last history.Stub) history.Stub {
+	shared, own := sha256.Size*r.Int(len(last)/sha256.Size), r.Bytes()
+	if len(own)+shared > len(room) {
 		r.Fail("stub too long")
 		return nil
 	}
-	return slices.Concat(own, shared)
+	stub := room[len(room)-shared-len(own):]
+	copy(stub, own)
+	return stub
 }
 
 // An ItemReader reads what an [ItemWriter] wrote, after [ReadNames].
 type ItemReader struct {
+	// Memory, if not nil, is where the data of bundles goes.
+	Memory *slab.Bytes
+
 	r     *bufio.Reader
 	named []item.Blob
 	// unpacked counts the bytes of the blobs that came whole, which a caller may keep to the end.
 	unpacked int
-	stub     history.Stub // of the last item
+	stub     history.Stub // of the last item, in stubRoom
+	stubRoom [history.StubSize]byte
+	head     []byte
 }
 
 // NewItemReader reads the items of a reply, given the blobs that it has named.
@@ -122,21 +131,29 @@ func NewItemReader(r *bufio.Reader, named []item.Blob) *ItemReader {
 	return &ItemReader{r: r, named: named}
 }
 
-// Next returns the next item, unverified, or io.EOF.
+// Next returns the next item, unverified, or io.EOF. Its stub is good until the next call.
 func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
-	frame, err := ReadFrame(ir.r)
+	frame, err := readFrame(ir.r, transport.MaxReply, func(n int) []byte {
+		ir.head = slices.Grow(ir.head[:0], n)
+		return ir.head
+	})
 	if err != nil {
 		return item.Item{}, nil, err
 	}
 	r := codec.NewReader(frame)
 	it := item.Item{Key: ReadKey(r), Block: r.Uvarint()}
-	ir.stub = readStub(r, ir.stub)
+	ir.stub = readStub(r, &ir.stubRoom, ir.stub)
 	parts := r.Int(item.MaxParts)
 	if err := r.Finish(); err != nil {
 		return item.Item{}, nil, err
 	}
+	var take func(int) []byte
+	if ir.Memory != nil && it.Key.Kind == item.Bundle {
+		take = ir.Memory.Take
+	}
+	it.Parts = make([]item.Part, 0, parts)
 	for blobs := 0; len(it.Parts) < parts; {
-		if frame, err = ReadFrame(ir.r); err != nil {
+		if frame, err = readFrame(ir.r, transport.MaxReply, take); err != nil {
 			return item.Item{}, nil, cutShort(err)
 		}
 		part, own, err := DecodePart(frame, ir.named)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -162,9 +163,10 @@ func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 // ReadFrame returns the next frame of a reply that is still arriving. It gives
 // io.EOF at a clean end between frames, and codec.ErrMalformed if the reply
 // ends inside one. Memory grows only with the bytes that have come.
-func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.MaxReply) }
+func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.MaxReply, nil) }
 
-func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
+// readFrame reads a frame of up to limit bytes, into memory from take, unless that is nil or the frame is long.
+func readFrame(r *bufio.Reader, limit int, take func(int) []byte) ([]byte, error) {
 	var prefix []byte
 	for len(prefix) == 0 || prefix[len(prefix)-1] >= 0x80 && len(prefix) < 4 {
 		b, err := r.ReadByte()
@@ -178,6 +180,9 @@ func readFrame(r *bufio.Reader, limit int) ([]byte, error) {
 	length := codec.NewReader(prefix)
 	size := length.Int(limit)
 	var frame []byte
+	if take != nil && size <= slab.MaxBytes {
+		frame = take(size)[:0]
+	}
 	for len(frame) < size {
 		n := min(size-len(frame), max(len(frame), 64<<10))
 		frame = slices.Grow(frame, n)[:len(frame)+n]

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -66,7 +67,7 @@ func (r *Receiver) Serve(ctx context.Context, e *transport.Endpoint, req transpo
 		size     int
 		receipts []Receipt
 	)
-	in, entries, err := r.puller.begin(ctx, e, req, o, func(more []item.Verified) error {
+	in, entries, err := r.puller.begin(ctx, e, req, o, func(more []item.Verified, _ *slab.Bytes) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, v := range more {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -63,7 +64,7 @@ func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource
 }
 
 // begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
-func (p *puller) begin(ctx context.Context, e *transport.Endpoint, req transport.Request, o offer, put func([]item.Verified) error) (*intake, []entry, error) {
+func (p *puller) begin(ctx context.Context, e *transport.Endpoint, req transport.Request, o offer, put putter) (*intake, []entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
 	defer cancel()
 	sender, class := transport.Contact{Addr: req.From}, classOf(req)
@@ -103,38 +104,46 @@ type intake struct {
 	sources  []transport.Contact
 	enclosed []byte // the items that came with the manifest
 	// put stores items, or returns one of the refusals. It is called last with those that are left, if any.
-	put func([]item.Verified) error
+	put putter
 
 	mu       sync.Mutex
 	poor     bitmap // the sources that have failed
-	gathered []item.Verified
-	size     int // of gathered
+	gathered heap
+}
+
+// A putter takes items, and the memory that they are in, which it may release once it is done with them.
+type putter func([]item.Verified, *slab.Bytes) error
+
+// A heap is verified items that have yet to be put.
+type heap struct {
+	items  []item.Verified
+	size   int
+	memory slab.Bytes
 }
 
 // unwrap gathers the lacking items that came with the manifest, and returns the
 // rest. If one is wrong, the pull of it finds out who is to blame.
 func (in *intake) unwrap(lacking []entry) []entry {
-	wanted := make(map[item.Key]bool, len(lacking))
-	for _, e := range lacking {
-		wanted[e.key] = true
-	}
-	enclosed := bufio.NewReader(bytes.NewReader(in.enclosed))
-	in.enclosed = nil
+	enclosed := bufio.NewReaderSize(bytes.NewReader(in.enclosed), 0)
+	in.gathered.items, in.enclosed = make([]item.Verified, 0, len(lacking)), nil
 	_, _ = wire.ReadNames(enclosed) // locators have no blobs
+	var rest []entry
 	for reader := wire.NewItemReader(enclosed, nil); ; {
 		it, stub, err := reader.Next()
 		if err != nil {
 			break
-		} else if !wanted[it.Key] {
+		}
+		i := slices.IndexFunc(lacking, func(e entry) bool { return e.key == it.Key }) // they come in the same order
+		if i < 0 {
 			continue
 		}
 		verified, err := in.Verify(it, stub)
 		if err != nil {
 			break
 		}
-		in.gathered, wanted[it.Key] = append(in.gathered, verified), false
+		in.gathered.items, rest, lacking = append(in.gathered.items, verified), append(rest, lacking[:i]...), lacking[i+1:]
 	}
-	return slices.DeleteFunc(lacking, func(e entry) bool { return !wanted[e.key] })
+	return append(rest, lacking...)
 }
 
 // run returns once every entry's item has been put. Every error matches one of the refusals.
@@ -168,7 +177,7 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 	if err := pulls.Wait(); err != nil {
 		return err
 	}
-	return in.put(in.gathered)
+	return in.put(in.gathered.items, &in.gathered.memory)
 }
 
 // fetch gets items from a named peer for as long as that goes well, and the
@@ -186,12 +195,12 @@ func (in *intake) fetch(ctx context.Context, entries []entry) error {
 		var refusal error
 		before := len(keys)
 		err := whileBusy(ctx, patience, func() error {
-			return in.read(ctx, source, keys, entries[0].long, patience, func(v item.Verified) error {
+			return in.read(ctx, source, keys, entries[0].long, patience, func(v item.Verified, memory *slab.Bytes) error {
 				i := slices.Index(keys, v.Item().Key)
 				if i < 0 {
 					return fmt.Errorf("%w: %v was not asked for", item.ErrInvalid, v.Item().Key)
 				}
-				keys, refusal = slices.Delete(keys, i, i+1), in.keep(v)
+				keys, refusal = slices.Delete(keys, i, i+1), in.keep(v, memory)
 				return refusal
 			})
 		})
@@ -217,15 +226,17 @@ func (in *intake) usable(source int) bool {
 }
 
 // read makes one pull, and gives each item that passes to keep.
-func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bool, patience time.Duration, keep func(item.Verified) error) (err error) {
+func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bool, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) (err error) {
 	locked := false
 	defer func() {
 		if locked {
 			<-in.large
 		}
 	}()
+	var memory slab.Bytes
 	b := fetch.Batch{
-		Ask: transport.Ask{Body: encodePull(keys), Class: in.class, Limit: pullBytes}, Stored: in.stored, Each: keep,
+		Ask: transport.Ask{Body: encodePull(keys), Class: in.class, Limit: pullBytes}, Stored: in.stored,
+		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) },
 		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience},
 		Swell: func(ctx context.Context) (fetch.Pace, error) {
 			locked = locked || beat.Send(ctx, in.large, struct{}{})
@@ -247,17 +258,19 @@ func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bo
 }
 
 // keep gathers an item, and stores all that are gathered if they grow too large.
-func (in *intake) keep(v item.Verified) error {
-	var flush []item.Verified
+func (in *intake) keep(v item.Verified, memory *slab.Bytes) error {
+	var flush heap
 	in.mu.Lock()
-	if in.gathered, in.size = append(in.gathered, v), in.size+item.Size(v.Item().Parts); in.size >= flushBytes {
-		flush, in.gathered, in.size = in.gathered, nil, 0
+	h := &in.gathered
+	h.memory.Adopt(memory)
+	if h.items, h.size = append(h.items, v), h.size+item.Size(v.Item().Parts); h.size >= flushBytes {
+		flush, *h = *h, heap{}
 	}
 	in.mu.Unlock()
-	if flush == nil {
+	if flush.items == nil {
 		return nil
 	}
-	return in.put(flush)
+	return in.put(flush.items, &flush.memory)
 }
 
 // blame turns a failure to fetch from a sender into a refusal.

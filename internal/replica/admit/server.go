@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -49,7 +50,7 @@ type Store interface {
 	// Blob returns a blob only if it is sound.
 	Blob(item.BlobHash) (item.PackedBlob, error)
 	// Put returns once the items, perhaps none, and all that has been read
-	// are durable. An error for lack of room matches disk.ErrFull.
+	// are durable. It keeps none of their data. An error for lack of room matches disk.ErrFull.
 	Put([]item.Verified) error
 }
 
@@ -241,14 +242,15 @@ func (s *Server) full() bool {
 
 // take does all that an offer asks. Every error matches one of the refusals.
 func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answer, error) {
-	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), req, o, func(items []item.Verified) error {
+	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), req, o, func(items []item.Verified, memory *slab.Bytes) error {
+		defer memory.Release()
 		return diskRefusal(s.cfg.Store.Put(items))
 	})
 	if err != nil {
 		return answer{}, err
 	}
 	var (
-		lacking  []entry
+		lacking  = make([]entry, 0, len(entries))
 		held     = make(map[item.Key]bool, len(entries))
 		takes    = map[item.Shard]bool{}
 		sharding = item.Sharding(s.cfg.Root.ShardBits)
@@ -265,7 +267,7 @@ func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answ
 		}
 	}
 	if err = ErrFull; len(lacking) == 0 || !s.full() {
-		err = s.noteFull(in.run(ctx, slices.Clone(lacking)))
+		err = s.noteFull(in.run(ctx, lacking))
 	}
 	if errors.Is(err, ErrFull) { // what did fit has been paid for, and earns its receipt
 		for _, e := range lacking {
@@ -274,7 +276,7 @@ func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answ
 			}
 		}
 		if len(held) > 0 {
-			err = in.put(nil)
+			err = diskRefusal(s.cfg.Store.Put(nil))
 		}
 	}
 	if err != nil {

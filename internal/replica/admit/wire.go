@@ -44,6 +44,8 @@ const (
 	// alone, and only from the sender: a peer has no memory to spare for passing it on.
 	BatchBytes = 2 << 20
 
+	// entryBytes is what a locator usually takes in a manifest.
+	entryBytes  = 1 + 32 + 1
 	maxManifest = MaxKeys*(1+32+2) + MaxSources*28 + 16
 	// maxEnclosed bounds the locators that come with a manifest.
 	maxEnclosed = 128 << 10
@@ -126,7 +128,7 @@ type entry struct {
 }
 
 func (m manifest) encode() []byte {
-	b := binary.AppendUvarint(nil, uint64(len(m.sources)-1))
+	b := binary.AppendUvarint(make([]byte, 0, (len(m.sources)+len(m.entries))*entryBytes), uint64(len(m.sources)-1))
 	for i := 1; i < len(m.sources); i++ {
 		b = wire.AppendContacts(b, m.sources[i:i+1])
 	}
@@ -148,6 +150,7 @@ func decodeManifest(b []byte, sender transport.Contact) (manifest, error) {
 			r.Fail("a source is not one contact")
 		}
 	}
+	m.entries = make([]entry, 0, min(r.Len()/entryBytes, MaxKeys))
 	for r.Len() > 0 {
 		key, code := wire.ReadKey(r), r.Int(2*len(m.sources)-1)
 		if m.entries = append(m.entries, entry{key, code / 2, code%2 == 1}); len(m.entries) > MaxKeys {
