@@ -75,6 +75,14 @@ func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (
 	return reply.Key, pong, err
 }
 
+// Ping gives a peer as long to answer as a neighbour has, and tells it nothing.
+func Ping(ctx context.Context, c Caller, to transport.Contact) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, _, err := askPing(ctx, c, to, wire.Ping{})
+	return err
+}
+
 // AskKey asks a peer for the key of its neighbour with an ID. Any key that it returns has that ID.
 func AskKey(ctx context.Context, c Caller, to transport.Contact, id transport.ID) (key transport.PublicKey, err error) {
 	reply, err := c.Do(ctx, to, transport.Ask{Body: wire.KeyOf(id).Encode(), Class: transport.Client, Expect: len(key), Limit: 1})

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
@@ -32,6 +33,8 @@ var (
 func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (result planner.Result) {
 	var err error
 	switch j := job.(type) {
+	case *planner.Ping:
+		err = routing.Ping(ctx, r.cfg.Endpoint, j.Peer)
 	case *planner.Poll:
 		result, err = r.poll(ctx, j)
 	case *planner.Nudge:

@@ -5,7 +5,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// A Job is work that waits on the network or the disk: a *[Poll], *[Nudge],
+// A Job is work that waits on the network or the disk: a *[Ping], *[Poll], *[Nudge],
 // *[Audit], *[Sync], *[Proof] or *[Drop]. Its exported fields never change, so
 // another goroutine may read them.
 type Job interface {

@@ -70,10 +70,11 @@ type report struct {
 	below        uint64
 	polledAt     Time
 	polledStatus uint64
-	// stale asks for another although the status is the same.
-	stale  bool
-	poll   *Poll // that is running
-	misses int   // in a row
+	// stale asks for another although the status is the same. lapsed says that
+	// the partner has gone unwatched, and may have changed meanwhile.
+	stale, lapsed bool
+	poll          *Poll // that is running
+	misses        int   // in a row
 	// grewAt is when its claims last grew, and items how many they came to.
 	grewAt Time
 	items  int
@@ -112,7 +113,9 @@ func (p *Planner) observePartners() {
 			q.liveness, q.summary, q.since = unknown, nil, 0
 			return true
 		}
-		if p.observe(q); q.guestUntil > p.now {
+		p.observe(q)
+		unchanged := q.liveness == live && q.status == q.polledStatus && q.poll == nil && !q.stale
+		if q.lapsed = !unchanged && (q.lapsed || q.watched+1 < p.round); q.guestUntil > p.now {
 			p.watch(q)
 		}
 		if q.liveness == silent && q.summary != nil && !p.waitUntil(q.since.Add(haste)) {
@@ -139,12 +142,8 @@ func (p *Planner) observe(q *partner) {
 }
 
 // believed reports whether a partner's last summary stands for what it has now.
-// It does while it is kept fresh, and through a ping that is still under way.
 func (p *Planner) believed(q *partner) bool {
-	if q.summary == nil || q.liveness == silent || q.misses >= missesToFail {
-		return false
-	}
-	return q.watched+1 >= p.round || q.liveness == live && q.status == q.polledStatus
+	return q.summary != nil && !q.lapsed && q.liveness != silent && q.misses < missesToFail
 }
 
 // failing reports whether a partner gets no place, whatever it claims.
@@ -223,8 +222,8 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 	if len(r.Summary.Claims) > 0 {
 		q.ignoredSince = 0
 	}
-	news := q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || !slices.Equal(r.Baselines, q.baselines) || q.stale || q.status != q.polledStatus
-	q.summary, q.baselines, q.below, q.items, q.misses = r.Summary, r.Baselines, j.Request.Below, items, 0
+	news := q.lapsed || q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || !slices.Equal(r.Baselines, q.baselines) || q.stale || q.status != q.polledStatus
+	q.summary, q.baselines, q.below, q.items, q.misses, q.lapsed = r.Summary, r.Baselines, j.Request.Below, items, 0, false
 	p.heedSuspects(q)
 	return news || p.polls == maxPolls-1
 }

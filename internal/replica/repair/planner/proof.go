@@ -52,7 +52,7 @@ func (p *Planner) spared(s *shard) bool {
 	if slices.ContainsFunc(s.places, func(t *tie) bool { return !t.counts() }) {
 		return false
 	}
-	if len(s.places) == item.Copies || !p.local.Retiring || s.awaited > 0 || p.reach.cutOff {
+	if len(s.places) == item.Copies || !p.local.Retiring || s.awaited > 0 || p.reach.cutOff() {
 		return len(s.places) == item.Copies
 	}
 	var hosts hostSet

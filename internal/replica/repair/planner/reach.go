@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -13,57 +14,89 @@ const sampleSize = 32
 // A reach tells the death of a shard's holders from a partition. When a shard
 // is scarce for its silent holders, peers are drawn from the whole table and
 // pinged. Neighbours' deaths leave those alive, and a partition does not.
+//
+// What membership knows of them will not do. Its answers may be from before a partition, and
+// when one heals they come back one at a time, while the holders still seem dead.
 type reach struct {
-	sample  []*partner
+	sample  []transport.Contact
 	drawnAt Time // zero while there is no sample
-	// certain says that nine tenths have answered, clear three quarters, and cutOff under a third.
-	certain, clear, cutOff bool
+	last    *roll
+	// missing is how many of the sample do not answer now, and worst the most that a whole roll has missed.
+	missing, worst int
 	// needed says that a shard has gone by it since the last plan began.
 	needed bool
 }
+
+// A roll is one ping of each of the sample.
+type roll struct {
+	at                  Time
+	pending, unanswered int
+}
+
+// A Ping asks whether a peer can be reached.
+type Ping struct {
+	Peer transport.Contact
+
+	roll *roll
+}
+
+// certain says that nine tenths have answered every roll, and clear three quarters. cutOff says that
+// under a third answer now. A small network has few to draw from, and a few dead ones prove nothing.
+func (r *reach) certain() bool { return max(r.missing, r.worst) <= len(r.sample)/10 }
+func (r *reach) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
+func (r *reach) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
 
 // longestCutOff is when a peer that is cut off has come to want all eight copies.
 const longestCutOff = (item.Copies - 1) * term
 
 func (p *Planner) observeReach() {
 	r := &p.reach
-	if !r.needed && (!r.cutOff || !p.waitUntil(r.drawnAt.Add(longestCutOff))) {
+	if !r.needed && (!r.cutOff() || !p.waitUntil(r.drawnAt.Add(longestCutOff))) {
 		*r = reach{}
-		return
+	} else if r.needed = false; r.last.pending == 0 && !p.waitUntil(r.last.at.Add(haste)) {
+		p.callRoll()
 	}
-	r.needed = false
-	p.countReach()
-}
-
-func (p *Planner) countReach() {
-	r, missing := &p.reach, 0
-	for _, q := range r.sample {
-		if p.watch(q); q.liveness != live {
-			missing++
-		}
-	}
-	// A small network has few to draw from, and a few dead ones prove nothing.
-	r.certain = missing <= len(r.sample)/10
-	r.clear = missing <= max(len(r.sample)/4, 2)
-	r.cutOff = missing > max(2*len(r.sample)/3, sampleSize/4)
 }
 
 // drawSample takes any peers but a shard's own holders. To leave out all that are
 // already known to be silent would hide most of the far side of a small network.
 func (p *Planner) drawSample(s *shard) {
 	r := &p.reach
-	r.drawnAt = p.now
-	holds := func(q *partner) bool {
-		return slices.ContainsFunc(s.ties, func(t *tie) bool { return t.partner == q && (t.owned || t.placed) })
+	holds := func(c transport.Contact) bool {
+		return slices.ContainsFunc(s.ties, func(t *tie) bool { return t.ID == c.ID && (t.owned || t.placed) })
 	}
 	for tries := 0; tries < 16*sampleSize && len(r.sample) < sampleSize; tries++ {
 		for _, c := range p.Overlay.Nearest(p.random.Uint64(), 1) {
-			if q := p.partner(c); !holds(q) && !slices.Contains(r.sample, q) {
-				r.sample = append(r.sample, q)
+			if !holds(c) && !slices.Contains(r.sample, c) {
+				r.sample = append(r.sample, c)
 			}
 		}
 	}
-	p.countReach()
+	r.drawnAt, r.missing = p.now, len(r.sample)
+	p.callRoll()
+}
+
+func (p *Planner) callRoll() {
+	r := &p.reach
+	r.last = &roll{p.now, len(r.sample), len(r.sample)}
+	for _, c := range r.sample {
+		p.start(&Ping{c, r.last})
+	}
+}
+
+func (j *Ping) finish(p *Planner, result Result) bool {
+	r, roll := &p.reach, j.roll
+	if roll != r.last {
+		return false
+	}
+	if result.Outcome == Done || result.Outcome == Busy {
+		roll.unanswered--
+	}
+	r.missing = min(r.missing, roll.unanswered)
+	if roll.pending--; roll.pending == 0 {
+		r.missing, r.worst = roll.unanswered, max(r.worst, roll.unanswered)
+	}
+	return true
 }
 
 // await keeps a silent peer's place, for a time. One that was never seen with
@@ -95,13 +128,13 @@ func (p *Planner) want(s *shard) int {
 			p.drawSample(s)
 		}
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
-		if r.certain {
+		if r.certain() {
 			want = item.Copies
-		} else if r.clear || !p.waitUntil(s.lostAt.Add(hesitation)) {
+		} else if r.clear() || !p.waitUntil(s.lostAt.Add(hesitation)) {
 			want = safeCopies
 		}
 	}
-	if r.cutOff {
+	if r.cutOff() {
 		terms := p.now.Sub(r.drawnAt) / term
 		p.waitUntil(r.drawnAt.Add((terms + 1) * term))
 		want = min(want, 1+int(terms))

@@ -37,6 +37,12 @@ func (n *node) begin(started planner.Job) {
 	n.jobs = append(n.jobs, j)
 	var peer transport.Contact
 	switch job := started.(type) {
+	case *planner.Ping:
+		if peer = job.Peer; n.reaches(w.byID[peer.ID]) {
+			j.fail(n.roundTrip(), planner.Done)
+		} else {
+			j.fail(pingTimeout, planner.Unanswered)
+		}
 	case *planner.Poll:
 		peer = job.Peer
 		q, arrivals, asked := job.Request, n.arrivals, w.time()

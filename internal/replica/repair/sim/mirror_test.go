@@ -417,7 +417,9 @@ func TestUpkeep(t *testing.T) {
 					w.doom(n, shape, true)
 				}
 				w.run(2 * time.Hour)
-				t.Log(w.upkeep(*upkeepFlag))
+				if t.Log(w.upkeep(*upkeepFlag)); w.violation != nil {
+					t.Error(w.violation)
+				}
 			})
 		}
 	}
@@ -458,7 +460,7 @@ func (w *world) upkeep(span time.Duration) string {
 	durable := float64(w.bytes(firstItems)) * float64(len(w.shards)) * item.Copies
 	churn := float64(w.born-born) / float64(w.peers) / span.Hours()
 	hourly := float64(w.pulled-pulled) / durable / span.Hours() * 0.15 / churn
-	return fmt.Sprintf("%.2f Mbit/s, from churn of %.3f; %.1f copies on disks; %.1f mirrors expected, %d of %d not whole; a peer watches %d; violation: %v",
+	return fmt.Sprintf("%.2f Mbit/s, from churn of %.3f; %.1f copies on disks; %.1f mirrors expected, %d of %d not whole; a peer watches %d",
 		hourly*1.35e9*8/3600/1e6, churn, float64(used)/durable*item.Copies,
-		float64(all)/samples/float64(len(w.shards)), lacking, all, watched/samples/w.peers, w.violation)
+		float64(all)/samples/float64(len(w.shards)), lacking, all, watched/samples/w.peers)
 }

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The halves find each other again one ping at a time, which must not pass for the death of those that come last.
+func TestAHealingPartitionIsNotTakenForDeaths(t *testing.T) {
+	each(t, 4, options{peers: 100, shardBits: 7, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const span = 20 * time.Second
+		w.partition(0.5, span)
+		w.run(span)
+		before := w.pulled
+		if w.run(time.Minute); w.pulled-before > 4*w.bytes(firstItems) {
+			t.Errorf("%d shards were copied after the heal", (w.pulled-before)/w.bytes(firstItems))
+		}
+	})
+}
+
+// A peer that is not watched can lose its copy unseen. Its old claim would displace a true owner.
+func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
+	each(t, 2, options{peers: 100, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard = 3
+		owner, far := w.shards[shard].holders[0], w.byID[closest(nil, w.table, ^w.shardBits.Point(shard), 0, 1)[0].ID]
+		// visit has the owner watch the far peer for a minute, and returns the most copies that it counts.
+		visit := func() (most int) {
+			owner.planner.Nudged(w.clock(), far.Contact, nil)
+			owner.planSoon(0)
+			for range 3000 {
+				w.run(50 * time.Millisecond)
+				most = max(most, owner.notice.Standing(shard).Likely)
+			}
+			return most
+		}
+		far.store(shard, firstItems, false)
+		with := visit()
+		far.damage(shard, firstItems)
+		if without := visit(); without != with-1 {
+			t.Errorf("%d copies were counted with the far one, and %d without", with, without)
+		}
+	})
+}
