@@ -101,7 +101,7 @@ func (b block) replay(ctx context.Context, kept map[item.BlobHash]item.Blob, cal
 	verifier, parts := bundle.Verifier{NoTraces: true}, len(b.Parts)
 	if *role != "peer" {
 		parts = (parts-1)/2 + 2
-		verifier = bundle.Verifier{}
+		verifier = bundle.Verifier{TraceFrom: parts - 2}
 	}
 	check, err := verifier.Open(b.Key, b.header, b.Parts[0])
 	if err != nil {

@@ -76,14 +76,17 @@ func (f fresh) Code(hash larchain.Hash) (*vm.Code, error) {
 	return vm.NewCode(hash, code.Bytes()), err
 }
 
-func trusting(ctx context.Context, t *target) (err error) {
+func trusting(ctx context.Context, t *target) error {
 	block := vm.NewBlock(t.Env, fresh{t.Before})
 	defer block.Release()
-	var x *vm.Execution
-	for _, tx := range t.Transactions[:t.index+1] {
-		if x, err = block.Apply(tx); err != nil {
+	for _, tx := range t.Transactions[:t.index] {
+		if _, err := block.Pass(tx); err != nil {
 			return err
 		}
+	}
+	x, err := block.Apply(t.Transactions[t.index])
+	if err != nil {
+		return err
 	}
 	return trace(ctx, t, x)
 }
@@ -93,7 +96,7 @@ func verifying(ctx context.Context, t *target, blob func(part, index int) (item.
 	if err != nil {
 		return err
 	}
-	check, err := bundle.Verifier{}.Open(t.Bundle.Key, header, t.Bundle.Parts[0])
+	check, err := bundle.Verifier{TraceFrom: t.index}.Open(t.Bundle.Key, header, t.Bundle.Parts[0])
 	if err != nil {
 		return err
 	}

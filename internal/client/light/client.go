@@ -91,11 +91,11 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	}
 	defer c.keep()
 	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: UsualPartSize}
+	verifier := bundle.Verifier{Task: budget.From(ctx), TraceFrom: txs - 1}
 	if txs == query.AllTransactions {
-		want.Parts = 0
+		want.Parts, verifier.TraceFrom = 0, 0
 	}
-	task := budget.From(ctx)
-	want.Verifier, want.Room = bundle.Verifier{Task: task}, task.Reserve
+	want.Verifier, want.Room = verifier, verifier.Task.Reserve
 	get := c.getCovered
 	if number >= c.fetcher.Anchor().Size() {
 		get = c.getUncovered
@@ -104,8 +104,28 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	if err != nil {
 		return nil, err
 	}
-	b, _ := bundle.Replayed(result.Check)
-	return blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(result.Header, b, index) }), nil
+	return checked(result.Header, result.Check), nil
+}
+
+// checked returns the block that a bundle's check has verified.
+func checked(header history.Proven, check item.Check) *query.Block {
+	b, _ := bundle.Replayed(check)
+	block := blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(header, b, index) })
+	if len(block.Executions) > 0 && block.Executions[0] == nil {
+		block.Complete = func(ctx context.Context) (*query.Block, error) {
+			check, err := bundle.Verifier{Task: budget.From(ctx)}.Open(item.BundleKey(header.Number()), header, b.Parts()[0])
+			for _, part := range b.Parts()[1:] {
+				if err == nil {
+					err = check.Feed(part)
+				}
+			}
+			if err != nil {
+				return nil, refusal(err, "block %d", header.Number())
+			}
+			return checked(header, check), nil
+		}
+	}
+	return block
 }
 
 // UsualPartSize returns the bytes that a bundle's part usually takes on the wire.

@@ -237,3 +237,27 @@ func TestEvidenceGivesTheSameTrace(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlierTransactionsOfAKeptBlockNeedNoNetwork(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		cached := query.Cached(w.client)
+		var earlier []query.Target
+		for number := uint64(1); number <= w.Archive.Final(); number++ {
+			b, err := w.Archive.Replay(t.Context(), number, 0)
+			must(t, err)
+			if last := len(b.TxHashes) - 1; last > 0 {
+				traceOf(t, cached, query.ByPosition(number, last), "callTracer")
+				earlier = append(earlier, []query.Target{query.ByHash(b.TxHashes[0]), query.ByBlock(number)}[number%2], query.ByPosition(number, last-1))
+			}
+		}
+		must(t, w.conn.Close())
+		for _, target := range earlier {
+			if !bytes.Equal(traceOf(t, cached, target, "prestateTracer"), traceOf(t, w.Archive, target, "prestateTracer")) {
+				t.Errorf("%v differs from the archive's", target)
+			}
+		}
+		if len(earlier) == 0 {
+			t.Error("no block has two transactions")
+		}
+	})
+}

@@ -33,6 +33,8 @@ type Verifier struct {
 	NoTraces bool
 	// noStateRoot leaves out the state root after the block.
 	noStateRoot bool
+	// TraceFrom is the first transaction whose execution is kept.
+	TraceFrom int
 	// Task, if not nil, pays for the cores and the memory of the checks. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task

@@ -34,7 +34,8 @@ func (b Block) Parent() larchain.Header { return b.parent }
 func (b Block) TxHashes() []larchain.Hash { return b.txHashes }
 
 // Executions returns the transactions that were run, from the first on. Each
-// can be run again by itself, to trace it. There are none under NoTraces.
+// can be run again by itself, to trace it. Those before TraceFrom are nil,
+// and there are none under NoTraces.
 func (b Block) Executions() []*vm.Execution { return slices.Clip(b.executions) }
 
 // Parts returns the head, and then the part of each transaction that was run.
@@ -103,7 +104,7 @@ func (c *bundleCheck) Feed(part item.Part) error {
 		}
 		return fmt.Errorf("block %d, transaction %d: %w", c.head.header.Number, index, blame(err))
 	}
-	if x != nil {
+	if !c.NoTraces {
 		c.verified.executions = append(c.verified.executions, x)
 	}
 	c.verified.parts = append(c.verified.parts, part)
@@ -127,7 +128,7 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 			}
 		}
 	}
-	x, err := r.run(index, part, !c.NoTraces)
+	x, err := r.run(index, part, !c.NoTraces && index >= c.TraceFrom)
 	switch {
 	case err != nil:
 		return nil, err

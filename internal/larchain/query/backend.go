@@ -22,7 +22,8 @@ type Backend interface {
 	// Locate finds the transaction or the block that has a hash.
 	Locate(ctx context.Context, hash larchain.Hash) (Position, error)
 	// Replay returns a block with at least its first txs transactions run, or
-	// all of them if it has no more. Block 0 has a header and no transactions; a
+	// all of them if it has no more. Unless txs is [AllTransactions], only the last of
+	// those need have an execution. Block 0 has a header and no transactions; a
 	// backend that works from proofs refuses it as [Unsupported].
 	Replay(ctx context.Context, block uint64, txs int) (*Block, error)
 }
@@ -52,6 +53,8 @@ type Block struct {
 	TxHashes []larchain.Hash
 	// Executions has the transactions that were run, from the first on.
 	Executions []*vm.Execution
+	// Complete is set if the first executions are nil. It returns the block with those too, and needs no network.
+	Complete func(context.Context) (*Block, error)
 	// Size is the bytes of proofs and code that the block keeps in memory.
 	Size int
 	// Evidence returns a file that proves one of the executions, or the
@@ -59,11 +62,18 @@ type Block struct {
 	Evidence func(index int) ([]byte, error)
 }
 
+// has reports whether the block has the executions that Replay promises for txs, if it has run that many.
+func (b *Block) has(txs int) bool {
+	return b.Complete == nil || txs == 0 || txs >= len(b.Executions) && txs != AllTransactions
+}
+
 // memory returns about the bytes that the block keeps alive.
 func (b *Block) memory() int {
 	bytes := b.Size + b.Size/8 // code has a bit for each byte
 	for _, x := range b.Executions {
-		bytes += x.Size()
+		if x != nil {
+			bytes += x.Size()
+		}
 	}
 	return bytes
 }

@@ -40,6 +40,7 @@ type replay struct {
 	txs    int
 	done   chan struct{}
 	task   *budget.Task
+	from   *Block // to complete, in place of a fetch
 	size   int    // of the block in memory
 	block  *Block // set under the cache's lock before done is closed, unless the call failed
 	// prefixes are those of the block's transactions. Every request by hash scans them, in an eighth of the memory.
@@ -82,12 +83,12 @@ func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, err
 	for {
 		r, mine := c.join(number, txs, task)
 		if mine {
-			block, err := c.fetch(own, number, r.txs)
+			block, err := c.fetch(own, r)
 			if c.finish(r, block); err != nil {
 				return nil, trueCause(err, task, awaited)
 			}
 		}
-		if block := r.await(ctx); block != nil {
+		if block := r.await(ctx); block != nil && block.has(txs) {
 			budget.From(ctx).Pin(block, r.size)
 			return block, nil
 		}
@@ -117,12 +118,15 @@ func (r *replay) await(ctx context.Context) *Block {
 	}
 }
 
-func (c *cache) fetch(ctx context.Context, number uint64, txs int) (*Block, error) {
+func (c *cache) fetch(ctx context.Context, r *replay) (*Block, error) {
+	if r.from != nil {
+		return r.from.Complete(ctx)
+	}
 	task := budget.From(ctx)
 	if err := task.Take(fetchBytes); err != nil {
 		return nil, err
 	}
-	return c.Backend.Replay(ctx, number, txs)
+	return c.Backend.Replay(ctx, r.number, r.txs)
 }
 
 // trueCause keeps the peers from being blamed for time that a budget took.
@@ -140,18 +144,21 @@ func trueCause(err error, tasks ...*budget.Task) error {
 func (c *cache) join(number uint64, txs int, task *budget.Task) (r *replay, mine bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var from *Block
 	if i := slices.IndexFunc(c.replays, func(r *replay) bool { return r.number == number }); i >= 0 {
 		r = c.replays[i]
 		c.replays = slices.Delete(c.replays, i, i+1)
-		if r.txs >= txs {
+		switch {
+		case r.txs >= txs && (r.block == nil || r.block.has(txs)):
 			c.replays = append(c.replays, r)
 			return r, false
-		}
-		if r.txs > 0 {
+		case r.txs >= txs:
+			txs, from = r.txs, r.block
+		case r.txs > 0:
 			txs = AllTransactions // who asks for a second transaction will ask for a third
 		}
 	}
-	r = &replay{number: number, txs: txs, task: task, done: make(chan struct{})}
+	r = &replay{number: number, txs: txs, task: task, from: from, done: make(chan struct{})}
 	c.replays = append(c.replays, r)
 	return r, true
 }
@@ -160,7 +167,7 @@ func (c *cache) finish(r *replay, block *Block) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer close(r.done)
-	if r.block = block; block != nil {
+	if r.block, r.from = block, nil; block != nil {
 		r.size, r.prefixes = block.memory(), make([]uint32, len(block.TxHashes))
 		for i, hash := range block.TxHashes {
 			r.prefixes[i] = prefix(hash)
