@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/drive"
@@ -48,11 +49,12 @@ func (n *network) join(peers []*peer) (err error) {
 // to tell late from never.
 func (n *network) within(ctx context.Context, name string, from time.Time, try func() error) {
 	const limit, more, gap = plan.RepairLimit, 3 * time.Minute, 3 * time.Second
+	wait := record.Wait{Name: name, Limit: limit}
 	err := try()
 	for err != nil && time.Since(from) < limit+more && drive.Sleep(ctx, gap) {
+		wait.Before = err.Error()
 		err = try()
 	}
-	wait := record.Wait{Name: name, Limit: limit}
 	if err != nil {
 		wait.Problem = err.Error()
 	}
@@ -99,7 +101,7 @@ func (n *network) conclude(ctx context.Context, from time.Time, stop func()) err
 			Shards []int `json:"shards_by_copies"`
 		}
 		if json.Unmarshal([]byte(r.Stdout), &status) != nil || r.Code != 0 || slices.IndexFunc(status.Shards, func(n int) bool { return n > 0 }) < 8 {
-			return fmt.Errorf("exit code %d: %.900s%s", r.Code, r.Stdout, r.Stderr)
+			return fmt.Errorf("exit code %d: %.900s%s", r.Code, strings.TrimSpace(r.Stdout), r.Stderr)
 		}
 		return nil
 	})

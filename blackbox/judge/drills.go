@@ -86,7 +86,7 @@ func Waits(events []record.Event) Verdict {
 		if w.Problem != "" {
 			v.breach(e, "%s: %s", w.Name, w.Problem)
 		} else if took > w.Limit {
-			v.late(e, "%s after %v, not %v", w.Name, took, w.Limit)
+			v.late(e, "%s after %v, not %v; before that: %s", w.Name, took, w.Limit, w.Before)
 		}
 	})
 	v.require(len(figures) > 0, "nothing was awaited")

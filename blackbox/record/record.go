@@ -116,6 +116,7 @@ type Rescue struct {
 type Wait struct {
 	Name    string        `json:"name"`
 	Limit   time.Duration `json:"limit"`
+	Before  string        `json:"before,omitempty"` // the last problem before it came true
 	Problem string        `json:"problem,omitempty"`
 }
 
