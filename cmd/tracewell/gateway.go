@@ -42,6 +42,7 @@ func (c *gatewayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer closeClient(client)
+	client.ServeMany()
 	var joining sync.WaitGroup
 	defer joining.Wait()
 	ctx, stop := context.WithCancel(ctx)

@@ -12,6 +12,9 @@ type Map[K comparable, V any] struct {
 // New returns an empty Map that keeps the n entries used last.
 func New[K comparable, V any](n int) *Map[K, V] { return &Map[K, V]{n: n} }
 
+// Grow raises to n the number of entries that the Map keeps.
+func (m *Map[K, V]) Grow(n int) { m.n = max(m.n, n) }
+
 // Get returns the value under k, and counts that as a use.
 func (m *Map[K, V]) Get(k K) (V, bool) {
 	if v, ok := m.new[k]; ok {

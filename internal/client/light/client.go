@@ -50,6 +50,13 @@ func New(c Config) *Client {
 	}
 }
 
+// ServeMany prepares the client for many requests a second, at the price of up to 20 MB. It then
+// agrees on a key once with each peer, and not with most of those that each trace asks.
+func (c *Client) ServeMany() {
+	const peers = 32 << 10
+	c.endpoint.KeepSessions(peers)
+}
+
 // Close saves the client's state, if it has a folder, and closes its socket.
 func (c *Client) Close() error {
 	c.fetcher.Close()

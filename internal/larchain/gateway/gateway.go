@@ -62,7 +62,7 @@ func ProcessBudget() *budget.Budget {
 	}
 	// The limit bounds the heap, so the collector need not run each time that it doubles. That saves a tenth of a trace's CPU.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
+		debug.SetGCPercent(800)
 	}
 	return budget.New(runtime.GOMAXPROCS(0), requestMemory)
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -43,11 +42,13 @@ type replay struct {
 	from   *Block // to complete, in place of a fetch
 	size   int    // of the block in memory
 	block  *Block // set under the cache's lock before done is closed, unless the call failed
-	// prefixes are those of the block's transactions. Every request by hash scans them, in an eighth of the memory.
-	prefixes []uint32
+	// marks has a bit set for each of the block's transactions, so a request by hash looks at few blocks' lists.
+	marks [64]uint64
 }
 
-func prefix(hash larchain.Hash) uint32 { return binary.LittleEndian.Uint32(hash[:]) }
+func (r *replay) mark(hash *larchain.Hash) (word *uint64, bit uint64) {
+	return &r.marks[hash[0]%64], 1 << (hash[1] % 64)
+}
 
 func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error) {
 	if at, ok := c.locate(hash); ok {
@@ -66,7 +67,7 @@ func (c *cache) locate(hash larchain.Hash) (Position, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.replays {
-		if !slices.Contains(r.prefixes, prefix(hash)) {
+		if word, bit := r.mark(&hash); *word&bit == 0 {
 			continue
 		}
 		if i := slices.Index(r.block.TxHashes, hash); i >= 0 {
@@ -168,9 +169,10 @@ func (c *cache) finish(r *replay, block *Block) {
 	defer c.mu.Unlock()
 	defer close(r.done)
 	if r.block, r.from = block, nil; block != nil {
-		r.size, r.prefixes = block.memory(), make([]uint32, len(block.TxHashes))
-		for i, hash := range block.TxHashes {
-			r.prefixes[i] = prefix(hash)
+		r.size = block.memory()
+		for i := range block.TxHashes {
+			word, bit := r.mark(&block.TxHashes[i])
+			*word |= bit
 		}
 	}
 	if block == nil || r.size > cacheBytes {

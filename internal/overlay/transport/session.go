@@ -42,6 +42,13 @@ func pack(addr netip.AddrPort) (p packedAddr) {
 // current leaves an hour for the two clocks to drift.
 func (h heldToken) current(now time.Time) bool { return h.got.age(now) < tokenLife-time.Hour }
 
+// KeepSessions has the endpoint remember its keys with at least n peers, at about 300 bytes each. That spares a busy caller their key agreements.
+func (e *Endpoint) KeepSessions(n int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sessions.Grow(n)
+}
+
 // RTT returns the round trip to addr, if a recent call has measured it.
 func (e *Endpoint) RTT(addr netip.AddrPort) (time.Duration, bool) {
 	e.mu.Lock()
