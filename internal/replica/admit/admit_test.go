@@ -191,7 +191,7 @@ func TestABatchIsServedOnlyAFewTimesAndOnlyForItsTicket(t *testing.T) {
 		o, _, done := s.open(s.endpoint, netip.MustParseAddrPort("10.0.0.1:7"), Batch{Lots: []Lot{{Records: []*item.Record{rec}}}})
 		defer done()
 		collect := func(with ticket) int {
-			body := append(with.request(TypeCollect), encodePull([]item.Key{rec.Key})...)
+			body := append(with.request(TypeCollect), encodePick([]entry{{}})...)
 			return len(s.Serve(t.Context(), transport.Request{Proved: true, Body: body}).Body)
 		}
 		sent := 0
@@ -274,7 +274,7 @@ func TestCodeThatAPeerHasIsNotSentAgain(t *testing.T) {
 }
 
 func TestTheLongestRequestsFitADatagram(t *testing.T) {
-	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]item.Key{{Kind: item.Locator}}, pullKeys))} {
+	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]entry{{key: item.LocatorKey([32]byte{})}}, pullKeys)), encodePick([]entry{{place: MaxKeys - 1}})} {
 		if size := len(ticket{}.request(TypeCollect)) + len(body); size > transport.MaxRequest {
 			t.Errorf("a request of type %#x takes %d bytes of %d", body[0], size, transport.MaxRequest)
 		}
@@ -462,10 +462,10 @@ func TestBatchAtItsLimits(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	source := transport.Contact{ID: 7, Addr: netip.MustParseAddrPort("10.0.0.1:7")}
 	keys := []item.Key{item.BundleKey(300), item.LocatorKey([32]byte{1})}
-	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 1, true}, {keys[1], 0, false}}}
+	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 0, 1, true}, {keys[1], 1, 0, false}}}
 	f.Add(m.encode())
 	f.Add(offer{form: Flat, size: 9}.encode(TypeOffer))
-	f.Add(encodePull(keys))
+	f.Add(encodePull(m.entries))
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
 	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
 	f.Add(Receipt{Holder: source, Keys: keys, leaves: 2}.Cutter().Cut(keys[1:]).Append(nil))
@@ -493,7 +493,7 @@ func FuzzMessages(f *testing.F) {
 			same(o.encode(TypeOffer)[1:], message)
 		}
 		if keys, err := decodePull(message); err == nil {
-			same(encodePull(keys), message)
+			same(appendKeys([]byte{byte(TypePull)}, keys), message)
 		}
 		NewSender(1, nil).Serve(t.Context(), transport.Request{Proved: true, Body: message})
 	})

@@ -157,7 +157,10 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 			bySource[e.source] = append(bySource[e.source], e)
 		}
 	}
-	for _, entries := range bySource {
+	if len(bySource[0]) > 0 {
+		chunks = append(chunks, bySource[0])
+	}
+	for _, entries := range bySource[1:] {
 		chunks = slices.AppendSeq(chunks, slices.Chunk(entries, pullKeys))
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
@@ -183,31 +186,28 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 // fetch gets items from a named peer for as long as that goes well, and the
 // rest from the sender.
 func (in *intake) fetch(ctx context.Context, entries []entry) error {
-	source, keys := entries[0].source, make([]item.Key, len(entries))
-	for i, e := range entries {
-		keys[i] = e.key
-	}
-	for len(keys) > 0 {
+	for source := int(entries[0].source); len(entries) > 0; {
 		patience := in.patience
 		if !in.usable(source) {
 			source, patience = 0, senderPatience
 		}
 		var refusal error
-		before := len(keys)
+		before := len(entries)
 		err := whileBusy(ctx, patience, func() error {
-			return in.read(ctx, source, keys, entries[0].long, patience, func(v item.Verified, memory *slab.Bytes) error {
-				i := slices.Index(keys, v.Item().Key)
+			return in.read(ctx, source, entries, patience, func(v item.Verified, memory *slab.Bytes) error {
+				i := slices.IndexFunc(entries, func(e entry) bool { return e.key == v.Item().Key })
 				if i < 0 {
 					return fmt.Errorf("%w: %v was not asked for", item.ErrInvalid, v.Item().Key)
 				}
-				keys, refusal = slices.Delete(keys, i, i+1), in.keep(v, memory)
+				copy(entries[1:], entries[:i]) // they usually come in order
+				entries, refusal = entries[1:], in.keep(v, memory)
 				return refusal
 			})
 		})
 		switch {
 		case refusal != nil:
 			return refusal
-		case len(keys) < before && (err == nil || errors.Is(err, fetch.ErrSwollen)):
+		case len(entries) < before && (err == nil || errors.Is(err, fetch.ErrSwollen)):
 		case source == 0:
 			return blame(cmp.Or(err, errWithheld))
 		default:
@@ -226,7 +226,7 @@ func (in *intake) usable(source int) bool {
 }
 
 // read makes one pull, and gives each item that passes to keep.
-func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bool, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) (err error) {
+func (in *intake) read(ctx context.Context, source int, entries []entry, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) (err error) {
 	locked := false
 	defer func() {
 		if locked {
@@ -235,7 +235,7 @@ func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bo
 	}()
 	var memory slab.Bytes
 	b := fetch.Batch{
-		Ask: transport.Ask{Body: encodePull(keys), Class: in.class, Limit: pullBytes}, Stored: in.stored,
+		Ask: transport.Ask{Class: in.class, Limit: pullBytes}, Stored: in.stored,
 		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) },
 		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience},
 		Swell: func(ctx context.Context) (fetch.Pace, error) {
@@ -243,7 +243,12 @@ func (in *intake) read(ctx context.Context, source int, keys []item.Key, long bo
 			return fetch.Pace{Bytes: int64(patience.Seconds() * leastLongSpeed), Spell: patience}, ctx.Err()
 		},
 	}
-	if long {
+	if source == 0 {
+		b.Ask.Body = encodePick(entries)
+	} else {
+		b.Ask.Body = encodePull(entries)
+	}
+	if entries[0].long {
 		b.Ask.Limit = transport.MaxReply
 		if b.Pace, err = b.Swell(ctx); err != nil {
 			return err

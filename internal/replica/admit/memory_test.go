@@ -34,7 +34,7 @@ func TestPullsWaitForAStuckDiskWithEmptyHands(t *testing.T) {
 		const patient, hasty = 40, 60
 		stuck := &stuckReads{rec: w.bundles[1], awake: make(chan struct{})}
 		h := w.holder(func(c *Config) { c.Store, c.Log = stuck, w.log }, nil)
-		ask := transport.Ask{Body: encodePull([]item.Key{stuck.rec.Key})}
+		ask := transport.Ask{Body: encodePull([]entry{{key: stuck.rec.Key}})}
 		var pulls sync.WaitGroup
 		for i := range patient + hasty {
 			e := w.sender(nil).endpoint

@@ -80,9 +80,8 @@ type openBatch struct {
 	// prepare fills the other fields. It waits for their first use, since a busy node has none.
 	prepare  func()
 	manifest manifest
-	preface  []byte // the manifest, and the items that come with it
-	records  map[item.Key]*item.Record
-	blobs    []item.PackedBlob
+	preface  []byte         // the manifest, and the items that come with it
+	records  []*item.Record // of its entries
 	class    transport.Class
 	credit   atomic.Int64 // the bytes that may still be sent
 }
@@ -117,8 +116,12 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 // prepare lists a batch. Some locators go with the manifest: they are small,
 // so sending some that the peer has is cheaper than a call for the rest.
 func (s *Sender) prepare(b *openBatch, batch Batch) {
-	m, enclosed, total := manifest{sources: []transport.Contact{{}}}, wire.NewItemWriter(), 0
-	b.records = map[item.Key]*item.Record{}
+	count := 0
+	for _, lot := range batch.Lots {
+		count += len(lot.Records)
+	}
+	m, enclosed, total := manifest{[]transport.Contact{{}}, make([]entry, 0, count)}, wire.NewItemWriter(), 0
+	b.records = make([]*item.Record, 0, count)
 	for _, lot := range batch.Lots {
 		source := slices.Index(m.sources, lot.Source)
 		if source < 0 {
@@ -126,10 +129,7 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 		}
 		for _, rec := range lot.Records {
 			size := Size(rec)
-			m.entries, b.records[rec.Key], total = append(m.entries, entry{rec.Key, source, size > pullBytes}), rec, total+size
-			for _, p := range rec.Parts {
-				b.blobs = append(b.blobs, p.Blobs...)
-			}
+			m.entries, b.records, total = append(m.entries, entry{key: rec.Key, source: uint8(source), long: size > pullBytes}), append(b.records, rec), total+size
 			if source == 0 && rec.Key.Kind == item.Locator && enclosed.Size()+size <= maxEnclosed {
 				enclosed.Add(rec, s.stub(rec))
 			}
@@ -224,14 +224,16 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	if blobs, err := wire.DecodeBlobs(body); err == nil {
 		return transport.Response{Body: blobs.Reply(b.blob), Class: b.class}
 	}
-	keys, err := decodePull(body)
-	if err != nil {
+	r := wire.OpenRequest(body, TypePull)
+	picked := bitmap(r.Take(r.Len()))
+	if r.Err() != nil {
 		return transport.Response{}
 	}
 	w := wire.NewItemWriter()
-	for _, key := range keys {
-		rec := b.records[key]
-		if rec == nil || w.Size() > 0 && w.Size()+Size(rec) > pullBytes {
+	for i, rec := range b.records[:min(len(b.records), 8*len(picked))] {
+		if !picked.has(i) {
+			continue
+		} else if w.Size() > 0 && w.Size()+Size(rec) > pullBytes {
 			break
 		}
 		w.Add(rec, s.stub(rec))
@@ -240,8 +242,14 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 }
 
 func (b *openBatch) blob(hash item.BlobHash) (item.PackedBlob, error) {
-	if i := slices.IndexFunc(b.blobs, func(blob item.PackedBlob) bool { return blob.Hash == hash }); i >= 0 {
-		return b.blobs[i], nil
+	for _, rec := range b.records {
+		for _, p := range rec.Parts {
+			for i := range p.Blobs {
+				if p.Blobs[i].Hash == hash {
+					return p.Blobs[i], nil
+				}
+			}
+		}
 	}
 	return item.PackedBlob{}, errWithheld
 }

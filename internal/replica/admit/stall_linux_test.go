@@ -64,7 +64,7 @@ func BenchmarkPullsFromAStalledDisk(b *testing.B) {
 func pullAll(b *testing.B, holder netip.AddrPort, size int) {
 	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
 	defer cancel()
-	ask := transport.Ask{Body: encodePull([]item.Key{item.BundleKey(0), item.BundleKey(1)})}
+	ask := transport.Ask{Body: encodePull([]entry{{key: item.BundleKey(0)}, {key: item.BundleKey(1)}})}
 	var peers sync.WaitGroup
 	for i := range 200 {
 		e := transport.New(must(transport.Listen(fmt.Sprintf("127.3.2.%d:0", 1+i))), transport.Config{})

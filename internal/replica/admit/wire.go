@@ -50,7 +50,7 @@ const (
 	// maxEnclosed bounds the locators that come with a manifest.
 	maxEnclosed = 128 << 10
 	maxAnswer   = 1 + ed25519.SignatureSize + MaxKeys/8 + MaxSources/8 + 1
-	// pullKeys is the most keys in one pull, as many as fit a datagram.
+	// pullKeys is the most keys in one pull from a peer, as many as fit a datagram.
 	pullKeys = 32
 )
 
@@ -122,7 +122,8 @@ type manifest struct {
 
 type entry struct {
 	key    item.Key
-	source int
+	place  uint16 // in the manifest
+	source uint8
 	// long says that the item may not fit an ordinary reply to a pull.
 	long bool
 }
@@ -153,15 +154,30 @@ func decodeManifest(b []byte, sender transport.Contact) (manifest, error) {
 	m.entries = make([]entry, 0, min(r.Len()/entryBytes, MaxKeys))
 	for r.Len() > 0 {
 		key, code := wire.ReadKey(r), r.Int(2*len(m.sources)-1)
-		if m.entries = append(m.entries, entry{key, code / 2, code%2 == 1}); len(m.entries) > MaxKeys {
+		if m.entries = append(m.entries, entry{key, uint16(len(m.entries)), uint8(code / 2), code%2 == 1}); len(m.entries) > MaxKeys {
 			r.Fail("too many keys")
 		}
 	}
 	return m, r.Finish()
 }
 
-// encodePull returns a request for items.
-func encodePull(keys []item.Key) []byte { return appendKeys([]byte{byte(TypePull)}, keys) }
+// encodePull returns a request to a peer for items.
+func encodePull(entries []entry) []byte {
+	b := []byte{byte(TypePull)}
+	for _, e := range entries {
+		b = wire.AppendKey(b, e.key)
+	}
+	return b
+}
+
+// encodePick returns a request to the sender for items, which has a bit for each entry of the manifest.
+func encodePick(entries []entry) []byte {
+	picked := newBitmap(int(entries[len(entries)-1].place) + 1)
+	for _, e := range entries {
+		picked.set(int(e.place))
+	}
+	return append([]byte{byte(TypePull)}, picked...)
+}
 
 func decodePull(body []byte) (keys []item.Key, err error) {
 	r := wire.OpenRequest(body, TypePull)
