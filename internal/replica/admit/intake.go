@@ -28,8 +28,8 @@ import (
 const (
 	// Each batch has one pull under way, and all together sparePulls more.
 	sparePulls = 4
-	// flushBytes is how much a batch gathers before it stores it. Twice as much raised the worst peer's memory to 55 MB.
-	flushBytes = pullBytes
+	// flushBytes is how much a batch gathers before it stores it, code included: about as much as the store commits at once.
+	flushBytes = 1 << 20
 	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
 	blobCache = 1 << 20
 	// prefaceTimeout bounds the fetching of the manifest and of history.

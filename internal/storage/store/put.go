@@ -29,7 +29,7 @@ func (s *Store) Put(items []item.Verified) error {
 		if err := s.recover(); err != nil {
 			return err
 		}
-		b := batch{frames: make([]stagedFrame, 0, len(items)), staged: make(map[frameName]bool, len(items))}
+		b := batch{frames: make([]stagedFrame, 0, len(items)), sound: make(map[frameName]bool, len(items))}
 		for i, v := range items {
 			if err := s.stage(&b, v); err != nil {
 				return err
@@ -49,8 +49,9 @@ func (s *Store) Put(items []item.Verified) error {
 // A batch lists frames to append. They are encoded once, as they are committed.
 type batch struct {
 	frames []stagedFrame
-	staged map[frameName]bool
-	size   int // no less than that of the frames
+	// sound has their names, and those of frames that the disk has just shown.
+	sound map[frameName]bool
+	size  int // no less than that of the frames
 }
 
 type frameName struct {
@@ -67,7 +68,7 @@ type stagedFrame struct {
 
 func (b *batch) add(name frameName, block uint64, bodySize int, appendBody func([]byte) []byte) {
 	f := stagedFrame{name, block, bodyStart + bodySize, appendBody}
-	b.frames, b.staged[name], b.size = append(b.frames, f), true, b.size+f.size
+	b.frames, b.sound[name], b.size = append(b.frames, f), true, b.size+f.size
 }
 
 // A run is the frames that a batch has for one table.
@@ -126,20 +127,21 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 
 // lacks reports whether neither b nor its table has a sound frame of a name.
 func (s *Store) lacks(b *batch, n frameName) (bool, error) {
-	if b.staged[n] {
+	if b.sound[n] {
 		return false, nil
 	}
 	_, err := mending(s, func() (entry, error) { return s.lookIn(n.table).verify(n.name) })
 	if errors.Is(err, ErrNotFound) {
 		return true, nil
 	}
+	b.sound[n] = err == nil
 	return false, err
 }
 
 // flush commits a batch, and empties it.
 func (s *Store) flush(b *batch) error {
 	err := s.commit(b)
-	clear(b.staged)
+	clear(b.sound)
 	b.frames, b.size = b.frames[:0], 0
 	return err
 }
