@@ -30,8 +30,6 @@ type Options struct {
 	Blocks       int
 	BundleSize   int
 	Locators     int // in a block
-	// Mirrors lets the peers keep them. [Network.Sweep] then lists only the other copies.
-	Mirrors bool
 	// Configure, if not nil, may change a node's configuration at each start.
 	Configure func(*Node, *peer.Config)
 }
@@ -155,7 +153,7 @@ func (n *Network) JoinNear(point uint64, bits int) *Node {
 func (n *Network) Start(nodes ...*Node) {
 	for _, node := range nodes {
 		cfg := peer.Config{
-			Root: n.Root, Conn: n.listen(node.Contact.Addr), FS: node.Disk, Capacity: 20 << 30, Verifier: n.Chain, Key: node.key, NoMirrors: !n.options.Mirrors,
+			Root: n.Root, Conn: n.listen(node.Contact.Addr), FS: node.Disk, Capacity: 20 << 30, Verifier: n.Chain, Key: node.key,
 		}
 		if n.options.Configure != nil {
 			n.options.Configure(node, &cfg)

@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// Sweep reads the disks of live, honest nodes, and returns the holders of each item.
+// Sweep reads the disks of live, honest nodes, and returns the holders of each item, but for mirrors.
 func (n *Network) Sweep() map[item.Key][]*Node {
 	holders := map[item.Key][]*Node{}
 	for _, node := range n.Live() {
@@ -31,6 +31,15 @@ func (n *Network) Sweep() map[item.Key][]*Node {
 		}
 	}
 	return holders
+}
+
+// KillHolders kills the honest nodes that have an item, even in a mirror, but for some.
+func (n *Network) KillHolders(key item.Key, but ...*Node) {
+	for _, node := range n.Live() {
+		if node.Peer.Has(key) && !node.Dishonest && !slices.Contains(but, node) {
+			n.Kill(node)
+		}
+	}
 }
 
 // Keys returns the key of every item of the chain from block 1 on.

@@ -98,7 +98,7 @@ func TestHoldersAreThoseThatProveIt(t *testing.T) {
 
 func TestLossesAreReported(t *testing.T) {
 	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
-		n.Kill(n.Sweep()[item.BundleKey(30)]...)
+		n.KillHolders(item.BundleKey(30))
 		c, text := take(t, taker)
 		holders := n.Sweep()
 		for block := c.Stored.First; block <= c.Stored.Last; block++ {

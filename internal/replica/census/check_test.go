@@ -104,7 +104,7 @@ func TestCheckFailsOnWhatRepairDoesNotMend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, ShardBits: 4, Blocks: 64})
 		taker, key := newTaker(t, n), item.BundleKey(30)
-		n.Kill(n.Sweep()[key]...)
+		n.KillHolders(key)
 		n.Root.Bootstrap = []string{n.Live()[0].Contact.Addr.String()}
 		if got := kinds(t, taker, limits); !slices.Contains(got, "lost") {
 			t.Errorf("with a shard gone, the problems are %v", got)

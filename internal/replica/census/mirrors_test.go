@@ -14,7 +14,7 @@ import (
 func TestMirrorsAreNoCopies(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, peertest.Options{Seed: 7, Peers: 32, ShardBits: 4, Blocks: 16, Mirrors: true})
+		n := peertest.New(t, peertest.Options{Seed: 7, Peers: 32, ShardBits: 4, Blocks: 16})
 		time.Sleep(3 * time.Minute)
 		c, _ := take(t, newTaker(t, n))
 		holders, want := n.Sweep(), make([]int, len(n.Nodes))

@@ -20,7 +20,11 @@ func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
 	for _, side := range []int{8, 14, 20} {
 		t.Run(fmt.Sprint(side), func(t *testing.T) {
 			simulate(t, heavy(51), func(t *testing.T, n *peertest.Network) {
-				before := n.Total(stored)
+				awaitMirrors(t, n)
+				before, durable := n.Total(stored), uint64(0)
+				for _, holders := range n.Sweep() {
+					durable += uint64(len(holders))
+				}
 				n.Partition(n.Some(side))
 				time.Sleep(30 * time.Second)
 				if known, want := n.Total(func(s peer.Stats) uint64 { return uint64(s.Peers) }), uint64(40*39); known < want {
@@ -29,7 +33,7 @@ func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
 				n.Sim.Heal()
 				time.Sleep(2 * time.Minute)
 				after := n.Total(stored)
-				if t.Logf("from %d items to %d", before, after); after > before+before/8 {
+				if t.Logf("from %d items to %d", before, after); after > before+durable/8 {
 					t.Fail()
 				}
 			})
@@ -39,6 +43,7 @@ func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
 
 func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
 	simulate(t, heavy(52), func(t *testing.T, n *peertest.Network) {
+		awaitMirrors(t, n)
 		before, nodes := n.Total(stored), n.Some(40)
 		n.Kill(nodes...)
 		for _, node := range nodes {
@@ -61,8 +66,9 @@ func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
 				key := item.BundleKey(1)
-				n.Kill(n.Sweep()[key][item.Copies-1:]...)
-				sources := n.Sweep()[key]
+				awaitMirrors(t, n)
+				sources := n.Sweep()[key][:item.Copies-1]
+				n.KillHolders(key, sources...)
 				isPulling := func(node *peertest.Node) bool { return !slices.Contains(sources, node) && node.Peer.Has(key) }
 				for began := time.Now(); !slices.ContainsFunc(n.Live(), isPulling); time.Sleep(10 * time.Millisecond) {
 					if time.Since(began) > 3*time.Minute {

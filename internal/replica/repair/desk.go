@@ -37,8 +37,8 @@ type Stats struct {
 	LostBlocks, LostLocatorShards int
 	// Listings counts the requests for a partner's keys.
 	Listings uint64
-	// ItemsPulled and BytesPulled count what was copied from other peers.
-	ItemsPulled, BytesPulled uint64
+	// ItemsPulled and BytesPulled count what was copied from other peers, and ItemsMirrored the part of that for mirrors.
+	ItemsPulled, BytesPulled, ItemsMirrored uint64
 }
 
 // A nudge is one that has come in, from a proved address.

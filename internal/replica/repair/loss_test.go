@@ -21,7 +21,7 @@ func TestALostShardIsReportedAndItsLocatorsRebuilt(t *testing.T) {
 			t.Fatalf("a whole network reports %d lost blocks", got)
 		}
 
-		n.Kill(n.Sweep()[item.BundleKey(30)]...)
+		n.KillHolders(item.BundleKey(30))
 		time.Sleep(7 * time.Minute)
 		holders, lost := n.Sweep(), uint64(0)
 		for block := uint64(1); block < n.Chain.Size(); block++ {
@@ -90,7 +90,7 @@ func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
 				cfg.Logger = onRebuild(func() { began <- node })
 			}
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
-				n.Kill(n.Sweep()[item.BundleKey(30)]...)
+				n.KillHolders(item.BundleKey(30))
 				select {
 				case node := <-began:
 					fault(n, node)
@@ -129,7 +129,7 @@ func TestARebuildOfLocatorsOutlastsItsPeer(t *testing.T) {
 	}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		slow.Store(true)
-		n.Kill(n.Sweep()[item.BundleKey(30)]...)
+		n.KillHolders(item.BundleKey(30))
 		for began := time.Now(); rebuilder.Load() == nil; time.Sleep(time.Second) {
 			if time.Since(began) > 7*time.Minute {
 				t.Fatal("no rebuild began")

@@ -31,7 +31,7 @@ func awaitMirrors(t *testing.T, n *peertest.Network) item.Key {
 	return slices.MaxFunc(n.Keys(), func(a, b item.Key) int { return len(mirrorsOf(n, a)) - len(mirrorsOf(n, b)) })
 }
 
-var mirrored = peertest.Options{Seed: 7, Peers: 48, ShardBits: 4, Blocks: 32, Locators: 1, Mirrors: true}
+var mirrored = peertest.Options{Seed: 7, Peers: 48, ShardBits: 4, Blocks: 32, Locators: 1}
 
 func TestMirrorsFollowTheTipAndOutlastARestart(t *testing.T) {
 	simulate(t, mirrored, func(t *testing.T, n *peertest.Network) {

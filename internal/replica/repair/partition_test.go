@@ -37,7 +37,7 @@ func TestTheSmallSideOfAPartitionCopiesLittle(t *testing.T) {
 		small := n.Some(10)
 		held := func() (items uint64) {
 			for _, node := range small {
-				items += stored(node.Peer.Stats())
+				items += placed(node.Peer.Stats())
 			}
 			return items
 		}
@@ -70,14 +70,14 @@ func TestSlowFirstPacketsSetOffNoStorm(t *testing.T) {
 			}
 			return (isNew(from) || isNew(to)) && time.Since(first[pair]) < 3*time.Second
 		})
-		before := n.Total(pulled)
+		before := n.Total(repaired)
 		for range 10 {
 			n.Join()
 		}
 		time.Sleep(2 * time.Minute)
 		checkFindable(t, n)
 		// The newcomers are a fifth of the network, and should take about that share.
-		if got, share := n.Total(pulled)-before, uint64(len(n.Keys())*item.Copies/5); got > share*3/2 {
+		if got, share := n.Total(repaired)-before, uint64(len(n.Keys())*item.Copies/5); got > share*3/2 {
 			t.Errorf("%d items were copied, for a share of %d", got, share)
 		}
 	})

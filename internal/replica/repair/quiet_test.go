@@ -47,7 +47,7 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 		var bridge sync.WaitGroup
 		follower := n.Bridge(n.Chain.Size(), 0)
 		bridge.Go(func() { _ = follower.Run(ctx) })
-		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(pulled), n.Total(stored)
+		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(repaired), n.Total(placed)
 		for range blocks {
 			n.Chain.Grow(1)
 			time.Sleep(time.Second)
@@ -56,7 +56,7 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 		stop()
 		bridge.Wait()
 		n.AwaitCopies(item.Copies, 0)
-		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(pulled)-pulledBefore, n.Total(stored)-storedBefore
+		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(repaired)-pulledBefore, n.Total(placed)-storedBefore
 		t.Logf("%d listings; %d of %d new copies came by repair", listed, copied, kept)
 		if copied > kept/50 {
 			t.Errorf("repair pulled %d items of %d", copied, kept)
@@ -72,7 +72,7 @@ func TestABackfillIsLeftToTheBridge(t *testing.T) {
 		const batches, blocks = 60, 8
 		first := n.Chain.Size()
 		n.Chain.Grow(4000)
-		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(pulled), n.Total(stored)
+		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(repaired), n.Total(placed)
 		var bridges sync.WaitGroup
 		for i := range uint64(batches) { // for longer than any wait of repair's
 			b := n.Bridge(first+i*blocks, first+(i+1)*blocks-1)
@@ -80,7 +80,7 @@ func TestABackfillIsLeftToTheBridge(t *testing.T) {
 			time.Sleep(4 * time.Second)
 		}
 		bridges.Wait()
-		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(pulled)-pulledBefore, n.Total(stored)-storedBefore
+		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(repaired)-pulledBefore, n.Total(placed)-storedBefore
 		if t.Logf("%d listings; %d of %d new copies came by repair", listed, copied, kept); listed+copied > kept/50 {
 			t.Fail()
 		}

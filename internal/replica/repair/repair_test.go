@@ -34,6 +34,10 @@ func listings(s peer.Stats) uint64 { return s.Repair.Listings }
 func dropped(s peer.Stats) uint64  { return s.Repair.ShardsDropped }
 func stored(s peer.Stats) uint64   { return uint64(s.Store.Bundles.Count + s.Store.Locators.Count) }
 
+// These leave out what was copied for mirrors.
+func repaired(s peer.Stats) uint64 { return pulled(s) - s.Repair.ItemsMirrored }
+func placed(s peer.Stats) uint64   { return stored(s) - s.Repair.ItemsMirrored }
+
 // checkFindable fails unless each item is on eight of the ten nearest peers,
 // which are those that a client asks first.
 func checkFindable(t *testing.T, n *peertest.Network) {
@@ -49,7 +53,7 @@ func checkFindable(t *testing.T, n *peertest.Network) {
 
 func TestOneSurvivorIsEnough(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 1, Peers: 48}, func(t *testing.T, n *peertest.Network) {
-		n.Kill(n.Sweep()[item.BundleKey(7)][1:]...)
+		n.KillHolders(item.BundleKey(7), n.Sweep()[item.BundleKey(7)][0])
 		five := n.AwaitCopies(5, time.Minute)
 		eight := five + n.AwaitCopies(item.Copies, 2*time.Minute)
 		t.Logf("5 copies after %v, 8 after %v", five, eight)

@@ -52,7 +52,7 @@ func TestALastCopyIsRescuedDuringABackfill(t *testing.T) {
 					})
 				}
 				time.Sleep(40 * time.Second)
-				n.Kill(n.Sweep()[item.BundleKey(7)][1:]...)
+				n.KillHolders(item.BundleKey(7), n.Sweep()[item.BundleKey(7)][0])
 				holders := n.Sweep()
 				awaitHolders(t, n, slices.DeleteFunc(old, func(key item.Key) bool { return len(holders[key]) == 0 }), 5, rescueTime)
 			})
@@ -70,7 +70,7 @@ func TestACrowdIsNotLeftWithEveryCopy(t *testing.T) {
 					n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), bits).Dishonest = true
 				}
 				time.Sleep(18 * time.Second)
-				n.Kill(n.Sweep()[key][1:]...)
+				n.KillHolders(key, n.Sweep()[key][0])
 				awaitHolders(t, n, []item.Key{key}, 5, rescueTime)
 				awaitHolders(t, n, []item.Key{key}, item.Copies, 2*time.Minute)
 			})

@@ -169,6 +169,10 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 		return fmt.Errorf("%w: %w", errUnwritten, err)
 	}
 	t.items.Add(int64(len(items)))
-	t.desk.count(func(s *Stats) { s.ItemsPulled, s.BytesPulled = s.ItemsPulled+uint64(len(items)), s.BytesPulled+bytes })
+	t.desk.count(func(s *Stats) {
+		if s.ItemsPulled, s.BytesPulled = s.ItemsPulled+uint64(len(items)), s.BytesPulled+bytes; pull.Mirror {
+			s.ItemsMirrored += uint64(len(items))
+		}
+	})
 	return err
 }

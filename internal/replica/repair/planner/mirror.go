@@ -58,6 +58,9 @@ type mirror struct {
 	choice *choice
 	// releasedAt is when it last became surplus to make room.
 	releasedAt Time
+	// durable says that a bridge or another holder may have counted this copy, which had so many items in the last plan.
+	durable bool
+	items   int
 	following
 }
 
@@ -74,6 +77,7 @@ func (p *Planner) observeMirrors() {
 			owned, count = owned+s.size, count+1
 		}
 		m.pressed = m.pressed || s.held.Filling
+		p.observeDurable(s)
 	}
 	m.size, m.missing = owned/max(count, 1), 0
 	p.offerMirrors(owned)
@@ -102,6 +106,22 @@ func (p *Planner) observeMirrors() {
 		}
 	}
 	p.releaseMirrors()
+}
+
+// observeDurable marks a copy that is owned, or has been written to by a bridge.
+func (p *Planner) observeDurable(s *shard) {
+	if s.state == Mirror && s.held.Filling { // it was taken before it became one
+		s.state = Surplus
+	}
+	items := s.held.All.Count()
+	s.durable = s.state != Mirror && items > 0 && (s.durable || s.state == Owned || s.held.Filling || items > s.items && p.round > 1)
+	s.items = items
+}
+
+// mayBeMirror reports whether a copy can stop counting. A durable one waits until eight owners have all of it.
+func (s *shard) mayBeMirror() bool {
+	lacks := func(t *tie) bool { return t.has.Fewer(s.held.All) }
+	return !s.durable || s.spared && !s.held.Filling && !slices.ContainsFunc(s.places, lacks)
 }
 
 func (p *Planner) isOwnedNearby(id item.Shard) bool {
@@ -166,7 +186,7 @@ func (p *Planner) releaseMirrors() {
 	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
 	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
 	for _, s := range p.shards {
-		if s.state == Surplus && (s.choice != nil || roomy && s.spared && s.whole) {
+		if s.state == Surplus && (s.choice != nil || roomy && s.spared && s.whole) && s.mayBeMirror() {
 			s.state = Mirror
 		}
 	}
@@ -174,7 +194,7 @@ func (p *Planner) releaseMirrors() {
 
 // idleState returns the state of a shard that does not belong on this peer.
 func (s *shard) idleState() State {
-	if s.state == Mirror || s.choice != nil {
+	if s.state == Mirror || s.choice != nil && s.mayBeMirror() {
 		return Mirror
 	}
 	return Surplus

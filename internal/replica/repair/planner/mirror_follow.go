@@ -29,6 +29,9 @@ type following struct {
 // follow watches a mirror's sources, and reports whether the shard needs no walk. It
 // needs one if it may be scarce, or may belong here, and is then like any surplus.
 func (p *Planner) follow(s *shard) bool {
+	if s.followed { // it knows little of the other holders, so a walk would begin as a newcomer's does
+		s.since = p.now
+	}
 	if s.state != Mirror {
 		s.following = following{}
 		return false
@@ -53,7 +56,7 @@ func (p *Planner) follow(s *shard) bool {
 	if s.followed = safe && !mayOwn; s.followed {
 		s.likely, s.places, s.duty, s.spared = item.Copies, s.places[:0], placement.None, false
 		for _, t := range s.ties {
-			t.placed, t.waitingSince = false, 0
+			t.met, t.placed, t.waitingSince = 0, false, 0
 		}
 	}
 	return s.followed
