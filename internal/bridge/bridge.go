@@ -162,6 +162,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return b.depot.Serve(ctx, req)
 		}), admit.TypeHandOver, admit.TypeFarewell)
 		defer b.shuffler.tasks.Wait()
+		defer b.depot.receiver.Close()
 	}
 	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, Sessions: peersRemembered})
 	defer b.endpoint.Close()

@@ -17,12 +17,13 @@ import (
 )
 
 const (
-	// leastGather is how long the first items of an owner's wave wait for others, unless it fills. They wait
-	// half as long as the last parcel took, if that is more: the slower the peers, the fatter their batches should be.
-	leastGather = 3 * time.Second
-	// maxUnstored is the bytes of parcels that an owner takes in before it says "busy": a wave that is being
-	// gathered, and two on their way. Without it, every partner's parcels would come to wait at the slowest owner.
-	maxUnstored = 3 * minWave
+	// fatWave is what an owner gathers before it places it. At full size that gives each shard a megabyte, which its
+	// holders pull from one source, and write once. The first wave is a [minWave], so that the peers start early.
+	fatWave = 96 << 20
+	// A wave that is not full goes once no parcel has come for a lull, or for [maxPatience] while more are on their way.
+	lull = time.Second
+	// parallelFetches is how many parcels an owner fetches at once.
+	parallelFetches = 8
 )
 
 // A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
@@ -31,35 +32,40 @@ type depot struct {
 	*Bridge
 	receiver *admit.Receiver
 	arrivals chan []*lot
-	// memory is taken by the bytes of partners' unsettled items, and unstored by those of their open parcels.
-	memory, unstored *semaphore.Weighted
-	change           chan struct{} // is signalled when a partner's call ends
-	took             atomic.Int64  // the time in which the last parcel was stored
+	// memory is taken by the bytes of partners' unsettled items.
+	memory   *semaphore.Weighted
+	fetching chan struct{}                    // has a value for each parcel that is being fetched
+	turns    map[netip.AddrPort]chan struct{} // is the same for each partner, so that one which stalls holds up no other
+	coming   atomic.Int32                     // parcels that have yet to arrive
+	change   chan struct{}                    // is signalled when a partner's call or parcel ends
 
 	mu sync.Mutex
 	// busy says for each other partner whether it has yet to say farewell.
 	busy  map[netip.AddrPort]bool
-	calls int // that are open
+	open  int // parcels
 	heard time.Time
 }
 
 func newDepot(b *Bridge) *depot {
 	d := &depot{
-		Bridge: b, receiver: admit.NewReceiver(b.log, b.cfg.Verifier, b.packer.blob), arrivals: make(chan []*lot),
-		memory: semaphore.NewWeighted(maxWave), unstored: semaphore.NewWeighted(maxUnstored),
-		change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
+		Bridge: b, arrivals: make(chan []*lot), memory: semaphore.NewWeighted(maxWave), fetching: make(chan struct{}, parallelFetches),
+		turns: map[netip.AddrPort]chan struct{}{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
 	}
+	d.receiver = admit.NewReceiver(b.log, b.cfg.Verifier, b.packer.blob, d.place)
 	for i, partner := range b.cfg.Partners {
 		if i != b.cfg.Self {
-			d.busy[partner] = true
+			d.busy[partner], d.turns[partner] = true, make(chan struct{}, max(parallelFetches/len(b.cfg.Partners), 1))
 		}
 	}
 	return d
 }
 
 func (d *depot) run(ctx context.Context) error {
-	var due <-chan time.Time
-	for w := d.newWave(backfill); ; {
+	var (
+		due     <-chan time.Time
+		arrived time.Time
+	)
+	for w, full := d.newWave(backfill), minWave; ; {
 		select {
 		case lots := <-d.arrivals:
 			for _, l := range lots {
@@ -67,69 +73,53 @@ func (d *depot) run(ctx context.Context) error {
 					w.add(rec, l.tickets[i])
 				}
 			}
-			if due == nil {
-				due = time.After(min(max(time.Duration(d.took.Load())/2, leastGather), maxPatience))
-			}
-			if w.size < max(minWave, d.waveSize()/len(d.cfg.Partners)) {
+			if arrived, due = time.Now(), time.After(lull); w.size < full {
 				continue
 			}
 		case <-due:
+			if due = time.After(lull); d.coming.Load() > 0 && time.Since(arrived) < maxPatience {
+				continue
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		beat.Send(ctx, d.placer.arrivals, w.lots)
-		w, due = d.newWave(backfill), nil
+		beat.Send(ctx, d.placer.arrivals, w.inOrder())
+		w, full, due = d.newWave(backfill), max(fatWave, d.waveSize()/len(d.cfg.Partners)), nil
 	}
 }
 
 // Serve implements [transport.Handler], for partners alone.
-func (d *depot) Serve(ctx context.Context, req transport.Request) transport.Response {
+func (d *depot) Serve(_ context.Context, req transport.Request) transport.Response {
 	if !req.Proved {
 		return transport.Response{NeedProof: true}
 	}
 	farewell := wire.Type(req.Body[0]) == admit.TypeFarewell
-	if !d.enter(req.From, farewell) {
+	d.mu.Lock()
+	_, partner := d.busy[req.From]
+	if partner {
+		d.busy[req.From] = !farewell
+	}
+	d.mu.Unlock()
+	if !partner {
 		return transport.Response{}
 	}
-	defer d.leave()
-	if farewell {
+	if d.hear(0); farewell {
 		return transport.Response{Body: []byte{}}
 	}
-	if !d.unstored.TryAcquire(admit.BatchBytes) {
-		return admit.Busy()
-	}
-	size := int64(admit.BatchBytes) // until the parcel has come
-	defer func() { d.unstored.Release(size) }()
-	return d.receiver.Serve(ctx, d.endpoint, req, func(items []item.Verified) ([]admit.Receipt, error) {
-		return d.place(ctx, items, &size)
-	})
+	return d.receiver.Serve(d.endpoint, req)
 }
 
-// place returns the receipts for a parcel once it is stored. It gives back what the parcel does not need of its share of unstored.
-func (d *depot) place(ctx context.Context, items []item.Verified, share *int64) (receipts []admit.Receipt, err error) {
-	if len(items) == 0 {
-		return nil, nil
-	}
-	began, stored, w := time.Now(), make(chan struct{}), d.newWave(backfill)
-	parcel := newGroup(len(items), d.memory, func() { close(stored) }, func() {})
-	parcel.receipts = map[*admit.Cutter][]item.Key{}
-	for _, v := range items {
-		rec := v.Item().Pack(v.Stub(), d.packer.pack)
-		w.add(rec, ticket{parcel, int64(admit.Size(rec))})
-	}
-	spare := max(*share-w.weight, 0)
-	d.unstored.Release(spare)
-	*share -= spare
-	if err := d.memory.Acquire(ctx, w.weight); err != nil {
+// place is an [admit.Placer].
+func (d *depot) place(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt, err error) {
+	d.hear(+1)
+	defer d.hear(-1)
+	stored := make(chan struct{})
+	parcel, err := d.gather(ctx, from, fetch, func() { close(stored) })
+	if parcel == nil {
 		return nil, err
-	}
-	if !beat.Send(ctx, d.arrivals, w.lots) {
-		d.memory.Release(w.weight)
-		return nil, ctx.Err()
 	}
 	select {
 	case <-stored:
-		d.took.Store(int64(time.Since(began)))
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -139,20 +129,41 @@ func (d *depot) place(ctx context.Context, items []item.Verified, share *int64) 
 	return receipts, nil
 }
 
-func (d *depot) enter(from netip.AddrPort, farewell bool) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_, partner := d.busy[from]
-	if partner {
-		d.busy[from], d.calls = !farewell, d.calls+1
+// gather fetches a parcel in its turn, and adds it to the next wave. It returns nil if that fails, or if it has no items.
+func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error), onStored func()) (*group, error) {
+	d.coming.Add(1)
+	defer d.coming.Add(-1)
+	for _, turn := range []chan struct{}{d.turns[from], d.fetching} {
+		if !beat.Send(ctx, turn, struct{}{}) {
+			return nil, ctx.Err()
+		}
+		defer func() { <-turn }()
 	}
-	return partner
+	items, err := fetch()
+	if err != nil || len(items) == 0 {
+		return nil, err
+	}
+	parcel, w := newGroup(len(items), d.memory, onStored, func() {}), d.newWave(backfill)
+	parcel.receipts = map[*admit.Cutter][]item.Key{}
+	for _, v := range items {
+		rec := v.Item().Pack(v.Stub(), d.packer.pack)
+		w.add(rec, ticket{parcel, int64(admit.Size(rec))})
+	}
+	if err := d.memory.Acquire(ctx, w.weight); err != nil {
+		return nil, err
+	}
+	if !beat.Send(ctx, d.arrivals, w.lots) {
+		d.memory.Release(w.weight)
+		return nil, ctx.Err()
+	}
+	return parcel, nil
 }
 
-func (d *depot) leave() {
+// hear notes a sign of the partners, and a change in their open parcels.
+func (d *depot) hear(parcels int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.calls, d.heard = d.calls-1, time.Now()
+	d.open, d.heard = d.open+parcels, time.Now()
 	beat.Signal(d.change)
 }
 
@@ -160,7 +171,7 @@ func (d *depot) leave() {
 func (d *depot) needed() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.calls > 0 {
+	if d.open > 0 {
 		return partnerPatience
 	}
 	for _, busy := range d.busy {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
@@ -199,7 +198,7 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 //
 // A load ends when the slowest host has done its share, of which passing items on
 // is the only part that others can take. So a host's chance follows its window.
-// For locators, a source that the batch names already saves a call.
+// A source that the batch names already saves a call.
 func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait bool) {
 	least, fetching, occupied := 0.0, -2*l.misses, false
 	for _, at := range l.placings {
@@ -216,7 +215,7 @@ func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait boo
 			if occupied = true; !slices.Contains(p.pullers, to) {
 				p.pullers = append(p.pullers, to)
 			}
-		case l.records[0].Key.Kind == item.Locator && slices.Contains(named, p):
+		case slices.Contains(named, p):
 			return p, false
 		default:
 			if draw := pl.random.ExpFloat64() / p.host.window.size; best == nil || draw < least {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,14 @@ func (w *wave) add(rec *item.Record, t ticket) {
 	w.size, w.weight = w.size+size, w.weight+t.weight
 }
 
+// inOrder returns the lots by shard, so that a batch has much for few of a peer's files.
+func (w *wave) inOrder() []*lot {
+	if w.priority == backfill {
+		slices.SortStableFunc(w.lots, func(a, b *lot) int { return cmp.Compare(a.point, b.point) })
+	}
+	return w.lots
+}
+
 func (l *lane) shuffles() bool { return l.shuffler != nil && l.priority == backfill }
 
 // send hands a wave to the placer, or shares it with the partners.
@@ -129,7 +138,7 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 	if l.shuffles() {
 		l.shuffler.deal(ctx, w.lots)
 	} else {
-		beat.Send(ctx, l.placer.arrivals, w.lots)
+		beat.Send(ctx, l.placer.arrivals, w.inOrder())
 	}
 	return ctx.Err()
 }

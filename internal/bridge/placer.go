@@ -83,6 +83,9 @@ func (p *placer) run(ctx context.Context) error {
 		for _, o := range do.offers {
 			couriers.Go(func() { beat.Send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
+		if len(do.stored) > 0 && p.shuffler != nil {
+			p.shuffler.placed.Store(int64(time.Since(p.shuffler.started)))
+		}
 		for _, l := range do.stored {
 			quorum := l.quorum()
 			for i, t := range l.tickets {

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -18,14 +17,15 @@ import (
 )
 
 const (
-	// openParcels is how many parcels a bridge has out at once, and so about how many
-	// an owner has in hand. At half a megabyte each, they fill a batch for each of its peers.
-	openParcels = 48
-	// partnerPatience is how long a parcel is waited for while no other comes
-	// back. Machines start apart and differ in speed, so no partner is late while some work.
+	// partnerCalls is how many partners a bridge calls at once. A new parcel keeps its place until it is
+	// fetched, for up to [grace]. Otherwise all owners would come to wait at the slowest bridge, and give up.
+	partnerCalls = 16
+	// partnerPatience is how long a parcel is waited for while nothing else is
+	// stored. Machines start apart and differ in speed, so no partner is late while some work.
 	partnerPatience = 3 * time.Minute
-	// busyAsks is how many times a second all partners together ask an owner that is busy.
-	busyAsks = 50
+	// A bridge asks again for all its parcels together so many times a second, if their owners are silent. An
+	// owner that has one in hand calls back, and is asked a tenth as often, in case it has started again since.
+	repeatedAsks = 50
 )
 
 // A shuffler shares a backfill with other bridges. Alone, each would have a sliver
@@ -37,34 +37,30 @@ const (
 type shuffler struct {
 	*Bridge
 	started  time.Time
-	slots    chan struct{} // has a value for each parcel that is out
+	slots    chan struct{} // has a value for each call to a partner
 	partners []partner
-	// answered is when a parcel last came back, as the time since started.
-	answered atomic.Int64
-	replays  chan struct{} // has a value for each parcel that is being replayed here
-	wrong    chan error    // has the first fault that is found in the source's bundles
-	tasks    sync.WaitGroup
+	parcels  atomic.Int64 // that are out
+	// answered is when a parcel last came back, and placed when this bridge last stored anything itself, as times since started.
+	answered, placed atomic.Int64
+	replays          chan struct{} // has a value for each parcel that is being replayed here
+	wrong            chan error    // has the first fault that is found in the source's bundles
+	tasks            sync.WaitGroup
 	// proofs has the [proof] of each signer that has passed its last spot check.
 	proofs sync.Map
 }
 
 // A partner is one of the bridges, as an owner.
 type partner struct {
-	turns  chan struct{} // has a value for each parcel that is out to it, or waits to go again
-	failed atomic.Bool   // it is handed nothing more
+	failed atomic.Bool // it is handed nothing more
 	// doubted says that a signer whose receipt it brought has failed a spot check.
 	doubted atomic.Bool
 }
 
 func newShuffler(b *Bridge) *shuffler {
-	s := &shuffler{
-		Bridge: b, started: time.Now(), slots: make(chan struct{}, openParcels), partners: make([]partner, len(b.cfg.Partners)),
+	return &shuffler{
+		Bridge: b, started: time.Now(), slots: make(chan struct{}, partnerCalls), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), wrong: make(chan error),
 	}
-	for i := range s.partners {
-		s.partners[i].turns = make(chan struct{}, 1+openParcels/(len(s.partners)-1))
-	}
-	return s
 }
 
 // A parcel is lots for one owner that fit a batch.
@@ -163,58 +159,75 @@ var (
 	errUnanswered    = errors.New("it has kept a parcel waiting too long")
 )
 
-// ask sends a parcel, and again while the owner is busy or silent. Others go out meanwhile.
+// ask hands a parcel over, and returns its receipts.
 func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) {
-	var (
-		records []*item.Record
-		began   time.Time
-	)
+	records := make([]*item.Record, 0, p.keys)
 	for _, l := range p.lots {
 		records = append(records, l.records...)
 	}
-	turns := s.partners[p.owner].turns
-	if !beat.Send(ctx, turns, struct{}{}) {
-		return nil, ctx.Err()
-	}
-	defer func() { <-turns }()
-	for beat.Send(ctx, s.slots, struct{}{}) {
-		began = cmp.Or(began, time.Now())
-		receipts, err := s.call(ctx, p.owner, records)
-		switch <-s.slots; {
+	s.parcels.Add(1)
+	defer s.parcels.Add(-1)
+	out := s.sender.Wrap(s.endpoint, s.cfg.Partners[p.owner], records)
+	defer func() { out.Close() }()
+	began := time.Now()
+	for heard, fresh := began, true; ; fresh = false {
+		receipts, err := s.call(ctx, p.owner, out, fresh)
+		pause := time.Second + time.Duration(s.parcels.Load())*time.Second/repeatedAsks
+		switch {
 		case err == nil:
 			s.answered.Store(int64(time.Since(s.started)))
 			return receipts, nil
-		case errors.Is(err, context.Canceled):
-			return nil, errUnanswered
-		case errors.Is(err, admit.ErrRejected), errors.Is(err, errPartnerFailed), s.patience(began) <= 0:
+		case errors.Is(err, admit.ErrBusy):
+			heard, pause = time.Now(), 10*pause
+		case errors.Is(err, admit.ErrUnreachable): // it has tried, and may do better with a new ticket
+			out.Close()
+			heard, out = time.Now(), s.sender.Wrap(s.endpoint, s.cfg.Partners[p.owner], records)
+		case errors.Is(err, admit.ErrRejected), errors.Is(err, admit.ErrFull), errors.Is(err, errPartnerFailed), time.Since(heard) >= partnerPatience+10*pause:
 			return nil, err
 		}
-		pause := time.Second + time.Duration(len(s.cfg.Partners))*time.Second/busyAsks
-		_ = beat.Sleep(ctx, pause/2+rand.N(pause)) // the loop ends with ctx
+		for due := time.Now().Add(pause/2 + rand.N(pause)); time.Now().Before(due); {
+			left := s.patience(began)
+			if left <= 0 {
+				return nil, errUnanswered
+			}
+			select {
+			case <-out.Ready:
+				due = time.Time{}
+			case <-time.After(min(time.Until(due), left)):
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
 	}
-	return nil, ctx.Err()
 }
 
-// call makes one handover, and cancels it when patience runs out.
-func (s *shuffler) call(ctx context.Context, owner int, records []*item.Record) ([]admit.Receipt, error) {
+// call asks an owner once.
+func (s *shuffler) call(ctx context.Context, owner int, out *admit.Parcel, fresh bool) ([]admit.Receipt, error) {
 	if s.partners[owner].failed.Load() {
 		return nil, errPartnerFailed
+	} else if !beat.Send(ctx, s.slots, struct{}{}) {
+		return nil, ctx.Err()
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	defer func() { <-s.slots }()
+	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
-	began := time.Now()
-	s.tasks.Go(func() {
-		defer cancel()
-		for left := partnerPatience; left > 0 && beat.Sleep(ctx, left) == nil; {
-			left = s.patience(began)
+	receipts, err := out.HandOver(ctx)
+	if fresh && errors.Is(err, admit.ErrBusy) {
+		select {
+		case <-out.Fetched:
+		case <-time.After(grace):
+		case <-ctx.Done():
 		}
-	})
-	return s.sender.HandOver(ctx, s.endpoint, s.cfg.Partners[owner], records)
+	}
+	return receipts, err
 }
 
-// patience returns how much longer to go on with a wait, if no parcel comes back.
+// patience returns how much longer to go on with a wait, if nothing is stored meanwhile. An owner stores a
+// wave's parcels all at once, so this bridge's own placing counts too, but not for more than a few long waves.
 func (s *shuffler) patience(began time.Time) time.Duration {
-	return partnerPatience - min(time.Since(began), time.Since(s.started)-time.Duration(s.answered.Load()))
+	now := time.Since(s.started)
+	unanswered := min(time.Since(began), now-time.Duration(s.answered.Load()))
+	return min(partnerPatience-min(unanswered, now-time.Duration(s.placed.Load())), 4*partnerPatience-unanswered)
 }
 
 // farewell tells the partners that this bridge will hand over no more.

@@ -180,7 +180,6 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomic.Int32) {
 	var (
 		log      = historydisk.Open(n.root, disktest.NewMem())
-		receiver = admit.NewReceiver(log, bundle.Verifier{}, func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errors.ErrUnsupported })
 		sender   = admit.NewSender(n.root.ChainID, log)
 		mux      wire.Mux
 		endpoint atomic.Pointer[transport.Endpoint]
@@ -188,26 +187,29 @@ func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomi
 	parcels = new(atomic.Int32)
 	mux.Handle(sender, admit.SenderTypes...)
 	mux.Handle(logsync.New(logsync.Config{Log: log}), logsync.Types...)
-	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+	noBlobs := func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errors.ErrUnsupported }
+	receiver := admit.NewReceiver(log, bundle.Verifier{}, noBlobs, func(ctx context.Context, _ netip.AddrPort, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt, err error) {
+		parcels.Add(1)
+		var lot admit.Lot
+		for _, v := range must(fetch()) {
+			lot.Records = append(lot.Records, v.Item().Pack(v.Stub(), item.Blob.Pack))
+		}
+		for _, i := range signers {
+			result, err := sender.Offer(ctx, endpoint.Load(), n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}, Form: admit.Tree})
+			if err != nil {
+				n.tb.Error(err)
+			}
+			receipts = append(receipts, result.Receipt)
+		}
+		return receipts, nil
+	})
+	n.tb.Cleanup(receiver.Close)
+	mux.Handle(transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
 		if !req.Proved {
 			return transport.Response{NeedProof: true}
 		}
-		resp := receiver.Serve(ctx, endpoint.Load(), req, func(items []item.Verified) (receipts []admit.Receipt, err error) {
-			parcels.Add(1)
-			var lot admit.Lot
-			for _, v := range items {
-				lot.Records = append(lot.Records, v.Item().Pack(v.Stub(), item.Blob.Pack))
-			}
-			for _, i := range signers {
-				result, err := sender.Offer(ctx, endpoint.Load(), n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}, Form: admit.Tree})
-				if err != nil {
-					n.tb.Error(err)
-				}
-				receipts = append(receipts, result.Receipt)
-			}
-			return receipts, nil
-		})
-		resp.Body = codec.AppendBytes(resp.Body, []byte("not a receipt"))
+		resp := receiver.Serve(endpoint.Load(), req)
+		resp.Body = codec.AppendBytes(slices.Clip(resp.Body), []byte("not a receipt"))
 		return resp
 	}), admit.TypeHandOver)
 	endpoint.Store(transport.New(must(n.sim.Listen(addr, netsim.Peer)), transport.Config{Handler: &mux}))

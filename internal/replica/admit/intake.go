@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -64,11 +65,11 @@ func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource
 }
 
 // begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
-func (p *puller) begin(ctx context.Context, e *transport.Endpoint, req transport.Request, o offer, put putter) (*intake, []entry, error) {
+func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.AddrPort, class transport.Class, o offer, put putter) (*intake, []entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, prefaceTimeout)
 	defer cancel()
-	sender, class := transport.Contact{Addr: req.From}, classOf(req)
-	e.Accept(req.From, o.invitation)
+	sender := transport.Contact{Addr: from}
+	e.Accept(from, o.invitation)
 	if p.log.Size() < o.size {
 		if err := logsync.Pull(ctx, e, sender, p.log); err != nil {
 			return nil, nil, blame(err)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -19,7 +20,7 @@ import (
 )
 
 // SenderTypes lists the requests that a [Sender] serves.
-var SenderTypes = []wire.Type{TypeManifest, TypeCollect}
+var SenderTypes = []wire.Type{TypeManifest, TypeCollect, TypeRecall}
 
 // ErrBadReceipt means that a peer's signature does not cover what it claims to hold.
 var ErrBadReceipt = errors.New("peer's receipt is not valid")
@@ -83,7 +84,11 @@ type openBatch struct {
 	preface  []byte         // the manifest, and the items that come with it
 	records  []*item.Record // of its entries
 	class    transport.Class
-	credit   atomic.Int64 // the bytes that may still be sent
+	// These are signalled by a recall, and once as many records as the batch has have been asked for.
+	recalled, fetched chan struct{}
+	enclosed          int
+	served            atomic.Int64
+	credit            atomic.Int64 // the bytes that may still be sent
 }
 
 // NewSender returns a sender that completes short stubs from log.
@@ -101,7 +106,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
 	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
-	b = &openBatch{class: batch.class()}
+	b = &openBatch{class: batch.class(), recalled: make(chan struct{}, 1), fetched: make(chan struct{}, 1)}
 	b.prepare = sync.OnceFunc(func() { s.prepare(b, batch) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -132,6 +137,7 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 			m.entries, b.records, total = append(m.entries, entry{key: rec.Key, source: uint8(source), long: size > pullBytes}), append(b.records, rec), total+size
 			if source == 0 && rec.Key.Kind == item.Locator && enclosed.Size()+size <= maxEnclosed {
 				enclosed.Add(rec, s.stub(rec))
+				b.enclosed++
 			}
 		}
 	}
@@ -208,12 +214,18 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	if b == nil {
 		return transport.Response{}
 	}
+	if kind == TypeRecall {
+		beat.Signal(b.recalled)
+		return transport.Response{Body: []byte{}}
+	}
 	if b.prepare(); b.credit.Load() <= 0 {
 		return transport.Response{}
 	}
 	resp := transport.Response{Body: b.preface, Class: b.class}
 	if kind == TypeCollect {
 		resp = s.collect(req, b, r.Take(r.Len()))
+	} else {
+		b.serve(b.enclosed)
 	}
 	b.credit.Add(-int64(len(resp.Body)))
 	return resp
@@ -237,8 +249,15 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 			break
 		}
 		w.Add(rec, s.stub(rec))
+		b.serve(1)
 	}
 	return reply(req, w, b.class)
+}
+
+func (b *openBatch) serve(records int) {
+	if b.served.Add(int64(records)) >= int64(len(b.records)) {
+		beat.Signal(b.fetched)
+	}
 }
 
 func (b *openBatch) blob(hash item.BlobHash) (item.PackedBlob, error) {

@@ -242,7 +242,7 @@ func (s *Server) full() bool {
 
 // take does all that an offer asks. Every error matches one of the refusals.
 func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answer, error) {
-	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), req, o, func(items []item.Verified, memory *slab.Bytes) error {
+	in, entries, err := s.puller.begin(ctx, s.endpoint.Load(), req.From, classOf(req), o, func(items []item.Verified, memory *slab.Bytes) error {
 		defer memory.Release()
 		return diskRefusal(s.cfg.Store.Put(items))
 	})

@@ -32,6 +32,8 @@ const (
 	TypeHandOver wire.Type = 0x2c
 	// TypeFarewell tells another bridge that no more will be handed over.
 	TypeFarewell wire.Type = 0x2d
+	// TypeRecall tells a sender that a handover has its answer.
+	TypeRecall wire.Type = 0x2e
 )
 
 // Limits on a batch.
@@ -72,9 +74,12 @@ var (
 // refusals lists the answers to an offer by their first byte. Zero is a receipt.
 var refusals = [...]error{1: ErrBusy, 2: ErrFull, 3: ErrUnreachable, 4: ErrRejected, 5: ErrFailing}
 
-// encodeRefusal returns the status for an error that matches one of the refusals, or for nil.
+// encodeRefusal returns the status for an error, or for nil. One that matches no refusal is taken for [ErrFailing].
 func encodeRefusal(err error) []byte {
-	return []byte{byte(slices.IndexFunc(refusals[:], func(refusal error) bool { return errors.Is(err, refusal) }))}
+	if i := slices.IndexFunc(refusals[:], func(refusal error) bool { return errors.Is(err, refusal) }); i >= 0 {
+		return []byte{byte(i)}
+	}
+	return encodeRefusal(ErrFailing)
 }
 
 func readRefusal(r *codec.Reader) error { return refusals[r.Int(len(refusals)-1)] }

@@ -17,7 +17,7 @@ const batchSize = 1 << 20
 // minDirect is the least that a batch must add to a file of bundles to be
 // written there directly. Under it, the fsync that this adds costs more
 // processor time than writing the bytes twice: see journal/write-once.md.
-const minDirect = batchSize / 2
+const minDirect = batchSize / 4
 
 // Put stores items. When it returns nil, each of them has a sound copy that
 // will survive power loss; a copy that was there already is read to make sure.
