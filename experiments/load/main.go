@@ -12,6 +12,7 @@
 // gets. Bridges that shuffle have 2 blocks for each of 1,000 partners, and 32 of
 // 64 blocks each make as many handovers. No one shape has both proportions, so
 // a build gets the second if it can shuffle, and otherwise the first.
+// With -peers 20 -bridges 8 there are too few handovers, but each peer has its full weight.
 package main
 
 import (
@@ -22,6 +23,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math/bits"
 	"net/http"
 	"os"
 	"os/exec"
@@ -103,9 +105,9 @@ func peerAddr(i int) string      { return address(0, i) }
 func bridgeAddr(i int) string    { return address(100, i) }
 
 func (r *run) start() error {
-	// Eight shard bits give each peer about as many shards as at full size.
+	// Each peer gets about as many shards as at full size.
 	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
-		"--root-out", "root.json", "--shard-bits", 8, "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
+		"--root-out", "root.json", "--shard-bits", bits.Len(uint(3**peers)), "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
 	out, err := node.StdoutPipe()
 	if err = errors.Join(err, r.serve(node)); err != nil {
 		return err
