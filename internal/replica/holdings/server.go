@@ -92,14 +92,17 @@ func (s *Server) list(slice Slice) transport.Response {
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	speed, _ := s.line.Load()
 	demand := s.planner.Demand(p, from)
-	if !s.uplink.Admit(time.Now(), speed, s.line.Queued(), demand) {
+	queued, clients := s.line.Queued()
+	if !s.uplink.Admit(time.Now(), speed, queued, demand) {
 		return transport.Response{}
 	}
 	resp := transport.Response{Body: s.items(p), Class: transport.Background}
 	switch {
 	case p.Mirror:
 		resp.Class = transport.Mirror
-	case demand.Copies <= 1:
+	// A scarce shard's pull meets a client as often as clients fill the line. So it gives
+	// way to the usual few, and goes ahead of a flood that would starve it.
+	case demand.Copies <= 1, demand.Copies < Plenty && clients:
 		resp.Class = transport.LastCopy
 	case demand.Copies < Plenty:
 		resp.Class = transport.Urgent

@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -97,5 +100,49 @@ func TestCopiesGoPastFullPeersToWhoeverHasRoom(t *testing.T) {
 		n.Kill(n.Nodes[1:item.Copies]...)
 		n.AwaitCopies(5, rescueTime)
 		n.AwaitCopies(item.Copies, 2*time.Minute)
+	})
+}
+
+// Greedy hosts fill the line of every peer that has a scarce block, the new holders' too.
+func TestScarceShardsAreRescuedOverLinesThatClientsFill(t *testing.T) {
+	const greedy = 8
+	o := peertest.Options{Seed: 6, Peers: 48, ShardBits: 7, Blocks: 64, BundleSize: 150_000, Locators: 16}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		time.Sleep(70 * time.Second) // so that the load is long past
+		n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: 4 * netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
+		key, before := item.BundleKey(7), n.Sweep()
+		survivor := before[key][0]
+		doomed := func(node *peertest.Node) bool { return node != survivor && node.Peer.Has(key) }
+		var scarce []item.Key
+		hot := map[*peertest.Node][]item.Key{}
+		for _, k := range n.Keys() {
+			if left := len(slices.DeleteFunc(before[k], doomed)); left > 0 && left < 5 {
+				if scarce = append(scarce, k); k.Kind == item.Bundle {
+					for _, node := range slices.DeleteFunc(n.Nearest(k), doomed)[:item.Copies] {
+						hot[node] = append(hot[node], k)
+					}
+				}
+			}
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer stop()
+		for host := range greedy {
+			e := transport.New(n.Socket(), transport.Config{})
+			defer e.Close()
+			for node, keys := range hot {
+				readers.Go(func() {
+					for i := host; ctx.Err() == nil; i++ {
+						q := wire.Read{Key: keys[i%len(keys)], Known: n.Chain.Size(), To: 1}
+						_, _ = e.Do(ctx, node.Contact, transport.Ask{Body: q.Encode(), Class: transport.Client, Expect: 10_000})
+						time.Sleep(100 * time.Millisecond)
+					}
+				})
+			}
+		}
+		time.Sleep(10 * time.Second)
+		n.KillHolders(key, survivor)
+		awaitHolders(t, n, scarce, 5, rescueTime)
 	})
 }
