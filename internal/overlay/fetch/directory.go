@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -107,7 +108,7 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	guides := d.f.experience.guides()
 	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1; i++ {
 		if stale(d.copied[i]) && d.claim(i) {
-			d.copy(i, 0, byPlace(guides, copySources))
+			d.copy(i, 0, byPlace(guides, routing.ClientSources))
 			if started++; !d.copied[i].IsZero() {
 				break
 			}
@@ -140,7 +141,7 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
 			known := slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
 			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
-			d.copy(i, delay, append(byPlace(known, copySources), entries...))
+			d.copy(i, delay, append(byPlace(known, routing.ClientSources), entries...))
 		}
 	}
 }
@@ -157,21 +158,47 @@ func (d *directory) claim(i int) bool {
 // copy renews a slice in the background, after a delay. The caller holds d.mu.
 func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact) {
 	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
-	renewal := !d.copied[i].IsZero()
+	copier := routing.Copier{Table: d.f.table, Caller: guideTimer{d.f}, Standard: routing.ForRenewal}
+	if d.copied[i].IsZero() {
+		copier.Standard = routing.ForClient
+	}
+	copier.Sources = func(round int) []transport.Contact {
+		if round > 0 { // the first sources may all be one liar's word, and other slices have come by now
+			sources = slices.Concat(d.soundPeers(2), sources)
+		}
+		return slices.DeleteFunc(slices.Clone(sources), d.f.Banned)
+	}
 	d.tasks.Go(func() {
 		if beat.Sleep(d.ctx, delay) != nil {
 			return
 		}
-		entries, verdict := d.f.confirmedSlice(d.ctx, slice, renewal, sources)
-		if verdict == noCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
+		entries, proof := copier.Copy(d.ctx, slice)
+		if proof == routing.NoCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 			return
 		}
 		d.f.table.ReplaceEntries(slice, entries)
 		d.f.experience.rehinted()
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.copied[i] = time.Now(); verdict == disputed {
+		if d.copied[i] = time.Now(); proof == routing.Disputed {
 			d.copied[i] = d.copied[i].Add(-staleAfter)
 		}
 	})
+}
+
+// soundPeers draws up to n peers from the table whose hints say that they serve.
+func (d *directory) soundPeers(n int) []transport.Contact {
+	peers := slices.DeleteFunc(d.f.table.Sample(4*n), func(c transport.Contact) bool { return !d.f.table.Hint(c).Sound() })
+	return peers[:min(len(peers), n)]
+}
+
+// A guideTimer makes calls, and notes the round trip to each peer that answers.
+type guideTimer struct{ f *Fetcher }
+
+func (g guideTimer) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	reply, err := g.f.Do(ctx, to, ask)
+	if err == nil {
+		g.f.timeCall(reply.From, hint.Place{}, true)
+	}
+	return reply, err
 }

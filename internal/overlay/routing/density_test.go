@@ -1,7 +1,6 @@
 package routing_test
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -86,25 +85,6 @@ func TestAroundIsNearestWithoutACrowd(t *testing.T) {
 	for range 500 {
 		if point, n := rng.Uint64(), rng.IntN(100); !slices.Equal(table.EntriesAround(point, n), table.Walk(point, n)) {
 			t.Fatalf("the %d round %x differ", n, point)
-		}
-	}
-}
-
-// tellers answer a request for a slice with a list of their own.
-type tellers map[transport.Contact][]transport.Contact
-
-func (lists tellers) Do(_ context.Context, to transport.Contact, _ transport.Ask) (transport.Reply, error) {
-	return transport.Reply{From: to, Body: wire.AppendContacts(nil, lists[to])}, nil
-}
-
-func TestACrowdThatNamesOnlyItselfIsNotBelieved(t *testing.T) {
-	rng := rand.New(rand.NewPCG(6, 6))
-	honest, ground := scatter(rng, 30, 0, 1<<60, 0), scatter(rng, 300, 1<<58, 1<<50, 100)
-	lists := tellers{ground[0]: ground, honest[0]: slices.Concat(honest, ground)}
-	got, _ := tableOf(honest, ground).CopyEntries(t.Context(), lists, wire.SliceOf(0, 4), []transport.Contact{ground[0], honest[0]})
-	for _, h := range honest {
-		if !slices.Contains(routing.Contacts(got), h) {
-			t.Fatalf("the copy lacks %v", h)
 		}
 	}
 }

@@ -141,26 +141,34 @@ func (n *news) add(more news) {
 
 // copySlice refreshes one slice.
 func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) news {
-	// The last source has answered a ping, in case all that the table has there is false.
-	sources := m.table.Sources(s)
-	if witness, ok := m.anyLive(transport.Contact{}); ok && !slices.Contains(sources, witness) {
-		sources = append(sources[:min(len(sources), maxSources-1)], witness)
+	// The third source has answered a ping, in case all that the table has there is false.
+	sources := m.table.sources(s, 2)
+	if live, ok := m.anyLive(transport.Contact{}); ok {
+		sources = append(sources, live)
 	}
 	var disputed []transport.Contact
-	contacts, ok := m.table.copyVetted(ctx, c, s, sources, func(answer []hint.Entry) bool {
-		disputed = append(disputed, m.disputed(answer)...)
-		return m.vet(ctx, c, home, s, answer)
-	})
-	if !ok {
+	contacts, proof := Copier{
+		Table: m.table, Caller: c, Standard: forMember,
+		Sources: func(round int) []transport.Contact {
+			if round < 2 {
+				return sources
+			}
+			return slices.Concat(sources, m.table.sources(s, 2))
+		},
+		Vet: func(copied []hint.Entry) bool {
+			disputed = append(disputed, m.disputed(copied)...)
+			return m.vet(ctx, c, home, s, copied)
+		},
+	}.Copy(ctx, s)
+	if proof == NoCopy {
 		return news{}
 	}
 	believed := m.table.EntriesIn(s)
 	m.learn(home, s, append(contacts, m.overlooked(ctx, c, home, contacts, believed)...), m.table.ReplaceEntries)
 	m.inquire(ctx, c, slices.DeleteFunc(disputed, func(c transport.Contact) bool { return !home.Contains(c.ID) }))
 	now := m.table.EntriesIn(s)
-	known := shared(now, believed)
-	same, _ := compareHints(now, believed)
-	return news{len(now) - known, known - same, same}
+	known := overlapOf(now, believed)
+	return news{fresh: len(now) - known.contacts, changed: known.contacts - known.agree, same: known.agree}
 }
 
 func (m *Member) anyLive(but transport.Contact) (transport.Contact, bool) {

@@ -97,12 +97,12 @@ func AskKey(ctx context.Context, c Caller, to transport.Contact, id transport.ID
 
 // AskNearest asks a peer for n peers round a point, as [Table.EntriesAround] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
-	from, entries, err := AskNearestEntries(ctx, c, to, point, n)
+	from, entries, err := askNearestEntries(ctx, c, to, point, n)
 	return from, Contacts(entries), err
 }
 
-// AskNearestEntries is [AskNearest] with hints.
-func AskNearestEntries(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []hint.Entry, error) {
+// askNearestEntries is [AskNearest] with hints.
+func askNearestEntries(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []hint.Entry, error) {
 	n = min(n, wire.MaxNearest)
 	from, entries, err := askEntries(ctx, c, to, transport.Ask{
 		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + entrySize*n, Limit: 4 + (26+hint.Size)*n,
@@ -111,14 +111,8 @@ func AskNearestEntries(ctx context.Context, c Caller, to transport.Contact, poin
 	return from, entries[:min(n, len(entries))], err
 }
 
-// AskSlice asks a peer for all the peers in a slice, itself included.
-func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]transport.Contact, error) {
-	entries, err := AskSliceEntries(ctx, c, to, s)
-	return Contacts(entries), err
-}
-
-// AskSliceEntries is [AskSlice] with hints.
-func AskSliceEntries(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]hint.Entry, error) {
+// AskSlice asks a peer for all the peers in a slice, itself included. It names each once.
+func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice) ([]hint.Entry, error) {
 	from, entries, err := askEntries(ctx, c, to, transport.Ask{Body: s.Encode(), Expect: 1000, Limit: maxContactsReply})
 	if err != nil {
 		return nil, err
@@ -127,7 +121,9 @@ func AskSliceEntries(ctx context.Context, c Caller, to transport.Contact, s wire
 	if !slices.ContainsFunc(entries, func(e hint.Entry) bool { return e.ID == from.ID }) {
 		entries = append(entries, hint.Entry{Contact: from})
 	}
-	return slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) }), nil
+	entries = slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) })
+	sortEntries(entries, 0)
+	return slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }), nil
 }
 
 // Resolve turns a root file's bootstrap entries into contacts of unknown

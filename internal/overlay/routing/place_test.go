@@ -1,10 +1,8 @@
 package routing_test
 
 import (
-	"context"
 	"flag"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,9 +11,6 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/hint"
-	"github.com/larchain/tracewell/internal/overlay/routing"
-	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 var placed = flag.Int("placed", 80, "peers in the tests of places")
@@ -130,37 +125,4 @@ func TestStandingSpreads(t *testing.T) {
 			t.Fail()
 		}
 	})
-}
-
-// describers answer requests for slices and for the nearest with lists of their own.
-type describers map[transport.Contact][]hint.Entry
-
-func (lists describers) Do(_ context.Context, to transport.Contact, _ transport.Ask) (transport.Reply, error) {
-	return transport.Reply{From: to, Body: wire.AppendEntries(nil, lists[to])}, nil
-}
-
-func TestACopyWithFalseHintsIsOutvoted(t *testing.T) {
-	t.Parallel()
-	contacts := scatter(rand.New(rand.NewPCG(1, 1)), 100, 0, math.MaxUint64, 0)
-	describe := func(x byte) []hint.Entry {
-		entries := routing.Entries(contacts)
-		for i := range entries {
-			entries[i].Hint = hint.From([hint.Size]byte{x, 0, 0, 9, 0})
-		}
-		return entries
-	}
-	truth, lies, old := describe(0), describe(40), describe(80)
-	for name, believed := range map[string][]hint.Entry{"nothing": nil, "the truth": truth, "an older frame": old} {
-		for liar := range 3 {
-			lists := describers{contacts[0]: truth, contacts[1]: truth, contacts[2]: truth}
-			lists[contacts[liar]] = lies
-			table := tableOf()
-			table.MergeEntries(wire.Slice{}, believed)
-			entries, _ := table.CopyEntries(t.Context(), lists, wire.Slice{}, contacts[:3])
-			table.ReplaceEntries(wire.Slice{}, entries)
-			if i := slices.IndexFunc(truth, func(e hint.Entry) bool { return table.Hint(e.Contact) != e.Hint }); i >= 0 {
-				t.Errorf("believing %s, with source %d lying, a hint is %v", name, liar, table.Hint(contacts[i]))
-			}
-		}
-	}
 }

@@ -67,8 +67,8 @@ func TestAForwarderEntersNoTable(t *testing.T) {
 			t.Errorf("tables have %.1f%% of the true addresses", 100*share)
 		}
 		// Nor does a peer's own list of a slice, if it is asked for through the forwarder.
-		contacts, err := routing.AskSlice(t.Context(), thief, stolen[0], wire.Slice{})
-		if err != nil || slices.Contains(contacts, stolen[0]) || !slices.Contains(contacts, nodes[0].Contact) {
+		entries, err := routing.AskSlice(t.Context(), thief, stolen[0], wire.Slice{})
+		if contacts := routing.Contacts(entries); err != nil || slices.Contains(contacts, stolen[0]) || !slices.Contains(contacts, nodes[0].Contact) {
 			t.Errorf("the slice is %v (%v)", contacts, err)
 		}
 	})

@@ -52,7 +52,7 @@ func (m *Member) hearWitnesses(ctx context.Context, c Caller, accused transport.
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	votes := map[bool]int{}
 	for _, witness := range near[:min(len(near), witnesses)] {
-		_, said, _ := AskNearestEntries(ctx, c, witness.Contact, uint64(accused.ID), 1)
+		_, said, _ := askNearestEntries(ctx, c, witness.Contact, uint64(accused.ID), 1)
 		if len(said) == 0 || said[0].Contact != accused {
 			continue
 		}

@@ -36,7 +36,7 @@ func (t *Taker) orient(ctx context.Context) bool {
 		}
 	})
 	if more.Load() {
-		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap)
+		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap, nil)
 	}
 	return answered.Load()
 }

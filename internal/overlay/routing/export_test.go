@@ -1,0 +1,4 @@
+package routing
+
+// The standards that only this package uses.
+var ForMember, ForSurvey = forMember, forSurvey

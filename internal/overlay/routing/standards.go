@@ -1,0 +1,206 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+// A Standard says how much proof a copy of a slice needs. Each kind of node has
+// its own, since a false entry costs each something else.
+type Standard struct {
+	// judge does no I/O, and changes nothing but the order of lists.
+	judge func(*evidence) ruling
+	// timeout bounds the wait for one copy.
+	timeout time.Duration
+}
+
+// A ruling is the best guess at a slice, and either that it is enough or what to ask for next.
+type ruling struct {
+	entries []hint.Entry
+	enough  bool
+	next    demand
+}
+
+var (
+	// ForClient wants a copy that a sample from a second peer bears out.
+	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, listTimeout}
+	// ForRenewal is [ForClient], where the table has an earlier copy that can stand in for the sample.
+	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, listTimeout}
+
+	forMember = Standard{judgeForMember, listTimeout}
+	// A survey waits longer, since it has two copies of every slice on its line at once.
+	forSurvey = Standard{judgeForSurvey, 3 * listTimeout}
+)
+
+const (
+	// ClientSources is how many peers a client asks, in pairs. With a fifth of them lying, one slice in 5,000 finds no two honest.
+	ClientSources = 6
+	// memberCopies are enough for two to outvote a liar's hints.
+	memberCopies = 3
+	// A survey asks up to surveyCopies peers. It stops at surveyCredible, since more would only let shared errors through.
+	surveyCopies, surveyCredible = 12, 4
+	// loners is how many of a slice's peers that stand apart from any crowd a copy is checked against.
+	loners = 8
+)
+
+// judgeForClient is the quickest. A client asks few peers for an item, so it cannot afford a slice
+// of invented ones, but it can afford a few. If no two opinions agree it takes all the copies
+// together: leaving a peer out does more harm than naming one that is not there.
+func judgeForClient(e *evidence, renewal bool) ruling {
+	opinions := slices.Clone(e.samples)
+	if renewal {
+		opinions = append(opinions, whole(e.believed))
+	}
+	for i, copied := range e.copies {
+		if slices.ContainsFunc(opinions, func(o opinion) bool { return e.bearsOut(o, copied) }) {
+			return ruling{entries: copied, enough: true}
+		}
+		if i == 0 {
+			opinions = append(opinions, whole(copied))
+		}
+	}
+	r := ruling{entries: slices.Concat(e.copies...)}
+	if renewal && e.rounds == 0 {
+		r.next = demand{copies: 1}
+	} else if e.rounds < ClientSources/2 {
+		r.next = demand{copies: 1, samples: 1}
+	}
+	return r
+}
+
+// bearsOut reports whether a copy agrees with an opinion, as far as that goes. Two honest tables
+// differ by the peers that came, went or moved of late, so a quarter of all may.
+func (e *evidence) bearsOut(o opinion, copied []hint.Entry) bool {
+	beyond := func(c hint.Entry) bool { return !e.slice.Contains(c.ID) || uint64(c.ID)^o.point > o.radius }
+	a, b := slices.DeleteFunc(slices.Clone(copied), beyond), slices.DeleteFunc(slices.Clone(o.entries), beyond)
+	both := overlapOf(a, b)
+	all, agreed := len(a)+len(b)-both.contacts, both.contacts-both.moved
+	return all-agreed <= max(all/4, min(agreed, 1))
+}
+
+// judgeForMember is the cheapest, since members copy all the time. It wants a copy that has most of
+// what the table has; [Member.vet] tries what it adds. Others copy a member's hints, so a changed
+// hint needs a second source, and where copies differ the majority counts.
+func judgeForMember(e *evidence) (r ruling) {
+	keeps := func(copied, believed []hint.Entry) bool {
+		return 4*overlapOf(copied, believed).contacts >= 3*len(believed)
+	}
+	// A crowd that names only itself would keep most of what the table has.
+	first := slices.IndexFunc(e.copies, func(copied []hint.Entry) bool {
+		return len(copied) > 0 && keeps(copied, e.believed) && keeps(copied, loneliest(e.believed, loners))
+	})
+	if e.asked.copies < memberCopies {
+		r.next = demand{copies: 1}
+	}
+	if first < 0 {
+		r.entries = e.outvote(slices.Concat(e.copies...))
+		return r
+	}
+	r.entries = e.outvote(slices.Clone(e.copies[first]))
+	last, earlier := e.copies[len(e.copies)-1], e.copies[:len(e.copies)-1]
+	// Honest hints differ too, while places move: an eighth may.
+	agrees := func(other []hint.Entry) bool {
+		both := overlapOf(last, other)
+		return 7*both.differ <= both.agree
+	}
+	switch known := overlapOf(last, e.believed); {
+	case !slices.ContainsFunc(last, func(c hint.Entry) bool { return c.Place.Known() }):
+		r.enough = true
+	case len(earlier) > 0:
+		r.enough = slices.ContainsFunc(earlier, agrees)
+	case 2*(known.agree+known.differ) >= len(last):
+		r.enough = known.differ == 0
+	case e.asked.samples == 0: // the table knows too few hints to tell
+		r.next = demand{samples: 1}
+	default:
+		r.enough = len(e.samples) == 0 || agrees(e.samples[0].entries)
+	}
+	return r
+}
+
+// outvote gives each entry the hint that agrees with most others in the copies
+// and the table. In a tie, the earliest copy has it.
+func (e *evidence) outvote(entries []hint.Entry) []hint.Entry {
+	if len(e.copies) < 2 {
+		return entries
+	}
+	said := map[transport.Contact][]hint.Hint{}
+	for _, c := range slices.Concat(slices.Concat(e.copies...), e.believed) {
+		if c.Hint != (hint.Hint{}) {
+			said[c.Contact] = append(said[c.Contact], c.Hint)
+		}
+	}
+	for i, c := range entries {
+		most := 0
+		for _, h := range said[c.Contact] {
+			if votes := count(said[c.Contact], h.Agrees); votes > most {
+				entries[i].Hint, most = h, votes
+			}
+		}
+	}
+	return entries
+}
+
+// judgeForSurvey is the most exact: it takes the contacts that two peers have named, and no hints.
+// A bridge gives a peer that it misses nothing, and waits in vain for one that is invented.
+func judgeForSurvey(e *evidence) (r ruling) {
+	named, longest := map[transport.Contact]int{}, 0
+	for _, copied := range e.copies {
+		longest = max(longest, len(copied))
+		for _, c := range copied {
+			if named[c.Contact]++; named[c.Contact] == min(2, len(e.copies)) {
+				r.entries = append(r.entries, hint.Entry{Contact: c.Contact})
+			}
+		}
+	}
+	credible := count(e.copies, func(copied []hint.Entry) bool {
+		return 2*count(copied, func(c hint.Entry) bool { return named[c.Contact] > 1 }) > len(copied)
+	})
+	r.enough = credible >= surveyCredible || len(e.copies) > 1 && 100*len(r.entries) >= 99*longest
+	r.next.copies = min(2, surveyCopies-e.asked.copies)
+	return r
+}
+
+// An overlap counts the contacts that are in both of two lists.
+type overlap struct {
+	contacts int
+	// agree have hints that agree, and differ have two hints that do not. Of those, moved have a place in both.
+	agree, differ, moved int
+}
+
+// overlapOf compares two lists, which it sorts.
+func overlapOf(a, b []hint.Entry) (o overlap) {
+	sortEntries(a, 0)
+	sortEntries(b, 0)
+	for len(a) > 0 && len(b) > 0 {
+		switch order := compare(a[0].Contact, b[0].Contact, 0); {
+		case order < 0:
+			a = a[1:]
+		case order > 0:
+			b = b[1:]
+		default:
+			x, y := a[0].Hint, b[0].Hint
+			a, b, o.contacts = a[1:], b[1:], o.contacts+1
+			if x.Agrees(y) {
+				o.agree++
+			} else if x != (hint.Hint{}) && y != (hint.Hint{}) {
+				if o.differ++; x.Place.Known() && y.Place.Known() {
+					o.moved++
+				}
+			}
+		}
+	}
+	return o
+}
+
+func count[T any](list []T, is func(T) bool) (n int) {
+	for _, v := range list {
+		if is(v) {
+			n++
+		}
+	}
+	return n
+}
