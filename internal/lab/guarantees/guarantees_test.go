@@ -1,4 +1,4 @@
-// Package guarantees_test checks that each promise in docs/guarantees.md has tests, and that they exist.
+// Package guarantees_test holds the docs to the code: each promise in docs/guarantees.md has tests that exist, and links lead somewhere.
 package guarantees_test
 
 import (
@@ -30,7 +30,7 @@ func TestEveryGuaranteeHasItsTests(t *testing.T) {
 		}
 	}
 
-	for _, table := range strings.Split(read(t, "../../../docs/guarantees.md"), "| promise | what it means |\n| --- | --- |\n")[1:] {
+	for _, table := range strings.Split(read(t, repository+"/docs/guarantees.md"), "| promise | what it means |\n| --- | --- |\n")[1:] {
 		table, _, _ = strings.Cut(table, "\n\n")
 		for _, row := range promiseRow.FindAllStringSubmatch(table, -1) {
 			if listed[row[1]] == 0 {
@@ -47,12 +47,12 @@ func TestEveryGuaranteeHasItsTests(t *testing.T) {
 // testSource returns the text of all the tests in a folder of the repository.
 func testSource(t *testing.T, folder string) string {
 	t.Helper()
-	files, err := filepath.Glob(filepath.Join("../../..", folder, "*_test.go"))
+	tests, err := filepath.Glob(filepath.Join(repository, folder, "*_test.go"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	var source strings.Builder
-	for _, file := range files {
+	for _, file := range tests {
 		source.WriteString(read(t, file))
 	}
 	return source.String()

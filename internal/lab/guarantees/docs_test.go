@@ -1,0 +1,79 @@
+package guarantees_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const repository = "../../.."
+
+var (
+	link    = regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]+))?\)`)
+	heading = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	// notInAnchor matches what GitHub leaves out of a heading's anchor.
+	notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
+	// function matches a name such as `store.Store.Put`, and captures its package, its type if any, and the rest.
+	function = regexp.MustCompile("`([a-z]+)\\.(?:(\\w+)\\.)?(\\w+)`")
+)
+
+// files returns the paths of the repository's files that end in a suffix.
+func files(t *testing.T, suffix string) (paths []string) {
+	t.Helper()
+	err := filepath.WalkDir(repository, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.Name() == "node_modules" || entry.Name() == ".git" && entry.IsDir()) {
+			return fs.SkipDir
+		}
+		if strings.HasSuffix(path, suffix) {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return paths
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	for _, page := range files(t, ".md") {
+		for _, m := range link.FindAllStringSubmatch(read(t, page), -1) {
+			target := page
+			if m[1] != "" {
+				target = filepath.Join(filepath.Dir(page), m[1])
+			}
+			if _, err := os.Stat(target); err != nil {
+				t.Errorf("%s: %v", page, err)
+			} else if m[2] != "" && !slices.Contains(anchors(read(t, target)), m[2]) {
+				t.Errorf("%s: %s has no heading for #%s", page, target, m[2])
+			}
+		}
+	}
+}
+
+func anchors(page string) (all []string) {
+	for _, m := range heading.FindAllStringSubmatch(page, -1) {
+		all = append(all, strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(m[1]), ""), " ", "-"))
+	}
+	return all
+}
+
+func TestTheArchitectureNamesCodeThatExists(t *testing.T) {
+	sources := map[string]string{} // by the name of the package
+	for _, path := range files(t, ".go") {
+		sources[filepath.Base(filepath.Dir(path))] += read(t, path)
+	}
+	for _, m := range function.FindAllStringSubmatch(read(t, repository+"/docs/architecture.md"), -1) {
+		declaration := `\n(func|type) ` + m[3] + `\b`
+		if m[2] != "" {
+			declaration = `\nfunc \(\w+ \*?` + m[2] + `\) ` + m[3] + `\(`
+		}
+		if !regexp.MustCompile(declaration).MatchString(sources[m[1]]) {
+			t.Errorf("there is no %s", m[0])
+		}
+	}
+}
