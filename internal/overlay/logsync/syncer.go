@@ -22,17 +22,17 @@ const (
 	// fanOut is the number of peers that are told of each checkpoint. Four
 	// reach 98% of a network, and the rest hear from a neighbour's status.
 	fanOut = 4
-	// announceGap is the least time between two rounds of announcements.
+	// announceGap is the least time between two rounds of announcements, so that a burst of checkpoints makes one.
 	announceGap = 250 * time.Millisecond
 
-	// A pull that is slower than hedgeAfter gets a rival, up to maxPulls.
+	// A pull that is slower than hedgeAfter, which is two of the longest round trips, gets a rival, up to maxPulls.
 	hedgeAfter = 700 * time.Millisecond
 	maxPulls   = 4
-	maxHints   = 16
-	// shunFor is how long the hints of a node are ignored after one came to nothing.
+	maxLeads   = 16
+	// shunFor is how long the leads of a node are ignored after one came to nothing.
 	shunFor = 10 * time.Second
 
-	// With no hint to go by, a log that lacks something asks a random peer
+	// With no lead to go by, a log that lacks something asks a random peer
 	// every eagerPoll at first, and any log every idlePoll.
 	eagerPoll = 500 * time.Millisecond
 	idlePoll  = 30 * time.Second
@@ -58,12 +58,12 @@ type Syncer struct {
 	unsaved bool
 
 	mu      sync.Mutex
-	hints   []hint
+	leads   []lead
 	shunned *recent.Map[netip.AddrPort, time.Time] // until
 }
 
-// A hint is a node's claim to have a log of some size.
-type hint struct {
+// A lead is a node's claim to have a log of some size.
+type lead struct {
 	from transport.Contact
 	size uint64
 }
@@ -84,27 +84,27 @@ func (s *Syncer) Hint(from transport.Contact, size uint64) {
 	if until, _ := s.shunned.Get(from.Addr); time.Now().Before(until) {
 		return
 	}
-	// One hint an address, and the oldest makes way, so no few nodes can crowd out the rest.
-	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.from.Addr.Addr() == from.Addr.Addr() })
-	s.hints = append(s.hints[max(len(s.hints)+1-maxHints, 0):], hint{from, size})
+	// One lead an address, and the oldest makes way, so no few nodes can crowd out the rest.
+	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.from.Addr.Addr() == from.Addr.Addr() })
+	s.leads = append(s.leads[max(len(s.leads)+1-maxLeads, 0):], lead{from, size})
 	beat.Signal(s.wake)
 }
 
-// nextHint takes a hint that is still news, at random.
-func (s *Syncer) nextHint() (hint, bool) {
+// nextLead takes a lead that is still news, at random.
+func (s *Syncer) nextLead() (lead, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.hints = slices.DeleteFunc(s.hints, func(h hint) bool { return h.size <= s.cfg.Log.Size() })
-	if len(s.hints) == 0 {
-		return hint{}, false
+	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.size <= s.cfg.Log.Size() })
+	if len(s.leads) == 0 {
+		return lead{}, false
 	}
-	i := rand.IntN(len(s.hints))
-	h := s.hints[i]
-	s.hints = slices.Delete(s.hints, i, i+1)
-	return h, true
+	i := rand.IntN(len(s.leads))
+	l := s.leads[i]
+	s.leads = slices.Delete(s.leads, i, i+1)
+	return l, true
 }
 
-// Run follows hints, polls, announces and saves the log until ctx ends, and
+// Run follows leads, polls, announces and saves the log until ctx ends, and
 // then saves it once more.
 func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 	var tasks sync.WaitGroup
@@ -115,7 +115,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 	}
 
 	slots := make(chan struct{}, maxPulls)
-	start := func(h hint) {
+	start := func(l lead) {
 		done := make(chan struct{})
 		select {
 		case slots <- struct{}{}:
@@ -123,7 +123,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 			return
 		}
 		tasks.Go(func() {
-			s.pull(ctx, c, h)
+			s.pull(ctx, c, l)
 			<-slots
 			close(done)
 		})
@@ -138,15 +138,15 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 		select {
 		case <-ctx.Done():
 		case <-s.wake:
-			if h, ok := s.nextHint(); ok {
-				start(h)
+			if l, ok := s.nextLead(); ok {
+				start(l)
 				beat.Signal(s.wake)
 			}
 		case <-poll.C:
 			s.save()
 			peer, ok := s.randomPeer()
 			if ok {
-				start(hint{from: peer})
+				start(lead{from: peer})
 			}
 			if s.cfg.Log.Size() > 0 && len(s.cfg.Log.Missing()) == 0 && ok {
 				pause = eagerPoll
@@ -168,15 +168,15 @@ func (s *Syncer) save() {
 	s.unsaved = err != nil
 }
 
-func (s *Syncer) pull(ctx context.Context, c routing.Caller, h hint) {
+func (s *Syncer) pull(ctx context.Context, c routing.Caller, l lead) {
 	log := s.cfg.Log
-	err := Pull(ctx, c, h.from, log)
+	err := Pull(ctx, c, l.from, log)
 	if errors.Is(err, history.ErrConflict) {
-		s.cfg.Logger.Error("refused a checkpoint", "from", h.from.Addr, "err", err)
+		s.cfg.Logger.Error("refused a checkpoint", "from", l.from.Addr, "err", err)
 	}
-	if log.Size() < h.size {
+	if log.Size() < l.size {
 		s.mu.Lock()
-		s.shunned.Put(h.from.Addr, time.Now().Add(shunFor))
+		s.shunned.Put(l.from.Addr, time.Now().Add(shunFor))
 		s.mu.Unlock()
 	}
 }

@@ -1,7 +1,7 @@
 // Package logsync keeps every peer's and bridge's copy of history current.
 //
 // A node whose log has grown tells a few others its size, and those that are
-// behind pull from it and tell a few more. Sizes are only hints: a log takes
+// behind pull from it and tell a few more. Sizes are not trusted: a log takes
 // nothing that the attesters have not signed. docs/protocol/history.md
 // specifies the requests.
 package logsync

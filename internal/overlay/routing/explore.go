@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// A member that keeps finding new peers runs its rounds faster, down to this.
-	firstRound = 250 * time.Millisecond
 	// districtSize is the least number of peers in a member's district, the slice
 	// round it that it keeps freshest. It holds the peers with which it may share a mirror.
 	districtSize = hint.Depth
@@ -24,44 +22,38 @@ const (
 	lookupEvery = 2 * time.Minute
 	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.
 	bootstrapOdds = 4
-	largeTable    = 1024
 )
 
-// explore finds the peers that this one does not know of. While the table
-// changes much, as at the start or after a partition, it copies all of it in
-// quick rounds. Otherwise it takes a few slices in each round.
+// explore finds the peers that this one does not know of, in rounds that a [cadence] paces, until ctx ends.
 func (m *Member) explore(ctx context.Context, c Caller) {
-	lookedUp := time.Now()
-	turn, wait := rand.Uint64(), firstRound
-	for unsettled, stale := m.table.Len() < largeTable, false; ; {
+	pace := cadence{whole: m.table.Len() < largeTable, wait: firstRound}
+	for turn, lookedUp := rand.Uint64(), time.Now(); ; {
 		before := m.table.Len()
-		if unsettled || time.Since(lookedUp) > lookupEvery {
+		if pace.whole || time.Since(lookedUp) > lookupEvery {
 			m.lookUpSelf(ctx, c)
 			lookedUp = time.Now()
 		}
-		grew, brought, ripe := false, news{}, true
-		if unsettled {
+		if pace.whole {
 			m.size.Store(0)
-			brought, ripe = m.copyAll(ctx, c)
-			stale = brought.changed > before/8 || before >= largeTable && brought.changed > before/32
+			brought, postponed := m.copyAll(ctx, c)
+			pace.copied(before, brought, postponed)
 		} else {
 			turn++
 			m.size.Store(int64(m.table.Size()))
-			next := m.copyNext(ctx, c, turn)
-			grew, stale = next.fresh > 0, stale || next.changed > 0
+			pace.copied(before, m.copyNext(ctx, c, turn), false)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.recopy:
-			stale = true
-			if wait = 2 * firstRound; beat.Sleep(ctx, beat.Align(2*time.Second)) != nil { // for the others to move too
+			pace.staleHints, pace.wait = true, 2*firstRound
+			if beat.Sleep(ctx, beat.Align(2*passGap)) != nil { // for the others to move too
 				return
 			}
-		case <-time.After(beat.Align(wait/2 + rand.N(wait))):
+		case <-time.After(beat.Align(pace.wait/2 + rand.N(pace.wait))):
 		}
 		// An unreachable peer has little use for its table, and must leave its router time to forget.
-		for m.Reach() == Unreachable && wait == round && time.Since(lookedUp) < 3*RouterMemory {
+		for m.Reach() == Unreachable && pace.wait == round && time.Since(lookedUp) < 3*RouterMemory {
 			if beat.Sleep(ctx, beat.Align(time.Second)) != nil {
 				return
 			}
@@ -70,19 +62,11 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		joined := m.joined
 		m.joined = 0
 		m.mu.Unlock()
-		busy := grew || brought.fresh > before/8 || joined > homeSize/4 || m.table.Len() > before+before/8 || stale && m.mayRehint(before)
-		if busy && !unsettled {
-			wait = 4 * firstRound
-		}
-		if wait = min(2*wait, round); !ripe {
-			wait = min(wait, round/4)
-		}
-		// A large table is dear to copy, so that stops once a copy brings next to nothing new.
-		filling := before < largeTable || !ripe || brought.fresh > before/256
-		unsettled = busy || unsettled && filling && (wait < round || before >= largeTable) || m.table.Len() == 0
+		pace.next(m.table.Len(), joined, m.spendOnHints)
 	}
 }
 
+// lookUpSelf meets the peers round this one.
 func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 	bootstrap := m.cfg.Bootstrap
 	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
@@ -100,43 +84,34 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 	m.learn(home, wire.Slice{}, Entries(heard), m.table.MergeEntries)
 }
 
-// learn takes in hearsay about a slice. What lies in the home slice counts only
-// once it has answered a ping, and so does a peer that has been dropped.
+// learn takes in hearsay about a slice, and has apply put what it believes of that into the table.
+// A peer in the home slice, or one that has been dropped, is believed only once it has answered a ping.
 func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
-	var near []hint.Entry
+	var unheard []hint.Entry
 	m.mu.Lock()
 	m.weigh(home, contacts)
-	far := make([]hint.Entry, 0, len(contacts))
+	believed := make([]hint.Entry, 0, len(contacts))
 	for c, p := range m.peers {
 		if p.state == live && s.Contains(c.ID) {
-			far = append(far, hint.Entry{Contact: c})
+			believed = append(believed, hint.Entry{Contact: c})
 		}
 	}
 	for _, c := range contacts {
 		known := m.alive(c.Contact) != nil
 		if !known && home.Contains(c.ID) {
-			near = append(near, c)
+			unheard = append(unheard, c)
 			known = m.table.Has(c.Contact)
 		}
 		if known || !home.Contains(c.ID) && !m.tombstoned(c.Contact) {
-			far = append(far, c)
+			believed = append(believed, c)
 		}
 	}
 	// Only its own pings take a peer out of the home slice.
-	far = append(far, Entries(m.table.In(home))...)
-	sortEntries(near, uint64(m.table.self))
-	m.heardOf(Contacts(near[:min(len(near), 4*homeSize)]))
-	apply(s, far)
+	believed = append(believed, Entries(m.table.In(home))...)
+	sortEntries(unheard, uint64(m.table.self))
+	m.heardOf(Contacts(unheard[:min(len(unheard), 4*homeSize)]))
+	apply(s, believed)
 	m.mu.Unlock()
-}
-
-// news counts what a copy has brought: unknown peers, and known ones whose hints have
-// changed or have not. The table's length would not tell, since true contacts may
-// take the place of a liar's false ones.
-type news struct{ fresh, changed, same int }
-
-func (n *news) add(more news) {
-	n.fresh, n.changed, n.same = n.fresh+more.fresh, n.changed+more.changed, n.same+more.same
 }
 
 // copySlice refreshes one slice.
@@ -171,6 +146,7 @@ func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) ne
 	return news{fresh: len(now) - known.contacts, changed: known.contacts - known.agree, same: known.agree}
 }
 
+// anyLive returns some live peer other than but.
 func (m *Member) anyLive(but transport.Contact) (transport.Contact, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -185,8 +161,8 @@ func (m *Member) anyLive(but transport.Contact) (transport.Contact, bool) {
 // copyAll refreshes every slice, each from one of its own members: the near ones
 // halving toward home, and the far ones in sixteenths. While this peer's own
 // sixteenth still grows, so do the others, and in a large network it is too soon
-// to copy them. It returns what it brought, and whether it copied all.
-func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
+// to copy them. It returns what it brought, and whether it left those out.
+func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, postponed bool) {
 	home, self := m.home(), uint64(m.table.self)
 	top := min(home.Bits, SurveyBits)
 	own := wire.SliceOf(self, top)
@@ -208,7 +184,7 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
 	}
 	if m.table.Len() >= largeTable {
 		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
-			return sum, false
+			return sum, true
 		}
 	}
 	for i := range uint64(1) << top {
@@ -217,13 +193,14 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, ripe bool) {
 		}
 	}
 	copies.Wait()
-	return sum, true
+	return sum, false
 }
 
-// copyNext refreshes three slices. One is the home slice, whose members so pool what their
-// audits have found, since each audits only a few of the others. One is as large as a home slice and near it, and comes from
-// a peer that knows it at first hand. The last is a whole district, from one of its members.
-// It returns what was brought by those that were largely news.
+// copyNext refreshes three slices, and returns what was brought by those that were largely news.
+//
+//   - A slice of this peer's district that is as large as a home slice, so that its source knows it at first hand.
+//   - A whole district elsewhere.
+//   - The home slice. Each of its members audits only a few of the others, and so they pool what they have found.
 func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (surprising news) {
 	home, size := m.home(), m.size.Load()
 	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))

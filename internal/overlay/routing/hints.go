@@ -22,7 +22,7 @@ type hints struct {
 	own, published hint.Hint
 	// findings holds what this peer has itself found of others.
 	findings *recent.Map[transport.Contact, finding]
-	// These bound the pings that publish a change, those that check a doubtful round trip or hint, and the calls to witnesses.
+	// These bound the pings that publish a change, those that check a doubtful round trip or hint, and the calls of inquiries.
 	publishing, checking, inquiring *rate.Limiter
 	// rehinting bounds the entries in whole copies of the table that only changed hints call for.
 	rehinting *rate.Limiter
@@ -31,25 +31,26 @@ type hints struct {
 	surprise float64
 }
 
+// findingLife is how long repair remembers a peer that it no longer watches.
+const findingLife = 10 * time.Minute
+
 // A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for findingLife after.
 type finding struct {
 	failing bool
 	at      time.Time
 }
 
-// Whole copies for the sake of hints take twice what routine copies do at most, after two of the
-// largest table. Without a bound, they fill the queues of small machines, which moves more hints.
+// Whole copies that only changed hints call for may take rehintRate entries a second, which is twice what routine
+// copies do. The burst is two tables of 20,000. Without a bound, they fill the queues of small machines, which moves more hints.
 const rehintRate, rehintBurst = 100, 40_000
 
-// mayRehint reports whether a table of some length may be copied now, for its hints.
-// A large one waits until this peer has stopped moving, since the others probably move with it.
-func (m *Member) mayRehint(length int) bool {
+// spendOnHints takes a copy of so many entries from that budget, and reports whether it could.
+// A large table waits until this peer has stopped moving, since the others probably move with it.
+func (m *Member) spendOnHints(length int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return (length < largeTable || m.landmarks.calm()) && m.strain() == 1 && m.rehinting.AllowN(time.Now(), min(length, rehintBurst))
 }
-
-const findingLife = 10 * time.Minute
 
 func newHints(cfg MemberConfig) hints {
 	own := hint.Hint{Place: cfg.Place, Uplink: cfg.uplink(), Settled: true}
@@ -105,7 +106,7 @@ func (m *Member) publish() {
 	if m.own == m.published || !m.publishing.Allow() {
 		return
 	}
-	// If this peer has moved far, the whole frame may have.
+	// If this peer has moved far, all the others may have too.
 	if from := m.published.Place; from.Known() && !from.Agrees(m.own.Place) {
 		beat.Signal(m.recopy)
 	}
@@ -124,7 +125,7 @@ func (m *Member) publish() {
 func (m *Member) measured(p *peer, said hint.Hint, took time.Duration) {
 	changed := p.rtt.Add(took)
 	if p.said.Place.Known() {
-		m.surprised(changed || !p.said.Place.Agrees(said.Place))
+		m.noteSurprise(changed || !p.said.Place.Agrees(said.Place))
 	}
 	m.described(p, said)
 	// A first sample needs another only if it tells against the peer.
@@ -134,8 +135,8 @@ func (m *Member) measured(p *peer, said hint.Hint, took time.Duration) {
 	}
 }
 
-// surprised has the place measured again once a third of answers are news. Liars alone are too few for that.
-func (m *Member) surprised(news bool) {
+// noteSurprise counts an answer, which is news if it shows a new place or a changed path.
+func (m *Member) noteSurprise(news bool) {
 	if m.surprise -= m.surprise / 8; news {
 		m.surprise += 1.0 / 8
 	}
@@ -144,6 +145,7 @@ func (m *Member) surprised(news bool) {
 	}
 }
 
+// mostSurprise is the share of such answers at which the place is measured again. Liars alone are too few for that.
 const mostSurprise = 1.0 / 3
 
 // described takes in a peer's word on itself. Others' word that it fails stands until it has moved.
@@ -154,7 +156,8 @@ func (m *Member) described(p *peer, said hint.Hint) {
 	m.table.SetHint(p.Contact, m.judged(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
 }
 
-// judged returns a peer's hint with this one's findings, which outrank hearsay that it fails.
+// judged returns a peer's hint with its Failing flag set by this peer's findings, or if it has none by hearsay.
+// It renews the finding on a peer that is still watched.
 func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
 	h.Failing = hearsay
 	if found, ok := m.findings.Get(c); ok && slices.Contains(m.watched, c) {

@@ -17,7 +17,7 @@ import (
 )
 
 // A peer finds its place from the round trips to some landmarks. They are drawn from
-// the whole table: neighbours alone would tie only small groups to one frame.
+// the whole table: by neighbours alone, each small group would settle on axes of its own.
 
 const (
 	// FarLandmarks are drawn at random.
@@ -28,11 +28,8 @@ const (
 	// calm after calmPasses with no change, which is as many as a longer round trip needs to count.
 	passGap    = time.Second
 	calmPasses = 3
-	// A frame forms in some 15 passes. Beyond a burst of passBurst, nothing can cause more than one in passEvery.
+	// All peers' places come to rest in some 15 passes. Beyond a burst of passBurst, nothing can cause more than one in three rounds.
 	passBurst = 48
-	passEvery = 3 * round
-	// landmarkTimeout is twice the longest round trip that a place can stand for.
-	landmarkTimeout = 1500 * time.Millisecond
 )
 
 type landmark struct {
@@ -44,7 +41,7 @@ type landmark struct {
 
 func (l *landmark) delay() time.Duration {
 	rtt, _ := l.rtt.Get()
-	return cmp.Or(rtt, landmarkTimeout)
+	return cmp.Or(rtt, overdue)
 }
 
 // landmarks is the state of a peer's measuring. Only [Member.measure] changes it.
@@ -57,13 +54,14 @@ type landmarks struct {
 	passes int
 }
 
+// calm reports whether this peer's place is at rest.
 func (ls *landmarks) calm() bool { return ls.passes == 0 }
 
 func (ls *landmarks) all() []*landmark { return slices.Concat(ls.far, ls.near) }
 
 // measure keeps this peer's place and publishes its hint, until ctx ends.
 func (m *Member) measure(ctx context.Context, c Caller) {
-	random, budget := rand.New(rand.NewPCG(rand.Uint64(), 0)), rate.NewLimiter(rate.Every(passEvery), passBurst)
+	random, budget := rand.New(rand.NewPCG(rand.Uint64(), 0)), rate.NewLimiter(rate.Every(3*round), passBurst)
 	ls := &m.landmarks
 	m.mu.Lock()
 	if ls.Tracker = hint.At(m.own.Place); m.own.Place.Known() {
@@ -82,17 +80,22 @@ func (m *Member) measure(ctx context.Context, c Caller) {
 		if pass {
 			m.pass(ctx, c, random, m.drawLandmarks())
 		} else if member && time.Since(checked) >= 2*round && len(ls.far) > 0 {
+			// At rest it times one landmark now and then, to notice a change.
 			checked = time.Now()
 			all := m.drawLandmarks()
-			m.pass(ctx, c, random, all[turn%max(len(all), 1):][:min(len(all), 1)])
+			if len(all) > 0 {
+				all = all[turn%len(all):][:1]
+			}
+			m.pass(ctx, c, random, all)
 		}
-		if member && (ls.calm() || !pass) {
+		resting := member && (ls.calm() || !pass)
+		if resting {
 			m.publish()
 		}
 		if beat.Sleep(ctx, beat.Align(passGap)) != nil {
 			return
 		}
-		if member && (ls.calm() || !pass) || m.Reach() == Unreachable {
+		if resting || m.Reach() == Unreachable {
 			select {
 			case <-ctx.Done():
 			case <-m.remeasure:
@@ -162,7 +165,7 @@ func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*l
 		})
 	}
 	pings.Wait()
-	ls, changed := &m.landmarks, 0
+	ls, changed := &m.landmarks, count(news, func(is bool) bool { return is })
 	var samples []hint.Sample
 	for _, l := range ls.all() {
 		if rtt, _ := l.rtt.Get(); rtt > 0 {
@@ -171,14 +174,9 @@ func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*l
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, isNews := range news {
-		if isNews {
-			changed++
-		}
-	}
 	if ls.calm() && len(due) == 1 {
 		ls.Freeze()
-		m.surprised(changed > 0)
+		m.noteSurprise(changed > 0)
 		return
 	}
 	if ls.passes = max(ls.passes-1, 0); ls.Step(samples, random) || 3*changed > len(due) {
@@ -189,7 +187,7 @@ func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*l
 
 // time pings a landmark, and reports whether it has moved or its path has changed.
 func (l *landmark) time(ctx context.Context, c Caller) (news bool) {
-	ctx, cancel := context.WithTimeout(ctx, landmarkTimeout)
+	ctx, cancel := context.WithTimeout(ctx, overdue)
 	defer cancel()
 	start := time.Now()
 	_, pong, err := askPing(ctx, c, l.Contact, wire.Ping{})

@@ -74,7 +74,7 @@ func (k *checker) plan(d *dial, relay transport.Contact, seen wire.Observation) 
 	}
 	// A few from each relay, so that one cannot fill the list.
 	k.heard = append(k.heard[max(0, len(k.heard)-poolSize):], seen.Dialers[:min(len(seen.Dialers), widestRound)]...)
-	d.addr = k.candidate(seen)
+	d.addr = k.pickAddress(seen)
 	for _, c := range seen.Dialers {
 		inUse := false
 		for _, other := range k.dials {
@@ -88,8 +88,8 @@ func (k *checker) plan(d *dial, relay transport.Contact, seen wire.Observation) 
 	}
 }
 
-// candidate returns the address to try, if any. The caller holds k.mu.
-func (k *checker) candidate(seen wire.Observation) netip.AddrPort {
+// pickAddress returns the address to try next, if any. The caller holds k.mu.
+func (k *checker) pickAddress(seen wire.Observation) netip.AddrPort {
 	if k.cfg.Advertise.IsValid() {
 		return k.cfg.Advertise
 	}

@@ -215,7 +215,7 @@ func (t *Table) find(id transport.ID) (record, hint.Entry) {
 	return nil, hint.Entry{}
 }
 
-// Excludes reports whether others on a contact's host have all the places that it has
+// Excludes reports whether others on a contact's host have taken all its room
 // in the contact's bucket. Tables that met those first have no room for the contact.
 func (t *Table) Excludes(c transport.Contact) bool {
 	others := slices.DeleteFunc(t.In(wire.SliceOf(uint64(c.ID), bucketBits)), func(o transport.Contact) bool { return o == c || t.Host(o) != t.Host(c) })
@@ -239,7 +239,7 @@ func (t *Table) Random() (transport.Contact, bool) {
 	return transport.Contact{}, false
 }
 
-// Sample returns up to n contacts, in random order. They are drawn by place, so
+// Sample returns up to n contacts, in random order. They are drawn by position, so
 // identities that were ground to crowd one spot gain no weight.
 func (t *Table) Sample(n int) []transport.Contact {
 	var sample []transport.Contact
@@ -252,7 +252,7 @@ func (t *Table) Sample(n int) []transport.Contact {
 }
 
 // Add records a contact that has answered a call, in place of any other address
-// for its identity. If its host has no place left, it takes another's.
+// for its identity. If its host has no room left in the bucket, it evicts another of that host.
 func (t *Table) Add(c transport.Contact) {
 	others := 0
 	t.update(wire.SliceOf(uint64(c.ID), 64), []hint.Entry{{Contact: c}}, func(old transport.Contact) bool {

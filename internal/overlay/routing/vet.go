@@ -21,14 +21,14 @@ const sampled = 3
 func (m *Member) vet(ctx context.Context, c Caller, home, s wire.Slice, copied []hint.Entry) bool {
 	unknown := without(copied, m.table.EntriesIn(s), home)
 	// Under strain silence says little, and more calls would make it worse.
-	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.strained() || answers(ctx, c, unknown, sampled/2+1)
+	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.strained() || pingSample(ctx, c, unknown, sampled/2+1)
 }
 
 // overlooked returns the peers that a copy leaves out, if they are more than churn explains
 // and some still answer. Its source may have just started, as all have after a power cut.
 func (m *Member) overlooked(ctx context.Context, c Caller, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
 	missing := without(believed, copied, home)
-	if 32*len(missing) <= len(believed) || !m.strained() && !answers(ctx, c, missing, 1) {
+	if 32*len(missing) <= len(believed) || !m.strained() && !pingSample(ctx, c, missing, 1) {
 		return nil
 	}
 	return missing
@@ -49,8 +49,8 @@ func without(entries, others []hint.Entry, s wire.Slice) []hint.Entry {
 	})
 }
 
-// answers reports whether so many of a sample of peers answer, and do not deny being reachable there.
-func answers(ctx context.Context, c Caller, peers []hint.Entry, needed int) bool {
+// pingSample pings a few of some peers. It reports whether so many answer, and do not deny being reachable there.
+func pingSample(ctx context.Context, c Caller, peers []hint.Entry, needed int) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)

@@ -16,8 +16,8 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// A read must end within readTime, and a second more for each LeastSpeed
-// bytes. A peer that is slower is of no use to clients.
+// A read must end within readTime, which is as long as the transport bears silence,
+// and a second more for each LeastSpeed bytes. A peer that is slower is of no use to clients.
 const (
 	readTime   = 5 * time.Second
 	LeastSpeed = 32 << 10

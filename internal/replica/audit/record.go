@@ -7,7 +7,7 @@ const (
 	// congested link, so one strike condemns nobody.
 	strikesToFail = 2
 	maxStrikes    = 6
-	// firstRetry is the wait after one strike. Each further strike triples it.
+	// firstRetry is the wait after one strike, which lets a queue drain. Each further strike triples it.
 	firstRetry = 2 * time.Second
 )
 

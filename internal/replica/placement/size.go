@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// sizeHalfLife is how slowly a network is believed to shrink.
+// sizeHalfLife is how slowly a network is believed to shrink. It outlasts most partitions.
 const sizeHalfLife = 2 * time.Hour
 
 // A Size estimates the number of peers. It rises at once and falls slowly,

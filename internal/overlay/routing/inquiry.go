@@ -14,8 +14,8 @@ import (
 // Only the few peers that share shards with another audit it, so in copies of its slice their
 // word is outvoted. A member of the slice who hears two stories asks those peers instead.
 
-// witnesses of the [item.Copies] peers nearest to the accused are asked, and most must agree.
-const witnesses = 3
+// jurors of the [item.Copies] peers nearest to the accused are asked, and most must agree.
+const jurors = 3
 
 // disputed returns the peers of whom an answer and the table disagree on whether they fail.
 func (m *Member) disputed(answer []hint.Entry) (peers []transport.Contact) {
@@ -40,23 +40,24 @@ func (m *Member) inquire(ctx context.Context, c Caller, peers []transport.Contac
 		allowed := (!audited || !slices.Contains(m.watched, accused)) && m.inquiring.Allow()
 		m.mu.Unlock()
 		if allowed {
-			inquiries.Go(func() { m.hearWitnesses(ctx, c, accused) })
+			inquiries.Go(func() { m.hearJurors(ctx, c, accused) })
 		}
 	}
 }
 
-func (m *Member) hearWitnesses(ctx context.Context, c Caller, accused transport.Contact) {
+// hearJurors takes over the verdict of the peers that audit the accused, if they agree.
+func (m *Member) hearJurors(ctx context.Context, c Caller, accused transport.Contact) {
 	near := slices.DeleteFunc(m.table.Walk(uint64(accused.ID), 1+item.Copies), func(e hint.Entry) bool {
 		return !e.Sound() || m.table.Host(e.Contact) == m.table.Host(accused)
 	})
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	votes := map[bool]int{}
-	for _, witness := range near[:min(len(near), witnesses)] {
-		_, said, _ := askNearestEntries(ctx, c, witness.Contact, uint64(accused.ID), 1)
+	for _, juror := range near[:min(len(near), jurors)] {
+		_, said, _ := askNearestEntries(ctx, c, juror.Contact, uint64(accused.ID), 1)
 		if len(said) == 0 || said[0].Contact != accused {
 			continue
 		}
-		if votes[said[0].Failing]++; 2*votes[said[0].Failing] > witnesses {
+		if votes[said[0].Failing]++; 2*votes[said[0].Failing] > jurors {
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			m.table.SetHint(accused, m.judged(accused, m.table.Hint(accused), said[0].Failing))
