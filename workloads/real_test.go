@@ -12,6 +12,7 @@ import (
 // TestRealProcesses runs the command as a user does. The workload's clock is
 // the real one, so it keeps to faults that a slow machine cannot make fatal.
 func TestRealProcesses(t *testing.T) {
+	t.Parallel()
 	binary, results := filepath.Join(t.TempDir(), "tracewell"), t.TempDir()
 	goTool(t, "build", "-o", binary, "../cmd/tracewell")
 	output, err := exec.CommandContext(t.Context(), binary, "lab", "run", "small/processes", "--out", results).CombinedOutput()

@@ -38,6 +38,9 @@ var (
 
 // TestSimulate runs workloads on a simulated clock, network and disk.
 func TestSimulate(t *testing.T) {
+	if !*repeatable {
+		t.Parallel()
+	}
 	for _, dir := range folders(t, *pattern) {
 		for i := range uint64(*seeds) {
 			w := load(t, dir)
@@ -97,6 +100,7 @@ func requireSound(t *testing.T, r *report.Report) {
 }
 
 func TestASeedGivesTheSameRun(t *testing.T) {
+	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "repeatable.test")
 	goTool(t, "run", "./simulate", "-o", binary, "-repeatable")
 	var histories [2][]byte
