@@ -1,13 +1,16 @@
 package runner
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/pipeline"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/node"
@@ -112,14 +115,33 @@ func (r *run) surround(step int, s plan.Step) error {
 	return nil
 }
 
-// grind returns keys whose identities lie within a distance of a point.
-func grind(count int, point, distance uint64, random *rand.Rand) []ed25519.PrivateKey {
-	var keys []ed25519.PrivateKey
-	for seed := make([]byte, ed25519.SeedSize); len(keys) < count; {
-		binary.BigEndian.PutUint64(seed, random.Uint64())
-		if key := ed25519.NewKeyFromSeed(seed); uint64(node.IDOf(key))^point < distance {
-			keys = append(keys, key)
+// grind returns keys whose identities lie within a distance of a point. It uses
+// every core, and gives the keys that one would: the first that random leads to.
+func grind(count int, point, distance uint64, random *rand.Rand) (keys []ed25519.PrivateKey) {
+	type batch [256]uint64
+	batches := func(yield func(batch) bool) {
+		for more := true; more; {
+			var seeds batch
+			for i := range seeds {
+				seeds[i] = random.Uint64()
+			}
+			more = yield(seeds)
 		}
 	}
-	return keys
+	try := func(_ context.Context, seeds batch) (near []ed25519.PrivateKey) {
+		seed := make([]byte, ed25519.SeedSize)
+		for _, s := range seeds {
+			binary.BigEndian.PutUint64(seed, s)
+			if key := ed25519.NewKeyFromSeed(seed); uint64(node.IDOf(key))^point < distance {
+				near = append(near, key)
+			}
+		}
+		return near
+	}
+	for near := range pipeline.Map(context.Background(), batches, runtime.GOMAXPROCS(0), try) {
+		if keys = append(keys, near...); len(keys) >= count {
+			break
+		}
+	}
+	return keys[:count]
 }
