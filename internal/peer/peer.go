@@ -95,6 +95,7 @@ func (p *Peer) open(cfg *Config) error {
 		return err
 	}
 	p.folder, p.checkAt = quota, filteredUntil(quota)
+	cfg.Measured = cmp.Or(cfg.Measured, loadMeasured(quota))
 	p.log = historydisk.Open(cfg.Root, quota)
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
 	p.table.MergeEntries(wire.Slice{}, cfg.Known)
@@ -195,6 +196,7 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { repairer.Run(ctx) })
 	p.tasks.Go(func() { p.tend(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
+	p.tasks.Go(func() { p.keepMeasured(ctx, cfg.Measured) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
 	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Desk: p.desk}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
