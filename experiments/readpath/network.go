@@ -115,7 +115,7 @@ func (n *network) start(self hint.Entry, key ed25519.PrivateKey, uplink int, beh
 		Fetcher: fetch.New(fetch.Config{Root: n.root, Endpoint: endpoint, Verifier: n.chain, Table: n.table, Log: n.log}),
 		Keeper:  pointer.NewKeeper(item.Sharding(n.root.ShardBits), n.root.Hosts),
 	})
-	mux.Handle(reads, wire.TypeRead, wire.TypePass)
+	mux.Handle(reads, serve.Types...)
 	mux.Handle(routing.NewMember(routing.MemberConfig{Table: n.table}), routing.Types...)
 	n.stops = append(n.stops, func() {
 		endpoint.Close()

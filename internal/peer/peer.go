@@ -171,7 +171,7 @@ func (p *Peer) run(cfg Config) {
 
 	mux := &wire.Mux{}
 	mux.Handle(p.member, routing.Types...)
-	mux.Handle(p.reads, wire.TypeRead, wire.TypePass)
+	mux.Handle(p.reads, serve.Types...)
 	vitals := census.NewReporter(p.log, p.store.Free)
 	mux.Handle(vitals, census.TypeVitals)
 	mux.Handle(keeper, pointer.Types...)

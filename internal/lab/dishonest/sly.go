@@ -58,7 +58,7 @@ func (a *Actor) slant(answer *wire.Answer) {
 	if named := a.accomplicesNear(uint64(answer.Pusher), 1); answer.Pusher != 0 && len(named) > 0 {
 		answer.Pusher = named[0].ID
 	}
-	for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Members, &answer.Keepers} {
+	for _, list := range []*[]transport.Contact{&answer.Contacts, &answer.Members, &answer.Keepers, &answer.BlockCaches} {
 		*list = a.inPlaceOf(*list)
 	}
 	answer.Shortlist = under(answer.Shortlist, a.inPlaceOf(routing.Contacts(answer.Shortlist)))

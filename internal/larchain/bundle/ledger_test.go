@@ -112,6 +112,25 @@ func TestLocatorsCanBeMadeFromAHead(t *testing.T) {
 	}
 }
 
+func TestALocatorTellsThePartsThatItNeeds(t *testing.T) {
+	blocks, _ := ledgerBlocks(t, ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, 3)
+	for _, b := range blocks {
+		hashes := make([]larchain.Hash, len(b.Transactions))
+		for i, tx := range b.Transactions {
+			hashes[i] = tx.Hash()
+		}
+		for i, l := range bundle.Locators(b.Header, hashes) {
+			want := i + 1
+			if i == 0 {
+				want = item.MaxParts
+			}
+			if got := (bundle.Verifier{}).PartsAfter(l.Block, l.Parts[0].Data); got != want {
+				t.Errorf("locator %d of block %d needs %d parts", i, l.Block, got)
+			}
+		}
+	}
+}
+
 func TestAHeadTellsThePartsThatALocatorNeeds(t *testing.T) {
 	blocks, build := ledgerBlocks(t, ledger.Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01}, 3)
 	for _, of := range blocks {

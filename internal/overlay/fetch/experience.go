@@ -43,6 +43,8 @@ type experience struct {
 	// failures is a running mean of the peers that fail in a search.
 	failures float64
 	grudges  *recent.Map[transport.Contact, time.Time]
+	// misledAt is when the caches that a locator's holder named last failed.
+	misledAt time.Time
 }
 
 type timing struct {
@@ -68,6 +70,10 @@ func (e *experience) time(t timing) {
 	if i := slices.IndexFunc(e.timed, func(old timing) bool { return old.Addr == t.Addr }); i >= 0 {
 		t.claimed = cmp.Or(t.claimed, e.timed[i].claimed)
 		e.timed = slices.Delete(e.timed, i, i+1)
+	}
+	// One that is nearer than all before it says most about the place.
+	if !slices.ContainsFunc(e.timed, func(old timing) bool { return old.rtt < t.rtt+hint.Near }) {
+		e.unfit = maxTimed
 	}
 	if e.timed, e.unfit = append(e.timed, t), e.unfit+1; len(e.timed) > maxTimed {
 		guides := e.nearest()
@@ -147,4 +153,18 @@ func (e *experience) distrusts(c transport.Contact) bool {
 	defer e.mu.Unlock()
 	at, ok := e.grudges.Get(c)
 	return ok && time.Since(at) < grudgeLife
+}
+
+// misled records that the caches which a locator's holder named did not deliver.
+func (e *experience) misled() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.misledAt = time.Now()
+}
+
+// heedsCaches reports whether to go to such caches first. Any holder of a locator can name some, so liars together get one try in a grudge's life.
+func (e *experience) heedsCaches() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return time.Since(e.misledAt) > grudgeLife
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
-	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -66,7 +65,7 @@ type Fetcher struct {
 	late   time.Duration
 	lateAt time.Time
 	strain plan.Strain
-	onward *recent.Map[item.Key, []hint.Entry]
+	onward *recent.Map[item.Key, advice]
 	leads  *recent.Map[lead, *warrant]
 }
 
@@ -79,7 +78,7 @@ func New(cfg Config) *Fetcher {
 		cfg.Observer = Unobserved{}
 	}
 	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
-	f.onward = recent.New[item.Key, []hint.Entry](onwardKept)
+	f.onward = recent.New[item.Key, advice](onwardKept)
 	f.leads = recent.New[lead, *warrant](bulkFetches)
 	f.puller = NewPuller(cfg.Log, cfg.Verifier, f.blobs)
 	if cfg.Table == nil {

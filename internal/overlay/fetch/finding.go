@@ -44,9 +44,17 @@ type finding struct {
 
 	bootstrapped bool
 	met          acquaintances
-	barred       []transport.Contact                // passed over as liars, and not yet given an appeal
-	onward       map[transport.Contact][]hint.Entry // what each holder of a locator says of its block
-	pushers      map[transport.Contact]transport.ID // and to whom it has passed the warrant
+	barred       []transport.Contact // passed over as liars, and not yet given an appeal
+	// advised is what the locator's holder said of this bundle, and advice what each holder of this locator says of its block.
+	advised advice
+	advice  map[transport.Contact]advice
+}
+
+// advice is what the holder of a locator says of its block.
+type advice struct {
+	shortlist []hint.Entry
+	caches    []plan.Peer
+	pusher    transport.ID // to whom it has passed the warrant
 }
 
 // acquaintances are the peers that a search has come across.
@@ -61,7 +69,7 @@ type acquaintances struct {
 
 func (f *Fetcher) find(key item.Key) *finding {
 	shard := f.sharding().Of(key)
-	return &finding{f: f, key: key, shard: shard, point: f.sharding().Point(shard)}
+	return &finding{f: f, key: key, shard: shard, point: f.sharding().Point(shard), advised: f.takeOnward(key), advice: map[transport.Contact]advice{}}
 }
 
 func (f *Fetcher) sharding() item.Sharding { return item.Sharding(f.cfg.Root.ShardBits) }
@@ -83,8 +91,15 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 	if n.covered() {
 		g.Shortlist = n.shortlist(way.Shortlist(n.f.table, n.point))
 	} else {
-		g.Shortlist = n.shortlist(n.f.takeOnward(n.key))
+		g.Shortlist = n.shortlist(n.advised.shortlist)
 		g.Shortlist.Hearsay = true
+	}
+	// The holders of a hot block only stand by, in case its caches were a lie.
+	if list, caches := &g.Shortlist, n.advised.caches; len(caches) > 0 {
+		for i := range list.Peers {
+			list.Peers[i].Doubtful = true
+		}
+		list.Peers, list.Width = slices.Concat(caches, list.Peers), len(caches)+max(list.Width-1, 0)
 	}
 	return g
 }
@@ -208,6 +223,7 @@ func (n *finding) bootstraps() bool {
 func (n *finding) entryGuides(entries []transport.Contact) []plan.Peer {
 	n.met.entries = entries
 	guides := n.peers(entries)
+	plan.Rank(guides, 0) // those that have answered before come first
 	for i := range guides {
 		if guides[i].RTT == 0 {
 			guides[i].RTT = entryRTT
@@ -236,19 +252,17 @@ func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
 		return len(credible([]transport.Contact{e.Contact})) == 0
 	})
 	out := plan.Answer{From: from, RTT: rtt, Status: a.Status, Offer: a.Offer, Named: n.peers(credible(a.Contacts))}
+	onward := advice{pusher: a.Pusher}
 	if len(a.Members) > 0 {
 		out.Shortlist, out.Region = n.shortlist(shortlist), plan.Region{Members: n.peers(credible(a.Members)), Keepers: n.peers(credible(a.Keepers))}
-	} else if len(shortlist) > 0 {
-		if n.onward == nil {
-			n.onward = map[transport.Contact][]hint.Entry{}
-		}
-		n.onward[from] = shortlist
+	} else {
+		onward.shortlist = shortlist
 	}
-	if a.Pusher != 0 {
-		if n.pushers == nil {
-			n.pushers = map[transport.Contact]transport.ID{}
-		}
-		n.pushers[from] = a.Pusher
+	if a.Pusher == 0 && n.f.experience.heedsCaches() {
+		onward.caches = plan.Caches(n.peers(credible(a.BlockCaches)), rtt)
+	}
+	if n.key.Kind == item.Locator && a.Status == wire.StatusParts {
+		n.advice[from] = onward
 	}
 	n.met.named = append(n.met.named, routing.Contacts(shortlist)...)
 	return out
@@ -267,23 +281,28 @@ func (n *finding) end(result Result, failed []transport.Contact, err error) {
 	if n.f.directory == nil {
 		return
 	}
-	if onward := n.onward[result.From]; err == nil && onward != nil {
+	if onward, ok := n.advice[result.From]; ok && err == nil {
 		n.f.putOnward(item.BundleKey(result.Header.Number()), onward)
+	}
+	if caches := n.advised.caches; len(caches) > 0 {
+		if !slices.ContainsFunc(caches, func(p plan.Peer) bool { return p.Addr == result.From.Addr }) {
+			n.f.experience.misled()
+		}
 	}
 	n.f.directory.afterFetch(n.key, n.point, n.met, err == nil)
 }
 
-// putOnward keeps the likely holders of a bundle, for the fetch that follows its locator.
-func (f *Fetcher) putOnward(key item.Key, holders []hint.Entry) {
+// putOnward keeps the advice on a bundle, for the fetch that follows its locator.
+func (f *Fetcher) putOnward(key item.Key, a advice) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.onward.Put(key, holders)
+	f.onward.Put(key, a)
 }
 
-func (f *Fetcher) takeOnward(key item.Key) []hint.Entry {
+func (f *Fetcher) takeOnward(key item.Key) advice {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	holders, _ := f.onward.Get(key)
+	a, _ := f.onward.Get(key)
 	f.onward.Delete(key)
-	return holders
+	return a
 }

@@ -88,12 +88,12 @@ func TestFalseSizesDoNotHoldAFetch(t *testing.T) {
 	})
 }
 
-// A peer that is asked for an item which it lacks looks for a copy. Its own
+// A peer that is asked to keep an item which it lacks looks for a copy. Its own
 // probes must not set off the same search in every peer that they reach.
 func TestDemandForNothingSetsOffNoChainOfSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 200, listItem(0, 0))
-		q := wire.Read{Key: item.LocatorKey([32]byte{1}), Known: 1, To: 1, Probe: true}
+		q := wire.Keep{Key: item.LocatorKey([32]byte{1}), Parts: 1}
 		var probes atomic.Int64
 		for _, p := range w.peers {
 			p.behave(func(_ context.Context, _ wire.Read, honest []byte) []byte {
@@ -109,8 +109,8 @@ func TestDemandForNothingSetsOffNoChainOfSearches(t *testing.T) {
 			}
 		}
 		time.Sleep(20 * time.Second)
-		caused := probes.Load() - targets*askers
-		if t.Logf("%d requests caused %d more", targets*askers, caused); caused > 6*targets*askers {
+		caused := probes.Load()
+		if t.Logf("%d requests caused %d more", targets*askers, caused); caused == 0 || caused > 6*targets*askers {
 			t.Fail()
 		}
 	})

@@ -108,7 +108,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		return Result{}, err
 	}
 	if want.Onward && r.warrant != nil {
-		r.result.warrant, r.warrant.pusher = r.warrant, r.finding.pushers[r.result.From]
+		r.result.warrant, r.warrant.pusher = r.warrant, r.finding.advice[r.result.From].pusher
 	}
 	var blobs []item.Blob
 	for _, p := range r.result.Parts {
@@ -227,7 +227,7 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 		in.q.Describe = r.end
 	}
 	if r.want.Key.Kind == item.Locator {
-		ask.Expect, in.q.Onward = expectLocator, !c.Way && r.finding.needsOnward()
+		ask.Expect, in.q.Onward = expectLocator, r.finding.needsOnward()
 	}
 	if in.q.Way || in.q.Onward {
 		ask.Expect += expectWay

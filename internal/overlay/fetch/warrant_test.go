@@ -31,12 +31,15 @@ func (listVerifier) PartsFor(locator item.Key, _ uint64, head []byte) int {
 	return passedParts
 }
 
+func (listVerifier) PartsAfter(uint64, []byte) int { return passedParts }
+
 // newPassingWorld has fast peers at one site, and two blocks with their locators.
 func newPassingWorld(t *testing.T) *world {
 	w := newWorld(t, delayed(oneWay), 40, listItem(0, 4000, someBlobs(30)...), listItem(1, 4000, someBlobs(30)...))
 	near := hint.From([hint.Size]byte{3: byte(oneWay / time.Millisecond)})
 	near.Settled, near.Uplink = true, hint.SpeedOf(100_000_000/8)
 	for _, p := range w.peers {
+		p.hint = near
 		for _, other := range w.peers {
 			p.table.SetHint(other.Contact, near)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -95,6 +96,7 @@ type testPeer struct {
 	ep     *transport.Endpoint
 	table  *routing.Table
 	keeper *pointer.Keeper
+	hint   hint.Hint
 
 	mu    sync.Mutex
 	held  map[item.Key]*item.Record
@@ -165,7 +167,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)
 	member := routing.NewMember(routing.MemberConfig{Table: table})
-	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: member.Hint, Load: p.ep.Load, Endpoint: p.ep, Indexer: listVerifier{}})
+	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: func() hint.Hint { return p.hint }, Load: p.ep.Load, Endpoint: p.ep, Indexer: listVerifier{}})
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := member.Serve(ctx, req)
 		if _, err := wire.DecodeSlice(req.Body); err == nil && p.invents.Load() && resp.Body != nil {
@@ -186,7 +188,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 			resp.Body = twist(ctx, q, resp.Body)
 		}
 		return resp
-	}), wire.TypeRead, wire.TypePass)
+	}), serve.Types...)
 	mux.Handle(transport.HandlerFunc(p.serveBlobs), wire.TypeBlobs)
 	w.t.Cleanup(func() {
 		p.ep.Close()

@@ -50,6 +50,8 @@ type Answer struct {
 	Place hint.Place
 	// Members and Keepers are whom to ask before the item is called absent, if the read asked the way.
 	Members, Keepers []transport.Contact
+	// BlockCaches are caches of the block that a locator names, if that is hot.
+	BlockCaches []transport.Contact
 	// Pusher, unless it is zero, is the peer to which the read's warrant has been passed.
 	Pusher transport.ID
 }
@@ -59,11 +61,11 @@ const (
 	hasOffer = 1 << iota
 	hasShortlist
 	hasFirstList
-	hasPusher = hasFirstList << 3
+	hasPusher = hasFirstList << 4
 )
 
 func (a *Answer) lists() []*[]transport.Contact {
-	return []*[]transport.Contact{&a.Contacts, &a.Members, &a.Keepers}
+	return []*[]transport.Contact{&a.Contacts, &a.Members, &a.Keepers, &a.BlockCaches}
 }
 
 // Encode returns the reply, or with StatusParts its start.

@@ -20,6 +20,7 @@ const (
 	TypeRead    Type = 0x04
 	TypeBlobs   Type = 0x05
 	TypePass    Type = 0x06
+	TypeKeep    Type = 0x07
 )
 
 // A Mux is a handler that routes requests by their first byte, which it leaves

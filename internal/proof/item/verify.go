@@ -36,10 +36,12 @@ type Verifier interface {
 	Open(key Key, header history.Proven, head Part) (Check, error)
 }
 
-// An Indexer is a [Verifier] that can tell from a bundle's head where a locator points.
+// An Indexer is a [Verifier] that can tell where a locator points.
 type Indexer interface {
 	// PartsFor returns how many parts of a block a locator's transaction needs, or zero if the block does not have it.
 	PartsFor(locator Key, block uint64, head []byte) int
+	// PartsAfter returns the same from the data of a locator that has passed its check.
+	PartsAfter(block uint64, locator []byte) int
 }
 
 // A Check verifies the parts of one item in order.

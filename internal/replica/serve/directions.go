@@ -11,12 +11,12 @@ import (
 // directions returns an answer with the lists of peers that a read asks for. rec is the item, or nil.
 func (s *Server) directions(q wire.Read, rec *item.Record) (a wire.Answer) {
 	switch t := s.cfg.Table; {
+	case q.Onward && rec != nil && q.Key.Kind == item.Locator:
+		a.Shortlist = way.Shortlist(t, s.point(item.BundleKey(rec.Block)))
 	case q.Way:
 		point := s.point(q.Key)
 		a.Shortlist, a.Members = way.Shortlist(t, point), way.Members(t, point, t.Size())
 		a.Keepers = pointer.Keepers(t, s.sharding, s.sharding.Of(q.Key))
-	case q.Onward && rec != nil && q.Key.Kind == item.Locator:
-		a.Shortlist = way.Shortlist(t, s.point(item.BundleKey(rec.Block)))
 	}
 	if len(a.Shortlist) > 0 {
 		a.Place = s.cfg.Self().Place

@@ -1,20 +1,19 @@
 // Package serve answers reads, and spreads the items that many clients want.
 //
-// Nobody is recruited by message. A holder whose link cannot keep up names
-// the next nearest peers in its answers: as many as the crowd needs, and more
-// while the load stays too high. Any peer that is often asked for an item which it
-// lacks fetches and verifies the parts asked for, and keeps them in memory while
-// they are wanted. So a cache trusts nobody, and shrinks by itself.
+// A peer that sees a crowd for an item, or for a locator that leads to it, asks peers at
+// its own site to be caches: as many as the crowd needs. It names them in its answers once
+// they have the item. A cache fetches and verifies the parts itself, and keeps them in
+// memory while they are wanted. So it trusts nobody, and shrinks by itself.
 package serve
 
 import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"net/netip"
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
@@ -52,24 +51,27 @@ const (
 	// Past eagerWait of queue, a read that has seen no offer gets one instead of its parts:
 	// in about that time its asker can turn to another holder.
 	eagerWait = 40 * time.Millisecond
-	// Past loadedWait of queue, answers name caches. Past shedWait, new reads are turned away.
+	// Past loadedWait of queue, a peer counts as loaded. Past shedWait, new reads are turned away.
 	loadedWait = 60 * time.Millisecond
 	shedWait   = 400 * time.Millisecond
-	// While an item is being spread, its clients are turned away sooner. That leaves
-	// the link to the caches, each of which will serve many.
-	spreadWait = 120 * time.Millisecond
 	// parallelReads is how many bundles from the disk are in hand at once.
 	parallelReads = 3
 )
 
-// A Server is the handler for wire.TypeRead and wire.TypePass. It is safe for concurrent use.
+// Types are the requests that a [Server] handles.
+var Types = []wire.Type{wire.TypeRead, wire.TypePass, wire.TypeKeep}
+
+// A Server answers reads. It is safe for concurrent use.
 type Server struct {
 	cfg      Config
 	sharding item.Sharding
 	cache    *cache
 	demand   *demand
-	ring     ring
 	reading  chan struct{} // has a value for each bundle in hand
+
+	mu      sync.Mutex
+	rings   *recent.Map[item.Key, []*recruit]
+	filling *filling // may be nil
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -79,7 +81,7 @@ type Server struct {
 // New returns a server. Close it after the endpoint.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), cache: newCache(), demand: newDemand()}
-	s.reading = make(chan struct{}, parallelReads)
+	s.reading, s.rings = make(chan struct{}, parallelReads), recent.New[item.Key, []*recruit](mostSpread)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -99,17 +101,18 @@ func (s *Server) Loaded() bool {
 
 // Serve implements [transport.Handler].
 func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Response {
-	if len(req.Body) > 0 && wire.Type(req.Body[0]) == wire.TypePass {
-		if p, err := wire.DecodePass(req.Body); err == nil {
-			s.push(p)
-		}
-		return transport.Response{}
+	if q, err := wire.DecodeRead(req.Body); err == nil {
+		return s.read(ctx, q, req)
 	}
-	q, err := wire.DecodeRead(req.Body)
-	if err != nil {
-		return transport.Response{}
+	if p, err := wire.DecodePass(req.Body); err == nil {
+		s.push(p)
+	} else if k, err := wire.DecodeKeep(req.Body); err == nil {
+		return transport.Response{Body: []byte{byte(s.keep(ctx, k))}}
 	}
-	var resp transport.Response
+	return transport.Response{}
+}
+
+func (s *Server) read(ctx context.Context, q wire.Read, req transport.Request) (resp transport.Response) {
 	if from, done := s.source(ctx, q); from.view != nil {
 		defer done()
 		resp = s.answer(q, req, from)
@@ -151,15 +154,15 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 			a.Status = wire.StatusBehind
 			resp.Body = a.Encode()
 		} else if err == nil {
-			size := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
-			if a.Status == wire.StatusParts {
+			size, crowded := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
+			if a.BlockCaches = s.blockCaches(q, req, rec); a.Status == wire.StatusParts && a.BlockCaches == nil {
 				a.Pusher = s.pass(q, req, rec.Block)
 			}
 			resp = s.reply(q, req, a, proof, rec, size, from)
+			resp.Ahead = q.ForCache && crowded // each cache will serve many
 		}
 	})
 	if resp.Body == nil {
-		s.missed(q, req.From.Addr())
 		a := s.directions(q, nil)
 		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
 		// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
@@ -175,7 +178,7 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 // reply encodes an answer, with about size bytes of proof and parts if its status says so. A usual reply is built in
 // memory, if there is room. Any other stays on the disk, and rec may lack its bytes. The zero Response means that they are gone.
 func (s *Server) reply(q wire.Read, req transport.Request, a wire.Answer, proof []byte, rec *item.Record, size int, from source) transport.Response {
-	resp := transport.Response{Body: a.Encode(), Ahead: q.ForCache && len(a.Contacts) > 0}
+	resp := transport.Response{Body: a.Encode()}
 	if a.Status != wire.StatusParts {
 		return resp
 	}
@@ -205,7 +208,7 @@ func (s *Server) reply(q wire.Read, req transport.Request, a wire.Answer, proof 
 
 // getsOffer reports whether a read gets an offer in place of its parts, unless they are short.
 func getsOffer(q wire.Read, req transport.Request) bool {
-	return q.Probe || q.Describe > 0 && req.Wait > eagerWait
+	return q.Probe || q.Describe > 0 && req.Wait > eagerWait && !q.ForCache
 }
 
 func isShort(q wire.Read, size int) bool { return size < maxInline || q.Key.Kind == item.Locator }
@@ -217,43 +220,34 @@ func sum(sizes []int) (total int) {
 	return total
 }
 
-// admit decides whether a read of an item that the peer holds gets the parts, an
-// offer or "busy". sizes are those of the parts that an offer would describe. It returns the length of the proof and the wanted parts.
-func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) int {
-	size := proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
-	short, speed, wait := isShort(q, size), req.Speed, req.Wait
-	if a.Status = wire.StatusParts; !short && getsOffer(q, req) {
-		a.Status = wire.StatusOffer
-	}
+// admit decides whether a read of an item that the peer holds gets the parts, an offer or "busy", and names caches if a crowd
+// wants it. sizes are those of the parts that an offer would describe. It returns the length of the proof and the wanted parts.
+func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) (size int, crowded bool) {
+	size = proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
+	short := isShort(q, size)
 	cost, wanted := size, 0
-	if a.Status == wire.StatusOffer {
-		cost = 0
+	if a.Status = wire.StatusParts; !short && getsOffer(q, req) {
+		a.Status, cost = wire.StatusOffer, 0
 	}
 	if !short && q.Probe || q.Describe > 0 {
-		a.Offer, wanted = wire.Offer{Speed: speed, Wait: wait, Sizes: sizes}, sum(sizes)
+		a.Offer = wire.Offer{Speed: req.Speed, Wait: req.Wait, Sizes: sizes}
 	}
-	refused := false
-	if !q.Upkeep {
-		if short && q.Probe {
-			wanted = size
-		}
-		if q.ForCache {
-			wanted = 0
-		}
-		load := s.demand.serving(q.Key, wanted, cost, speed, wait > loadedWait)
-		a.Contacts = s.ring.draw(s.cfg.Table, s.cfg.Self, s.point(q.Key), load.radius)
-		patience := shedWait
-		if load.radius > 0 && !q.ForCache {
-			patience = spreadWait
-		}
-		// A short reply skips the queue, so only its own item's share of the link can rule it out.
-		refused = short && load.overShare && !q.ForCache || !short && wait > patience
+	if q.Upkeep {
+		return size, false
 	}
-	if refused {
+	if (q.Probe || q.Describe > 0) && !q.ForCache { // a client's first read, and not one that follows it
+		wanted = proofSize + sum(sizes)
+	}
+	load := s.demand.note(q.Key, req.From.Addr(), wanted, cost)
+	if crowded = load.wanted*linkShare > req.Speed || load.wanted > 0 && req.Wait > loadedWait; crowded {
+		a.Contacts = s.caches(wire.Keep{Key: q.Key, Parts: max(q.To, q.Describe)}, load.wanted)
+	}
+	// A short reply skips the queue, so only its own item's share of the link can rule it out.
+	if short && load.served*linkShare > req.Speed && !q.ForCache || !short && req.Wait > shedWait {
 		a.Status, a.Offer = wire.StatusBusy, wire.Offer{}
 		s.demand.refund(q.Key, cost)
 	}
-	return size
+	return size, crowded
 }
 
 // source returns where a read is answered from, and what to call afterwards; or
@@ -273,33 +267,6 @@ func (s *Server) source(ctx context.Context, q wire.Read) (_ source, done func()
 	case <-ctx.Done():
 		return source{}, nil
 	}
-}
-
-// missed counts a client's read of an item that the peer lacks, and fetches one that many want.
-func (s *Server) missed(q wire.Read, asker netip.Addr) {
-	if q.Upkeep || q.ForCache { // or each search for a cache would set off more
-		return
-	}
-	if parts := s.demand.missed(q.Key, q.To, asker); parts > 0 {
-		s.tasks.Go(func() { s.fill(q.Key, parts) })
-	}
-}
-
-// fillTimeout bounds the fetch of a copy for the cache.
-const fillTimeout = 4 * time.Second
-
-func (s *Server) fill(key item.Key, parts int) {
-	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
-	defer cancel()
-	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: key, Parts: parts, ForCache: true})
-	if err == nil {
-		it := item.Item{Key: key, Block: result.Header.Number(), Parts: result.Parts}
-		if len(it.Parts) == result.Check.Parts() {
-			parts = item.MaxParts
-		}
-		s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), parts)
-	}
-	s.demand.filled(key, err == nil || errors.Is(err, context.DeadlineExceeded))
 }
 
 func (s *Server) point(key item.Key) uint64 { return s.sharding.Point(s.sharding.Of(key)) }

@@ -76,21 +76,29 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		if len(a.Offer.Sizes) > 0 {
 			q.offer = a.Offer
 		}
+		if a.Status == wire.StatusOffer && c.Mode == Eager && a.Offer.Wait < margin { // only a queue excuses that
+			q.Doubtful = true
+			p.letDowns++
+		}
 		if a.Status == wire.StatusParts && c.Mode == Probe { // the item is short enough to answer a probe
 			c.wanted, c.spare = c.Parts, true
 		}
-		p.addCaches(a.Named, false)
+		p.addCaches(q, a.Named, false)
 	default:
 		p.rest(q, busy, now)
 		q.trouble.begin(c.sent)
-		p.addCaches(a.Named, q.tries == 1)
+		p.addCaches(q, a.Named, q.tries == 1)
 		prompt = false
 	}
 	if prompt {
 		p.silence.heard(c.sent)
 	}
 	if c.Way && len(a.Region.Members) > 0 {
+		known := len(p.peers)
 		p.addShortlist(a.Shortlist)
+		for _, q := range p.peers[known:] { // the asker's own table outranks a guide's word
+			q.Doubtful = q.Doubtful || !p.goal.Shortlist.Hearsay
+		}
 		p.addRegion(a.Region)
 		p.search.ways++
 	}

@@ -40,6 +40,8 @@ type Peer struct {
 	Proved bool
 	// Doubtful is set if its hint, or the asker's own experience, says that it may not deliver.
 	Doubtful bool
+	// Cache is set if another peer has named it as one.
+	Cache bool
 	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
 	Banned bool
 }

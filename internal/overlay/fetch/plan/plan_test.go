@@ -39,6 +39,23 @@ func TestAFarHolderIsReadWithoutWaitingForItsOffer(t *testing.T) {
 	}
 }
 
+func TestAFarHolderIsReadUnseenOnceAllNearOnesAreSilent(t *testing.T) {
+	const near, far = 70 * time.Millisecond, 180 * time.Millisecond
+	w := newWorld(1)
+	holders := slices.Concat(w.add(3, dead), w.add(8, serves))
+	for i, n := range holders {
+		if n.rtt, n.speed = far, lineSpeed; i < 3 {
+			n.rtt = near
+		}
+		n.RTT = n.rtt
+	}
+	w.region(holders)
+	w.exists = true
+	if got, took := w.fetch(); !got || took >= 2*near+far {
+		t.Errorf("got %t after %v, in calls %v", got, took, w.log)
+	}
+}
+
 func TestNoCrowdHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {

@@ -63,6 +63,10 @@ func (p *Planner) schedule() bool {
 		last, finish, left = p.slowest()
 	}
 	confirmed := true
+	if len(p.search.told) > 0 && !slices.ContainsFunc(p.peers, p.flowing) {
+		p.raceLists()
+		confirmed = p.letDowns == 0 // or it needs more lists
+	}
 	for _, c := range p.calls {
 		if c.counts() {
 			confirmed = confirmed && c.peer.standing == holds && !c.peer.trouble.open()
@@ -115,21 +119,20 @@ func (p *Planner) gap(from int) Span {
 // bids returns what the peers that can be given parts would make of them: holders
 // in no trouble, and likely ones that have yet to answer, unless the line is in doubt.
 func (p *Planner) bids() (bids []bid) {
+	sure, bold := p.silence.trials == 0, p.goal.Exists && p.bold()
 	for _, q := range p.peers {
-		if q.standing == holds && q.trouble.since.IsZero() || q.likely && p.silence.trials == 0 && p.unsent(q) != nil || p.awaited(q) {
+		unseen := (sure || bold) && (p.unsent(q) != nil || p.awaited(q)) || bold && q.standing == unasked && !q.Doubtful
+		if q.standing == holds && q.trouble.since.IsZero() || q.likely && unseen {
 			bids = append(bids, p.bid(q))
 		}
 	}
 	return bids
 }
 
-// awaited reports whether a likely holder has been probed, and its answer is not yet due. To wait for that would cost a round trip.
+// awaited reports whether a peer has been probed, and its answer is not yet expected. To wait for that would cost a round trip.
 func (p *Planner) awaited(q *peer) bool {
-	if !p.goal.Exists || !q.likely || q.standing != asked || q.tries > 1 || !q.trouble.since.IsZero() || p.guiding(q) || p.sending(q) {
-		return false
-	}
-	// One silence is usually that peer's own, and worth one more read.
-	return p.silence.trials == 0 || p.silence.trials == 1 && p.count(p.sending) < 2
+	return p.goal.Exists && q.standing == asked && q.tries == 1 && q.trouble.since.IsZero() && !p.guiding(q) && !p.sending(q) &&
+		p.now.Sub(q.firstAsked) <= p.rtt(q)+margin/2
 }
 
 // unsent returns a peer's probe that can still be given parts, or nil.
@@ -176,6 +179,26 @@ func (p *Planner) fill(gap Span) bool {
 	return true
 }
 
+// raceLists keeps one peer of each told list reading, while no parts flow. A liar
+// names only its accomplices, whose offers would otherwise crowd out an honest list.
+func (p *Planner) raceLists() {
+	missing := Span{p.parts.Next(), p.parts.End()}
+	// The caches of a hot item are on no other list, and must have their turn first.
+	cached := slices.ContainsFunc(p.calls, func(c *call) bool { return c.counts() && c.peer.Cache })
+	if cached && p.letDowns == 0 || missing.empty() || p.parts.Has(missing.From) || !p.calm() || p.silence.trials > 2 {
+		return
+	}
+	for _, list := range p.search.told {
+		hopeful := slices.DeleteFunc(slices.Clone(list), func(q *peer) bool {
+			return !q.trouble.since.IsZero() || q.standing != holds && (!q.likely || q.standing != unasked && q.standing != asked)
+		})
+		if len(hopeful) > 0 && !slices.ContainsFunc(hopeful, p.sending) {
+			best := slices.MinFunc(hopeful, func(a, b *peer) int { return cmp.Compare(p.bid(a).start, p.bid(b).start) })
+			p.read(p.bid(best), missing).spare = true
+		}
+	}
+}
+
 func (p *Planner) worthRacing(first, second *peer, size int) bool {
 	return !p.line.Full && p.rtt(first)+p.rtt(second) >= 2*farRTT && farShare*timeFor(size, p.intake(first)) <= p.rtt(second)
 }
@@ -198,7 +221,9 @@ func (p *Planner) sending(q *peer) bool {
 // read asks a peer for some parts.
 func (p *Planner) read(b bid, parts Span) *call {
 	c, mode := p.unsent(b.peer), Eager
-	if c == nil {
+	if c == nil && b.peer.standing == unasked {
+		c = p.probe(b.peer)
+	} else if c == nil {
 		if c = p.open(b.peer); b.peer.standing == holds {
 			mode = Firm
 		}
@@ -234,7 +259,8 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 	var thief bid
 	at, best := 0, finish-p.slack()-finish/16
 	for _, b := range p.bids() {
-		if b.peer == c.peer || c.unsent && p.sending(b.peer) || b.peer.standing != holds && p.unsent(b.peer) == nil {
+		ready := b.peer.standing == holds || p.unsent(b.peer) != nil || b.peer.Cache && b.peer.standing == unasked && !c.unsent
+		if b.peer == c.peer || c.unsent && p.sending(b.peer) || !ready {
 			continue
 		}
 		// More holders cannot make the asker's own line any faster.

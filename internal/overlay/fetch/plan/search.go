@@ -15,11 +15,13 @@ const (
 	waysWanted = 3
 	// entriesWanted of them, at last, are from the root file.
 	entriesWanted = 2
+	// entriesAtOnce are asked once the first have proved far or silent.
+	entriesAtOnce = 16
 	// A search with no table of its own asks lastWays before it gives up. With a fifth of the peers
 	// lying, all of them do in one search of 400,000.
 	lastWays = 8
 	// cachesTaken bounds the caches that one answer may add.
-	cachesTaken = 3
+	cachesTaken = 2
 	// A peer that is busy or silent is asked again after retryPause, and one that
 	// lacks the item after denialPause. Each pause is then twice the last, up to 8 times the first.
 	retryPause  = 150 * time.Millisecond
@@ -34,6 +36,9 @@ type search struct {
 	// near is taken before wide, and wide before beyond.
 	near, wide, beyond lists
 	caches             int // the index of their list in near, plus one
+
+	// told has each shortlist of a bundle, if the asker has none of its own.
+	told [][]*peer
 
 	guides     []*peer
 	regions    int // how many have been added, the asker's own included
@@ -94,6 +99,9 @@ func (p *Planner) addShortlist(list Shortlist) {
 			q.likely = q.RTT > 0
 		}
 	}
+	if p.goal.Shortlist.Hearsay && p.goal.Exists {
+		s.told = append(s.told, peers)
+	}
 	s.urgent = append(s.urgent, first...)
 	s.near.add(peers)
 }
@@ -137,11 +145,23 @@ func (p *Planner) addPointers(holders []Peer) {
 	}
 }
 
+// Caches returns the few that are taken of those that a peer names. They are at its site, so its round trip stands in for any that is not known.
+func Caches(named []Peer, rtt time.Duration) []Peer {
+	named = named[:min(len(named), cachesTaken)]
+	for i := range named {
+		named[i].RTT, named[i].Cache = cmp.Or(named[i].RTT, rtt), true
+	}
+	return named
+}
+
 // addCaches notes whom a holder names. One that is busy may name one to take its place at once.
-func (p *Planner) addCaches(named []Peer, standIn bool) {
-	s, caches := &p.search, p.learnAll(named[:min(len(named), cachesTaken)])
+func (p *Planner) addCaches(by *peer, named []Peer, standIn bool) {
+	s, caches := &p.search, p.learnAll(Caches(named, by.RTT))
 	if len(caches) == 0 {
 		return
+	}
+	for _, q := range caches {
+		q.likely, q.Cache = q.RTT > 0, true
 	}
 	if s.caches == 0 {
 		s.near.add(nil)
@@ -306,8 +326,8 @@ func (p *Planner) askGuides() {
 		p.loadGuides()
 	}
 	if p.silence.testLine && !p.silence.heardAny && p.count(isBusy) == 0 {
-		// Most of an old root file's peers may be gone, and a new client has no others.
-		batch := 1 << min(p.silence.trials, 4)
+		// All that a new client does waits for the nearest of the root file's peers, and most of an old file's may be gone.
+		batch := entriesAtOnce
 		for _, q := range s.guides {
 			if q.entry && q.wayless() && batch > 0 {
 				p.askGuide(q)
@@ -325,9 +345,11 @@ func (p *Planner) askGuides() {
 		p.silence.testLine = false
 	}
 	p.silence.testLine = false
-	// All that the search knows may have come from one crowd. So before it gives up, it asks where nobody has sent it.
+	// All that the search knows may have come from one crowd. So once that has let it down, or before it gives up, it asks where nobody has sent it.
+	misled := len(s.told) > 0 && p.letDowns > 0
+	p.out.Lost = p.out.Lost || misled
 	for _, q := range s.guides {
-		if s.wentFar && q.entry && q.wayless() && p.count(func(q *peer) bool { return q.entry && q.gaveWay && !q.trouble.writtenOff }) < entries {
+		if (s.wentFar || misled) && q.entry && q.wayless() && p.count(func(q *peer) bool { return q.entry && q.gaveWay && !q.trouble.writtenOff }) < entries {
 			p.askGuide(q)
 		}
 	}

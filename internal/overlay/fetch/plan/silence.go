@@ -78,6 +78,21 @@ func (s *silence) heard(sent time.Time) {
 	}
 }
 
+// calm reports whether there is no sign of a queue, on the asker's line or in the network.
+func (p *Planner) calm() bool { return p.silence.queue == 0 && p.line.Load == Normal && !p.line.Full }
+
+// bold reports whether one more peer may be asked for parts unseen. If it is the
+// line that is late, all such reads are answered in the end, so they cover the parts twice at most.
+func (p *Planner) bold() bool {
+	ventured := 0
+	for _, c := range p.calls {
+		if c.Mode != Probe && !c.begun && c.sent.After(p.silence.clear) {
+			ventured += sum(p.goal.Sizes, c.Parts)
+		}
+	}
+	return p.calm() && ventured < 2*sum(p.goal.Sizes, Span{p.parts.Next(), p.parts.End()})
+}
+
 func (p *Planner) rtt(q *peer) time.Duration { return max(cmp.Or(q.RTT, assumedRTT), p.silence.queue) }
 
 // slack is how much later than expected a byte may be. Other fetches on the line add to that, as do peers' queues in overload.
@@ -91,7 +106,10 @@ func (p *Planner) slack() time.Duration {
 // due is when a reply should have begun.
 func (p *Planner) due(c *call) time.Time {
 	wait := p.rtt(c.peer)*9/8 + p.slack()
-	if c.Mode == Firm {
+	switch {
+	case c.Mode == Eager && p.calm() && !c.sent.After(p.silence.clear): // a call that went with it has been answered
+		wait = p.rtt(c.peer)*33/32 + p.slack()/2
+	case c.Mode == Firm:
 		wait += min(c.ahead, crawl)
 	}
 	return c.sent.Add(wait)
@@ -107,6 +125,7 @@ func (p *Planner) judgeSilence() {
 		case !c.begun && p.flowing(c.peer): // it waits its turn behind another reply
 		case !c.begun && !p.now.Before(p.due(c)), c.begun && p.drips(c):
 			c.peer.trouble.begin(c.sent)
+			c.spare = c.spare || c.Mode == Eager && !c.begun && p.bold() // its parts need not wait for the proof
 		case c.begun && p.now.Sub(c.flow.First) > p.slack():
 			c.peer.trouble = trouble{}
 		}

@@ -1,0 +1,85 @@
+package serve
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+const (
+	// Anyone can ask a peer to be a cache. So it fetches one copy at a time, within fillTimeout, and then rests for fillPause.
+	fillTimeout = 4 * time.Second
+	fillPause   = 250 * time.Millisecond
+)
+
+// A filling is the fetch of a copy for the cache.
+type filling struct {
+	wire.Keep
+	done, rested chan struct{}
+}
+
+// keep has the peer be a cache, if it can.
+func (s *Server) keep(ctx context.Context, want wire.Keep) wire.Status {
+	for tried := false; !s.has(want); {
+		if tried || ctx.Err() != nil {
+			return wire.StatusNotHere
+		}
+		f := s.startFilling(want)
+		if f.Key != want.Key {
+			return wire.StatusBusy
+		}
+		tried = f.Parts >= want.Parts
+		next := f.done
+		if !tried {
+			next = f.rested
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+		}
+	}
+	return wire.StatusOffer
+}
+
+func (s *Server) has(want wire.Keep) bool {
+	return s.cache.get(want.Key, want.Parts) != nil || s.cfg.View(want.Key, store.Want{To: 1}, func(*item.Record, []int) {}) == nil
+}
+
+// startFilling returns the filling that is under way or resting, or else a new one.
+func (s *Server) startFilling(want wire.Keep) *filling {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.filling == nil {
+		f := &filling{want, make(chan struct{}), make(chan struct{})}
+		s.filling = f
+		s.tasks.Go(func() {
+			s.fill(want)
+			close(f.done)
+			_ = beat.Sleep(s.ctx, fillPause) // it ends early only as the server closes
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.filling = nil
+			close(f.rested)
+		})
+	}
+	return s.filling
+}
+
+func (s *Server) fill(want wire.Keep) {
+	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
+	defer cancel()
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true})
+	if err != nil {
+		return
+	}
+	it := item.Item{Key: want.Key, Block: result.Header.Number(), Parts: result.Parts}
+	if len(it.Parts) == result.Check.Parts() {
+		want.Parts = item.MaxParts
+	}
+	s.cache.put(it.Pack(result.Header.Stub(), item.Blob.Pack), want.Parts)
+}

@@ -1,0 +1,147 @@
+package serve
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// named caches go in each answer, out of leastCaches to mostCaches.
+	named                   = 2
+	leastCaches, mostCaches = 3, 128
+	// mostSpread items have caches at once.
+	mostSpread = 8
+	// No line counts for more than fastLine, in bytes a second, so a boast draws few clients. One of unknown speed counts as usualLine.
+	usualLine, fastLine = 20_000_000 / 8, 50_000_000 / 8
+	// usualPart is the bytes that are expected in each part of a block which the peer does not hold.
+	usualPart = 3000
+)
+
+// A recruit is a peer that may be a cache of one item.
+type recruit struct {
+	transport.Contact
+	speed int
+	asked time.Time // zero if never
+	parts int       // that it was asked to keep
+	state recruitState
+}
+
+type recruitState uint8
+
+const (
+	pending recruitState = iota
+	keeps
+	declined
+)
+
+// caches returns some peers that have said that they keep a hot item, and asks one more to if they are too few for its crowd.
+func (s *Server) caches(want wire.Keep, crowd int) []transport.Contact {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ring, ok := s.rings.Get(want.Key)
+	if !ok || len(ring) == 0 || time.Since(ring[0].asked) > keepWhileAsked { // the last crowd has gone
+		ring = s.ring(want.Key)
+		s.rings.Put(want.Key, ring)
+	}
+	var ready []*recruit
+	count, speed, asked := 0, 0, false
+	for _, r := range ring {
+		if count >= leastCaches && speed >= crowd*linkShare {
+			break
+		}
+		// Asking again shows that a cache is still there, and keeps its copy alive.
+		if age := time.Since(r.asked); age > keepWhileAsked/2 || r.parts < want.Parts {
+			if age > keepWhileAsked || r.parts < want.Parts {
+				r.state = pending
+			}
+			if !asked {
+				asked, r.asked = true, time.Now()
+				if r.parts = cmp.Or(r.parts, want.Parts); r.parts < want.Parts {
+					r.parts = item.MaxParts // the crowd wants several of the block's transactions
+				}
+				keep := wire.Keep{Key: want.Key, Parts: r.parts}
+				s.tasks.Go(func() { s.recruit(r, keep) })
+			}
+		}
+		if r.state != declined {
+			count, speed = count+1, speed+r.speed
+		}
+		if r.state == keeps {
+			ready = append(ready, r)
+		}
+	}
+	return draw(ready)
+}
+
+func (s *Server) recruit(r *recruit, keep wire.Keep) {
+	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
+	defer cancel()
+	reply, err := s.cfg.Fetcher.Do(ctx, r.Contact, transport.Ask{Body: keep.Encode(), Class: transport.Urgent, Limit: 1})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.parts > keep.Parts {
+		return
+	}
+	if r.state = declined; err == nil && bytes.Equal(reply.Body, []byte{byte(wire.StatusOffer)}) {
+		r.state = keeps
+	}
+}
+
+// ring returns the peers round a key that are not expected to hold it, best first. Clients ask
+// peers that are near them, so those at this peer's site come first. Others there choose the same.
+func (s *Server) ring(key item.Key) []*recruit {
+	point, here := s.point(key), s.cfg.Self().Place
+	holders := way.Shortlist(s.cfg.Table, point)
+	walk := slices.DeleteFunc(s.cfg.Table.Walk(point, hint.Depth), func(e hint.Entry) bool { return e.Failing || slices.Contains(holders, e) })
+	speed := func(e hint.Entry) int { return min(cmp.Or(e.Uplink.Bytes(), usualLine), fastLine) }
+	slices.SortStableFunc(walk, func(a, b hint.Entry) int {
+		return cmp.Or(cmp.Compare(a.Place.Apart(here)/hint.Near, b.Place.Apart(here)/hint.Near), cmp.Compare(speed(b)*3/2/fastLine, speed(a)*3/2/fastLine))
+	})
+	ring := make([]*recruit, min(len(walk), mostCaches))
+	for i := range ring {
+		ring[i] = &recruit{Contact: walk[i].Contact, speed: speed(walk[i])}
+	}
+	return ring
+}
+
+// draw returns some of the caches, each as often as its line allows. It reorders them.
+func draw(ready []*recruit) (caches []transport.Contact) {
+	for ; len(caches) < named && len(ready) > 0; ready = ready[1:] {
+		total := 0
+		for i, r := range ready {
+			if total += r.speed; rand.N(total) < r.speed {
+				ready[0], ready[i] = r, ready[0]
+			}
+		}
+		caches = append(caches, ready[0].Contact)
+	}
+	return caches
+}
+
+// blockCaches counts the read of a locator toward its block, and returns caches of that if it is hot.
+// A crowd comes here first, and can be turned aside before its padding has filled the holders' lines.
+func (s *Server) blockCaches(q wire.Read, req transport.Request, rec *item.Record) []transport.Contact {
+	if q.Key.Kind != item.Locator || q.Upkeep || q.ForCache || s.cfg.Indexer == nil {
+		return nil
+	}
+	const usualParts = 100
+	want := wire.Keep{Key: item.BundleKey(rec.Block), Parts: s.cfg.Indexer.PartsAfter(rec.Block, rec.Parts[0].Data)}
+	size := usualPart * want.Parts
+	if want.Parts == item.MaxParts {
+		size = usualPart * usualParts
+	}
+	if crowd := s.demand.note(want.Key, req.From.Addr(), size, 0).wanted; crowd*linkShare > fastLine {
+		return s.caches(want, crowd)
+	}
+	return nil
+}
