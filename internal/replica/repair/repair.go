@@ -49,6 +49,8 @@ type Config struct {
 const (
 	newsPause  = 150 * time.Millisecond
 	writePause = time.Second
+	// backfillPause replaces that in a backfill, whose writes never stop and call for nothing.
+	backfillPause = 10 * time.Second
 )
 
 // A Repairer drives one peer's planner. The rest of the peer talks to its [Desk].
@@ -109,7 +111,9 @@ func (r *Repairer) Run(ctx context.Context) {
 			r.planner.Nudged(r.now(), n.from, n.shards)
 		case <-r.cfg.Member.Changed():
 		case <-r.desk.changed:
-			pause = writePause
+			if pause = writePause; r.desk.Backfilling() {
+				pause = backfillPause
+			}
 		case <-r.inventory.grown:
 			r.inventory.grown, pause = nil, writePause
 		}

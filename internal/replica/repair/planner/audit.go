@@ -167,7 +167,7 @@ func (p *Planner) excuses(q *partner, outcome Outcome) bool {
 	case outcome == Unanswered && q.excuses == 0: // it may just have died, or been cut off
 		return true
 	case outcome == Unanswered, outcome == Late:
-		return p.local.Strained || slices.ContainsFunc(q.summary.Claims, func(c holdings.Claim) bool { return c.Filling })
+		return p.local.Strained || q.summary.Filling()
 	}
 	return outcome == Busy
 }

@@ -72,7 +72,7 @@ func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held [
 	return s
 }
 
-// status digests all that a summary is made from.
+// status digests all that a summary is made from, but for the tallies of shards that are filling.
 func (p *Planner) status(n *Notice) (digest uint64) {
 	mix := func(words ...uint64) {
 		for _, w := range words {
@@ -82,7 +82,10 @@ func (p *Planner) status(n *Notice) (digest uint64) {
 	newer := false
 	for _, s := range p.shards {
 		if h := s.held; s.state == Owned || h.All.Count() > 0 {
-			mix(uint64(s.id), h.Settled[0].Digest, h.Settled[1].Digest, bit(s.state == Owned), bit(s.state == Mirror), bit(h.Filling))
+			mix(uint64(s.id), bit(s.state == Owned), bit(s.state == Mirror), bit(h.Filling))
+			if !h.Filling { // or every pong would have its hearer plan
+				mix(h.Settled[0].Digest, h.Settled[1].Digest)
+			}
 			newer = newer || !h.All.Same(h.Settled)
 		}
 	}

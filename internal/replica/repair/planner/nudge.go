@@ -93,7 +93,7 @@ func (p *Planner) planNudges() {
 	}
 	for _, s := range p.shards {
 		for _, t := range s.ties {
-			if s.deferred || t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
+			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 				t.nudges, t.nextNudge = 0, 0
 				continue
 			}
@@ -101,9 +101,9 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudges == 0 && s.bridged {
+			if t.nudges == 0 && s.bridged && !s.inherits(t) {
 				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
-				if due = max(due, t.gapSince).Add(bridgeTime); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= term {
+				if due = max(due, t.gapSince).Add(p.bridgeLag()); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= term {
 					p.beginNudge(t.partner)
 				}
 			}
@@ -126,7 +126,7 @@ func (p *Planner) needsNudge(s *shard, t *tie) bool {
 		return false
 	case !t.owns():
 		return s.fits(t)
-	case t.has.Same(s.held.Settled):
+	case t.has.Same(s.held.Settled), t.claim.Filling && s.state == Owned && !s.urgent() && !s.inherits(t):
 		return false
 	case !t.current:
 		return t.nudges > 0

@@ -44,7 +44,7 @@ type partner struct {
 	// watched is the last round in which it was, at watchedAt.
 	watched   uint64
 	watchedAt Time
-	// needed is the last round in which it had a place for a shard that has lost a holder, and is not bridged.
+	// needed is the last round in which a shard that is filling had need of it, for having lost holders.
 	needed uint64
 	// guestUntil is how long it is watched for having nudged this peer.
 	guestUntil Time
@@ -118,9 +118,6 @@ func (p *Planner) observePartners() {
 		if q.lapsed = !unchanged && (q.lapsed || q.watched+1 < p.round); q.guestUntil > p.now {
 			p.watch(q)
 		}
-		if q.liveness == silent && q.summary != nil && !p.waitUntil(q.since.Add(haste)) {
-			p.diedAt = max(p.diedAt, q.since)
-		}
 		return false
 	})
 }
@@ -160,6 +157,8 @@ type Poll struct {
 	Request holdings.SummaryRequest
 
 	of *partner
+	// urgent says that it is not merely the partner's turn.
+	urgent bool
 }
 
 // planPolls asks for the summaries that may have changed. A partner's status
@@ -172,10 +171,14 @@ func (p *Planner) planPolls() {
 		gap := backoff(beat, q.misses+1)
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
-		case p.loading, p.loadedAt > q.polledAt: // every write changes the status, and what was in flight should have arrived
-			if gap = 2 * haste; !p.overloaded && p.now.Sub(p.diedAt) < absence || q.needed == p.round {
-				gap = haste / 2
+		case p.loading && q.needed != p.round:
+			if p.now.Sub(q.polledAt) < term { // plans come often enough for so long a gap
+				continue
 			}
+		case p.loadedAt > q.polledAt: // what was in flight should have arrived
+			gap = haste / 2
+		case q.summary.Filling(): // its status does not show that
+			gap = haste
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
 		case p.denies(q): // no audit can clear it
 			gap = memory / 2
@@ -183,7 +186,8 @@ func (p *Planner) planPolls() {
 			continue
 		}
 		if !p.waitUntil(q.polledAt.Add(gap)) {
-			q.poll, q.stale, q.polledAt, q.polledStatus = &Poll{q.Contact, p.summaryRequest(), q}, false, p.now, q.status
+			q.poll = &Poll{q.Contact, p.summaryRequest(), q, q.summary == nil || q.stale}
+			q.stale, q.polledAt, q.polledStatus = false, p.now, q.status
 			p.polls++
 			p.start(q.poll)
 		}
@@ -225,7 +229,7 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 	news := q.lapsed || q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || !slices.Equal(r.Baselines, q.baselines) || q.stale || q.status != q.polledStatus
 	q.summary, q.baselines, q.below, q.items, q.misses, q.lapsed = r.Summary, r.Baselines, j.Request.Below, items, 0, false
 	p.heedSuspects(q)
-	return news || p.polls == maxPolls-1
+	return news && (!p.loading || q.needed == p.round || j.urgent) || p.polls == maxPolls-1
 }
 
 // A trial is a partner's history of audits.

@@ -145,10 +145,8 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
-	// loadedAt is the time of the last plan in which it was loading, and diedAt when a partner last fell silent for more than a moment.
-	loadedAt, diedAt Time
-	// filledAt and strainedAt are those of the last in which any shard was filling, and in which it was strained.
-	filledAt, strainedAt Time
+	// loadedAt and strainedAt are the times of the last plans in which it was loading, and strained.
+	loadedAt, strainedAt Time
 
 	// The rest describes the present plan.
 	round   uint64
@@ -157,10 +155,9 @@ type Planner struct {
 	version uint64
 	peers   int
 	radius  uint64
-	// loading says that a bridge is filling a shard that this peer owns, or was until an overload
-	// put it off. In an overload pings fail, and any repair that they set off makes it worse.
-	loading, overloaded bool
-	ready               Ready
+	// loading says that a bridge is filling a shard that this peer owns.
+	loading bool
+	ready   Ready
 }
 
 // New returns the planner of a peer that has just started.

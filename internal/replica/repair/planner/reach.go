@@ -107,9 +107,6 @@ func (p *Planner) await(s *shard, t *tie) {
 		since = s.since
 	}
 	if !p.waitUntil(since.Add(absence)) {
-		if p.now.Sub(t.since) >= absence {
-			s.damagedAt = p.now
-		}
 		return
 	}
 	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {

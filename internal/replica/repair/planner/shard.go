@@ -55,8 +55,6 @@ type shard struct {
 	mirror
 	// behind says that a partner may have items that this peer lacks.
 	behind bool
-	// damagedAt is when it was last seen to have lost holders beyond doubt.
-	damagedAt Time
 	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
 	restUntil Time
 }
@@ -75,15 +73,7 @@ type survey struct {
 	// awaited counts the silent peers whose places are kept, and lostAt is when the first of them fell silent.
 	awaited int
 	lostAt  Time
-	// filling says that a bridge is writing to the shard, here or at a sound holder.
-	filling bool
-	// deferred says that nothing is copied for it until an overload ends.
-	deferred bool
-	// bridged says that what holders lack is left to a bridge that is writing here. It counts an
-	// item as stored only at five copies, so none is in danger until a peer dies.
-	bridged bool
-	// placing says that the choice of holders is left to it, which lasts until this shard loses one.
-	placing bool
+	backfill
 
 	// places are the other peers on which the shard belongs, nearest first.
 	places []*tie
@@ -109,6 +99,8 @@ type tie struct {
 	// met is the last round in which the walk came to it, and asked the last in
 	// which it was among those that should have the shard now.
 	met, asked uint64
+	// placedAt is when it last gained a place.
+	placedAt Time
 	// placed says that it had a place when it was last not silent, and owned that it had a copy too.
 	placed, owned bool
 	// waitingSince is since when it has been expected to get a whole copy, or zero.
@@ -155,19 +147,9 @@ func (p *Planner) observeShards() {
 		s.held = Holding{}
 	}
 	for _, h := range p.local.Held {
-		s := p.shard(h.Shard)
-		if s.held = h; h.Filling {
-			p.filledAt = p.now
-		}
-		if h.Filling && s.state == Owned { // anyone can write surplus to a peer at any time
-			p.loadedAt = p.now
-		}
+		p.shard(h.Shard).held = h
 	}
-	if p.local.Strained {
-		p.strainedAt = p.now
-	}
-	p.overloaded = p.waitUntil(min(p.filledAt, p.strainedAt).Add(longestPause))
-	p.loading = p.loadedAt == p.now || p.overloaded
+	p.observeBackfill()
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
 		return s.held.All.Count() == 0 && s.state <= Yielded && !p.waitUntil(s.consideredUntil)
@@ -209,7 +191,7 @@ func (p *Planner) weigh(s *shard) {
 	usual, largest := s.measure()
 	ours := s.held.Settled
 	s.whole, s.mostHere = s.held.All.Count() > 0 && isWhole(ours, usual), s.held.All.Count() > 0 && hasMost(ours, largest)
-	s.filling, s.awaited, s.lostAt = s.held.Filling, 0, 0
+	s.awaited, s.lostAt = 0, 0
 	var copies, kept, likely hostSet
 	if s.whole && !p.local.Hidden {
 		if copies.add(p.host); s.state == Owned {
@@ -230,7 +212,6 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.has, usual) || t.whole && !t.current
 		t.most = hasMost(t.has, largest) || t.whole && !t.current
-		s.filling = s.filling || t.claim.Filling && t.record.Sound()
 		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
@@ -244,14 +225,7 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely = copies.len, kept.len, likely.len
-	// On a busy machine one ping often fails, and in an overload two do.
-	if s.awaited > 2 {
-		s.damagedAt = p.now
-	}
-	s.deferred = p.overloaded && !p.waitUntil(s.damagedAt.Add(bridgeTime))
-	loading := p.loading || s.held.Filling
-	s.bridged = s.deferred || loading && s.awaited < 2 && !p.waitUntil(p.diedAt.Add(bridgeTime))
-	s.placing = s.bridged || loading && s.awaited == 0
+	p.weighBackfill(s)
 }
 
 // counts is a number of items of each kind.

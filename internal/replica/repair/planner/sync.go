@@ -124,7 +124,7 @@ func (p *Planner) planSyncs() {
 				p.watch(t.partner)
 			}
 		}
-		if s.behind && !s.deferred && !p.waitUntil(p.syncTime(s, stuckSince)) {
+		if s.behind && !p.waitUntil(p.syncTime(s, stuckSince)) {
 			behind = append(behind, s)
 		}
 	}
@@ -196,7 +196,7 @@ func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
 	case s.invitedUntil > p.now:
 		return s.restUntil
 	case s.bridged:
-		return max(s.restUntil, stuckSince.Add(bridgeTime))
+		return max(s.restUntil, stuckSince.Add(p.bridgeLag()))
 	}
 	return max(s.restUntil, p.settledAt)
 }

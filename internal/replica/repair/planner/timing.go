@@ -39,7 +39,7 @@ const (
 	// as a far newcomer in the table. Routine audits are no rarer.
 	longestPause = 90 * time.Second
 	// bridgeTime is how long a backfill is given to reach a holder that lags, and how long
-	// after a death nothing is left to it. It is how long a bridge waits for a busy peer.
+	// a death counts against it. It is how long a bridge waits for a busy peer.
 	bridgeTime = 3 * time.Minute
 	// memory is how long a peer's record outlasts the need for it, and the longest backoff.
 	memory = 10 * time.Minute

@@ -108,12 +108,15 @@ func (p *Planner) visit(s *shard, t *tie, w *walker, want int) {
 	if w.hosts.len < want {
 		t.asked = p.round
 	}
+	if !t.placed {
+		t.placedAt = p.now
+	}
 	if t.placed, t.owned = p.keepsPlace(s, t, w), t.owns(); !t.placed {
 		w.passed++
 		return
 	}
 	w.hosts.add(t.host)
-	if s.places = append(s.places, t); s.awaited > 0 && !s.bridged {
+	if s.places = append(s.places, t); t.asked == p.round && s.inherits(t) {
 		t.needed = p.round
 	}
 	w.unsure = w.unsure || !p.believed(t.partner)
@@ -158,6 +161,8 @@ func (p *Planner) progresses(s *shard, t *tie, doublings int) bool {
 	patience := absence
 	if s.urgent() {
 		patience = haste
+	} else if s.bridged && t.owns() {
+		patience = p.bridgeLag()
 	}
 	patience = backoff(patience, 1+doublings)
 	switch {
@@ -178,7 +183,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 			return
 		}
 		if c != p.Self {
-			p.watch(p.partner(c))
+			p.watch(s.tie(p.partner(c)).partner)
 		}
 	}
 }

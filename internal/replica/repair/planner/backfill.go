@@ -1,0 +1,73 @@
+package planner
+
+import "time"
+
+// While a bridge fills a shard, its holders' tallies differ by whatever the slowest has yet to
+// be sent, which can be minutes of writes. Most shards then look scarce, and none is: the bridge
+// counts an item as stored only at five copies. So only deaths are taken as signs of danger.
+
+// dangerousLosses is how many hosts round a shard must fall silent before an item may be left with under four copies.
+const dangerousLosses = 2
+
+// A backfill is how a shard stands with the bridges that write old items, as of the present plan.
+type backfill struct {
+	// filling says that one is writing to the shard, here or at a sound holder.
+	filling bool
+	// bridged says that what holders lack is left to one that is writing here.
+	bridged bool
+	// placing says that the choice of holders is too, which outlasts deaths that vacate no place.
+	placing bool
+	// bereftAt is when the first host round the shard fell silent, of those that have within bridgeTime.
+	bereftAt Time
+}
+
+// inherits reports whether a partner has its place through a death that a bridge cannot make good.
+func (b *backfill) inherits(t *tie) bool {
+	return b.bereftAt != 0 && t.placed && t.placedAt >= b.bereftAt
+}
+
+func (p *Planner) observeBackfill() {
+	for _, s := range p.shards {
+		if s.held.Filling && s.state == Owned { // anyone can write surplus to a peer at any time
+			p.loadedAt = p.now
+		}
+	}
+	if p.local.Strained {
+		p.strainedAt = p.now
+	}
+	// Busy machines make longer lulls.
+	if p.loading = p.loadedAt == p.now || p.waitUntil(min(p.loadedAt, p.strainedAt).Add(longestPause)); p.loading {
+		p.waitUntil(p.now.Add(haste))
+	}
+}
+
+func (p *Planner) weighBackfill(s *shard) {
+	s.backfill = backfill{filling: s.held.Filling}
+	loading := p.loading || s.held.Filling
+	var lost hostSet
+	for _, t := range s.ties {
+		s.filling = s.filling || t.claim != nil && t.claim.Filling && t.record.Sound()
+		// A peer that never gave a summary may be a liar's invention.
+		if loading && t.liveness == silent && t.summary != nil && p.waitUntil(t.since.Add(bridgeTime)) {
+			if lost.add(t.host); s.bereftAt == 0 || t.since < s.bereftAt {
+				s.bereftAt = t.since
+			}
+		}
+	}
+	s.bridged = loading && lost.len < dangerousLosses
+	s.placing = s.bridged || loading && s.awaited == 0
+	if loading && !s.bridged {
+		for _, t := range s.ties {
+			t.needed = p.round
+		}
+	}
+}
+
+// bridgeLag returns how long a holder may stand still before a bridge is no longer expected to
+// bring it anything. That is longer where machines are too busy to keep up with the bridges.
+func (p *Planner) bridgeLag() time.Duration {
+	if p.now.Sub(p.strainedAt) < longestPause {
+		return memory
+	}
+	return bridgeTime
+}
