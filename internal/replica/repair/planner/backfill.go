@@ -26,17 +26,29 @@ func (b *backfill) inherits(t *tie) bool {
 	return b.bereftAt != 0 && t.placed && t.placedAt >= b.bereftAt
 }
 
+// observeBackfill works out whether bridges are filling this peer's shards. They may be passing it
+// over, so its partners' word counts too, if most of them agree. Were it to catch up by itself,
+// it would take every shard for scarce, and set its partners racing the bridges as well.
 func (p *Planner) observeBackfill() {
+	votes := 0
 	for _, s := range p.shards {
-		if s.held.Filling && s.state == Owned { // anyone can write surplus to a peer at any time
-			p.loadedAt = p.now
+		if s.state != Owned { // anyone can write surplus to a peer at any time
+			continue
+		}
+		if s.held.Filling {
+			p.filledAt = p.now
+		}
+		for _, t := range s.ties {
+			if t.owns() && !s.near.crowds.Has(s.distance(t.partner)) {
+				votes += 2*int(bit(t.claim.Filling)) - 1
+			}
 		}
 	}
 	if p.local.Strained {
 		p.strainedAt = p.now
 	}
 	// Busy machines make longer lulls.
-	if p.loading = p.loadedAt == p.now || p.waitUntil(min(p.loadedAt, p.strainedAt).Add(longestPause)); p.loading {
+	if p.loading = p.filledAt == p.now || votes > 0 || p.waitUntil(min(p.filledAt, p.strainedAt).Add(longestPause)); p.loading {
 		p.waitUntil(p.now.Add(haste))
 	}
 }

@@ -172,10 +172,14 @@ func (p *Planner) planPolls() {
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
 		case p.loading && q.needed != p.round:
-			if p.now.Sub(q.polledAt) < term { // plans come often enough for so long a gap
+			// Once the writes stop here, a change of status may mean that they have stopped there too.
+			if gap = term; p.filledAt != p.now && q.status != q.polledStatus {
+				gap = haste
+			}
+			if p.now.Sub(q.polledAt) < gap { // plans come often enough for these
 				continue
 			}
-		case p.loadedAt > q.polledAt: // what was in flight should have arrived
+		case p.loading, p.filledAt > q.polledAt: // what was in flight should have arrived
 			gap = haste / 2
 		case q.summary.Filling(): // its status does not show that
 			gap = haste

@@ -145,8 +145,8 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
-	// loadedAt and strainedAt are the times of the last plans in which it was loading, and strained.
-	loadedAt, strainedAt Time
+	// filledAt and strainedAt are the times of the last plans in which a shard that it owns was filling, and it was strained.
+	filledAt, strainedAt Time
 
 	// The rest describes the present plan.
 	round   uint64
@@ -155,7 +155,7 @@ type Planner struct {
 	version uint64
 	peers   int
 	radius  uint64
-	// loading says that a bridge is filling a shard that this peer owns.
+	// loading says that bridges are filling shards that this peer owns, here or at most of their other holders.
 	loading bool
 	ready   Ready
 }
@@ -176,6 +176,7 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 	p.begin(now, local)
 	p.observePartners()
 	p.observeShards()
+	p.observeBackfill()
 	p.observeReach()
 	for _, mirrors := range [...]bool{false, true} { // whose partners are the first to go unwatched
 		for _, s := range p.shards {

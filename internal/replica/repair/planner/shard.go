@@ -149,7 +149,6 @@ func (p *Planner) observeShards() {
 	for _, h := range p.local.Held {
 		p.shard(h.Shard).held = h
 	}
-	p.observeBackfill()
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
 		return s.held.All.Count() == 0 && s.state <= Yielded && !p.waitUntil(s.consideredUntil)
