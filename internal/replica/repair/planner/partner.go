@@ -172,8 +172,7 @@ func (p *Planner) planPolls() {
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
 		case p.loading && q.needed != p.round:
-			// Once the writes stop here, a change of status may mean that they have stopped there too.
-			if gap = term; p.filledAt != p.now && q.status != q.polledStatus {
+			if gap = term; q.status != q.polledStatus {
 				gap = haste
 			}
 			if p.now.Sub(q.polledAt) < gap { // plans come often enough for these
