@@ -52,7 +52,7 @@ func (p *Planner) walk(s *shard) {
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
 	} else if s.placing { // a bridge gives these what the owners are slow to take, so their deaths matter
-		p.lookAhead(s, i, safeCopies-1)
+		p.lookAhead(s, max(i, min(len(s.near.bystanders)+1, maxBystanders)), safeCopies-1)
 	}
 	if p.ask(s, s.near.bystanders, 0); w.hosts.len < want {
 		p.ask(s, s.near.crowded, maxPassed)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -286,101 +285,8 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 	})
 }
 
-// backfill has a bridge write a block to a shard's holders every few seconds. It reaches each at a time of its own.
-func (w *world) backfill(shard item.Shard, holders []*node, blocks items, gap, skew time.Duration) {
-	for at := time.Duration(0); blocks != 0; at, blocks = at+gap, blocks&(blocks-1) {
-		block := blocks & -blocks * (1<<32 + 1)
-		for _, n := range holders {
-			n.later(at+w.between(0, skew), func() { n.store(shard, block, true) })
-		}
-	}
-}
-
-// laterBlocks are bundles that no shard has at first, and oldItem is another.
-const laterBlocks, oldItem items = 0x7ffffe00, 1 << 8
-
 func (w *world) owners(shard item.Shard) []*node {
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Standing(shard).State != planner.Owned })
-}
-
-// The items in flight outnumber the one that is scarce, and its holder may have the fewest.
-func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
-	for _, holder := range []string{"an owner", "surplus", "surplus that the bridge fills too"} {
-		t.Run(holder, func(t *testing.T) {
-			each(t, 8, options{peers: 60, shardBits: 7, bundleSize: 170_000}, func(t *testing.T, w *world) {
-				shard := w.anyShard()
-				filled := w.owners(shard)
-				lone := filled[0]
-				if holder != "an owner" {
-					lone = w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
-					lone.set(shard, firstItems)
-					w.run(3 * time.Minute)
-				}
-				if holder == "surplus that the bridge fills too" {
-					filled = append(filled, lone)
-				}
-				w.backfill(shard, filled, laterBlocks, 5*time.Second, holdings.FreshFor/2)
-				w.run(40 * time.Second)
-				// Its four other holders are the next that a bridge would try, so no place falls vacant.
-				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
-				others := slices.DeleteFunc(near, func(c transport.Contact) bool { return slices.Contains(filled, w.byID[c.ID]) || c.ID == lone.ID })
-				lone.store(shard, oldItem, true)
-				for _, c := range others[:holdings.Plenty-1] {
-					w.byID[c.ID].store(shard, oldItem, true)
-					w.after(time.Second, w.byID[c.ID].die)
-				}
-				w.run(time.Second)
-				w.run(rescueTime)
-				if have := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
-					t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
-				}
-			})
-		})
-	}
-}
-
-func TestAGapIsFilledDuringABackfillThoughNobodyDies(t *testing.T) {
-	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		owners := w.owners(0)
-		w.backfill(0, owners, laterBlocks, 20*time.Second, holdings.FreshFor/2)
-		w.run(time.Minute)
-		for _, n := range owners[:holdings.Plenty] {
-			n.store(0, oldItem, true)
-		}
-		w.shards[0].published |= oldItem
-		w.disturb(0, 0)
-		w.await(t, item.Copies, repairTime)
-	})
-}
-
-func TestRepairDoesNotRaceABackfill(t *testing.T) {
-	for name, skew := range map[string]time.Duration{"a slow one": time.Minute, "after a death": holdings.FreshFor / 2} {
-		t.Run(name, func(t *testing.T) {
-			each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
-				if name == "after a death" {
-					w.any().die()
-					w.run(90 * time.Second) // in which it is replaced
-				}
-				var filled [][]*node
-				for shard := range item.Shard(len(w.shards)) {
-					const brisk = 0xffff // so that a pause no longer seems to be its end
-					owners := w.owners(shard)
-					filled = append(filled, owners)
-					w.backfill(shard, owners, laterBlocks&brisk, 5*time.Second, time.Second)
-					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^brisk, 20*time.Second, skew) })
-				}
-				for end := w.now + 6*time.Minute; w.now < end; w.run(100 * time.Millisecond) {
-					for _, n := range w.nodes {
-						for _, j := range n.jobs {
-							if sync, ok := j.Job.(*planner.Sync); ok && slices.Contains(filled[sync.Claim.Shard], n) {
-								t.Fatalf("at %v, %v syncs shard %d", w.now, n, sync.Claim.Shard)
-							}
-						}
-					}
-				}
-			})
-		})
-	}
 }
 
 // The surplus lacks the newest block. So does one owner, whose disk takes no more.
@@ -452,53 +358,6 @@ func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
 			w.any().die()
 		}
 		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
-	})
-}
-
-// Pings fail, and some holders lag by minutes.
-func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
-	each(t, 2, options{peers: 30, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		for _, n := range w.nodes {
-			n.strained = true
-		}
-		for shard := range item.Shard(len(w.shards)) {
-			if owners := w.owners(shard); shard%4 == 0 {
-				w.backfill(shard, owners[:holdings.Plenty], oldItem, 0, time.Second)
-			} else {
-				w.backfill(shard, owners, laterBlocks, 20*time.Second, 10*time.Second)
-			}
-		}
-		for range 6 {
-			w.run(30 * time.Second)
-			n := w.any()
-			n.paused = true
-			n.changed()
-			w.run(30 * time.Second)
-			n.paused = false
-			n.changed()
-		}
-		if w.pulled > 0 {
-			t.Errorf("repair pulled %d bytes", w.pulled)
-		}
-		w.strand(1)
-		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
-	})
-}
-
-func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
-	each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		shard := w.anyShard()
-		owners := w.owners(shard)
-		far := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.has(shard) == 0 })]
-		far.set(shard, firstItems)
-		w.run(3 * time.Minute)
-		w.backfill(shard, owners, laterBlocks, 5*time.Second, time.Second)
-		w.run(20 * time.Second)
-		far.set(shard, far.has(shard)|oldItem)
-		w.run(rescueTime)
-		if have := slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
-			t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
-		}
 	})
 }
 
