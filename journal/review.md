@@ -300,7 +300,7 @@ nor were the nine experiments that became commands.
 
 The others follow a changed signature or format, and are as strict.
 
-These limits left [the guarantees](../docs/guarantees.md#where-they-still-fall-short). The verdicts are from the docs and the tests' names, unless they name a drill.
+These limits left [the guarantees](../docs/guarantees.md). The verdicts are from the docs and the tests' names, unless they name a drill.
 
 | limit | is it gone? |
 | --- | --- |

@@ -108,7 +108,6 @@ func TestScarceShardsAreRescuedOverLinesThatClientsFill(t *testing.T) {
 	const greedy = 8
 	o := peertest.Options{Seed: 6, Peers: 48, ShardBits: 7, Blocks: 64, BundleSize: 150_000, Locators: 16}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		time.Sleep(70 * time.Second) // so that the load is long past
 		n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: 4 * netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
 		key, before := item.BundleKey(7), n.Sweep()
 		survivor := before[key][0]
