@@ -42,7 +42,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision | replaced |
 | --- | --- | --- |
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
-| [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | |
+| [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | its rule for overload, by [backfill-and-repair](backfill-and-repair.md) |
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | |
@@ -57,7 +57,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [calm-repair](calm-repair.md) | Repair waits by the copies left, and uses idle processor time | by [repair-planner](repair-planner.md) |
 | [slow-holders](slow-holders.md) | A slow last copy has slots and turns of its own | by [repair-planner](repair-planner.md) |
 | [tight-disks](tight-disks.md) | Shards spill to the nearest 88 hosts, and liars' receipts alone store nothing | that limit, by [repair-planner](repair-planner.md) |
-| [backfill-and-repair](backfill-and-repair.md) | An overloaded peer defers repair in a backfill, which is not enough on 100 small machines | |
+| [backfill-and-repair](backfill-and-repair.md) | In a backfill only deaths are signs of danger. Peers that bridges passed over had stalled the load | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
 ## A peer's disk and memory
