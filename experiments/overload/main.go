@@ -17,7 +17,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -33,9 +32,10 @@ import (
 
 var (
 	limits     = flag.String("limits", "cpu,uplinks", "the runs to make")
-	cpuRate    = flag.Float64("cpu-capacity", 400, "about how many traces a second one core of peers serves")
-	uplinkRate = flag.Float64("uplinks-capacity", 150, "likewise for the 48 uplinks")
-	core       = flag.Int("core", runtime.NumCPU()-1, "the core that the peers share; the clients have those before it, but one")
+	cpuRate    = flag.Float64("cpu-capacity", 2500, "about how many traces a second one core of peers serves")
+	uplinkRate = flag.Float64("uplinks-capacity", 260, "likewise for the 48 uplinks")
+	coreShare  = flag.Float64("core-share", 1, "the share of their core that the peers get, so that a small machine can offer ten times their capacity; under 1 needs root")
+	clients    = flag.Int("clients", 1000, "how many ask; a peer remembers the keys of 1,024 to 2,048")
 	program    = flag.String("program", "", "another build of tracewell to measure with the cpu as the limit, such as the first release")
 	step       = flag.Duration("step", 20*time.Second, "how long each load lasts")
 	kill       = flag.Float64("kill", 0, "the share of hosts that die as the load reaches 3 times capacity")
@@ -66,7 +66,7 @@ func main() {
 			command, w.Overloaded = []string{*program, "lab", "run", dir, "--out", run}, false // the first release has no such field
 		}
 		check(w.Save(dir))
-		runOnOneCore(command, *core)
+		runOnOneCore(command)
 	case "uplinks":
 		w := staircase(*uplinkRate, func(s *workload.Scenario) { s.Peers, s.Network, s.UplinkMbit = 48, workload.WAN, 5 })
 		simkit.Main(func(t *testing.T) {
@@ -81,15 +81,16 @@ func main() {
 }
 
 func staircase(capacity float64, network func(*workload.Scenario)) *workload.Workload {
-	const clients = 1000
+	// The warm-up outlasts the audits that follow a load, in which every peer replays a block of every other. Nearly all clients ask in it.
+	warmup := max(20*time.Second, time.Duration(10*float64(*clients)/capacity)*time.Second)
 	s := workload.DefaultScenario()
-	s.Seed, s.Blocks, s.Settle, s.Warmup = *seed, 500, 0, workload.Seconds(step.Seconds())
+	s.Seed, s.Blocks, s.Settle, s.Warmup = *seed, 500, 0, workload.Seconds(warmup.Seconds())
 	if network(&s); *kill > 0 {
-		at := workload.Seconds(step.Seconds() * float64(1+generate.ThreefoldStep))
+		at := workload.Seconds((warmup + *step*generate.ThreefoldStep).Seconds())
 		s.Events = []workload.Event{{At: at, Do: workload.Kill, Share: *kill}}
 	}
-	duration := *step * time.Duration(1+len(generate.OverloadSteps))
-	return must(generate.Workload(s, generate.Traffic{Variant: generate.Overload, Clients: clients, Rate: capacity, Duration: duration}))
+	duration := warmup + *step*time.Duration(len(generate.OverloadSteps))
+	return must(generate.Workload(s, generate.Traffic{Variant: generate.Overload, Clients: *clients, Rate: capacity, Duration: duration}))
 }
 
 func compare() {

@@ -134,7 +134,8 @@ func (cs *clients) ask(ctx context.Context, u *user, target query.Target, req *r
 		return err
 	}
 	ended := time.Now()
-	if !req.Ageing && !req.First && cs.tail.admits(cs.run.history.Time(ended)-req.Due) {
+	// Explaining takes the peers' time, which an overloaded run measures.
+	if !req.Ageing && !req.First && !cs.run.plan.Overloaded && cs.tail.admits(cs.run.history.Time(ended)-req.Due) {
 		req.Why = cs.explain(c, req)
 	}
 	note := sync.OnceFunc(func() {

@@ -130,8 +130,10 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	d.heardOf = slices.Concat(met.named, d.heardOf)
 	d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
 	// A locator is followed at once by its bundle, which needs the line more.
-	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || len(met.answered)+len(entries) == 0 {
+	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded {
 		return
+	} else if met.overloaded || met.busy >= len(met.answered)+len(entries) {
+		return // a whole table costs the peers as much as several traces, so it is left to come alongside those
 	}
 	delay := linger
 	if d.sparse() {

@@ -8,6 +8,7 @@ package fetch
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ var (
 	ErrUnavailable = errors.New("no peer delivered it")
 	// ErrBanned means that a call was not made, or its reply not used, because the peer has lied.
 	ErrBanned = plan.ErrBanned
+
+	errSwamped = fmt.Errorf("%w: the network is overloaded", ErrUnavailable)
 )
 
 // Config sets up a [Fetcher].
@@ -178,10 +181,20 @@ func (f *Fetcher) queue() time.Duration {
 	return f.late
 }
 
-func (f *Fetcher) setQueue(late time.Duration) {
+// admits reports whether a client's fetch may begin.
+func (f *Fetcher) admits() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.late, f.lateAt = late, time.Now()
+	return f.strain.Admits(int(f.sharers.Load()), time.Now())
+}
+
+// ended takes the queue that a fetch has met, and whether it has got its item.
+func (f *Fetcher) ended(p *plan.Planner, served bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.late, f.lateAt = p.Queue(), time.Now(); served {
+		f.strain.Served(p, f.lateAt)
+	}
 }
 
 func (f *Fetcher) line() plan.Line {
@@ -194,7 +207,7 @@ func (f *Fetcher) load(p *plan.Planner) plan.Load {
 	defer f.mu.Unlock()
 	now := time.Now()
 	f.strain.Add(p, now)
-	return f.strain.Load(now)
+	return f.strain.Load(int(f.sharers.Load()), now)
 }
 
 // Timing says where the time of one fetch went. Times count from its start.

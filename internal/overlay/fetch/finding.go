@@ -65,6 +65,9 @@ type acquaintances struct {
 	named []transport.Contact
 	// unlisted is set if a holder was missing from the table.
 	unlisted bool
+	// busy counts the calls that were turned away unread, and overloaded is set if the whole network has seemed so.
+	busy       int
+	overloaded bool
 }
 
 func (f *Fetcher) find(key item.Key) *finding {
@@ -111,10 +114,14 @@ func (n *finding) guides() []plan.Peer {
 			guides = append(guides, c)
 		}
 	}
+	peers := n.peers(guides)
 	for range witnesses {
-		guides = append(guides, n.f.table.Nearest(n.point^(1<<63|rand.Uint64()), 1)...)
+		for _, p := range n.peers(n.f.table.Nearest(n.point^(1<<63|rand.Uint64()), 1)) {
+			p.Witness = (uint64(p.ID)^n.point)>>63 == 1
+			peers = append(peers, p)
+		}
 	}
-	return n.peers(guides)
+	return peers
 }
 
 // guessSizes returns the bytes that are expected in each part.

@@ -146,18 +146,64 @@ func turnAway(peers []*testPeer) (stop func()) {
 func TestASwampedNetworkIsAskedLittleAndRefusedEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, c := warmClient(t)
+		const pause = 1001 * time.Millisecond
 		stop := turnAway(w.peers)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		for i, most := range []int{20, 3, 1, 1} {
+		for i, most := range []int{20, 1, 0, 0} {
+			c.last = fetch.Timing{}
 			_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
 			if !errors.Is(err, fetch.ErrUnavailable) || c.last.Asked > most || c.last.Done > 5*time.Second || i == 0 && c.last.Done < 2*time.Second {
 				t.Errorf("fetch %d asked %d peers in %v, and the error is %v", i, c.last.Asked, c.last.Done, err)
 			}
 		}
+		c.last = fetch.Timing{}
+		time.Sleep(pause)
+		if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err == nil || c.last.Asked == 0 || c.last.Asked > 3 {
+			t.Errorf("a later fetch asked %d peers, and the error is %v", c.last.Asked, err)
+		}
 		stop()
+		time.Sleep(pause)
 		if w.mustGet(c, 0, 0); c.last.Done > 300*time.Millisecond {
 			t.Errorf("a fetch just after the load took %v", c.last.Done)
+		}
+	})
+}
+
+// A site has some peers, and the clients, far from the rest.
+type site struct {
+	netsim.Uniform
+	peers []*testPeer
+}
+
+func (s site) Between(a, b netip.AddrPort) netsim.Path {
+	if slices.ContainsFunc(s.peers, func(p *testPeer) bool { return p.Addr == a || p.Addr == b }) {
+		return netsim.Path{Delay: 2 * time.Millisecond}
+	}
+	return netsim.Path{Delay: 80 * time.Millisecond}
+}
+
+// A client's nearest guides are all at its own site, which says nothing of the others.
+func TestABusySiteIsNoOverloadedNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, netsim.LAN(), 250, listItem(0, 2000, someBlobs(10)...))
+		ranked := w.ranked(0)
+		near := slices.Concat(ranked[:4], ranked[240:])
+		w.net.SetModel(site{peers: near})
+		w.place(0, ranked[:8])
+		c := w.client()
+		w.mustGet(c, 0, 0)
+		time.Sleep(2 * time.Second)
+		for _, p := range near {
+			c.Time(p.Contact)
+		}
+		turnAway(near)
+		began := time.Now()
+		for range 40 {
+			w.mustGet(c, 0, 0)
+		}
+		if mean := time.Since(began) / 40; mean > 400*time.Millisecond {
+			t.Errorf("a fetch took %v on average, though the far holders are idle", mean)
 		}
 	})
 }

@@ -66,6 +66,9 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, fmt.Errorf("%w: none was asked (%w)", ErrUnavailable, err)
 	}
+	if want.class() == transport.Client && !f.admits() {
+		return Result{}, errSwamped
+	}
 	if f.directory != nil {
 		f.directory.beforeFetch(ctx)
 	}
@@ -101,7 +104,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	}
 	r.tasks.Wait()
 	r.finding.end(r.result, r.planner.WrittenOff(), err)
-	f.setQueue(r.planner.Queue())
+	f.ended(r.planner, err == nil)
 	r.timing.Done = time.Since(r.start)
 	f.cfg.Observer.Fetched(ctx, want.Key, r.timing, err)
 	if err != nil {
@@ -127,7 +130,7 @@ func (r *run) loop() error {
 			if next.Absent {
 				return r.verdict()
 			} else if next.Swamped {
-				return fmt.Errorf("%w: the network is overloaded", ErrUnavailable)
+				return errSwamped
 			}
 			timer.Reset(time.Until(next.Wake))
 		}
@@ -161,6 +164,7 @@ func (r *run) step() plan.Actions {
 	line := r.f.line()
 	if r.want.class() == transport.Client { // no other is turned away in overload
 		line.Load = r.f.load(r.planner)
+		r.finding.met.overloaded = line.Load != plan.Normal
 	}
 	next := r.planner.Step(time.Now(), &r.assembly, line)
 	r.repeatEvery.Store(int64(next.RepeatEvery))
@@ -212,7 +216,7 @@ func (r *run) stop(ids ...plan.CallID) {
 // begin makes a call, and reads its reply in the background.
 func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	in := &reply{have: r.have}
-	ask := transport.Ask{Class: r.want.class(), Expect: expectOffer + c.Expect, Repeat: r.repeater(c.Way)}
+	ask := transport.Ask{Class: r.want.class(), Hedge: c.Hedge, Expect: expectOffer + c.Expect, Repeat: r.repeater(c.Way)}
 	if c.Mode == plan.Probe {
 		in.have = r.have[:min(len(r.have), probeHave)]
 	}
@@ -324,6 +328,9 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 			r.planner.Finished(id, time.Now())
 			_ = r.blameAnswer(r.ctx, from, n.err) // others may yet deliver
 			r.caught(from)
+		case errors.Is(n.err, transport.ErrBusy):
+			r.finding.met.busy++
+			fallthrough
 		case n.err != nil:
 			r.planner.Failed(id, n.err, time.Now())
 		default:

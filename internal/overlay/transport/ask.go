@@ -33,6 +33,7 @@ func (s *Stream) plan(now time.Time) {
 	most := min(pieces(ask.Limit), maxFirstWindow)
 	expected := min(pieces(cmp.Or(ask.Expect, ask.Limit)), most)
 	q.caller, q.class, q.body, q.flags = s.e.exchange.public, ask.Class, ask.Body, 0
+	q.hedge = ask.Hedge && ask.Class == Client
 	if expected > shortPieces {
 		q.flags |= flagLong
 	}

@@ -29,6 +29,8 @@ type Ask struct {
 	Body []byte
 	// Class ranks the call in the peer's queue, and on the caller's own downlink.
 	Class Class
+	// Hedge marks a call of class [Client] that its caller can do without. A peer that is short of processor turns those away first.
+	Hedge bool
 	// Key, unless it is zero, is the only key whose reply will be taken.
 	Key PublicKey
 	// Expect is the length of reply that should come in the first round trip, up to

@@ -337,7 +337,7 @@ func TestRequestsThatWaitedInTheSocketAreShed(t *testing.T) {
 		stall                 time.Duration
 		leastShort, mostShort int64
 		long                  bool
-	}{{5 * time.Millisecond, 100, 100, true}, {50 * time.Millisecond, 16, 99, true}, {300 * time.Millisecond, 0, 0, false}} {
+	}{{5 * time.Millisecond, 100, 100, true}, {50 * time.Millisecond, 8, 16, true}, {300 * time.Millisecond, 0, 0, false}} {
 		run(t, fmt.Sprint(c.stall), func(t *testing.T) {
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that the socket is read before any request is served
 			n := netsim.New(netsim.LAN(), 1)
@@ -406,4 +406,45 @@ func TestASourceIsReadAsTheWindowOpens(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After a burst that crowds it, a peer has room for one new trace at a time and no hedge, until it has been calm for a while.
+func TestAPressedPeerTurnsAwayHedgesAndKeepsItsQueueShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that the socket is read before any request is served
+		n := netsim.New(netsim.LAN(), 1)
+		conn, _ := n.Listen(serverAddr, netsim.Peer)
+		defer transport.New(conn, transport.Config{Handler: transport.HandlerFunc(serveClass)}).Close()
+		callers := 0
+		served := func(calls int, hedge bool, stall time.Duration) (count int) {
+			conn.SetPaused(true)
+			var streams []*transport.Stream
+			for range calls {
+				callers++
+				ask := transport.Ask{Body: sized(100), Expect: 100, Class: transport.Client, Hedge: hedge}
+				streams = append(streams, start(t, n, crowdAddr(callers), transport.Config{}, nil).Open(t.Context(), transport.Contact{Addr: serverAddr}, ask))
+			}
+			time.Sleep(stall)
+			conn.SetPaused(false)
+			for _, s := range streams {
+				if _, err := s.Finish(); err == nil {
+					count++
+				} else if !errors.Is(err, transport.ErrBusy) {
+					t.Error(err)
+				}
+			}
+			return count
+		}
+		const stall = 30 * time.Millisecond
+		if got := served(6, true, stall); got != 6 {
+			t.Errorf("a calm peer served %d of 6 hedges after a stall", got)
+		}
+		served(100, false, stall)
+		if hedges, first, batch := served(1, true, 0), served(1, false, 0), served(6, false, stall); hedges != 0 || first != 1 || batch == 0 || batch > 3 {
+			t.Errorf("a pressed peer served %d hedges, %d of 1 lone ask, and %d of 6 that had waited", hedges, first, batch)
+		}
+		if time.Sleep(300 * time.Millisecond); served(1, true, 0) != 1 {
+			t.Error("a peer that is calm again turned a hedge away")
+		}
+	})
 }

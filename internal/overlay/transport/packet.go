@@ -65,6 +65,8 @@ const (
 	flagLong    askFlags = 0x20 // the caller expects a long reply
 
 	classBits = 0x07
+	// hedgeClass stands for [Client], in an ask that is only a hedge.
+	hedgeClass = askFlags(classCount)
 	// The top two bits are the lossiness.
 	lossinessShift = 6
 )
@@ -75,6 +77,7 @@ type askPacket struct {
 	caller [32]byte // X25519
 	token  token
 	class  Class
+	hedge  bool
 	flags  askFlags
 	window int // pieces to send without waiting for a pull
 	body   []byte
@@ -85,14 +88,20 @@ func (p askPacket) encode(call callID, size int) []byte {
 	size = max(min(size, MaxDatagram), askOverhead+len(p.body))
 	b := append(appendHeader(make([]byte, 0, size), typeAsk, call), p.caller[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(p.token))
-	b = append(b, byte(p.flags)|byte(p.class.index()), byte(p.window))
+	class := askFlags(p.class.index())
+	if p.hedge {
+		class = hedgeClass
+	}
+	b = append(b, byte(p.flags|class), byte(p.window))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(p.body)))
 	return append(b, p.body...)[:size]
 }
 
 func decodeAsk(r *codec.Reader) (askPacket, error) {
 	p := askPacket{caller: r.Hash(), token: token(r.Uint64()), flags: askFlags(r.Byte()), window: int(r.Byte())}
-	if p.class = Mirror + Class(p.flags&classBits); p.class > LastCopy {
+	if p.class, p.hedge = Mirror+Class(p.flags&classBits), p.flags&classBits == hedgeClass; p.hedge {
+		p.class = Client
+	} else if p.class > LastCopy {
 		r.Fail("unknown class")
 	}
 	p.body = r.Take(int(r.Uint16()))

@@ -11,10 +11,10 @@ const (
 	// the uplink together. Past that another holder is quicker, even on another continent.
 	// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
 	clientPatience = 250 * time.Millisecond
-	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that
-	// begun traces end: once shortQueue clients are waiting, which spreads the cost of waking, and
-	// have waited for shortPatience, which is when they start to hedge.
-	shortQueue, shortPatience = 16, 10 * time.Millisecond
+	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that begun traces end:
+	// once burstQueue clients are waiting, and have for shortPatience, which is when they start to hedge. The peer is
+	// then pressed, and shortQueue is enough. A longer queue would only have callers repeat themselves (journal/peer-cpu.md).
+	burstQueue, shortQueue, shortPatience = 8, 1, 10 * time.Millisecond
 	// standingWorkers stay when idle, as two take turns at a queue. Their stacks have
 	// grown, where a new goroutine's is copied several times on its way to the disk.
 	standingWorkers = 2
@@ -28,8 +28,9 @@ const (
 type queue struct {
 	calls    [classCount][]*call // oldest first
 	shares   shares
-	summoned bool // a worker is about to look at the queue
-	parked   int  // workers that wait for wake
+	crowded  time.Time // when clients last were so many as to be turned away
+	summoned bool      // a worker is about to look at the queue
+	parked   int       // workers that wait for wake
 	wake     chan struct{}
 }
 
@@ -40,6 +41,9 @@ func (q *queue) wait(class Class, now time.Time) time.Duration {
 	}
 	return 0
 }
+
+// pressed reports whether clients have lately been crowded.
+func (q *queue) pressed(now time.Time) bool { return now.Sub(q.crowded) < clientPatience }
 
 // first returns the request whose turn it is, or nil.
 func (q *queue) first() (first *call) {
@@ -71,9 +75,20 @@ func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
 
 // sheds reports whether a new request is turned away.
 func (s *server) sheds(c *call, now time.Time) bool {
-	wait := max(s.queue.wait(c.rank, now), now.Sub(c.arrived))
-	crowded := len(s.queue.calls[c.rank.index()]) >= shortQueue && wait > shortPatience
-	return crowded && c.ask.class == Client && c.ask.flags&flagLong == 0 || s.overdue(c, wait, now)
+	if c.ask.class != Client {
+		return false
+	}
+	q := &s.queue
+	wait := max(q.wait(c.rank, now), now.Sub(c.arrived))
+	room := burstQueue
+	if q.pressed(now) {
+		room = shortQueue
+	}
+	crowded := len(q.calls[c.rank.index()]) >= room && wait > shortPatience
+	if crowded && c.rank == Client {
+		q.crowded = now
+	}
+	return crowded && c.ask.flags&flagLong == 0 || c.ask.hedge && q.pressed(now) || s.overdue(c, wait, now)
 }
 
 func (s *server) enqueue(c *call) {

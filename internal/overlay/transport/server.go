@@ -85,7 +85,7 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, 
 	switch c := s.calls[id]; t {
 	case typeAsk:
 		if ask, err := decodeAsk(r); err == nil && c == nil {
-			answer = s.ask(id, ask, size, now)
+			answer = s.ask(id, ask, size, s.e.waited(), now)
 		} else if err == nil {
 			answer = s.askedAgain(c, ask, size, now)
 		}
@@ -109,7 +109,7 @@ func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id
 // The methods from here to answer run with s.mu held. Those that return bytes return a packet for the caller, or nil.
 
 // ask queues a new request, or turns it away before it has cost anything.
-func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []byte {
+func (s *server) ask(id transferID, ask askPacket, size int, waited time.Duration, now time.Time) []byte {
 	switch over, seen := s.past.Get(id); {
 	case ask.enlists() && ask.flags&flagPadding == 0:
 		return s.retry(&call{id: id}, 0, now)
@@ -120,7 +120,11 @@ func (s *server) ask(id transferID, ask askPacket, size int, now time.Time) []by
 	case size == MaxDatagram || ask.flags.lossiness() > 0:
 		s.past.Put(id, false) // padding or an echo may follow
 	}
-	c := call{id: id, ask: ask, proof: s.validator.check(ask.token, id.from, now), arrived: now.Add(-s.e.waited()), credit: amplification * size}
+	c := call{id: id, ask: ask, rank: ask.class, arrived: now.Add(-waited), credit: amplification * size}
+	if !ask.enlists() && ask.flags&flagLong == 0 && s.sheds(&c, now) { // even a token's check counts, in an overload
+		return s.busy(id)
+	}
+	c.proof = s.validator.check(ask.token, id.from, now)
 	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
 	if c.asker.proved && ask.class == Client {
 		s.regulars.keep(id.from, ask)

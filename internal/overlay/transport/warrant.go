@@ -95,7 +95,7 @@ func (e *Endpoint) Redeem(t *Warrant, terms []byte, from netip.AddrPort, request
 	if _, seen := s.past.Get(id); !seen && s.calls[id] == nil && s.validator.check(ask.token, from, now) != unproved &&
 		s.validator.left(HostOf(from.Addr())) >= allowance/2 {
 		// The caller's own ask follows, and gets any "busy".
-		if s.ask(id, ask, introOverhead/amplification+1, now) == nil {
+		if s.ask(id, ask, introOverhead/amplification+1, 0, now) == nil {
 			s.past.Put(id, false)
 		}
 	}

@@ -86,6 +86,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		p.addCaches(q, a.Named, false)
 	default:
 		p.rest(q, busy, now)
+		p.refused(c)
 		q.trouble.begin(c.sent)
 		p.addCaches(q, a.Named, q.tries == 1)
 		prompt = false

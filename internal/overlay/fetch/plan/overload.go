@@ -18,57 +18,116 @@ const (
 )
 
 const (
-	// A fifth of guides may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
+	// A fifth of the witnesses may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
 	// The count stops at mostStrain, so that the few who get through an overload do not end it.
 	overloadedAt, swampedAt, mostStrain = 3, 5, 8
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
-	// only within swampedFor of a guide's word, so that recovery is seen as soon.
+	// only within swampedFor of a witness's word, so that recovery is seen as soon.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
-	// strainLife is how long a guide's word counts. Overload seldom passes sooner.
+	// strainLife is how long a witness's word counts. Overload seldom passes sooner.
 	strainLife = 5 * time.Second
+	// A fetch adds one to its client's debt when it begins, and n when it is turned away for the nth time. It pays off two if it is served.
+	// So peers are offered about two traces for each that they serve, however many are wanted.
+	mostDebt = 8
 	// usualSharers is more fetches than a client has in hand, unless it reads in bulk.
 	usualSharers = 4
 	// peerPatience is the longest that a peer lets a client's request wait.
 	peerPatience = 250 * time.Millisecond
 )
 
-// A Strain counts the guides that were busy or had a queue, less those that had none, over all of a
-// client's fetches. Peers round the key are not counted, since they could feign it. The zero Strain is ready.
+// A Strain is a client's one budget for asking an overloaded network, over all of its fetches. The zero Strain is ready.
 type Strain struct {
+	// level counts the witnesses that were busy or had a queue, less those that had none.
+	// Peers round the key could feign that, and those near the client may be alone in it.
 	level       int
-	since, last time.Time // since when it has been at overloadedAt with no long gap, and when it last changed
+	since, last time.Time // since when it has been at overloadedAt, and when it last changed
+	rising      bool      // at that time
+	debt        int
+	tried       time.Time // when a fetch last began
+	fed         time.Time // when parts of a bundle were last coming
 }
 
-// Add takes what a fetch's guides have said since it last did.
+// Add takes what a fetch has heard since it last did.
 func (s *Strain) Add(p *Planner, now time.Time) {
-	guides := p.strain
-	if p.strain = 0; guides == 0 {
+	if len(p.goal.Sizes) > 1 && slices.ContainsFunc(p.calls, func(c *call) bool { return c.begun }) {
+		s.fed = now
+	}
+	s.debt = min(s.debt+p.debt, mostDebt)
+	words := p.strain
+	if p.strain, p.debt = 0, 0; words == 0 {
 		return
 	}
 	if now.Sub(s.last) > strainLife {
 		s.level = 0
 	}
-	if s.level < overloadedAt || now.Sub(s.last) > swampedAfter {
+	if s.level < overloadedAt {
 		s.since = now
 	}
-	s.level, s.last = min(max(s.level+guides, 0), mostStrain), now
+	s.level, s.last, s.rising = min(max(s.level+words, 0), mostStrain), now, words > 0
 }
 
-// Load returns what the guides have shown.
-func (s *Strain) Load(now time.Time) Load {
+// Admits reports whether a fetch may begin. A client that is swamped, or was when it last heard, begins one
+// in each swampedFor. It must not ask freely until it hears again, as that takes longest when it is most harmful.
+func (s *Strain) Admits(sharers int, now time.Time) bool {
+	if s.spent(sharers, now) && now.Sub(s.tried) < swampedFor {
+		return false
+	}
+	s.debt, s.tried = min(s.debt+1, mostDebt), now
+	return true
+}
+
+// Served takes a fetch that has got its item. A witness that has not answered by then counts as calm:
+// otherwise near ones that are busy would always be heard, and far ones that are idle seldom.
+func (s *Strain) Served(p *Planner, now time.Time) {
+	for _, c := range p.calls {
+		if c.guiding && c.peer.Witness {
+			p.strain--
+		}
+	}
+	s.Add(p, now)
+	s.debt = max(s.debt-2, 0)
+}
+
+// Load returns what the witnesses have shown, to a client that is fetching so many bundles.
+func (s *Strain) Load(sharers int, now time.Time) Load {
 	switch age := now.Sub(s.last); {
 	case s.level < overloadedAt || age > strainLife:
 		return Normal
-	case s.level < swampedAt || age > swampedFor || now.Sub(s.since) < swampedAfter:
+	case age > swampedFor || !s.spent(sharers, now):
 		return Overloaded
 	}
 	return Swamped
 }
 
+// spent reports whether a client has used up its budget, in an overload that has lasted.
+// One that is being sent many bundles may be the load itself, and slows down as they wait.
+func (s *Strain) spent(sharers int, now time.Time) bool {
+	lasting := s.level >= swampedAt && s.rising && now.Sub(s.since) >= swampedAfter && now.Sub(s.last) <= strainLife
+	return lasting && s.debt == mostDebt && (sharers <= usualSharers || now.Sub(s.fed) > swampedFor)
+}
+
+// hedges reports whether a probe only tests the line, or goes beside a call that may yet do its job.
+func (p *Planner) hedges(c *call) bool {
+	return c.guiding && !c.Way || slices.ContainsFunc(p.calls, func(other *call) bool {
+		return other != c && !other.Hedge && (!other.unsent || other.Mode != Probe) && other.peer.trouble.since.IsZero() && (c.guiding || !other.guiding)
+	})
+}
+
+// refused takes a call that was turned away, or denied by a peer with a queue.
+func (p *Planner) refused(c *call) {
+	if !c.Hedge {
+		p.refusals++
+		p.debt += p.refusals
+	}
+}
+
 // weigh takes a call that was turned away or met a queue, or else was answered in time.
 func (p *Planner) weigh(c *call, strained bool) {
-	switch c.peer.strained = strained; {
-	case !c.guiding || !p.unrelated(c.peer):
+	if c.peer.strained = strained; strained {
+		p.refused(c)
+	}
+	switch {
+	case !c.guiding || !c.peer.Witness:
 	case strained:
 		p.strain++
 	default:
@@ -76,21 +135,16 @@ func (p *Planner) weigh(c *call, strained bool) {
 	}
 }
 
-// unrelated reports whether a peer is a guide from the other half of the space than the key, where no crowd round that can be.
-func (p *Planner) unrelated(q *peer) bool {
-	return q.guide && q.ID != 0 && (uint64(q.ID)^p.goal.Point)>>63 == 1
-}
-
 // witness returns the guide that should test the line once there are signs of overload, or nil.
 // One that is strained is asked again only if all are, and they are several.
 func (p *Planner) witness() (best *peer) {
-	if p.line.Load == Normal && p.count(func(q *peer) bool { return q.strained && q.guide }) == 0 {
+	if p.line.Load == Normal && p.count(func(q *peer) bool { return q.strained }) == 0 {
 		return nil
 	}
 	strained := 0
 	for _, q := range p.search.guides {
 		switch {
-		case !p.unrelated(q) || q.standing != unasked && q.standing != lacks && q.standing != busy:
+		case !q.Witness || q.standing != unasked && q.standing != lacks && q.standing != busy:
 		case !q.strained && q.standing != busy:
 			return q
 		case q.strained:
@@ -106,9 +160,8 @@ func (p *Planner) witness() (best *peer) {
 }
 
 // swamped reports whether to give up: a peer has turned the fetch away, and no other has it in hand or has begun it.
-// A client that runs many fetches may be the load itself. It slows down as they wait, so they are not given up.
 func (p *Planner) swamped() bool {
 	inHand := func(c *call) bool { return !c.guiding && c.peer.trouble.since.IsZero() }
-	return p.line.Load == Swamped && p.line.Sharers <= usualSharers && p.parts.Next() == 0 && !slices.ContainsFunc(p.calls, inHand) &&
+	return p.line.Load == Swamped && p.parts.Next() == 0 && !slices.ContainsFunc(p.calls, inHand) &&
 		p.count(func(q *peer) bool { return q.standing == busy }) > 0
 }

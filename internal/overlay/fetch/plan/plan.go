@@ -44,6 +44,8 @@ type Peer struct {
 	Cache bool
 	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
 	Banned bool
+	// Witness marks a guide that was drawn at random from the other half of the space than the key.
+	Witness bool
 }
 
 // A Shortlist is the likely holders of an item, best first.
@@ -106,6 +108,8 @@ type Call struct {
 	Expect int
 	// Pushed is set if the peer may have begun this call already.
 	Pushed bool
+	// Hedge is set if the fetch can do without the call: it tests the line, or another has the same job.
+	Hedge bool
 	// Way asks for the peer's own shortlist and region too.
 	Way bool
 }
@@ -223,6 +227,8 @@ type Planner struct {
 	search   search
 	silence  silence
 	strain   int  // that [Strain.Add] has yet to take
+	debt     int  // likewise
+	refusals int  // of calls that were no hedges
 	letDowns int  // offers that were taken up, and not kept
 	pastPin  bool // a proof has rested on a checkpoint that cannot be checked
 

@@ -312,7 +312,7 @@ func (p *Planner) split(c *call, o outlook, b bid) (at int, finish time.Duration
 func (p *Planner) send(c *call) Call {
 	c.unsent = false
 	if c.Mode == Probe {
-		c.Parts = Span{0, p.parts.End()}
+		c.Parts, c.Hedge = Span{0, p.parts.End()}, p.hedges(c)
 		return c.Call
 	}
 	q := c.peer

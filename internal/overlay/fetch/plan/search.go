@@ -194,8 +194,8 @@ func (p *Planner) loadGuides() {
 }
 
 func (p *Planner) addGuides(guides []Peer) {
-	for _, q := range p.learnAll(guides) {
-		if !q.guide {
+	for i, q := range p.learnAll(guides) {
+		if q.Witness = q.Witness || guides[i].Witness; !q.guide {
 			q.guide, p.search.guides = true, append(p.search.guides, q)
 		}
 	}
