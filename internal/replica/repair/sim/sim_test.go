@@ -29,12 +29,18 @@ func day(seed uint64, span time.Duration) *world {
 	return w
 }
 
+// spread gives the mean too. About half of all repairs wait out an absence, so the median jumps between two humps.
 func spread(times []time.Duration) string {
 	if slices.Sort(times); len(times) == 0 {
 		return "none"
 	}
 	at := func(share float64) time.Duration { return times[int(share*float64(len(times)-1))].Round(time.Second) }
-	return fmt.Sprintf("%d, median %v, 99th percentile %v, longest %v", len(times), at(0.5), at(0.99), at(1))
+	var sum time.Duration
+	for _, took := range times {
+		sum += took
+	}
+	mean := (sum / time.Duration(len(times))).Round(time.Second)
+	return fmt.Sprintf("%d, mean %v, median %v, 99th percentile %v, longest %v", len(times), mean, at(0.5), at(0.99), at(1))
 }
 
 func TestDays(t *testing.T) {
