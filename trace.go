@@ -67,7 +67,7 @@ var builtInNames = sync.OnceValues(func() (*abi.Dictionary, error) { return ledg
 
 // A Tracer is one of go-ethereum's tracers.
 type Tracer struct {
-	// Name is callTracer, prestateTracer, flatCallTracer, 4byteTracer or structLogger.
+	// Name is callTracer, prestateTracer, structLogger, or another of those in docs/tracers.md.
 	Name string
 	// Config holds options by go-ethereum's names, such as withLog or diffMode.
 	Config map[string]any

@@ -167,7 +167,11 @@ test("a phone shows whole amounts and reasons", async (t) => {
 });
 
 onEachScreen("the address names the highlighted call", async (t, viewport) => {
-  const page = await show(t, `${partly}/0.0`, { viewport });
+  const page = await show(t, partly, { viewport });
+  assert.equal(await page.locator(".selected").count(), 0);
+  assert(page.url().endsWith(partly), page.url());
+  await page.goto(`${gateway.url}/#${partly}/0.0`);
+  await page.locator(".selected").waitFor();
   await page.getByRole("searchbox").fill("delegatecall");
   await page.keyboard.press("Enter");
   assert(page.url().endsWith(await page.locator(".selected a.link").getAttribute("href")), page.url());

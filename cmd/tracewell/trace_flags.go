@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"unicode"
 
@@ -130,7 +131,9 @@ func (f outputFlags) prepare() (*output, error) {
 		return o, nil
 	}
 	names, err := f.Names.load()
-	colour := isTerminal(os.Stdout) && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
+	// Windows' older console would print the codes, and Windows Terminal sets WT_SESSION.
+	plain := os.Getenv("NO_COLOR") != "" || os.Getenv("TERM") == "dumb" || runtime.GOOS == "windows" && os.Getenv("WT_SESSION") == ""
+	colour := isTerminal(os.Stdout) && !plain
 	o.text = &view.Text{Names: names, Depth: int(f.Depth), Full: f.Full, Colour: colour}
 	return o, err
 }

@@ -53,7 +53,7 @@ export class CallTree {
 
   /** Highlights the call that the address names, or none. */
   select(path) {
-    const node = this.#nodes.find((n) => n.call?.path === path);
+    const node = this.#nodes.find((n) => n.call && n.call.path === path);
     if (node) this.#reveal(node);
     else this.#highlight(undefined);
   }
