@@ -65,7 +65,7 @@ test("the dashboard is right as real peers leave and return, on each screen", { 
   await shown("#copies .figure", "Every shard has 8 copies");
   const [green] = await tones();
 
-  await t.test("the count holds up when replaced peers return", { todo: "a displaced holder stops counting too soon: journal/status-check.md" }, async () => {
+  await t.test("the count holds up when replaced peers return", async () => {
     const holders = others.toSorted((a, b) => (BigInt(`0x${a.id}`) ^ BigInt(`0x${watched.id}`)) < (BigInt(`0x${b.id}`) ^ BigInt(`0x${watched.id}`)) ? -1 : 1).slice(0, 4);
     signal(holders, "SIGKILL");
     await sleep(60_000); // a death is noticed in 15 s, and the place is kept for 45 s

@@ -55,6 +55,8 @@ type shard struct {
 	mirror
 	// behind says that a partner may have items that this peer lacks.
 	behind bool
+	// unevenAt is when a place was last held by a peer whose copy did not count.
+	unevenAt Time
 	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
 	restUntil Time
 }

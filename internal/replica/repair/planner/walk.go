@@ -62,7 +62,24 @@ func (p *Planner) walk(s *shard) {
 			t.placed, t.waitingSince = false, 0
 		}
 	}
+	p.watchDisplaced(s)
 	p.judgeDuty(s, placed)
+}
+
+// watchDisplaced watches the holders that have lost their places, or their copies would not count. They
+// keep those until the new owners are whole, and what these have missed of the newest blocks shows only later.
+func (p *Planner) watchDisplaced(s *shard) {
+	if s.state != Owned || !s.mostHere || s.scarce() {
+		return // it has no count to report, or a rescue comes first
+	}
+	if slices.ContainsFunc(s.places, func(t *tie) bool { return !t.counts() }) {
+		s.unevenAt = p.now
+	}
+	for _, t := range s.ties {
+		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.waitUntil(s.unevenAt.Add(absence)) {
+			p.watch(t.partner)
+		}
+	}
 }
 
 // ask has the farthest of some peers nudged to hold a shard, without a place.

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // The halves find each other again one ping at a time, which must not pass for the death of those that come last.
@@ -38,6 +40,34 @@ func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
 		far.damage(shard, firstItems)
 		if without := visit(); without != with-1 {
 			t.Errorf("%d copies were counted with the far one, and %d without", with, without)
+		}
+	})
+}
+
+// Those who stood in keep their copies until the owners have caught up, so no holder's count may fall.
+func TestTheCountHoldsUpWhenReplacedOwnersReturn(t *testing.T) {
+	each(t, 8, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		const away, missed = 3 * time.Minute, firstItems << 8
+		owners := w.owners(0)
+		for _, n := range owners[:4] {
+			n.restart(away)
+		}
+		w.excuseAll(away)
+		w.run(away - 20*time.Second)
+		w.publish(0, missed, item.Copies)
+		w.run(20 * time.Second)
+		for _, n := range owners[4:] {
+			if n.notice.Counts.FewestCopies < item.Copies {
+				t.Fatalf("%v counts %d copies before the return", n, n.notice.Counts.FewestCopies)
+			}
+		}
+		for range 1200 {
+			w.run(100 * time.Millisecond)
+			for _, n := range owners[4:] {
+				if n.notice.Counts.FewestCopies < item.Copies {
+					t.Fatalf("at %v, %v counts %d copies", w.now, n, n.notice.Counts.FewestCopies)
+				}
+			}
 		}
 	})
 }
