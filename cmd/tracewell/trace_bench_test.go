@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell"
@@ -104,16 +101,7 @@ func BenchmarkTrace(b *testing.B) {
 }
 
 func postTrace(url string, hash larchain.Hash) error {
-	request := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"debug_traceTransaction","params":["%v",{"tracer":"callTracer"}]}`, hash)
-	response, err := http.Post(url, "application/json", strings.NewReader(request))
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && !strings.Contains(string(body), `"result":`) {
-		return errors.New(string(body))
-	}
+	_, err := result(url, "debug_traceTransaction", fmt.Sprintf(`"%v",{"tracer":"callTracer"}`, hash))
 	return err
 }
 

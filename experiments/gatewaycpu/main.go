@@ -34,6 +34,7 @@ import (
 
 var (
 	blocks = flag.Int("blocks", 1000, "blocks of the devnet")
+	peers  = flag.Int("peers", 24, "peers of the devnet; past 512, a light client forgets keys that a gateway keeps")
 	seed   = flag.Uint64("seed", 1, "seeds the chain and the requests")
 	settle = flag.Duration("settle", 90*time.Second, "the time that new devnets get for their hints to spread")
 	passes = flag.Int("passes", 4, "times that each block is traced, after one pass to warm up")
@@ -66,7 +67,7 @@ func run(ctx context.Context, programs []string) error {
 		program, folder, runs := strings.Cut(arg, "@")
 		if !runs {
 			folder = filepath.Join(dir, fmt.Sprint("net", i))
-			devnet := exec.CommandContext(ctx, program, "devnet", "--dir", folder, "--blocks", fmt.Sprint(*blocks), "--seed", fmt.Sprint(*seed), "--block-interval", "0")
+			devnet := exec.CommandContext(ctx, program, "devnet", "--dir", folder, "--blocks", fmt.Sprint(*blocks), "--seed", fmt.Sprint(*seed), "--peers", fmt.Sprint(*peers), "--block-interval", "0")
 			if err := devnet.Start(); err != nil {
 				return err
 			}

@@ -18,6 +18,8 @@ var (
 	Transient = vmtest.Asm(vm.JUMPDEST, 1, vm.GAS, vm.TSTORE, 0, vm.JUMP)
 	// Logs leaves 65,000 empty logs, in 26 million gas.
 	Logs = repeat(65_000, vmtest.Asm(0, 0, vm.LOG0))
+	// ManyCalls makes 8,000 calls, each with a log.
+	ManyCalls = repeat(8000, vmtest.Asm(0, 0, 68, 0, vmtest.Address(9), 0, vm.STATICCALL, 64, 0, vm.LOG1))
 	// LongOutput reverts with 128 KB, in about 100,000 gas.
 	LongOutput = vmtest.Asm(1<<17, 0, vm.REVERT)
 )
