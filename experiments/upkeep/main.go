@@ -48,6 +48,7 @@ func behaviour(node *peertest.Node) workload.Behaviour {
 }
 
 func configure(node *peertest.Node, cfg *peer.Config) {
+	peertest.WithoutMirrors(node, cfg)
 	node.Dishonest = behaviour(node) != workload.Honest
 	dishonest.Infect(cfg, dishonest.Config{Behaviour: behaviour(node), Seed: uint64(node.Index)}).SetLying(true)
 }

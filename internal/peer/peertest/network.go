@@ -34,6 +34,9 @@ type Options struct {
 	Configure func(*Node, *peer.Config)
 }
 
+// WithoutMirrors is an [Options.Configure] for measurements of durable copies alone.
+func WithoutMirrors(_ *Node, cfg *peer.Config) { cfg.NoMirrors = true }
+
 // A Network is peers that hold one [Chain]. One goroutine drives it.
 type Network struct {
 	Sim      *netsim.Network

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -158,26 +157,20 @@ func (p *Planner) offerMirrors(owned int64) {
 
 // releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.
 func (p *Planner) releaseMirrors() {
-	shortBy := p.local.Capacity/100*freePercent - p.local.Free
+	var growth int64
 	var unwanted []*shard
 	for _, s := range p.shards {
 		switch held := s.held.All.Bytes(); {
 		case s.state == Owned, s.choice != nil:
-			shortBy += max(s.size-held, 0)
+			growth += max(s.size-held, 0)
 		case s.state == Mirror:
 			unwanted = append(unwanted, s)
 		case s.spared, p.now < s.releasedAt.Add(absence):
-			shortBy -= held
+			growth -= held
 		}
 	}
-	if p.local.Faulty {
-		shortBy = 0
-	} else if p.local.Full {
-		shortBy = max(shortBy, 1)
-	}
-	self := uint64(p.Self.ID)
-	slices.SortFunc(unwanted, func(a, b *shard) int { return cmp.Compare(b.point^self, a.point^self) })
-	for _, s := range unwanted {
+	shortBy := p.local.shortBy(growth)
+	for _, s := range p.farthestFirst(unwanted) {
 		if held := s.held.All; shortBy > 0 || held.Count() == 0 || p.local.leaving() {
 			shortBy -= held.Bytes()
 			s.state, s.releasedAt = Surplus, p.now

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -9,12 +8,8 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-const (
-	// maxProofs bounds those that run at once. Each reads from eight holders.
-	maxProofs = 4
-	// Surplus is dropped until this share of the capacity is free, beyond what owned shards still need.
-	freePercent = 15
-)
+// maxProofs bounds those that run at once. Each reads from eight holders.
+const maxProofs = 4
 
 // A Proof has each holder show, afresh, that it owns a shard, lists all of Held,
 // and serves items that this peer draws from it.
@@ -64,16 +59,16 @@ func (p *Planner) spared(s *shard) bool {
 
 // planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
 func (p *Planner) planProofs() {
-	shortBy := p.local.Capacity/100*freePercent - p.local.Free
+	var growth int64
 	var surplus []*shard
 	for _, s := range p.shards {
 		held := s.held.All
 		switch {
 		case s.state == Owned, s.state == Mirror && s.choice != nil:
-			shortBy += s.size - held.Bytes()
+			growth += s.size - held.Bytes()
 		case s.state == Mirror:
 		case s.state >= Proving:
-			if shortBy -= held.Bytes(); s.state == Dropping && !s.dropped {
+			if growth -= held.Bytes(); s.state == Dropping && !s.dropped {
 				s.dropped = true
 				p.start(&Drop{holdings.Claim{Shard: s.id, Contents: s.proved}, s})
 			}
@@ -81,17 +76,8 @@ func (p *Planner) planProofs() {
 			surplus = append(surplus, s)
 		}
 	}
-	if p.local.Faulty { // which has no free room, and would gain none
-		shortBy = 0
-	} else if p.local.Full {
-		shortBy = max(shortBy, 1)
-	}
-	if shortBy <= 0 && !p.local.Retiring {
-		return
-	}
-	self := uint64(p.Self.ID)
-	slices.SortFunc(surplus, func(a, b *shard) int { return cmp.Compare(b.point^self, a.point^self) })
-	for _, s := range surplus {
+	shortBy := p.local.shortBy(growth)
+	for _, s := range p.farthestFirst(surplus) {
 		if (shortBy > 0 || p.local.Retiring) && p.proofs < maxProofs && !p.waitUntil(s.restUntil) {
 			shortBy -= s.held.All.Bytes()
 			p.prove(s)

@@ -1,11 +1,34 @@
 package planner
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
+
+// Surplus and unwanted mirrors go until this share of the capacity is free.
+const freePercent = 15
+
+// shortBy returns the bytes that must go, if what is under way will add so many.
+func (l *Local) shortBy(growth int64) int64 {
+	short := l.Capacity/100*freePercent - l.Free + growth
+	if l.Faulty { // which has no free room, and would gain none
+		return 0
+	} else if l.Full {
+		return max(short, 1)
+	}
+	return short
+}
+
+// farthestFirst sorts shards into the order in which they go.
+func (p *Planner) farthestFirst(shards []*shard) []*shard {
+	self := uint64(p.Self.ID)
+	slices.SortFunc(shards, func(a, b *shard) int { return cmp.Compare(b.point^self, a.point^self) })
+	return shards
+}
 
 // allot decides which shards this peer owns, given its duties and its room.
 func (p *Planner) allot() {
