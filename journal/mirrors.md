@@ -118,7 +118,7 @@ That table is of the first rule. The present one, by the same test over 8 to 12 
 A block takes [about as many bytes on the wire](pull-bytes.md) as on a disk, and whole peers spent 0.03 to 0.07 on all else. So the totals are at most about 1.2 and 0.98.
 A mirror costs twice what replacing its deaths would, since a rule with no memory also moves it when a nearer peer joins or an owner changes. Ranking peers by age would end that, but ages can be claimed; it was not built.
 A probation of 6 hours saves 0.05 at shape 0.5, and leaves under half of the peers to mirror when lifetimes have no memory.
-In one run at shape 0.5 a shard stayed at 7 owners for too long, beside several whole mirrors. That is not traced: `go test ./internal/replica/repair/sim -v -run Upkeep/shape_0.5 -args -upkeep 5h` logs it.
+In one run at shape 0.5 a shard seemed to stay at 7 owners. That was [a stale summary](partitions-and-floods.md#a-shard-that-stayed-at-7-owners).
 
 **Disk.** 4 to 4.5 mirrors a shard took the lab's folders from 700 to 1,030 MB. After ten hours of churn the planners' disks have 16 to 19 copies,
 against 10 without mirrors, since unwanted ones stay while there is room.

@@ -83,6 +83,8 @@ After a load among a fifth of liars, 100 and 160 simulated peers had 8 copies of
 
 ## Left open
 
+[Later work](partitions-and-floods.md) took up the first two of these, the median, and the short partition.
+
 - With mirrors on, `TestAFullRegionSpillsIntoTheNext` counts 6 or 7 copies just after the load. Keeping a bridge's surplus from becoming a mirror did not cure it.
   Six other tests also fail with mirrors on, most of them by counting mirrors as growth, so `peertest` still has them off.
 - In `-upkeep 5h` with mirrors, one shard stays at 7 owners, though five mirrors have it whole.
