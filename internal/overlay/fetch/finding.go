@@ -24,7 +24,7 @@ const (
 	// farGuides are drawn from the table, in case the near ones are gone.
 	farGuides = 3
 	// witnesses more are drawn from the other half of the space than the key, to tell overload from a crowd's pretence of it.
-	witnesses = 5
+	witnesses = 8
 	// The nearest beyond peers are asked for an item that is known to exist, in case its
 	// holder has left no pointers yet. Without a table, beyondSources peers say who they are.
 	beyond        = 128

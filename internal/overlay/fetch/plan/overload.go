@@ -80,7 +80,7 @@ func (s *Strain) Admits(sharers int, now time.Time) bool {
 // otherwise near ones that are busy would always be heard, and far ones that are idle seldom.
 func (s *Strain) Served(p *Planner, now time.Time) {
 	for _, c := range p.calls {
-		if c.guiding && c.peer.Witness {
+		if c.guiding && c.peer.summoned {
 			p.strain--
 		}
 	}
@@ -127,7 +127,7 @@ func (p *Planner) weigh(c *call, strained bool) {
 		p.refused(c)
 	}
 	switch {
-	case !c.guiding || !c.peer.Witness:
+	case !c.guiding || !c.peer.summoned:
 	case strained:
 		p.strain++
 	default:
@@ -142,9 +142,9 @@ func (p *Planner) witness() (best *peer) {
 		return nil
 	}
 	strained := 0
-	for _, q := range p.search.guides {
+	for _, q := range p.search.witnesses {
 		switch {
-		case !q.Witness || q.standing != unasked && q.standing != lacks && q.standing != busy:
+		case q.standing != unasked && q.standing != lacks && q.standing != busy:
 		case !q.strained && q.standing != busy:
 			return q
 		case q.strained:

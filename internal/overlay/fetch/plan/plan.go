@@ -184,6 +184,7 @@ type peer struct {
 
 	likely   bool // it is on a shortlist whose round trips are known, so it may be asked for parts unseen
 	guide    bool
+	summoned bool // as a witness
 	strained bool // when it last answered, it had a queue
 	entry    bool // the root file names it
 	hoped    bool // nothing else does, so its round trip is only a hope

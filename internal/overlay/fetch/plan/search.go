@@ -41,8 +41,9 @@ type search struct {
 	told [][]*peer
 
 	guides     []*peer
-	regions    int // how many have been added, the asker's own included
-	ways       int // how many came from guides
+	witnesses  []*peer // those of the guides, as they were drawn: the near must not come first
+	regions    int     // how many have been added, the asker's own included
+	ways       int     // how many came from guides
 	pointers   []heardPointers
 	hasEntries bool
 	wentWide   bool
@@ -195,7 +196,10 @@ func (p *Planner) loadGuides() {
 
 func (p *Planner) addGuides(guides []Peer) {
 	for i, q := range p.learnAll(guides) {
-		if q.Witness = q.Witness || guides[i].Witness; !q.guide {
+		if guides[i].Witness && !slices.Contains(p.search.witnesses, q) {
+			p.search.witnesses = append(p.search.witnesses, q)
+		}
+		if !q.guide {
 			q.guide, p.search.guides = true, append(p.search.guides, q)
 		}
 	}
@@ -375,6 +379,7 @@ func (p *Planner) nextGuide(test bool) *peer {
 		return nil
 	}
 	if q := p.witness(); test && q != nil {
+		q.summoned = true
 		return q
 	}
 	fresh := cmp.Or(
