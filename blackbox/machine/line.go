@@ -3,8 +3,10 @@ package machine
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -74,7 +76,23 @@ func Interpose(carry func(Datagram) (delay time.Duration, arrives bool)) (remove
 			close(packets)
 		}
 	}()
-	return device.Close, nil
+	return func() error {
+		if lost := overflow(); lost != "0" {
+			fmt.Printf("The checker's line was short of processor time, and lost %s datagrams that it should have carried.\n", lost)
+		}
+		return device.Close()
+	}, nil
+}
+
+// overflow gives the count of packets that the kernel dropped because the line did not read them.
+func overflow() string {
+	const dropped = 11
+	devices, _ := os.ReadFile("/proc/net/dev")
+	_, counts, _ := strings.Cut(string(devices), "line:")
+	if fields := strings.Fields(counts); len(fields) > dropped {
+		return fields[dropped]
+	}
+	return "0"
 }
 
 // parse reads a UDP datagram from an IPv4 packet with no options.
