@@ -83,6 +83,7 @@ func Distant(ctx context.Context, c drive.Setup) (err error) {
 	}
 	n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Blackout}})
 	drive.Sleep(ctx, 2*calm)
+	passedOn("after a restart of all")
 	stop()
 	n.checkBans()
 	return nil
