@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -25,8 +24,9 @@ func (*opcountTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 type gramTracer struct{ length int }
 
 func (t *gramTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
-	type gram [3]string
-	const entrySize = 200
+	// A gram has gramBits for each opcode, which hold one more than it, or zero for none.
+	type gram uint32
+	const gramBits, entrySize = 9, 64
 	var (
 		order  []gram
 		counts = map[gram]uint64{}
@@ -34,13 +34,12 @@ func (t *gramTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 		depth  int
 	)
 	err := x.Rerun(vm.Hooks{Tick: w.tick, Step: func(s *vm.Step) error {
-		copy(last[:], last[1:t.length])
-		last[t.length-1] = s.Op.String()
+		last = (last<<gramBits + 1 + gram(s.Op)) & (1<<(t.length*gramBits) - 1)
 		if t.length > 1 && s.Depth != depth {
 			if depth = s.Depth; t.length == 3 {
-				last = gram{}
+				last = 0
 			}
-		} else if counts[last]++; counts[last] == 1 {
+		} else if counts[last]++; len(counts) > len(order) {
 			order, w.kept = append(order, last), w.kept+entrySize
 		}
 		return nil
@@ -51,8 +50,14 @@ func (t *gramTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 	w.raw("{")
 	for _, g := range order {
 		w.comma()
-		w.name("", strings.Join(g[:t.length], "-"))
-		w.number(":", counts[g])
+		w.raw(`"`)
+		for i := t.length - 1; i >= 0; i-- {
+			if op := g >> (i * gramBits) % (1 << gramBits); op > 0 {
+				w.raw(vm.Op(op - 1).String())
+			}
+			w.raw("-"[:min(i, 1)])
+		}
+		w.number(`":`, counts[g])
 		if w.spill() != nil {
 			return
 		}

@@ -85,10 +85,10 @@ func (m *machine) step(f *frame) (output []byte, err error) {
 }
 
 func (m *machine) showStep(f *frame, op Op, q *quote, err error) {
-	f.step = Step{
-		PC: f.pc, Op: op, Gas: f.gas, Cost: q.gas, Depth: m.depth, Address: f.self.address,
-		Stack: f.stack[:f.height], Memory: f.memory, ReturnData: f.returnData, Err: err,
-	}
+	// Field by field is faster than a whole new Step.
+	s := &f.step
+	s.PC, s.Op, s.Gas, s.Cost, s.Depth, s.Address = f.pc, op, f.gas, q.gas, m.depth, f.self.address
+	s.Stack, s.Memory, s.ReturnData, s.Word, s.Err = f.stack[:f.height], f.memory, f.returnData, larchain.Hash{}, err
 	if err == nil && op == SLOAD {
 		f.step.Word = q.slot.value
 	} else if err == nil && op == SSTORE {
