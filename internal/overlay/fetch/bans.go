@@ -53,7 +53,7 @@ type offence struct {
 	scope Scope
 }
 
-// recent holds for as long again as the lies went on, so new keys buy a liar ever fewer of them.
+// recent holds for as long again as the lies went on, so a liar with new keys stays among those who are asked last.
 func (o offence) recent() bool {
 	return time.Since(o.last) < min(max(o.last.Sub(o.first), leastShun), mostShun)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,7 +38,33 @@ func TestOneLieUnderAnotherKeyShunsAnAddressBriefly(t *testing.T) {
 	})
 }
 
-func TestNewKeysBuyALiarFewLies(t *testing.T) {
+// An appeal clears each new key, so a liar that has one is read if nobody else delivers.
+func TestANewKeyAtALiarsAddressIsAskedOnlyWhenOthersFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 8, listItem(0, 0), listItem(1, 0))
+		w.place(0, w.peers)
+		c, renamed := w.client(), w.place(1, w.peers[7:])[0]
+		var reads atomic.Int32
+		renamed.behave(func(_ context.Context, _ wire.Read, reply []byte) []byte {
+			reads.Add(1)
+			return reply
+		})
+		for old := range byte(3) {
+			c.Ban(t.Context(), transport.Contact{ID: renamed.ID + 1 + transport.ID(old), Addr: renamed.Addr}, transport.PublicKey{1 + old}, item.ErrInvalid)
+			reads.Store(0)
+			for range 20 {
+				w.mustGet(c, 0, 0)
+				time.Sleep(time.Second)
+			}
+			if reads.Load() > 0 {
+				t.Errorf("it was asked %d times for what others have", reads.Load())
+			}
+			w.mustGet(c, 1, 0)
+		}
+	})
+}
+
+func TestAnAddressThatGoesOnLyingIsShunnedEverLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 4, listItem(0, 0))
 		c, liar, lies := w.client(), w.peers[0].Contact, 0
