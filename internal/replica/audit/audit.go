@@ -5,6 +5,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -29,8 +30,8 @@ const Credit = 256 << 10
 // HeadAndOnePart is the least of a bundle that a client reads.
 const HeadAndOnePart = 2
 
-// maxDraws bounds the items that one probe reads while they are too small to show speed.
-const maxDraws = 6
+// maxSpares bounds the further bundles that an audit reads while all are too small to show speed.
+const maxSpares = 6
 
 // Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
@@ -52,6 +53,9 @@ type Audit struct {
 	Probes [len(holdings.Kinds)]Probe
 	// Parts is how much of an item is read. Zero means all.
 	Parts int
+
+	// claimed is all that the bundles' probe was drawn from.
+	claimed []Probe
 }
 
 // Draw returns an audit of claims about the blocks below a number, in which
@@ -61,9 +65,12 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 	for k, kind := range holdings.Kinds {
 		total := int64(0)
 		for _, claim := range claims {
-			t := claim.Contents[k]
-			if total += int64(t.Count); t.Count > 0 && rand.Int64N(total) < int64(t.Count) {
-				a.Probes[k] = Probe{Slice: holdings.Slice{Shard: claim.Shard, Kind: kind, Blocks: store.Range{To: below}}, Claim: t}
+			p := Probe{Slice: holdings.Slice{Shard: claim.Shard, Kind: kind, Blocks: store.Range{To: below}}, Claim: claim.Contents[k]}
+			if total += int64(p.Claim.Count); p.Claim.Count > 0 && rand.Int64N(total) < int64(p.Claim.Count) {
+				a.Probes[k] = p
+			}
+			if kind == item.Bundle {
+				a.claimed = append(a.claimed, p)
 			}
 		}
 	}
@@ -76,28 +83,63 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 		if p.Claim.Count == 0 {
 			continue
 		}
-		for range maxDraws {
-			entry, own, err := p.draw(ctx, remote)
+		for p, position := range a.draws(p) {
+			parts, err := p.read(ctx, f, remote, position, a.Parts)
 			if err != nil {
 				return err
 			}
-			// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
-			allowance := func(received, checked int64) time.Duration {
-				if own {
-					checked = received
-				}
-				return Allowance(min(int64(entry.Size), checked+Credit))
-			}
-			result, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: a.Parts, Upkeep: true, Allowance: allowance})
-			if err != nil {
-				return err
-			}
-			if p.Slice.Kind != item.Bundle || a.Parts > 0 || showsSpeed(result.Parts) {
+			if p.Slice.Kind != item.Bundle || a.Parts > 0 || showsSpeed(parts) {
 				break
 			}
 		}
 	}
 	return nil
+}
+
+// draws yields a random position in a probe, and then spares. Those are distinct, and from
+// every shard that is claimed, or a shard with one small bundle would pass any peer that drips.
+func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
+	return func(yield func(Probe, int) bool) {
+		if !yield(first, rand.IntN(first.Claim.Count)) {
+			return
+		}
+		claimed, total := a.claimed, 0
+		if claimed == nil {
+			claimed = []Probe{{Slice: first.Slice, Claim: first.Claim}}
+		}
+		for _, p := range claimed {
+			total += p.Claim.Count
+		}
+		for drawn := map[int]bool{}; len(drawn) < min(total, maxSpares); {
+			position, i := rand.IntN(total), 0
+			if drawn[position] {
+				continue
+			}
+			for drawn[position] = true; position >= claimed[i].Claim.Count; i++ {
+				position -= claimed[i].Claim.Count
+			}
+			if !yield(claimed[i], position) {
+				return
+			}
+		}
+	}
+}
+
+// read returns the first parts of the item at a position, or of any from Own, if the peer sends them in time.
+func (p Probe) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote, position, parts int) ([]item.Part, error) {
+	entry, own, err := p.entry(ctx, remote, position)
+	if err != nil {
+		return nil, err
+	}
+	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
+	allowance := func(received, checked int64) time.Duration {
+		if own {
+			checked = received
+		}
+		return Allowance(min(int64(entry.Size), checked+Credit))
+	}
+	result, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: true, Allowance: allowance})
+	return result.Parts, err
 }
 
 // showsSpeed reports whether reading some parts has tested a peer's speed. Any peer sends
@@ -110,13 +152,13 @@ func showsSpeed(parts []item.Part) bool {
 	return size >= spotBytes
 }
 
-func (p Probe) draw(ctx context.Context, remote holdings.Remote) (entry store.Entry, own bool, err error) {
+func (p Probe) entry(ctx context.Context, remote holdings.Remote, position int) (entry store.Entry, own bool, err error) {
 	if p.Own != nil {
 		if entry, err := p.Own.Random(p.Slice.Shard, p.Slice.Kind, p.Slice.Blocks, rand.Uint64()); err == nil {
 			return entry, true, nil
 		}
 	}
-	entry, err = remote.Sample(ctx, p.Slice, p.Claim.Count)
+	entry, err = remote.Sample(ctx, p.Slice, position)
 	return entry, false, err
 }
 

@@ -56,7 +56,7 @@ func TestDrawWeighsClaimsByTheirItems(t *testing.T) {
 	if small < 750 || small > 1250 { // eight standard deviations
 		t.Errorf("a tenth of the items was drawn %d times in 10,000", small)
 	}
-	if Draw(claims[1:2], 100) != (Audit{}) {
+	if Draw(claims[1:2], 100).Probes != (Audit{}).Probes {
 		t.Error("an empty claim can be audited")
 	}
 }

@@ -118,9 +118,14 @@ func TestADripperDoesNotPassByUnderstatingItsClaim(t *testing.T) {
 		f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain})
 		defer f.Close()
 		claim := holdings.Claim{Shard: n.Sharding.Of(item.BundleKey(1)), Contents: holdings.Contents{{Count: blocks, Bytes: blocks}}}
-		for range audits {
-			if err := audit.Draw([]holdings.Claim{claim}, 2*blocks+1).Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: node.Contact}); !audit.IsLate(err) {
-				t.Fatalf("the audit ended with %v", err)
+		// Or it has only begun on the shard that has the small one.
+		begun := holdings.Claim{Shard: claim.Shard, Contents: holdings.Contents{{Count: 1, Bytes: 1}}}
+		other := holdings.Claim{Shard: n.Sharding.Of(item.BundleKey(2)), Contents: begun.Contents}
+		for _, claims := range [][]holdings.Claim{{claim}, {begun, other}} {
+			for range audits {
+				if err := audit.Draw(claims, 2*blocks+1).Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: node.Contact}); !audit.IsLate(err) {
+					t.Fatalf("the audit of %v ended with %v", claims, err)
+				}
 			}
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -129,8 +130,8 @@ func TestSamplingShowsUpAnInflatedClaim(t *testing.T) {
 		}
 		shown := 0
 		for range 200 {
-			must(remote.Sample(t.Context(), whole, kept))
-			if _, err := remote.Sample(t.Context(), whole, 10*kept); err == nil {
+			must(remote.Sample(t.Context(), whole, rand.IntN(kept)))
+			if _, err := remote.Sample(t.Context(), whole, rand.IntN(10*kept)); err == nil {
 				shown++
 			}
 		}

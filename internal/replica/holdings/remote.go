@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -59,11 +58,10 @@ func (r Remote) list(ctx context.Context, s Slice) (listing, error) {
 	return parseListing(body, s, r.Sharding)
 }
 
-// Sample returns one of the count items that the peer claimed in a slice, each
-// with the same chance. The position is drawn before the peer lists anything,
+// Sample returns the item at a position among those that the peer claimed in a
+// slice. The caller draws it before the peer lists anything,
 // so a peer that keeps a tenth of its claim can show one time in ten.
-func (r Remote) Sample(ctx context.Context, s Slice, count int) (store.Entry, error) {
-	position := rand.IntN(count)
+func (r Remote) Sample(ctx context.Context, s Slice, position int) (store.Entry, error) {
 descend:
 	for {
 		l, err := r.list(ctx, s)
