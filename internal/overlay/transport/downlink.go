@@ -71,7 +71,7 @@ func newDownlink(limit, buffer int) *downlink {
 func (e *Endpoint) Downlink() int {
 	e.line.mu.Lock()
 	defer e.line.mu.Unlock()
-	return e.line.meter.best
+	return min(e.line.meter.best, e.line.limit) // a burst can pass the cap
 }
 
 // DownlinkFull reports whether replies have had to take turns on the endpoint's line within the last few round trips.

@@ -277,6 +277,8 @@ func TestDownloadCapCoversManyShortReplies(t *testing.T) {
 				for range 10 {
 					if _, err := client.Do(t.Context(), transport.Contact{ID: server.ID(), Addr: serverAddr}, transport.Ask{Body: sized(15_000)}); err != nil {
 						t.Error(err)
+					} else if speed := client.Downlink(); speed > limit {
+						t.Errorf("a capped line is taken to carry %d bytes a second", speed)
 					}
 				}
 			})
