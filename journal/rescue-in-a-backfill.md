@@ -97,4 +97,4 @@ After a load among a fifth of liars, 100 and 160 simulated peers had 8 copies of
 21 runs ended at 1,461 or less. So I held that rule back until nine tenths of the sample had answered. None of 40 runs then failed, but three ended above 1,510: the tail
 has another cause, and the change is not kept. The next guess is the sample, which leaves out a shard's holders, and so in a network of 40 can find three quarters alive on a side that has 26. That is open.
 
-`TestSmallBundlesDoNotHideADripper` fails too, in 3 of 50 runs, on builds with and without the backoff from junk: the dripper pulls a few items after it should have been found out. That is not traced.
+`TestSmallBundlesDoNotHideADripper` fails too, in 3 of 50 runs, on builds with and without the backoff from junk: the dripper pulls a few items after it should have been found out. [It had three causes](upkeep.md#the-dripper-that-still-pulled).

@@ -134,3 +134,17 @@ In that run a pull also brought much code that the puller had. [pull-bytes.md](p
 ## Tight disks
 
 They have [a page of their own](tight-disks.md).
+
+## The dripper that still pulled
+
+`TestSmallBundlesDoNotHideADripper` failed in 3 runs of 50 on one day, and more rarely on others. A log of every audit, poll and sync showed three causes. The test is unchanged: it allows 75 s from the dripper's joining to its last pull.
+
+| each on top of the last | the cause | failures | latest last pull |
+| --- | --- | --- | --- |
+| before | | 1 of 240 with the log, 1 of 170 without | |
+| further bundles are distinct, and from every shard | they were drawn with repeats from the first one's shard. A shard with one small bundle always passed, and 2 of 9,600 audits did | 3 of 200 | over 75 s |
+| a nudge tells of a doubt | the dripper learnt of it at its next ping, up to 10 s later, and went from holder to holder meanwhile | 1 of 320 | over 75 s |
+| a line is never taken to be faster than its download limit | a burst passed the cap, so a peer at 100 KB/s ran several audits at once and **failed honest holders**, 16 times in 120 runs. It then took their shards for short of copies, pulled three at once, and stored its first batch late | 0 of 240, and no such failure | 66 s |
+
+I took the first cause for the whole, since the test is named after it. Only the spread of the last pull showed that the limit was being reached in ordinary runs.
+One other run of the 320 failed before the dripper joined: one of its 8 honest peers had taken no copy in 2 minutes. That was not traced.

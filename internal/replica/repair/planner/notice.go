@@ -192,7 +192,11 @@ func (p *Planner) announce() {
 		if q.watched != p.round {
 			continue
 		}
-		if p.doubts(q) {
+		told := q.doubted
+		if q.doubted = p.doubts(q); q.doubted && !told {
+			p.start(&Nudge{Peer: q.Contact}) // or it would go on pulling until its next ping
+		}
+		if q.doubted {
 			n.Doubts = append(n.Doubts, q.Addr)
 		} else if q.record.Sound() {
 			n.Sound = append(n.Sound, q.Addr)

@@ -245,6 +245,8 @@ type trial struct {
 	excuses int
 	// failed and passed say which verdict was last given out, if any.
 	failed, passed bool
+	// doubted is what it was last told.
+	doubted bool
 	// suspectedAt is when it was last given reason for an audit out of turn,
 	// and turnedAt when it last failed one while sound.
 	suspectedAt, turnedAt Time
