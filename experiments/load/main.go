@@ -151,7 +151,7 @@ func (r *run) sum(field string) (total float64) {
 	return total
 }
 
-// usage returns the CPU-seconds of some processes, and the bytes that they have had written to disk.
+// usage returns the CPU-seconds of some processes, and the bytes that they have written to files.
 func usage(processes []*exec.Cmd) (cpu, written float64) {
 	for _, p := range processes {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.Process.Pid))
@@ -162,7 +162,7 @@ func usage(processes []*exec.Cmd) (cpu, written float64) {
 			cpu += n / ticks
 		}
 		io, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", p.Process.Pid))
-		_, after, _ = strings.Cut(string(io), "\nwrite_bytes: ")
+		_, after, _ = strings.Cut(string(io), "\nwchar: ")
 		var n float64
 		_, _ = fmt.Sscan(after, &n) // some kernels do not count it
 		written += n
