@@ -60,10 +60,6 @@ var (
 	}}
 )
 
-// keptEncoder outlives collections, at 1.4 MB. A busy peer collects more often
-// than it meets new code, and would otherwise make an encoder for most batches.
-var keptEncoder atomic.Pointer[zstd.Encoder]
-
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -76,15 +72,9 @@ func (b Blob) Pack() PackedBlob {
 	if b.packed != nil {
 		return PackedBlob{b.hash, b.packed}
 	}
-	enc := keptEncoder.Swap(nil)
-	if enc == nil {
-		enc = encoders.Get().(*zstd.Encoder)
-	}
-	packed := enc.EncodeAll(b.raw, nil)
-	if !keptEncoder.CompareAndSwap(nil, enc) {
-		encoders.Put(enc)
-	}
-	return PackedBlob{b.hash, packed}
+	enc := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(enc)
+	return PackedBlob{b.hash, enc.EncodeAll(b.raw, nil)}
 }
 
 // Unpack decompresses a blob of at most [MaxBlobSize] bytes.

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,8 +30,9 @@ import (
 const (
 	// Each batch has one pull under way, and all together sparePulls more.
 	sparePulls = 4
-	// flushBytes is how much a batch gathers before it stores it, code included: about as much as the store commits at once.
-	flushBytes = 1 << 20
+	// A batch gathers flushBytes before it stores them, code included: about as much as the store commits
+	// at once. All batches share maxGathered, though each may have one pull's worth.
+	flushBytes, maxGathered = 1 << 20, 2 << 20
 	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
 	blobCache = 1 << 20
 	// prefaceTimeout bounds the fetching of the manifest and of history.
@@ -56,12 +58,16 @@ type puller struct {
 	// knows reports whether a sender may direct the node to a source.
 	knows func(transport.Contact) bool
 
-	large chan struct{} // a lock, held from pulling a long item, or much code, until that is stored
-	spare chan struct{} // has a value for each pull beyond its batch's first
+	large   chan struct{} // a lock, held from pulling a long item, or much code, until that is stored
+	spare   chan struct{} // has a value for each pull beyond its batch's first
+	running atomic.Int32  // intakes
 }
 
 func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, knows func(transport.Contact) bool) *puller {
-	return &puller{fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log, stored, knows, make(chan struct{}, 1), make(chan struct{}, sparePulls)}
+	return &puller{
+		Puller: fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log: log, stored: stored, knows: knows,
+		large: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls),
+	}
 }
 
 // begin fetches the history that a batch needs, and its manifest. Every error matches one of the refusals.
@@ -149,6 +155,8 @@ func (in *intake) unwrap(lacking []entry) []entry {
 
 // run returns once every entry's item has been put. Every error matches one of the refusals.
 func (in *intake) run(ctx context.Context, lacking []entry) error {
+	in.running.Add(1)
+	defer in.running.Add(-1)
 	// Each long item is a pull of its own, and the others go together by source.
 	bySource, chunks := make([][]entry, len(in.sources)), [][]entry(nil)
 	for _, e := range in.unwrap(lacking) {
@@ -269,7 +277,7 @@ func (in *intake) keep(v item.Verified, memory *slab.Bytes) error {
 	in.mu.Lock()
 	h := &in.gathered
 	h.memory.Adopt(memory)
-	if h.items, h.size = append(h.items, v), h.size+item.Size(v.Item().Parts); h.size >= flushBytes {
+	if h.items, h.size = append(h.items, v), h.size+item.Size(v.Item().Parts); h.size >= min(max(maxGathered/int(in.running.Load()), pullBytes), flushBytes) {
 		flush, *h = *h, heap{}
 	}
 	in.mu.Unlock()
