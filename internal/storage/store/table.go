@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ type table struct {
 	// recent holds the entries that the index lacks, in order of arrival. The
 	// table's next state appends to the same array.
 	recent []entry
+	// tags has a byte of each of their ids, which is far quicker to search.
+	tags []byte
 	// forgotten holds the offsets of entries that the index wrongly has, in order.
 	forgotten []int64
 	// stale says that a restart would not arrive at this state until the
@@ -39,15 +42,19 @@ func (f *folder) emptyTable(id tableID) *table {
 func (t table) with(entries []entry, end int64) *table {
 	for _, e := range entries {
 		t.total.add(e)
+		t.tags = append(t.tags, tagOf(e.id))
 	}
 	t.recent, t.end = append(t.recent, entries...), end
 	return &t
 }
 
+// tagOf mixes an id's bits, since those of one shard's bundles end alike.
+func tagOf(id uint64) byte { return byte(id * 0x9e3779b97f4a7c15 >> 56) }
+
 // without returns the table with one of its entries forgotten.
 func (t table) without(e entry) *table {
 	if i := slices.Index(t.recent, e); i >= 0 {
-		t.recent = slices.Concat(t.recent[:i], t.recent[i+1:])
+		t.recent, t.tags = slices.Concat(t.recent[:i], t.recent[i+1:]), slices.Concat(t.tags[:i], t.tags[i+1:])
 	} else {
 		i, _ := slices.BinarySearch(t.forgotten, e.off)
 		t.forgotten = slices.Insert(slices.Clip(t.forgotten), i, e.off)
@@ -61,7 +68,14 @@ func (t table) without(e entry) *table {
 // inclusive, until it returns false.
 func (t *table) each(lo, hi uint64, visit func(entry) bool) error {
 	recent := make([]entry, 0, 2) // A lookup's stay on the stack.
-	for i := range t.recent {
+	for i := 0; i < len(t.recent); i++ {
+		if lo == hi {
+			skip := bytes.IndexByte(t.tags[i:], tagOf(lo))
+			if skip < 0 {
+				break
+			}
+			i += skip
+		}
 		if t.recent[i].id-lo <= hi-lo {
 			recent = append(recent, t.recent[i])
 		}
@@ -202,6 +216,6 @@ func (t *table) reindex() (*table, error) {
 	}
 	x, err := t.writeIndex(t.indexFile, x, func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
-	next.index, next.recent, next.forgotten, next.stale = x, nil, nil, false
+	next.index, next.recent, next.tags, next.forgotten, next.stale = x, nil, nil, nil, false
 	return &next, err
 }
