@@ -240,6 +240,8 @@ func (r *run) measure() error {
 	peerCPU, written := usage(r.servers[1:])
 	fmt.Printf("%.2f copies of each bundle; peers received %.2f GB, and wrote %.2f GB\n",
 		r.sum("bundles")/float64(*blocks), r.sum("received_bytes")/1e9, (written-writtenBefore)/1e9)
+	fmt.Printf("bridges sent peers %.2f copies of what those store\n", (r.sum("received_bytes")-r.sum("sent_bytes"))*r.sum("bundles")/float64(*blocks)/
+		(r.sum("bundle_bytes")+r.sum("locator_bytes")+r.sum("blob_bytes")))
 	median, most := peaks(r.servers[1:])
 	fmt.Printf("peers' peak memory: median %.0f MB, most %.0f MB\n", median, most)
 	peerCPU -= peersBefore

@@ -117,6 +117,28 @@ func TestASlowPartnerIsNotGivenUpWhileParcelsComeBack(t *testing.T) {
 	})
 }
 
+func TestAnOwnerThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
+	var free atomic.Bool
+	simulate(t, layout{peers: 12, blocks: 8, onOffer: func(context.Context, int) (transport.Response, bool) {
+		return admit.Busy(), !free.Load()
+	}}, func(t *testing.T, n *network) {
+		var log lockedBuffer
+		partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
+		builder := n.bridge(bridge.Config{To: 4, Partners: partners, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+		owner := bridge.Config{From: 5, To: 8, Partners: partners, Self: 1}
+		first := n.bridge(owner)
+		time.Sleep(20 * time.Second)
+		first.stop()
+		free.Store(true)
+		n.bridges-- // the same address
+		n.await([]*run{builder, n.bridge(owner)}, time.Minute)
+		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
+		if strings.Contains(log.String(), "partner") {
+			t.Error(log.String())
+		}
+	})
+}
+
 // spoilt is a source with a wrong byte in one bundle.
 type spoilt struct {
 	bridge.Source
