@@ -196,7 +196,7 @@ func (s *Stream) end(err error) {
 	s.e.forget(s)
 	beat.Signal(s.ready)
 	// A packet costs the peer a waking, so it is told only if it is likely to have work to drop.
-	working := s.window == nil && (s.aead != nil || s.trusted || s.request.flags&flagLong != 0)
+	working := s.window == nil && !s.request.hedge && (s.aead != nil || s.trusted || s.request.flags&flagLong != 0)
 	if (working || !s.short()) && !errors.Is(err, ErrBusy) && !errors.Is(err, ErrReset) {
 		s.e.send(feedback{s.salt, max(s.speed, s.runSpeed()), s.latest}.encode(typeDone, s.id), s.to.Addr, Background)
 	}

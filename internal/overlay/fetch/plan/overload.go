@@ -138,7 +138,7 @@ func (p *Planner) weigh(c *call, strained bool) {
 // witness returns the guide that should test the line once there are signs of overload, or nil.
 // One that is strained is asked again only if all are, and they are several.
 func (p *Planner) witness() (best *peer) {
-	if p.line.Load == Normal && p.count(func(q *peer) bool { return q.strained }) == 0 {
+	if p.line.Load == Normal && p.count(func(q *peer) bool { return q.strained && q.guide }) == 0 {
 		return nil
 	}
 	strained := 0
