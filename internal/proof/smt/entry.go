@@ -18,10 +18,8 @@ type entry struct {
 	end              kind
 	leaf             Write // if that is how it ends
 	top              *Hash // what it must hash to
-	// branches lists, by next, the entries that open its siblings. Each level has the list of
-	// its remainder, which seldom has another: to walk one list took a quarter of reading a tape.
-	branches [8]*entry
-	next     *entry
+	// branches lists, by next, the entries that open its siblings.
+	branches, next *entry
 }
 
 // valueAt returns the value at a path that reaches the entry's end.
@@ -54,7 +52,7 @@ func (e *entry) sibling(depth int) *Hash {
 // branch returns the link to the entry that opens the sibling at depth, or
 // else the nil link that is to hold it.
 func (e *entry) branch(depth int) **entry {
-	link := &e.branches[uint(depth)%uint(len(e.branches))]
+	link := &e.branches
 	for *link != nil && (*link).depth != depth+1 {
 		link = &(*link).next
 	}
