@@ -68,10 +68,14 @@ func (d *depot) run(ctx context.Context) error {
 	for w, full := d.newWave(backfill), minWave; ; {
 		select {
 		case lots := <-d.arrivals:
+			before := w.size
 			for _, l := range lots {
 				for i, rec := range l.records {
 					w.add(rec, l.tickets[i])
 				}
+			}
+			if w.size/minWave > before/minWave {
+				clear(w.filling) // a peer now has about a batch of these parcels' locators
 			}
 			if arrived, due = time.Now(), time.After(lull); w.size < full {
 				continue

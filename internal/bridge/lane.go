@@ -123,10 +123,17 @@ func (w *wave) add(rec *item.Record, t ticket) {
 	w.size, w.weight = w.size+size, w.weight+t.weight
 }
 
-// inOrder returns the lots by shard, so that a batch has much for few of a peer's files.
+// inOrder returns a backfill's locators as they came, so that a parcel's are in few batches, each of which costs
+// its sender a signature to check. The bundles follow by shard, so that a batch has much for few of a peer's files.
 func (w *wave) inOrder() []*lot {
+	rank := func(l *lot) uint64 {
+		if l.records[0].Key.Kind == item.Locator {
+			return 0
+		}
+		return l.point
+	}
 	if w.priority == backfill {
-		slices.SortStableFunc(w.lots, func(a, b *lot) int { return cmp.Compare(a.point, b.point) })
+		slices.SortStableFunc(w.lots, func(a, b *lot) int { return cmp.Compare(rank(a), rank(b)) })
 	}
 	return w.lots
 }
