@@ -151,7 +151,7 @@ func (k Copier) question(ctx context.Context, source transport.Contact, s wire.S
 		entries, err := AskSlice(ctx, k.Caller, source, s)
 		return whole(entries), err
 	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
 	defer cancel()
 	o := opinion{point: s.Prefix | rand.Uint64()>>s.Bits, radius: math.MaxUint64}
 	from, entries, err := askNearestEntries(ctx, k.Caller, source, o.point, sampleSize)
