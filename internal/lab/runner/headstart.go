@@ -20,7 +20,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/historydisk"
@@ -81,18 +80,19 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		fewest := len(peers)
 		for _, it := range items {
 			// Peers that fail audits get their copies too, but like repair this does not count them.
-			var hosts []netip.Prefix
+			hosts, counted := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 			shard := &shards[sharding.Of(it.Item().Key)]
 			shard.items, shard.holders = append(shard.items, it), shard.holders[:0]
-			nearest := table.Nearest(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies)
-			placement.Choose(nearest, item.Copies, table.Host, func(c transport.Contact) bool {
-				peer := index[c.ID]
-				shard.holders = append(shard.holders, peer)
-				if holdings[peer] = append(holdings[peer], it); !slices.Contains(hosts, table.Host(c)) {
-					hosts = append(hosts, table.Host(c))
+			for _, c := range table.Nearest(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies) {
+				peer, host := index[c.ID], table.Host(c)
+				if len(counted) == item.Copies || counted[host] {
+					continue
 				}
-				return r.plan.Cast[peer].Behaviour.PassesAudits()
-			})
+				shard.holders, holdings[peer], hosts[host] = append(shard.holders, peer), append(holdings[peer], it), true
+				if r.plan.Cast[peer].Behaviour.PassesAudits() {
+					counted[host] = true
+				}
+			}
 			fewest = min(fewest, len(hosts))
 		}
 		if block > 0 {

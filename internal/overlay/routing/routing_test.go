@@ -214,7 +214,7 @@ func TestFalseContactsGiveWayQuickly(t *testing.T) {
 		for i := range ghosts {
 			ghosts[i] = transport.Contact{ID: transport.ID(far.Prefix | rng.Uint64()>>1), Addr: addr(1000 + i)}
 		}
-		victim.table.Replace(far, ghosts)
+		victim.table.ReplaceEntries(far, routing.Entries(ghosts))
 		time.Sleep(90 * time.Second)
 		if share := known(nodes[199:], nodes); share < 0.99 {
 			t.Errorf("the table has %.1f%% of the peers", 100*share)
@@ -339,7 +339,7 @@ func TestATableKeepsHints(t *testing.T) {
 		{"a merge where it had none", func() { table.MergeEntries(wire.Slice{}, []hint.Entry{{Contact: v4, Hint: first}}) }, first},
 		{"another merge", func() { table.MergeEntries(wire.Slice{}, []hint.Entry{{Contact: v4, Hint: second}}) }, first},
 		{"an answer", func() { table.Add(v4) }, first},
-		{"a copy without hints", func() { table.Replace(wire.Slice{}, []transport.Contact{v6, v4}) }, first},
+		{"a copy without hints", func() { table.ReplaceEntries(wire.Slice{}, []hint.Entry{{Contact: v6}, {Contact: v4}}) }, first},
 		{"a copy", func() { table.ReplaceEntries(wire.Slice{}, []hint.Entry{{Contact: v6}, {Contact: v4, Hint: second}}) }, second},
 		{"a change", func() { table.SetHint(v4, first) }, first},
 	} {

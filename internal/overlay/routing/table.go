@@ -280,11 +280,6 @@ func (t *Table) MergeEntries(s wire.Slice, entries []hint.Entry) {
 	t.update(s, entries, func(transport.Contact) bool { return false })
 }
 
-// Replace is [Table.ReplaceEntries] with no hints.
-func (t *Table) Replace(s wire.Slice, contacts []transport.Contact) {
-	t.ReplaceEntries(s, Entries(contacts))
-}
-
 // Merge is [Table.MergeEntries] with no hints.
 func (t *Table) Merge(s wire.Slice, contacts []transport.Contact) {
 	t.MergeEntries(s, Entries(contacts))

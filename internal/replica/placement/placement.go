@@ -5,28 +5,10 @@ package placement
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
-
-// Choose returns the first candidates that are fit and on distinct hosts, up
-// to the number of copies. Candidates come nearest first. It asks fit only
-// about those whose answer matters, so fit may note whom to watch.
-func Choose[T any](nearest []T, copies int, host func(T) netip.Prefix, fit func(T) bool) []T {
-	chosen := make([]T, 0, copies)
-	hosts := make([]netip.Prefix, 0, copies)
-	for _, c := range nearest {
-		if len(chosen) == copies {
-			break
-		}
-		if h := host(c); !slices.Contains(hosts, h) && fit(c) {
-			chosen, hosts = append(chosen, c), append(hosts, h)
-		}
-	}
-	return chosen
-}
 
 // Radius returns the distance from any point within which a network of this
 // size is expected to have as many peers as there are copies. A peer inside it

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -11,23 +10,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
-
-func TestChooseSkipsTheUnfitAndSharedHosts(t *testing.T) {
-	// The letter is the host, and an x marks a peer that is unfit.
-	nearest := []string{"ax", "a1", "a2", "b1", "cx", "d1", "e1"}
-	host := func(p string) netip.Prefix { return netip.PrefixFrom(netip.AddrFrom4([4]byte{p[0]}), 8) }
-	var asked []string
-	got := Choose(nearest, 3, host, func(p string) bool {
-		asked = append(asked, p)
-		return p[1] != 'x'
-	})
-	if want := []string{"a1", "b1", "d1"}; !slices.Equal(got, want) {
-		t.Errorf("chose %v, want %v", got, want)
-	}
-	if want := []string{"ax", "a1", "b1", "cx", "d1"}; !slices.Equal(asked, want) {
-		t.Errorf("asked about %v, want %v", asked, want)
-	}
-}
 
 func TestRadiusHoldsEightPeersOnAverage(t *testing.T) {
 	const rounds = 200
