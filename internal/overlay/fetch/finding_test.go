@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"testing"
@@ -52,7 +53,7 @@ func TestBlobCacheKeepsWhatSavesMost(t *testing.T) {
 		for _, size := range step.used {
 			used = append(used, blob(size))
 		}
-		c.Used(used)
+		c.Used([]item.Part{{Blobs: used}})
 		var got []int
 		for _, b := range c.Best(9) {
 			got = append(got, len(b.Bytes()))
@@ -60,5 +61,22 @@ func TestBlobCacheKeepsWhatSavesMost(t *testing.T) {
 		if !slices.Equal(got, step.want) {
 			t.Fatalf("after %v it holds %v, want %v", step.used, got, step.want)
 		}
+	}
+}
+
+func TestABusyBlobCacheStaysNearItsLimitAndFollowsWhatIsUsed(t *testing.T) {
+	const limit, size = 10_000, 100
+	blob := func(n int) item.Blob {
+		return item.NewBlob(binary.BigEndian.AppendUint64(make([]byte, size-8), uint64(n)))
+	}
+	c := NewBlobCache(limit)
+	for fetch := range 4 * ageEvery {
+		favourite := blob(-1 - fetch/(2*ageEvery))
+		if c.Used([]item.Part{{Blobs: []item.Blob{blob(fetch), favourite}}}); len(c.entries)*size > limit+limit/rankEvery {
+			t.Fatalf("after %d fetches it holds %d blobs", fetch, len(c.entries))
+		}
+	}
+	if c.Best(1)[0].Hash() != blob(-2).Hash() {
+		t.Error("the old favourite is still first")
 	}
 }

@@ -126,7 +126,7 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 		} else if err != nil {
 			return err
 		}
-		p.blobs.usedBy(it)
+		p.blobs.Used(it.Parts)
 		if err := b.Each(verified); err != nil {
 			return err
 		}

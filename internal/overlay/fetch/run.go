@@ -113,11 +113,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	if want.Onward && r.warrant != nil {
 		r.result.warrant, r.warrant.pusher = r.warrant, r.finding.advice[r.result.From].pusher
 	}
-	var blobs []item.Blob
-	for _, p := range r.result.Parts {
-		blobs = append(blobs, p.Blobs...)
-	}
-	f.blobs.Used(blobs)
+	f.blobs.Used(r.result.Parts)
 	return r.result, nil
 }
 

@@ -187,13 +187,14 @@ func (f *Fetcher) SaveBlobs() []byte {
 	f.blobs.mu.Lock()
 	defer f.blobs.mu.Unlock()
 	b := make([]byte, 0, f.blobs.limit+8*len(f.blobs.entries))
-	for _, e := range f.blobs.entries {
-		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(e.uses)), e.Bytes())
+	f.blobs.rank()
+	for _, blob := range f.blobs.best {
+		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(f.blobs.entries[blob.Hash()].uses)), blob.Bytes())
 	}
 	return seal(blobsVersion, b)
 }
 
-// LoadBlobs replaces the cache of blobs.
+// LoadBlobs adds saved blobs to the cache.
 func (f *Fetcher) LoadBlobs(saved []byte) error {
 	r := unseal(saved, blobsVersion)
 	if r.Len() > 2*f.blobs.limit {
@@ -202,13 +203,16 @@ func (f *Fetcher) LoadBlobs(saved []byte) error {
 	var entries []cachedBlob
 	for r.Len() > 0 {
 		uses := r.Int(math.MaxInt16)
-		entries = append(entries, cachedBlob{item.NewBlob(r.Bytes()), uses})
+		entries = append(entries, cachedBlob{Blob: item.NewBlob(r.Bytes()), uses: uses})
 	}
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("saved blobs: %w", err)
 	}
 	f.blobs.mu.Lock()
 	defer f.blobs.mu.Unlock()
-	f.blobs.entries = entries
+	for _, e := range slices.Backward(entries) { // of two that are worth the same, the one used last ranks first
+		f.blobs.use(e.Blob, e.uses)
+	}
+	f.blobs.rank()
 	return nil
 }
