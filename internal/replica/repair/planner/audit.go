@@ -41,8 +41,8 @@ type rota struct {
 // planAudits audits the partners that are new or in doubt, since repair waits
 // on those, and then the next in turn, if nothing else is being done.
 //
-// In a backfill every partner is new, and their audits would outweigh the load. The bridge
-// checks its holders, so all wait for their turn until a shard that they hold has lost a holder.
+// In a backfill every partner is new, and their audits would outweigh the load. The bridge checks
+// its holders, so they wait for their turn unless a death calls for them, or the bridge is passing them over.
 func (p *Planner) planAudits() {
 	var next *partner
 	for _, q := range p.partners {
@@ -50,7 +50,7 @@ func (p *Planner) planAudits() {
 			continue
 		}
 		switch wait, inDoubt := q.record.Retry(); {
-		case p.loading && q.needed != p.round:
+		case p.loading && q.needed != p.round && (q.summary.Filling() || p.filledAt != p.now):
 			if next == nil || q.auditedAt < next.auditedAt {
 				next = q
 			}

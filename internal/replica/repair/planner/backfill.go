@@ -44,11 +44,15 @@ func (p *Planner) observeBackfill() {
 			}
 		}
 	}
+	if p.filledAt == p.now || votes > 0 {
+		p.loadedAt = p.now
+	}
 	if p.local.Strained {
 		p.strainedAt = p.now
 	}
-	// Busy machines make longer lulls.
-	if p.loading = p.filledAt == p.now || votes > 0 || p.waitUntil(min(p.filledAt, p.strainedAt).Add(longestPause)); p.loading {
+	// While machines are busy, a pause may be a lull, or the bridges may be at work on other shards.
+	p.busy = p.waitUntil(p.strainedAt.Add(absence))
+	if p.loading = p.loadedAt == p.now || p.busy && p.waitUntil(p.loadedAt.Add(memory)); p.loading {
 		p.waitUntil(p.now.Add(haste))
 	}
 }
@@ -78,7 +82,7 @@ func (p *Planner) weighBackfill(s *shard) {
 // bridgeLag returns how long a holder may stand still before a bridge is no longer expected to
 // bring it anything. That is longer where machines are too busy to keep up with the bridges.
 func (p *Planner) bridgeLag() time.Duration {
-	if p.now.Sub(p.strainedAt) < longestPause {
+	if p.busy {
 		return memory
 	}
 	return bridgeTime

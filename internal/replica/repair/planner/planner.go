@@ -145,8 +145,9 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
-	// filledAt and strainedAt are the times of the last plans in which a shard that it owns was filling, and it was strained.
-	filledAt, strainedAt Time
+	// These are the times of the last plans in which a shard that it owns was filling, in
+	// which that was so here or at most of its fellow owners, and in which it was strained.
+	filledAt, loadedAt, strainedAt Time
 
 	// The rest describes the present plan.
 	round   uint64
@@ -155,9 +156,9 @@ type Planner struct {
 	version uint64
 	peers   int
 	radius  uint64
-	// loading says that bridges are filling shards that this peer owns, here or at most of their other holders.
-	loading bool
-	ready   Ready
+	// loading says that a backfill is under way, and busy that the peer has lately been strained.
+	loading, busy bool
+	ready         Ready
 }
 
 // New returns the planner of a peer that has just started.
