@@ -81,7 +81,8 @@ func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 			a.backfill[it.Shard], a.filledAt[it.Shard], a.backfilledAt = a.backfill[it.Shard].with(it), now, now
 		}
 	}
-	a.add(write{now, items, Union(blocks)})
+	// Every summary joins these, and a shared backfill has a block for each locator.
+	a.add(write{now, items, Union(blocks).coarsen(maxFresh)})
 }
 
 func (a *Arrivals) add(w write) {
@@ -197,10 +198,26 @@ func (b Blocks) coarsen(limit int) Blocks {
 	if len(b) <= limit {
 		return b
 	}
-	gaps := make(Blocks, len(b)-1)
+	gaps := make([]uint64, len(b)-1)
 	for i := range gaps {
-		gaps[i] = store.Range{From: b[i].To, To: b[i+1].From}
+		gaps[i] = b[i+1].From - b[i].To
 	}
-	slices.SortStableFunc(gaps, func(a, b store.Range) int { return cmp.Compare(a.To-a.From, b.To-b.From) })
-	return Union(b, gaps[:len(b)-limit])
+	slices.Sort(gaps)
+	filled := gaps[:len(b)-limit]
+	longest := filled[len(filled)-1]
+	equals := len(filled) - slices.Index(filled, longest) // the gaps of just that length to fill
+	coarse := append(make(Blocks, 0, limit), b[0])
+	for _, r := range b[1:] {
+		last := &coarse[len(coarse)-1]
+		switch gap := r.From - last.To; {
+		case gap == longest && equals > 0:
+			equals--
+			fallthrough
+		case gap < longest:
+			last.To = r.To
+		default:
+			coarse = append(coarse, r)
+		}
+	}
+	return coarse
 }
