@@ -125,11 +125,6 @@ func (s *Summary) Audited() []Claim {
 	return claims
 }
 
-// Filling reports whether a bridge is filling any shard of the peer's.
-func (s *Summary) Filling() bool {
-	return slices.ContainsFunc(s.Claims, func(c Claim) bool { return c.Filling })
-}
-
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
 	return t != nil && s.Newer == t.Newer && s.Doubts == t.Doubts && s.Spare == t.Spare &&

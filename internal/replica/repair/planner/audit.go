@@ -50,7 +50,7 @@ func (p *Planner) planAudits() {
 			continue
 		}
 		switch wait, inDoubt := q.record.Retry(); {
-		case p.loading && q.needed != p.round && (q.summary.Filling() || p.filledAt != p.now):
+		case p.loading && q.needed != p.round && (q.filling || p.filledAt != p.now):
 			if next == nil || q.auditedAt < next.auditedAt {
 				next = q
 			}
@@ -167,7 +167,7 @@ func (p *Planner) excuses(q *partner, outcome Outcome) bool {
 	case outcome == Unanswered && q.excuses == 0: // it may just have died, or been cut off
 		return true
 	case outcome == Unanswered, outcome == Late:
-		return p.local.Strained || q.summary.Filling()
+		return p.local.Strained || q.filling
 	}
 	return outcome == Busy
 }

@@ -40,7 +40,7 @@ func (p *Planner) observeBackfill() {
 		}
 		for _, t := range s.ties {
 			if t.owns() && !s.near.crowds.Has(s.distance(t.partner)) {
-				votes += 2*int(bit(t.claim.Filling)) - 1
+				votes += 2*int(bit(t.filling)) - 1
 			}
 		}
 	}

@@ -72,18 +72,18 @@ func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held [
 	return s
 }
 
-// status digests all that a summary is made from, but for the tallies of shards that are filling.
+// status digests all that a summary is made from, but for the tallies while any shard is filling.
 func (p *Planner) status(n *Notice) (digest uint64) {
 	mix := func(words ...uint64) {
 		for _, w := range words {
 			digest = bits.RotateLeft64((digest^w)*0x9e3779b97f4a7c15, 29)
 		}
 	}
-	newer := false
+	newer, filling := false, slices.ContainsFunc(p.local.Held, func(h Holding) bool { return h.Filling })
 	for _, s := range p.shards {
 		if h := s.held; s.state == Owned || h.All.Count() > 0 {
-			mix(uint64(s.id), bit(s.state == Owned), bit(s.state == Mirror), bit(h.Filling))
-			if !h.Filling { // or every pong would have its hearer plan
+			mix(uint64(s.id), bit(s.state == Owned), bit(s.state == Mirror))
+			if !filling { // or every pong would have its hearer plan and poll
 				mix(h.Settled[0].Digest, h.Settled[1].Digest)
 			}
 			newer = newer || !h.All.Same(h.Settled)
@@ -97,7 +97,7 @@ func (p *Planner) status(n *Notice) (digest uint64) {
 			mix(^uint64(q.ID))
 		}
 	}
-	mix(uint64(n.Spare), bit(newer))
+	mix(uint64(n.Spare), bit(newer), bit(filling))
 	return digest
 }
 

@@ -78,6 +78,8 @@ type report struct {
 	// grewAt is when its claims last grew, and items how many they came to.
 	grewAt Time
 	items  int
+	// filling says that a bridge is filling any shard of its.
+	filling bool
 }
 
 // partner returns the record of a contact. One that is live keeps its address.
@@ -180,7 +182,7 @@ func (p *Planner) planPolls() {
 			}
 		case p.loading, p.filledAt > q.polledAt: // what was in flight should have arrived
 			gap = haste / 2
-		case q.summary.Filling(): // its status does not show that
+		case q.filling: // its status does not show that
 			gap = haste
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
 		case p.denies(q): // no audit can clear it
@@ -220,8 +222,9 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 		return true
 	}
 	items := 0
+	q.filling = false
 	for _, c := range r.Summary.Claims {
-		items += c.Contents.Count()
+		items, q.filling = items+c.Contents.Count(), q.filling || c.Filling
 	}
 	if items > q.items {
 		q.grewAt = p.now
