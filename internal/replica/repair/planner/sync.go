@@ -336,6 +336,8 @@ func (p *Planner) makeRoomToSalvage(s *shard, speed int64) bool {
 func (j *Sync) finish(p *Planner, r Result) bool {
 	s, t := j.shard, j.from
 	p.syncs, t.sync = slices.DeleteFunc(p.syncs, func(other *Sync) bool { return other == j }), nil
+	// A source that fails audits is salvaged from the start, and must not pass for untried afterwards.
+	t.slow = t.slow || j.salvage && p.now.Sub(j.began) >= audit.Allowance(0)
 	if j.received >= leastCost || t.slow && j.received > 0 {
 		t.speed = j.speed(p.now)
 	}
