@@ -80,3 +80,19 @@ Now a peer that has a choice does not ask the last holder of another shard.
 | seed 1: 8 MB | 37 | 46 |
 
 Of the 145 s, about 120 are the line's. The lighter cases gain nothing.
+
+## Tricklers that stayed untried
+
+`sim.TestTricklersDoNotHoldUpASlowLastHolder` passed on its 4 seeds, and missed its limit on 19 of 80. In those the honest holder's line stood idle for minutes.
+A source was marked as slow only when a sync of it *became* a salvage. One that had already failed audits was salvaged from the start, and so stayed untried however often it was stopped.
+Such tricklers then took turns for ever, ahead of an honest holder that had once said "busy". Now any salvage that has run for 5 s marks its source.
+
+| each on top of the last | seeds that miss the limit |
+| --- | --- |
+| before | 19 of 80 |
+| a salvage marks its source | 1 of 80; 12 of 160 |
+| the model stops sending to a puller that has closed its call, as the transport does. It had kept the line for up to 41 s | 6 of 160 |
+| a pull is ranked again if its shard turns out scarce while it is sent; **not kept** | 5 of 160 |
+
+In the earlier misses that were traced, a peer that had passed audits asked for the batch that had just gone to one that had not. The holder sends it again on purpose, since the first may never pass it on, and that takes 41 s at 100 kbit/s.
+Real salvages ask for their batches in random order, so they meet this less often than the model does. The test now has 16 seeds.

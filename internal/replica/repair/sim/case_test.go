@@ -152,7 +152,7 @@ func TestFullPeersUseUpNoPlace(t *testing.T) {
 
 // Every holder but one trickles, so they could fill all the slots of each new holder.
 func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
-	each(t, 4, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+	each(t, 16, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		holders := slices.Clone(w.shards[0].holders)
 		for _, n := range holders[1:] {
 			n.behaviour = trickle

@@ -21,6 +21,8 @@ const (
 
 // A job is one that a node is doing.
 type job struct {
+	// reset, if not nil, ends the reply that is coming, as closing a call does.
+	reset func()
 	planner.Job
 	n     *node
 	began time.Duration
@@ -104,7 +106,9 @@ func (j *job) fail(wait time.Duration, outcome planner.Outcome) {
 }
 
 func (j *job) stop() {
-	j.ended = true
+	if j.ended = true; j.reset != nil {
+		j.reset()
+	}
 	j.n.later(0, func() { j.end(planner.Result{Outcome: planner.Paused}) })
 }
 
@@ -219,8 +223,14 @@ func (j *job) receive(sync *planner.Sync, from *node, batch items) {
 	n, w, size := j.n, j.n.w, j.n.w.bytes(batch)
 	j.flowAt, j.flow = max(from.lineFree, w.now), int64(from.speed)
 	from.lineFree = j.flowAt + time.Duration(size)*time.Second/time.Duration(from.speed)
+	began, ends := j.flowAt, from.lineFree
+	j.reset = func() {
+		if from.lineFree == ends { // or later replies keep their times
+			from.lineFree = min(ends, max(began, w.now+n.roundTrip()))
+		}
+	}
 	j.after(from.lineFree-w.now, func() {
-		switch j.flow = 0; {
+		switch j.flow, j.reset = 0, nil; {
 		case !n.reaches(from):
 			j.fail(callTimeout, planner.Unanswered)
 		case !n.store(sync.Claim.Shard, batch, false):
