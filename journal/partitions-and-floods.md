@@ -15,7 +15,7 @@ Each cause below is from a log of every nudge, sync and change of state, with wh
 
 | the sample | runs | new items: the unavoidable 20 | most |
 | --- | --- | --- | --- |
-| membership's states, as they are now | 36 | 12 runs | 140 |
+| membership's states, as they are now | 36 | 12 runs | 119 |
 | the same, but a silence counts even when it has ended | 24 | 17 runs | **246** |
 | **its own pings, every 10 s; the worst round counts** | 32 | 26 runs | 75 |
 
@@ -30,7 +30,7 @@ The sample is also no longer *watched*, which had each of its 32 strangers polle
 
 | fault | cure | before | after |
 | --- | --- | --- | --- |
-| A peer that a bridge had written to relabelled the shard a mirror at once, if the hints named it. An item with 8 receipts then had 2 to 7 copies that counted | a copy that was owned or written to waits until 8 owners claim as much | `TestAFullRegionSpillsIntoTheNext` failed 3 runs of 3 | none of 4 |
+| A peer that a bridge had written to relabelled the shard a mirror at once, if the hints named it. An item with 8 receipts then had 2 to 6 copies that counted | a copy that was owned or written to waits until 8 owners claim as much | `TestAFullRegionSpillsIntoTheNext` failed 3 runs of 3 | none of 4 |
 | A mirror whose two sources fell silent began to walk. It dated its wait for the other owners from when it had first heard of the shard, so it kept no place, and nudged 8 peers | it walks as a newcomer does | 20 of 40 cut off: 170 new items, one run | 0 and 0 |
 
 An earlier try at the first had been to keep a bridge's surplus from becoming a mirror. There are two ways into that state, and a write can also land after it.
