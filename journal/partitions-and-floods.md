@@ -36,6 +36,9 @@ The sample is also no longer *watched*, which had each of its 32 strangers polle
 An earlier try at the first had been to keep a bridge's surplus from becoming a mirror. There are two ways into that state, and a write can also land after it.
 A copy that is found on the disk at a start is exempt, or a restart would walk all 8 owners of every mirror.
 
+A restart of every peer copies no durable item, but in 6 runs of 35 it moved one of about 27 mirrors, as a hint changed. Its test allows an eighth of them.
+`TestSmallBundlesDoNotHideADripper`, which had failed 3 runs of 50, passed 150. Nothing was changed for it, and its cause is not known.
+
 The second fault is probably part of what 20 real machines showed after a partition of 25 s: a peer's mirrors fell from 40 to 27, repair sent 2 Mbit/s for 40 s, and 20 peers took 70% of their one core.
 **That is not shown to be cured.** A simulation of the same network, with half the blocks and no other deaths, sent 425 kbit/s over 90 s before these changes and 392 after. Its clients' p99 was 406 to 470 ms from 5 s after the heal on, both times, since computing takes no time there.
 Copies are a small part of that. Among 120 honest peers, seven tenths of a partition's traffic is first audits, of the peers that a walk meets past the silent ones and of mirrors' new sources. That is about 350 KB a peer, once.

@@ -44,15 +44,16 @@ func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
 func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
 	simulate(t, heavy(52), func(t *testing.T, n *peertest.Network) {
 		awaitMirrors(t, n)
-		before, nodes := n.Total(stored), n.Some(40)
+		before, mirrors, nodes := n.Total(stored), n.Total(mirroredItems), n.Some(40)
 		n.Kill(nodes...)
 		for _, node := range nodes {
 			n.Start(node)
 			time.Sleep(500 * time.Millisecond)
 		}
 		time.Sleep(3 * time.Minute)
-		after := n.Total(stored)
-		if t.Logf("from %d items to %d", before, after); after > before {
+		// A peer's measured place or uplink may have moved a little, and with it a mirror or two.
+		after, moved := n.Total(stored), n.Total(mirroredItems)
+		if t.Logf("from %d items to %d, of which %d are new mirrors", before, after, moved); after > before+moved || moved > mirrors/8 {
 			t.Fail()
 		}
 	})

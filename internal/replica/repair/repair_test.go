@@ -34,9 +34,11 @@ func listings(s peer.Stats) uint64 { return s.Repair.Listings }
 func dropped(s peer.Stats) uint64  { return s.Repair.ShardsDropped }
 func stored(s peer.Stats) uint64   { return uint64(s.Store.Bundles.Count + s.Store.Locators.Count) }
 
+func mirroredItems(s peer.Stats) uint64 { return s.Repair.ItemsMirrored }
+
 // These leave out what was copied for mirrors.
-func repaired(s peer.Stats) uint64 { return pulled(s) - s.Repair.ItemsMirrored }
-func placed(s peer.Stats) uint64   { return stored(s) - s.Repair.ItemsMirrored }
+func repaired(s peer.Stats) uint64 { return pulled(s) - mirroredItems(s) }
+func placed(s peer.Stats) uint64   { return stored(s) - mirroredItems(s) }
 
 // checkFindable fails unless each item is on eight of the ten nearest peers,
 // which are those that a client asks first.
