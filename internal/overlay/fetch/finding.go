@@ -43,6 +43,7 @@ type finding struct {
 	size  int // the bytes that are expected
 
 	bootstrapped bool
+	listed       []plan.Peer // the first shortlist
 	met          acquaintances
 	barred       []transport.Contact // passed over as liars, and not yet given an appeal
 	// advised is what the locator's holder said of this bundle, and advice what each holder of this locator says of its block.
@@ -55,6 +56,8 @@ type advice struct {
 	shortlist []hint.Entry
 	caches    []plan.Peer
 	pusher    transport.ID // to whom it has passed the warrant
+	// hollow is the asker's own note that this holder had to stand in for nearer mirrors.
+	hollow bool
 }
 
 // acquaintances are the peers that a search has come across.
@@ -97,6 +100,7 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 		g.Shortlist = n.shortlist(n.advised.shortlist)
 		g.Shortlist.Hearsay = true
 	}
+	n.listed, g.Shortlist.Hollow = g.Shortlist.Peers, n.advised.hollow
 	// The holders of a hot block only stand by, in case its caches were a lie.
 	if list, caches := &g.Shortlist, n.advised.caches; len(caches) > 0 {
 		for i := range list.Peers {
@@ -154,8 +158,10 @@ func (n *finding) region() (r plan.Region) {
 func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 	place, sure := n.f.experience.where()
 	var sound, distrusted, doubtful []plan.Peer
-	for _, e := range entries {
-		switch p := n.peer(e, place); {
+	for i, e := range entries {
+		p := n.peer(e, place)
+		p.Owner = i < item.Copies // a shortlist begins with them
+		switch {
 		case e.ID == n.f.cfg.Endpoint.ID():
 		case !e.Sound() || p.RTT == 0:
 			p.Doubtful = e.Hint != hint.Hint{} || n.f.experience.distrusts(e.Contact)
@@ -282,6 +288,12 @@ func (f *Fetcher) timeCall(to transport.Contact, claimed hint.Place, guide bool)
 	return rtt
 }
 
+// passedOver reports whether the best of the shortlist was a mirror, at a nearer site than the peer that has delivered.
+func (n *finding) passedOver(by transport.Contact) bool {
+	i := slices.IndexFunc(n.listed, func(p plan.Peer) bool { return p.Addr == by.Addr })
+	return i > 0 && !n.listed[0].Owner && n.listed[0].RTT+hint.Near < n.listed[i].RTT
+}
+
 // end leaves what the search has learnt to later ones.
 func (n *finding) end(result Result, failed []transport.Contact, err error) {
 	n.f.experience.searched(failed)
@@ -289,6 +301,7 @@ func (n *finding) end(result Result, failed []transport.Contact, err error) {
 		return
 	}
 	if onward, ok := n.advice[result.From]; ok && err == nil {
+		onward.hollow = n.passedOver(result.From)
 		n.f.putOnward(item.BundleKey(result.Header.Number()), onward)
 	}
 	if caches := n.advised.caches; len(caches) > 0 {

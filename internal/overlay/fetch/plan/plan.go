@@ -40,6 +40,8 @@ type Peer struct {
 	Proved bool
 	// Doubtful is set if its hint, or the asker's own experience, says that it may not deliver.
 	Doubtful bool
+	// Owner is set if it is expected to have one of the durable copies.
+	Owner bool
 	// Cache is set if another peer has named it as one.
 	Cache bool
 	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
@@ -55,6 +57,8 @@ type Shortlist struct {
 	Width int
 	// Hearsay is set if it is one peer's word. Guides are then asked the way at once.
 	Hearsay bool
+	// Hollow is set if mirrors have just failed the asker. An owner is then read at once too.
+	Hollow bool
 }
 
 // A Region is everyone who must be asked before an item is called absent.

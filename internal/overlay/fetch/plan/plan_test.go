@@ -56,6 +56,23 @@ func TestAFarHolderIsReadUnseenOnceAllNearOnesAreSilent(t *testing.T) {
 	}
 }
 
+func TestFalseMirrorsCostOneNearRoundTripHoweverManyTheyAre(t *testing.T) {
+	const near, far = 70 * time.Millisecond, 180 * time.Millisecond
+	w := newWorld(1)
+	holders := slices.Concat(w.add(4, stalls), w.add(7, serves))
+	for i, n := range holders {
+		if n.rtt, n.speed, n.Owner = far, lineSpeed, i >= 4; !n.Owner {
+			n.rtt = near
+		}
+		n.RTT = n.rtt
+	}
+	w.region(holders)
+	w.exists = true
+	if got, took := w.fetch(); !got || took >= 2*near+far {
+		t.Errorf("got %t after %v, in calls %v", got, took, w.log)
+	}
+}
+
 func TestNoCrowdHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {

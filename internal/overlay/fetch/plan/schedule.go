@@ -63,9 +63,13 @@ func (p *Planner) schedule() bool {
 		last, finish, left = p.slowest()
 	}
 	confirmed := true
-	if len(p.search.told) > 0 && !slices.ContainsFunc(p.peers, p.flowing) {
-		p.raceLists()
+	switch s := &p.search; {
+	case slices.ContainsFunc(p.peers, p.flowing):
+	case len(s.told) > 0:
+		p.race(s.told...)
 		confirmed = p.letDowns == 0 // or it needs more lists
+	case p.goal.Shortlist.Hollow || p.letDowns > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
+		p.race(s.owners)
 	}
 	for _, c := range p.calls {
 		if c.counts() {
@@ -77,6 +81,8 @@ func (p *Planner) schedule() bool {
 	}
 	return covered && confirmed && finish < max(crawl, 2*timeFor(left, p.line.Down))
 }
+
+func (c *call) troubled() bool { return c.Mode != Probe && !c.peer.trouble.since.IsZero() }
 
 func (c *call) counts() bool { return !c.spare && !c.wanted.empty() }
 
@@ -179,16 +185,16 @@ func (p *Planner) fill(gap Span) bool {
 	return true
 }
 
-// raceLists keeps one peer of each told list reading, while no parts flow. A liar
-// names only its accomplices, whose offers would otherwise crowd out an honest list.
-func (p *Planner) raceLists() {
+// race keeps one peer of each list reading. Peers fail by the list: a liar names only its accomplices, and
+// anyone can choose to be a near mirror. Their offers would otherwise crowd out an honest list, or the owners.
+func (p *Planner) race(lists ...[]*peer) {
 	missing := Span{p.parts.Next(), p.parts.End()}
 	// The caches of a hot item are on no other list, and must have their turn first.
 	cached := slices.ContainsFunc(p.calls, func(c *call) bool { return c.counts() && c.peer.Cache })
 	if cached && p.letDowns == 0 || missing.empty() || p.parts.Has(missing.From) || !p.calm() || p.silence.trials > 2 {
 		return
 	}
-	for _, list := range p.search.told {
+	for _, list := range lists {
 		hopeful := slices.DeleteFunc(slices.Clone(list), func(q *peer) bool {
 			return !q.trouble.since.IsZero() || q.standing != holds && (!q.likely || q.standing != unasked && q.standing != asked)
 		})

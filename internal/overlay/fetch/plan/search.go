@@ -39,6 +39,8 @@ type search struct {
 
 	// told has each shortlist of a bundle, if the asker has none of its own.
 	told [][]*peer
+	// owners are those on its own that are no mirrors.
+	owners []*peer
 
 	guides     []*peer
 	witnesses  []*peer // those of the guides, as they were drawn: the near must not come first
@@ -102,6 +104,8 @@ func (p *Planner) addShortlist(list Shortlist) {
 	}
 	if p.goal.Shortlist.Hearsay && p.goal.Exists {
 		s.told = append(s.told, peers)
+	} else if p.goal.Exists && s.owners == nil {
+		s.owners = slices.DeleteFunc(slices.Clone(peers), func(q *peer) bool { return !q.Owner })
 	}
 	s.urgent = append(s.urgent, first...)
 	s.near.add(peers)
