@@ -36,9 +36,11 @@ func TestOnlyFetchesThatShareALineAreBulk(t *testing.T) {
 			})
 		}
 		c := w.client()
-		for range 20 {
+		w.mustGet(c, 0, 0)
+		time.Sleep(time.Second) // its last hedges may still be on their way
+		hasBlobs.Store(true)
+		for range 19 {
 			w.mustGet(c, 0, 0)
-			hasBlobs.Store(true)
 		}
 		if n := bulkReads.Load(); n > 0 {
 			t.Errorf("%d reads were bulk, of fetches made one by one", n)

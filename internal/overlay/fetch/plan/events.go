@@ -96,6 +96,9 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	}
 	if c.Way && len(a.Region.Members) > 0 {
 		known := len(p.peers)
+		if q.standing == holds { // no table lists its own peer
+			a.Shortlist.Peers = append(a.Shortlist.Peers, q.Peer)
+		}
 		p.addShortlist(a.Shortlist)
 		for _, q := range p.peers[known:] { // the asker's own table outranks a guide's word
 			q.Doubtful = q.Doubtful || !p.goal.Shortlist.Hearsay

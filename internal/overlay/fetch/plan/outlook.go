@@ -132,7 +132,7 @@ func (p *Planner) forecast(c *call) (o outlook, finish time.Duration, left int) 
 	// Bytes that keep coming after the parts should have ended are no progress.
 	if o.received > 0 && o.left(wanted) == 0 && !c.flow.Held {
 		c.overdue = cmp.Or(c.overdue, p.now)
-		o.delay = max(o.delay, p.now.Sub(c.overdue))
+		o.delay, o.paused = max(o.delay, p.now.Sub(c.overdue)), true
 	}
 	// A holder that claims a huge reply must not make the line look full.
 	return o, o.until(wanted), min(o.left(wanted), p.size(c.peer, c.wanted))
@@ -143,7 +143,7 @@ func (p *Planner) drips(c *call) bool {
 	o, finish, _ := p.forecast(c)
 	rtt := p.rtt(c.peer)
 	// After a pause of half a round trip, another holder is as quick as the repair of a loss.
-	return o.speed < p.line.Down/dripShare && finish > rtt || o.received > 0 && o.left(1) > 0 && o.delay > rtt/2+p.slack()
+	return o.speed < p.line.Down/dripShare && finish > rtt || o.paused && o.left(1) > 0 && o.delay > rtt/2+p.slack()
 }
 
 // freeIn returns when a holder will have sent what it has been asked for.
