@@ -103,6 +103,7 @@ func isURL(source string) bool {
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
+	host.SlackenTimers()
 	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
 		return err

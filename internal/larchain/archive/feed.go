@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -110,6 +111,7 @@ func encodeItems(items []item.Item) []byte {
 	return b
 }
 
+// decodeItems copies what it keeps. A bridge holds the data for minutes, and the code, which is nearly as long, only until it is packed.
 func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 	// Bounds on the counts keep a few bytes from costing much memory.
 	const maxItems, maxPieces = item.MaxParts + 1, 1 << 16
@@ -121,9 +123,9 @@ func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 		pieces -= len(it.Parts)
 		for i := range it.Parts {
 			p := &it.Parts[i]
-			p.Data = r.Bytes()
+			p.Data = bytes.Clone(r.Bytes())
 			for range r.Int(pieces) {
-				p.Blobs = append(p.Blobs, item.NewBlob(r.Take(r.Int(item.MaxBlobSize))))
+				p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(r.Int(item.MaxBlobSize)))))
 				pieces--
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -50,9 +51,14 @@ func (r *Remote) HeaderHashes(ctx context.Context, first uint64, count int) ([][
 	return r.getHashes(ctx, fmt.Sprintf("headers/%d/%d", first, count))
 }
 
+var itemBodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // Items returns a final block's bundle, and then its locators.
 func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
-	body, err := r.get(ctx, fmt.Sprintf("items/%d", block))
+	room := itemBodies.Get().(*bytes.Buffer)
+	defer itemBodies.Put(room)
+	room.Reset()
+	body, err := r.call(ctx, http.MethodGet, fmt.Sprintf("items/%d", block), nil, room)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +68,7 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 // Cast sends an attester's vote, as [history.Tally.Cast] says.
 func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
 	vote, _ := json.Marshal(v) // every field has a JSON form
-	body, err := r.call(ctx, http.MethodPost, "votes", vote)
+	body, err := r.call(ctx, http.MethodPost, "votes", vote, new(bytes.Buffer))
 	if err != nil {
 		return 0, err
 	}
@@ -83,10 +89,11 @@ func (r *Remote) getHashes(ctx context.Context, path string) ([][32]byte, error)
 }
 
 func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
-	return r.call(ctx, http.MethodGet, path, nil)
+	return r.call(ctx, http.MethodGet, path, nil, new(bytes.Buffer))
 }
 
-func (r *Remote) call(ctx context.Context, method, path string, content []byte) ([]byte, error) {
+// call reads the answer into body.
+func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, r.url+feedPath+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
@@ -96,7 +103,6 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	var body bytes.Buffer
 	body.Grow(int(min(max(response.ContentLength, 0), maxAnswer)) + bytes.MinRead)
 	_, err = body.ReadFrom(io.LimitReader(response.Body, maxAnswer+1))
 	switch {

@@ -2,4 +2,5 @@
 
 package host
 
-func slackenTimers() {}
+// SlackenTimers does nothing, since only Linux has such a setting.
+func SlackenTimers() {}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -58,15 +59,19 @@ func DecodeBlobs(body []byte) (Blobs, error) {
 
 // Reply returns the blobs in order, up to the first that get fails for, or until it is full.
 func (q Blobs) Reply(get func(item.BlobHash) (item.PackedBlob, error)) []byte {
-	reply := []byte{}
+	blobs, size := make([][]byte, 0, len(q)), 0
 	for _, hash := range q {
 		blob, err := get(hash)
 		if err != nil {
 			break
 		}
-		if reply = codec.AppendBytes(reply, blob.Packed); len(reply) >= fullBlobReply {
+		if blobs, size = append(blobs, blob.Packed), size+len(blob.Packed); size >= fullBlobReply {
 			break
 		}
+	}
+	reply := make([]byte, 0, size+binary.MaxVarintLen32*len(blobs))
+	for _, packed := range blobs {
+		reply = codec.AppendBytes(reply, packed)
 	}
 	return reply
 }
