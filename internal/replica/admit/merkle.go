@@ -51,7 +51,7 @@ type node struct {
 
 // climb returns the root of a tree with so many leaves, from some of them in
 // rising order, which it overwrites. It asks for each other hash that it needs.
-func climb(known []node, width int, sibling func(level, place int) hash) hash {
+func climb(known []node, width int, parent func(left, right hash) hash, sibling func(level, place int) hash) hash {
 	if len(known) == 0 {
 		return hash{}
 	}
@@ -61,12 +61,12 @@ func climb(known []node, width int, sibling func(level, place int) hash) hash {
 			n := known[i]
 			switch {
 			case n.place%2 == 1:
-				n.hash = parentHash(sibling(level, n.place-1), n.hash)
+				n.hash = parent(sibling(level, n.place-1), n.hash)
 			case i+1 < len(known) && known[i+1].place == n.place+1:
 				i++
-				n.hash = parentHash(n.hash, known[i].hash)
+				n.hash = parent(n.hash, known[i].hash)
 			case n.place+1 < width:
-				n.hash = parentHash(n.hash, sibling(level, n.place+1))
+				n.hash = parent(n.hash, sibling(level, n.place+1))
 			}
 			above = append(above, node{n.place / 2, n.hash})
 		}

@@ -88,7 +88,7 @@ func (r Receipt) root() (hash, bool) {
 		known[i] = node{r.place(i), leafHash(key)}
 	}
 	used := 0
-	root := climb(known, r.leaves, func(int, int) (h hash) {
+	root := climb(known, r.leaves, parentHash, func(int, int) (h hash) {
 		if used++; used <= len(r.siblings) {
 			h = r.siblings[used-1]
 		}
@@ -176,11 +176,12 @@ func (c *Cutter) Cut(keys []item.Key) Receipt {
 	r.places = slices.Compact(r.places)
 	known := make([]node, len(r.places))
 	for i, place := range r.places {
-		r.Keys, known[i] = append(r.Keys, c.whole.Keys[place]), node{place, c.tree[0][place]}
+		r.Keys, known[i].place = append(r.Keys, c.whole.Keys[place]), place
 	}
-	climb(known, r.leaves, func(level, place int) hash {
+	unneeded := func(hash, hash) hash { return hash{} }
+	climb(known, r.leaves, unneeded, func(level, place int) hash {
 		r.siblings = append(r.siblings, c.tree[level][place])
-		return c.tree[level][place]
+		return hash{}
 	})
 	return r
 }
