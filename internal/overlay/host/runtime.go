@@ -90,6 +90,6 @@ func gcPercent(live, garbage uint64) int {
 // memoryLimit has the runtime hand back the free pages that a burst leaves,
 // before it takes more. It stays well above all that is in use, for the same reason.
 func memoryLimit(heap, beside uint64) int64 {
-	const least, slack = 24 << 20, 2 << 20
+	const least, slack = 24 << 20, 1 << 20 // the runtime keeps that much clear of a limit
 	return int64(max(least, heap+beside+slack))
 }

@@ -110,7 +110,7 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 				b.add(name, 0, len(packed), func(body []byte) []byte { return append(body, packed...) })
 			}
 			// One bundle may bring 12 MB of code. If it then fails, the next sweep frees that.
-			if b.size >= 2*batchSize {
+			if b.size >= batchSize+batchSize/4 {
 				if err := s.flush(b); err != nil {
 					return err
 				}
