@@ -109,5 +109,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |
+| [upkeep-at-weight](upkeep-at-weight.md) | 102 real peers of 1.4 GB under churn, and how upkeep was told from the first fill of mirrors | |
 | [first-release-at-scale](first-release-at-scale.md) | Its runs on many machines | |
 | [first-release](first-release.md) | The figures of the first release | |
