@@ -31,5 +31,15 @@ With 6 of 20 real peers away for 85 s, and a block a second, the count on those 
 Stand-ins lost their places at once, and an unwatched copy does not count. What is left is true but brief: the stand-ins lack the blocks since the return, and the owners those before it,
 so in a shard of three blocks neither is whole until a sync. The page therefore shows the best of its last four answers. The browser test allows 7 for the same reason.
 
-**The fault is still open.** With both changes the test passed 7 runs of 9: one saw 4, and one never saw the deaths. But watching displaced holders made
-`TestTricklersDoNotHoldUpASlowLastHolder` miss its rescue, in three forms of the rule, so that change was taken out. Without it the page falls to 6, and the test is marked `todo`.
+The first rules that watched displaced holders made a rescue late, and were taken out. `TestTheCountHoldsUpWhenReplacedOwnersReturn` now shows the fault in the planner's
+simulation, on 5 seeds of 8, and told why each further try fell short:
+
+| a displaced holder is watched | lowest count | why |
+| --- | --- | --- |
+| never | 5 | |
+| while some place has no copy that counts | 4 | a peer that returns first counts as whole, since the newest blocks are not compared yet. The stand-ins are let go just then |
+| and for 45 s after, if it owns the shard | 7 | a stand-in soon calls its copy surplus, though it keeps it |
+| and for 45 s after, whatever it calls its copy | 8 | but `TestAMirrorThatIsTheLastCopyIsRescued` failed on one seed, where peers that had nothing took each other for holders |
+| **the same, only by an owner that has most of a shard that is not scarce** | **8** | every test of the simulation passes |
+
+The browser test is no longer marked `todo`. It is a weak witness: it also passed once without the rule.
