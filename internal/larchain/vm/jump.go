@@ -41,8 +41,10 @@ func firstReaching(code []byte, pc int) int {
 // targets has a bit for each byte of code, set once a jump is known to be allowed there.
 type targets []atomic.Uint32
 
-func (t targets) has(pc *uint256.Int) bool {
-	return pc.IsUint64() && pc[0]/32 < uint64(len(t)) && t[pc[0]/32].Load()>>(pc[0]%32)&1 != 0
+func (t targets) has(pc *uint256.Int) bool { return pc.IsUint64() && t.hasAt(pc[0]) }
+
+func (t targets) hasAt(pc uint64) bool {
+	return pc/32 < uint64(len(t)) && t[pc/32].Load()>>(pc%32)&1 != 0
 }
 
 // isTarget reports whether a jump may land at to, and if so adds it to the

@@ -15,6 +15,9 @@ import (
 // Over half of them are DUP, SWAP, PUSH2, POP and PUSH1. The loop tests for those
 // in turn, since processors predict that better than the jump of a table.
 
+// Those cases have their prices as constants, which spares a load.
+const gasQuick, gasPop, gasJump, gasJumpIf, gasJumpDest = 3, 2, 8, 10, 1
+
 // A kind is a case of that loop, for the other instructions. Unlike opcodes,
 // kinds are dense, so the compiler makes a jump table of them.
 type kind uint8
@@ -81,7 +84,7 @@ func (f *frame) stepPlain(op Op) error {
 	case op == JUMP || op == JUMPI:
 		f.height -= specs[op].pops
 		return errJump
-	default: // a PUSH at the very start of the code, or that its end cuts short
+	default: // a PUSH near either end of the code
 		var operand [32]byte
 		copy(operand[:], f.code.bytes[f.pc+1:])
 		f.push().SetBytes(operand[:op.operandSize()])
@@ -109,7 +112,7 @@ loop:
 				break loop
 			}
 			move(&stack[height], &stack[from])
-			height++
+			pc, height, gas = pc+1, height+1, gas-gasQuick
 		case SWAP1 <= op && op <= SWAP16:
 			top, other := height-1, height-2-(uint(op)-uint(SWAP1))
 			if top >= maxStack || other >= maxStack {
@@ -120,23 +123,36 @@ loop:
 			x[1], y[1] = y[1], x[1]
 			x[2], y[2] = y[2], x[2]
 			x[3], y[3] = y[3], x[3]
+			pc, gas = pc+1, gas-gasQuick
 		case op == PUSH2:
-			if height >= maxStack || pc+2 >= uint(len(code)) {
+			if height >= maxStack || pc+3 >= uint(len(code)) {
 				break loop
 			}
-			stack[height].SetUint64(uint64(code[pc+1])<<8 | uint64(code[pc+2]))
-			pc, height = pc+2, height+1
+			word := uint64(code[pc+1])<<8 | uint64(code[pc+2])
+			pc, gas = pc+3, gas-gasQuick
+			// Most are the target of a jump that comes next. If that surely succeeds, the word need not be pushed.
+			switch next := Op(code[pc]); {
+			case next == JUMPI && height > 0 && stack[height-1].IsZero():
+				pc, height, gas = pc+1, height-1, gas-gasJumpIf
+			case next == JUMPI && height > 0 && f.code.targets.hasAt(word):
+				pc, height, gas = uint(word)+1, height-1, gas-gasJumpIf-gasJumpDest
+			case next == JUMP && f.code.targets.hasAt(word):
+				pc, gas = uint(word)+1, gas-gasJump-gasJumpDest
+			default:
+				stack[height].SetUint64(word)
+				height++
+			}
 		case op == POP:
 			if height == 0 {
 				break loop
 			}
-			height--
+			pc, height, gas = pc+1, height-1, gas-gasPop
 		case op == PUSH1:
 			if height >= maxStack || pc+1 >= uint(len(code)) {
 				break loop
 			}
 			stack[height].SetUint64(uint64(code[pc+1]))
-			pc, height = pc+1, height+1
+			pc, height, gas = pc+2, height+1, gas-gasQuick
 		default:
 			s := &specs[op]
 			after := height + uint(s.pushes-s.pops)
@@ -211,9 +227,8 @@ loop:
 			default:
 				break loop
 			}
-			height = after
+			pc, height, gas = pc+1, after, gas-plainGas[op]
 		}
-		pc, gas = pc+1, gas-plainGas[op]
 	}
 	gas += aside
 	f.pc, f.gas, f.height = int(pc), uint64(max(gas, 0)), int(height)
