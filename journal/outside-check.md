@@ -492,3 +492,65 @@ At `764a7b5`, where repair also backs off from a source of junk, that seed took 
 | `signers` at `c1140fe`, 518579105 | The bridge counted liars | as it should be. The hidden peers did not count there either, so the drill **does not show what dialers add** |
 
 No drill borrows an honest peer's address, runs partner bridges, or has slow readers of very large blocks.
+
+## Two kinds of trouble, among 200 peers
+
+The check had passed on the first release, which had 20 kinds of fault. It had never had over 60 peers, slow lines between machines, or two kinds of trouble at once.
+A model wrote [six drills](../blackbox/README.md#two-kinds-of-trouble-at-once) from the docs, before it read any of the product. Each aims at a promise, an assumption or a limit that nothing outside had tried:
+
+| the docs say | tried by |
+| --- | --- |
+| a block is counted only on 5 hosts that pass spot checks; of a partner's signers only some were checked | `deaths` |
+| one honest copy in reach is enough; after a partition every holder has the union | `split` |
+| a last copy has 5 in 45 s whatever else goes on; hot items spread | `crush` |
+| growth hides no holder; copies come back past any number of full peers | `growth` |
+| no copy is dropped without proof; peers behind routers count for nothing | `routers` |
+| false mirrors cost only time, and one that is the last copy is rescued | `mirrors` |
+
+Still not tried from outside: crowds of ground keys, `sly` peers among 200, a borrowed address, IPv6, the largest legal blocks, one-way partitions, and rebuilt locators.
+
+**Choices.** The machine was shared, at a load of 60 to 200 on 32 threads. Excusing a refusal whenever the machine stalls would have hidden faults, so a missed limit still fails. It is
+only marked `LATE` if the same thing later came right. Copies are counted twice: the disks cannot tell a mirror from an owner, and `status` is the product's own word.
+
+**They can fail.** On `b6ef0fa`, `growth` (seed 575777113) left 143 items on under 8 hosts after 8 minutes. `routers` (727732849) left 11,926, some on 4, and peers retired too soon.
+
+### What they found
+
+These are all the runs before the code was frozen. No answer was wrong, nothing was lost, and no honest peer was banned.
+
+| drill | commit, seed | answers | result |
+| --- | --- | --- | --- |
+| `faults -mode full`, 50 machines | fa7f221, 731904417 | 39,371 | **11 of 27,269 refused** as overloaded; one refusal took 8.35 s on a one-core host |
+| `deaths` | fa7f221, 253262415; 9030920, 329454491 | 5,585; 6,907 | 8 copies in 170 and 236 s |
+| `split` | fa7f221, 249477979 | 7,297 | nothing refused, in the partition either |
+| `growth` | fa7f221, 765939234; 9030920, 7742588 | 5,653; 5,616 | 8 copies in 166 and 165 s |
+| `crush` | fa7f221, 584778985; 7dbc369, 338256434; 0000889, 217712719 | 9,427; 3,826; 3,819 | **late**: 5 copies in 78, 48 and 50 s. In the first, `status` counted 8 only after 405 s |
+| `crush` | 7d49401, 911965418 | 3,498 | 5 copies in 34 s |
+| `routers` | fa7f221, 190671391 | 6,359 | **late**: 542 `unavailable`, all in the minute when `crush` flooded the same machine |
+| `routers` | 0000889, 467796044 | 6,434 | all retired in 223 s |
+| `mirrors` | fa7f221, 693498574 | 5,535 | 5 true copies in 17 s |
+| `mirrors` | 9030920, 329275029 | | **broke off**: the checker's line lost 5.9 million datagrams, and no mirror was made |
+| `rescue` | 0000889, 346378589; 7d49401, 118307036 | 581; 571 | 28 and 27 s |
+| `surface`, `upgrade`, `signers` | 0000889; 143710572, 31387985, 648344700 | | passed |
+MORE
+The 50 machines had one core each, at three sites 80 to 200 ms apart that lost 0.3 to 0.5%. Eighteen had lines of 50 Mbit/s, and ten of 20.
+
+| finding | cause | state |
+| --- | --- | --- |
+| Two gateways at the slowest site refused stored blocks as "the network is overloaded", most within 0.1 s, while the other 48 hosts were refused nothing | a client judged the network by near guides, so one busy site looked like all | fixed in bbb57c4: `TestABusySiteIsNoOverloadedNetwork` |
+| Under a flood, scarce shards missed the 45 s in 3 runs of 3 | pulls of a shard with 2 to 4 copies ranked below clients. The checker's guess, that locators queue behind bundles, was not the cause | fixed: `TestScarceShardsAreRescuedOverLinesThatClientsFill` |
+| Peers that share one bottleneck do not back off enough | see below | **open** |
+
+### One bottleneck for all
+
+The run of `mirrors` that broke off did not recover when the machine calmed down. So a throwaway drill gave the line a capacity and a queue of 1 s, at `7d49401` with no mirrors:
+
+| capacity, datagrams a second | offered | lost | requests refused |
+| --- | --- | --- | --- |
+| none, for 60 s | 19,300, falling to 8,400 | none | 2 |
+| 12,600, for 30 s | 7,100, rising to 12,800 as repair began | under 1% | from the last 10 s on |
+| 2,100, for 20 s | 9,800 to 14,500 | about 80% | most |
+| 12,600 again, for 60 s | 24,000 to 33,000, over half of it replies between peers | 48 to 61% | about 85% |
+
+The rest of that run was spoilt by a starved line. The likely cause is the floors of the transport: 200 peers at 1 Mbit/s each are more than the line carried.
+RFC 8085 asks for a circuit breaker here, and there is none. It takes many peers behind one line.

@@ -311,3 +311,42 @@ These limits left [the guarantees](../docs/guarantees.md). The verdicts are from
 | Three slow readers fill a holder's memory | Yes, by its test. In `flood` paused readers kept nobody out, but its blocks are small. A flooded holder still says "busy" |
 | Eight liars keep a holder's pointers out; a borrowed address; a ban's pin | Narrowed, and still listed |
 | Bans past 8,192 are forgotten | Yes, by its test |
+
+## The transport against the RFCs, and the decoders
+
+The peer's side of `transport` was read at `fa7f221`, with the asking and padding of the caller's.
+
+| rule | by reading |
+| --- | --- |
+| RFC 9000, 8: three times the bytes, until an address is proved | Holds. Every answer to an unproved ask is charged or is shorter than the ask: retry, busy, working, hello and pieces. No answer draws another, so two peers cannot be set on each other |
+| RFC 9000, 8.1.4: replay of tokens | Holds as documented. Pushing a host's debt out of memory costs more bytes than it buys |
+| Warrants | One is not bound to a pusher, so its carrier can tell every holder of the block. Each sends one allowance at most, and only to the signer's host |
+| RFC 9000, 21.5: requests that others can aim | **Not kept.** A client pads its ask to an address that it has only from a hint, and that has never answered. An entry of about 19 bytes can send tens of KB to a third party |
+| RFC 8085, 3.1.10: a circuit breaker | **None**: see [the measurement](outside-check.md#one-bottleneck-for-all) |
+| RFC 8085, 3.5: keep-alives 15 s apart | The transport has none, but a peer pings its neighbours every 10 s |
+
+To find decoders with no fuzzer, every target's seeds were run under coverage, and the functions that read bytes and were never reached were listed. Seven targets were added: blobs' frames, named parts,
+votes, root files in any encoding, logs, ranges, and two options. Each ran for 4 minutes, or 0.9 to 2.4 million inputs, with no finding.
+
+Still without one: the `rebuild` file and a bridge's and a node's lists, which go through the standard library's parsers; the kernel's control messages; the lab's own files and pipes; and UPnP's XML. A library reads that, and a fuzzed answer would name addresses to call.
+
+## The tests that changed in the last round
+
+A reader who wrote none of them read every hunk that takes a line out of a test or a workload, from `fa7f221` on. Tests that moved between files were compared by a script.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the planted `no-ban` (36e8422) | it switches off two calls where there was one | As strict: a ban now has two parts, and the report must still name a dropped peer that was asked |
+| `e2e.TestTheOperatorsPage` (97d5068) | it waits for "stale.*checkpoint", not "stale" | Stricter: fewer outputs match, in the same 2 minutes |
+| the `flood` drill | a third of the readers must last; 1.4 s of grace | Both follow the docs. But it would have passed with every request in the flood refused. **Half must now be answered** |
+| `fetch.TestALiarWithAnHonestPeersIDDoesNotGetItBanned` | a restarted client reads from the honest peer before the check | As strict where it matters: the read must succeed, from the only holder. The appeal costs about 1 s |
+| `wire.TestBatchNamesItsFirstBlobsAndSendsTheRest` | 6 blobs for 3 | Exact, and follows the format. It is no fault test |
+| `fetch.TestNewKeysBuyALiarFewLies` | none | NEWKEYS |
+| `bridge`'s model of a run | a crowd may count once every honest peer has signed | As strict in the old tests, where over 5 honest hosts have room |
+| `pointer.TestLiarsNeitherPushAPointerOutNorKeepOneOut` | it bounds a host's pointers, and no longer wants the newest refused | Follows the drawing of lots |
+| the tests on `peertest` | mirrors are on; counts leave mirrored items out, and kills take mirrors too | Stricter. Nothing bounds what mirrors copy after a partition, but for one test |
+| `fetch.TestASwampedNetworkIsAskedLittleAndRefusedEarly` | fewer peers may be asked; recovery is tried after 1 s, not at once | Stricter, and **looser by 1 s** |
+| `transport.TestRequestsThatWaitedInTheSocketAreShed` | 8 to 16 served, for 16 to 99 | Follows a shorter queue, in a narrower range |
+| `fetch.TestDemandForNothingSetsOffNoChainOfSearches` | a new request starts the searches | Stricter: some must start |
+| the dashboard's "the count holds up when replaced peers return" | no longer marked as to do | Stricter |
+| `sim.TestUpkeep`, `fetch.TestAClientRejoinsThroughAnEntryWhoseAddressWasBorrowed` | a violation fails it; a wait of 10 minutes is gone | Stricter |
