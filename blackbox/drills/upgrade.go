@@ -64,7 +64,7 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 
 // keepsBans traces with the old state folder, which must send nothing to the peers that it had banned.
 func (n *network) keepsBans(ctx context.Context, banned []netip.Addr) {
-	count := func(state string) (int, error) {
+	count := func(state string) (machine.Sent, error) {
 		return machine.CountAsks(netip.MustParseAddrPort("127.0.0.1:0"), banned, func() {
 			for _, q := range n.stored[40:80] {
 				n.command(state)(ctx, q)
@@ -74,7 +74,7 @@ func (n *network) keepsBans(ctx context.Context, banned []netip.Addr) {
 	old, err := count("state")
 	fresh, freshErr := count("")
 	n.Log.Probe("counting datagrams", errors.Join(err, freshErr))
-	n.expect("old bans hold, where new clients ask those peers", old == 0 && fresh > 0, []int{old, fresh})
+	n.expect("old bans hold, where new clients ask those peers", old == machine.Sent{} && fresh.Other > 0, []machine.Sent{old, fresh})
 }
 
 // carryOn starts the archive and the bridge on their old folders, and lets the chain grow.

@@ -96,7 +96,8 @@ func (h history) fresh() Verdict {
 	return v
 }
 
-// liars: a lie is refused, and its sender is banned and never asked again. Every junk peer must have been caught.
+// liars: a lie is refused, and its sender is banned and never asked again, but for one ping that shows
+// whose key is at its address. Every junk peer must have been caught.
 func (h history) liars() Verdict {
 	v := Verdict{Promise: "liars"}
 	caught, caughtAt := 0, map[int]bool{}
@@ -106,8 +107,8 @@ func (h history) liars() Verdict {
 			v.breach(e, "a block was taken from a peer that always lies")
 		case l.Refused == "invalid_proof" && !l.Banned:
 			v.breach(e, "a liar was caught, but not banned")
-		case l.Banned && l.AskedAgain > 0:
-			v.breach(e, "a banned peer was sent %d datagrams after a restart", l.AskedAgain)
+		case l.Banned && (l.AskedAgain > 0 || l.Pinged > 1):
+			v.breach(e, "a banned peer was sent %d pings and %d other datagrams after a restart", l.Pinged, l.AskedAgain)
 		case l.Banned:
 			caught++
 			caughtAt[e.Host] = true

@@ -81,6 +81,8 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 		"a lie believed":            {func(r run) { r["liar"].Liar.Digest = "wrong" }, "liars"},
 		"no ban":                    {func(r run) { r["liar"].Liar.Banned = false }, "liars"},
 		"a ban forgotten":           {func(r run) { r["liar"].Liar.AskedAgain = 1 }, "liars"},
+		"an appeal":                 {func(r run) { r["liar"].Liar.Pinged = 1 }, ""},
+		"appeals without end":       {func(r run) { r["liar"].Liar.Pinged = 2 }, "liars"},
 		"no liar tried":             {func(r run) { delete(r, "liar") }, "liars"},
 		"a junk peer left out":      {func(r run) { r["liar"].Host = 1 }, "liars"},
 		"an honest peer banned":     {func(r run) { r["done 2"].Done.Banned = []int{1} }, "honest"},

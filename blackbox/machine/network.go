@@ -86,19 +86,27 @@ func (u User) lose(others []netip.Addr, selector string) (heal func() error, err
 	return heal, nil
 }
 
+// Sent is what a client was seen to send.
+type Sent struct {
+	Pings int // calls that ask only who is there
+	Other int // datagrams of all other calls
+}
+
 // CountAsks counts the datagrams that go from an address to the given peers while during runs. With port 0 it
 // counts those of every client there, and also a peer's calls from a spare port, which go only to other hosts.
-func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (int, error) {
+func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (sent Sent, err error) {
 	const everyProtocol = unix.ETH_P_ALL << 8 // in network order
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, everyProtocol)
 	if err != nil {
-		return 0, err
+		return sent, err
 	}
 	defer unix.Close(fd)
 	patience := unix.NsecToTimeval(int64(50 * time.Millisecond))
 	// The kernel passes on only the heads of UDP datagrams from that address and a client's port.
 	const load, equal, above, leave = unix.BPF_LD | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JGT, unix.BPF_RET
-	head := make([]byte, 24)
+	// As docs/protocol/transport.md and routing.md have them, past the IP and UDP headers:
+	const typeAt, callAt, requestAt, ask, ping = 28, 29, 28 + 53, 0x21, 0x01
+	head := make([]byte, requestAt+1)
 	filter := []unix.SockFilter{
 		{Code: load | unix.BPF_B, K: 9}, {Code: equal, K: unix.IPPROTO_UDP, Jf: 5},
 		{Code: load | unix.BPF_W, K: 12}, {Code: equal, K: binary.BigEndian.Uint32(from.Addr().AsSlice()), Jf: 3},
@@ -109,7 +117,7 @@ func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (int, error)
 		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
 		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &patience),
 	); err != nil {
-		return 0, err
+		return sent, err
 	}
 	for err == nil { // Discard what came before the filter.
 		_, _, err = unix.Recvfrom(fd, head, unix.MSG_DONTWAIT)
@@ -119,17 +127,23 @@ func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (int, error)
 		during()
 		close(done)
 	}()
-	for count := 0; ; {
+	for pings := map[uint64]bool{}; ; {
 		select {
 		case <-done:
-			return count, nil
+			sent.Pings = len(pings)
+			return sent, nil
 		default:
 		}
-		_, sender, _ := unix.Recvfrom(fd, head, 0)
+		size, sender, _ := unix.Recvfrom(fd, head, 0)
 		if link, ok := sender.(*unix.SockaddrLinklayer); ok && link.Pkttype == unix.PACKET_OUTGOING &&
 			(from.Port() == 0 || binary.BigEndian.Uint16(head[20:]) == from.Port()) &&
 			binary.BigEndian.Uint16(head[22:]) == PeerPort && slices.Contains(to, netip.AddrFrom4([4]byte(head[16:]))) {
-			count++
+			call := binary.BigEndian.Uint64(head[callAt:])
+			if size > requestAt && head[typeAt] == ask && head[requestAt] == ping {
+				pings[call] = true
+			} else if !pings[call] {
+				sent.Other++
+			}
 		}
 	}
 }

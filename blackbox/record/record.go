@@ -87,6 +87,7 @@ type Liar struct {
 	Outcome
 	Banned     bool `json:"banned"`
 	AskedAgain int  `json:"asked_again"` // datagrams to the liar from the next process on the same state folder
+	Pinged     int  `json:"pinged"`      // its pings, which are not among those
 }
 
 // Usage is the most that a host's peer was seen to take.

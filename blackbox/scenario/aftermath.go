@@ -139,11 +139,12 @@ func (v *volunteer) catchLiar(ctx context.Context, blocks []uint64) error {
 		state := fmt.Sprint("liar-", i)
 		liar := record.Liar{Outcome: v.trace(ctx, wholeBlock(block), state, 2*time.Second)}
 		liar.Banned = slices.Contains(v.banned(state), v.Index)
-		var err error
-		liar.AskedAgain, err = machine.CountAsks(netip.AddrPortFrom(v.Addrs[v.Index], 0), v.Addrs[v.Index:v.Index+1], func() { v.trace(ctx, wholeBlock(block), state, time.Second) })
+		// The second run lasts long enough for an appeal, which the liar must lose.
+		sent, err := machine.CountAsks(netip.AddrPortFrom(v.Addrs[v.Index], 0), v.Addrs[v.Index:v.Index+1], func() { v.trace(ctx, wholeBlock(block), state, 2*time.Second) })
 		if err != nil {
 			return err
 		}
+		liar.AskedAgain, liar.Pinged = sent.Other, sent.Pings
 		v.log.Add(record.Event{Liar: &liar})
 	}
 	return nil

@@ -252,8 +252,8 @@ func (v *volunteer) blackout(ctx context.Context) error {
 		drive.Sleep(ctx, 6*time.Second-time.Since(idle))
 		sent, err := machine.CountAsks(netip.AddrPortFrom(v.Addrs[v.Index], port), v.Addrs, func() { drive.Sleep(ctx, 3*time.Second) })
 		var problem error
-		if sent > 0 {
-			problem = fmt.Errorf("it sent %d datagrams", sent)
+		if sent != (machine.Sent{}) {
+			problem = fmt.Errorf("it sent %+v", sent)
 		}
 		v.log.Probe("an idle client sends nothing", problem)
 		v.stopGateway()
