@@ -532,7 +532,10 @@ These are all the runs before the code was frozen. No answer was wrong, nothing 
 | `mirrors` | 9030920, 329275029 | | **broke off**: the checker's line lost 5.9 million datagrams, and no mirror was made |
 | `rescue` | 0000889, 346378589; 7d49401, 118307036 | 581; 571 | 28 and 27 s |
 | `surface`, `upgrade`, `signers` | 0000889; 143710572, 31387985, 648344700 | | passed |
-MORE
+| `deaths`, `distant`, `flood` | 7d49401; 208598735, 497584606, 414094481 | 4,691; 2,522; 1,037 | passed |
+| `split`, `restart`, `disks` | 383144a; 285842046, 822292369, 846581018 | 9,569; 2,490 | passed |
+| `faults -mode backfill` | 383144a, 132627254 | 7,664 | **failed**: a banned peer [was pinged](review.md#the-tests-that-changed-in-the-last-round), and `receipts` took over a minute at a load of 150 |
+
 The 50 machines had one core each, at three sites 80 to 200 ms apart that lost 0.3 to 0.5%. Eighteen had lines of 50 Mbit/s, and ten of 20.
 
 | finding | cause | state |

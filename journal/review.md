@@ -341,7 +341,7 @@ A reader who wrote none of them read every hunk that takes a line out of a test 
 | the `flood` drill | a third of the readers must last; 1.4 s of grace | Both follow the docs. But it would have passed with every request in the flood refused. **Half must now be answered** |
 | `fetch.TestALiarWithAnHonestPeersIDDoesNotGetItBanned` | a restarted client reads from the honest peer before the check | As strict where it matters: the read must succeed, from the only holder. The appeal costs about 1 s |
 | `wire.TestBatchNamesItsFirstBlobsAndSendsTheRest` | 6 blobs for 3 | Exact, and follows the format. It is no fault test |
-| `fetch.TestNewKeysBuyALiarFewLies` | none | NEWKEYS |
+| `fetch.TestNewKeysBuyALiarFewLies` | none | It no longer showed its name: an appeal clears each new key. [reading.md](../docs/protocol/reading.md#what-counts-as-a-lie) now says so, and `TestANewKeyAtALiarsAddressIsAskedOnlyWhenOthersFail` holds that bound. **The old one, of 11 lies in three days, is gone** |
 | `bridge`'s model of a run | a crowd may count once every honest peer has signed | As strict in the old tests, where over 5 honest hosts have room |
 | `pointer.TestLiarsNeitherPushAPointerOutNorKeepOneOut` | it bounds a host's pointers, and no longer wants the newest refused | Follows the drawing of lots |
 | the tests on `peertest` | mirrors are on; counts leave mirrored items out, and kills take mirrors too | Stricter. Nothing bounds what mirrors copy after a partition, but for one test |
@@ -350,3 +350,8 @@ A reader who wrote none of them read every hunk that takes a line out of a test 
 | `fetch.TestDemandForNothingSetsOffNoChainOfSearches` | a new request starts the searches | Stricter: some must start |
 | the dashboard's "the count holds up when replaced peers return" | no longer marked as to do | Stricter |
 | `sim.TestUpkeep`, `fetch.TestAClientRejoinsThroughAnEntryWhoseAddressWasBorrowed` | a violation fails it; a wait of 10 minutes is gone | Stricter |
+| `repair.TestARestartOfEveryPeerCopiesNothing` | new mirrors, up to an eighth of them, are allowed | As strict for durable copies, and it had no mirrors before. But a restart does copy something by default |
+| `sim.TestTricklersDoNotHoldUpASlowLastHolder` | 16 seeds for 4; in the model, a stopped pull frees its sender's line | The transport does that too, and the limit is the same. Its author saw 6 of 160 seeds still miss it |
+| `fetch.TestOnlyFetchesThatShareALineAreBulk` | it waits 1 s after the first fetch | As strict: each later read must still name blobs |
+| `placement.TestChooseSkipsTheUnfitAndSharedHosts` | removed | It went with a function that nothing called |
+| `blackbox`, *liars*, changed by this reader | a banned address may get one ping, in a run of 2 s; it was no datagram, in 1 s | **Looser**, as the product now is: since 608f02f a bootstrap address has its appeal at once. Seed 132627254 failed the old form. Any read still fails it |
