@@ -372,6 +372,32 @@ func TestRequestsThatWaitedInTheSocketAreShed(t *testing.T) {
 	}
 }
 
+func TestRepeatsThatPiledUpInTheSocketAreNotServed(t *testing.T) {
+	run(t, "stopped for 10 s", func(t *testing.T) {
+		var served atomic.Int64
+		n := netsim.New(netsim.LAN(), 1)
+		conn, _ := n.Listen(serverAddr, netsim.Peer)
+		server := transport.New(conn, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			served.Add(1)
+			return serveClass(ctx, req)
+		})})
+		defer server.Close()
+		conn.SetPaused(true)
+		time.AfterFunc(10*time.Second, func() { conn.SetPaused(false) })
+		client, ask := start(t, n, clientAddr, transport.Config{}, nil), transport.Ask{Body: sized(100), Class: transport.Urgent}
+		if _, err := client.Do(t.Context(), transport.Contact{Addr: serverAddr}, ask); !errors.Is(err, transport.ErrTimeout) {
+			t.Fatalf("the first call ended with %v", err)
+		}
+		time.Sleep(time.Second)
+		if _, err := client.Do(t.Context(), transport.Contact{Addr: serverAddr}, ask); err != nil {
+			t.Errorf("the call that was still open: %v", err)
+		}
+		if time.Sleep(time.Second); served.Load() > 2 {
+			t.Errorf("%d requests were served, for one caller that still waited", served.Load())
+		}
+	})
+}
+
 // zeros is a source that fails past an offset.
 type zeros struct {
 	size, sound int

@@ -16,6 +16,10 @@ import (
 // maxHandling bounds the time for which a call can occupy a handler, or hold a reply without taking any of it.
 const maxHandling = 2 * time.Minute
 
+// An ask that has waited staleAsk in the socket has a repeat behind it, or a caller that has given up. Were
+// a peer that has fallen so far behind to answer every copy, it would have six times the work, and never catch up.
+const staleAsk = 2 * maxBackoff
+
 // A transferID names one call at the peer that answers it.
 type transferID struct {
 	from netip.AddrPort
@@ -111,6 +115,8 @@ func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id
 // ask queues a new request, or turns it away before it has cost anything.
 func (s *server) ask(id transferID, ask askPacket, size int, waited time.Duration, now time.Time) []byte {
 	switch over, seen := s.past.Get(id); {
+	case waited > staleAsk:
+		return nil
 	case ask.enlists() && ask.flags&flagPadding == 0:
 		return s.retry(&call{id: id}, 0, now)
 	case seen && ask.flags&flagPadding != 0:
