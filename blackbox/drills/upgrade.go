@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/larchain/tracewell/blackbox/drive"
@@ -15,10 +17,10 @@ import (
 
 // Upgrade has an older program load a network, and then runs the present one on all the files that it left.
 func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
-	const blocks, peers = 200, 16
+	const blocks = largeBlocks
 	present := c.Program
 	c.Program = older
-	n, err := create(ctx, c, blocks, peers, plan.Junk, plan.Junk, plan.Junk)
+	n, err := create(ctx, c, blocks, large, slices.Repeat([]plan.Behaviour{plan.Junk}, large/5)...)
 	if err != nil {
 		return err
 	}
@@ -59,7 +61,32 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	n.keepsBans(ctx, banned)
 	r = n.run(ctx, "status --root root.json --check --grace 0s")
 	n.expect("status finds no problem after an upgrade", r.Code == 0, r.Stdout+r.Stderr)
-	return n.carryOn(ctx, blocks, receipts.Stdout)
+	if err := n.carryOn(ctx, blocks, receipts.Stdout); err != nil {
+		return err
+	}
+	return n.changeKeys(ctx, blocks)
+}
+
+// changeKeys moves the chain to secret keys, by the changelog's steps. Its traces must stay the same.
+func (n *network) changeKeys(ctx context.Context, blocks uint64) error {
+	if err := errors.Join(n.archive.Stop(), n.endPeers((*machine.Process).Stop), os.Rename("root.json", "old-root.json"), os.RemoveAll("bridge")); err != nil {
+		return err
+	}
+	for _, p := range n.peers {
+		if err := os.RemoveAll(p.name); err != nil {
+			return err
+		}
+	}
+	if err := n.startArchive(ctx, "--new-keys --root-out root.json"); err != nil {
+		return err
+	}
+	n.stored = nil
+	if err := errors.Join(n.startPeers(ctx, 0), n.load(ctx, 1, blocks)); err != nil {
+		return err
+	}
+	under, underNew := n.run(ctx, "verify --root old-root.json old.evidence"), n.run(ctx, "verify --root root.json old.evidence")
+	n.expect("old evidence verifies only against the old root file", under.Code == 0 && underNew.Code == 3, []drive.Result{under, underNew})
+	return n.sweep(ctx, 8603)
 }
 
 // keepsBans traces with the old state folder, which must send nothing to the peers that it had banned.
