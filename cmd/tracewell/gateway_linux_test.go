@@ -76,7 +76,7 @@ func heavyTrials(b *testing.B, a *archive.Archive) []trial {
 
 // BenchmarkHeavyCallers runs a gateway on two cores, as a process of its own. It reports the process's peak
 // memory, the slowest of the ordinary requests that were sent beside a trial's, and how that trial's ended.
-// It fails past 512 MB or a second, so it needs a machine with cores to spare.
+// It fails if a refusal blames the peers, and past 512 MB or a second, so it needs a machine with cores to spare.
 // $TRACEWELL may name another build of the program.
 func BenchmarkHeavyCallers(b *testing.B) {
 	conns, err := lighttest.Loopback(8)
@@ -135,6 +135,9 @@ func (t trial) run(b *testing.B, root string) {
 	callers.Wait()
 	for outcome, times := range outcomes {
 		b.Logf("%d %s; median %v, last %v", len(times), outcome, times[len(times)/2], times[len(times)-1])
+		if strings.HasPrefix(outcome, "refused: ") && !strings.Contains(outcome, "this server") {
+			b.Errorf("the peers are sound, and got the blame: %s", outcome)
+		}
 	}
 	peak := stop()
 	b.ReportMetric(float64(peak)/1e6, "peak-MB")

@@ -36,6 +36,8 @@ type Budget struct {
 	serial uint64
 	hosts  map[string]*sender
 	timer  *time.Timer // set while a review is due
+	// queuedAt is when a task last had to wait.
+	queuedAt time.Time
 	cores
 	memory
 }
@@ -106,7 +108,7 @@ type waiter struct {
 // wait needs b.mu, and lets go of it meanwhile.
 func (b *Budget) wait(queue *[]*waiter, t *Task, bytes int) error {
 	w := &waiter{t, bytes, make(chan struct{})}
-	*queue = append(*queue, w)
+	*queue, b.queuedAt = append(*queue, w), time.Now()
 	b.changed = b.changed || queue == &b.hungry && b.share(t) > 0
 	b.settle()
 	b.mu.Unlock()

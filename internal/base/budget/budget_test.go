@@ -337,3 +337,31 @@ func TestNoMixOfTasksPassesTheBudgetOrLeaks(t *testing.T) {
 		})
 	}
 }
+
+// A range of blocks whose first ones took all of its time must not blame the peers for the last.
+func TestAForkThatBeginsLateTakesItsRequestsBlame(t *testing.T) {
+	for name, c := range map[string]struct {
+		working, waitingForOthers time.Duration
+		want                      error
+	}{
+		"the first fork worked":           {900 * time.Millisecond, 0, ErrSlow},
+		"the first fork waited for peers": {0, 900 * time.Millisecond, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, request := New(1, 1<<20).Start(t.Context(), "host", time.Now().Add(time.Second))
+			defer request.End()
+			_, early := Fork(ctx)
+			_, first := Fork(ctx)
+			err := first.Run(0, func() error {
+				time.Sleep(c.working)
+				return first.Tick(1, 0)
+			})
+			time.Sleep(c.waitingForOthers)
+			first.End()
+			_, late := Fork(ctx)
+			if time.Sleep(100 * time.Millisecond); err != nil || !errors.Is(late.Blame(), c.want) || early.Blame() != nil {
+				t.Errorf("%s: the late fork blames %v, and the early one %v (%v)", name, late.Blame(), early.Blame(), err)
+			}
+		})
+	}
+}

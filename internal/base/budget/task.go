@@ -25,7 +25,7 @@ type Task struct {
 
 	expected, worked int
 	ticked           time.Time
-	ran, waited      time.Duration
+	ran, waited      time.Duration // with those of its forks that have ended
 
 	held    int
 	scratch int // the part of held that ends with Run
@@ -92,6 +92,9 @@ func (t *Task) end() {
 		child.end()
 	}
 	if t.parent != nil {
+		if t.parent.children[t] {
+			t.parent.ran, t.parent.waited = t.parent.ran+t.ran, t.parent.waited+t.waited
+		}
 		delete(t.parent.children, t)
 	}
 	if s := t.sender; s != nil {
@@ -112,7 +115,8 @@ func (t *Task) Err() error {
 }
 
 // Blame says why the task ran out of time, if the budget is why: it was refused, or
-// it spent most of its life working or waiting its turn. Any goroutine may call it.
+// it spent most of its life working or waiting its turn, or it began late in a request that did, or beside which others had to queue.
+// Any goroutine may call it.
 func (t *Task) Blame() error {
 	if t == nil {
 		return nil
@@ -121,8 +125,17 @@ func (t *Task) Blame() error {
 	switch {
 	case errors.Is(t.err, ErrBusy) || errors.Is(t.err, ErrSlow) || errors.Is(t.err, ErrTooLarge):
 		return t.err
-	case t.waiting() || 2*(t.ran+t.waited) > time.Since(t.started):
+	case t.waiting():
 		return t.lateness()
+	}
+	for whole := t; whole != nil; whole = whole.parent {
+		age := time.Since(whole.started)
+		switch late := 2*time.Since(t.started) < age; {
+		case 2*(whole.ran+whole.waited) > age && (whole == t || late):
+			return whole.lateness()
+		case late && t.budget.queuedAt.After(whole.started): // it may have waited for another request's work
+			return ErrBusy
+		}
 	}
 	return nil
 }

@@ -102,7 +102,7 @@ func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, err
 		}
 	}
 	block, err := c.Backend.Replay(ctx, number, txs) // to fail in its own words
-	return block, trueCause(err, awaited)
+	return block, trueCause(err, awaited, task)
 }
 
 // await returns the replay's block, or nil if it fails or ctx ends first.
