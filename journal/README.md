@@ -53,6 +53,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
 | [pull-bytes](pull-bytes.md) | A pull names its code by hash, and shares stubs | |
 | [status-check](status-check.md) | `status --check` takes the checkpoint's age from the peers | |
+| [real-use](real-use.md) | The tools tried as a new user would: four faults, timings, and Windows | |
 | [write-path](write-path.md) | One offer for each peer, and peers pass bundles on | its pacing, by [placer](placer.md) and [shuffle](shuffle.md) |
 | [repair](repair.md) | Holders watch, audit and nudge, and the next peer pulls | its rules, by [repair-planner](repair-planner.md) |
 | [calm-repair](calm-repair.md) | Repair waits by the copies left, and uses idle processor time | by [repair-planner](repair-planner.md) |
@@ -80,6 +81,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [header-proofs](header-proofs.md) | A header is proved to one of the asker's own peaks |
 | [skipping-proofs](skipping-proofs.md) | Earlier transactions' proofs are not skipped: it would save 6% |
 | [replay-speed](replay-speed.md) | What made replay faster, pass by pass, beside geth |
+| [translation](translation.md) | A translator to registers lost to the interpreter; what else replay had left |
 | [state-tree](state-tree.md) | The full tree is immutable, and made of Go pointers |
 | [vm-gas-and-weight](vm-gas-and-weight.md) | Ethereum's gas prices, and a separate limit on a block's weight |
 | [attesters](attesters.md) | Each replays every block, and saves its history before it signs |
