@@ -474,3 +474,30 @@ func TestAPressedPeerTurnsAwayHedgesAndKeepsItsQueueShort(t *testing.T) {
 		}
 	})
 }
+
+// A peer that lags finds each ask several times in its socket, and would lag the more for answering them all.
+func TestRepeatsThatWaitedWithTheirAskAreNotAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+		conn, _ := n.Listen(serverAddr, netsim.Peer)
+		var handled atomic.Int64
+		defer transport.New(slowReader{conn}, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			handled.Add(1)
+			return serveClass(ctx, req)
+		})}).Close()
+		conn.SetPaused(true)
+		time.AfterFunc(3*time.Second, func() { conn.SetPaused(false) })
+		_, err := start(t, n, clientAddr, transport.Config{}, nil).Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(10), Expect: 100})
+		if time.Sleep(time.Second); err != nil || handled.Load() != 1 || conn.Stats().ReceivedPackets < 4 {
+			t.Errorf("%d of %d packets were handled, and the error is %v", handled.Load(), conn.Stats().ReceivedPackets, err)
+		}
+	})
+}
+
+// A slowReader lets each request be answered before the next is read.
+type slowReader struct{ *netsim.Conn }
+
+func (s slowReader) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	time.Sleep(time.Microsecond)
+	return s.Conn.ReadFromUDPAddrPort(b)
+}

@@ -138,7 +138,7 @@ func (s *server) serve(c *call) {
 	now := time.Now()
 	if s.overdue(c, now.Sub(c.arrived), now) {
 		s.drop(c)
-		busy := s.busy(c.id)
+		busy := s.busy(c.id, now)
 		s.mu.Unlock()
 		s.e.send(busy, c.id.from, Background)
 		s.mu.Lock()

@@ -47,19 +47,25 @@ type call struct {
 	transfer *transfer
 }
 
+// An outcome is what is remembered of a call.
+type outcome struct {
+	over bool // for its caller
+	// answered is when it last was, or zero. An ask that was in the socket by then does not show that the answer is lost.
+	answered time.Time
+}
+
 // A server takes requests in, runs the handler, and sends the replies.
 type server struct {
 	e       *Endpoint
 	handler Handler
 
-	mu        sync.Mutex // guards what follows, and every call and transfer
-	calls     map[transferID]*call
-	validator validator
-	regulars  regulars
-	// past has the latest calls of which more asks may be on their way, and whether each is over for its caller.
-	past              *recent.Map[transferID, bool]
-	handling, replies pool // of places
-	small, large      pool // of memory
+	mu                sync.Mutex // guards what follows, and every call and transfer
+	calls             map[transferID]*call
+	validator         validator
+	regulars          regulars
+	past              *recent.Map[transferID, outcome] // the latest calls of which more asks may be on their way
+	handling, replies pool                             // of places
+	small, large      pool                             // of memory
 	queue             queue
 	sender            sender
 }
@@ -72,7 +78,7 @@ func newServer(e *Endpoint, cfg Config) *server {
 		calls:     map[transferID]*call{},
 		validator: newValidator(cfg.Key),
 		regulars:  newRegulars(),
-		past:      recent.New[transferID, bool](defaultMaxTransfers),
+		past:      recent.New[transferID, outcome](peerSessions),
 		handling:  newPool(places),
 		replies:   newPool(places),
 		small:     newPool(smallMemory),
@@ -99,7 +105,7 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, 
 		if c != nil {
 			s.feedback(c, decodeFeedback(r), now)
 			if c.transfer == nil { // its caller has been repeating the ask
-				s.past.Put(id, true)
+				s.past.Put(id, outcome{over: true})
 			}
 			s.drop(c)
 		}
@@ -114,21 +120,22 @@ func signal(t packetType, id transferID) []byte { return appendHeader(nil, t, id
 
 // ask queues a new request, or turns it away before it has cost anything.
 func (s *server) ask(id transferID, ask askPacket, size int, waited time.Duration, now time.Time) []byte {
-	switch over, seen := s.past.Get(id); {
-	case waited > staleAsk:
+	arrived := now.Add(-waited)
+	switch past, seen := s.past.Get(id); {
+	case waited > staleAsk, seen && arrived.Before(past.answered):
 		return nil
 	case ask.enlists() && ask.flags&flagPadding == 0:
 		return s.retry(&call{id: id}, 0, now)
 	case seen && ask.flags&flagPadding != 0:
 		return nil
-	case over:
+	case past.over:
 		return signal(typeBusy, id)
 	case size == MaxDatagram || ask.flags.lossiness() > 0:
-		s.past.Put(id, false) // padding or an echo may follow
+		s.past.Put(id, outcome{}) // padding or an echo may follow
 	}
-	c := call{id: id, ask: ask, rank: ask.class, arrived: now.Add(-waited), credit: amplification * size}
+	c := call{id: id, ask: ask, rank: ask.class, arrived: arrived, credit: amplification * size}
 	if !ask.enlists() && ask.flags&flagLong == 0 && s.sheds(&c, now) { // even a token's check counts, in an overload
-		return s.busy(id)
+		return s.busy(id, now)
 	}
 	c.proof = s.validator.check(ask.token, id.from, now)
 	c.asker = owner{HostOf(id.from.Addr()), ask.class, c.proof != unproved}
@@ -140,7 +147,7 @@ func (s *server) ask(id transferID, ask askPacket, size int, waited time.Duratio
 	}
 	switch c.rank = s.queueRank(&c); {
 	case s.sheds(&c, now):
-		return s.busy(id)
+		return s.busy(id, now)
 	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.makeRoom(&s.replies, c.asker, now):
 		return s.noRoom(&c, now)
 	}
@@ -150,8 +157,8 @@ func (s *server) ask(id transferID, ask askPacket, size int, waited time.Duratio
 }
 
 // busy ends a call. A repeat of its ask may be waiting in the socket, and serving that would be work for nobody.
-func (s *server) busy(id transferID) []byte {
-	s.past.Put(id, true)
+func (s *server) busy(id transferID, now time.Time) []byte {
+	s.past.Put(id, outcome{true, now})
 	return signal(typeBusy, id)
 }
 
@@ -160,7 +167,7 @@ func (s *server) noRoom(c *call, now time.Time) []byte {
 	if c.proof == unproved {
 		return s.retry(c, 0, now)
 	}
-	return s.busy(c.id)
+	return s.busy(c.id, now)
 }
 
 func (s *server) retry(c *call, size int, now time.Time) []byte {
@@ -231,6 +238,10 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 		if s.spend(c, wireSize(len(resp.Body)), now); intro {
 			seal.token = s.validator.mint(c.id.from, stampOf(now))
 		}
+	}
+	if (short || packets != nil) && now.Sub(c.arrived) > timerSlack { // its caller may have asked again
+		past, _ := s.past.Get(c.id)
+		s.past.Put(c.id, outcome{past.over, now})
 	}
 	s.handled(c)
 	s.mu.Unlock()

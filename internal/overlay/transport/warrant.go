@@ -96,7 +96,7 @@ func (e *Endpoint) Redeem(t *Warrant, terms []byte, from netip.AddrPort, request
 		s.validator.left(HostOf(from.Addr())) >= allowance/2 {
 		// The caller's own ask follows, and gets any "busy".
 		if s.ask(id, ask, introOverhead/amplification+1, 0, now) == nil {
-			s.past.Put(id, false)
+			s.past.Put(id, outcome{})
 		}
 	}
 }
