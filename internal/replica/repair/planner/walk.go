@@ -58,7 +58,7 @@ func (p *Planner) walk(s *shard) {
 		p.ask(s, s.near.crowded, maxPassed)
 	}
 	for _, t := range s.ties {
-		if t.met != p.round {
+		if t.met != p.round && t.placed { // one that has run out of time gets no more if the walk returns to it
 			t.placed, t.waitingSince = false, 0
 		}
 	}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -68,6 +70,40 @@ func TestTheCountHoldsUpWhenReplacedOwnersReturn(t *testing.T) {
 					t.Fatalf("at %v, %v counts %d copies", w.now, n, n.notice.Counts.FewestCopies)
 				}
 			}
+		}
+	})
+}
+
+// Three peers in a row claim the shard and copy nothing. A fourth that joins before them must not give the first two another turn.
+func TestPeersThatHaveRunOutOfTimeGetNoMoreForANewcomer(t *testing.T) {
+	each(t, 4, options{peers: 60, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const patience = 45 * time.Second
+		var shard item.Shard
+		var seventh uint64 // its distance, in the shard whose holders are most spread out
+		for s := range item.Shard(w.shardBits.Count()) {
+			point := w.shardBits.Point(s)
+			if d := point ^ uint64(closest(nil, w.table, point, 0, 7)[6].ID); d > seventh {
+				shard, seventh = s, d
+			}
+		}
+		point := w.shardBits.Point(shard)
+		for _, n := range slices.Clone(w.shards[shard].holders) {
+			if point^uint64(n.ID) > seventh {
+				n.die()
+			}
+		}
+		squatter := func(behind uint64) {
+			s := w.draw()
+			s.id, s.behaviour = transport.ID(point^(seventh+behind)), squat
+			w.join(s)
+		}
+		for i := range uint64(3) {
+			squatter(2 + i)
+		}
+		w.run(5 * patience / 2)
+		squatter(1)
+		if w.run(3 * patience); w.shards[shard].copies < item.Copies {
+			t.Errorf("the shard has %d copies", w.shards[shard].copies)
 		}
 	})
 }
