@@ -93,8 +93,8 @@ func TestOnlyABusyProcessGetsMoreGarbage(t *testing.T) {
 	for _, c := range []struct {
 		live, want uint64
 		gap        time.Duration
-	}{{2 << 20, 4 << 20, time.Minute}, {8 << 20, 6 << 20, time.Minute}, {8 << 20, 14 << 20, 0}, {40 << 20, 6 << 20, 0}} {
-		if got := garbageFor(c.live, c.gap); got != c.want {
+	}{{2 << 20, 4 << 20, time.Minute}, {8 << 20, 6 << 20, time.Minute}, {8 << 20, 14 << 20, 0}, {40 << 20, 4 << 20, 0}, {17 << 20, 5 << 20, time.Minute}} {
+		if got := garbageFor(c.live, 9<<20, c.gap); got != c.want {
 			t.Errorf("%+v: %d", c, got)
 		}
 	}
@@ -120,7 +120,7 @@ func TestTheMemoryLimitLeavesRoomBesideStacks(t *testing.T) {
 	deep.Wait()
 	runtime.GC()
 	live, beside := memoryInUse()
-	if room := memoryLimit(live+leastGarbage, beside) - int64(live) - goroutines*frame; room < 6<<20 {
+	if room := memoryLimit(live+quietGarbage, beside) - int64(live) - goroutines*frame; room < 6<<20 {
 		t.Errorf("the limit leaves %d bytes beside the live heap and the stacks", room)
 	}
 	close(leave)

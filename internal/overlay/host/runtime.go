@@ -22,11 +22,11 @@ func BeFrugal() {
 }
 
 const (
-	leastGarbage = 6 << 20
-	// busyHeap is how far the heap may grow while collections come under busyGap apart, as in a backfill.
-	// With the program and the runtime that is 45 MB resident, and the collector runs a third as often.
-	busyHeap = 22 << 20
-	busyGap  = time.Second
+	// Garbage may take the runtime's memory to usualMemory, which with the program is 48 MB resident. It is never
+	// held under leastGarbage, nor let past quietGarbage unless collections come under busyGap apart, as in a backfill.
+	usualMemory                = 31 << 20
+	leastGarbage, quietGarbage = 4 << 20, 6 << 20
+	busyGap                    = time.Second
 )
 
 // A tuning is what the collector has been told.
@@ -41,7 +41,7 @@ type tuning struct {
 // has not changed is left alone.
 func retune(old tuning) {
 	live, beside := memoryInUse()
-	garbage := garbageFor(live, time.Since(old.at))
+	garbage := garbageFor(live, beside, time.Since(old.at))
 	next := tuning{gcPercent(live, garbage), memoryLimit(live+garbage, beside), time.Now()}
 	if next.percent != old.percent {
 		debug.SetGCPercent(next.percent)
@@ -71,11 +71,12 @@ func memoryInUse() (live, beside uint64) {
 }
 
 // garbageFor returns what may pile up before the next collection, given the time between the last two.
-func garbageFor(live uint64, gap time.Duration) uint64 {
+func garbageFor(live, beside uint64, gap time.Duration) uint64 {
+	room := max(usualMemory-min(live+beside, usualMemory), leastGarbage)
 	if gap < busyGap {
-		return max(leastGarbage, busyHeap-min(live, busyHeap))
+		return room
 	}
-	return min(leastGarbage, 2*live)
+	return min(room, quietGarbage, 2*live)
 }
 
 // gcPercent allows about the same amount of garbage at any size of heap, where

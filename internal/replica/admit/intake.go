@@ -128,11 +128,16 @@ type heap struct {
 	memory slab.Bytes
 }
 
+func (h *heap) add(v item.Verified) {
+	const beside = 256 // a locator's data is a third of its memory
+	h.items, h.size = append(h.items, v), h.size+item.Size(v.Item().Parts)+len(v.Stub())+beside
+}
+
 // unwrap gathers the lacking items that came with the manifest, and returns the
 // rest. If one is wrong, the pull of it finds out who is to blame.
 func (in *intake) unwrap(lacking []entry) []entry {
 	enclosed := bufio.NewReaderSize(bytes.NewReader(in.enclosed), 0)
-	in.gathered.items, in.enclosed = make([]item.Verified, 0, len(lacking)), nil
+	in.enclosed = nil
 	_, _ = wire.ReadNames(enclosed) // locators have no blobs
 	var rest []entry
 	for reader := wire.NewItemReader(enclosed, nil); ; {
@@ -148,7 +153,8 @@ func (in *intake) unwrap(lacking []entry) []entry {
 		if err != nil {
 			break
 		}
-		in.gathered.items, rest, lacking = append(in.gathered.items, verified), append(rest, lacking[:i]...), lacking[i+1:]
+		in.gathered.add(verified)
+		rest, lacking = append(rest, lacking[:i]...), lacking[i+1:]
 	}
 	return append(rest, lacking...)
 }
@@ -277,7 +283,7 @@ func (in *intake) keep(v item.Verified, memory *slab.Bytes) error {
 	in.mu.Lock()
 	h := &in.gathered
 	h.memory.Adopt(memory)
-	if h.items, h.size = append(h.items, v), h.size+item.Size(v.Item().Parts); h.size >= min(max(maxGathered/int(in.running.Load()), pullBytes), flushBytes) {
+	if h.add(v); h.size >= min(max(maxGathered/int(in.running.Load()), pullBytes), flushBytes) {
 		flush, *h = *h, heap{}
 	}
 	in.mu.Unlock()
