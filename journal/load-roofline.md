@@ -34,7 +34,7 @@ The floors are estimates from the costs of the primitives.
 | locators' paths, code, signatures | 9 | 7 | |
 | decoding, planning, the scheduler, upkeep | 19 | 3 | nothing here is over 2.5 |
 
-So the floor is about 66 s, or 0.3, and half of the release's is 108. After the changes below no function outside a replay has 4% of the time.
+So the floor is about 66 s, or 0.3, and half of the release's is 108. After the changes below no function of ours outside a replay has 3% of the time.
 
 ## What each change gains by itself
 
@@ -45,9 +45,9 @@ Builds ran side by side on a machine with a load average of 100 to 500, once eac
 | no state root in a holder's replay | 13 | |
 | the memory limit counts the heap's gaps | 14 | |
 | pulled bundles and replies use their memory again | 8 | peers allocate 9 GB, not 17 |
-| collecting by a bitmap, and not 32 keys a call | about 3, with the next | 5,000 calls, not 27,000 |
-| storing 1 MiB at a time | about 3 | |
-| bundles by shard, and written once from 256 KiB | none here | 4.8 GB written, not 7 |
+| collecting by a bitmap, and not 32 keys a call | 3 | 5,000 calls, not 27,000 |
+| storing 1 MiB at a time | under 1 | fewer fsyncs |
+| bundles by shard, and written once from 256 KiB | none here | 4.8 GB written, not 6.8 |
 | a byte's tag for each of a table's recent entries | 0.6 | |
 | a write's fresh blocks are coarsened once | 3 | |
 | a bridge slackens its timers | 0.6 | |
@@ -72,7 +72,7 @@ The program's own pages are 17 MB of each figure. Peers of 1.4 GB were not measu
 ## What small machines showed
 
 On 25 one-core machines a third of the core is system time, and a call costs about 1 ms. Each machine answered 63 collects and 25 polls of a busy owner a second. Parcels took 60 to 160 s,
-and a call may last only 120, so the slowest were fetched and placed twice.
+and a call may last only 120, so the slowest must have been fetched and placed twice.
 
 | option for a parcel that waits | |
 | --- | --- |
@@ -82,7 +82,7 @@ and a call may last only 120, so the slowest were fetched and placed twice.
 
 A bridge has only 16 parcels out that have yet to be fetched. Otherwise every owner's fetches would come to wait at the slowest builder, as parcels once did at the slowest owner.
 
-An owner can now gather 96 MiB, which is a megabyte for each shard. A batch then has 7 bundles of 1.9 shards from 1.5 sources, so most skip the journal.
+An owner can now gather 96 MiB, which is a megabyte for each shard. With 20 peers and 8 partners, a batch had 7 bundles of 1.9 shards from 1.5 sources, so most skip the journal.
 My first version sorted locators by shard too. By arithmetic that spreads one parcel over 200 batches at full size, each with a signature for its builder to check, against about 35 if they go first and as they came.
 
 On 50 such machines the peak was 2,100 items a second for each, against about 2,050 before on 25. **Fewer calls and writes bought almost nothing there:** system time stayed at a third.

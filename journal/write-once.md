@@ -1,6 +1,7 @@
 # Writing a bundle once
 
 **Decision.** A batch's bundles skip the journal only if they add 512 KiB to one file, as in repair or with a large block. A bridge's ordinary bundle is still written twice.
+The threshold is now 256 KiB, and [a backfill's bundles come by shard](load-roofline.md#what-small-machines-showed), so most pass it.
 
 ## The guess
 
