@@ -5,7 +5,9 @@
 //	go run ./overload run1 run2      # only plot the histories in these folders
 //
 // With "cpu" as the limit, 12 real peers share one core. With "uplinks", 48 simulated peers send at
-// 5 Mbit/s each. For other networks, `tracewell lab generate --variant overload` writes the workload.
+// 5 Mbit/s each. The peers remember the keys of their 1,000 clients, which those of a large network
+// cannot: strangers.patch has them agree on one for every call.
+// For other networks, `tracewell lab generate --variant overload` writes the workload.
 package main
 
 import (
@@ -32,7 +34,7 @@ import (
 
 var (
 	limits     = flag.String("limits", "cpu,uplinks", "the runs to make")
-	cpuRate    = flag.Float64("cpu-capacity", 2500, "about how many traces a second one core of peers serves")
+	cpuRate    = flag.Float64("cpu-capacity", 2700, "about how many traces a second one core of peers serves")
 	uplinkRate = flag.Float64("uplinks-capacity", 260, "likewise for the 48 uplinks")
 	coreShare  = flag.Float64("core-share", 1, "the share of their core that the peers get, so that a small machine can offer ten times their capacity; under 1 needs root")
 	clients    = flag.Int("clients", 1000, "how many ask; a peer remembers the keys of 1,024 to 2,048")

@@ -132,8 +132,8 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	// A locator is followed at once by its bundle, which needs the line more.
 	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded {
 		return
-	} else if met.overloaded || met.busy >= len(met.answered)+len(entries) {
-		return // a whole table costs the peers as much as several traces, so it is left to come alongside those
+	} else if !succeeded && met.busy >= len(met.answered)+len(entries) {
+		return // a table costs as much as several traces, so peers that turn those away are not asked for one
 	}
 	delay := linger
 	if d.sparse() {

@@ -68,9 +68,8 @@ type acquaintances struct {
 	named []transport.Contact
 	// unlisted is set if a holder was missing from the table.
 	unlisted bool
-	// busy counts the calls that were turned away unread, and overloaded is set if the whole network has seemed so.
-	busy       int
-	overloaded bool
+	// busy counts the calls that were turned away unread.
+	busy int
 }
 
 func (f *Fetcher) find(key item.Key) *finding {

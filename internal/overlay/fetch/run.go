@@ -160,7 +160,6 @@ func (r *run) step() plan.Actions {
 	line := r.f.line()
 	if r.want.class() == transport.Client { // no other is turned away in overload
 		line.Load = r.f.load(r.planner)
-		r.finding.met.overloaded = line.Load != plan.Normal
 	}
 	next := r.planner.Step(time.Now(), &r.assembly, line)
 	r.repeatEvery.Store(int64(next.RepeatEvery))

@@ -44,7 +44,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		return
 	}
 	q, prompt := c.peer, !now.After(p.due(c))
-	c.begun = true
+	c.begun, p.hedgeAnswered = true, p.hedgeAnswered || c.Hedge
 	p.timed(now.Sub(c.sent), !prompt && !q.hoped)
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
@@ -148,6 +148,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 	case errors.Is(err, transport.ErrBusy):
 		p.rest(q, busy, now)
 		p.weigh(c, true)
+		p.hedgeShed = p.hedgeShed || c.Hedge
 		q.denied = false
 		q.trouble.begin(c.sent)
 	default:

@@ -53,10 +53,13 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 		s.fed = now
 	}
 	s.debt = min(s.debt+p.debt, mostDebt)
-	words := p.strain
-	if p.strain, p.debt = 0, 0; words == 0 {
-		return
+	if p.strain != 0 {
+		s.count(p.strain, now)
 	}
+	p.strain, p.debt = 0, 0
+}
+
+func (s *Strain) count(words int, now time.Time) {
 	if now.Sub(s.last) > strainLife {
 		s.level = 0
 	}
@@ -85,6 +88,11 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 		}
 	}
 	s.Add(p, now)
+	// Hedges that were all turned away say that the next are wasted too. That alone never swamps a client.
+	if p.hedgeShed && !p.hedgeAnswered && (s.level < swampedAt || now.Sub(s.last) > strainLife) {
+		s.count(2, now)
+		s.level = min(s.level, swampedAt-1)
+	}
 	s.debt = max(s.debt-2, 0)
 }
 

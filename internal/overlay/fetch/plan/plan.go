@@ -231,11 +231,13 @@ type Planner struct {
 
 	search   search
 	silence  silence
-	strain   int  // that [Strain.Add] has yet to take
-	debt     int  // likewise
-	refusals int  // of calls that were no hedges
-	letDowns int  // offers that were taken up, and not kept
-	pastPin  bool // a proof has rested on a checkpoint that cannot be checked
+	strain   int // that [Strain.Add] has yet to take
+	debt     int // likewise
+	refusals int // of calls that were no hedges
+	// Whether any hedge has been turned away unread, and any answered.
+	hedgeShed, hedgeAnswered bool
+	letDowns                 int  // offers that were taken up, and not kept
+	pastPin                  bool // a proof has rested on a checkpoint that cannot be checked
 
 	// These hold for the present step.
 	now   time.Time
