@@ -7,6 +7,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 | entry | decision | replaced |
 | --- | --- | --- |
+| [hot-items](hot-items.md) | Caches are asked, and named once they have the item. A locator's holder names its block's | |
+| [failed-holders](failed-holders.md) | After a failure, read the next holder unseen, and keep one peer of each list reading | |
 | [warrants](warrants.md) | A client that goes on enlists with near peers, and a locator's holder has one of them send the bundle unasked | |
 | [slowest-traces](slowest-traces.md) | False slices of the table and third round trips make the tail. Asking twice does not cure it | |
 | [near-holders](near-holders.md) | Ask three near holders, for the parts at once. What each step gains | |
@@ -18,7 +20,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [false-reach](false-reach.md) | Those who count a copy have other peers call its holder | |
 | [wide-crowds](wide-crowds.md) | In a small network, the rest of the key space shows a crowd up | |
 | [bans-by-key](bans-by-key.md) | Bans are by whole key and for good, and a contact that only looks like a liar gets an appeal | |
-| [crowds](crowds.md) | The holders of a hot item name enough caches at once. "Crowd" means clients here | |
+| [crowds](crowds.md) | The holders of a hot item name enough caches at once. "Crowd" means clients here | its caches, by [hot-items](hot-items.md) |
 | [refusal-reasons](refusal-reasons.md) | `invalid_proof` needs both lies and a network that answers | |
 | [auditor-parallelism](auditor-parallelism.md) | A range of blocks steers its own parallelism | its turns on the line, by [one-queue](one-queue.md) |
 | [unknown-hashes](unknown-hashes.md) | `not_found` needs denials from most of the nearest peers | its search, by [fetch-planner](fetch-planner.md) |
@@ -110,6 +112,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [stock-dht](stock-dht.md) | The comparison with go-libp2p-kad-dht | |
 | [outside-check](outside-check.md) | A checker written from the docs alone, and what it found | |
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
+| [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |
 | [upkeep-at-weight](upkeep-at-weight.md) | 102 real peers of 1.4 GB under churn, and how upkeep was told from the first fill of mirrors | |
