@@ -67,7 +67,17 @@ So these followed, each on top of the last:
 | code is committed 1.25 MiB at a time; 1 MB less slack | 53 to 60 | 50 to 53, in six |
 | garbage fills what is left of 31 MB, and 4 at least; a locator counts for its whole memory | 49, in one run | 47, 50, 48 |
 
-The program's own pages are 17 MB of each figure. Peers of 1.4 GB were not measured again.
+The program's own pages are 17 MB of each figure.
+
+The [run at real weight](upkeep-at-weight.md) had only the mended limit, and its peers peaked at 58 MB in the median and 67 at most. Weight was not the cause, but many batches in hand were.
+A build of that time and `8d80b8a` ran side by side, once:
+
+| median and worst peer, MB | before | after |
+| --- | --- | --- |
+| 9 peers of 1.3 GB, one bridge | 48, 48 | 45, 45 |
+| 12 peers of 0.5 GB, 8 partners | 58, 62 | 48, 52 |
+
+The run on many machines was not repeated.
 
 ## What small machines showed
 
@@ -85,7 +95,10 @@ A bridge has only 16 parcels out that have yet to be fetched. Otherwise every ow
 An owner can now gather 96 MiB, which is a megabyte for each shard. With 20 peers and 8 partners, a batch had 7 bundles of 1.9 shards from 1.5 sources, so most skip the journal.
 My first version sorted locators by shard too. By arithmetic that spreads one parcel over 200 batches at full size, each with a signature for its builder to check, against about 35 if they go first and as they came.
 
-On 50 such machines the peak was 2,100 items a second for each, against about 2,050 before on 25. **Fewer calls and writes bought almost nothing there:** system time stayed at a third.
+In simulation, 250 partners stored 1,500 small blocks on 240 peers, a sixth of them liars, in 3,337 offers. With `drip` among the liars a locator ended with 7 honest copies,
+presumably since a locator is too short to show up a dripper. More partners than that have not been run.
+
+On 50 small machines the peak was 2,100 items a second for each, against about 2,050 before on 25. **Fewer calls and writes bought almost nothing there:** system time stayed at a third.
 It seems to follow the bytes through the tunnels, and those are within a few percent of the items' own. What the change removes is the limit of 120 s, and polls that grow with the number of partners.
 
 ## Tried, and not kept

@@ -29,5 +29,5 @@ So 1.25 is probably met, and the aim of 0.9 is not shown. To measure it, allow 9
 ## What else it showed
 
 - **Clients are sent to mirrors that are still empty.** The slowest 1% spent 217 ms finding a holder, and p99 was 489 ms, where the first release had 499 on a network of this size. The median was 121 against 200.
-- **Peak memory was 58 MB in the median and 67 at most,** against 45 and 50 in the first release, and a limit of 60. Most peers had no mirrors, so it probably comes from the load. That was not traced.
+- **Peak memory was 58 MB in the median and 67 at most,** against 45 and 50 in the first release, and a limit of 60. Most peers had no mirrors, so it probably comes from the load. It [did, and has been cut](load-roofline.md#what-each-change-gains-by-itself).
 - The fewest honest copies were 7, 332 s after the last death, though no watched block was short. The count leaves out liars, and `misroute` peers keep sound copies and pass audits. That is a guess.
