@@ -354,4 +354,4 @@ A reader who wrote none of them read every hunk that takes a line out of a test 
 | `sim.TestTricklersDoNotHoldUpASlowLastHolder` | 16 seeds for 4; in the model, a stopped pull frees its sender's line | The transport does that too, and the limit is the same. Its author saw 6 of 160 seeds still miss it |
 | `fetch.TestOnlyFetchesThatShareALineAreBulk` | it waits 1 s after the first fetch | As strict: each later read must still name blobs |
 | `placement.TestChooseSkipsTheUnfitAndSharedHosts` | removed | It went with a function that nothing called |
-| `blackbox`, *liars*, changed by this reader | a banned address may get one ping, in a run of 2 s; it was no datagram, in 1 s | **Looser**, as the product now is: since 608f02f a bootstrap address has its appeal at once. Seed 132627254 failed the old form. Any read still fails it |
+| `blackbox`, *liars*, changed by this reader | a banned address may get one ping, in a run of 2 s; it was no datagram, in 1 s | **Looser**, as the product now is: since 608f02f a bootstrap address has its appeal at once. Seed 132627254 failed the old form. A second reader accepted it: the ban is on the key, and the ping carries no read. A second ping, or any other datagram, still fails |
