@@ -535,6 +535,10 @@ These are all the runs before the code was frozen. No answer was wrong, nothing 
 | `deaths`, `distant`, `flood` | 7d49401; 208598735, 497584606, 414094481 | 4,691; 2,522; 1,037 | passed |
 | `split`, `restart`, `disks` | 383144a; 285842046, 822292369, 846581018 | 9,569; 2,490 | passed |
 | `faults -mode backfill` | 383144a, 132627254 | 7,664 | **failed**: a banned peer [was pinged](review.md#the-tests-that-changed-in-the-last-round), and `receipts` took over a minute at a load of 150 |
+| `faults -mode short`; `upgrade` of 200 peers | abf9de0, 9252401; 635c40c, 36971810 | 1,150; 3,156 | passed |
+| `faults -mode tight`, `surface`, `signers` | 717d701; 764187723, 202176605, 489680497 | 11,504 and 1,573 | passed |
+| `mirrors` | 717d701, 955710500 | | **broke off**: 108 mirrors after 5 minutes at a load of 150, and 285 requests `unavailable` |
+| `routers` | 717d701, 183654883 | 9,369 | **late**: the disks had 8 copies after 129 s, but `status` showed a shard at 7 until 410 s. It also took 4 shards for crowded. Not traced |
 
 The 50 machines had one core each, at three sites 80 to 200 ms apart that lost 0.3 to 0.5%. Eighteen had lines of 50 Mbit/s, and ten of 20.
 

@@ -326,9 +326,10 @@ The peer's side of `transport` was read at `fa7f221`, with the asking and paddin
 | RFC 8085, 3.5: keep-alives 15 s apart | The transport has none, but a peer pings its neighbours every 10 s |
 
 To find decoders with no fuzzer, every target's seeds were run under coverage, and the functions that read bytes and were never reached were listed. Seven targets were added: blobs' frames, named parts,
-votes, root files in any encoding, logs, ranges, and two options. Each ran for 4 minutes, or 0.9 to 2.4 million inputs, with no finding.
+votes, root files in any encoding, logs, ranges, and two options. Each ran for 4 minutes, or 0.9 to 2.4 million inputs, with no finding. Two more followed for new code, and ran 2 minutes:
+the file `measured`, and the indexer. The indexer gives a count past 4,096 parts for a locator that was never verified; it gets only verified ones, so the target does not bound that.
 
-Still without one: the `rebuild` file and a bridge's and a node's lists, which go through the standard library's parsers; the kernel's control messages; the lab's own files and pipes; and UPnP's XML. A library reads that, and a fuzzed answer would name addresses to call.
+Still without one: a handover as a whole, whose offer and receipts have theirs; the `rebuild` file and a bridge's and a node's lists, which go through the standard library's parsers; the kernel's control messages; the lab's own files and pipes; and UPnP's XML. A library reads that, and a fuzzed answer would name addresses to call.
 
 ## The tests that changed in the last round
 
