@@ -17,7 +17,9 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -116,7 +118,7 @@ func (n *network) start(self hint.Entry, key ed25519.PrivateKey, uplink int, beh
 		Keeper:  pointer.NewKeeper(item.Sharding(n.root.ShardBits), n.root.Hosts),
 	})
 	mux.Handle(reads, serve.Types...)
-	mux.Handle(routing.NewMember(routing.MemberConfig{Table: n.table}), routing.Types...)
+	mux.Handle(membership.New(membership.Config{Config: reach.Config{Table: n.table}}), membership.Types...)
 	n.stops = append(n.stops, func() {
 		endpoint.Close()
 		reads.Close()

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -95,7 +96,7 @@ type Bridge struct {
 	sender   *admit.Sender
 	endpoint *transport.Endpoint
 	stranger *transport.Endpoint
-	dialers  *routing.Dialers
+	dialers  *reach.Dialers
 	backlog  *backlog
 	placer   *placer
 	packer   *packer
@@ -136,7 +137,7 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
-	b.dialers = routing.NewDialers(b.table)
+	b.dialers = reach.NewDialers(b.table)
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
 	if b.placer = newPlacer(b); len(cfg.Partners) > 1 {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -106,7 +106,7 @@ func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)
 	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars}, func(t *testing.T, n *network) {
 		// A peer joins only once a stranger has reached it, and misrouters can delay that.
-		for began := time.Now(); slices.ContainsFunc(n.peers, func(p *peer.Peer) bool { return p.Stats().Reach != routing.Reachable }); {
+		for began := time.Now(); slices.ContainsFunc(n.peers, func(p *peer.Peer) bool { return p.Stats().Reach != wire.Reachable }); {
 			if time.Sleep(time.Second); time.Since(began) > time.Minute {
 				t.Fatal("the peers have not all joined")
 			}

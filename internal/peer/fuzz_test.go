@@ -9,7 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -38,7 +38,7 @@ func FuzzRequests(f *testing.F) {
 	} {
 		script = codec.AppendBytes(script, request)
 	}
-	for _, kind := range slices.Concat(logsync.Types, routing.Types) {
+	for _, kind := range slices.Concat(logsync.Types, membership.Types) {
 		script = codec.AppendBytes(script, []byte{byte(kind), 99, 1})
 	}
 	f.Add(script, []byte{0})

@@ -15,7 +15,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -44,7 +46,7 @@ type Peer struct {
 	log      *history.Log
 	table    *routing.Table
 	endpoint *transport.Endpoint
-	member   *routing.Member
+	member   *membership.Member
 	fetcher  *fetch.Fetcher
 	reads    *serve.Server
 	desk     *repair.Desk
@@ -113,7 +115,7 @@ func reserve(root *history.Root, capacity int64) int64 {
 func (p *Peer) run(cfg Config) {
 	// The services need the endpoint, which takes requests as soon as it exists.
 	var handler atomic.Pointer[transport.Handler]
-	sent := routing.NewSentLog()
+	sent := reach.NewSentLog()
 	p.endpoint = transport.New(cfg.Conn, transport.Config{
 		OnSend:        sent.Record,
 		Key:           cfg.Key,
@@ -133,20 +135,22 @@ func (p *Peer) run(cfg Config) {
 	if cfg.Forward != nil {
 		mappedPort = cfg.Forward.Outside
 	}
-	p.member = routing.NewMember(routing.MemberConfig{
-		Table:         p.table,
-		Bootstrap:     cfg.Root.Bootstrap,
-		Known:         addressbook.Load(p.folder),
-		Place:         cfg.Measured.Place,
-		Uplink:        p.endpoint.LineSpeed,
-		Sent:          sent,
-		Local:         localAddrs(p.bound.Addr()),
-		Port:          p.bound.Port(),
-		Advertise:     cfg.Advertise,
-		MappedPort:    mappedPort,
-		NewSocket:     cfg.NewSocket,
-		FilteredUntil: p.checkAt,
-		Status:        func() []byte { return p.desk.Status() },
+	p.member = membership.New(membership.Config{
+		Config: reach.Config{
+			Table:         p.table,
+			Bootstrap:     cfg.Root.Bootstrap,
+			Known:         addressbook.Load(p.folder),
+			Sent:          sent,
+			Local:         localAddrs(p.bound.Addr()),
+			Port:          p.bound.Port(),
+			Advertise:     cfg.Advertise,
+			MappedPort:    mappedPort,
+			NewSocket:     cfg.NewSocket,
+			FilteredUntil: p.checkAt,
+		},
+		Place:  cfg.Measured.Place,
+		Uplink: p.endpoint.LineSpeed,
+		Status: func() []byte { return p.desk.Status() },
 	})
 	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log})
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
@@ -170,7 +174,7 @@ func (p *Peer) run(cfg Config) {
 	writes.Attach(p.endpoint)
 
 	mux := &wire.Mux{}
-	mux.Handle(p.member, routing.Types...)
+	mux.Handle(p.member, membership.Types...)
 	mux.Handle(p.reads, serve.Types...)
 	vitals := census.NewReporter(p.log, p.store.Free)
 	mux.Handle(vitals, census.TypeVitals)
@@ -204,7 +208,7 @@ func (p *Peer) run(cfg Config) {
 
 // reachableAddr returns where strangers can call the peer, or the zero address.
 func (p *Peer) reachableAddr() netip.AddrPort {
-	if p.member.Reach() != routing.Reachable {
+	if p.member.Reach() != wire.Reachable {
 		return netip.AddrPort{}
 	}
 	return p.member.Addr()

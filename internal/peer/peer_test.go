@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -30,7 +30,7 @@ func TestAPeerRejoinsWhenTheBootstrapPeersAreGone(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		for _, node := range rest {
 			stats := node.Peer.Stats()
-			if stats.Neighbours != len(rest)-1 || stats.LogSize != n.Chain.Size() || stats.Reach != routing.Reachable || stats.Contact != node.Contact {
+			if stats.Neighbours != len(rest)-1 || stats.LogSize != n.Chain.Size() || stats.Reach != wire.Reachable || stats.Contact != node.Contact {
 				t.Errorf("peer %d: %+v", node.Index, stats)
 			}
 		}
@@ -88,7 +88,7 @@ func TestOnlyAPeerBehindARouterOnTheInternetAsksItToForward(t *testing.T) {
 				t.Fatal(err)
 			}
 			time.Sleep(30 * time.Second)
-			if stats := p.Stats(); forward.Load() != c.want || stats.Outside.String() != c.outside || stats.Reach != routing.Reachable {
+			if stats := p.Stats(); forward.Load() != c.want || stats.Outside.String() != c.outside || stats.Reach != wire.Reachable {
 				t.Errorf("%+v: asked %v, and is at %v with reach %d", c, forward.Load(), stats.Outside, stats.Reach)
 			}
 			if err := p.Close(); err != nil {
@@ -109,7 +109,7 @@ func TestAPeerBehindARouterTakesNothingEvenAfterARestart(t *testing.T) {
 		}})
 		hidden := n.Nodes[public]
 		time.Sleep(time.Minute)
-		if stats := hidden.Peer.Stats(); stats.Reach != routing.Unreachable || stats.Store.Bundles.Count > 0 {
+		if stats := hidden.Peer.Stats(); stats.Reach != wire.Unreachable || stats.Store.Bundles.Count > 0 {
 			t.Fatalf("its reach is %d, and it has %d bundles", stats.Reach, stats.Store.Bundles.Count)
 		}
 		n.Kill(hidden)
@@ -127,11 +127,11 @@ func TestAPeerBehindARouterTakesNothingEvenAfterARestart(t *testing.T) {
 		}
 		defer p.Close()
 		for range 200 {
-			if time.Sleep(time.Second); p.Stats().Reach == routing.Reachable {
+			if time.Sleep(time.Second); p.Stats().Reach == wire.Reachable {
 				t.Fatal("it took an old partner for a stranger")
 			}
 		}
-		if reach := p.Stats().Reach; reach != routing.Unreachable {
+		if reach := p.Stats().Reach; reach != wire.Unreachable {
 			t.Errorf("its reach is %d", reach)
 		}
 	})

@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -44,7 +45,7 @@ func (p *Peer) ifReachable(h transport.Handler) transport.Handler {
 		case <-ctx.Done():
 		case <-time.After(5 * time.Second): // a check takes about two
 		}
-		if p.member.Reach() != routing.Reachable {
+		if p.member.Reach() != wire.Reachable {
 			return transport.Response{}
 		}
 		return h.Serve(ctx, req)
@@ -58,7 +59,7 @@ func filteredUntil(folder disk.FS) time.Time {
 	if text, err := disk.ReadFile(folder, unreachableFile); err != nil || stopped.UnmarshalText(text) != nil {
 		return time.Time{}
 	}
-	return time.Now().Add(min(time.Until(stopped), 0) + routing.RouterMemory)
+	return time.Now().Add(min(time.Until(stopped), 0) + reach.RouterMemory)
 }
 
 // noteReach keeps unreachableFile up to date, until ctx ends. A folder that
@@ -70,7 +71,7 @@ func (p *Peer) noteReach(ctx context.Context) {
 		return
 	}
 	for noted := true; ; {
-		if p.member.Reach() == routing.Unreachable {
+		if p.member.Reach() == wire.Unreachable {
 			noted = true
 			_ = disk.Replace(p.folder, unreachableFile, []byte(time.Now().Add(noteEvery).UTC().Format(time.RFC3339)))
 		} else if noted {

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/replica/repair"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -15,7 +15,7 @@ type Stats struct {
 	Contact transport.Contact
 	Started time.Time
 	// Reach says whether strangers can call the peer at Outside, the address that it last tried.
-	Reach   routing.Reach
+	Reach   wire.Reach
 	Outside netip.AddrPort
 	// CheckAt is the earliest that it checks, if it was unreachable when it last ran.
 	CheckAt time.Time

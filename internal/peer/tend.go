@@ -8,7 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
@@ -80,7 +80,7 @@ func (p *Peer) addresses() []transport.Contact {
 	if len(neighbours) == 0 {
 		return nil
 	}
-	slices.SortFunc(neighbours, func(a, b routing.Neighbour) int { return a.Since.Compare(b.Since) })
+	slices.SortFunc(neighbours, func(a, b membership.Neighbour) int { return a.Since.Compare(b.Since) })
 	var contacts []transport.Contact
 	for _, n := range neighbours[:min(len(neighbours), addressbook.Size/2)] {
 		contacts = append(contacts, n.Contact)

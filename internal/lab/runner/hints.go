@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
@@ -39,8 +40,8 @@ func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hin
 				landmarks = append(landmarks, landmark{j, rtt(i, j)})
 			}
 		}
-		slices.SortFunc(landmarks[min(len(landmarks), routing.FarLandmarks):], func(a, b landmark) int { return cmp.Compare(a.rtt, b.rtt) })
-		return landmarks[:min(len(landmarks), routing.FarLandmarks+routing.NearLandmarks)]
+		slices.SortFunc(landmarks[min(len(landmarks), membership.FarLandmarks):], func(a, b landmark) int { return cmp.Compare(a.rtt, b.rtt) })
+		return landmarks[:min(len(landmarks), membership.FarLandmarks+membership.NearLandmarks)]
 	}
 	var boast hint.Hint
 	step := func(i int, landmarks []landmark) {

@@ -16,7 +16,9 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -166,7 +168,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)
-	member := routing.NewMember(routing.MemberConfig{Table: table})
+	member := membership.New(membership.Config{Config: reach.Config{Table: table}})
 	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: func() hint.Hint { return p.hint }, Load: p.ep.Load, Endpoint: p.ep, Indexer: listVerifier{}})
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := member.Serve(ctx, req)
@@ -178,7 +180,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 			resp.Body = wire.AppendEntries(nil, entries)
 		}
 		return resp
-	}), routing.Types...)
+	}), membership.Types...)
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := server.Serve(ctx, req)
 		p.mu.Lock()

@@ -15,20 +15,23 @@ import (
 )
 
 const (
-	// listTimeout bounds the wait for a list of peers. It allows for a first packet
+	// ListTimeout bounds the wait for a list of peers. It allows for a first packet
 	// that takes seconds, and for a sixteenth of 20,000 peers at 100 kbit/s.
-	listTimeout = 6 * time.Second
-	// shortWait is for an answer that can be done without, or that another has
+	ListTimeout = 6 * time.Second
+	// PingTimeout bounds the wait for a short answer that matters. It allows for a first packet that takes seconds.
+	PingTimeout = 4500 * time.Millisecond
+	// ShortWait is for an answer that can be done without, or that another has
 	// already given. It covers the longest path, with two packets lost.
-	shortWait = 2 * time.Second
+	ShortWait = 2 * time.Second
 )
 
 // Credible drops the contacts that source has no business naming.
 func Credible(source netip.AddrPort, contacts []transport.Contact) []transport.Contact {
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !credible(source, c) })
+	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !MayBelieve(source, c) })
 }
 
-func credible(source netip.AddrPort, c transport.Contact) bool {
+// MayBelieve reports whether to take a contact from source.
+func MayBelieve(source netip.AddrPort, c transport.Contact) bool {
 	return c.ID != 0 && MayName(source, c.Addr)
 }
 
@@ -56,7 +59,7 @@ func askEntries(ctx context.Context, c Caller, to transport.Contact, ask transpo
 		return transport.Contact{}, nil, err
 	}
 	entries, err := wire.DecodeEntries(reply.Body)
-	return reply.From, slices.DeleteFunc(entries, func(e hint.Entry) bool { return !credible(to.Addr, e.Contact) }), err
+	return reply.From, slices.DeleteFunc(entries, func(e hint.Entry) bool { return !MayBelieve(to.Addr, e.Contact) }), err
 }
 
 // A Caller makes calls. *transport.Endpoint is one.
@@ -64,8 +67,8 @@ type Caller interface {
 	Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error)
 }
 
-// askPing pings a peer.
-func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (transport.PublicKey, wire.Pong, error) {
+// AskPing pings a peer.
+func AskPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (transport.PublicKey, wire.Pong, error) {
 	q.To = to.Addr
 	reply, err := c.Do(ctx, to, transport.Ask{Body: q.Encode(), Expect: 1 + hint.Size + wire.MaxStatus, Limit: 1})
 	if err != nil {
@@ -77,9 +80,9 @@ func askPing(ctx context.Context, c Caller, to transport.Contact, q wire.Ping) (
 
 // Ping gives a peer as long to answer as a neighbour has, and tells it nothing.
 func Ping(ctx context.Context, c Caller, to transport.Contact) error {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PingTimeout)
 	defer cancel()
-	_, _, err := askPing(ctx, c, to, wire.Ping{})
+	_, _, err := AskPing(ctx, c, to, wire.Ping{})
 	return err
 }
 
@@ -97,17 +100,17 @@ func AskKey(ctx context.Context, c Caller, to transport.Contact, id transport.ID
 
 // AskNearest asks a peer for n peers round a point, as [Table.EntriesAround] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
-	from, entries, err := askNearestEntries(ctx, c, to, point, n)
+	from, entries, err := AskNearestEntries(ctx, c, to, point, n)
 	return from, Contacts(entries), err
 }
 
-// askNearestEntries is [AskNearest] with hints.
-func askNearestEntries(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []hint.Entry, error) {
+// AskNearestEntries is [AskNearest] with hints.
+func AskNearestEntries(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []hint.Entry, error) {
 	n = min(n, wire.MaxNearest)
 	from, entries, err := askEntries(ctx, c, to, transport.Ask{
 		Body: wire.Nearest{Point: point, Count: n}.Encode(), Expect: 4 + entrySize*n, Limit: 4 + (26+hint.Size)*n,
 	})
-	sortEntries(entries, point)
+	SortEntries(entries, point)
 	return from, entries[:min(n, len(entries))], err
 }
 
@@ -122,7 +125,7 @@ func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice)
 		entries = append(entries, hint.Entry{Contact: from})
 	}
 	entries = slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) })
-	sortEntries(entries, 0)
+	SortEntries(entries, 0)
 	return slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }), nil
 }
 
@@ -146,4 +149,23 @@ func Resolve(ctx context.Context, bootstrap []string) []transport.Contact {
 		}
 	}
 	return contacts
+}
+
+// Answer answers a request for the nearest peers or for a slice. self is the entry of the table's owner, or zero if it is in no table.
+func (t *Table) Answer(req transport.Request, self hint.Entry) transport.Response {
+	var entries []hint.Entry
+	if q, err := wire.DecodeNearest(req.Body); err == nil {
+		entries = t.EntriesAround(q.Point, q.Count)
+	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
+		if !req.Proved && entrySize*t.Len()>>min(s.Bits, 32) > req.Room {
+			return transport.Response{NeedProof: true}
+		}
+		entries = t.EntriesIn(s)
+		if self.ID != 0 && s.Contains(self.ID) {
+			entries = append(entries, self)
+		}
+	} else {
+		return transport.Response{}
+	}
+	return transport.Response{Body: wire.AppendEntries(nil, entries), Class: transport.Urgent}
 }

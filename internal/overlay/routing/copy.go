@@ -119,7 +119,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 		if (due || open == 0) && ctx.Err() == nil {
 			n := ask(r.next)
 			if open, lagging = open+n, nil; n > 1 { // a lone call is not raced
-				lagging = time.After(shortWait)
+				lagging = time.After(ShortWait)
 			}
 		}
 		if open == 0 || ctx.Err() != nil {
@@ -151,10 +151,10 @@ func (k Copier) question(ctx context.Context, source transport.Contact, s wire.S
 		entries, err := AskSlice(ctx, k.Caller, source, s)
 		return whole(entries), err
 	}
-	ctx, cancel := context.WithTimeout(ctx, shortWait)
+	ctx, cancel := context.WithTimeout(ctx, ShortWait)
 	defer cancel()
 	o := opinion{point: s.Prefix | rand.Uint64()>>s.Bits, radius: math.MaxUint64}
-	from, entries, err := askNearestEntries(ctx, k.Caller, source, o.point, sampleSize)
+	from, entries, err := AskNearestEntries(ctx, k.Caller, source, o.point, sampleSize)
 	if len(entries) == sampleSize {
 		o.radius = uint64(entries[sampleSize-1].ID) ^ o.point
 	}

@@ -108,10 +108,10 @@ func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	if len(region) <= max(n, Plausible(float64(expected))) {
 		return t.Walk(point, n)
 	}
-	sortEntries(region, point)
+	SortEntries(region, point)
 	nearest := (n + 3) / 4
 	found := slices.Concat(region[:nearest], loneliest(region[nearest:], n-nearest))
-	sortEntries(found, point)
+	SortEntries(found, point)
 	return found
 }
 

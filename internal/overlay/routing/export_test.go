@@ -1,4 +1,3 @@
 package routing
 
-// The standards that only this package uses.
-var ForMember, ForSurvey = forMember, forSurvey
+var ForSurvey = forSurvey

@@ -26,13 +26,13 @@ const (
 // table and from some bootstrap entries, which lets the halves of a split
 // network find each other. The contacts are hearsay, and the table is not changed.
 func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) []transport.Contact {
-	heard, _ := lookUp(ctx, c, t, bootstrap, point, n)
+	heard, _ := LookupDepth(ctx, c, t, bootstrap, point, n)
 	return heard
 }
 
-// lookUp is Lookup. It also returns how far it is proved to have come: the most
+// LookupDepth is [Lookup]. It also returns how far it is proved to have come: the most
 // leading bits that point has in common with a peer that answered.
-func lookUp(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) (heard []transport.Contact, depth int) {
+func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) (heard []transport.Contact, depth int) {
 	entries := Resolve(ctx, bootstrap)
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	ctx, cancel := context.WithCancel(ctx)
@@ -48,7 +48,7 @@ func lookUp(ctx context.Context, c Caller, t *Table, bootstrap []string, point u
 				}
 				steps, arrived := l.follow(ctx, to)
 				if arrived {
-					l.arrived.Do(func() { l.deadline = time.AfterFunc(shortWait, cancel) })
+					l.arrived.Do(func() { l.deadline = time.AfterFunc(ShortWait, cancel) })
 				}
 				if steps > 0 || ctx.Err() != nil {
 					return
@@ -104,7 +104,7 @@ func (l *lookup) claim(to transport.Contact) bool {
 // a peer that knows of nobody better to ask.
 func (l *lookup) follow(ctx context.Context, to transport.Contact) (steps int, arrived bool) {
 	for steps < lookupSteps {
-		call, cancel := context.WithTimeout(ctx, listTimeout)
+		call, cancel := context.WithTimeout(ctx, ListTimeout)
 		from, answer, err := AskNearest(call, l.caller, to, l.point, l.n)
 		if cancel(); err != nil {
 			return steps, false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // A Standard says how much proof a copy of a slice needs. Each kind of node has
@@ -26,13 +27,14 @@ type ruling struct {
 
 var (
 	// ForClient wants a copy that a sample from a second peer bears out.
-	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, listTimeout}
+	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, ListTimeout}
 	// ForRenewal is [ForClient], where the table has an earlier copy that can stand in for the sample.
-	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, listTimeout}
+	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout}
 
-	forMember = Standard{judgeForMember, listTimeout}
+	// ForMember wants a copy that keeps most of the table, and a second source for any hint that has changed.
+	ForMember = Standard{judgeForMember, ListTimeout}
 	// A survey waits longer, since it has two copies of every slice on its line at once.
-	forSurvey = Standard{judgeForSurvey, 3 * listTimeout}
+	forSurvey = Standard{judgeForSurvey, 3 * ListTimeout}
 )
 
 const (
@@ -76,17 +78,17 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 func (e *evidence) bearsOut(o opinion, copied []hint.Entry) bool {
 	beyond := func(c hint.Entry) bool { return !e.slice.Contains(c.ID) || uint64(c.ID)^o.point > o.radius }
 	a, b := slices.DeleteFunc(slices.Clone(copied), beyond), slices.DeleteFunc(slices.Clone(o.entries), beyond)
-	both := overlapOf(a, b)
-	all, agreed := len(a)+len(b)-both.contacts, both.contacts-both.moved
+	both := OverlapOf(a, b)
+	all, agreed := len(a)+len(b)-both.Contacts, both.Contacts-both.moved
 	return all-agreed <= max(all/4, min(agreed, 1))
 }
 
 // judgeForMember is the cheapest, since members copy all the time. It wants a copy that has most of
-// what the table has; [Member.vet] tries what it adds. Others copy a member's hints, so a changed
+// what the table has; the member tries what it adds by pings. Others copy a member's hints, so a changed
 // hint needs a second source, and where copies differ the majority counts.
 func judgeForMember(e *evidence) (r ruling) {
 	keeps := func(copied, believed []hint.Entry) bool {
-		return 4*overlapOf(copied, believed).contacts >= 3*len(believed)
+		return 4*OverlapOf(copied, believed).Contacts >= 3*len(believed)
 	}
 	// A crowd that names only itself would keep most of what the table has.
 	first := slices.IndexFunc(e.copies, func(copied []hint.Entry) bool {
@@ -103,15 +105,15 @@ func judgeForMember(e *evidence) (r ruling) {
 	last, earlier := e.copies[len(e.copies)-1], e.copies[:len(e.copies)-1]
 	// Honest hints differ too, while places move: an eighth may.
 	agrees := func(other []hint.Entry) bool {
-		both := overlapOf(last, other)
-		return 7*both.differ <= both.agree
+		both := OverlapOf(last, other)
+		return 7*both.differ <= both.Agree
 	}
-	switch known := overlapOf(last, e.believed); {
+	switch known := OverlapOf(last, e.believed); {
 	case !slices.ContainsFunc(last, func(c hint.Entry) bool { return c.Place.Known() }):
 		r.enough = true
 	case len(earlier) > 0:
 		r.enough = slices.ContainsFunc(earlier, agrees)
-	case 2*(known.agree+known.differ) >= len(last):
+	case 2*(known.Agree+known.differ) >= len(last):
 		r.enough = known.differ == 0
 	case e.asked.samples == 0: // the table knows too few hints to tell
 		r.next = demand{samples: 1}
@@ -164,17 +166,17 @@ func judgeForSurvey(e *evidence) (r ruling) {
 	return r
 }
 
-// An overlap counts the contacts that are in both of two lists.
-type overlap struct {
-	contacts int
-	// agree have hints that agree, and differ have two hints that do not. Of those, moved have a place in both.
-	agree, differ, moved int
+// An Overlap counts the contacts that are in both of two lists.
+type Overlap struct {
+	Contacts int
+	// Agree have hints that agree, and differ have two hints that do not. Of those, moved have a place in both.
+	Agree, differ, moved int
 }
 
-// overlapOf compares two lists, which it sorts.
-func overlapOf(a, b []hint.Entry) (o overlap) {
-	sortEntries(a, 0)
-	sortEntries(b, 0)
+// OverlapOf compares two lists, which it sorts.
+func OverlapOf(a, b []hint.Entry) (o Overlap) {
+	SortEntries(a, 0)
+	SortEntries(b, 0)
 	for len(a) > 0 && len(b) > 0 {
 		switch order := compare(a[0].Contact, b[0].Contact, 0); {
 		case order < 0:
@@ -183,9 +185,9 @@ func overlapOf(a, b []hint.Entry) (o overlap) {
 			b = b[1:]
 		default:
 			x, y := a[0].Hint, b[0].Hint
-			a, b, o.contacts = a[1:], b[1:], o.contacts+1
+			a, b, o.Contacts = a[1:], b[1:], o.Contacts+1
 			if x.Agrees(y) {
-				o.agree++
+				o.Agree++
 			} else if x != (hint.Hint{}) && y != (hint.Hint{}) {
 				if o.differ++; x.Place.Known() && y.Place.Known() {
 					o.moved++
@@ -203,4 +205,13 @@ func count[T any](list []T, is func(T) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// Without returns the entries whose contacts are neither among others, which it sorts, nor in a slice.
+func Without(entries, others []hint.Entry, s wire.Slice) []hint.Entry {
+	SortEntries(others, 0)
+	return slices.DeleteFunc(slices.Clone(entries), func(e hint.Entry) bool {
+		_, found := slices.BinarySearchFunc(others, e, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, 0) })
+		return found || s.Contains(e.ID)
+	})
 }

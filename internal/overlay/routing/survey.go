@@ -15,13 +15,13 @@ import (
 // Each comes from other peers, so one liar spoils a sixteenth at most.
 const SurveyBits = 4
 
-// Survey refreshes the whole table of a node that must know every peer and is no [Member], such
+// Survey refreshes the whole table of a node that must know every peer and is no peer, such
 // as a bridge. It reports whether anyone answered. The bootstrap entries and the known peers
 // are only asked the way: they enter the table when others name them.
 func (t *Table) Survey(ctx context.Context, c Caller, bootstrap []string, known []transport.Contact) bool {
 	guides := NewTable(0, t.hosts) // unlike t, it has hearsay
 	guides.Merge(wire.Slice{}, append(t.In(wire.Slice{}), known...))
-	guides.Merge(wire.Slice{}, Lookup(ctx, c, guides, bootstrap, rand.Uint64(), homeSize))
+	guides.Merge(wire.Slice{}, Lookup(ctx, c, guides, bootstrap, rand.Uint64(), 32))
 	var (
 		copies   sync.WaitGroup
 		answered atomic.Bool
@@ -29,9 +29,9 @@ func (t *Table) Survey(ctx context.Context, c Caller, bootstrap []string, known 
 	for i := range uint64(1 << SurveyBits) {
 		s := wire.SliceOf(i<<(64-SurveyBits), SurveyBits)
 		sources := func(round int) []transport.Contact {
-			drawn := append(guides.sources(s, 2), guides.Sample(surveyCopies)...)
+			drawn := append(guides.Sources(s, 2), guides.Sample(surveyCopies)...)
 			if round > 0 { // the slice's guides may all be invented, and by now t has peers from other slices
-				return append(t.sources(s, 1), drawn...)
+				return append(t.Sources(s, 1), drawn...)
 			}
 			return drawn
 		}
@@ -47,10 +47,10 @@ func (t *Table) Survey(ctx context.Context, c Caller, bootstrap []string, known 
 	return answered.Load()
 }
 
-// sources returns up to n peers to copy a slice from: its own members, who know it
+// Sources returns up to n peers to copy a slice from: its own members, who know it
 // best, or failing that others. Members are drawn by position, so identities that were
 // ground to crowd one spot gain no weight.
-func (t *Table) sources(s wire.Slice, n int) (sources []transport.Contact) {
+func (t *Table) Sources(s wire.Slice, n int) (sources []transport.Contact) {
 	for range n {
 		for _, e := range t.Walk(s.Prefix|rand.Uint64()>>s.Bits, n+1) {
 			if s.Contains(e.ID) && !e.Failing && !slices.Contains(sources, e.Contact) {

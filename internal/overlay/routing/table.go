@@ -7,7 +7,8 @@
 //
 // A table holds hints, which may be stale or false. Nothing depends on them
 // but speed: a call proves who answers it. Each peer checks by ping the slice
-// of the space that it lives in, and others copy that slice from it.
+// of the space that it lives in, which is package membership's job, and a
+// [Copier] fetches that slice from it.
 // docs/protocol/routing.md has the rules.
 package routing
 
@@ -61,6 +62,9 @@ func bucketOf(point uint64) int { return int(point >> (64 - bucketBits)) }
 // Host returns the host on which a peer counts as living.
 func (t *Table) Host(c transport.Contact) netip.Prefix { return t.hosts.Of(c.Addr.Addr()) }
 
+// Self returns the ID of the table's owner.
+func (t *Table) Self() transport.ID { return t.self }
+
 // Len returns the number of contacts.
 func (t *Table) Len() int {
 	t.mu.RLock()
@@ -87,7 +91,8 @@ func SortByDistance(contacts []transport.Contact, point uint64) {
 	slices.SortFunc(contacts, func(a, b transport.Contact) int { return compare(a, b, point) })
 }
 
-func sortEntries(entries []hint.Entry, point uint64) {
+// SortEntries is [SortByDistance] for entries.
+func SortEntries(entries []hint.Entry, point uint64) {
 	slices.SortFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
 }
 
@@ -172,13 +177,13 @@ func (t *Table) In(s wire.Slice) []transport.Contact { return Contacts(t.Entries
 
 // Has reports whether the table holds a contact.
 func (t *Table) Has(c transport.Contact) bool {
-	held, ok := t.get(c.ID)
+	held, ok := t.Get(c.ID)
 	return ok && held.Contact == c
 }
 
 // Hint returns what the table knows of a contact, which is nothing unless it holds it.
 func (t *Table) Hint(c transport.Contact) hint.Hint {
-	if held, _ := t.get(c.ID); held.Contact == c {
+	if held, _ := t.Get(c.ID); held.Contact == c {
 		return held.Hint
 	}
 	return hint.Hint{}
@@ -197,7 +202,8 @@ func (t *Table) SetHint(c transport.Contact, h hint.Hint) bool {
 	return true
 }
 
-func (t *Table) get(id transport.ID) (hint.Entry, bool) {
+// Get returns the entry with an ID, if there is one.
+func (t *Table) Get(id transport.ID) (hint.Entry, bool) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	r, held := t.find(id)
@@ -220,15 +226,6 @@ func (t *Table) find(id transport.ID) (record, hint.Entry) {
 func (t *Table) Excludes(c transport.Contact) bool {
 	others := slices.DeleteFunc(t.In(wire.SliceOf(uint64(c.ID), bucketBits)), func(o transport.Contact) bool { return o == c || t.Host(o) != t.Host(c) })
 	return len(others) >= perHost
-}
-
-// otherHosts counts the hosts in the table, with a crowd's counted as few.
-func (t *Table) otherHosts() int {
-	hosts := map[netip.Prefix]bool{}
-	for _, c := range t.In(wire.Slice{}) {
-		hosts[hostOf(c)] = true
-	}
-	return min(len(hosts), t.Size()-1)
 }
 
 // Random returns a contact drawn at random, if there is any.

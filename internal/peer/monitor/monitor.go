@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
@@ -77,17 +77,17 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("the data folder is failing (%s). The peer serves what it can still read, and takes nothing new until that ends.", s.Store.WriteError)
 	case s.Repair.Retiring && s.Neighbours > 0:
 		return Retiring, "the peer is handing its data over, and stops when that is done."
-	case s.Reach == routing.Unreachable && m.advertise.IsValid():
+	case s.Reach == wire.Unreachable && m.advertise.IsValid():
 		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, the address in --advertise, so it serves nobody and is given no data. "+
 			"Check that address, and that UDP sent there arrives at this machine's --listen port.", m.advertise)
-	case s.Reach == routing.Unreachable:
+	case s.Reach == wire.Unreachable:
 		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, so it serves nobody and is given no data. Open UDP port %d in the "+
 			"firewall and forward it on the router. If the outside address is another, pass --advertise.", s.Outside.Addr(), s.Contact.Addr.Port())
 	case time.Now().Before(s.CheckAt):
 		return Joining, "others could not reach this peer when it last ran. It checks again when the router has forgotten that run, in about two minutes."
-	case s.Reach == routing.Unchecked && s.Outside.IsValid():
+	case s.Reach == wire.Unchecked && s.Outside.IsValid():
 		return Joining, "the peer has found others, and is checking whether strangers can reach it."
-	case s.Neighbours == 0 || s.Reach == routing.Unchecked:
+	case s.Neighbours == 0 || s.Reach == wire.Unchecked:
 		return Joining, alone
 	case s.LogSize == 0:
 		return Joining, "the peer has found others, and is waiting for one that has the chain's history."

@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/replica/repair"
@@ -53,10 +53,10 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 		}{
 			{func() {}, 20 * time.Minute, monitor.Joining, 200, 503, "WARN.*no other peer answers"},
 			{func() { stats.Outside, stats.LogSize = stats.Contact.Addr, 10 }, 20 * time.Second, monitor.Joining, 200, 503, "INFO.*checking whether"},
-			{func() { stats.Reach = routing.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
+			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
 			{func() {}, time.Hour, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
-			{func() { stats.Reach, stats.Neighbours = routing.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
-			{func() { stats.Reach = routing.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
+			{func() { stats.Reach, stats.Neighbours = wire.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
 			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},
 			{func() { stats.Store.WriteError = "the folder is gone" }, 50 * time.Minute, monitor.DiskFailing, 503, 503, ""},
@@ -87,7 +87,7 @@ func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
 		"fewer than 5 hosts": func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 2 },
 		"no copy of some":    func(r *repair.Stats) { r.Copies[8], r.LostBlocks = 3, 1 },
 	} {
-		stats := peer.Stats{Reach: routing.Reachable, Neighbours: 3, LogSize: 10}
+		stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10}
 		change(&stats.Repair)
 		w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
 		if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) {

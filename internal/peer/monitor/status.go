@@ -10,8 +10,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 )
 
@@ -78,7 +78,7 @@ type Sample struct {
 func describe(s peer.Stats) Status {
 	return Status{
 		ID: s.Contact.ID, Addr: cmp.Or(s.Outside, s.Contact.Addr), Uptime: int64(time.Since(s.Started).Seconds()),
-		Reachable: map[routing.Reach]int{routing.Reachable: 1}[s.Reach],
+		Reachable: map[wire.Reach]int{wire.Reachable: 1}[s.Reach],
 		Peers:     s.Peers, Neighbours: s.Neighbours, NewestBlock: max(s.LogSize, 1) - 1,
 
 		Capacity: s.Store.Capacity, Used: s.Store.Used, Free: s.Store.Free, Damaged: s.Store.Damaged,

@@ -12,8 +12,8 @@ import (
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -147,7 +147,7 @@ func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
 		// From there, only the peers' own word can tell. With so few strangers to ask, some have it wrong.
 		claiming := 0
 		for _, node := range n.Nodes {
-			if node.Peer.Stats().Reach != routing.Unreachable {
+			if node.Peer.Stats().Reach != wire.Unreachable {
 				claiming++
 			}
 		}

@@ -5,8 +5,10 @@ import (
 	"math"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
@@ -52,7 +54,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	stats := st.Stats()
 	local := planner.Local{
 		Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free, Damaged: stats.Damaged,
-		Hidden: r.cfg.Member.Reach() == routing.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
+		Hidden: r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness,
 	}
 	stale := r.desk.describe(&local, r.overlay.clock)
@@ -82,7 +84,7 @@ func (r *Repairer) moveHorizon() (moved bool) {
 // An overlay shows the planner the table, and what membership has learned by its pings.
 type overlay struct {
 	*routing.Table
-	member  *routing.Member
+	member  *membership.Member
 	started time.Time
 	live    map[transport.Contact]planner.Presence
 }
@@ -91,7 +93,7 @@ var statusSeed = maphash.MakeSeed()
 
 func (o *overlay) refresh() {
 	o.live = map[transport.Contact]planner.Presence{}
-	for i, peers := range [...][]routing.Neighbour{o.member.Guests(), o.member.Neighbours()} {
+	for i, peers := range [...][]membership.Neighbour{o.member.Guests(), o.member.Neighbours()} {
 		for _, n := range peers {
 			o.live[n.Contact] = planner.Presence{Live: true, Hidden: i == 0, Status: maphash.Bytes(statusSeed, n.Status)}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
@@ -12,7 +13,7 @@ import (
 // hints implements [planner.Hints].
 type hints struct {
 	*routing.Table
-	member *routing.Member
+	member *membership.Member
 }
 
 func (h hints) Own() hint.Hint { return h.member.Hint() }

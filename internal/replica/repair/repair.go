@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -32,7 +33,7 @@ type Config struct {
 	Folder   disk.FS
 	Log      *history.Log
 	Table    *routing.Table
-	Member   *routing.Member
+	Member   *membership.Member
 	Endpoint *transport.Endpoint
 	// Verifier may be an [Indexer].
 	Verifier item.Verifier

@@ -14,7 +14,9 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -68,12 +70,12 @@ func (p *Peer) start() {
 	}
 	fetcher := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Table: table, Log: n.log})
 	keeper := pointer.NewKeeper(item.Sharding(n.Root.ShardBits), n.Root.Hosts)
-	member := routing.NewMember(routing.MemberConfig{Table: table})
+	member := membership.New(membership.Config{Config: reach.Config{Table: table}})
 	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Self: member.Hint, Load: endpoint.Load})
 	mux := &wire.Mux{}
 	mux.Handle(reads, wire.TypeRead)
 	mux.Handle(transport.HandlerFunc(n.serveBlobs), wire.TypeBlobs)
-	mux.Handle(member, routing.Types...)
+	mux.Handle(member, membership.Types...)
 	mux.Handle(logsync.New(logsync.Config{Log: n.log, Table: table}), logsync.Types...)
 	routes.Store(mux)
 	p.Stop = sync.OnceFunc(func() {

@@ -1,4 +1,4 @@
-package routing_test
+package membership_test
 
 import (
 	"errors"
@@ -13,7 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/membership"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -24,7 +25,7 @@ func refusals(t *testing.T, nodes []*node, peer transport.Contact) int {
 	var count atomic.Int64
 	for _, p := range nodes {
 		checks.Go(func() {
-			if errors.Is(routing.NewDialers(p.table).Check(t.Context(), p.ep, peer), routing.ErrHidden) {
+			if errors.Is(reach.NewDialers(p.table).Check(t.Context(), p.ep, peer), reach.ErrHidden) {
 				count.Add(1)
 			}
 		})
@@ -46,7 +47,7 @@ func TestDialersFindOutAFalseClaimAndPassATrueOne(t *testing.T) {
 				liar := start(t, dishonest.Shut(sending{listen(t, n, addr(size)), r}, r.admits), size, workload.Honest, nil)
 				r.set(f)
 				time.Sleep(3 * time.Minute)
-				await(t, 0, routing.Reachable, liar)
+				await(t, 0, wire.Reachable, liar)
 				got := refusals(t, honest[:auditors], liar.Contact)
 				if t.Logf("%d of %d auditors find the liar out", got, auditors); got < auditors-1 {
 					t.Fail()
@@ -76,7 +77,7 @@ func TestDialersThatHearNothingOnANewPortAccuseNobody(t *testing.T) {
 		var nodes []*node
 		for i := range 16 {
 			var port atomic.Uint32
-			nodes = append(nodes, start(t, listen(t, n, addr(i)), i, workload.Honest, func(cfg *routing.MemberConfig) {
+			nodes = append(nodes, start(t, listen(t, n, addr(i)), i, workload.Honest, func(cfg *membership.Config) {
 				cfg.NewSocket = func() (transport.Conn, error) {
 					conn, err := n.Listen(netip.AddrPortFrom(addr(i).Addr(), uint16(10_000+port.Add(1))), netsim.Peer)
 					return routed{conn, newRouter("shut")}, err

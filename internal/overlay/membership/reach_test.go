@@ -1,4 +1,4 @@
-package routing_test
+package membership_test
 
 import (
 	"fmt"
@@ -11,7 +11,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -74,7 +74,7 @@ func (c routed) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 // joinBehind starts a node behind a router. It dials others from new ports, as a real peer does.
 func joinBehind(t *testing.T, n *netsim.Network, i int, r *router, behaviour workload.Behaviour) *node {
 	var port atomic.Uint32
-	return start(t, routed{listen(t, n, addr(i)), r}, i, behaviour, func(cfg *routing.MemberConfig) {
+	return start(t, routed{listen(t, n, addr(i)), r}, i, behaviour, func(cfg *membership.Config) {
 		cfg.NewSocket = func() (transport.Conn, error) {
 			conn, err := n.Listen(netip.AddrPortFrom(addr(i).Addr(), uint16(10_000+port.Add(1))), netsim.Peer)
 			return routed{conn, r}, err
@@ -107,7 +107,7 @@ func during(t *testing.T, d time.Duration, nodes []*node, what string, holds fun
 }
 
 // await returns how long it took for every node to have a reach.
-func await(t *testing.T, limit time.Duration, want routing.Reach, nodes ...*node) time.Duration {
+func await(t *testing.T, limit time.Duration, want wire.Reach, nodes ...*node) time.Duration {
 	t.Helper()
 	start := time.Now()
 	for _, p := range nodes {
@@ -132,9 +132,9 @@ func TestPeersBehindRoutersSaySoAndAreInNoTable(t *testing.T) {
 					for i := 20; i < 60; i++ {
 						hidden = append(hidden, joinBehind(t, n, i, newRouter(f), workload.Honest))
 					}
-					during(t, 4*time.Minute, hidden, "kept out", func(p *node) bool { return p.member.Reach() != routing.Reachable })
-					await(t, 0, routing.Unreachable, hidden...)
-					await(t, 0, routing.Reachable, public...)
+					during(t, 4*time.Minute, hidden, "kept out", func(p *node) bool { return p.member.Reach() != wire.Reachable })
+					await(t, 0, wire.Unreachable, hidden...)
+					await(t, 0, wire.Reachable, public...)
 					if stray, full := known(public, hidden), known(public, public); stray > 0 || full < 1 {
 						t.Errorf("tables have %.1f%% of the hidden peers, and %.1f%% of the others", 100*stray, 100*full)
 					}
@@ -152,9 +152,9 @@ func TestAFewPeersSufficeToFindARouter(t *testing.T) {
 			openNetwork(t, n, size, false)
 			time.Sleep(10 * time.Second)
 			p := joinBehind(t, n, 20, newRouter(f), workload.Honest)
-			during(t, time.Minute, []*node{p}, "kept out", func(p *node) bool { return p.member.Reach() != routing.Reachable })
-			t.Log(f, "after a minute and", await(t, 5*time.Minute, routing.Unreachable, p))
-			during(t, 20*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == routing.Unreachable })
+			during(t, time.Minute, []*node{p}, "kept out", func(p *node) bool { return p.member.Reach() != wire.Reachable })
+			t.Log(f, "after a minute and", await(t, 5*time.Minute, wire.Unreachable, p))
+			during(t, 20*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == wire.Unreachable })
 		})
 	}
 }
@@ -170,8 +170,8 @@ func TestFourPublicPeersSufficeForFourBehindRouters(t *testing.T) {
 		for i := 4; i < 8; i++ {
 			hidden = append(hidden, joinBehind(t, n, i, newRouter(byAddress), workload.Honest))
 		}
-		during(t, 5*time.Minute, hidden, "kept out", func(p *node) bool { return p.member.Reach() != routing.Reachable })
-		await(t, 5*time.Minute, routing.Unreachable, hidden...)
+		during(t, 5*time.Minute, hidden, "kept out", func(p *node) bool { return p.member.Reach() != wire.Reachable })
+		await(t, 5*time.Minute, wire.Unreachable, hidden...)
 	})
 }
 
@@ -187,9 +187,9 @@ func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
 				n, r := netsim.New(netsim.WAN{Seed: 2}, 2), newRouter(open)
 				others, p := openNetwork(t, n, c.peers-1, false), joinBehind(t, n, c.peers-1, r, workload.Honest)
 				time.Sleep(time.Minute)
-				await(t, 0, routing.Reachable, p)
+				await(t, 0, wire.Reachable, p)
 				r.set(c.filter)
-				t.Log("found out after", await(t, c.limit, routing.Unreachable, p))
+				t.Log("found out after", await(t, c.limit, wire.Unreachable, p))
 				time.Sleep(15 * time.Second)
 				for _, other := range others {
 					for _, neighbour := range other.member.Neighbours() {
@@ -199,7 +199,7 @@ func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
 					}
 				}
 				r.set(open)
-				t.Log("back after", await(t, 10*time.Minute, routing.Reachable, p))
+				t.Log("back after", await(t, 10*time.Minute, wire.Reachable, p))
 				if time.Sleep(time.Minute); known(others, []*node{p}) < 0.5 {
 					t.Error("its neighbours have not taken it back")
 				}
@@ -214,9 +214,9 @@ func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			honest := openNetwork(t, netsim.New(netsim.WAN{Seed: 3}, 3), size, true)
 			// One whose only stranger is a liar rests once before it joins.
-			during(t, 3*time.Minute, honest, "hopeful", func(p *node) bool { return p.member.Reach() != routing.Unreachable })
+			during(t, 3*time.Minute, honest, "hopeful", func(p *node) bool { return p.member.Reach() != wire.Unreachable })
 			during(t, 7*time.Minute, honest, "reachable at its own address", func(p *node) bool {
-				return p.member.Reach() == routing.Reachable && p.member.Addr() == p.Addr
+				return p.member.Reach() == wire.Reachable && p.member.Addr() == p.Addr
 			})
 		})
 	}
@@ -227,7 +227,7 @@ func TestTheSmallestNetworksForm(t *testing.T) {
 	for size := 2; size <= 6; size++ {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := openNetwork(t, netsim.New(netsim.WAN{Seed: 4}, 4), size, false)
-			t.Log(size, "peers were reachable after", await(t, 20*time.Second, routing.Reachable, nodes...))
+			t.Log(size, "peers were reachable after", await(t, 20*time.Second, wire.Reachable, nodes...))
 			if time.Sleep(10 * time.Second); known(nodes, nodes) < 1 {
 				t.Errorf("%d peers do not all know each other", size)
 			}
@@ -243,10 +243,10 @@ func TestAPeerLearnsItsAddressFromOthers(t *testing.T) {
 			n := netsim.New(netsim.WAN{Seed: 5}, 5)
 			openNetwork(t, n, size, true)
 			time.Sleep(20 * time.Second)
-			p := start(t, listen(t, n, addr(50)), 50, workload.Honest, func(cfg *routing.MemberConfig) {
+			p := start(t, listen(t, n, addr(50)), 50, workload.Honest, func(cfg *membership.Config) {
 				cfg.Local, cfg.Port = []netip.Addr{netip.MustParseAddr("127.9.9.9")}, 1
 			})
-			t.Log("reachable after", await(t, 3*time.Minute, routing.Reachable, p))
+			t.Log("reachable after", await(t, 3*time.Minute, wire.Reachable, p))
 			if p.member.Addr() != p.Addr {
 				t.Errorf("it takes %v for its address", p.member.Addr())
 			}
@@ -259,7 +259,7 @@ func TestAnUnreachablePeerIsAGuestOfThoseWhoWatchIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 6}, 6)
 		host, p := openNetwork(t, n, 20, false)[7], joinBehind(t, n, 20, newRouter(byPort), workload.Honest)
-		await(t, time.Minute, routing.Unreachable, p)
+		await(t, time.Minute, wire.Unreachable, p)
 		p.member.Watch([]transport.Contact{host.Contact})
 		time.Sleep(time.Second)
 		host.member.Watch([]transport.Contact{p.Contact})

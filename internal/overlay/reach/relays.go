@@ -1,4 +1,4 @@
-package routing
+package reach
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -18,15 +19,15 @@ type draw struct{ relays, spares []transport.Contact }
 
 // relays draws the relays for a round. A peer that is asked is a stranger no
 // more, so where strangers are few it asks those that it has called anyway, and one other.
-func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact) draw {
+func (k *Checker) relays(ctx context.Context, n int, callers []transport.Contact) draw {
 	pool := k.cfg.Table.Sample(poolSize)
-	_, reach := k.state()
-	if reach != Reachable || len(pool) == 0 {
-		pool = slices.Concat(pool, k.cfg.Known, Resolve(ctx, k.cfg.Bootstrap), callers[:min(len(callers), widestRound)])
+	_, reach := k.State()
+	if reach != wire.Reachable || len(pool) == 0 {
+		pool = slices.Concat(pool, k.cfg.Known, routing.Resolve(ctx, k.cfg.Bootstrap), callers[:min(len(callers), widestRound)])
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if reach == Unchecked {
+	if reach == wire.Unchecked {
 		pool = append(pool, k.heard...)
 	}
 	slices.SortFunc(pool, func(a, b transport.Contact) int { return a.Addr.Compare(b.Addr) })
@@ -35,7 +36,7 @@ func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact
 		pool = fresh
 	}
 	rand.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
-	called := slices.DeleteFunc(slices.Clone(pool), func(c transport.Contact) bool { return k.cfg.Sent.quietFor(c.Addr.Addr(), RouterMemory) })
+	called := slices.DeleteFunc(slices.Clone(pool), func(c transport.Contact) bool { return k.cfg.Sent.QuietFor(c.Addr.Addr(), RouterMemory) })
 	// Some are always drawn from all, in case those that it has called are liars.
 	relays := called[:min(n-1, len(called))]
 	distinct := len(relays) + 1
@@ -48,26 +49,26 @@ func (k *checker) relays(ctx context.Context, n int, callers []transport.Contact
 		case slices.Contains(relays, c):
 		case len(relays) < distinct:
 			relays = append(relays, c)
-		case reach != Reachable && len(spares) < widestRound:
+		case reach != wire.Reachable && len(spares) < widestRound:
 			spares = append(spares, c)
 		}
 	}
 	// A relay can arrange several dials, which tries the strangers before they are used up.
-	for i := 0; reach == Unchecked && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
+	for i := 0; reach == wire.Unchecked && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
 		relays = append(relays, relays[i])
 	}
 	return draw{relays, spares}
 }
 
 // isPassedOver runs with k.mu held.
-func (k *checker) isPassedOver(c transport.Contact) bool {
+func (k *Checker) isPassedOver(c transport.Contact) bool {
 	at, _ := k.passedOver.Get(c.Addr)
-	return c.ID == k.cfg.Table.self || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Since(at) < recheckEvery
+	return c.ID == k.cfg.Table.Self() || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Since(at) < recheckEvery
 }
 
 // plan takes in what a relay has seen, and picks a dial's address, if one can be
 // trusted yet, and its dialer, if there is a stranger. The caller holds k.mu.
-func (k *checker) plan(d *dial, relay transport.Contact, seen wire.Observation) {
+func (k *Checker) plan(d *dial, relay transport.Contact, seen wire.Observation) {
 	voters := len(k.verdict.votes)
 	if k.verdict.votes = k.verdict.votes.with(vote{hostOf(relay), seen.Addr.Addr()}); len(k.verdict.votes) > voters {
 		k.stalled = 0
@@ -89,7 +90,7 @@ func (k *checker) plan(d *dial, relay transport.Contact, seen wire.Observation) 
 }
 
 // pickAddress returns the address to try next, if any. The caller holds k.mu.
-func (k *checker) pickAddress(seen wire.Observation) netip.AddrPort {
+func (k *Checker) pickAddress(seen wire.Observation) netip.AddrPort {
 	if k.cfg.Advertise.IsValid() {
 		return k.cfg.Advertise
 	}
@@ -98,7 +99,7 @@ func (k *checker) pickAddress(seen wire.Observation) netip.AddrPort {
 		quorum = 1
 	}
 	var inUse netip.Addr
-	if k.verdict.reach == Reachable || k.verdict.passed > 0 && !k.verdict.doubted() {
+	if k.verdict.reach == wire.Reachable || k.verdict.passed > 0 && !k.verdict.doubted() {
 		inUse = k.addr.Addr()
 	}
 	ip := k.verdict.votes.elect(inUse, k.cfg.Local, quorum)

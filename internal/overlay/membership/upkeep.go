@@ -1,4 +1,4 @@
-package routing
+package membership
 
 import (
 	"context"
@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/reach"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 const (
 	// Every neighbour is pinged once a round, so a death shows within a round and a timeout.
-	round       = 10 * time.Second
-	pingTimeout = 4500 * time.Millisecond
+	round = 10 * time.Second
 	// Neighbours that die together are the deaths that cannot wait. So a round is
 	// sent in turns, and an answer that is overdue has all the others pinged at once.
 	roundTurns = 4
@@ -37,12 +38,10 @@ const (
 	newFlows = 40
 )
 
-func busy(err error) bool { return errors.Is(err, transport.ErrBusy) }
-
 // home returns the slice round this peer that it knows at first hand. Once
 // the network's size is known, a crowd next to the peer cannot shrink it.
 func (m *Member) home() wire.Slice {
-	home := m.homeAmong(m.table.Nearest(uint64(m.table.self), homeSize))
+	home := m.homeAmong(m.table.Nearest(uint64(m.table.Self()), homeSize))
 	if size := m.size.Load(); size > 0 {
 		return wire.SliceOf(home.Prefix, min(home.Bits, bits.Len64(uint64(size/homeSize))))
 	}
@@ -51,7 +50,7 @@ func (m *Member) home() wire.Slice {
 
 // homeAmong returns the home slice going by some contacts, which come nearest first.
 func (m *Member) homeAmong(near []transport.Contact) wire.Slice {
-	self := uint64(m.table.self)
+	self := uint64(m.table.Self())
 	if len(near) < homeSize {
 		return wire.Slice{}
 	}
@@ -62,23 +61,22 @@ func (m *Member) homeAmong(near []transport.Contact) wire.Slice {
 // unreachable peer pings only those that it must, so that its router forgets the others.
 func (m *Member) neighbours() []transport.Contact {
 	var contacts []transport.Contact
-	if m.Reach() == Reachable {
-		contacts = m.table.Nearest(uint64(m.table.self), nearest)
+	if m.Reach() == wire.Reachable {
+		contacts = m.table.Nearest(uint64(m.table.Self()), nearest)
 	}
 	m.mu.Lock()
 	contacts = append(contacts, m.watched...)
 	m.mu.Unlock()
-	SortByDistance(contacts, uint64(m.table.self))
+	routing.SortByDistance(contacts, uint64(m.table.Self()))
 	return slices.Compact(contacts)
 }
 
 // Run joins the overlay and keeps this peer in it, until ctx ends. While no
 // bootstrap peer answers, it keeps trying.
-func (m *Member) Run(ctx context.Context, c Caller) {
+func (m *Member) Run(ctx context.Context, c routing.Caller) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	m.caller.Store(&c)
-	tasks.Go(func() { m.checker.run(ctx, c, m.recentCallers) })
+	tasks.Go(func() { m.checker.Run(ctx, c) })
 	tasks.Go(func() {
 		// Exploring calls many peers, and would leave none to be the strangers of the check.
 		select {
@@ -124,7 +122,7 @@ func (m *Member) Run(ctx context.Context, c Caller) {
 }
 
 func (m *Member) takeDue(turn int) []*peer {
-	neighbours, member := m.neighbours(), m.Reach() == Reachable
+	neighbours, member := m.neighbours(), m.Reach() == wire.Reachable
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !member {
@@ -149,7 +147,7 @@ func (m *Member) takeQueued(onTheirWay int) []*peer {
 }
 
 // send pings a peer, and records what comes of it.
-func (m *Member) send(ctx context.Context, c Caller, p *peer) {
+func (m *Member) send(ctx context.Context, c routing.Caller, p *peer) {
 	m.pace(ctx, p.Contact)
 	m.mu.Lock()
 	news, expected := p.owed, p.state == live && time.Since(p.heard) < 2*round
@@ -158,16 +156,16 @@ func (m *Member) send(ctx context.Context, c Caller, p *peer) {
 	if expected {
 		defer time.AfterFunc(overdue, m.alarm).Stop()
 	}
-	call, cancel := context.WithTimeout(ctx, pingTimeout)
+	call, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
 	start := time.Now()
-	key, pong, err := askPing(call, c, p.Contact, wire.Ping{From: m.self().Contact, News: news})
+	key, pong, err := routing.AskPing(call, c, p.Contact, wire.Ping{From: m.self().Contact, News: news})
 	a := answer{heard: err == nil, Pong: pong, key: key, took: time.Since(start)}
 	// If the ping took longer than it may, it was this process that stood still.
-	a.excused = ctx.Err() != nil || busy(err) || a.took > pingTimeout+time.Second
+	a.excused = ctx.Err() != nil || errors.Is(err, transport.ErrBusy) || a.took > routing.PingTimeout+time.Second
 	var successor []transport.Contact
 	if errors.Is(err, transport.ErrWrongPeer) { // and the new peer there may know nobody who knows this one
-		if key, _, err := askPing(call, c, transport.Contact{Addr: p.Addr}, wire.Ping{}); err == nil {
+		if key, _, err := routing.AskPing(call, c, transport.Contact{Addr: p.Addr}, wire.Ping{}); err == nil {
 			successor = append(successor, transport.Contact{ID: key.ID(), Addr: p.Addr})
 		}
 	}
@@ -184,7 +182,7 @@ func (m *Member) alarm() {
 	neighbours := m.neighbours()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.alarmed) < pingTimeout || !m.alarms.Allow() {
+	if time.Since(m.alarmed) < routing.PingTimeout || !m.alarms.Allow() {
 		return
 	}
 	m.alarmed = time.Now()
@@ -197,7 +195,7 @@ func (m *Member) alarm() {
 
 // pace waits until a call may open a new flow through this peer's router, if it would.
 func (m *Member) pace(ctx context.Context, to transport.Contact) {
-	if m.cfg.Sent.quietFor(to.Addr.Addr(), RouterMemory) {
+	if m.cfg.Sent.QuietFor(to.Addr.Addr(), reach.RouterMemory) {
 		_ = beat.Sleep(ctx, m.flows.Reserve().Delay()) // the call then fails too
 	}
 }
@@ -205,7 +203,7 @@ func (m *Member) pace(ctx context.Context, to transport.Contact) {
 // paced is a caller that waits as [Member.pace] says.
 type paced struct {
 	m *Member
-	c Caller
+	c routing.Caller
 }
 
 func (p paced) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {

@@ -1,4 +1,4 @@
-package routing
+package membership
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -81,7 +82,7 @@ func (p *peer) standing() state {
 // A roster is the peers that a member pings. It decides who is live, who is
 // pinged next, and who leaves the table. It does no I/O, and has no lock of its own.
 type roster struct {
-	table *Table
+	table *routing.Table
 	// changed and queued are called when a peer's state or status has changed, and when a ping is wanted.
 	changed, queued func()
 
@@ -122,7 +123,7 @@ func (r *roster) tombstoned(c transport.Contact) bool {
 // claim returns a peer that may now be pinged, or nil if it is being pinged already or there is no room.
 func (r *roster) claim(c transport.Contact) *peer {
 	p := r.peers[c]
-	if p == nil && c.ID != r.table.self && len(r.peers) < maxPeers {
+	if p == nil && c.ID != r.table.Self() && len(r.peers) < maxPeers {
 		p = &peer{Neighbour: Neighbour{Contact: c}}
 		r.peers[c] = p
 	}
@@ -183,12 +184,12 @@ func (r *roster) ended(p *peer, a answer) {
 	before, status, stale, again := p.state, p.Status, p.stale, p.again
 	p.busy, p.again, p.stale = false, false, false
 	switch {
-	case a.heard && a.Reach == Reachable:
+	case a.heard && a.Reach == wire.Reachable:
 		r.vouched(p, a)
 	case a.heard:
 		// One that is starting keeps its place, and will call when it has a verdict.
 		p.Key, p.Status = a.key, a.Status
-		r.absent(p, guest, a.Reach != Unchecked)
+		r.absent(p, guest, a.Reach != wire.Unchecked)
 	case a.excused:
 	case p.state == live && p.misses+1 < r.strain():
 		p.misses++
@@ -267,7 +268,7 @@ func (r *roster) vouched(p *peer, a answer) {
 // 64 bits of a key's hash, so a rich attacker can match one. The key that had it
 // first keeps its place until it has been dropped, and is pinged to see whether it should be.
 func (r *roster) usurps(p *peer, key transport.PublicKey) bool {
-	held, ok := r.table.get(p.ID)
+	held, ok := r.table.Get(p.ID)
 	if !ok || held.Contact == p.Contact {
 		return false
 	}

@@ -1,25 +1,16 @@
-package routing
+package reach
 
 import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // This file decides what a peer's address is, and whether strangers can reach
-// it there. It does no I/O. reach.go gathers the evidence.
-
-// A Reach says whether strangers can call a peer.
-type Reach = wire.Reach
-
-// What a peer can know of itself.
-const (
-	Unchecked   = wire.Unchecked
-	Reachable   = wire.Reachable
-	Unreachable = wire.Unreachable
-)
+// it there. It does no I/O. checker.go gathers the evidence.
 
 const (
 	// missesToFail is how many dials in a row a reachable peer must miss before it
@@ -54,7 +45,7 @@ type result struct {
 // router that filters by address lets it in. That has to do in a network so
 // small that it has no strangers, but never outweighs strangers that were kept out.
 type verdict struct {
-	reach Reach
+	reach wire.Reach
 	votes votes
 	// strangers and called are the missed dials from each kind of dialer.
 	strangers, called misses
@@ -71,7 +62,7 @@ type verdict struct {
 }
 
 // reached starts afresh, since the peer has been reached.
-func (v *verdict) reached() { *v = verdict{reach: Reachable, votes: v.votes} }
+func (v *verdict) reached() { *v = verdict{reach: wire.Reachable, votes: v.votes} }
 
 // misses are dials that were sent, by others' word, and did not arrive.
 type misses struct {
@@ -123,8 +114,8 @@ const (
 // worthAsking reports whether a stranger's dial could tell anything new.
 func (v *verdict) worthAsking(dialer transport.Contact) bool {
 	// Until a called host has been tried, the router may filter by port.
-	again := v.doubted() && (v.passed > 0 || v.called.count > 0) || v.reach == Unreachable
-	return !v.strangers.involve(dialer) || again && (v.reach != Reachable || v.strangers.count < missesToFail)
+	again := v.doubted() && (v.passed > 0 || v.called.count > 0) || v.reach == wire.Unreachable
+	return !v.strangers.involve(dialer) || again && (v.reach != wire.Reachable || v.strangers.count < missesToFail)
 }
 
 // roundsToPass is how often called hosts must get through. Each round hears of more
@@ -157,7 +148,7 @@ func (v *verdict) round(results []result, hosts func() int) step {
 	if arrived > 0 {
 		v.passed, v.called = v.passed+1, misses{}
 	}
-	if v.reach == Reachable {
+	if v.reach == wire.Reachable {
 		return v.recheck(arrived, len(results), hosts)
 	}
 	return v.check(arrived > 0)
@@ -167,7 +158,7 @@ func (v *verdict) round(results []result, hosts func() int) step {
 func (v *verdict) recheck(arrived, of int, hosts func() int) step {
 	switch {
 	case v.strangers.prove(hosts) || v.called.prove(hosts):
-		v.reach, v.passed = Unreachable, 0
+		v.reach, v.passed = wire.Unreachable, 0
 	case 2*arrived <= of:
 		return goOn
 	}
@@ -181,9 +172,9 @@ func (v *verdict) check(passed bool) step {
 	case passed && unblamed && v.passed >= v.roundsToPass():
 		v.reached()
 		return settle
-	case passed && unblamed, v.reach == Unchecked && max(v.failed, v.passed) < roundsToFail:
+	case passed && unblamed, v.reach == wire.Unchecked && max(v.failed, v.passed) < roundsToFail:
 		return goOn
-	case v.reach == Unreachable:
+	case v.reach == wire.Unreachable:
 		return settle
 	case v.passed > 0 && unblamed:
 		return goOn
@@ -192,7 +183,7 @@ func (v *verdict) check(passed bool) step {
 		*v = verdict{votes: v.votes, rests: v.rests + 1}
 		return rest
 	}
-	v.reach, v.visited = Unreachable, false
+	v.reach, v.visited = wire.Unreachable, false
 	return settle
 }
 
@@ -233,4 +224,13 @@ func (vs votes) elect(inUse netip.Addr, local []netip.Addr, quorum int) (best ne
 		}
 	}
 	return best
+}
+
+// otherHosts counts the hosts in a table, with a crowd's counted as few.
+func otherHosts(t *routing.Table) int {
+	hosts := map[netip.Prefix]bool{}
+	for _, c := range t.In(wire.Slice{}) {
+		hosts[hostOf(c)] = true
+	}
+	return min(len(hosts), t.Size()-1)
 }

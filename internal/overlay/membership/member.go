@@ -1,4 +1,10 @@
-package routing
+// Package membership keeps a peer in the overlay, and its table true.
+//
+// A [Member] pings the peers near it, and so knows at first hand who lives in its
+// home slice (roster.go, upkeep.go). It copies the other slices from their own members
+// (explore.go, vet.go), measures where it is (landmarks.go), and keeps the hints
+// that others copy from it (hints.go, inquiry.go). docs/protocol/routing.md has the rules.
+package membership
 
 import (
 	"context"
@@ -11,33 +17,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/reach"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
-// MemberConfig sets up a [Member].
-type MemberConfig struct {
-	Table *Table
-	// Bootstrap holds the root file's entries.
-	Bootstrap []string
-	// Known is other peers to join through.
-	Known []transport.Contact
-	// Sent must be told of all that the peer's endpoint sends.
-	Sent *SentLog
-	// Local is the machine's IP addresses on which the peer listens, at Port.
-	Local []netip.Addr
-	Port  uint16
-	// Advertise is where others reach this peer, if it is not to find that out.
-	Advertise netip.AddrPort
-	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
-	MappedPort func() uint16
-	// NewSocket, if not nil, opens a socket on another port, from which to dial a peer that asks.
-	NewSocket func() (transport.Conn, error)
-	// FilteredUntil is when a router will have forgotten whom the peer called
-	// before it was restarted, if it was unreachable then. It is silent until that time.
-	FilteredUntil time.Time
+// Config sets up a [Member].
+type Config struct {
+	reach.Config
 	// Place is where the peer is, if that is known at the start.
 	Place hint.Place
 	// Uplink, if not nil, returns the measured speed of the peer's line, in bytes a second, or zero.
@@ -60,49 +49,44 @@ type Neighbour struct {
 // pings the peers near it, and keeps the rest of its table fresh. Route
 // [Types] to it, and call Run. It is safe for concurrent use.
 type Member struct {
-	cfg     MemberConfig
-	checker *checker
-	dialers *Dialers
-	caller  atomic.Pointer[Caller] // set by Run
+	cfg     Config
+	checker *reach.Checker
+	dialers *reach.Dialers
 	// size is the network's, once the table is full enough to tell.
 	size atomic.Int64
 	// changes is for the member's owner. wake has queued pings sent, remeasure the
 	// peer's place measured, and recopy the whole table copied.
 	changes, wake, remeasure, recopy chan struct{}
-	dials, probes, alarms, flows     *rate.Limiter
+	alarms, flows                    *rate.Limiter
 
 	mu sync.Mutex
 	roster
 	hints
 	watched []transport.Contact
-	callers *recent.Map[transport.Contact, time.Time] // who asked for a check, and when
 	alarmed time.Time
 	checks  int // under way
 }
 
 // Types lists the requests that a [Member] serves.
-var Types = []wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey, wire.TypeProbe, wire.TypeObserve, wire.TypeDialBack, wire.TypeDial}
+var Types = append([]wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey}, reach.Types...)
 
-// NewMember returns a member that has not yet joined.
-func NewMember(cfg MemberConfig) *Member {
+// New returns a member that has not yet joined.
+func New(cfg Config) *Member {
 	if cfg.Sent == nil {
-		cfg.Sent = NewSentLog()
+		cfg.Sent = reach.NewSentLog()
 	}
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	m := &Member{
-		cfg: cfg, dialers: NewDialers(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
-		dials:   rate.NewLimiter(dialsASecond, dialBurst),
-		probes:  rate.NewLimiter(probesASecond, dialBurst),
-		alarms:  rate.NewLimiter(rate.Every(alarmEvery), 2),
-		flows:   rate.NewLimiter(newFlows, newFlows),
-		hints:   newHints(cfg),
-		callers: recent.New[transport.Contact, time.Time](callersKept),
+		cfg: cfg, dialers: reach.NewDialers(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
+		alarms: rate.NewLimiter(rate.Every(alarmEvery), 2),
+		flows:  rate.NewLimiter(newFlows, newFlows),
+		hints:  newHints(cfg),
 	}
 	m.roster = roster{
 		table: cfg.Table, peers: map[transport.Contact]*peer{},
 		changed: func() { beat.Signal(m.changes) }, queued: func() { beat.Signal(m.wake) },
 	}
-	m.checker = newChecker(cfg, m.announce)
+	m.checker = reach.NewChecker(cfg.Config, reach.Owner{Changed: m.announce, AnyLive: m.anyLive})
 	return m
 }
 
@@ -114,7 +98,7 @@ const maxWatched = 256
 // is no neighbour until it has answered.
 func (m *Member) Watch(contacts []transport.Contact) {
 	contacts = slices.Clone(contacts)
-	SortByDistance(contacts, uint64(m.table.self))
+	routing.SortByDistance(contacts, uint64(m.table.Self()))
 	contacts = contacts[:min(len(contacts), maxWatched)]
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -178,27 +162,27 @@ func (m *Member) Silent(c transport.Contact) (since time.Time, is bool) {
 func (m *Member) Changed() <-chan struct{} { return m.changes }
 
 // Reach returns whether strangers can call this peer. Unless they can, it is in no table.
-func (m *Member) Reach() Reach {
-	_, reach := m.checker.state()
-	return reach
+func (m *Member) Reach() wire.Reach {
+	_, verdict := m.checker.State()
+	return verdict
 }
 
-// Checked is closed once [Member.Reach] is no longer [Unchecked].
-func (m *Member) Checked() <-chan struct{} { return m.checker.decided }
+// Checked is closed once [Member.Reach] is no longer [wire.Unchecked].
+func (m *Member) Checked() <-chan struct{} { return m.checker.Decided() }
 
 // Addr returns the address to which [Member.Reach] applies, if one has been tried.
 func (m *Member) Addr() netip.AddrPort {
-	addr, _ := m.checker.state()
+	addr, _ := m.checker.State()
 	return addr
 }
 
 // CalledBy must be told where each request comes from, before it is answered.
-func (m *Member) CalledBy(from netip.AddrPort) { m.checker.calledBy(from) }
+func (m *Member) CalledBy(from netip.AddrPort) { m.checker.CalledBy(from) }
 
 // self returns this peer's entry, or the zero one unless strangers can reach it.
 func (m *Member) self() hint.Entry {
-	if addr, reach := m.checker.state(); reach == Reachable {
-		return hint.Entry{Contact: transport.Contact{ID: m.table.self, Addr: addr}, Hint: m.Hint()}
+	if addr, verdict := m.checker.State(); verdict == wire.Reachable {
+		return hint.Entry{Contact: transport.Contact{ID: m.table.Self(), Addr: addr}, Hint: m.Hint()}
 	}
 	return hint.Entry{}
 }
@@ -224,38 +208,14 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 	if id, err := wire.DecodeKeyOf(req.Body); err == nil {
 		return m.keyOf(transport.ID(id))
 	}
-	if q, err := wire.DecodeProbe(req.Body); err == nil {
-		return m.probe(ctx, req, q.Peer)
+	if len(req.Body) > 0 && slices.Contains(reach.Types, wire.Type(req.Body[0])) {
+		return m.checker.Serve(ctx, req)
 	}
-	if q, err := wire.DecodeObserve(req.Body); err == nil {
-		return m.observe(req, q)
-	}
-	if q, err := wire.DecodeDialBack(req.Body); err == nil {
-		return m.dialBack(ctx, req, q)
-	}
-	if number, err := wire.DecodeDial(req.Body); err == nil {
-		m.checker.dialed(number, req.From)
-		return transport.Response{}
-	}
-	var entries []hint.Entry
-	if q, err := wire.DecodeNearest(req.Body); err == nil {
-		entries = m.table.EntriesAround(q.Point, q.Count)
-	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
-		if !req.Proved && entrySize*m.table.Len()>>min(s.Bits, 32) > req.Room {
-			return transport.Response{NeedProof: true}
-		}
-		entries = m.table.EntriesIn(s)
-		if self := m.self(); self.ID != 0 && s.Contains(self.ID) {
-			entries = append(entries, self)
-		}
-	} else {
-		return transport.Response{}
-	}
-	return transport.Response{Body: wire.AppendEntries(nil, entries), Class: transport.Urgent}
+	return m.table.Answer(req, m.self())
 }
 
 func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
-	if credible(req.From, q.From) {
+	if routing.MayBelieve(req.From, q.From) {
 		m.mu.Lock()
 		known := m.alive(q.From) != nil
 		if req.Proved && (!known || q.News && req.From.Addr() == q.From.Addr.Addr()) {
@@ -266,7 +226,7 @@ func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
 			return transport.Response{NeedProof: true} // or a forged source would draw our pings
 		}
 	}
-	pong := wire.Pong{Reach: m.checker.vouch(q.To), Hint: m.Hint()}
+	pong := wire.Pong{Reach: m.checker.Vouch(q.To), Hint: m.Hint()}
 	if m.cfg.Status != nil {
 		pong.Status = m.cfg.Status()
 	}
@@ -274,7 +234,7 @@ func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
 }
 
 func (m *Member) keyOf(id transport.ID) transport.Response {
-	held, _ := m.table.get(id)
+	held, _ := m.table.Get(id)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if p := m.alive(held.Contact); p != nil {

@@ -1,4 +1,11 @@
-package routing
+// Package reach finds out whether strangers can call a peer.
+//
+// A home router admits only hosts that the peer has called, so its neighbours
+// can say nothing of whether a client could. To find out, a peer's [Checker] asks
+// a relay to have a dialer send it one datagram, and picks a dialer that it has not called.
+// Others need not take its word: they ask [Dialers] too.
+// docs/protocol/routing.md has the rules.
+package reach
 
 import (
 	"context"
@@ -6,30 +13,31 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/recent"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
-
-// A home router admits only hosts that the peer has called, so its neighbours
-// can say nothing of whether a client could. To find out, it asks a relay to
-// have a dialer send it one datagram, and picks a dialer that it has not called.
 
 const (
 	// RouterMemory is how long after a peer has sent to a host its router may
 	// admit that host: RFC 4787's two minutes, and time for a packet to travel.
 	RouterMemory = 130 * time.Second
-	// longestMemory allows for routers that remember longer. The RFC suggests five minutes.
-	longestMemory = 10 * time.Minute
+	// LongestMemory allows for routers that remember longer. The RFC suggests five minutes.
+	LongestMemory = 10 * time.Minute
 	// A settled verdict is checked by one dial in recheckEvery, and an unsettled
 	// one by rounds that double up to widestRound dials.
 	recheckEvery = 45 * time.Second
 	widestRound  = 8
-	// roundGap is the least time between rounds.
-	roundGap = 2 * firstRound
+	// roundGap is the least time between rounds. While nobody answers, they pause for up to longestPause more.
+	roundGap     = 500 * time.Millisecond
+	longestPause = 20 * roundGap
 	// spareGap is the two round trips in which a relay on the far side of the world answers.
 	spareGap = 700 * time.Millisecond
 	// poolSize is how many peers the relays are drawn from.
@@ -38,13 +46,40 @@ const (
 	addressQuorum = 3
 )
 
-// A checker keeps a peer's verdict on its own address. Its lock comes after a [Member]'s.
-type checker struct {
-	cfg MemberConfig
-	// onChange is called, with no lock held, when the verdict or the address has changed.
-	onChange func()
-	wake     chan struct{}
-	decided  chan struct{} // closed at the first verdict
+// Config sets up a [Checker].
+type Config struct {
+	Table *routing.Table
+	// Bootstrap holds the root file's entries.
+	Bootstrap []string
+	// Known is other peers to join through.
+	Known []transport.Contact
+	// Sent must be told of all that the peer's endpoint sends.
+	Sent *SentLog
+	// Local is the machine's IP addresses on which the peer listens, at Port.
+	Local []netip.Addr
+	Port  uint16
+	// Advertise is where others reach this peer, if it is not to find that out.
+	Advertise netip.AddrPort
+	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
+	MappedPort func() uint16
+	// NewSocket, if not nil, opens a socket on another port, from which to dial a peer that asks.
+	NewSocket func() (transport.Conn, error)
+	// FilteredUntil is when a router will have forgotten whom the peer called
+	// before it was restarted, if it was unreachable then. It is silent until that time.
+	FilteredUntil time.Time
+}
+
+// A Checker keeps a peer's verdict on its own address, and helps other peers to theirs.
+// Route [Types] to it, and call Run. It is safe for concurrent use.
+type Checker struct {
+	cfg   Config
+	owner Owner
+	// caller is set by Run.
+	caller atomic.Pointer[routing.Caller]
+	// dialRate and probeRate bound what it sends for others.
+	dialRate, probeRate *rate.Limiter
+	wake                chan struct{}
+	decided             chan struct{} // closed at the first verdict
 
 	mu      sync.Mutex
 	addr    netip.AddrPort // in use, or last tried
@@ -59,6 +94,16 @@ type checker struct {
 	passedOver *recent.Map[netip.AddrPort, time.Time]
 	// asked holds when each relay was last asked, by its IP address.
 	asked *recent.Map[netip.Addr, time.Time]
+	// callers holds the peers that have asked this one for a check, and when.
+	callers *recent.Map[transport.Contact, time.Time]
+}
+
+// An Owner is what a [Checker] needs of the rest of its peer. It calls these with no lock held.
+type Owner struct {
+	// Changed is told when the verdict or the address has changed.
+	Changed func()
+	// AnyLive returns some peer that answers pings, other than but.
+	AnyLive func(but transport.Contact) (transport.Contact, bool)
 }
 
 // A dial is one that has been asked for.
@@ -70,38 +115,46 @@ type dial struct {
 	pass context.CancelFunc
 }
 
-func newChecker(cfg MemberConfig, onChange func()) *checker {
-	return &checker{
-		cfg: cfg, onChange: onChange, wake: make(chan struct{}, 1), decided: make(chan struct{}),
+// NewChecker returns a checker that has no verdict yet.
+func NewChecker(cfg Config, owner Owner) *Checker {
+	return &Checker{
+		cfg: cfg, owner: owner, wake: make(chan struct{}, 1), decided: make(chan struct{}),
+		dialRate:   rate.NewLimiter(dialsASecond, dialBurst),
+		probeRate:  rate.NewLimiter(probesASecond, dialBurst),
+		callers:    recent.New[transport.Contact, time.Time](callersKept),
 		dials:      map[wire.Dial]*dial{},
 		passedOver: recent.New[netip.AddrPort, time.Time](2 * poolSize),
 		asked:      recent.New[netip.Addr, time.Time](poolSize),
 	}
 }
 
-func (k *checker) state() (netip.AddrPort, Reach) {
+// Decided is closed at the first verdict.
+func (k *Checker) Decided() <-chan struct{} { return k.decided }
+
+// State returns the address that is in use or was last tried, and whether strangers reach the peer there.
+func (k *Checker) State() (netip.AddrPort, wire.Reach) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.addr, k.verdict.reach
 }
 
 // nudge has a peer without a verdict try again soon, since it has heard of another.
-func (k *checker) nudge() {
-	if _, reach := k.state(); reach == Unchecked {
+func (k *Checker) nudge() {
+	if _, reach := k.State(); reach == wire.Unchecked {
 		beat.Signal(k.wake)
 	}
 }
 
 // hasAsked reports whether a host has lately been this peer's relay.
-func (k *checker) hasAsked(ip netip.Addr) bool {
+func (k *Checker) hasAsked(ip netip.Addr) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	at, _ := k.asked.Get(ip)
 	return time.Since(at) < RouterMemory
 }
 
-// vouch returns this peer's word on an address at which it has been called.
-func (k *checker) vouch(addr netip.AddrPort) Reach {
+// Vouch returns this peer's word on an address at which it has been called.
+func (k *Checker) Vouch(addr netip.AddrPort) wire.Reach {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if addr == k.addr {
@@ -109,38 +162,38 @@ func (k *checker) vouch(addr netip.AddrPort) Reach {
 	}
 	for _, d := range k.dials {
 		if d.addr == addr {
-			return Unchecked
+			return wire.Unchecked
 		}
 	}
-	if k.verdict.reach == Unchecked {
-		return Unchecked
+	if k.verdict.reach == wire.Unchecked {
+		return wire.Unchecked
 	}
 	return wire.Elsewhere
 }
 
 // change runs f under the lock, and makes known what it has changed.
-func (k *checker) change(f func()) {
+func (k *Checker) change(f func()) {
 	k.mu.Lock()
 	addr, reach := k.addr, k.verdict.reach
 	f()
-	changed := reach != k.verdict.reach || reach == Reachable && addr != k.addr
-	if changed && reach == Unchecked {
+	changed := reach != k.verdict.reach || reach == wire.Reachable && addr != k.addr
+	if changed && reach == wire.Unchecked {
 		close(k.decided)
 	}
 	k.mu.Unlock()
 	if changed {
-		k.onChange()
+		k.owner.Changed()
 	}
 }
 
 // isStranger reports whether a packet from a host would have to pass a router
 // that has forgotten the host, on its way to an address of this peer.
-func (k *checker) isStranger(from, to netip.AddrPort, memory time.Duration) bool {
-	return from.Addr() != to.Addr() && MayName(to, from) && k.cfg.Sent.quietFor(from.Addr(), memory)
+func (k *Checker) isStranger(from, to netip.AddrPort, memory time.Duration) bool {
+	return from.Addr() != to.Addr() && routing.MayName(to, from) && k.cfg.Sent.QuietFor(from.Addr(), memory)
 }
 
 // dialed takes in a dial that has arrived.
-func (k *checker) dialed(number wire.Dial, from netip.AddrPort) {
+func (k *Checker) dialed(number wire.Dial, from netip.AddrPort) {
 	k.change(func() {
 		d := k.dials[number]
 		if d == nil {
@@ -155,35 +208,36 @@ func (k *checker) dialed(number wire.Dial, from netip.AddrPort) {
 	})
 }
 
-// calledBy notes a request. While strangers get through, no miss counts. That
+// CalledBy notes a request. While strangers get through, no miss counts. That
 // holds only once the router has forgotten what this peer did before it started.
-func (k *checker) calledBy(from netip.AddrPort) {
-	if !k.cfg.Sent.quietFor(from.Addr(), longestMemory) {
+func (k *Checker) CalledBy(from netip.AddrPort) {
+	if !k.cfg.Sent.QuietFor(from.Addr(), LongestMemory) {
 		return
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
-	case k.addr.IsValid() && !k.isStranger(from, k.addr, longestMemory), time.Now().Before(k.cfg.FilteredUntil):
-	case k.verdict.reach == Unchecked:
+	case k.addr.IsValid() && !k.isStranger(from, k.addr, LongestMemory), time.Now().Before(k.cfg.FilteredUntil):
+	case k.verdict.reach == wire.Unchecked:
 		k.verdict.visited = true
-	case k.verdict.reach == Reachable && time.Since(k.cfg.Sent.start) > longestMemory:
+	case k.verdict.reach == wire.Reachable && time.Since(k.cfg.Sent.start) > LongestMemory:
 		k.verdict.reached()
 	}
 }
 
-// run checks until ctx ends. callers returns the peers that have lately asked this one for a check.
-func (k *checker) run(ctx context.Context, c Caller, callers func() []transport.Contact) {
+// Run checks until ctx ends.
+func (k *Checker) Run(ctx context.Context, c routing.Caller) {
+	k.caller.Store(&c)
 	if beat.Sleep(ctx, time.Until(k.cfg.FilteredUntil)) != nil {
 		return
 	}
 	for width, pause := 2, time.Duration(0); ; {
-		next, answered := k.round(ctx, c, k.relays(ctx, width, callers()))
-		width, pause = min(2*width, widestRound), min(2*pause+firstRound, round)
+		next, answered := k.round(ctx, c, k.relays(ctx, width, k.recentCallers()))
+		width, pause = min(2*width, widestRound), min(2*pause+roundGap/2, longestPause)
 		wait := pause
-		if _, reach := k.state(); next == settle {
+		if _, reach := k.State(); next == settle {
 			width, pause, wait = 1, 0, recheckEvery/2+rand.N(recheckEvery)
-		} else if answered && reach == Unchecked {
+		} else if answered && reach == wire.Unchecked {
 			pause, wait = 0, 0
 		}
 		gap := roundGap
@@ -204,7 +258,7 @@ func (k *checker) run(ctx context.Context, c Caller, callers func() []transport.
 
 // round has each relay arrange a dial, and returns what to do next,
 // and whether any relay answered.
-func (k *checker) round(ctx context.Context, c Caller, drawn draw) (next step, answered bool) {
+func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next step, answered bool) {
 	ctx, pass := context.WithCancel(ctx)
 	defer pass()
 	// Once one relay has answered, the dead ones must not hold the round up.
@@ -219,7 +273,7 @@ func (k *checker) round(ctx context.Context, c Caller, drawn draw) (next step, a
 	someone := make(chan struct{})
 	heard := sync.OnceFunc(func() {
 		close(someone)
-		time.AfterFunc(shortWait, giveUp)
+		time.AfterFunc(routing.ShortWait, giveUp)
 	})
 	for i, relay := range slices.Concat(drawn.relays, drawn.spares) {
 		trials.Go(func() {
@@ -256,18 +310,18 @@ func (k *checker) round(ctx context.Context, c Caller, drawn draw) (next step, a
 		if reachedAt.IsValid() {
 			k.addr = reachedAt
 		}
-		next = k.verdict.round(results, k.cfg.Table.otherHosts)
+		next = k.verdict.round(results, func() int { return otherHosts(k.cfg.Table) })
 	})
 	return next, answered
 }
 
 // try asks one relay for a dial. It reports false if none was sent.
-func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, seen wire.Observation, d *dial) (result, bool) {
+func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Contact, seen wire.Observation, d *dial) (result, bool) {
 	number := wire.Dial(rand.Uint64())
 	k.mu.Lock()
 	if k.plan(d, relay, seen); d.addr.IsValid() {
 		k.dials[number] = d
-		if k.verdict.reach == Unchecked && k.verdict.passed == 0 {
+		if k.verdict.reach == wire.Unchecked && k.verdict.passed == 0 {
 			k.addr = d.addr
 		}
 	}
@@ -276,16 +330,16 @@ func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, se
 		return result{}, false
 	}
 
-	r := result{relay: relay, dialer: relay, member: seen.Reach == Reachable}
+	r := result{relay: relay, dialer: relay, member: seen.Reach == wire.Reachable}
 	if d.dialer.ID != 0 {
 		r.dialer, r.stranger = d.dialer, true
 	}
-	sent := askDialBack(ctx, c, relay, wire.DialBack{Dial: number, Addr: d.addr, Dialer: d.dialer}, 2*pingTimeout)
+	sent := askDialBack(ctx, c, relay, wire.DialBack{Dial: number, Addr: d.addr, Dialer: d.dialer}, 2*routing.PingTimeout)
 	if sent {
 		select {
 		case <-d.arrived:
 			r.arrived = true
-		case <-time.After(shortWait):
+		case <-time.After(routing.ShortWait):
 		case <-ctx.Done():
 		}
 	}
@@ -298,10 +352,10 @@ func (k *checker) try(ctx context.Context, c Caller, relay transport.Contact, se
 }
 
 // observe asks a relay where this peer's packets come from. It returns the relay with its identity.
-func (k *checker) observe(ctx context.Context, c Caller, relay transport.Contact) (transport.Contact, wire.Observation, bool) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+func (k *Checker) observe(ctx context.Context, c routing.Caller, relay transport.Contact) (transport.Contact, wire.Observation, bool) {
+	ctx, cancel := context.WithTimeout(ctx, routing.ListTimeout)
 	defer cancel()
-	self := k.cfg.Table.self
+	self := k.cfg.Table.Self()
 	k.mu.Lock()
 	k.asked.Put(relay.Addr.Addr(), time.Now())
 	k.mu.Unlock()
@@ -313,13 +367,13 @@ func (k *checker) observe(ctx context.Context, c Caller, relay transport.Contact
 		k.passedOver.Put(relay.Addr, time.Now())
 		return relay, seen, false
 	}
-	seen.Dialers = Credible(relay.Addr, seen.Dialers)
+	seen.Dialers = routing.Credible(relay.Addr, seen.Dialers)
 	rand.Shuffle(len(seen.Dialers), func(i, j int) { seen.Dialers[i], seen.Dialers[j] = seen.Dialers[j], seen.Dialers[i] })
 	return reply.From, seen, true
 }
 
 // askDialBack reports whether a peer says that a dial was tried.
-func askDialBack(ctx context.Context, c Caller, to transport.Contact, q wire.DialBack, timeout time.Duration) bool {
+func askDialBack(ctx context.Context, c routing.Caller, to transport.Contact, q wire.DialBack, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply, err := c.Do(ctx, to, transport.Ask{Body: q.Encode(), Limit: 1, Slow: true})

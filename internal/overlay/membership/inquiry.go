@@ -1,4 +1,4 @@
-package routing
+package membership
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -28,12 +29,12 @@ func (m *Member) disputed(answer []hint.Entry) (peers []transport.Contact) {
 }
 
 // inquire settles whether some peers fail, as far as its budget goes.
-func (m *Member) inquire(ctx context.Context, c Caller, peers []transport.Contact) {
-	ctx, cancel := context.WithTimeout(ctx, shortWait)
+func (m *Member) inquire(ctx context.Context, c routing.Caller, peers []transport.Contact) {
+	ctx, cancel := context.WithTimeout(ctx, routing.ShortWait)
 	defer cancel()
 	var inquiries sync.WaitGroup
 	defer inquiries.Wait()
-	SortByDistance(peers, rand.Uint64())
+	routing.SortByDistance(peers, rand.Uint64())
 	for _, accused := range slices.Compact(peers) {
 		m.mu.Lock()
 		_, audited := m.findings.Get(accused)
@@ -46,14 +47,14 @@ func (m *Member) inquire(ctx context.Context, c Caller, peers []transport.Contac
 }
 
 // hearJurors takes over the verdict of the peers that audit the accused, if they agree.
-func (m *Member) hearJurors(ctx context.Context, c Caller, accused transport.Contact) {
+func (m *Member) hearJurors(ctx context.Context, c routing.Caller, accused transport.Contact) {
 	near := slices.DeleteFunc(m.table.Walk(uint64(accused.ID), 1+item.Copies), func(e hint.Entry) bool {
 		return !e.Sound() || m.table.Host(e.Contact) == m.table.Host(accused)
 	})
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	votes := map[bool]int{}
 	for _, juror := range near[:min(len(near), jurors)] {
-		_, said, _ := askNearestEntries(ctx, c, juror.Contact, uint64(accused.ID), 1)
+		_, said, _ := routing.AskNearestEntries(ctx, c, juror.Contact, uint64(accused.ID), 1)
 		if len(said) == 0 || said[0].Contact != accused {
 			continue
 		}

@@ -1,4 +1,4 @@
-package routing
+package reach
 
 import (
 	"hash/maphash"
@@ -24,8 +24,8 @@ func NewSentLog() *SentLog { return &SentLog{seed: maphash.MakeSeed(), start: ti
 // Record notes that a datagram goes to an address. It is a [transport.Config.OnSend].
 func (l *SentLog) Record(to netip.Addr) { l.entry(to).Store(l.now()) }
 
-// quietFor reports whether nothing has gone to an address for so long.
-func (l *SentLog) quietFor(to netip.Addr, d time.Duration) bool {
+// QuietFor reports whether nothing has gone to an address for so long.
+func (l *SentLog) QuietFor(to netip.Addr, d time.Duration) bool {
 	last := l.entry(to).Load()
 	return last == 0 || time.Duration(l.now()-last)*time.Second > d
 }

@@ -1,4 +1,4 @@
-package routing
+package membership
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/reach"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -25,7 +27,7 @@ const (
 )
 
 // explore finds the peers that this one does not know of, in rounds that a [cadence] paces, until ctx ends.
-func (m *Member) explore(ctx context.Context, c Caller) {
+func (m *Member) explore(ctx context.Context, c routing.Caller) {
 	pace := cadence{whole: m.table.Len() < largeTable, wait: firstRound}
 	for turn, lookedUp := rand.Uint64(), time.Now(); ; {
 		before := m.table.Len()
@@ -53,7 +55,7 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 		case <-time.After(beat.Align(pace.wait/2 + rand.N(pace.wait))):
 		}
 		// An unreachable peer has little use for its table, and must leave its router time to forget.
-		for m.Reach() == Unreachable && pace.wait == round && time.Since(lookedUp) < 3*RouterMemory {
+		for m.Reach() == wire.Unreachable && pace.wait == round && time.Since(lookedUp) < 3*reach.RouterMemory {
 			if beat.Sleep(ctx, beat.Align(time.Second)) != nil {
 				return
 			}
@@ -67,12 +69,12 @@ func (m *Member) explore(ctx context.Context, c Caller) {
 }
 
 // lookUpSelf meets the peers round this one.
-func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
+func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 	bootstrap := m.cfg.Bootstrap
 	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
 		bootstrap = nil
 	}
-	heard, depth := lookUp(ctx, c, m.table, bootstrap, uint64(m.table.self), homeSize)
+	heard, depth := routing.LookupDepth(ctx, c, m.table, bootstrap, uint64(m.table.Self()), homeSize)
 	heard = heard[:min(len(heard), 4*homeSize)]
 	// A newcomer's table says nothing of where its home ends, and it would ping all that it hears of.
 	home := m.home()
@@ -80,8 +82,8 @@ func (m *Member) lookUpSelf(ctx context.Context, c Caller) {
 		home = m.homeAmong(heard)
 	}
 	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
-	home = wire.SliceOf(uint64(m.table.self), min(home.Bits, depth))
-	m.learn(home, wire.Slice{}, Entries(heard), m.table.MergeEntries)
+	home = wire.SliceOf(uint64(m.table.Self()), min(home.Bits, depth))
+	m.learn(home, wire.Slice{}, routing.Entries(heard), m.table.MergeEntries)
 }
 
 // learn takes in hearsay about a slice, and has apply put what it believes of that into the table.
@@ -107,43 +109,43 @@ func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wir
 		}
 	}
 	// Only its own pings take a peer out of the home slice.
-	believed = append(believed, Entries(m.table.In(home))...)
-	sortEntries(unheard, uint64(m.table.self))
-	m.heardOf(Contacts(unheard[:min(len(unheard), 4*homeSize)]))
+	believed = append(believed, routing.Entries(m.table.In(home))...)
+	routing.SortEntries(unheard, uint64(m.table.Self()))
+	m.heardOf(routing.Contacts(unheard[:min(len(unheard), 4*homeSize)]))
 	apply(s, believed)
 	m.mu.Unlock()
 }
 
 // copySlice refreshes one slice.
-func (m *Member) copySlice(ctx context.Context, c Caller, home, s wire.Slice) news {
+func (m *Member) copySlice(ctx context.Context, c routing.Caller, home, s wire.Slice) news {
 	// The third source has answered a ping, in case all that the table has there is false.
-	sources := m.table.sources(s, 2)
+	sources := m.table.Sources(s, 2)
 	if live, ok := m.anyLive(transport.Contact{}); ok {
 		sources = append(sources, live)
 	}
 	var disputed []transport.Contact
-	contacts, proof := Copier{
-		Table: m.table, Caller: c, Standard: forMember,
+	contacts, proof := routing.Copier{
+		Table: m.table, Caller: c, Standard: routing.ForMember,
 		Sources: func(round int) []transport.Contact {
 			if round < 2 {
 				return sources
 			}
-			return slices.Concat(sources, m.table.sources(s, 2))
+			return slices.Concat(sources, m.table.Sources(s, 2))
 		},
 		Vet: func(copied []hint.Entry) bool {
 			disputed = append(disputed, m.disputed(copied)...)
 			return m.vet(ctx, c, home, s, copied)
 		},
 	}.Copy(ctx, s)
-	if proof == NoCopy {
+	if proof == routing.NoCopy {
 		return news{}
 	}
 	believed := m.table.EntriesIn(s)
 	m.learn(home, s, append(contacts, m.overlooked(ctx, c, home, contacts, believed)...), m.table.ReplaceEntries)
 	m.inquire(ctx, c, slices.DeleteFunc(disputed, func(c transport.Contact) bool { return !home.Contains(c.ID) }))
 	now := m.table.EntriesIn(s)
-	known := overlapOf(now, believed)
-	return news{fresh: len(now) - known.contacts, changed: known.contacts - known.agree, same: known.agree}
+	known := routing.OverlapOf(now, believed)
+	return news{fresh: len(now) - known.Contacts, changed: known.Contacts - known.Agree, same: known.Agree}
 }
 
 // anyLive returns some live peer other than but.
@@ -162,9 +164,9 @@ func (m *Member) anyLive(but transport.Contact) (transport.Contact, bool) {
 // halving toward home, and the far ones in sixteenths. While this peer's own
 // sixteenth still grows, so do the others, and in a large network it is too soon
 // to copy them. It returns what it brought, and whether it left those out.
-func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, postponed bool) {
-	home, self := m.home(), uint64(m.table.self)
-	top := min(home.Bits, SurveyBits)
+func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postponed bool) {
+	home, self := m.home(), uint64(m.table.Self())
+	top := min(home.Bits, routing.SurveyBits)
 	own := wire.SliceOf(self, top)
 	var copies sync.WaitGroup
 	var mu sync.Mutex
@@ -201,10 +203,10 @@ func (m *Member) copyAll(ctx context.Context, c Caller) (sum news, postponed boo
 //   - A slice of this peer's district that is as large as a home slice, so that its source knows it at first hand.
 //   - A whole district elsewhere.
 //   - The home slice. Each of its members audits only a few of the others, and so they pool what they have found.
-func (m *Member) copyNext(ctx context.Context, c Caller, turn uint64) (surprising news) {
+func (m *Member) copyNext(ctx context.Context, c routing.Caller, turn uint64) (surprising news) {
 	home, size := m.home(), m.size.Load()
 	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
-	district := wire.SliceOf(uint64(m.table.self), wide)
+	district := wire.SliceOf(uint64(m.table.Self()), wide)
 	due := []wire.Slice{wire.SliceOf(district.Prefix|turn<<(64-narrow)<<wide>>wide, narrow)}
 	if far := wire.SliceOf(turn<<(64-wide), wide); far != district {
 		due = append(due, far)

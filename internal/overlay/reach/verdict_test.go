@@ -1,4 +1,4 @@
-package routing
+package reach
 
 import (
 	"net/netip"

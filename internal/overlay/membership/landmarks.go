@@ -1,4 +1,4 @@
-package routing
+package membership
 
 import (
 	"cmp"
@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -60,7 +62,7 @@ func (ls *landmarks) calm() bool { return ls.passes == 0 }
 func (ls *landmarks) all() []*landmark { return slices.Concat(ls.far, ls.near) }
 
 // measure keeps this peer's place and publishes its hint, until ctx ends.
-func (m *Member) measure(ctx context.Context, c Caller) {
+func (m *Member) measure(ctx context.Context, c routing.Caller) {
 	random, budget := rand.New(rand.NewPCG(rand.Uint64(), 0)), rate.NewLimiter(rate.Every(3*round), passBurst)
 	ls := &m.landmarks
 	m.mu.Lock()
@@ -69,7 +71,7 @@ func (m *Member) measure(ctx context.Context, c Caller) {
 	}
 	m.mu.Unlock()
 	for turn, checked := 0, time.Now(); ; turn++ {
-		member := m.Reach() == Reachable && m.table.Len() > 0
+		member := m.Reach() == wire.Reachable && m.table.Len() > 0
 		m.mu.Lock()
 		if !ls.Place().Known() || m.surprise > mostSurprise || m.table.Len() > 2*ls.drawnFrom {
 			ls.passes, m.surprise = calmPasses, 0
@@ -95,7 +97,7 @@ func (m *Member) measure(ctx context.Context, c Caller) {
 		if beat.Sleep(ctx, beat.Align(passGap)) != nil {
 			return
 		}
-		if resting || m.Reach() == Unreachable {
+		if resting || m.Reach() == wire.Unreachable {
 			select {
 			case <-ctx.Done():
 			case <-m.remeasure:
@@ -155,17 +157,19 @@ func (m *Member) drawLandmarks() []*landmark {
 }
 
 // pass times some landmarks, and moves this peer if all that is known calls for that.
-func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*landmark) {
+func (m *Member) pass(ctx context.Context, c routing.Caller, random *rand.Rand, due []*landmark) {
 	var pings sync.WaitGroup
-	news := make([]bool, len(due))
-	for i, l := range due {
+	var news atomic.Int32
+	for _, l := range due {
 		pings.Go(func() {
 			m.pace(ctx, l.Contact)
-			news[i] = l.time(ctx, c)
+			if l.time(ctx, c) {
+				news.Add(1)
+			}
 		})
 	}
 	pings.Wait()
-	ls, changed := &m.landmarks, count(news, func(is bool) bool { return is })
+	ls, changed := &m.landmarks, int(news.Load())
 	var samples []hint.Sample
 	for _, l := range ls.all() {
 		if rtt, _ := l.rtt.Get(); rtt > 0 {
@@ -186,12 +190,12 @@ func (m *Member) pass(ctx context.Context, c Caller, random *rand.Rand, due []*l
 }
 
 // time pings a landmark, and reports whether it has moved or its path has changed.
-func (l *landmark) time(ctx context.Context, c Caller) (news bool) {
+func (l *landmark) time(ctx context.Context, c routing.Caller) (news bool) {
 	ctx, cancel := context.WithTimeout(ctx, overdue)
 	defer cancel()
 	start := time.Now()
-	_, pong, err := askPing(ctx, c, l.Contact, wire.Ping{})
-	if l.misses++; err != nil || pong.Reach != Reachable {
+	_, pong, err := routing.AskPing(ctx, c, l.Contact, wire.Ping{})
+	if l.misses++; err != nil || pong.Reach != wire.Reachable {
 		return false
 	}
 	news = l.rtt.Add(max(time.Since(start), time.Microsecond)) || l.place.Known() && l.place != pong.Hint.Place

@@ -1,4 +1,4 @@
-package routing
+package membership
 
 import (
 	"cmp"
@@ -52,7 +52,7 @@ func (m *Member) spendOnHints(length int) bool {
 	return (length < largeTable || m.landmarks.calm()) && m.strain() == 1 && m.rehinting.AllowN(time.Now(), min(length, rehintBurst))
 }
 
-func newHints(cfg MemberConfig) hints {
+func newHints(cfg Config) hints {
 	own := hint.Hint{Place: cfg.Place, Uplink: cfg.uplink(), Settled: true}
 	return hints{
 		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
@@ -61,7 +61,7 @@ func newHints(cfg MemberConfig) hints {
 	}
 }
 
-func (cfg MemberConfig) uplink() hint.Speed {
+func (cfg Config) uplink() hint.Speed {
 	if cfg.Uplink == nil {
 		return 0
 	}

@@ -1,4 +1,4 @@
-package routing_test
+package membership_test
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/membership"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -102,7 +104,7 @@ func TestAMatchingIDDisplacesNobody(t *testing.T) {
 		type keys = map[transport.Contact]transport.PublicKey
 		honest, rival, moved := transport.Contact{ID: 9, Addr: addr(1)}, transport.Contact{ID: 9, Addr: addr(2)}, transport.Contact{ID: 9, Addr: addr(3)}
 		table, peers := routing.NewTable(1, history.ByAddress), &namesakes{}
-		member := routing.NewMember(routing.MemberConfig{Table: table})
+		member := membership.New(membership.Config{Config: reach.Config{Table: table}})
 		go member.Run(t.Context(), peers)
 		for _, step := range []struct {
 			what         string
@@ -125,15 +127,4 @@ func TestAMatchingIDDisplacesNobody(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestInventedNamesDoNotUseUpAHostsPlaces(t *testing.T) {
-	t.Parallel()
-	table, peer := routing.NewTable(0, history.ByAddress), transport.Contact{ID: 100, Addr: addr(1)}
-	for i := range 8 {
-		table.Merge(wire.Slice{}, []transport.Contact{{ID: transport.ID(1 + i), Addr: netip.AddrPortFrom(peer.Addr.Addr(), uint16(1+i))}})
-	}
-	if table.Add(peer); !table.Has(peer) {
-		t.Error("a peer that has answered gave way to hearsay")
-	}
 }

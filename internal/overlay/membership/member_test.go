@@ -1,4 +1,4 @@
-package routing_test
+package membership_test
 
 import (
 	"cmp"
@@ -13,11 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/membership"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -31,73 +31,10 @@ func addr(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + byte(i>>16), byte(i >> 8), byte(i)}), 7000)
 }
 
-func TestNearestMatchesSorting(t *testing.T) {
-	t.Parallel()
-	rng := rand.New(rand.NewPCG(1, 1))
-	table := routing.NewTable(0, history.ByAddress)
-	all := make([]transport.Contact, 3000)
-	for i := range all {
-		all[i] = transport.Contact{ID: transport.ID(rng.Uint64()), Addr: addr(i)}
-		if i%7 == 0 {
-			all[i].Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0: 0x20, 14: byte(i >> 8), 15: byte(i)}), 1)
-		}
-	}
-	table.Merge(wire.Slice{}, all)
-	for range 200 {
-		point, n := rng.Uint64(), rng.IntN(100)
-		routing.SortByDistance(all, point)
-		if got := table.Nearest(point, n); !slices.Equal(got, all[:n]) {
-			t.Fatalf("nearest %d to %x differ", n, point)
-		}
-		table.Remove(all[0])
-		if all = all[1:]; table.Len() != len(all) {
-			t.Fatalf("Len = %d, want %d", table.Len(), len(all))
-		}
-	}
-}
-
-func FuzzSavedTable(f *testing.F) {
-	table := routing.NewTable(0, history.ByAddress)
-	table.Add(transport.Contact{ID: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:7")})
-	table.Add(transport.Contact{ID: 2, Addr: addr(2)})
-	f.Add(table.Append(nil))
-	f.Fuzz(func(t *testing.T, saved []byte) {
-		first, second := routing.NewTable(0, history.ByAddress), routing.NewTable(0, history.ByAddress)
-		first.Load(codec.NewReader(saved))
-		second.Load(codec.NewReader(first.Append(nil)))
-		if a, b := first.In(wire.Slice{}), second.In(wire.Slice{}); !slices.Equal(a, b) || len(a) != first.Len() {
-			t.Errorf("a table of %d was saved as %v, and loaded as %v", first.Len(), a, b)
-		}
-	})
-}
-
-func TestOneHostCannotFillABucket(t *testing.T) {
-	t.Parallel()
-	table := routing.NewTable(0, history.BySubnet)
-	for i := range 250 {
-		table.Add(transport.Contact{ID: transport.ID(1 + i), Addr: addr(i)})
-	}
-	if table.Len() != 8 {
-		t.Errorf("one /24 got %d places", table.Len())
-	}
-}
-
-func TestPublicPeerCannotNamePrivateAddresses(t *testing.T) {
-	t.Parallel()
-	var contacts []transport.Contact
-	for _, a := range []string{"127.0.0.1:1", "10.0.0.1:1", "169.254.0.1:1", "224.0.0.1:1", "0.0.0.0:1", "[::1]:1", "100.64.0.1:1", "192.0.2.7:1", "1.2.3.7:0", "1.2.3.7:1"} {
-		contacts = append(contacts, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort(a)})
-	}
-	want := contacts[len(contacts)-1]
-	if got := routing.Credible(netip.MustParseAddrPort("1.2.3.1:1"), contacts); !slices.Equal(got, []transport.Contact{want}) {
-		t.Errorf("kept %v", got)
-	}
-}
-
 type node struct {
 	transport.Contact
 	table  *routing.Table
-	member *routing.Member
+	member *membership.Member
 	ep     *transport.Endpoint
 	stop   func()
 }
@@ -125,17 +62,17 @@ func listen(t *testing.T, n *netsim.Network, at netip.AddrPort) *netsim.Conn {
 }
 
 // start runs node i on a socket, after configure, if not nil, has seen its configuration.
-func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviour, configure func(*routing.MemberConfig)) *node {
+func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviour, configure func(*membership.Config)) *node {
 	p := &node{Contact: contactOf(i)}
 	p.table = routing.NewTable(p.ID, history.ByAddress)
-	cfg := routing.MemberConfig{
+	cfg := membership.Config{Config: reach.Config{
 		Table: p.table, Bootstrap: []string{addr(0).String(), addr(1).String(), addr(2).String(), addr(3).String()},
-		Sent: routing.NewSentLog(), Local: []netip.Addr{p.Addr.Addr()}, Port: p.Addr.Port(),
-	}
+		Sent: reach.NewSentLog(), Local: []netip.Addr{p.Addr.Addr()}, Port: p.Addr.Port(),
+	}}
 	if configure != nil {
 		configure(&cfg)
 	}
-	p.member = routing.NewMember(cfg)
+	p.member = membership.New(cfg)
 	conduct := peer.Config{Root: &history.Root{}, Conn: conn, Key: keyOf(i)}
 	dishonest.Infect(&conduct, dishonest.Config{
 		Behaviour: behaviour, Seed: uint64(i),
@@ -313,54 +250,15 @@ func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
 		n := netsim.New(netsim.LAN(), 1)
 		early := join(t, n, 9)
 		time.Sleep(10 * time.Minute)
-		if early.member.Reach() != routing.Unchecked {
+		if early.member.Reach() != wire.Unchecked {
 			t.Error("reached, with nobody there")
 		}
 		boot := join(t, n, 0)
 		time.Sleep(90 * time.Second)
-		if !boot.table.Has(early.Contact) || early.member.Reach() != routing.Reachable {
+		if !boot.table.Has(early.Contact) || early.member.Reach() != wire.Reachable {
 			t.Error("the early peer did not join")
 		}
 	})
-}
-
-func TestATableKeepsHints(t *testing.T) {
-	t.Parallel()
-	v4, v6 := transport.Contact{ID: 2, Addr: addr(2)}, transport.Contact{ID: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:7")}
-	first, second := hint.From([hint.Size]byte{1, 2, 3, 4, 5}), hint.From([hint.Size]byte{6, 7, 8, 9, 0xff})
-	table := routing.NewTable(0, history.ByAddress)
-	table.Merge(wire.Slice{}, []transport.Contact{v4, v6})
-	version := table.Version()
-	for _, step := range []struct {
-		what string
-		do   func()
-		want hint.Hint
-	}{
-		{"a merge where it had none", func() { table.MergeEntries(wire.Slice{}, []hint.Entry{{Contact: v4, Hint: first}}) }, first},
-		{"another merge", func() { table.MergeEntries(wire.Slice{}, []hint.Entry{{Contact: v4, Hint: second}}) }, first},
-		{"an answer", func() { table.Add(v4) }, first},
-		{"a copy without hints", func() { table.ReplaceEntries(wire.Slice{}, []hint.Entry{{Contact: v6}, {Contact: v4}}) }, first},
-		{"a copy", func() { table.ReplaceEntries(wire.Slice{}, []hint.Entry{{Contact: v6}, {Contact: v4, Hint: second}}) }, second},
-		{"a change", func() { table.SetHint(v4, first) }, first},
-	} {
-		if step.do(); table.Hint(v4) != step.want || table.Hint(v6) != (hint.Hint{}) || table.Version() != version {
-			t.Errorf("after %s: %v, at version %d", step.what, table.Walk(0, 2), table.Version())
-		}
-	}
-	loaded := routing.NewTable(0, history.ByAddress)
-	loaded.Load(codec.NewReader(table.Append(nil)))
-	sent, err := wire.DecodeEntries(wire.AppendEntries(nil, loaded.Walk(0, 2)))
-	if want := []hint.Entry{{Contact: v4, Hint: first}, {Contact: v6}}; err != nil || !slices.Equal(sent, want) {
-		t.Errorf("saved, loaded and sent, it is %v (%v)", sent, err)
-	}
-}
-
-func BenchmarkWalk(b *testing.B) {
-	rng := rand.New(rand.NewPCG(1, 1))
-	table := tableOf(scatter(rng, 20_000, 0, 1<<64-1, 0))
-	for b.Loop() {
-		table.Walk(rng.Uint64(), hint.Depth)
-	}
 }
 
 func TestAPeerInACrowdIsStillKnown(t *testing.T) {
@@ -405,7 +303,7 @@ func TestAJoinDoesNotFloodItsRouter(t *testing.T) {
 		for i := range 130 {
 			known = append(known, contactOf(i))
 		}
-		p := start(t, conn, 200, workload.Honest, func(cfg *routing.MemberConfig) { cfg.Known = known })
+		p := start(t, conn, 200, workload.Honest, func(cfg *membership.Config) { cfg.Known = known })
 		time.Sleep(10 * time.Second)
 		for _, at := range conn.first.Range {
 			if at.(time.Time).Sub(began) < time.Second {
@@ -430,7 +328,7 @@ func TestANetworkThatStartsAtOnceKeepsItsTables(t *testing.T) {
 		}
 		var full []*node
 		for i := range size {
-			p := start(t, listen(t, n, addr(i)), i, workload.Honest, func(cfg *routing.MemberConfig) {
+			p := start(t, listen(t, n, addr(i)), i, workload.Honest, func(cfg *membership.Config) {
 				if i%2 == 0 {
 					cfg.Table.Merge(wire.Slice{}, all)
 				}
@@ -454,7 +352,7 @@ func TestSurvivorsSoonMeetNewPeersAtOldAddresses(t *testing.T) {
 			p.stop()
 		}
 		for i := range wiped {
-			nodes[i] = start(t, listen(t, n, addr(i)), size+i, workload.Honest, func(cfg *routing.MemberConfig) {
+			nodes[i] = start(t, listen(t, n, addr(i)), size+i, workload.Honest, func(cfg *membership.Config) {
 				cfg.Local = []netip.Addr{addr(i).Addr()}
 			})
 			nodes[i].Addr = addr(i)

@@ -1,4 +1,4 @@
-package routing_test
+package membership_test
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -47,7 +47,7 @@ func TestAnOldAnswerMakesNoNeighbour(t *testing.T) {
 		time.Sleep(time.Minute)
 		watcher := nodes[0]
 		isNeighbour := func(p *node) bool {
-			return slices.ContainsFunc(watcher.member.Neighbours(), func(n routing.Neighbour) bool { return n.Contact == p.Contact })
+			return slices.ContainsFunc(watcher.member.Neighbours(), func(n membership.Neighbour) bool { return n.Contact == p.Contact })
 		}
 		far := slices.DeleteFunc(slices.Clone(nodes[4:]), isNeighbour)
 		living, dead := far[0], far[1]
