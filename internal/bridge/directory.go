@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
@@ -29,7 +30,7 @@ type directory struct {
 // newDirectory takes the size that the network has without its crowds.
 func newDirectory(contacts []transport.Contact, size int) *directory {
 	slices.SortFunc(contacts, byID)
-	return &directory{contacts, placement.Radius(size, item.Copies)}
+	return &directory{contacts, routing.Radius(size, item.Copies)}
 }
 
 func (d *directory) has(c transport.Contact) bool {

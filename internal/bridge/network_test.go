@@ -27,7 +27,6 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
-	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 	"github.com/larchain/tracewell/internal/storage/historydisk"
@@ -367,7 +366,7 @@ func (n *network) wantNearest(receipts hostsByKey) {
 		point := sharding.Point(sharding.Of(key))
 		routing.SortByDistance(nearest, point)
 		want := map[netip.Addr]bool{}
-		for i := 0; len(want) < item.Copies || point^uint64(nearest[i].ID) <= placement.Radius(len(nearest), item.Copies); i++ {
+		for i := 0; len(want) < item.Copies || point^uint64(nearest[i].ID) <= routing.Radius(len(nearest), item.Copies); i++ {
 			want[nearest[i].Addr.Addr()] = true
 		}
 		for host := range hosts {
@@ -380,7 +379,7 @@ func (n *network) wantNearest(receipts hostsByKey) {
 
 // wantRadius checks that every item is on all the hosts within its radius.
 func (n *network) wantRadius(copies hostsByKey) {
-	sharding, radius := item.Sharding(n.root.ShardBits), placement.Radius(len(n.peers), item.Copies)
+	sharding, radius := item.Sharding(n.root.ShardBits), routing.Radius(len(n.peers), item.Copies)
 	for key, hosts := range copies {
 		for _, c := range n.contacts() {
 			if sharding.Point(sharding.Of(key))^uint64(c.ID) <= radius && !hosts[c.Addr.Addr()] {

@@ -49,7 +49,7 @@ type Peer struct {
 	member   *membership.Member
 	fetcher  *fetch.Fetcher
 	reads    *serve.Server
-	desk     *repair.Desk
+	service  *repair.Service
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -150,16 +150,16 @@ func (p *Peer) run(cfg Config) {
 		},
 		Place:  cfg.Measured.Place,
 		Uplink: p.endpoint.LineSpeed,
-		Status: func() []byte { return p.desk.Status() },
+		Status: func() []byte { return p.service.Status() },
 	})
 	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log})
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
-		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, Hint: syncer.Hint,
+		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, HeardOfLog: syncer.Heard,
 		Folder: p.folder, NoMirrors: cfg.NoMirrors, Logger: p.logger,
 	})
-	p.desk = repairer.Desk()
+	p.service = repairer.Service()
 	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
 	indexer, _ := cfg.Verifier.(item.Indexer)
 	p.reads = serve.New(serve.Config{
@@ -168,8 +168,8 @@ func (p *Peer) run(cfg Config) {
 		Endpoint: p.endpoint, Indexer: indexer,
 	})
 	writes := admit.New(admit.Config{
-		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.desk,
-		Table: p.table, Takes: p.desk.Takes, Logger: p.logger,
+		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.service,
+		Table: p.table, Takes: p.service.Takes, Logger: p.logger,
 	})
 	writes.Attach(p.endpoint)
 
@@ -181,8 +181,8 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(keeper, pointer.Types...)
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(p.ifReachable(writes), admit.Types...)
-	mux.Handle(p.desk, repair.Types...)
-	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.desk), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
+	mux.Handle(p.service, repair.Types...)
+	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.service), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
 	var h transport.Handler = mux
 	if cfg.Wrap != nil {
 		h = cfg.Wrap(h)
@@ -202,7 +202,7 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { p.keepMeasured(ctx, cfg.Measured) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
-	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Desk: p.desk}}
+	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Service: p.service}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }
 
@@ -221,17 +221,17 @@ func (p *Peer) Contact() transport.Contact { return p.contact }
 func (p *Peer) Has(key item.Key) bool { return p.store.Has(key) }
 
 // Mirrors returns, in order, the shards that the peer keeps only for speed.
-func (p *Peer) Mirrors() []item.Shard { return p.desk.Mirrors() }
+func (p *Peer) Mirrors() []item.Shard { return p.service.Mirrors() }
 
 // Retire makes the peer refuse new data, and returns once other peers have
 // proved that they hold all that it has. It serves on until it is closed, and
 // a later Start on the same folder takes up its shards again.
-func (p *Peer) Retire(ctx context.Context) error { return p.desk.Retire(ctx) }
+func (p *Peer) Retire(ctx context.Context) error { return p.service.Retire(ctx) }
 
 // ShardsLeft returns how many shards a retiring peer has yet to hand over. Until
 // it has made a plan for that, as just after a start, that is all that it has.
 func (p *Peer) ShardsLeft() int {
-	if stats := p.desk.Stats(); stats.Retiring {
+	if stats := p.service.Stats(); stats.Retiring {
 		return stats.Shards
 	}
 	return len(p.store.Shards())

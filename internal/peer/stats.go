@@ -44,7 +44,7 @@ func (p *Peer) Stats() Stats {
 		LogSize:    p.log.Size(),
 		Loaded:     p.reads.Loaded(),
 		Store:      p.store.Stats(),
-		Repair:     p.desk.Stats(),
+		Repair:     p.service.Stats(),
 		Transport:  p.endpoint.Stats(),
 	}
 }

@@ -43,7 +43,7 @@ func (p *Peer) tend(ctx context.Context) {
 			// A fault is in the peer's Stats, whose watcher logs it once.
 			if p.store.Tidy() != nil || faulty {
 				faulty = p.store.Fault() != nil
-				p.desk.Changed()
+				p.service.Changed()
 			}
 			tidy.Reset(beat.Align(tidyEvery))
 			continue
@@ -56,12 +56,12 @@ func (p *Peer) tend(ctx context.Context) {
 		if found := p.store.Stats().Damaged; found > damaged {
 			p.logger.Warn("found damage on the disk; fetching sound copies", "items", found-damaged)
 			soundSince, damaged, steps = time.Now(), found, 0
-			p.desk.Changed()
+			p.service.Changed()
 		}
 		steps++
 		if !passed {
 			pause := time.Second
-			if steps >= quickSteps || p.desk.Backfilling() {
+			if steps >= quickSteps || p.service.Backfilling() {
 				pause = slowStep
 			}
 			timer.Reset(beat.Align(pause))

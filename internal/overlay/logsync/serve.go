@@ -40,7 +40,7 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 			hashes, err = log.HeaderHashes(ctx, q.number, q.count)
 		}
 	case TypeAnnounce:
-		s.Hint(transport.Contact{Addr: req.From}, q.number)
+		s.Heard(transport.Contact{Addr: req.From}, q.number)
 	default:
 		return transport.Response{}
 	}

@@ -74,8 +74,8 @@ func New(cfg Config) *Syncer {
 	return &Syncer{cfg: cfg, wake: make(chan struct{}, 1), shunned: recent.New[netip.AddrPort, time.Time](64)}
 }
 
-// Hint says that a node claims a log of some size. It never blocks.
-func (s *Syncer) Hint(from transport.Contact, size uint64) {
+// Heard says that a node claims a log of some size. It never blocks.
+func (s *Syncer) Heard(from transport.Contact, size uint64) {
 	if size <= s.cfg.Log.Size() {
 		return
 	}

@@ -88,3 +88,19 @@ func TestAroundIsNearestWithoutACrowd(t *testing.T) {
 		}
 	}
 }
+
+func TestRadiusHoldsEightPeersOnAverage(t *testing.T) {
+	const rounds = 200
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, peers := range []int{8, 50, 20_000} {
+		inside := 0
+		for range rounds * peers {
+			if rng.Uint64() <= routing.Radius(peers, 8) {
+				inside++
+			}
+		}
+		if mean := float64(inside) / rounds; mean < 7.5 || mean > 8.5 {
+			t.Errorf("%d peers: %.1f are inside", peers, mean)
+		}
+	}
+}

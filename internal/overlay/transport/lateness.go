@@ -17,5 +17,5 @@ func (l *lateness) add(late time.Duration) {
 }
 
 // Lateness returns a running mean of how much longer than a round trip replies
-// take to begin. That is the queue on a crowded line or machine, here or there.
+// take to begin. That is the queue on a busy line or machine, here or there.
 func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.late.mean.Load()) }

@@ -26,12 +26,12 @@ const (
 // Instead, a worker that takes a request summons one other, which Go runs only
 // when a processor is free. So the wait is here, where it is ranked and seen.
 type queue struct {
-	calls    [classCount][]*call // oldest first
-	shares   shares
-	crowded  time.Time // when clients last were so many as to be turned away
-	summoned bool      // a worker is about to look at the queue
-	parked   int       // workers that wait for wake
-	wake     chan struct{}
+	calls      [classCount][]*call // oldest first
+	shares     shares
+	overfullAt time.Time // when clients last were so many as to be turned away
+	summoned   bool      // a worker is about to look at the queue
+	parked     int       // workers that wait for wake
+	wake       chan struct{}
 }
 
 // wait returns how long the oldest request of a class has waited.
@@ -42,8 +42,8 @@ func (q *queue) wait(class Class, now time.Time) time.Duration {
 	return 0
 }
 
-// pressed reports whether clients have lately been crowded.
-func (q *queue) pressed(now time.Time) bool { return now.Sub(q.crowded) < clientPatience }
+// pressed reports whether clients have lately been too many.
+func (q *queue) pressed(now time.Time) bool { return now.Sub(q.overfullAt) < clientPatience }
 
 // first returns the request whose turn it is, or nil.
 func (q *queue) first() (first *call) {
@@ -84,11 +84,11 @@ func (s *server) sheds(c *call, now time.Time) bool {
 	if q.pressed(now) {
 		room = shortQueue
 	}
-	crowded := len(q.calls[c.rank.index()]) >= room && wait > shortPatience
-	if crowded && c.rank == Client {
-		q.crowded = now
+	overfull := len(q.calls[c.rank.index()]) >= room && wait > shortPatience
+	if overfull && c.rank == Client {
+		q.overfullAt = now
 	}
-	return crowded && c.ask.flags&flagLong == 0 || c.ask.hedge && q.pressed(now) || s.overdue(c, wait, now)
+	return overfull && c.ask.flags&flagLong == 0 || c.ask.hedge && q.pressed(now) || s.overdue(c, wait, now)
 }
 
 func (s *server) enqueue(c *call) {

@@ -118,7 +118,7 @@ func (s *server) makeRoom(p *pool, o owner, now time.Time) bool {
 func (s *server) claim(c *call, bytes int, class Class) bool {
 	s.unclaim(c)
 	o, memory := owner{c.asker.host, class, c.asker.proved}, s.memoryFor(bytes)
-	if c.crowded = !s.replies.fits(o) || !memory.fits(o); c.crowded {
+	if c.roomless = !s.replies.fits(o) || !memory.fits(o); c.roomless {
 		return false
 	}
 	s.hold(c, o, memory, bytes)

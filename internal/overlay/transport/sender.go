@@ -74,7 +74,7 @@ func (t *transfer) wanted() int {
 type sample struct {
 	start, end time.Time
 	pieces     int
-	heldBack   bool // by courtesy, so that its speed is not the link's
+	heldBack   bool // by scavenger, so that its speed is not the link's
 }
 
 // A sender paces all long replies together. Classes share the link by their weights. Within one, the
@@ -84,14 +84,14 @@ type sender struct {
 	wake  chan struct{}
 	timer *time.Timer // wakes it too
 
-	calls    []*call // those with transfers
-	sending  *call   // whose train is being sealed from memory, or nil
-	filling  int     // transfers
-	usage    *recent.Map[netip.Prefix, usage]
-	shares   shares
-	link     uplink
-	courtesy courtesy
-	sent     int // pieces of all transfers
+	calls     []*call // those with transfers
+	sending   *call   // whose train is being sealed from memory, or nil
+	filling   int     // transfers
+	usage     *recent.Map[netip.Prefix, usage]
+	shares    shares
+	link      uplink
+	scavenger scavenger
+	sent      int // pieces of all transfers
 	// free is when the link will have sent all that it was given, and
 	// backgroundFree is when a background reply may next be given to it.
 	free, backgroundFree time.Time
@@ -99,12 +99,12 @@ type sender struct {
 
 func newSender(cfg Config) sender {
 	return sender{
-		began:    time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
-		wake:     make(chan struct{}, 1),
-		timer:    time.NewTimer(keepReply),
-		usage:    recent.New[netip.Prefix, usage](defaultMaxTransfers),
-		link:     newUplink(cfg.UploadLimit, cfg.LineSpeed),
-		courtesy: newCourtesy(),
+		began:     time.Now().Add(-time.Nanosecond), // so that no time of sending is zero
+		wake:      make(chan struct{}, 1),
+		timer:     time.NewTimer(keepReply),
+		usage:     recent.New[netip.Prefix, usage](defaultMaxTransfers),
+		link:      newUplink(cfg.UploadLimit, cfg.LineSpeed),
+		scavenger: newScavenger(),
 	}
 }
 
@@ -125,7 +125,7 @@ func (s *sender) beginTurn(t *transfer, now time.Time) {
 // enough to know, and had the link to itself: otherwise it saw only its share.
 func (s *sender) report(caller netip.Addr, t *transfer, f feedback, now time.Time) {
 	if f.latest < len(t.sentAt) && t.sentAt[f.latest] != 0 {
-		s.courtesy.roundTrip(caller, now.Sub(s.began)-t.sentAt[f.latest], now, &s.link)
+		s.scavenger.roundTrip(caller, now.Sub(s.began)-t.sentAt[f.latest], now, &s.link)
 	}
 	m := t.sample
 	if f.speed <= 0 || m.pieces < speedSample || t.sent < (s.sent-t.sentBefore)*7/8 {
@@ -262,7 +262,7 @@ func (s *server) pull(id transferID, r *codec.Reader, now time.Time) []byte {
 		budget -= count
 	}
 	if t.repeated > repeated && f.latest != noPiece { // a pull after silence may be for pieces that are only late
-		s.sender.courtesy.lost = now
+		s.sender.scavenger.lost = now
 	}
 	if s.wakeFor(c, now); waiting && now.Sub(t.served) > quietWait {
 		return signal(typeWorking, id)

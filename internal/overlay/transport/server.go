@@ -43,7 +43,7 @@ type call struct {
 	pool     *pool              // from which that is taken, or nil
 	memory   int
 	buffer   *[]byte // which its handler has claimed, or nil
-	crowded  bool    // its handler has found no room
+	roomless bool    // its handler has found no room
 	transfer *transfer
 }
 
@@ -223,7 +223,7 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 	s.mu.Lock()
 	switch {
 	case ctx.Err() != nil, c.ask.caller == [32]byte{}: // it was only told
-	case resp.NeedProof && !req.Proved, c.crowded && c.proof == unproved && resp.Rest == nil:
+	case resp.NeedProof && !req.Proved, c.roomless && c.proof == unproved && resp.Rest == nil:
 		packets = s.retry(c, 0, now)
 	case seal == nil:
 		packets = signal(typeReset, c.id)

@@ -73,7 +73,7 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 	linkPace := out.link.pace()
 	pace := linkPace
 	if t.class <= Background {
-		pace = out.courtesy.limit(pace)
+		pace = out.scavenger.limit(pace)
 	}
 	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
 	turn := t.fresh / turnPieces
@@ -100,7 +100,7 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 	out.free = later(out.free, now).Add(timeFor(bytes, linkPace))
 	if t.class <= Background {
 		out.backgroundFree = later(out.backgroundFree, now).Add(timeFor(bytes, pace))
-		out.courtesy.sent += bytes
+		out.scavenger.sent += bytes
 	}
 	out.link.sending(now, len(seqs))
 	m := &t.sample

@@ -38,10 +38,10 @@ func Allowance(bytes int64) time.Duration {
 	return readTime + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
 }
 
-// A Probe is a claim to test: that the peer has certain items in a slice.
+// A Probe is a claim to test: that the peer has certain items in a section.
 type Probe struct {
-	Slice holdings.Slice
-	Claim holdings.Tally
+	Section holdings.Section
+	Claim   holdings.Tally
 	// Own, if not nil, is a store with only such items as the peer claims, from
 	// which one is drawn. Otherwise the peer must list it.
 	Own *store.Store
@@ -65,7 +65,7 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 	for k, kind := range holdings.Kinds {
 		total := int64(0)
 		for _, claim := range claims {
-			p := Probe{Slice: holdings.Slice{Shard: claim.Shard, Kind: kind, Blocks: store.Range{To: below}}, Claim: claim.Contents[k]}
+			p := Probe{Section: holdings.Section{Shard: claim.Shard, Kind: kind, Blocks: store.Range{To: below}}, Claim: claim.Contents[k]}
 			if total += int64(p.Claim.Count); p.Claim.Count > 0 && rand.Int64N(total) < int64(p.Claim.Count) {
 				a.Probes[k] = p
 			}
@@ -88,7 +88,7 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			if err != nil {
 				return err
 			}
-			if p.Slice.Kind != item.Bundle || a.Parts > 0 || showsSpeed(parts) {
+			if p.Section.Kind != item.Bundle || a.Parts > 0 || showsSpeed(parts) {
 				break
 			}
 		}
@@ -105,7 +105,7 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 		}
 		claimed, total := a.claimed, 0
 		if claimed == nil {
-			claimed = []Probe{{Slice: first.Slice, Claim: first.Claim}}
+			claimed = []Probe{{Section: first.Section, Claim: first.Claim}}
 		}
 		for _, p := range claimed {
 			total += p.Claim.Count
@@ -154,11 +154,11 @@ func showsSpeed(parts []item.Part) bool {
 
 func (p Probe) entry(ctx context.Context, remote holdings.Remote, position int) (entry store.Entry, own bool, err error) {
 	if p.Own != nil {
-		if entry, err := p.Own.Random(p.Slice.Shard, p.Slice.Kind, p.Slice.Blocks, rand.Uint64()); err == nil {
+		if entry, err := p.Own.Random(p.Section.Shard, p.Section.Kind, p.Section.Blocks, rand.Uint64()); err == nil {
 			return entry, true, nil
 		}
 	}
-	entry, err = remote.Sample(ctx, p.Slice, position)
+	entry, err = remote.Sample(ctx, p.Section, position)
 	return entry, false, err
 }
 

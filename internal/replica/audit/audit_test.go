@@ -49,7 +49,7 @@ func TestDrawWeighsClaimsByTheirItems(t *testing.T) {
 		if a.Probes[0].Claim.Count == 0 || a.Probes[1].Claim.Count > 0 {
 			t.Fatalf("an audit of bundles alone is %+v", a)
 		}
-		if a.Probes[0].Slice.Shard == 1 {
+		if a.Probes[0].Section.Shard == 1 {
 			small++
 		}
 	}

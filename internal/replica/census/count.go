@@ -164,7 +164,7 @@ func (t *Taker) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf,
 			if c.contents[0].Count == 0 || slices.ContainsFunc(listed, c.contents[0].Same) {
 				continue
 			}
-			entries, err := c.remote.Entries(ctx, holdings.Slice{Shard: short[i], Kind: item.Bundle, Blocks: store.Range{To: size}})
+			entries, err := c.remote.Entries(ctx, holdings.Section{Shard: short[i], Kind: item.Bundle, Blocks: store.Range{To: size}})
 			if err != nil || len(entries) < c.contents[0].Count {
 				continue // another with the same tally may answer
 			}

@@ -82,7 +82,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3, Fresh: sampleSummary.Fresh}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
-	f.Add(appendList(nil, Slice{Shard: 1, Kind: item.Bundle, Blocks: store.All}))
+	f.Add(appendList(nil, Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		q, err := ParseSummaryRequest(in)
 		sameAgain(t, in, err, q.Append)
@@ -90,8 +90,8 @@ func FuzzRequests(f *testing.F) {
 		sameAgain(t, in, err, nudge.Append)
 		pull, err := ParsePull(in)
 		sameAgain(t, in, err, pull.Append)
-		slice, err := parseList(in)
-		sameAgain(t, in, err, func(b []byte) []byte { return appendList(b, slice) })
+		section, err := parseList(in)
+		sameAgain(t, in, err, func(b []byte) []byte { return appendList(b, section) })
 	})
 }
 
@@ -107,11 +107,11 @@ func FuzzListing(f *testing.F) {
 	f.Add([]byte{0, 2, 0, 100, 2, 100}, false, uint64(0), uint64(10))
 	f.Add([]byte{1, 0, 0}, true, uint64(4), uint64(6))
 	f.Fuzz(func(t *testing.T, in []byte, locators bool, from, to uint64) {
-		slice := Slice{Kind: item.Bundle, Blocks: store.Range{From: min(from, to), To: max(from, to)}}
+		section := Section{Kind: item.Bundle, Blocks: store.Range{From: min(from, to), To: max(from, to)}}
 		if locators {
-			slice.Kind = item.Locator
+			section.Kind = item.Locator
 		}
-		l, err := parseListing(in, slice, 1)
-		sameAgain(t, in, err, func(b []byte) []byte { return l.append(b, slice) })
+		l, err := parseListing(in, section, 1)
+		sameAgain(t, in, err, func(b []byte) []byte { return l.append(b, section) })
 	})
 }

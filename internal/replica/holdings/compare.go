@@ -42,7 +42,7 @@ type visitor struct {
 	listed func(blocks store.Range, theirs []store.Entry) error
 }
 
-func (c *Comparison) walk(ctx context.Context, s Slice, theirs Tally, v visitor) error {
+func (c *Comparison) walk(ctx context.Context, s Section, theirs Tally, v visitor) error {
 	ours, err := c.Store.Summary(s.Shard, s.Kind, s.Blocks)
 	if err != nil || theirs.Same(Tally(ours)) || !v.differs(s.Blocks, Tally(ours), theirs) {
 		return err
@@ -64,17 +64,17 @@ func (c *Comparison) walk(ctx context.Context, s Slice, theirs Tally, v visitor)
 		return v.listed(s.Blocks, l.entries)
 	}
 	for i, blocks := range split(s.Blocks) {
-		if err := c.walk(ctx, Slice{s.Shard, s.Kind, blocks}, l.parts[i], v); err != nil {
+		if err := c.walk(ctx, Section{s.Shard, s.Kind, blocks}, l.parts[i], v); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Gaps returns, in order, where the peer has items of a slice that the store
+// Gaps returns, in order, where the peer has items of a section that the store
 // lacks. No gap is over [PullSize], unless it holds one block. After an error
 // it returns those found so far.
-func (c *Comparison) Gaps(ctx context.Context, s Slice, theirs Tally) ([]Gap, error) {
+func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) ([]Gap, error) {
 	var gaps []Gap
 	err := c.walk(ctx, s, theirs, visitor{
 		differs: func(blocks store.Range, ours, theirs Tally) bool {
@@ -114,8 +114,8 @@ func (c *Comparison) lackingBlocks(entries []store.Entry) []Gap {
 	return gaps
 }
 
-// Covered reports whether the peer lists every item of a slice that the store has.
-func (c *Comparison) Covered(ctx context.Context, s Slice, theirs Tally) (bool, error) {
+// Covered reports whether the peer lists every item of a section that the store has.
+func (c *Comparison) Covered(ctx context.Context, s Section, theirs Tally) (bool, error) {
 	covered := true
 	err := c.walk(ctx, s, theirs, visitor{
 		differs: func(_ store.Range, ours, theirs Tally) bool {
@@ -137,8 +137,8 @@ func (c *Comparison) Covered(ctx context.Context, s Slice, theirs Tally) (bool, 
 	return covered && err == nil, err
 }
 
-// Entries returns all that the peer lists in a slice, in order of block.
-func (r Remote) Entries(ctx context.Context, s Slice) ([]store.Entry, error) {
+// Entries returns all that the peer lists in a section, in order of block.
+func (r Remote) Entries(ctx context.Context, s Section) ([]store.Entry, error) {
 	var entries []store.Entry
 	pending := []store.Range{s.Blocks}
 	for asked := 0; len(pending) > 0; asked++ {

@@ -25,7 +25,7 @@ const (
 	perBlock = 5
 )
 
-var whole = Slice{Kind: item.Locator, Blocks: store.Range{To: blocks}}
+var whole = Section{Kind: item.Locator, Blocks: store.Range{To: blocks}}
 
 type anything struct{}
 
@@ -145,15 +145,15 @@ func TestInventedListingsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		huge := Tally{Count: 1, Bytes: 1 << 30}
 		remote := connect(t, transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
-			slice := must(parseList(req.Body))
-			l := listing{entries: []store.Entry{{Block: slice.Blocks.From}}}
-			if slice.Blocks.To-slice.Blocks.From > 1 {
-				l = listing{parts: slices.Repeat([]Tally{huge}, len(split(slice.Blocks)))}
+			section := must(parseList(req.Body))
+			l := listing{entries: []store.Entry{{Block: section.Blocks.From}}}
+			if section.Blocks.To-section.Blocks.From > 1 {
+				l = listing{parts: slices.Repeat([]Tally{huge}, len(split(section.Blocks)))}
 			}
-			return transport.Response{Body: l.append(nil, slice)}
+			return transport.Response{Body: l.append(nil, section)}
 		}))
 		c := Comparison{Store: filled(t, func(int) bool { return true }), Remote: remote}
-		if _, err := c.Gaps(t.Context(), Slice{Kind: item.Locator, Blocks: store.All}, huge); !errors.Is(err, errEndless) {
+		if _, err := c.Gaps(t.Context(), Section{Kind: item.Locator, Blocks: store.All}, huge); !errors.Is(err, errEndless) {
 			t.Errorf("err = %v", err)
 		}
 	})
@@ -162,12 +162,12 @@ func TestInventedListingsEnd(t *testing.T) {
 // A census lists the bundles of peers that it does not trust, and keeps the entries.
 func TestBundleListingsAreNoLongerThanTheirShard(t *testing.T) {
 	const sharding = item.Sharding(16)
-	slice := Slice{Kind: item.Bundle, Blocks: store.Range{To: 18_000_000}} // 275 bundles
+	section := Section{Kind: item.Bundle, Blocks: store.Range{To: 18_000_000}} // 275 bundles
 	for name, invented := range map[string]listing{
 		"split for no reason": {parts: slices.Repeat([]Tally{{Count: 1}}, fanout)},
 		"one block twice":     {entries: make([]store.Entry, 2)},
 	} {
-		if _, err := parseListing(invented.append(nil, slice), slice, sharding); err == nil {
+		if _, err := parseListing(invented.append(nil, section), section, sharding); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

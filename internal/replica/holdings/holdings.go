@@ -78,8 +78,8 @@ func ContentsOf(s *store.Store, shard item.Shard, below uint64) (Contents, error
 	return c, nil
 }
 
-// A Slice is the items of one kind in a shard, within a range of blocks.
-type Slice struct {
+// A Section is the items of one kind in a shard, within a range of blocks.
+type Section struct {
 	Shard  item.Shard
 	Kind   item.Kind
 	Blocks store.Range

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// fanout is the number of parts into which a large slice is split.
+	// fanout is the number of parts into which a large section is split.
 	fanout = 16
 	// maxEntries bounds a listing: the locators of the largest block, and its hash's.
 	maxEntries = item.MaxParts + 1
@@ -18,7 +18,7 @@ const (
 	maxListing = maxEntries * 48
 )
 
-// listedWhole returns the most items for which a slice is listed and not
+// listedWhole returns the most items for which a section is listed and not
 // split: about 2 KB of entries.
 func listedWhole(kind item.Kind) int {
 	if kind == item.Bundle {
@@ -38,19 +38,19 @@ func split(blocks store.Range) []store.Range {
 	return parts
 }
 
-// appendList appends the request for a slice's listing, with its type.
-func appendList(b []byte, s Slice) []byte {
+// appendList appends the request for a section's listing, with its type.
+func appendList(b []byte, s Section) []byte {
 	b = append(binary.AppendUvarint(append(b, byte(TypeList)), uint64(s.Shard)), byte(s.Kind))
 	return appendRange(b, s.Blocks, 0)
 }
 
-func parseList(body []byte) (Slice, error) {
+func parseList(body []byte) (Section, error) {
 	r := wire.OpenRequest(body, TypeList)
-	s := Slice{Shard: readShard(r), Kind: readKind(r), Blocks: readRange(r, 0)}
+	s := Section{Shard: readShard(r), Kind: readKind(r), Blocks: readRange(r, 0)}
 	return s, r.Finish()
 }
 
-// A listing says what a slice holds: its entries if they are few, and else a
+// A listing says what a section holds: its entries if they are few, and else a
 // tally for each part of [split].
 type listing struct {
 	entries []store.Entry
@@ -65,8 +65,8 @@ func (l listing) count() int {
 	return n
 }
 
-// list returns the listing of a slice of the store.
-func list(st *store.Store, s Slice) (listing, error) {
+// list returns the listing of a section of the store.
+func list(st *store.Store, s Section) (listing, error) {
 	whole, err := st.Summary(s.Shard, s.Kind, s.Blocks)
 	if err != nil || whole.Count == 0 {
 		return listing{}, err
@@ -86,7 +86,7 @@ func list(st *store.Store, s Slice) (listing, error) {
 	return l, nil
 }
 
-func (l listing) append(b []byte, s Slice) []byte {
+func (l listing) append(b []byte, s Section) []byte {
 	if b = append(b, flags(l.parts != nil)); l.parts != nil {
 		for _, t := range l.parts {
 			b = t.append(b)
@@ -104,15 +104,15 @@ func (l listing) append(b []byte, s Slice) []byte {
 	return b
 }
 
-// parseListing reads the listing of a slice, and refuses an entry outside it.
-func parseListing(body []byte, s Slice, sharding item.Sharding) (listing, error) {
+// parseListing reads the listing of a section, and refuses an entry outside it.
+func parseListing(body []byte, s Section, sharding item.Sharding) (listing, error) {
 	r := codec.NewReader(body)
 	var l listing
 	var isSplit bool
 	if readFlags(r, &isSplit); isSplit {
 		blocks := s.Blocks.To - s.Blocks.From
 		if blocks < 2 || s.Kind == item.Bundle && blocks <= uint64(listedWhole(item.Bundle))<<sharding {
-			r.Fail("a slice is split that is short enough to list")
+			r.Fail("a section is split that is short enough to list")
 			return listing{}, r.Err()
 		}
 		for range split(s.Blocks) {
@@ -128,7 +128,7 @@ func parseListing(body []byte, s Slice, sharding item.Sharding) (listing, error)
 			e.Key = item.LocatorKey(r.Hash())
 		}
 		if block >= s.Blocks.To || sharding.Of(e.Key) != s.Shard {
-			r.Fail("entry outside the slice")
+			r.Fail("entry outside the section")
 		}
 		if n := len(l.entries); n > 0 && l.entries[n-1].Key == e.Key {
 			r.Fail("entry is repeated")

@@ -50,7 +50,7 @@ func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
 	return err
 }
 
-func (r Remote) list(ctx context.Context, s Slice) (listing, error) {
+func (r Remote) list(ctx context.Context, s Section) (listing, error) {
 	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s), Limit: maxListing})
 	if err != nil {
 		return listing{}, err
@@ -59,9 +59,9 @@ func (r Remote) list(ctx context.Context, s Slice) (listing, error) {
 }
 
 // Sample returns the item at a position among those that the peer claimed in a
-// slice. The caller draws it before the peer lists anything,
+// section. The caller draws it before the peer lists anything,
 // so a peer that keeps a tenth of its claim can show one time in ten.
-func (r Remote) Sample(ctx context.Context, s Slice, position int) (store.Entry, error) {
+func (r Remote) Sample(ctx context.Context, s Section, position int) (store.Entry, error) {
 descend:
 	for {
 		l, err := r.list(ctx, s)

@@ -48,8 +48,8 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	if !req.Proved {
 		return transport.Response{NeedProof: true} // a forged source must not cost reads of the disk
 	}
-	if slice, err := parseList(req.Body); err == nil {
-		return inTurn(ctx, s.lists, func() transport.Response { return s.list(slice) })
+	if section, err := parseList(req.Body); err == nil {
+		return inTurn(ctx, s.lists, func() transport.Response { return s.list(section) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
@@ -81,12 +81,12 @@ func inTurn(ctx context.Context, slots chan struct{}, answer func() transport.Re
 	}
 }
 
-func (s *Server) list(slice Slice) transport.Response {
-	l, err := list(s.store, slice)
+func (s *Server) list(section Section) transport.Response {
+	l, err := list(s.store, section)
 	if err != nil {
 		return transport.Response{}
 	}
-	return transport.Response{Body: l.append(nil, slice), Class: s.topClass()}
+	return transport.Response{Body: l.append(nil, section), Class: s.topClass()}
 }
 
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {

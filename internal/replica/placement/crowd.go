@@ -4,13 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // Crowds says where, round one point, identities lie too densely to be chance.
 // One owner may have ground them all, so no copy there counts among the eight.
 //
-// The space is cut into shells, each one [Radius] thick, in which eight peers
+// The space is cut into shells, each one [routing.Radius] thick, in which eight peers
 // are expected. A shell is crowded as a whole, because its honest peers cannot
 // be told from the rest. The zero Crowds has no crowd.
 type Crowds struct {
@@ -69,7 +70,7 @@ const (
 // shell is dense, but leaves the rest of the space too empty.
 // This is Kulldorff's scan statistic, over the balls round the point.
 func lopsided(distances []uint64, radius uint64) (shells uint64) {
-	if len(distances) == 0 || radius < Radius(SmallNetwork, item.Copies) {
+	if len(distances) == 0 || radius < routing.Radius(SmallNetwork, item.Copies) {
 		return 0
 	}
 	// A tight crowd must not condemn all that lies nearer. So a shell weighs no more than

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
@@ -26,7 +27,7 @@ func surrounded(random *rand.Rand, peers, crowd int, width uint64) (all, ground 
 func TestACrowdNeverHasAllEightPlaces(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, peers := range []int{48, 500} {
-		radius := placement.Radius(peers, item.Copies)
+		radius := routing.Radius(peers, item.Copies)
 		for _, crowd := range []int{20, 40, 300} {
 			for _, width := range []uint64{radius >> 20, radius / 4, radius} {
 				for range 200 {
@@ -47,8 +48,8 @@ func TestACrowdSeldomHidesByShrinkingTheRadius(t *testing.T) {
 	for peers, most := range map[int]int{48: points / 15, 160: 0} {
 		random, hidden := rand.New(rand.NewPCG(3, 3)), 0
 		for range points {
-			all, ground := surrounded(random, peers, crowd, placement.Radius(peers, item.Copies))
-			if len(slices.DeleteFunc(ground, placement.FindCrowds(all, placement.Radius(len(all), item.Copies)).Has)) >= item.Copies {
+			all, ground := surrounded(random, peers, crowd, routing.Radius(peers, item.Copies))
+			if len(slices.DeleteFunc(ground, placement.FindCrowds(all, routing.Radius(len(all), item.Copies)).Has)) >= item.Copies {
 				hidden++
 			}
 		}
@@ -62,7 +63,7 @@ func TestChanceSeldomMakesACrowd(t *testing.T) {
 	const points = 10_000
 	random := rand.New(rand.NewPCG(2, 2))
 	for _, peers := range []int{12, 24, 48, 200} {
-		radius, alarms := placement.Radius(peers, item.Copies), 0
+		radius, alarms := routing.Radius(peers, item.Copies), 0
 		for range points {
 			all, _ := surrounded(random, peers, 0, 1)
 			if slices.ContainsFunc(all[:item.Copies], placement.FindCrowds(all, radius).Has) {
@@ -85,7 +86,7 @@ func TestACrowdThatOutnumbersASmallNetworkGetsNoMajority(t *testing.T) {
 				hidden := 0
 				for range points {
 					all, ground := surrounded(random, peers, crowd, math.MaxUint64/parts)
-					outside := slices.DeleteFunc(all, placement.FindCrowds(all, placement.Radius(len(all), item.Copies)).Has)
+					outside := slices.DeleteFunc(all, placement.FindCrowds(all, routing.Radius(len(all), item.Copies)).Has)
 					if len(slices.DeleteFunc(outside[:min(len(outside), item.Copies)], func(d uint64) bool { return !slices.Contains(ground, d) })) > item.Copies/2 {
 						hidden++
 					}
@@ -100,7 +101,7 @@ func TestACrowdThatOutnumbersASmallNetworkGetsNoMajority(t *testing.T) {
 
 func TestATightCrowdElsewhereSeldomTakesTheNearestPeersPlaces(t *testing.T) {
 	const peers, points = 48, 1000
-	random, radius := rand.New(rand.NewPCG(5, 5)), placement.Radius(peers, item.Copies)
+	random, radius := rand.New(rand.NewPCG(5, 5)), routing.Radius(peers, item.Copies)
 	for _, crowd := range []int{20, 300} {
 		alarms := 0
 		for range points {

@@ -10,17 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Radius returns the distance from any point within which a network of this
-// size is expected to have as many peers as there are copies. A peer inside it
-// holds the shard however many are nearer, so identities that were ground to
-// surround a point displace nobody.
-func Radius(peers, copies int) uint64 {
-	if peers <= copies {
-		return math.MaxUint64
-	}
-	return math.MaxUint64 / uint64(peers) * uint64(copies)
-}
-
 // A Duty is the reason for which a shard belongs on a peer. Greater is stronger,
 // and a peer that runs short of room yields the weaker first.
 type Duty uint8
@@ -28,7 +17,8 @@ type Duty uint8
 const (
 	// None means that the shard belongs on others.
 	None Duty = iota
-	// InRadius means that the peer is within the shard's [Radius].
+	// InRadius means that the peer is within the [routing.Radius] where 8 are expected. It holds the
+	// shard however many are nearer, so identities that were ground to surround a point displace nobody.
 	InRadius
 	// Chosen means that the peer is needed as one of the eight.
 	Chosen

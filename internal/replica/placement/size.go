@@ -9,7 +9,7 @@ import (
 const sizeHalfLife = 2 * time.Hour
 
 // A Size estimates the number of peers. It rises at once and falls slowly,
-// because a smaller network has a wider [Radius]: the small side of a
+// because a smaller network has a wider [routing.Radius]: the small side of a
 // partition would otherwise copy all that it can reach.
 type Size struct {
 	peak int

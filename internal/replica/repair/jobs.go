@@ -48,7 +48,7 @@ func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (resul
 	case *planner.Proof:
 		result.Culprit, err = r.prove(ctx, j)
 	case *planner.Drop:
-		if err = r.desk.drop(j.Held); err != nil && !errors.Is(err, errChanged) {
+		if err = r.service.drop(j.Held); err != nil && !errors.Is(err, errChanged) {
 			r.cfg.Logger.Warn("cannot drop a shard", "shard", j.Held.Shard, "err", err)
 		}
 	}
@@ -84,12 +84,12 @@ func (r *Repairer) remote(peer transport.Contact) holdings.Remote {
 
 func (r *Repairer) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {
 	var arrivals holdings.Arrivals
-	r.desk.withArrivals(func(a *holdings.Arrivals) { arrivals = *a })
+	r.service.withArrivals(func(a *holdings.Arrivals) { arrivals = *a })
 	q, now := j.Request, time.Now()
 	q.Fresh = arrivals.Fresh(now, q.Below)
 	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
 		result.Baselines = arrivals.Baselines(now, q, result.Summary)
-		r.cfg.Hint(j.Peer, result.Summary.LogSize)
+		r.cfg.HeardOfLog(j.Peer, result.Summary.LogSize)
 	}
 	return result, err
 }
@@ -101,7 +101,7 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 		a.Parts = audit.HeadAndOnePart
 	}
 	for k, probe := range a.Probes {
-		ours, err := r.cfg.Store.Summary(probe.Slice.Shard, holdings.Kinds[k], probe.Slice.Blocks)
+		ours, err := r.cfg.Store.Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)
 		if err == nil && probe.Claim.Same(holdings.Tally(ours)) {
 			a.Probes[k].Own = r.cfg.Store
 		}
@@ -111,7 +111,7 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 			continue
 		}
 		// A fault of this peer's own disk leaves the whole read to be made.
-		if spot, err := r.drawSpot(probe.Slice); err == nil {
+		if spot, err := r.drawSpot(probe.Section); err == nil {
 			if err := spot.Check(ctx, r.cfg.Endpoint, j.Peer); err != nil {
 				return err
 			}
@@ -168,10 +168,10 @@ func (r *Repairer) reachable(ctx context.Context, remote holdings.Remote, _ hold
 func (r *Repairer) serves(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
 	var a audit.Audit
 	for k, kind := range holdings.Kinds {
-		probe := audit.Probe{Slice: r.whole(ours.Shard, kind), Claim: ours.Contents[k], Own: r.cfg.Store}
+		probe := audit.Probe{Section: r.whole(ours.Shard, kind), Claim: ours.Contents[k], Own: r.cfg.Store}
 		if kind != item.Bundle || probe.Claim.Count == 0 || probe.Claim.Count >= fewBundles {
 			a.Probes[k] = probe
-		} else if err := r.spotCheck(ctx, remote, probe.Slice); err != nil {
+		} else if err := r.spotCheck(ctx, remote, probe.Section); err != nil {
 			return err
 		}
 	}
@@ -179,7 +179,7 @@ func (r *Repairer) serves(ctx context.Context, remote holdings.Remote, ours hold
 }
 
 // spotCheck checks that a peer serves a random piece of a random item of ours.
-func (r *Repairer) spotCheck(ctx context.Context, remote holdings.Remote, ours holdings.Slice) error {
+func (r *Repairer) spotCheck(ctx context.Context, remote holdings.Remote, ours holdings.Section) error {
 	spot, err := r.drawSpot(ours)
 	if err != nil {
 		return err
@@ -187,7 +187,7 @@ func (r *Repairer) spotCheck(ctx context.Context, remote holdings.Remote, ours h
 	return spot.Check(ctx, remote.Endpoint, remote.Peer)
 }
 
-func (r *Repairer) drawSpot(ours holdings.Slice) (audit.Spot, error) {
+func (r *Repairer) drawSpot(ours holdings.Section) (audit.Spot, error) {
 	entry, err := r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
 	if err != nil {
 		return audit.Spot{}, err
@@ -199,6 +199,6 @@ func (r *Repairer) drawSpot(ours holdings.Slice) (audit.Spot, error) {
 	return audit.DrawSpot(r.cfg.Log, rec)
 }
 
-func (r *Repairer) whole(shard item.Shard, kind item.Kind) holdings.Slice {
-	return holdings.Slice{Shard: shard, Kind: kind, Blocks: store.Range{To: r.cfg.Log.Size()}}
+func (r *Repairer) whole(shard item.Shard, kind item.Kind) holdings.Section {
+	return holdings.Section{Shard: shard, Kind: kind, Blocks: store.Range{To: r.cfg.Log.Size()}}
 }

@@ -57,7 +57,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 		Hidden: r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness,
 	}
-	stale := r.desk.describe(&local, r.overlay.clock)
+	stale := r.service.describe(&local, r.overlay.clock)
 	if in.next > in.below && in.at.Before(stale) {
 		stale = in.at
 	}

@@ -33,12 +33,12 @@ func (r *Repairer) watchForLosses(ctx context.Context) {
 		norm := r.norm()
 		rebuilder.usual.Store(int64(norm.locators))
 		lost, thin := r.search(ctx, norm)
-		stats := r.desk.Stats()
+		stats := r.service.Stats()
 		if lost > stats.LostBlocks || len(thin) > stats.LostLocatorShards {
 			r.cfg.Logger.Warn("no peer in reach has some of the data that belongs here; a bridge can publish it again",
 				"blocks", lost, "locator_shards", len(thin))
 		}
-		r.desk.count(func(s *Stats) { s.LostBlocks, s.LostLocatorShards = lost, len(thin) })
+		r.service.count(func(s *Stats) { s.LostBlocks, s.LostLocatorShards = lost, len(thin) })
 		if !stats.CutOff && !stats.Retiring {
 			twice := slices.DeleteFunc(wasThin, func(id item.Shard) bool { return !slices.Contains(thin, id) })
 			rebuilder.order(twice, norm.blocks)
@@ -96,9 +96,9 @@ func (n norm) shortfall(shard item.Shard, has holdings.Contents) (bundles int, t
 // the horizon, so should the rest. Otherwise the network may hold only a part
 // of the chain, and the lowest and highest block here say which.
 func (r *Repairer) norm() norm {
-	r.desk.mu.Lock()
-	shards, below := r.desk.notice.Shards, r.desk.below
-	r.desk.mu.Unlock()
+	r.service.mu.Lock()
+	shards, below := r.service.notice.Shards, r.service.below
+	r.service.mu.Unlock()
 	n := norm{sharding: r.cfg.Sharding, below: below, blocks: store.Range{From: 1, To: max(below, 1)}}
 	var locators []int
 	complete, bundles := true, 0

@@ -19,7 +19,7 @@ type hints struct {
 func (h hints) Own() hint.Hint { return h.member.Hint() }
 
 // Mirrors returns, in order, the shards that this peer keeps only for speed.
-func (d *Desk) Mirrors() (shards []item.Shard) {
+func (d *Service) Mirrors() (shards []item.Shard) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, s := range d.notice.Shards {
@@ -32,7 +32,7 @@ func (d *Desk) Mirrors() (shards []item.Shard) {
 
 // Findable is the part of a peer's store that may need pointers: all but the mirrors
 // to which hints lead clients, and of which an owner is known to have every item.
-type Findable struct{ *Desk }
+type Findable struct{ *Service }
 
 // Shards returns its shards, in order.
 func (f Findable) Shards() []item.Shard {

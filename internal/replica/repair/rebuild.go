@@ -90,7 +90,7 @@ func (b *rebuilder) order(thin []item.Shard, blocks store.Range) {
 			return
 		}
 	}
-	if len(thin) > 0 || b.desk.Stats().LostLocatorShards == 0 {
+	if len(thin) > 0 || b.service.Stats().LostLocatorShards == 0 {
 		b.ordered = thin
 	}
 }
@@ -172,7 +172,7 @@ func (b *rebuilder) step(ctx context.Context, work *rebuild) {
 }
 
 func (b *rebuilder) store(locators []item.Verified) error {
-	return errors.Join(b.cfg.Log.Sync(), b.desk.put(locators, false))
+	return errors.Join(b.cfg.Log.Sync(), b.service.put(locators, false))
 }
 
 // nearlyWhole returns the shards that are thin, and might not seem so to another peer with some more locators.

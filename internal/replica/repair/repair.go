@@ -38,9 +38,9 @@ type Config struct {
 	// Verifier may be an [Indexer].
 	Verifier item.Verifier
 	Fetcher  *fetch.Fetcher
-	// Hint is told the size of each partner's log.
-	Hint   func(from transport.Contact, size uint64)
-	Logger *slog.Logger
+	// HeardOfLog is told the size of each partner's log.
+	HeardOfLog func(from transport.Contact, size uint64)
+	Logger     *slog.Logger
 	// NoMirrors makes the peer offer none.
 	NoMirrors bool
 }
@@ -54,10 +54,10 @@ const (
 	backfillPause = 10 * time.Second
 )
 
-// A Repairer drives one peer's planner. The rest of the peer talks to its [Desk].
+// A Repairer drives one peer's planner. The rest of the peer talks to its [Service].
 type Repairer struct {
-	cfg  Config
-	desk *Desk
+	cfg     Config
+	service *Service
 	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
 	events chan func() bool
 	tasks  sync.WaitGroup
@@ -79,15 +79,15 @@ type running struct {
 // New returns a repairer that is not yet running.
 func New(cfg Config) *Repairer {
 	r := &Repairer{
-		cfg: cfg, desk: newDesk(cfg), events: make(chan func() bool),
+		cfg: cfg, service: newService(cfg), events: make(chan func() bool),
 		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
 	}
 	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64()})
 	return r
 }
 
-// Desk returns the repairer's desk.
-func (r *Repairer) Desk() *Desk { return r.desk }
+// Service returns the repairer's service.
+func (r *Repairer) Service() *Service { return r.service }
 
 // Run repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
@@ -108,11 +108,11 @@ func (r *Repairer) Run(ctx context.Context) {
 			if !event() {
 				continue
 			}
-		case n := <-r.desk.nudges:
+		case n := <-r.service.nudges:
 			r.planner.Nudged(r.now(), n.from, n.shards)
 		case <-r.cfg.Member.Changed():
-		case <-r.desk.changed:
-			if pause = writePause; r.desk.Backfilling() {
+		case <-r.service.changed:
+			if pause = writePause; r.service.Backfilling() {
 				pause = backfillPause
 			}
 		case <-r.inventory.grown:
@@ -133,10 +133,10 @@ func (r *Repairer) plan(ctx context.Context) time.Time {
 	}
 	local, stale := r.local()
 	ready := r.planner.Plan(r.now(), local)
-	if ready.Notice.Counts.CutOff && !r.desk.Stats().CutOff {
+	if ready.Notice.Counts.CutOff && !r.service.Stats().CutOff {
 		r.cfg.Logger.Warn("most peers are silent; copying slowly, in case this is a partition")
 	}
-	r.desk.post(ready.Notice, &r.inventory)
+	r.service.post(ready.Notice, &r.inventory)
 	r.cfg.Member.Watch(ready.Watch)
 	r.cfg.Member.SetStanding(ready.Notice.Settled, ready.Notice.Mirrors)
 	for _, c := range ready.Failed {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 func TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder(t *testing.T) {
@@ -20,7 +20,7 @@ func TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder(t *testing.T) {
 		sparse := slices.MaxFunc(n.Keys(), func(a, b item.Key) int { return cmp.Compare(point(a)^seventh(a), point(b)^seventh(b)) })
 		newcomer := n.JoinNear(seventh(sparse), 10)
 		time.Sleep(3 * time.Minute)
-		holders, radius := n.Sweep(), placement.Radius(len(n.Live()), item.Copies)
+		holders, radius := n.Sweep(), routing.Radius(len(n.Live()), item.Copies)
 		for _, key := range n.Keys() {
 			within := point(key)^uint64(newcomer.Contact.ID) <= radius
 			if holds := slices.Contains(holders[key], newcomer); holds != within {

@@ -71,13 +71,13 @@ func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int
 }
 
 func (t *transfer) copyKind(ctx context.Context, k int) error {
-	slice := holdings.Slice{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
+	slice := holdings.Section{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
 	listing, cancel := context.WithTimeout(ctx, turn)
 	defer cancel()
 	c := holdings.Comparison{Store: t.cfg.Store, Remote: t.remote(t.job.Peer), Slack: listingWorth, Listed: func() {
 		t.run.received.Add(listingCredit)
 		t.run.checked.Add(listingCredit)
-		t.desk.count(func(s *Stats) { s.Listings++ })
+		t.service.count(func(s *Stats) { s.Listings++ })
 	}}
 	gaps, unlisted := c.Gaps(listing, slice, t.job.Claim.Contents[k])
 	batches := holdings.Batches(gaps)
@@ -165,11 +165,11 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 	if len(items) == 0 {
 		return err
 	}
-	if err := t.desk.put(items, false); err != nil {
+	if err := t.service.put(items, false); err != nil {
 		return fmt.Errorf("%w: %w", errUnwritten, err)
 	}
 	t.items.Add(int64(len(items)))
-	t.desk.count(func(s *Stats) {
+	t.service.count(func(s *Stats) {
 		if s.ItemsPulled, s.BytesPulled = s.ItemsPulled+uint64(len(items)), s.BytesPulled+bytes; pull.Mirror {
 			s.ItemsMirrored += uint64(len(items))
 		}

@@ -30,7 +30,7 @@ type heat struct {
 	at       time.Time // when they were last decayed
 	asker    netip.Addr
 	requests float64
-	// Each client probes the nearest holders, so wanted is the whole crowd at this site. served is this peer's part.
+	// Each client probes the nearest holders, so wanted is the whole demand at this site. served is this peer's part.
 	wanted, served float64
 }
 

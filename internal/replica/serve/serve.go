@@ -1,7 +1,7 @@
 // Package serve answers reads, and spreads the items that many clients want.
 //
-// A peer that sees a crowd for an item, or for a locator that leads to it, asks peers at
-// its own site to be caches: as many as the crowd needs. It names them in its answers once
+// A peer that sees a rush for an item, or for a locator that leads to it, asks peers at
+// its own site to be caches: as many as the rush needs. It names them in its answers once
 // they have the item. A cache fetches and verifies the parts itself, and keeps them in
 // memory while they are wanted. So it trusts nobody, and shrinks by itself.
 package serve
@@ -154,12 +154,12 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 			a.Status = wire.StatusBehind
 			resp.Body = a.Encode()
 		} else if err == nil {
-			size, crowded := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
+			size, hot := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
 			if a.BlockCaches = s.blockCaches(q, req, rec); a.Status == wire.StatusParts && a.BlockCaches == nil {
 				a.Pusher = s.pass(q, req, rec.Block)
 			}
 			resp = s.reply(q, req, a, proof, rec, size, from)
-			resp.Ahead = q.ForCache && crowded // each cache will serve many
+			resp.Ahead = q.ForCache && hot // each cache will serve many
 		}
 	})
 	if resp.Body == nil {
@@ -220,9 +220,9 @@ func sum(sizes []int) (total int) {
 	return total
 }
 
-// admit decides whether a read of an item that the peer holds gets the parts, an offer or "busy", and names caches if a crowd
+// admit decides whether a read of an item that the peer holds gets the parts, an offer or "busy", and names caches if a rush
 // wants it. sizes are those of the parts that an offer would describe. It returns the length of the proof and the wanted parts.
-func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) (size int, crowded bool) {
+func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSize int, a *wire.Answer) (size int, hot bool) {
 	size = proofSize + sum(sizes[min(q.From, len(sizes)):min(q.To, len(sizes))])
 	short := isShort(q, size)
 	cost, wanted := size, 0
@@ -239,7 +239,7 @@ func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSiz
 		wanted = proofSize + sum(sizes)
 	}
 	load := s.demand.note(q.Key, req.From.Addr(), wanted, cost)
-	if crowded = load.wanted*linkShare > req.Speed || load.wanted > 0 && req.Wait > loadedWait; crowded {
+	if hot = load.wanted*linkShare > req.Speed || load.wanted > 0 && req.Wait > loadedWait; hot {
 		a.Contacts = s.caches(wire.Keep{Key: q.Key, Parts: max(q.To, q.Describe)}, load.wanted)
 	}
 	// A short reply skips the queue, so only its own item's share of the link can rule it out.
@@ -247,7 +247,7 @@ func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSiz
 		a.Status, a.Offer = wire.StatusBusy, wire.Offer{}
 		s.demand.refund(q.Key, cost)
 	}
-	return size, crowded
+	return size, hot
 }
 
 // source returns where a read is answered from, and what to call afterwards; or

@@ -44,19 +44,19 @@ const (
 	declined
 )
 
-// caches returns some peers that have said that they keep a hot item, and asks one more to if they are too few for its crowd.
-func (s *Server) caches(want wire.Keep, crowd int) []transport.Contact {
+// caches returns some peers that have said that they keep a hot item, and asks one more to if they are too few for its demand.
+func (s *Server) caches(want wire.Keep, wanted int) []transport.Contact {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ring, ok := s.rings.Get(want.Key)
-	if !ok || len(ring) == 0 || time.Since(ring[0].asked) > keepWhileAsked { // the last crowd has gone
+	if !ok || len(ring) == 0 || time.Since(ring[0].asked) > keepWhileAsked { // the last rush has gone
 		ring = s.ring(want.Key)
 		s.rings.Put(want.Key, ring)
 	}
 	var ready []*recruit
 	count, speed, asked := 0, 0, false
 	for _, r := range ring {
-		if count >= leastCaches && speed >= crowd*linkShare {
+		if count >= leastCaches && speed >= wanted*linkShare {
 			break
 		}
 		// Asking again shows that a cache is still there, and keeps its copy alive.
@@ -67,7 +67,7 @@ func (s *Server) caches(want wire.Keep, crowd int) []transport.Contact {
 			if !asked {
 				asked, r.asked = true, time.Now()
 				if r.parts = cmp.Or(r.parts, want.Parts); r.parts < want.Parts {
-					r.parts = item.MaxParts // the crowd wants several of the block's transactions
+					r.parts = item.MaxParts // the clients want several of the block's transactions
 				}
 				keep := wire.Keep{Key: want.Key, Parts: r.parts}
 				s.tasks.Go(func() { s.recruit(r, keep) })
@@ -129,7 +129,7 @@ func draw(ready []*recruit) (caches []transport.Contact) {
 }
 
 // blockCaches counts the read of a locator toward its block, and returns caches of that if it is hot.
-// A crowd comes here first, and can be turned aside before its padding has filled the holders' lines.
+// A rush comes here first, and can be turned aside before its padding has filled the holders' lines.
 func (s *Server) blockCaches(q wire.Read, req transport.Request, rec *item.Record) []transport.Contact {
 	if q.Key.Kind != item.Locator || q.Upkeep || q.ForCache || s.cfg.Indexer == nil {
 		return nil
@@ -140,8 +140,8 @@ func (s *Server) blockCaches(q wire.Read, req transport.Request, rec *item.Recor
 	if want.Parts == item.MaxParts {
 		size = usualPart * usualParts
 	}
-	if crowd := s.demand.note(want.Key, req.From.Addr(), size, 0).wanted; crowd*linkShare > fastLine {
-		return s.caches(want, crowd)
+	if wanted := s.demand.note(want.Key, req.From.Addr(), size, 0).wanted; wanted*linkShare > fastLine {
+		return s.caches(want, wanted)
 	}
 	return nil
 }

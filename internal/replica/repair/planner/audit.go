@@ -30,10 +30,10 @@ type Audit struct {
 	of *partner
 }
 
-// A rota paces routine audits. Their gap is a quarter of the time since a partner
+// An auditPace paces routine audits. Their gap is a quarter of the time since a partner
 // went bad, from a sixth of longestPause to all of it. Partners pass on their
 // suspicions, so each peer is in effect audited as often.
-type rota struct {
+type auditPace struct {
 	// calmSince is when a sound partner last went bad.
 	calmSince, next Time
 }
@@ -55,7 +55,7 @@ func (p *Planner) planAudits() {
 				next = q
 			}
 		case inDoubt || q.excuses > 0:
-			if !p.waitUntil(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*beat))) {
+			if !p.wakeAt(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*beat))) {
 				p.audit(q)
 			}
 		case q.suspectedAt > q.auditedAt, q.hasUnshownKind():
@@ -64,8 +64,8 @@ func (p *Planner) planAudits() {
 			next = q
 		}
 	}
-	r := &p.rota
-	if next == nil || p.waitUntil(r.next) || len(p.syncs) > 0 && p.waitUntil(r.next.Add(longestPause)) {
+	r := &p.auditPace
+	if next == nil || p.wakeAt(r.next) || len(p.syncs) > 0 && p.wakeAt(r.next.Add(longestPause)) {
 		return
 	}
 	if r.next != 0 {
@@ -73,7 +73,7 @@ func (p *Planner) planAudits() {
 	}
 	gap := min(max(p.now.Sub(r.calmSince)/4, longestPause/6), longestPause)
 	r.next = p.now.Add(gap/2 + time.Duration(p.random.Int64N(int64(gap))))
-	p.waitUntil(r.next)
+	p.wakeAt(r.next)
 }
 
 func (p *Planner) auditsFull() bool { return p.audits >= min(maxAudits, p.local.lanes()) }
@@ -155,7 +155,7 @@ func (p *Planner) judge(q *partner, outcome Outcome) {
 	// One strike is worth passing on: a peer that then withdraws its claims gets no second.
 	if wasSound {
 		if q.turnedAt = p.now; q.record.Failing() {
-			p.rota.calmSince = p.now
+			p.auditPace.calmSince = p.now
 		}
 	}
 }
@@ -175,7 +175,7 @@ func (p *Planner) excuses(q *partner, outcome Outcome) bool {
 // suspects reports whether a partner was sound, and has lately failed an audit.
 func (p *Planner) suspects(q *partner) bool {
 	_, inDoubt := q.record.Retry()
-	return (inDoubt || q.mirrorRecord.Failing()) && p.waitUntil(q.turnedAt.Add(memory/2))
+	return (inDoubt || q.mirrorRecord.Failing()) && p.wakeAt(q.turnedAt.Add(memory/2))
 }
 
 // heedSuspects brings forward the audits of those whom a sound partner suspects.

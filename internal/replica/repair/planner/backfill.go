@@ -22,7 +22,7 @@ type backfill struct {
 }
 
 // inherits reports whether a partner has its place through a death that a bridge cannot make good.
-func (b *backfill) inherits(t *tie) bool {
+func (b *backfill) inherits(t *candidate) bool {
 	return b.bereftAt != 0 && t.placed && t.placedAt >= b.bereftAt
 }
 
@@ -38,7 +38,7 @@ func (p *Planner) observeBackfill() {
 		if s.held.Filling {
 			p.filledAt = p.now
 		}
-		for _, t := range s.ties {
+		for _, t := range s.candidates {
 			if t.owns() && !s.near.crowds.Has(s.distance(t.partner)) {
 				votes += 2*int(bit(t.filling)) - 1
 			}
@@ -51,9 +51,9 @@ func (p *Planner) observeBackfill() {
 		p.strainedAt = p.now
 	}
 	// While machines are busy, a pause may be a lull, or the bridges may be at work on other shards.
-	p.busy = p.waitUntil(p.strainedAt.Add(absence))
-	if p.loading = p.loadedAt == p.now || p.busy && p.waitUntil(p.loadedAt.Add(memory)); p.loading {
-		p.waitUntil(p.now.Add(haste))
+	p.busy = p.wakeAt(p.strainedAt.Add(absence))
+	if p.loading = p.loadedAt == p.now || p.busy && p.wakeAt(p.loadedAt.Add(memory)); p.loading {
+		p.wakeAt(p.now.Add(haste))
 	}
 }
 
@@ -61,10 +61,10 @@ func (p *Planner) weighBackfill(s *shard) {
 	s.backfill = backfill{filling: s.held.Filling}
 	loading := p.loading || s.held.Filling
 	var lost hostSet
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		s.filling = s.filling || t.claim != nil && t.claim.Filling && t.record.Sound()
 		// A peer that never gave a summary may be a liar's invention.
-		if loading && t.liveness == silent && t.summary != nil && p.waitUntil(t.since.Add(bridgeTime)) {
+		if loading && t.liveness == silent && t.summary != nil && p.wakeAt(t.since.Add(bridgeTime)) {
 			if lost.add(t.host); s.bereftAt == 0 || t.since < s.bereftAt {
 				s.bereftAt = t.since
 			}
@@ -73,7 +73,7 @@ func (p *Planner) weighBackfill(s *shard) {
 	s.bridged = loading && lost.len < dangerousLosses
 	s.placing = s.bridged || loading && s.awaited == 0
 	if loading && !s.bridged {
-		for _, t := range s.ties {
+		for _, t := range s.candidates {
 			t.needed = p.round
 		}
 	}

@@ -119,7 +119,7 @@ func (p *Planner) observeDurable(s *shard) {
 
 // mayBeMirror reports whether a copy can stop counting. A durable one waits until eight owners have all of it.
 func (s *shard) mayBeMirror() bool {
-	lacks := func(t *tie) bool { return t.has.Fewer(s.held.All) }
+	lacks := func(t *candidate) bool { return t.has.Fewer(s.held.All) }
 	return !s.durable || s.spared && !s.held.Filling && !slices.ContainsFunc(s.places, lacks)
 }
 
@@ -134,7 +134,7 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 }
 
 // isLasting reports whether a choice has outlasted what a wobble of the hints would cause.
-func (p *Planner) isLasting(c *choice) bool { return !p.waitUntil(c.since.Add(absence)) }
+func (p *Planner) isLasting(c *choice) bool { return !p.wakeAt(c.since.Add(absence)) }
 
 // HasAmpleRoom reports whether a peer that owns so many bytes would begin to offer mirrors.
 func HasAmpleRoom(owned, capacity int64) bool { return owned < capacity/100*amplePercent }
@@ -152,7 +152,7 @@ func (p *Planner) offerMirrors(owned int64) {
 		m.offerAt = p.startedAt.Add(probation)
 	}
 	ample := HasAmpleRoom(owned, p.local.Capacity) || m.offered && owned < p.local.Capacity/100*crampedPercent
-	m.offered = !p.waitUntil(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors && ample
+	m.offered = !p.wakeAt(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors && ample
 }
 
 // releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.
@@ -199,7 +199,7 @@ func (p *Planner) pulls(s *shard) bool {
 	if s.state != Mirror {
 		return s.state == Owned
 	}
-	loaded := !s.filling || slices.ContainsFunc(s.sources, func(t *tie) bool { return t.counts() && !t.claim.Filling })
+	loaded := !s.filling || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.claim.Filling })
 	return loaded && (s.mostHere || s.choice != nil && p.isLasting(s.choice))
 }
 

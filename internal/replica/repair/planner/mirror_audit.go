@@ -36,7 +36,7 @@ func (p *Planner) failsMirrors(q *partner) bool {
 }
 
 // discredited reports whether a partner fails the audits that cover its claim.
-func (t *tie) discredited() bool {
+func (t *candidate) discredited() bool {
 	return t.record.Failing() || t.claim != nil && t.claim.Mirror && t.mirrorRecord.Failing()
 }
 
@@ -54,7 +54,7 @@ func (p *Planner) planMirrorAudits() {
 			continue
 		}
 		wait, _ := q.mirrorRecord.Retry()
-		if wait > 0 && !p.waitUntil(q.mirrorAuditedAt.Add(wait)) || wait == 0 && q.suspectedAt > q.mirrorAuditedAt {
+		if wait > 0 && !p.wakeAt(q.mirrorAuditedAt.Add(wait)) || wait == 0 && q.suspectedAt > q.mirrorAuditedAt {
 			p.auditMirrors(q)
 		} else if seen++; p.now >= m.auditAt && p.random.IntN(seen) == 0 {
 			next = q

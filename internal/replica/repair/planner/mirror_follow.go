@@ -19,7 +19,7 @@ const sourcesPerMirror = 2
 // A walk would watch, poll and audit all eight, and a peer's mirrors have up to
 // 256 between them. One audited owner is enough to show that somebody answers for the shard.
 type following struct {
-	sources []*tie
+	sources []*candidate
 	// followed says that the sources stand in for a walk in this plan.
 	followed bool
 	// Until trustUntil, they do so while their first answers and audits are awaited.
@@ -39,7 +39,7 @@ func (p *Planner) follow(s *shard) bool {
 	if s.trustUntil == 0 {
 		s.trustUntil = p.now.Add(absence)
 	}
-	s.sources = slices.DeleteFunc(s.sources, func(t *tie) bool { return p.shuns(s, t) })
+	s.sources = slices.DeleteFunc(s.sources, func(t *candidate) bool { return p.shuns(s, t) })
 	if len(s.sources) < sourcesPerMirror {
 		p.findSources(s)
 	}
@@ -51,11 +51,11 @@ func (p *Planner) follow(s *shard) bool {
 	if vouched {
 		s.trustUntil = p.now
 	}
-	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.waitUntil(s.trustUntil)
-	mayOwn := s.point^uint64(p.Self.ID) <= p.radius || s.choice != nil && s.choice.standIn || p.waitUntil(s.consideredUntil)
+	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.wakeAt(s.trustUntil)
+	mayOwn := s.point^uint64(p.Self.ID) <= p.radius || s.choice != nil && s.choice.standIn || p.wakeAt(s.consideredUntil)
 	if s.followed = safe && !mayOwn; s.followed {
 		s.likely, s.places, s.duty, s.spared = item.Copies, s.places[:0], placement.None, false
-		for _, t := range s.ties {
+		for _, t := range s.candidates {
 			t.met, t.placed, t.waitingSince = 0, false, 0
 		}
 	}
@@ -64,7 +64,7 @@ func (p *Planner) follow(s *shard) bool {
 
 // shuns reports whether a partner is of no use as a mirror's source. That is
 // remembered for a term, since nothing more is heard of one that is not watched.
-func (p *Planner) shuns(s *shard, t *tie) bool {
+func (p *Planner) shuns(s *shard, t *candidate) bool {
 	if t.hidden && p.now < s.trustUntil { // peers that start together have yet to find that they are reachable
 		return false
 	}
@@ -79,7 +79,7 @@ func (p *Planner) shuns(s *shard, t *tie) bool {
 
 // hasItems reports whether a shard is known to have any. A claim of a mirror does not show that.
 func (s *shard) hasItems() bool {
-	return s.held.All.Count() > 0 || slices.ContainsFunc(s.ties, func(t *tie) bool {
+	return s.held.All.Count() > 0 || slices.ContainsFunc(s.candidates, func(t *candidate) bool {
 		return t.owns() && t.record.Sound() && t.claim.Contents.Count() > 0
 	})
 }
@@ -88,7 +88,7 @@ func (s *shard) hasItems() bool {
 // It prefers those that cost no more pings, and then those that should deliver soonest.
 func (p *Planner) findSources(s *shard) {
 	durable, _ := hint.Holders(p.Hints.Walk(s.point, watchedDepth), p.Overlay.Host)
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		if t.counts() {
 			durable = append(durable, hint.Entry{Contact: t.Contact})
 		}
@@ -104,7 +104,7 @@ func (p *Planner) findSources(s *shard) {
 		if len(s.sources) == sourcesPerMirror {
 			return
 		}
-		if t := s.tie(p.partner(e.Contact)); !slices.Contains(s.sources, t) && !p.shuns(s, t) {
+		if t := s.candidate(p.partner(e.Contact)); !slices.Contains(s.sources, t) && !p.shuns(s, t) {
 			s.sources = append(s.sources, t)
 		}
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
@@ -56,7 +57,7 @@ func (p *Planner) look(s *shard, count int) {
 		distances = append(distances, distance(c))
 	}
 	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
-	shell := placement.Radius(p.peers, item.Copies)
+	shell := routing.Radius(p.peers, item.Copies)
 	n.crowds = placement.FindCrowds(distances, shell)
 	n.candidates, n.bystanders, n.crowded = n.candidates[:0], n.bystanders[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell

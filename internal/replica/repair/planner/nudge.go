@@ -23,7 +23,7 @@ type Nudge struct {
 	Peer   transport.Contact
 	Shards []item.Shard
 
-	ties []*tie
+	candidates []*candidate
 }
 
 // nudging is what a partner has been told of a shard.
@@ -88,11 +88,11 @@ func (p *Planner) isFar(id item.Shard) bool {
 
 // planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
-	if p.waitUntil(p.settledAt) {
+	if p.wakeAt(p.settledAt) {
 		return
 	}
 	for _, s := range p.shards {
-		for _, t := range s.ties {
+		for _, t := range s.candidates {
 			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 				t.nudges, t.nextNudge = 0, 0
 				continue
@@ -107,7 +107,7 @@ func (p *Planner) planNudges() {
 					p.beginNudge(t.partner)
 				}
 			}
-			if t.liveness == live && !p.waitUntil(due) && (t.nudge != nil || !p.waitUntil(t.nudgedAt.Add(beat))) {
+			if t.liveness == live && !p.wakeAt(due) && (t.nudge != nil || !p.wakeAt(t.nudgedAt.Add(beat))) {
 				p.nudge(s, t)
 			}
 		}
@@ -120,7 +120,7 @@ func (p *Planner) planNudges() {
 // needsNudge reports whether a partner should take a shard, or may be unaware of
 // items that this peer has. Holders watch those that have places, but not a peer
 // that a partition or a flood of joins has left with a copy, so that one speaks up.
-func (p *Planner) needsNudge(s *shard, t *tie) bool {
+func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	switch {
 	case s.held.All.Count() == 0, t.failing():
 		return false
@@ -142,12 +142,12 @@ func (p *Planner) beginNudge(q *partner) {
 	}
 }
 
-func (p *Planner) nudge(s *shard, t *tie) {
+func (p *Planner) nudge(s *shard, t *candidate) {
 	if p.beginNudge(t.partner); len(t.nudge.Shards) == holdings.MaxNudged {
-		p.waitUntil(p.now.Add(beat))
+		p.wakeAt(p.now.Add(beat))
 		return
 	}
-	t.nudge.Shards, t.nudge.ties = append(t.nudge.Shards, s.id), append(t.nudge.ties, t)
+	t.nudge.Shards, t.nudge.candidates = append(t.nudge.Shards, s.id), append(t.nudge.candidates, t)
 	if t.ignoredSince == 0 && len(t.summary.Claims) == 0 {
 		t.ignoredSince = p.now
 	}
@@ -159,11 +159,11 @@ func (p *Planner) nudge(s *shard, t *tie) {
 		first /= 2 // so that one lost nudge does not cost the peer its place
 	}
 	t.nextNudge = p.now.Add(backoff(first, t.nudges))
-	p.waitUntil(t.nextNudge)
+	p.wakeAt(t.nextNudge)
 }
 
 func (j *Nudge) finish(p *Planner, r Result) bool {
-	for i, t := range j.ties {
+	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
 			t.told = s.held.Settled
 		}

@@ -150,7 +150,7 @@ func (q *partner) failing() bool { return q.record.Failing() || q.misses >= miss
 
 // denies reports whether a partner goes on claiming nothing at all, though it has been nudged.
 func (p *Planner) denies(q *partner) bool {
-	return q.ignoredSince != 0 && !p.waitUntil(q.ignoredSince.Add(absence))
+	return q.ignoredSince != 0 && !p.wakeAt(q.ignoredSince.Add(absence))
 }
 
 // A Poll asks a peer for its summary.
@@ -190,7 +190,7 @@ func (p *Planner) planPolls() {
 		default:
 			continue
 		}
-		if !p.waitUntil(q.polledAt.Add(gap)) {
+		if !p.wakeAt(q.polledAt.Add(gap)) {
 			q.poll = &Poll{q.Contact, p.summaryRequest(), q, q.summary == nil || q.stale}
 			q.stale, q.polledAt, q.polledStatus = false, p.now, q.status
 			p.polls++

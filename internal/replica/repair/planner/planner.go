@@ -21,6 +21,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
@@ -136,11 +137,11 @@ type Planner struct {
 	// polls, audits and proofs count those that are running.
 	polls, audits, proofs int
 
-	size    placement.Size
-	reach   reach
-	rota    rota
-	counts  Counts
-	mirrors mirrors
+	size      placement.Size
+	partition partitionTest
+	auditPace auditPace
+	counts    Counts
+	mirrors   mirrors
 	// Until settledAt the peer only answers nudges: its table is still growing past
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
@@ -178,7 +179,7 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 	p.observePartners()
 	p.observeShards()
 	p.observeBackfill()
-	p.observeReach()
+	p.testForPartition()
 	for _, mirrors := range [...]bool{false, true} { // whose partners are the first to go unwatched
 		for _, s := range p.shards {
 			if mirrors != (s.state == Mirror) {
@@ -204,7 +205,7 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 
 func (p *Planner) begin(now Time, local Local) {
 	if p.round++; p.round == 1 {
-		if p.rota.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
+		if p.auditPace.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
 			p.settledAt = now.Add(absence)
 		}
 	}
@@ -217,11 +218,12 @@ func (p *Planner) begin(now Time, local Local) {
 	if p.peers > p.settledPeers+p.settledPeers/8 {
 		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(haste), p.startedAt.Add(absence)))
 	}
-	p.radius = placement.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
+	p.radius = routing.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
 }
 
-// waitUntil asks for a plan at a time, and reports whether that is still to come.
-func (p *Planner) waitUntil(t Time) bool {
+// wakeAt asks for a plan at a time, and reports whether that is still to come.
+// Questions that depend on the time go through it, so that a plan is made when their answers change.
+func (p *Planner) wakeAt(t Time) bool {
 	if t <= p.now {
 		return false
 	}

@@ -44,10 +44,10 @@ type handover struct {
 // retiring peer makes do with all that there are, but with no fewer than five
 // where the network has as many hosts.
 func (p *Planner) spared(s *shard) bool {
-	if slices.ContainsFunc(s.places, func(t *tie) bool { return !t.counts() }) {
+	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
 		return false
 	}
-	if len(s.places) == item.Copies || !p.local.Retiring || s.awaited > 0 || p.reach.cutOff() {
+	if len(s.places) == item.Copies || !p.local.Retiring || s.awaited > 0 || p.partition.cutOff() {
 		return len(s.places) == item.Copies
 	}
 	var hosts hostSet
@@ -78,7 +78,7 @@ func (p *Planner) planProofs() {
 	}
 	shortBy := p.local.shortBy(growth)
 	for _, s := range p.farthestFirst(surplus) {
-		if (shortBy > 0 || p.local.Retiring) && p.proofs < maxProofs && !p.waitUntil(s.restUntil) {
+		if (shortBy > 0 || p.local.Retiring) && p.proofs < maxProofs && !p.wakeAt(s.restUntil) {
 			shortBy -= s.held.All.Bytes()
 			p.prove(s)
 		}
@@ -113,7 +113,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	case r.Outcome == Lied:
 		p.judge(q, Lied)
 	case r.Outcome == Lacking:
-		q.stale, s.tie(q).told = true, holdings.Contents{}
+		q.stale, s.candidate(q).told = true, holdings.Contents{}
 	default:
 		q.stale, q.suspectedAt = true, p.now
 	}

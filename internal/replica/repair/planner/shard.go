@@ -47,7 +47,7 @@ type shard struct {
 	// inviter is the last partner that nudged this peer about it, which counts until invitedUntil.
 	inviter      *partner
 	invitedUntil Time
-	ties         []*tie
+	candidates   []*candidate
 	near         neighbourhood
 
 	survey
@@ -78,14 +78,14 @@ type survey struct {
 	backfill
 
 	// places are the other peers on which the shard belongs, nearest first.
-	places []*tie
+	places []*candidate
 	duty   placement.Duty
 	// spared says that enough of those own whole, audited copies for this one to go.
 	spared bool
 }
 
-// A tie is what this peer knows of one partner's dealings with one shard.
-type tie struct {
+// A candidate is what this peer knows of one partner's dealings with one shard.
+type candidate struct {
 	*partner
 	// claim is nil unless the partner is believed, and claims the shard. has is what it
 	// claims, but with the items that bridges have in flight taken to be just as they are here.
@@ -121,17 +121,19 @@ func (s *shard) scarce() bool               { return s.likely < safeCopies }
 func (s *shard) urgent() bool { return s.scarce() && !s.placing }
 
 // owns reports whether the partner answers for the shard, and counts whether its copy is one of the eight too.
-func (t *tie) owns() bool   { return t.claim != nil && !t.claim.Surplus && !t.hidden }
-func (t *tie) counts() bool { return t.owns() && t.whole && t.record.Sound() && t.liveness == live }
+func (t *candidate) owns() bool { return t.claim != nil && !t.claim.Surplus && !t.hidden }
+func (t *candidate) counts() bool {
+	return t.owns() && t.whole && t.record.Sound() && t.liveness == live
+}
 
-func (s *shard) tie(q *partner) *tie {
-	for _, t := range s.ties {
+func (s *shard) candidate(q *partner) *candidate {
+	for _, t := range s.candidates {
 		if t.partner == q {
 			return t
 		}
 	}
-	s.ties = append(s.ties, &tie{partner: q})
-	return s.ties[len(s.ties)-1]
+	s.candidates = append(s.candidates, &candidate{partner: q})
+	return s.candidates[len(s.candidates)-1]
 }
 
 func (p *Planner) shard(id item.Shard) *shard {
@@ -153,10 +155,10 @@ func (p *Planner) observeShards() {
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
-		return s.held.All.Count() == 0 && s.state <= Yielded && !p.waitUntil(s.consideredUntil)
+		return s.held.All.Count() == 0 && s.state <= Yielded && !p.wakeAt(s.consideredUntil)
 	})
 	for _, s := range p.shards {
-		s.ties = slices.DeleteFunc(s.ties, func(t *tie) bool {
+		s.candidates = slices.DeleteFunc(s.candidates, func(t *candidate) bool {
 			t.claim = nil
 			return p.now.Sub(t.watchedAt) > longestPause && t.sync == nil
 		})
@@ -175,7 +177,7 @@ func (p *Planner) observeShards() {
 			case s.id > c.Shard:
 				claims = claims[1:]
 			default:
-				t := s.tie(q)
+				t := s.candidate(q)
 				t.claim, t.current = c, !q.summary.Newer || q.below == p.local.Below
 				t.has = q.baselines[len(q.baselines)-len(claims)].Plus(p.local.Backfill[s.id])
 				if gap := t.has.Minus(s.held.Settled); !gap.Same(t.gap) {
@@ -202,7 +204,7 @@ func (p *Planner) weigh(s *shard) {
 	if s.mostHere && !p.local.Hidden {
 		likely.add(p.host)
 	}
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		if t.liveness == silent && t.placed {
 			p.await(s, t)
 		}
@@ -240,9 +242,11 @@ func (s *shard) measure() (usual, largest counts) {
 	var buffer [len(usual) + 1][2 * hostSetSize]int64
 	bundles, locators, sizes := buffer[0][:0], buffer[1][:0], buffer[2][:0]
 	var unproved int64
-	sound := func(t *tie) bool { return t.claim != nil && t.has.Count() > 0 && t.record.Sound() && !t.claim.Mirror }
-	owned := slices.ContainsFunc(s.ties, func(t *tie) bool { return sound(t) && t.owns() })
-	for _, t := range s.ties {
+	sound := func(t *candidate) bool {
+		return t.claim != nil && t.has.Count() > 0 && t.record.Sound() && !t.claim.Mirror
+	}
+	owned := slices.ContainsFunc(s.candidates, func(t *candidate) bool { return sound(t) && t.owns() })
+	for _, t := range s.candidates {
 		if t.claim == nil || t.has.Count() == 0 {
 			continue
 		}
@@ -296,7 +300,7 @@ func (p *Planner) Best(id item.Shard) (best holdings.Contents, filling bool) {
 		return best, false
 	}
 	best = s.held.Settled
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		if t.claim != nil && !t.discredited() && best.Fewer(t.claim.Contents) {
 			best = t.claim.Contents
 		}

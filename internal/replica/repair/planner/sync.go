@@ -63,7 +63,7 @@ type Sync struct {
 	Mirror bool
 
 	shard                   *shard
-	from                    *tie
+	from                    *candidate
 	began                   Time
 	cost, received, checked int64
 	damaged                 uint64
@@ -118,13 +118,13 @@ func (p *Planner) planSyncs() {
 	for _, s := range p.shards {
 		s.behind = false
 		stuckSince := p.now
-		for _, t := range s.ties {
+		for _, t := range s.candidates {
 			if p.offers(s, t) {
 				s.behind, stuckSince = true, min(stuckSince, t.gapSince)
 				p.watch(t.partner)
 			}
 		}
-		if s.behind && !p.waitUntil(p.syncTime(s, stuckSince)) {
+		if s.behind && !p.wakeAt(p.syncTime(s, stuckSince)) {
 			behind = append(behind, s)
 		}
 	}
@@ -143,11 +143,11 @@ func (p *Planner) review(j *Sync) {
 	s, t := j.shard, j.from
 	switch {
 	case j.stopped:
-	case j.Mirror && (s.state != Mirror || !p.waitUntil(j.deadline())),
+	case j.Mirror && (s.state != Mirror || !p.wakeAt(j.deadline())),
 		!j.Mirror && s.state != Owned, t.liveness == silent, p.local.Faulty, s.heeds(t),
 		j.salvage && t.claim != nil && t.has.Same(s.held.Settled):
 		p.halt(j)
-	case !j.salvage && !p.waitUntil(j.deadline()):
+	case !j.salvage && !p.wakeAt(j.deadline()):
 		if t.slow, t.suspectedAt = true, p.now; p.makeRoomToSalvage(s, j.speed(p.now)) {
 			j.salvage = true
 		} else {
@@ -163,7 +163,7 @@ func (p *Planner) halt(j *Sync) {
 
 // offers reports whether a partner may have items of an owned shard that this peer lacks.
 // One that has fewer is left to pull from this peer first, unless it seems that it never will.
-func (p *Planner) offers(s *shard, t *tie) bool {
+func (p *Planner) offers(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Same(s.held.Settled) || !p.pulls(s) {
 		return false
 	}
@@ -178,12 +178,12 @@ func (p *Planner) offers(s *shard, t *tie) bool {
 		}
 	}
 	// A mirror that differs is only behind, and one that has fewer has nothing for a mirror.
-	return more || differs && t.current && !t.claim.Mirror && s.state != Mirror && (t.claim.Surplus || !p.waitUntil(t.grewAt.Add(longestPause)))
+	return more || differs && t.current && !t.claim.Mirror && s.state != Mirror && (t.claim.Surplus || !p.wakeAt(t.grewAt.Add(longestPause)))
 }
 
 // heeds reports whether this peer leaves a source alone because the source would
 // not count its copy. It still mends a whole one, and helps with a scarce shard.
-func (s *shard) heeds(t *tie) bool {
+func (s *shard) heeds(t *candidate) bool {
 	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
 }
 
@@ -203,9 +203,9 @@ func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
 
 // trySync starts a sync of a shard from its best source, if there is room for one.
 func (p *Planner) trySync(s *shard) {
-	var best *tie
+	var best *candidate
 	promising, seen := false, 0
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		if t.sync != nil && !t.sync.salvage {
 			return
 		}
@@ -213,7 +213,7 @@ func (p *Planner) trySync(s *shard) {
 			continue
 		}
 		promising = promising || !t.lastResort() && t.letdowns == 0 && t.refusals <= 1
-		if t.sync != nil || p.waitUntil(max(t.nextSync, t.restUntil)) || !p.canServe(t, s.rank()) {
+		if t.sync != nil || p.wakeAt(max(t.nextSync, t.restUntil)) || !p.canServe(t, s.rank()) {
 			continue
 		}
 		// Equals have the same chance.
@@ -244,18 +244,18 @@ func (p *Planner) trySync(s *shard) {
 	}
 	p.syncs = append(p.syncs, best.sync)
 	p.start(best.sync)
-	p.waitUntil(p.now.Add(audit.Allowance(0)))
+	p.wakeAt(p.now.Add(audit.Allowance(0)))
 }
 
 // promise returns the speed that a salvage from a partner may have: what it has shown, or else that of the slowest honest line.
-func (t *tie) promise() int64 {
+func (t *candidate) promise() int64 {
 	if t.speed == 0 && t.letdowns == 0 {
 		return slowestLine
 	}
 	return t.speed
 }
 
-func (t *tie) lastResort() bool { return t.slow || t.discredited() }
+func (t *candidate) lastResort() bool { return t.slow || t.discredited() }
 
 // load returns the bytes that count against the budget, and the syncs that do not give way to a shard with so many copies.
 func (p *Planner) load(copies int) (bytes int64, rivals int) {
@@ -281,16 +281,18 @@ func (p *Planner) running(q *partner, copies int) (n int) {
 	return n
 }
 
-func (p *Planner) canServe(t *tie, copies int) bool {
+func (p *Planner) canServe(t *candidate, copies int) bool {
 	return p.running(t.partner, copies) < syncsPerSource
 }
 
 // compareSources puts first the source that is likelier to deliver, and then the one that should be sooner.
-func (p *Planner) compareSources(a, b *tie) int {
+func (p *Planner) compareSources(a, b *candidate) int {
 	if b == nil {
 		return -1
 	}
-	share := func(t *tie) int64 { return cmp.Or(t.speed, usualSpeed) / int64(1+p.running(t.partner, mirrorRank)) }
+	share := func(t *candidate) int64 {
+		return cmp.Or(t.speed, usualSpeed) / int64(1+p.running(t.partner, mirrorRank))
+	}
 	return cmp.Or(
 		trueFirst(!a.lastResort(), !b.lastResort()),
 		cmp.Compare(a.letdowns, b.letdowns),
@@ -326,7 +328,7 @@ func (p *Planner) makeRoomToSalvage(s *shard, speed int64) bool {
 	if 2*slowest.speed(p.now) < speed {
 		patience = audit.Allowance(0)
 	}
-	if p.waitUntil(slowest.began.Add(patience)) {
+	if p.wakeAt(slowest.began.Add(patience)) {
 		return false
 	}
 	p.halt(slowest)
@@ -375,7 +377,7 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 	return true
 }
 
-func (p *Planner) letDown(t *tie) {
+func (p *Planner) letDown(t *candidate) {
 	t.letdowns++
 	t.nextSync = p.now.Add(backoff(2*beat, t.letdowns))
 }

@@ -46,7 +46,7 @@ func (p *Planner) walk(s *shard) {
 				w.hosts.add(p.host)
 			}
 		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.passesFromMemory(s, q, &w) {
-			p.visit(s, s.tie(q), &w, want)
+			p.visit(s, s.candidate(q), &w, want)
 		}
 	}
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
@@ -57,7 +57,7 @@ func (p *Planner) walk(s *shard) {
 	if p.ask(s, s.near.bystanders, 0); w.hosts.len < want {
 		p.ask(s, s.near.crowded, maxPassed)
 	}
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		if t.met != p.round && t.placed { // one that has run out of time gets no more if the walk returns to it
 			t.placed, t.waitingSince = false, 0
 		}
@@ -72,11 +72,11 @@ func (p *Planner) watchDisplaced(s *shard) {
 	if s.state != Owned || !s.mostHere || s.scarce() {
 		return // it has no count to report, or a rescue comes first
 	}
-	if slices.ContainsFunc(s.places, func(t *tie) bool { return !t.counts() }) {
+	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
 		s.unevenAt = p.now
 	}
-	for _, t := range s.ties {
-		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.waitUntil(s.unevenAt.Add(absence)) {
+	for _, t := range s.candidates {
+		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.wakeAt(s.unevenAt.Add(absence)) {
 			p.watch(t.partner)
 		}
 	}
@@ -92,7 +92,7 @@ func (p *Planner) ask(s *shard, peers []transport.Contact, further int) {
 		}
 	}
 	for _, c := range peers[max(len(peers)-count, 0):] {
-		t := s.tie(p.partner(c))
+		t := s.candidate(p.partner(c))
 		if p.watch(t.partner); t.met != p.round {
 			t.met, t.asked, t.placed = p.round, p.round, false
 		}
@@ -109,7 +109,7 @@ func (p *Planner) passesFromMemory(s *shard, q *partner, w *walker) bool {
 }
 
 // visit gives a peer a place, or passes over it.
-func (p *Planner) visit(s *shard, t *tie, w *walker, want int) {
+func (p *Planner) visit(s *shard, t *candidate, w *walker, want int) {
 	p.watch(t.partner)
 	first := t.met == 0
 	if t.met = p.round; t.liveness == silent {
@@ -142,14 +142,14 @@ func (p *Planner) visit(s *shard, t *tie, w *walker, want int) {
 }
 
 // inReserve reports whether a peer would have to copy a shard that has all its holders without it.
-func (p *Planner) inReserve(s *shard, t *tie) bool {
+func (p *Planner) inReserve(s *shard, t *candidate) bool {
 	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > p.radius && !t.failing() && (t.summary == nil || s.fits(t))
 }
 
-func (s *shard) fits(t *tie) bool { return t.summary.Spare > s.size }
+func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
 
 // keepsPlace reports whether a peer holds a shard, or can be expected to soon.
-func (p *Planner) keepsPlace(s *shard, t *tie, w *walker) bool {
+func (p *Planner) keepsPlace(s *shard, t *candidate, w *walker) bool {
 	known := p.believed(t.partner)
 	switch {
 	case t.failing(), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
@@ -174,7 +174,7 @@ func (p *Planner) keepsPlace(s *shard, t *tie, w *walker) bool {
 //
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
 // once that has been free for long enough to send the shard, nobody is waiting for it.
-func (p *Planner) progresses(s *shard, t *tie, doublings int) bool {
+func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
 	patience := absence
 	if s.urgent() {
 		patience = haste
@@ -184,11 +184,11 @@ func (p *Planner) progresses(s *shard, t *tie, doublings int) bool {
 	patience = backoff(patience, 1+doublings)
 	switch {
 	case !t.owns():
-		return p.waitUntil(t.waitingSince.Add(patience))
+		return p.wakeAt(t.waitingSince.Add(patience))
 	case s.urgent() && s.whole:
-		return p.waitUntil(max(t.waitingSince, p.local.RescueEnds).Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
+		return p.wakeAt(max(t.waitingSince, p.local.RescueEnds).Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
 	}
-	return p.waitUntil(max(t.waitingSince, t.grewAt).Add(patience)) && p.waitUntil(t.waitingSince.Add(mostPatiences*patience))
+	return p.wakeAt(max(t.waitingSince, t.grewAt).Add(patience)) && p.wakeAt(t.waitingSince.Add(mostPatiences*patience))
 }
 
 // lookAhead watches the peers to which a walk may come next. It would otherwise
@@ -200,7 +200,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 			return
 		}
 		if c != p.Self {
-			p.watch(s.tie(p.partner(c)).partner)
+			p.watch(s.candidate(p.partner(c)).partner)
 		}
 	}
 }
@@ -211,7 +211,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 // take the shard: whoever nudged it has done that. It counts only those that have.
 func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state == Owned || s.invitedUntil > p.now && !p.waitUntil(s.since.Add(trialTime))
+	committed := s.state == Owned || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(trialTime))
 	switch {
 	case placed, committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
@@ -229,13 +229,13 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 func (p *Planner) displaced(s *shard, distance uint64) bool {
 	var nearer hostSet
 	inCrowd := s.near.crowds.Has(distance)
-	for _, t := range s.ties {
+	for _, t := range s.candidates {
 		d := s.distance(t.partner)
 		if !t.owns() {
 			continue
 		}
 		// Before it begins, a peer gives its first audits a moment more.
-		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.waitUntil(s.since.Add(haste))
+		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.wakeAt(s.since.Add(haste))
 		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}
@@ -245,7 +245,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 
 // suffices reports whether a nearer owner's copy makes this peer's needless. Where most
 // holders are stuck with a part, that passes for whole, and must keep nobody from the rest.
-func (s *shard) suffices(t *tie) bool {
+func (s *shard) suffices(t *candidate) bool {
 	if t.whole {
 		return t.most || s.mostHere
 	}
@@ -254,8 +254,8 @@ func (s *shard) suffices(t *tie) bool {
 
 // rescuing reports whether this peer is being sent more of a shard than a partner has, by what may
 // be its last holder. The partner then waits for the same line, and to give way would waste it.
-func (s *shard) rescuing(t *tie) bool {
-	return slices.ContainsFunc(s.ties, func(from *tie) bool {
+func (s *shard) rescuing(t *candidate) bool {
+	return slices.ContainsFunc(s.candidates, func(from *candidate) bool {
 		j := from.sync
 		return j != nil && (j.salvage || j.Copies <= 1) && j.received > 0 && t.claim.Contents.Fewer(j.Claim.Contents)
 	})

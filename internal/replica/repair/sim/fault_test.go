@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
@@ -97,7 +97,7 @@ func (w *world) survives(victims []*node) bool {
 
 // surround has identities join within a share of a shard's radius.
 func (w *world) surround(shard item.Shard, count int, share float64, b behaviour) (crowd []*node) {
-	width := uint64(float64(placement.Radius(w.size, item.Copies)) * share)
+	width := uint64(float64(routing.Radius(w.size, item.Copies)) * share)
 	for range count {
 		s := w.draw()
 		s.id, s.behaviour, s.crowdAt = transport.ID(w.shardBits.Point(shard)^w.random.Uint64N(width)), b, int(shard)

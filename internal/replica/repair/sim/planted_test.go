@@ -31,7 +31,7 @@ var plants = []plant{
 		"Days", "for too long"},
 	{"failed audits are forgiven", "audit.go", "case q.liveness != live, outcome == Paused:", "case PLANTED, q.liveness != live, outcome == Paused:",
 		"Days", "for too long"},
-	{"a slow sync keeps its slot", "sync.go", "case !j.salvage && !p.waitUntil(j.deadline()):", "case !PLANTED && !j.salvage && !p.waitUntil(j.deadline()):",
+	{"a slow sync keeps its slot", "sync.go", "case !j.salvage && !p.wakeAt(j.deadline()):", "case !PLANTED && !j.salvage && !p.wakeAt(j.deadline()):",
 		"Tricklers", "copies, want 5"},
 }
 

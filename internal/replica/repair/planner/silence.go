@@ -11,13 +11,13 @@ import (
 // three quarters answer four times in five, and of one that is halved, once in 300.
 const sampleSize = 32
 
-// A reach tells the death of a shard's holders from a partition. When a shard
+// A partitionTest tells the death of a shard's holders from a partition. When a shard
 // is scarce for its silent holders, peers are drawn from the whole table and
 // pinged. Neighbours' deaths leave those alive, and a partition does not.
 //
 // What membership knows of them will not do. Its answers may be from before a partition, and
 // when one heals they come back one at a time, while the holders still seem dead.
-type reach struct {
+type partitionTest struct {
 	sample  []transport.Contact
 	drawnAt Time // zero while there is no sample
 	last    *roll
@@ -42,18 +42,18 @@ type Ping struct {
 
 // certain says that nine tenths have answered every roll, and clear three quarters. cutOff says that
 // under a third answer now. A small network has few to draw from, and a few dead ones prove nothing.
-func (r *reach) certain() bool { return max(r.missing, r.worst) <= len(r.sample)/10 }
-func (r *reach) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
-func (r *reach) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
+func (r *partitionTest) certain() bool { return max(r.missing, r.worst) <= len(r.sample)/10 }
+func (r *partitionTest) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
+func (r *partitionTest) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
 
 // longestCutOff is when a peer that is cut off has come to want all eight copies.
 const longestCutOff = (item.Copies - 1) * term
 
-func (p *Planner) observeReach() {
-	r := &p.reach
-	if !r.needed && (!r.cutOff() || !p.waitUntil(r.drawnAt.Add(longestCutOff))) {
-		*r = reach{}
-	} else if r.needed = false; r.last.pending == 0 && !p.waitUntil(r.last.at.Add(haste)) {
+func (p *Planner) testForPartition() {
+	r := &p.partition
+	if !r.needed && (!r.cutOff() || !p.wakeAt(r.drawnAt.Add(longestCutOff))) {
+		*r = partitionTest{}
+	} else if r.needed = false; r.last.pending == 0 && !p.wakeAt(r.last.at.Add(haste)) {
 		p.callRoll()
 	}
 }
@@ -61,9 +61,9 @@ func (p *Planner) observeReach() {
 // drawSample takes any peers but a shard's own holders. To leave out all that are
 // already known to be silent would hide most of the far side of a small network.
 func (p *Planner) drawSample(s *shard) {
-	r := &p.reach
+	r := &p.partition
 	holds := func(c transport.Contact) bool {
-		return slices.ContainsFunc(s.ties, func(t *tie) bool { return t.ID == c.ID && (t.owned || t.placed) })
+		return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.ID == c.ID && (t.owned || t.placed) })
 	}
 	for tries := 0; tries < 16*sampleSize && len(r.sample) < sampleSize; tries++ {
 		for _, c := range p.Overlay.Nearest(p.random.Uint64(), 1) {
@@ -77,7 +77,7 @@ func (p *Planner) drawSample(s *shard) {
 }
 
 func (p *Planner) callRoll() {
-	r := &p.reach
+	r := &p.partition
 	r.last = &roll{p.now, len(r.sample), len(r.sample)}
 	for _, c := range r.sample {
 		p.start(&Ping{c, r.last})
@@ -85,7 +85,7 @@ func (p *Planner) callRoll() {
 }
 
 func (j *Ping) finish(p *Planner, result Result) bool {
-	r, roll := &p.reach, j.roll
+	r, roll := &p.partition, j.roll
 	if roll != r.last {
 		return false
 	}
@@ -101,12 +101,12 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 
 // await keeps a silent peer's place, for a time. One that was never seen with
 // the shard has that from when this peer came to it, so inventions delay nothing twice.
-func (p *Planner) await(s *shard, t *tie) {
+func (p *Planner) await(s *shard, t *candidate) {
 	since := t.since
 	if !t.owned {
 		since = s.since
 	}
-	if !p.waitUntil(since.Add(absence)) {
+	if !p.wakeAt(since.Add(absence)) {
 		return
 	}
 	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {
@@ -119,7 +119,7 @@ func (p *Planner) await(s *shard, t *tie) {
 // partition would multiply all that it holds; but the others may be dead, so it goes on slowly.
 func (p *Planner) want(s *shard) int {
 	const lastResort = 2
-	r, want := &p.reach, item.Copies-s.awaited
+	r, want := &p.partition, item.Copies-s.awaited
 	if want < safeCopies {
 		if r.needed = true; r.drawnAt == 0 {
 			p.drawSample(s)
@@ -127,13 +127,13 @@ func (p *Planner) want(s *shard) int {
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
 		if r.certain() {
 			want = item.Copies
-		} else if r.clear() || !p.waitUntil(s.lostAt.Add(hesitation)) {
+		} else if r.clear() || !p.wakeAt(s.lostAt.Add(hesitation)) {
 			want = safeCopies
 		}
 	}
 	if r.cutOff() {
 		terms := p.now.Sub(r.drawnAt) / term
-		p.waitUntil(r.drawnAt.Add((terms + 1) * term))
+		p.wakeAt(r.drawnAt.Add((terms + 1) * term))
 		want = min(want, 1+int(terms))
 	}
 	return max(want, lastResort)

@@ -10,8 +10,8 @@ import (
 const (
 	// toleratedQueue is the standing queue past which background replies slow down.
 	toleratedQueue = 25 * time.Millisecond
-	// courtesyPeriod is the least time over which a queue must stand.
-	courtesyPeriod = 200 * time.Millisecond
+	// scavengerPeriod is the least time over which a queue must stand.
+	scavengerPeriod = 200 * time.Millisecond
 	// lossMemory is how long a lost piece shows that the waits are a link's.
 	lossMemory = 10 * time.Second
 	// forgetPath is how long a least round trip is believed, as routes change.
@@ -20,13 +20,13 @@ const (
 	backgroundShare = 8
 )
 
-// A courtesy slows background replies while a queue stands on the link, so that
-// the owner's other traffic, which only slows for losses, gets the link.
+// A scavenger slows background replies while a queue stands on the link, so that
+// the owner's other traffic, which only slows for losses, gets the link, as with LEDBAT (RFC 6817).
 //
 // It goes by the least wait that any caller has met in a period. So a slow or
-// lying caller holds no other back. Waits for a crowded processor look the same,
+// lying caller holds no other back. Waits for a busy processor look the same,
 // but lose nothing, and are not yielded to.
-type courtesy struct {
+type scavenger struct {
 	pace  int       // zero while nothing is held back
 	lost  time.Time // when a caller last found a gap
 	paths *recent.Map[netip.Addr, path]
@@ -44,10 +44,10 @@ type path struct {
 	at  time.Time
 }
 
-func newCourtesy() courtesy { return courtesy{paths: recent.New[netip.Addr, path](256)} }
+func newScavenger() scavenger { return scavenger{paths: recent.New[netip.Addr, path](256)} }
 
 // limit returns the pace of background replies on a link with the given pace.
-func (c *courtesy) limit(pace int) int {
+func (c *scavenger) limit(pace int) int {
 	if c.pace == 0 {
 		return pace
 	}
@@ -55,7 +55,7 @@ func (c *courtesy) limit(pace int) int {
 }
 
 // roundTrip takes the time from sending a piece until its caller spoke of it.
-func (c *courtesy) roundTrip(caller netip.Addr, rtt time.Duration, now time.Time, link *uplink) {
+func (c *scavenger) roundTrip(caller netip.Addr, rtt time.Duration, now time.Time, link *uplink) {
 	p, known := c.paths.Get(caller)
 	if !known || rtt <= p.rtt || now.Sub(p.at) > forgetPath {
 		p = path{rtt, now}
@@ -68,7 +68,7 @@ func (c *courtesy) roundTrip(caller netip.Addr, rtt time.Duration, now time.Time
 	if !c.timed {
 		c.start, c.timed, c.sent = now, true, 0
 		return
-	} else if age < max(courtesyPeriod, rtt) {
+	} else if age < max(scavengerPeriod, rtt) {
 		return
 	}
 	if c.least > toleratedQueue && now.Sub(c.lost) < lossMemory {

@@ -22,7 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// Types lists the requests that a [Desk] serves.
+// Types lists the requests that a [Service] serves.
 var Types = []wire.Type{holdings.TypeSummary, holdings.TypeNudge}
 
 // maxNudges bounds those that wait for the planner.
@@ -47,10 +47,10 @@ type nudge struct {
 	shards []item.Shard
 }
 
-// A Desk is where the rest of a peer, and other peers, meet its [Repairer]. It
+// A Service is where the rest of a peer, and other peers, meet its [Repairer]. It
 // answers from the last plan, so it never waits for one. All writes to the
 // store go through it. It is safe for concurrent use.
-type Desk struct {
+type Service struct {
 	sharding item.Sharding
 	self     transport.ID
 	store    *store.Store
@@ -76,8 +76,8 @@ type Desk struct {
 	dropping map[item.Shard]bool
 }
 
-func newDesk(cfg Config) *Desk {
-	return &Desk{
+func newService(cfg Config) *Service {
+	return &Service{
 		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log,
 		nudges: make(chan nudge, maxNudges), changed: make(chan struct{}, 1), retired: make(chan struct{}),
 		notice:  planner.Notice{Spare: cfg.Store.Free(), Accepts: everything},
@@ -86,16 +86,16 @@ func newDesk(cfg Config) *Desk {
 }
 
 // Serve implements [transport.Handler].
-func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Response {
+func (sv *Service) Serve(_ context.Context, req transport.Request) transport.Response {
 	if !req.Proved {
 		return transport.Response{NeedProof: true}
 	}
 	if q, err := holdings.ParseSummaryRequest(req.Body); err == nil {
-		return transport.Response{Body: d.summary(q, req.From).Append(nil), Class: transport.Urgent}
+		return transport.Response{Body: sv.summary(q, req.From).Append(nil), Class: transport.Urgent}
 	}
 	if n, err := holdings.ParseNudge(req.Body); err == nil {
 		select {
-		case d.nudges <- nudge{transport.Contact{ID: n.From, Addr: req.From}, n.Shards}:
+		case sv.nudges <- nudge{transport.Contact{ID: n.From, Addr: req.From}, n.Shards}:
 			return transport.Response{Body: []byte{0}, Class: transport.Urgent}
 		default:
 		}
@@ -105,156 +105,156 @@ func (d *Desk) Serve(_ context.Context, req transport.Request) transport.Respons
 
 // summary returns this peer's claims. The tallies are the store's own at this
 // moment, so a peer never vouches for what it has lost or not yet fetched.
-func (d *Desk) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
-	d.mu.Lock()
-	n := d.notice
-	d.mu.Unlock()
-	s := n.Summary(q, asker, d.store.Shards(), func(shard item.Shard) planner.Holding {
+func (sv *Service) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
+	sv.mu.Lock()
+	n := sv.notice
+	sv.mu.Unlock()
+	s := n.Summary(q, asker, sv.store.Shards(), func(shard item.Shard) planner.Holding {
 		// What cannot be read is not claimed.
-		all, _ := holdings.ContentsOf(d.store, shard, everything)
-		settled, _ := holdings.ContentsOf(d.store, shard, q.Below)
+		all, _ := holdings.ContentsOf(sv.store, shard, everything)
+		settled, _ := holdings.ContentsOf(sv.store, shard, q.Below)
 		return planner.Holding{All: all, Settled: settled}
 	})
-	s.LogSize = d.log.Size()
-	d.withArrivals(func(a *holdings.Arrivals) { a.Mark(time.Now(), q, s) })
+	s.LogSize = sv.log.Size()
+	sv.withArrivals(func(a *holdings.Arrivals) { a.Mark(time.Now(), q, s) })
 	return s
 }
 
-func (d *Desk) withArrivals(use func(*holdings.Arrivals)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	use(&d.arrivals)
+func (sv *Service) withArrivals(use func(*holdings.Arrivals)) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	use(&sv.arrivals)
 }
 
-// describe adds to local what has happened at the desk, and returns when to ask again.
-func (d *Desk) describe(local *planner.Local, clock func(time.Time) planner.Time) time.Time {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+// describe adds to local what has happened at the service, and returns when to ask again.
+func (sv *Service) describe(local *planner.Local, clock func(time.Time) planner.Time) time.Time {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
 	now := time.Now()
 	for i, h := range local.Held {
-		local.Held[i].Filling = d.arrivals.Filling(now, h.Shard)
+		local.Held[i].Filling = sv.arrivals.Filling(now, h.Shard)
 	}
-	local.Backfill, local.Full, local.Retiring, d.full = d.arrivals.Backfill(), d.full, d.retiring, false
-	if !d.rescueEnds.IsZero() {
-		local.RescueEnds = clock(d.rescueEnds)
+	local.Backfill, local.Full, local.Retiring, sv.full = sv.arrivals.Backfill(), sv.full, sv.retiring, false
+	if !sv.rescueEnds.IsZero() {
+		local.RescueEnds = clock(sv.rescueEnds)
 	}
-	if ends := d.arrivals.BackfillEnds(); ends.After(now) {
+	if ends := sv.arrivals.BackfillEnds(); ends.After(now) {
 		return ends
 	}
 	return now.Add(time.Hour)
 }
 
 // post publishes a plan, which was made from an inventory.
-func (d *Desk) post(n planner.Notice, in *inventory) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.plans++
-	d.notice, d.below, d.stats.Counts, d.status = n, in.below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
-	if n.Counts.Retiring && n.Counts.Shards == 0 && len(d.writers) == 0 && in.complete && in.version == d.store.Version() {
+func (sv *Service) post(n planner.Notice, in *inventory) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	sv.plans++
+	sv.notice, sv.below, sv.stats.Counts, sv.status = n, in.below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
+	if n.Counts.Retiring && n.Counts.Shards == 0 && len(sv.writers) == 0 && in.complete && in.version == sv.store.Version() {
 		select {
-		case <-d.retired:
+		case <-sv.retired:
 		default:
-			close(d.retired)
+			close(sv.retired)
 		}
 	}
 }
 
 // Status returns a few bytes for pongs, which change when the summary does.
-func (d *Desk) Status() []byte {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.status
+func (sv *Service) Status() []byte {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return sv.status
 }
 
 // Backfilling reports whether a bridge has lately written old items here.
-func (d *Desk) Backfilling() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return time.Now().Before(d.arrivals.BackfillEnds())
+func (sv *Service) Backfilling() bool {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return time.Now().Before(sv.arrivals.BackfillEnds())
 }
 
 // Demand implements [holdings.Planner].
-func (d *Desk) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.notice.Demand(pull, from)
+func (sv *Service) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return sv.notice.Demand(pull, from)
 }
 
 // Rescuing implements [holdings.Planner].
-func (d *Desk) Rescuing(until time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.rescueEnds = until
+func (sv *Service) Rescuing(until time.Time) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	sv.rescueEnds = until
 }
 
 // Stats returns what the last plan found.
-func (d *Desk) Stats() Stats {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.stats
+func (sv *Service) Stats() Stats {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return sv.stats
 }
 
-func (d *Desk) count(change func(*Stats)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	change(&d.stats)
+func (sv *Service) count(change func(*Stats)) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	change(&sv.stats)
 }
 
 // Takes reports whether this peer will store a bridge's items of a shard. It
 // is lenient, since a bridge sees other liars and full disks than this peer
 // does. What turns out not to belong here is surplus, and gives way.
-func (d *Desk) Takes(shard item.Shard) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	state := d.notice.Standing(shard).State
-	return !d.retiring && d.store.Fault() == nil && (state == planner.Owned ||
-		state != planner.Yielded && state != planner.Mirror && d.notice.Spare > 0 && d.sharding.Point(shard)^uint64(d.self) <= d.notice.Accepts)
+func (sv *Service) Takes(shard item.Shard) bool {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	state := sv.notice.Standing(shard).State
+	return !sv.retiring && sv.store.Fault() == nil && (state == planner.Owned ||
+		state != planner.Yielded && state != planner.Mirror && sv.notice.Spare > 0 && sv.sharding.Point(shard)^uint64(sv.self) <= sv.notice.Accepts)
 }
 
 // View shows an item that a bridge has sent or asks about, as [store.Store.View] does.
-func (d *Desk) View(key item.Key, want store.Want, use func(*item.Record, []int)) error {
-	return d.store.View(key, want, use)
+func (sv *Service) View(key item.Key, want store.Want, use func(*item.Record, []int)) error {
+	return sv.store.View(key, want, use)
 }
 
 // Blob is [store.Store.Blob].
-func (d *Desk) Blob(hash item.BlobHash) (item.PackedBlob, error) { return d.store.Blob(hash) }
+func (sv *Service) Blob(hash item.BlobHash) (item.PackedBlob, error) { return sv.store.Blob(hash) }
 
 // Put stores what a bridge has sent, as [store.Store.Put] does.
-func (d *Desk) Put(items []item.Verified) error { return d.put(items, true) }
+func (sv *Service) Put(items []item.Verified) error { return sv.put(items, true) }
 
 var errLeaving = fmt.Errorf("%w: the shard is being given up", disk.ErrFull)
 
 // put stores items that the store lacks, which have come from a bridge or by repair.
-func (d *Desk) put(items []item.Verified, byBridge bool) error {
+func (sv *Service) put(items []item.Verified, byBridge bool) error {
 	shards, arrivals := make([]item.Shard, len(items)), make([]holdings.Arrival, len(items))
 	for i, v := range items {
 		it := v.Item()
-		shards[i] = d.sharding.Of(it.Key)
+		shards[i] = sv.sharding.Of(it.Key)
 		arrivals[i] = holdings.Arrival{Shard: shards[i], Kind: it.Key.Kind, Block: it.Block, Digest: store.Digest(it.Key)}
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if slices.ContainsFunc(shards, func(shard item.Shard) bool { return d.dropping[shard] || d.retiring }) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	if slices.ContainsFunc(shards, func(shard item.Shard) bool { return sv.dropping[shard] || sv.retiring }) {
 		return errLeaving
 	}
 	for _, shard := range shards {
-		d.writers[shard]++
+		sv.writers[shard]++
 	}
-	d.mu.Unlock()
-	err := d.store.Put(items)
-	d.mu.Lock()
+	sv.mu.Unlock()
+	err := sv.store.Put(items)
+	sv.mu.Lock()
 	if err == nil && byBridge {
-		d.arrivals.Written(time.Now(), arrivals, cmp.Or(d.below, everything))
+		sv.arrivals.Written(time.Now(), arrivals, cmp.Or(sv.below, everything))
 	} else if err == nil {
-		d.arrivals.Pulled(time.Now(), arrivals)
+		sv.arrivals.Pulled(time.Now(), arrivals)
 	}
 	for _, shard := range shards {
-		if d.writers[shard]--; d.writers[shard] == 0 {
-			delete(d.writers, shard)
+		if sv.writers[shard]--; sv.writers[shard] == 0 {
+			delete(sv.writers, shard)
 		}
 	}
-	if d.full = d.full || errors.Is(err, disk.ErrFull); len(items) > 0 {
-		d.Changed()
+	if sv.full = sv.full || errors.Is(err, disk.ErrFull); len(items) > 0 {
+		sv.Changed()
 	}
 	return err
 }
@@ -263,36 +263,36 @@ var errChanged = errors.New("the shard has changed since it was proved")
 
 // drop removes a shard, unless it has changed since others proved that they
 // have it. So an item that was confirmed meanwhile is never lost.
-func (d *Desk) drop(proved holdings.Claim) error {
-	d.mu.Lock()
-	idle := d.writers[proved.Shard] == 0
-	d.dropping[proved.Shard] = idle
-	d.mu.Unlock()
+func (sv *Service) drop(proved holdings.Claim) error {
+	sv.mu.Lock()
+	idle := sv.writers[proved.Shard] == 0
+	sv.dropping[proved.Shard] = idle
+	sv.mu.Unlock()
 	defer func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		delete(d.dropping, proved.Shard)
+		sv.mu.Lock()
+		defer sv.mu.Unlock()
+		delete(sv.dropping, proved.Shard)
 	}()
-	if held, err := holdings.ContentsOf(d.store, proved.Shard, everything); !idle || err != nil || !held.Same(proved.Contents) {
+	if held, err := holdings.ContentsOf(sv.store, proved.Shard, everything); !idle || err != nil || !held.Same(proved.Contents) {
 		return errChanged
 	}
-	return d.store.Drop(proved.Shard)
+	return sv.store.Drop(proved.Shard)
 }
 
 // Changed tells repair that the store has changed, as when it finds damage.
-func (d *Desk) Changed() { beat.Signal(d.changed) }
+func (sv *Service) Changed() { beat.Signal(sv.changed) }
 
 // Retire makes the peer refuse new items, for good, and returns once others
 // have proved that they hold all that it has. Nothing is removed.
-func (d *Desk) Retire(ctx context.Context) error {
-	d.mu.Lock()
-	d.retiring = true
-	d.mu.Unlock()
-	d.Changed()
+func (sv *Service) Retire(ctx context.Context) error {
+	sv.mu.Lock()
+	sv.retiring = true
+	sv.mu.Unlock()
+	sv.Changed()
 	select {
-	case <-d.retired:
+	case <-sv.retired:
 		return nil
 	case <-ctx.Done():
-		return fmt.Errorf("%d shards are not yet handed over: %w", d.Stats().Shards, context.Cause(ctx))
+		return fmt.Errorf("%d shards are not yet handed over: %w", sv.Stats().Shards, context.Cause(ctx))
 	}
 }
