@@ -50,6 +50,20 @@ and the liars who were asked the way supplied more of them. Taking the lists in 
 
 **Wrong guess.** I took the restart for lost tokens, or for uplinks that had to be measured again. Tokens are kept again at the first call, and uplinks were back within two minutes.
 
+## On new seeds
+
+Seeds 21 to 23 were the first check, at `1425406`. They met every must, but false mirrors gave 664, 586 and 541 ms, where the first release had 551 on seed 21 and 522 on seed 23. That led to the rows on durable holders.
+[The figures](../docs/performance.md#simulated) are of seeds 31 to 33, at `7830d0b`, but for the run of 20,000 peers, which came before those rows. On the earlier seeds the warm p99 was 304, 263 and 262,
+and 426, 380 and 411 after a mass death.
+
+| aim that is missed | the slowest 1%, by the lab's causes |
+| --- | --- |
+| new clients' p50 and p99 | The median is two round trips of 52 ms and 35 ms of transfer. Three quarters of the slowest are in `asia` |
+| `cities` | 82 of 137 had no near holder of the bundle or of the locator: five mirrors do not cover 32 cities |
+| `sly` | On seed 31, all 46 had an honest near holder, and asked others first. On seed 32, 37 of 46 had none: the liars' claims keep honest mirrors out |
+| mobile clients | 51 of 137 lost a packet, and 40 had no near holder |
+| a mass death | 101 of 235 had no near holder left, and 96 asked a liar or a dead peer first |
+
 ## What is left
 
 The slowest 1% are still mostly clients in `asia` whose first holder has left or lies, and whose other near holders send at 10 Mbit/s. That is three round trips of 80 ms and a slow transfer.
