@@ -3,10 +3,10 @@ package reach
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/recent"
@@ -22,6 +22,8 @@ const (
 	// Dialers are asked until those who got through lead by passLead, or trail by failLead: Wald's
 	// sequential test. If a fifth lie, that passes a hidden peer once in 60 times, and fails an open one once in 60,000.
 	passLead, failLead = 3, 8
+	// In a small network one draw misses some dialers, and others cannot tell at first. So while the noes lead, there are up to maxDraws.
+	maxDraws = 3
 	// passHolds is how long a pass is believed. An honest peer checks itself meanwhile, and a liar can change at any time.
 	passHolds = 30 * time.Minute
 	// passesKept is more peers than one holder audits.
@@ -55,18 +57,23 @@ func (w *Dialers) Check(ctx context.Context, c routing.Caller, peer transport.Co
 	if time.Since(at) < passHolds {
 		return nil
 	}
-	// A round is counted whole, or liars would win by answering first.
-	var lead atomic.Int64
-	for pool := w.draw(peer); len(pool) > 0 && lead.Load() < passLead; {
-		n := min(passLead-int(lead.Load()), len(pool))
-		var round sync.WaitGroup
-		for _, dialer := range pool[:n] {
-			round.Go(func() { lead.Add(askDialer(ctx, c, dialer, peer)) })
+	lead, voted := 0, map[netip.Prefix]bool{w.table.Host(peer): true}
+	for draws := 0; draws == 0 || draws < maxDraws && lead < 0; draws++ {
+		for pool := w.draw(peer, voted); len(pool) > 0 && lead < passLead; {
+			// A round is counted whole, or liars would win by answering first.
+			votes := make([]int, min(passLead-lead, len(pool)))
+			var round sync.WaitGroup
+			for i := range votes {
+				round.Go(func() { votes[i] = askDialer(ctx, c, pool[i], peer) })
+			}
+			round.Wait()
+			for i, vote := range votes {
+				lead, voted[w.table.Host(pool[i])] = lead+vote, vote != 0
+			}
+			if pool = pool[len(votes):]; lead <= -failLead {
+				return ErrHidden
+			}
 		}
-		if round.Wait(); lead.Load() <= -failLead {
-			return ErrHidden
-		}
-		pool = pool[n:]
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -77,10 +84,10 @@ func (w *Dialers) Check(ctx context.Context, c routing.Caller, peer transport.Co
 	return nil
 }
 
-// draw returns dialers on distinct hosts. Those in the other half of the space
+// draw returns dialers on distinct hosts that have not voted. Those in the other half of the space
 // come first, since a peer has called its neighbours.
-func (w *Dialers) draw(peer transport.Contact) []transport.Contact {
-	hosts := map[netip.Prefix]bool{w.table.Host(peer): true}
+func (w *Dialers) draw(peer transport.Contact, voted map[netip.Prefix]bool) []transport.Contact {
+	hosts := maps.Clone(voted)
 	pool := slices.DeleteFunc(w.table.Sample(wire.MaxDialers), func(c transport.Contact) bool {
 		if hosts[w.table.Host(c)] || c.Addr.Addr().Is4() != peer.Addr.Addr().Is4() {
 			return true
@@ -93,12 +100,12 @@ func (w *Dialers) draw(peer transport.Contact) []transport.Contact {
 }
 
 // askDialer returns 1 if a dialer says that it reached the peer, -1 if that it did not, and otherwise 0.
-func askDialer(ctx context.Context, c routing.Caller, dialer, peer transport.Contact) int64 {
+func askDialer(ctx context.Context, c routing.Caller, dialer, peer transport.Contact) int {
 	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
 	reply, err := c.Do(ctx, dialer, transport.Ask{Body: wire.Probe{Peer: peer}.Encode(), Limit: 1, Slow: true})
 	if err != nil || len(reply.Body) != 1 || reply.Body[0] > 1 {
 		return 0
 	}
-	return 2*int64(reply.Body[0]) - 1
+	return 2*int(reply.Body[0]) - 1
 }
