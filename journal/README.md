@@ -113,6 +113,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [outside-check](outside-check.md) | A checker written from the docs alone, and what it found | |
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
+| [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |
 | [upkeep-at-weight](upkeep-at-weight.md) | 102 real peers of 1.4 GB under churn, and how upkeep was told from the first fill of mirrors | |
