@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -18,7 +17,7 @@ const (
 	// twice over, so that one damaged byte does not change who the peer is.
 	identityFile  = "identity"
 	identityMagic = "twid\x01"
-	identitySize  = len(identityMagic) + ed25519.SeedSize + crc32.Size
+	identitySize  = len(identityMagic) + ed25519.SeedSize + codec.SealSize
 )
 
 // Identity returns the key that is kept in a peer's folder. If there is none,
@@ -42,10 +41,7 @@ func Identity(folder disk.FS) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed), nil
 }
 
-func encodeIdentity(seed []byte) []byte { return seal(append([]byte(identityMagic), seed...)) }
-
-// seal appends a checksum.
-func seal(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
+func encodeIdentity(seed []byte) []byte { return codec.Seal(append([]byte(identityMagic), seed...)) }
 
 // decodeIdentity returns the seed in the first sound copy.
 func decodeIdentity(saved []byte) ([]byte, bool) {

@@ -2,10 +2,9 @@ package peer
 
 import (
 	"context"
-	"encoding/binary"
-	"hash/crc32"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -17,10 +16,7 @@ const (
 	measuredVersion = 1
 )
 
-func encodeMeasured(h hint.Hint) []byte {
-	b := h.Append([]byte{measuredVersion})
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
-}
+func encodeMeasured(h hint.Hint) []byte { return codec.Seal(h.Append([]byte{measuredVersion})) }
 
 // loadMeasured returns the zero Hint if the file cannot be read.
 func loadMeasured(folder disk.FS) hint.Hint {

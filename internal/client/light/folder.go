@@ -154,16 +154,13 @@ func (f *folder) saveNews(from *fetch.Fetcher) {
 	}
 }
 
-const (
-	keyVersion = 1
-	// After keyIdle no peer keeps a token for the key, so it would only let them recognise the client.
-	keyIdle = 12 * time.Hour
-)
+const keyVersion = 1
 
 // loadKey takes the key under which peers keep the client's tokens, or else makes one.
+// Once those have expired, the old key would only let peers recognise the client.
 func (f *folder) loadKey() {
 	saved := f.own.read(keyFile)
-	if info, err := os.Stat(f.own.path(keyFile)); err == nil && time.Since(info.ModTime()) < keyIdle && len(saved) == 1+ed25519.SeedSize && saved[0] == keyVersion {
+	if info, err := os.Stat(f.own.path(keyFile)); err == nil && time.Since(info.ModTime()) < transport.TokenLife && len(saved) == 1+ed25519.SeedSize && saved[0] == keyVersion {
 		f.key = ed25519.NewKeyFromSeed(saved[1:])
 	} else {
 		_, f.key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails

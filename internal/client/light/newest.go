@@ -17,8 +17,6 @@ const (
 	// witnesses is how many near peers, and how many others, are asked for
 	// their checkpoint. None can invent one, but any can hold one back.
 	witnesses = 3
-	// roundTime is how long they have to answer before others are asked.
-	roundTime = time.Second
 	// After the first answer, the others get as long again, and this much more.
 	grace = 50 * time.Millisecond
 )
@@ -40,11 +38,11 @@ func (c *Client) Newest(ctx context.Context) (uint64, error) {
 	return c.fetcher.Anchor().Size() - 1, nil
 }
 
-// askNewest is one round. It returns errNoAnswer only after roundTime, or when ctx ends.
+// askNewest is one round. It returns errNoAnswer only after [transport.RetryTime], or when ctx ends.
 func (c *Client) askNewest(ctx context.Context, again bool) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	ctx, cancel := context.WithTimeout(ctx, transport.RetryTime)
 	defer cancel()
 
 	start, peers := time.Now(), c.fetcher.Peers(ctx, witnesses, again)

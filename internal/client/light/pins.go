@@ -37,7 +37,7 @@ func (f *folder) savePinnedBans(from *fetch.Fetcher) error {
 // adoptBans makes the bans of other pins of this history hold for the whole network. It calls
 // peers only if there are such bans. What it cannot settle now is left for the next client.
 func (f *folder) adoptBans(into *fetch.Fetcher) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*roundTime) // two questions, one after the other
+	ctx, cancel := context.WithTimeout(context.Background(), 2*transport.RetryTime) // two questions, one after the other
 	defer cancel()
 	for _, name := range f.chain.list(pinPrefix) {
 		pin := dir(filepath.Join(filepath.Dir(string(f.chain)), strings.TrimPrefix(name, pinPrefix)))

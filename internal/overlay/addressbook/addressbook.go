@@ -4,13 +4,12 @@ package addressbook
 
 import (
 	"context"
-	"encoding/binary"
-	"hash/crc32"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -31,11 +30,11 @@ const (
 // Load returns the book in a folder, or nothing if it cannot be read.
 func Load(folder disk.FS) []transport.Contact {
 	saved, err := disk.ReadFile(folder, File)
-	body := len(saved) - crc32.Size
-	if err != nil || body < 1 || saved[0] != version || binary.BigEndian.Uint32(saved[body:]) != crc32.ChecksumIEEE(saved[:body]) {
+	r := codec.Unseal(saved)
+	if err != nil || r.Byte() != version {
 		return nil
 	}
-	contacts, _ := wire.DecodeContacts(saved[1:body])
+	contacts, _ := wire.DecodeContacts(r.Rest())
 	return contacts[:min(len(contacts), Size)]
 }
 
@@ -52,8 +51,7 @@ func Save(folder disk.FS, contacts []transport.Contact) error {
 	if !slices.ContainsFunc(book, func(c transport.Contact) bool { return !slices.Contains(old, c) }) {
 		return nil
 	}
-	b := wire.AppendContacts([]byte{version}, book)
-	return disk.Replace(folder, File, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+	return disk.Replace(folder, File, codec.Seal(wire.AppendContacts([]byte{version}, book)))
 }
 
 // Keep saves what pick returns, best first, from time to time and once more

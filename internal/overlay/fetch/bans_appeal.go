@@ -19,10 +19,8 @@ import (
 const (
 	// appealAfter is when a search starts them. All but one in a thousand have ended by then.
 	appealAfter = time.Second
-	// appealTime allows for a lost packet on the longest path.
-	appealTime = 2 * time.Second
 	// appealPause keeps true liars from costing each search an appeal.
-	appealPause = 5 * appealTime
+	appealPause = 5 * routing.ShortWait
 	// maxAppeals bounds those that one search has under way.
 	maxAppeals = 32
 	// referees are asked for a contact's key, drawn from twice as many round its ID. All lie once in 600 times.
@@ -57,7 +55,7 @@ func (f *Fetcher) takeTurn(c transport.Contact) bool {
 // The very contact that has lied is sent nothing. Its neighbours are asked for its key in its
 // place, and need no trust: a second key with the same ID is its own proof. Any other gets a ping.
 func (f *Fetcher) appeal(ctx context.Context, c transport.Contact, known []transport.Contact) bool {
-	ctx, cancel := context.WithTimeout(ctx, appealTime)
+	ctx, cancel := context.WithTimeout(ctx, routing.ShortWait)
 	defer cancel()
 	b := f.bans
 	b.mu.Lock()

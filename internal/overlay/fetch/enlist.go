@@ -25,7 +25,7 @@ const (
 	mostEnlisted = 32
 	enlistPause  = 250 * time.Millisecond
 	// A token is renewed at renewAge, well before it expires.
-	renewAge = 8 * time.Hour
+	renewAge = transport.TokenLife * 2 / 3
 )
 
 // An enlistment has the peers that could push bundles to a client keep its token. It goes

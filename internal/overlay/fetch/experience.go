@@ -27,8 +27,7 @@ const (
 	leastWidth, mostWidth = 3, 6
 	// A place is fitted anew once this share of its round trips are new.
 	refitShare = 4
-	// A peer that has let the node down is asked last for grudgeLife, by when its hint may say why.
-	grudgeLife = 10 * time.Minute
+	// maxGrudges bounds the peers that have let the node down. Each is asked last for [hint.FindingLife].
 	maxGrudges = 512
 )
 
@@ -152,7 +151,7 @@ func (e *experience) distrusts(c transport.Contact) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	at, ok := e.grudges.Get(c)
-	return ok && time.Since(at) < grudgeLife
+	return ok && time.Since(at) < hint.FindingLife
 }
 
 // misled records that the caches which a locator's holder named did not deliver.
@@ -166,5 +165,5 @@ func (e *experience) misled() {
 func (e *experience) heedsCaches() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return time.Since(e.misledAt) > grudgeLife
+	return time.Since(e.misledAt) > hint.FindingLife
 }

@@ -169,13 +169,11 @@ type Result struct {
 	warrant *warrant
 }
 
-// queueLife is how long one search's queue is expected of the next. Overload seldom passes sooner.
-const queueLife = 5 * time.Second
-
+// queue returns the wait that the last search met, which the next should expect.
 func (f *Fetcher) queue() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.lateAt) > queueLife {
+	if time.Since(f.lateAt) > plan.OverloadLife {
 		return 0
 	}
 	return f.late

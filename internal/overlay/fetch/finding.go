@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// entryRTT is what is hoped of a bootstrap peer. A new client asks more of them
-	// once that has passed, since all that follows waits for the nearest.
-	entryRTT = 40 * time.Millisecond
 	// farGuides are drawn from the table, in case the near ones are gone.
 	farGuides = 3
 	// witnesses more are drawn from the other half of the space than the key, to tell overload from a crowd's pretence of it.
@@ -238,7 +235,7 @@ func (n *finding) entryGuides(entries []transport.Contact) []plan.Peer {
 	plan.Rank(guides, 0) // those that have answered before come first
 	for i := range guides {
 		if guides[i].RTT == 0 {
-			guides[i].RTT = entryRTT
+			guides[i].RTT = hint.Near // so that more are asked unless one is near: all that follows waits for the first answer
 		}
 	}
 	return guides
@@ -261,7 +258,7 @@ func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
 	}
 	credible := func(contacts []transport.Contact) []transport.Contact { return routing.Credible(from.Addr, contacts) }
 	shortlist := slices.DeleteFunc(a.Shortlist[:min(len(a.Shortlist), way.LongestShortlist)], func(e hint.Entry) bool {
-		return len(credible([]transport.Contact{e.Contact})) == 0
+		return !routing.MayBelieve(from.Addr, e.Contact)
 	})
 	out := plan.Answer{From: from, RTT: rtt, Status: a.Status, Offer: a.Offer, Named: n.peers(credible(a.Contacts))}
 	onward := advice{pusher: a.Pusher}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -27,19 +26,13 @@ const (
 )
 
 func seal(version byte, body []byte) []byte {
-	b := append(append(make([]byte, 0, 1+len(body)+4), version), body...)
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	return codec.Seal(append(append(make([]byte, 0, 1+len(body)+codec.SealSize), version), body...))
 }
 
 // unseal returns a reader of the body, which has failed unless the version is one of those given.
 func unseal(saved []byte, versions ...byte) *codec.Reader {
-	r := codec.NewReader(saved)
-	body := r.Take(len(saved) - 4)
-	if r.Uint32() != crc32.ChecksumIEEE(body) {
-		r.Fail("wrong checksum")
-		return r
-	}
-	if r = codec.NewReader(body); !slices.Contains(versions, r.Byte()) {
+	r := codec.Unseal(saved)
+	if !slices.Contains(versions, r.Byte()) {
 		r.Fail("unknown version")
 	}
 	return r

@@ -16,6 +16,10 @@ import (
 // Size is the length of an encoded [Hint].
 const Size = 5
 
+// FindingLife is how long a node goes by its own finding that a peer fails, after it last dealt
+// with that peer. By then tables have been renewed, and a fault that lasts shows in the peer's hint.
+const FindingLife = 10 * time.Minute
+
 // A Hint is what a table knows of a peer beside its address. The zero Hint knows nothing.
 type Hint struct {
 	Place  Place

@@ -44,8 +44,11 @@ var needs = [...]need{
 const (
 	// enoughMbit is a little less than a usual client takes in, since that is the most that one can report of a line.
 	enoughMbit = 45
-	// A line of fastMbit makes up for slow ones. One that has not been measured counts as usualMbit.
+	// A line of fastMbit makes up for slow ones: it sends what a client's padding
+	// could buy from several of those together. One that has not been measured counts as usualMbit.
 	fastMbit, usualMbit = 30, 20
+	// FastSpeed and UsualSpeed are those in bytes a second.
+	FastSpeed, UsualSpeed = fastMbit * 1_000_000 / 8, usualMbit * 1_000_000 / 8
 )
 
 var mbits = func() (mbits [1 << speedBits]int) {

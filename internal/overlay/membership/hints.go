@@ -31,10 +31,7 @@ type hints struct {
 	surprise float64
 }
 
-// findingLife is how long repair remembers a peer that it no longer watches.
-const findingLife = 10 * time.Minute
-
-// A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for findingLife after.
+// A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for [hint.FindingLife] after.
 type finding struct {
 	failing bool
 	at      time.Time
@@ -163,7 +160,7 @@ func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hin
 	if found, ok := m.findings.Get(c); ok && slices.Contains(m.watched, c) {
 		h.Failing = found.failing
 		m.findings.Put(c, finding{found.failing, time.Now()})
-	} else if time.Since(found.at) < findingLife {
+	} else if time.Since(found.at) < hint.FindingLife {
 		h.Failing = found.failing
 	}
 	if p := m.alive(c); p != nil && m.landmarks.calm() {

@@ -91,7 +91,7 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 }
 
 func (h Holder) tell(ctx context.Context, caller routing.Caller, c call, port uint16) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, transport.MaxSilence)
 	defer cancel()
 	a := Announcement{Holder: h.ID, Port: port, Lifetime: c.lifetime, Shards: c.shards}
 	_, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Class: transport.Urgent, Limit: 1})

@@ -13,7 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-var everything = Runs{{0, lastShard}}
+var everything = Runs{{0, item.MaxShard}}
 
 // announce has a peer announce shards for a minute, and reports whether they are kept.
 func announce(t *testing.T, k *Keeper, c transport.Contact, shards Runs) bool {

@@ -62,9 +62,6 @@ func bridge(runs []Run, gap item.Shard) []Run {
 	return merged
 }
 
-// lastShard is the last of the finest sharding.
-const lastShard = 1<<24 - 1
-
 // append writes each run as its distance from the least shard at which it could start, and its length less one.
 func (rs Runs) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(rs)))
@@ -80,8 +77,8 @@ func readRuns(r *codec.Reader) Runs {
 	rs := make(Runs, r.Int(MaxRuns))
 	least := 0
 	for i := range rs {
-		first := least + r.Int(lastShard-least)
-		last := first + r.Int(lastShard-first)
+		first := least + r.Int(item.MaxShard-least)
+		last := first + r.Int(item.MaxShard-first)
 		rs[i], least = Run{item.Shard(first), item.Shard(last)}, last+2
 	}
 	return rs

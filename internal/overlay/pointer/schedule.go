@@ -14,9 +14,6 @@ const (
 	renewalSpacing = 100 * time.Millisecond
 	// A pointer lasts for so many renewals, so that it survives an outage of two.
 	renewalsToLive = 3
-	// callTimeout allows for two round trips on a new path, and for lost packets.
-	// It is also the first wait after a failure, which then doubles.
-	callTimeout = 5 * time.Second
 )
 
 // A schedule decides when each keeper is told. It reads no clock, sends
@@ -34,7 +31,7 @@ type duty struct {
 	calling bool
 	// due is when to call next.
 	due time.Time
-	// backoff is the wait that followed the latest call, if that failed.
+	// backoff is the wait that followed the latest call, if that failed. It starts at what a call may take, and doubles.
 	backoff time.Duration
 }
 
@@ -109,7 +106,7 @@ func (s *schedule) ended(c call, kept bool, now time.Time) {
 		// The jitter spreads out renewals that began together.
 		d.backoff, d.due = 0, now.Add(period-time.Duration(s.rand.Int64N(int64(period/4))))
 	} else {
-		d.backoff = min(max(2*d.backoff, callTimeout), period)
+		d.backoff = min(max(2*d.backoff, transport.MaxSilence), period)
 		d.due = now.Add(d.backoff)
 	}
 }

@@ -94,7 +94,7 @@ func (q Lookup) Ask() transport.Ask {
 // DecodeLookup reads a request.
 func DecodeLookup(body []byte) (Lookup, error) {
 	r := wire.OpenRequest(body, TypeLookup)
-	return Lookup{Shard: item.Shard(r.Int(lastShard)), All: r.Int(1) == 1}, r.Finish()
+	return Lookup{Shard: item.Shard(r.Int(item.MaxShard)), All: r.Int(1) == 1}, r.Finish()
 }
 
 // A Reply answers a [Lookup]. A keeper can invent any of it.

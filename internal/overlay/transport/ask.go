@@ -109,7 +109,7 @@ func (s *Stream) retry(p retryPacket, now time.Time) {
 func (s *Stream) answered(now time.Time) {
 	if !s.began.IsZero() {
 		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
-		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, assumedRTT), 0))
+		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, AssumedRTT), 0))
 	}
 	// A wait that only a passing queue explains is no round trip.
 	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patience() {

@@ -3,15 +3,17 @@ package transport
 import "time"
 
 const (
-	// assumedRTT stands in for the round trip to a peer that has not been timed.
-	assumedRTT = 250 * time.Millisecond
+	// AssumedRTT stands in for the round trip to a peer that has not been timed. Few are longer.
+	AssumedRTT = 250 * time.Millisecond
 	// timerSlack allows for a peer's disk and scheduler.
 	timerSlack = 20 * time.Millisecond
 	maxBackoff = time.Second
 	// maxPullGap lets a caller pull three times before the peer drops a reply that waits for it.
 	maxPullGap = keepReply * 3 / 10
-	// maxSilence is how long a peer may say nothing before the call fails.
-	maxSilence = 5 * time.Second
+	// RetryTime is how long a lost ask takes to be sent twice more, on any usual path.
+	RetryTime = time.Second
+	// MaxSilence is how long a peer may say nothing before the call fails. An ask has by then been repeated five times or more.
+	MaxSilence = 5 * time.Second
 	// reportEvery is the number of pieces between reports of speed within one reply.
 	reportEvery = 128
 )
@@ -58,7 +60,7 @@ func (s *Stream) pull(now time.Time, always bool, again ...int) {
 func (s *Stream) patience() time.Duration {
 	slack := timerSlack + 2*s.e.Lateness()
 	if s.session.rtt == 0 {
-		return assumedRTT*3/2 + slack
+		return AssumedRTT*3/2 + slack
 	}
 	return s.session.rtt*5/4 + slack
 }
@@ -87,9 +89,9 @@ func (s *Stream) arm(now time.Time) {
 // silence is how long the peer may say nothing.
 func (s *Stream) silence() time.Duration {
 	if s.ask.Repeat != nil && s.window == nil {
-		return 2 * maxSilence
+		return 2 * MaxSilence
 	}
-	return maxSilence
+	return MaxSilence
 }
 
 func (s *Stream) expire() {

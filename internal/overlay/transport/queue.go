@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// clientPatience is the longest that a client's request waits, for a processor and for
+	// ClientPatience is the longest that a client's request waits, for a processor and for
 	// the uplink together. Past that another holder is quicker, even on another continent.
 	// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
-	clientPatience = 250 * time.Millisecond
+	ClientPatience = 250 * time.Millisecond
 	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that begun traces end:
 	// once burstQueue clients are waiting, and have for shortPatience, which is when they start to hedge. The peer is
 	// then pressed, and shortQueue is enough. A longer queue would only have callers repeat themselves (journal/peer-cpu.md).
@@ -43,7 +43,7 @@ func (q *queue) wait(class Class, now time.Time) time.Duration {
 }
 
 // pressed reports whether clients have lately been too many.
-func (q *queue) pressed(now time.Time) bool { return now.Sub(q.overfullAt) < clientPatience }
+func (q *queue) pressed(now time.Time) bool { return now.Sub(q.overfullAt) < ClientPatience }
 
 // first returns the request whose turn it is, or nil.
 func (q *queue) first() (first *call) {
@@ -70,7 +70,7 @@ func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
 	} else if c.ask.flags&flagLong != 0 {
 		wait += s.linkWait(s.linkRank(Client, c.asker.host, now))
 	}
-	return wait > clientPatience
+	return wait > ClientPatience
 }
 
 // sheds reports whether a new request is turned away.

@@ -253,7 +253,7 @@ func (s *server) answer(ctx context.Context, c *call, req Request) {
 
 // wantsIntro reports whether the caller needs the peer's key, or will soon need a new token.
 func wantsIntro(c *call, now time.Time) bool {
-	return c.ask.flags&flagIntro != 0 || c.proof != addressProved || c.ask.token.made(now).age(now) > tokenLife/8
+	return c.ask.flags&flagIntro != 0 || c.proof != addressProved || c.ask.token.made(now).age(now) > TokenLife/8
 }
 
 func sealShort(seal *sealer, body []byte, intro bool) []byte {

@@ -40,7 +40,7 @@ func pack(addr netip.AddrPort) (p packedAddr) {
 }
 
 // current leaves an hour for the two clocks to drift.
-func (h heldToken) current(now time.Time) bool { return h.got.age(now) < tokenLife-time.Hour }
+func (h heldToken) current(now time.Time) bool { return h.got.age(now) < TokenLife-time.Hour }
 
 // KeepSessions has the endpoint remember its keys with at least n peers, at about 300 bytes each. That spares a busy caller their key agreements.
 func (e *Endpoint) KeepSessions(n int) {
@@ -86,7 +86,7 @@ func (e *Endpoint) TokenAge(addr netip.AddrPort) time.Duration {
 	if held, ok := e.tokens.Get(pack(addr)); ok && held.got >= e.refused {
 		return held.got.age(time.Now())
 	}
-	return 2 * tokenLife
+	return 2 * TokenLife
 }
 
 // HasToken reports whether a call to addr would get its first flight without paying for it.

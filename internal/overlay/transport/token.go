@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// tokenLife is as long as the 16 bits of a token's time allow, with room to spare.
-	tokenLife = 12 * time.Hour
+	// TokenLife is how long a token is good: as long as the 16 bits of its time allow, with room to spare.
+	TokenLife = 12 * time.Hour
 	// allowance is what a host with a token may be sent before it shows again that
 	// it receives: one first flight, with its spares.
 	allowance = (maxFirstWindow + maxSpares) * MaxDatagram
@@ -91,7 +91,7 @@ func (t token) made(now time.Time) stamp {
 // check returns what a token shows. One that was made since its host's debt began clears it.
 func (v *validator) check(t token, addr netip.AddrPort, now time.Time) proof {
 	made := t.made(now)
-	if t == 0 || made.age(now) > tokenLife {
+	if t == 0 || made.age(now) > TokenLife {
 		return unproved
 	}
 	wrong := t ^ v.mint(addr, made)

@@ -7,12 +7,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
-// pushSpeed, in bytes a second, is what a client's padding could buy from several slow holders together.
-const pushSpeed = 30_000_000 / 8
-
 // Pushes reports whether a peer is near enough to a client, and fast enough, to send it a bundle alone.
 func Pushes(peer hint.Entry, client hint.Place) bool {
-	return peer.Sound() && peer.Uplink.Bytes() >= pushSpeed && peer.Place.Known() && peer.Place.Apart(client) < hint.Near
+	return peer.Sound() && peer.Uplink.Bytes() >= hint.FastSpeed && peer.Place.Known() && peer.Place.Apart(client) < hint.Near
 }
 
 // Order is a peer's place among a client's pushers, lowest first. The client enlists with them in that

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// likelyHosts hold a shard: its copies, and room for liars and newcomers.
-	likelyHosts = item.Copies + 3
+	// LikelyHosts is how many of the nearest hosts speak for a shard: its owners, and room for liars and newcomers.
+	LikelyHosts = item.Copies + 3
 	// perHost peers of one host are on a shortlist. Only one of them holds the shard.
 	perHost = 2
 	// searched is how many peers are expected in a region. A holder that lies
@@ -43,7 +43,7 @@ func Shortlist(t *routing.Table, point uint64) []hint.Entry {
 	var list []hint.Entry
 	hosts := map[netip.Prefix]int{}
 	for _, e := range walk {
-		if host := t.Host(e.Contact); len(hosts) < likelyHosts && hosts[host] < perHost {
+		if host := t.Host(e.Contact); len(hosts) < LikelyHosts && hosts[host] < perHost {
 			hosts[host]++
 			e.Settled = e.Settled && slices.Contains(durable, e)
 			list = append(list, e)

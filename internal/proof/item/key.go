@@ -82,3 +82,9 @@ func (s Sharding) Point(shard Shard) uint64 {
 
 // Copies is the number of distinct hosts on which every item belongs.
 const Copies = 8
+
+// Quorum is the number of distinct hosts on which an item counts as stored. With fewer copies it is scarce.
+const Quorum = 5
+
+// MaxShard is the last shard of the finest sharding.
+const MaxShard = 1<<24 - 1

@@ -17,12 +17,9 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// A read must end within readTime, which is as long as the transport bears silence,
-// and a second more for each LeastSpeed bytes. A peer that is slower is of no use to clients.
-const (
-	readTime   = 5 * time.Second
-	LeastSpeed = 32 << 10
-)
+// LeastSpeed is the bytes a second that a read must keep up, after its first
+// [transport.MaxSilence]. A peer that is slower is of no use to clients.
+const LeastSpeed = 32 << 10
 
 // Credit is how many bytes a peer has time for beyond those that have passed their checks.
 const Credit = 256 << 10
@@ -35,7 +32,7 @@ const maxSpares = 6
 
 // Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
-	return readTime + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
+	return transport.MaxSilence + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
 }
 
 // A Probe is a claim to test: that the peer has certain items in a section.
@@ -143,7 +140,7 @@ func (p Probe) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remot
 }
 
 // showsSpeed reports whether reading some parts has tested a peer's speed. Any peer sends
-// a few KB within readTime. It goes by what came, since claimed and listed sizes are the peer's word.
+// a few KB within transport.MaxSilence. It goes by what came, since claimed and listed sizes are the peer's word.
 func showsSpeed(parts []item.Part) bool {
 	size := 0
 	for _, part := range parts {

@@ -35,15 +35,15 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 }
 
 func TestTheLargestRequestsFitADatagram(t *testing.T) {
-	pull := Pull{Shard: maxShard, Kind: item.Bundle}
+	pull := Pull{Shard: item.MaxShard, Kind: item.Bundle}
 	for i := range uint64(maxRanges) {
 		pull.Blocks = append(pull.Blocks, store.Range{From: (2*i + 1) << 58, To: (2*i + 2) << 58})
 	}
 	nudge := Nudge{}
 	for range MaxNudged {
-		nudge.Shards = append(nudge.Shards, maxShard)
+		nudge.Shards = append(nudge.Shards, item.MaxShard)
 	}
-	summary := SummaryRequest{Below: math.MaxUint64, Limit: MaxClaims, Near: maxShard}
+	summary := SummaryRequest{Below: math.MaxUint64, Limit: MaxClaims, Near: item.MaxShard}
 	for i := range uint64(maxFresh) { // over a chain of 2^32 blocks
 		summary.Fresh = append(summary.Fresh, store.Range{From: (2*i + 1) << 24, To: (2*i + 2) << 24})
 	}

@@ -87,7 +87,6 @@ type Section struct {
 
 // Bounds that keep sums of decoded numbers from overflowing.
 const (
-	maxShard = 1<<24 - 1
 	maxCount = math.MaxInt32 / 64
 	maxBytes = 1 << 48
 )
@@ -121,7 +120,7 @@ func readBytes(r *codec.Reader) int64 {
 	return int64(n)
 }
 
-func readShard(r *codec.Reader) item.Shard { return item.Shard(r.Int(maxShard)) }
+func readShard(r *codec.Reader) item.Shard { return item.Shard(r.Int(item.MaxShard)) }
 
 func readKind(r *codec.Reader) item.Kind {
 	kind := item.Kind(r.Byte())

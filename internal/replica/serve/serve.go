@@ -48,9 +48,6 @@ type Config struct {
 const (
 	// maxInline is the longest reply with parts that a probe gets.
 	maxInline = 3300
-	// Past eagerWait of queue, a read that has seen no offer gets one instead of its parts:
-	// in about that time its asker can turn to another holder.
-	eagerWait = 40 * time.Millisecond
 	// Past loadedWait of queue, a peer counts as loaded. Past shedWait, new reads are turned away.
 	loadedWait = 60 * time.Millisecond
 	shedWait   = 400 * time.Millisecond
@@ -207,8 +204,9 @@ func (s *Server) reply(q wire.Read, req transport.Request, a wire.Answer, proof 
 }
 
 // getsOffer reports whether a read gets an offer in place of its parts, unless they are short.
+// An eager read does once the queue is as long as the round trip in which its asker can turn to another holder.
 func getsOffer(q wire.Read, req transport.Request) bool {
-	return q.Probe || q.Describe > 0 && req.Wait > eagerWait && !q.ForCache
+	return q.Probe || q.Describe > 0 && req.Wait > hint.Near && !q.ForCache
 }
 
 func isShort(q wire.Read, size int) bool { return size < maxInline || q.Key.Kind == item.Locator }

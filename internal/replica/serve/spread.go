@@ -21,8 +21,8 @@ const (
 	leastCaches, mostCaches = 3, 128
 	// mostSpread items have caches at once.
 	mostSpread = 8
-	// No line counts for more than fastLine, in bytes a second, so a boast draws few clients. One of unknown speed counts as usualLine.
-	usualLine, fastLine = 20_000_000 / 8, 50_000_000 / 8
+	// No line counts for more than fastLine, in bytes a second, so a boast draws few clients.
+	fastLine = 50_000_000 / 8
 	// usualPart is the bytes that are expected in each part of a block which the peer does not hold.
 	usualPart = 3000
 )
@@ -103,7 +103,7 @@ func (s *Server) ring(key item.Key) []*recruit {
 	point, here := s.point(key), s.cfg.Self().Place
 	holders := way.Shortlist(s.cfg.Table, point)
 	walk := slices.DeleteFunc(s.cfg.Table.Walk(point, hint.Depth), func(e hint.Entry) bool { return e.Failing || slices.Contains(holders, e) })
-	speed := func(e hint.Entry) int { return min(cmp.Or(e.Uplink.Bytes(), usualLine), fastLine) }
+	speed := func(e hint.Entry) int { return min(cmp.Or(e.Uplink.Bytes(), hint.UsualSpeed), fastLine) }
 	slices.SortStableFunc(walk, func(a, b hint.Entry) int {
 		return cmp.Or(cmp.Compare(a.Place.Apart(here)/hint.Near, b.Place.Apart(here)/hint.Near), cmp.Compare(speed(b)*3/2/fastLine, speed(a)*3/2/fastLine))
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
@@ -13,8 +14,6 @@ const (
 	never = time.Hour
 	// crawl is the finishing time past which it pays to look for more holders.
 	crawl = time.Second
-	// assumedSpeed, in bytes a second, stands in for the uplink of a peer that has made no offer.
-	assumedSpeed = 20_000_000 / 8
 	// dripShare of the asker's line is too little to be worth waiting for.
 	dripShare = 64
 	// amplification is how many bytes a peer sends for each byte of padding.
@@ -29,7 +28,7 @@ func timeFor(bytes, speed int) time.Duration {
 // by its senders, so it is tried at half as much again. Any line is taken to carry two peers, or one slow sender would keep it from trying a second.
 func (l Line) share() Line {
 	l.Sharers = max(l.Sharers, 1)
-	l.Down = max(l.Down*3/2, 2*assumedSpeed)
+	l.Down = max(l.Down*3/2, 2*hint.UsualSpeed)
 	l.Up = max(l.Up*3/2, l.Down/4) / l.Sharers // short paddings say little, and few lines are more lopsided
 	l.Down /= l.Sharers
 	return l
@@ -65,9 +64,9 @@ func (p *Planner) intake(q *peer) int {
 // speed believes a hint that a peer is slow, but only its own offer that it is fast.
 // Sharing the parts with a second peer costs little, and a stale hint would cost much.
 func (p *Planner) speed(q *peer) int {
-	speed := cmp.Or(q.offer.Speed, min(cmp.Or(q.Speed, assumedSpeed), assumedSpeed))
+	speed := cmp.Or(q.offer.Speed, min(cmp.Or(q.Speed, hint.UsualSpeed), hint.UsualSpeed))
 	if p.letDowns > 0 && !q.delivered && !p.begun(q) {
-		speed = min(speed, assumedSpeed/2) // those who do not deliver make the best offers
+		speed = min(speed, hint.UsualSpeed/2) // those who do not deliver make the best offers
 	}
 	return min(cmp.Or(q.shown, speed), p.intake(q))
 }
@@ -159,7 +158,7 @@ func (p *Planner) freeIn(q *peer) (free time.Duration) {
 // Rank sorts peers by how soon each would deliver its half of so many bytes. Those with no known round trip go last.
 func Rank(peers []Peer, bytes int) {
 	cost := func(p Peer) time.Duration {
-		return cmp.Or(p.RTT, never) + timeFor(bytes/2, min(cmp.Or(p.Speed, assumedSpeed), 2*assumedSpeed))
+		return cmp.Or(p.RTT, never) + timeFor(bytes/2, min(cmp.Or(p.Speed, hint.UsualSpeed), 2*hint.UsualSpeed))
 	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(cost(a), cost(b)) })
 }

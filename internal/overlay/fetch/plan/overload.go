@@ -24,15 +24,13 @@ const (
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
 	// only within swampedFor of a witness's word, so that recovery is seen as soon.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
-	// strainLife is how long a witness's word counts. Overload seldom passes sooner.
-	strainLife = 5 * time.Second
+	// OverloadLife is how long a sign of overload counts. Overload seldom passes sooner.
+	OverloadLife = 5 * time.Second
 	// A fetch adds one to its client's debt when it begins, and n when it is turned away for the nth time. It pays off two if it is served.
 	// So peers are offered about two traces for each that they serve, however many are wanted.
 	mostDebt = 8
 	// usualSharers is more fetches than a client has in hand, unless it reads in bulk.
 	usualSharers = 4
-	// peerPatience is the longest that a peer lets a client's request wait.
-	peerPatience = 250 * time.Millisecond
 )
 
 // A Strain is a client's one budget for asking an overloaded network, over all of its fetches. The zero Strain is ready.
@@ -60,7 +58,7 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 }
 
 func (s *Strain) count(words int, now time.Time) {
-	if now.Sub(s.last) > strainLife {
+	if now.Sub(s.last) > OverloadLife {
 		s.level = 0
 	}
 	if s.level < overloadedAt {
@@ -89,7 +87,7 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 	}
 	s.Add(p, now)
 	// Hedges that were all turned away say that the next are wasted too. That alone never swamps a client.
-	if p.hedgeShed && !p.hedgeAnswered && (s.level < swampedAt || now.Sub(s.last) > strainLife) {
+	if p.hedgeShed && !p.hedgeAnswered && (s.level < swampedAt || now.Sub(s.last) > OverloadLife) {
 		s.count(2, now)
 		s.level = min(s.level, swampedAt-1)
 	}
@@ -99,7 +97,7 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 // Load returns what the witnesses have shown, to a client that is fetching so many bundles.
 func (s *Strain) Load(sharers int, now time.Time) Load {
 	switch age := now.Sub(s.last); {
-	case s.level < overloadedAt || age > strainLife:
+	case s.level < overloadedAt || age > OverloadLife:
 		return Normal
 	case age > swampedFor || !s.spent(sharers, now):
 		return Overloaded

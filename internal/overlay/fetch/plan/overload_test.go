@@ -22,7 +22,7 @@ func TestShedHedgesNarrowLaterFetchesButRefuseNone(t *testing.T) {
 			t.Fatalf("after %d fetches the load is %d, or the next is refused", i+1, load)
 		}
 	}
-	if load := s.Load(1, now.Add(2*strainLife)); load != Normal {
+	if load := s.Load(1, now.Add(2*OverloadLife)); load != Normal {
 		t.Errorf("the load is still %d long after", load)
 	}
 }

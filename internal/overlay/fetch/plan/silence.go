@@ -11,8 +11,6 @@ import (
 const (
 	// margin allows for a peer's disk and scheduler. It is also the least gain for which parts are moved.
 	margin = 10 * time.Millisecond
-	// assumedRTT stands in for a round trip that is neither measured nor predicted. Few are longer.
-	assumedRTT = 250 * time.Millisecond
 	// A peer whose replies queue for loadedWait has more than a burst of them.
 	loadedWait = 100 * time.Millisecond
 	// longestBackoff leaves a fetch of 8 s a few tries after its line has come back.
@@ -93,12 +91,14 @@ func (p *Planner) bold() bool {
 	return p.calm() && ventured < 2*sum(p.goal.Sizes, Span{p.parts.Next(), p.parts.End()})
 }
 
-func (p *Planner) rtt(q *peer) time.Duration { return max(cmp.Or(q.RTT, assumedRTT), p.silence.queue) }
+func (p *Planner) rtt(q *peer) time.Duration {
+	return max(cmp.Or(q.RTT, transport.AssumedRTT), p.silence.queue)
+}
 
 // slack is how much later than expected a byte may be. Other fetches on the line add to that, as do peers' queues in overload.
 func (p *Planner) slack() time.Duration {
 	if p.line.Load != Normal {
-		return peerPatience + margin*time.Duration(p.line.Sharers)
+		return transport.ClientPatience + margin*time.Duration(p.line.Sharers)
 	}
 	return margin * time.Duration(p.line.Sharers)
 }
@@ -146,7 +146,7 @@ func (p *Planner) judgeSilence() {
 		return
 	}
 	backoff := func() time.Time {
-		return s.tried.Add(min((max(min(p.rtt(oldest), assumedRTT/2), s.queue)+2*p.slack())<<min(s.trials, 8)/2, longestBackoff))
+		return s.tried.Add(min((max(min(p.rtt(oldest), transport.AssumedRTT/2), s.queue)+2*p.slack())<<min(s.trials, 8)/2, longestBackoff))
 	}
 	if s.trials == 0 || !p.now.Before(backoff()) {
 		p.writeOff(oldest)

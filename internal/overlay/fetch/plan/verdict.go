@@ -5,15 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (
-	// inner is how many of the nearest peers speak for the holders: those, and a few liars and newcomers.
-	inner = item.Copies + 3
-	// A peer has had its chance after leastWait, in which a lost call is sent twice more
-	// on any usual path, or after patientHops times the slowest answer.
-	leastWait   = time.Second
+	// A peer has had its chance after [transport.RetryTime], or after patientHops times the slowest answer.
 	patientHops = 4
 	// A fetch that hears nobody blames the proofs only if this many peers are banned for each that is not.
 	bansPerSilent = 3
@@ -89,7 +87,7 @@ func (p *Planner) absent() bool {
 			last = c.sent
 		}
 	}
-	if over := last.Add(max(leastWait, patientHops*s.slowest)); over.After(p.now) {
+	if over := last.Add(max(transport.RetryTime, patientHops*s.slowest)); over.After(p.now) {
 		p.wake(over)
 		return false
 	}
@@ -113,7 +111,7 @@ func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {
 func (p *Planner) thin() bool {
 	named := p.count(func(q *peer) bool { return q.asMember > 0 })
 	_, answered := p.Tally()
-	return named == 0 || named < inner && 4*answered > 5*named
+	return named == 0 || named < way.LikelyHosts && 4*answered > 5*named
 }
 
 // denied reports whether the region and its pointers have been searched, and whether most
@@ -128,5 +126,5 @@ func (p *Planner) denied() bool {
 	mostDeny := func(peers []*peer) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(peers), func(q *peer) bool { return !q.denied })) > len(peers)
 	}
-	return mostDeny(members[:min(inner, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
+	return mostDeny(members[:min(way.LikelyHosts, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
 }
