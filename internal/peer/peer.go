@@ -111,7 +111,7 @@ func reserve(root *history.Root, capacity int64) int64 {
 	return smallFiles + 2*rootSize*int64(root.Anchor().Size()/history.EpochSize) + capacity/500
 }
 
-// run makes the services, opens the door to requests, and starts the upkeep.
+// run makes the services, lets requests in, and starts the upkeep.
 func (p *Peer) run(cfg Config) {
 	// The services need the endpoint, which takes requests as soon as it exists.
 	var handler atomic.Pointer[transport.Handler]

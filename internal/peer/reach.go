@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// unreachableFile exists while the peer is unreachable. It holds a time, as in RFC
-	// 3339, by which the peer will have rewritten it, in noteEvery, or have stopped.
+	// unreachableFile exists while the peer is unreachable. It holds an RFC 3339 time,
+	// by which the peer will have rewritten it or have stopped.
 	unreachableFile = "unreachable"
-	noteEvery       = 20 * time.Second
+	// It is rewritten each noteEvery, which is short beside the [reach.RouterMemory] that a restart waits out.
+	noteEvery = 20 * time.Second
 )
 
 // localAddrs returns the machine's addresses at which a socket takes packets.

@@ -3,13 +3,9 @@ package peer
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/overlay/addressbook"
-	"github.com/larchain/tracewell/internal/overlay/membership"
-	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 const (
@@ -23,7 +19,7 @@ const (
 	// within these bounds: a new or ailing disk is checked often.
 	shortestRest = time.Minute
 	longestRest  = 24 * time.Hour
-	// tidyEvery is how long a fault of an idle folder, or its end, may go unnoticed.
+	// tidyEvery is how long a fault of an idle folder, or its end, may go unnoticed: about as long as a death.
 	tidyEvery = 10 * time.Second
 )
 
@@ -70,20 +66,4 @@ func (p *Peer) tend(ctx context.Context) {
 		steps = 0
 		timer.Reset(min(max(time.Since(soundSince)/2, shortestRest), longestRest))
 	}
-}
-
-// addresses picks the peers for the address book: the neighbours that have
-// stayed longest, who are likeliest to stay on, and as many from all over the
-// space, so that a crowd round this peer cannot fill the book.
-func (p *Peer) addresses() []transport.Contact {
-	neighbours := p.member.Neighbours()
-	if len(neighbours) == 0 {
-		return nil
-	}
-	slices.SortFunc(neighbours, func(a, b membership.Neighbour) int { return a.Since.Compare(b.Since) })
-	var contacts []transport.Contact
-	for _, n := range neighbours[:min(len(neighbours), addressbook.Size/2)] {
-		contacts = append(contacts, n.Contact)
-	}
-	return append(contacts, p.table.Sample(addressbook.Size)...)
 }

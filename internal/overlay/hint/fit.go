@@ -87,7 +87,7 @@ func (rs readings) best(points []point, scale float64) (best point) {
 	return best
 }
 
-// loss is Cauchy's.
+// loss returns the Cauchy loss of a point, which grows only slowly with an outlier's error.
 func (rs readings) loss(p point, scale float64) (sum float64) {
 	for _, r := range rs {
 		e := r.misfit(p) / scale

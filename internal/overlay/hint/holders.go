@@ -31,7 +31,7 @@ type need struct {
 	depth int
 }
 
-// needs has the greatest and widest first. A first copy saves a client long round trips, and most where the next
+// needs is in order of priority. A first copy saves a client long round trips, and most where the next
 // is far off. A second covers a failure. Slow lines hold up a long trace as much as a round trip to another continent.
 var needs = [...]need{
 	{within: 2 * nearMS, count: 1, depth: Depth},
@@ -72,7 +72,7 @@ func Holders(walk []Entry, host HostOf) (durable, mirrors []Entry) {
 	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(a.need, b.need) })
 	kept := min(len(found), item.Copies+MostMirrors)
 	if kept == item.Copies+MostMirrors && needs[found[kept-1].need].count == 1 {
-		kept-- // with so many sites every shard would have the most, and not only some
+		kept-- // on a map with this many sites, nearly every shard would have MostMirrors, and the mean would pass four
 	}
 	holders := make([]Entry, kept)
 	for i := range holders {

@@ -70,7 +70,7 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 		starts[i] = starts[i].scatter(1, random)
 	}
 	if t.rough > 0 {
-		t.place, t.fits = rs.roughly(float64(t.rough*roughness), starts, random).place(), false
+		t.place, t.fits = rs.fitRoughly(float64(t.rough*roughness), starts, random).place(), false
 		t.rough--
 		return true
 	}
@@ -85,8 +85,8 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 	return t.place != from
 }
 
-// roughly returns the best point if every reading may be out by the same, which it sets them to.
-func (rs readings) roughly(tolerance float64, starts []point, random *rand.Rand) point {
+// fitRoughly returns the best point if every reading may be out by the same, which it sets them to.
+func (rs readings) fitRoughly(tolerance float64, starts []point, random *rand.Rand) point {
 	for i := range rs {
 		rs[i].tolerance = tolerance
 	}

@@ -3,7 +3,7 @@ package membership
 import "time"
 
 const (
-	// firstRound is the shortest wait between two rounds of copying. It doubles with each, up to a [round].
+	// firstRound, about one long round trip, is the shortest wait between two rounds of copying. It doubles with each, up to a [round].
 	firstRound = 250 * time.Millisecond
 	// A table of largeTable contacts takes 18 KB, which is worth some care not to copy again and again.
 	largeTable = 1024

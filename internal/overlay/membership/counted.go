@@ -20,7 +20,7 @@ func (m *Member) Count(c transport.Contact) {
 	defer m.mu.Unlock()
 	if p := m.peers[c]; p != nil && !p.counted {
 		p.counted = true
-		m.pingIfEasy(c)
+		m.pingUnlessStrained(c)
 	}
 }
 
@@ -29,8 +29,8 @@ func (m *Member) CheckReach(ctx context.Context, c routing.Caller, peer transpor
 	return m.dialers.Check(ctx, c, peer)
 }
 
-// checkClaim has dialers try a peer that has just answered a ping, if that is due.
-func (m *Member) checkClaim(ctx context.Context, c routing.Caller, p *peer) {
+// checkReachIfDue has dialers test a counted peer that has just answered a ping, unless they have lately.
+func (m *Member) checkReachIfDue(ctx context.Context, c routing.Caller, p *peer) {
 	m.mu.Lock()
 	due := p.counted && p.state == live && m.strain() == 1 && m.checks < maxChecks && time.Since(p.checked) > reach.LongestMemory
 	if due {

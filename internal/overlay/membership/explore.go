@@ -20,7 +20,8 @@ const (
 	// districtSize is the least number of peers in a member's district, the slice
 	// round it that it keeps freshest. It holds the peers with which it may share a mirror.
 	districtSize = hint.Depth
-	// lookupEvery is the time between lookups of a settled member's own identity.
+	// lookupEvery is the time between lookups of a settled member's own ID. They find only what pings
+	// and copies have missed, such as the other side of a healed partition, so they can be rare.
 	lookupEvery = 2 * time.Minute
 	// bootstrapOdds is how many of them go by for each that asks a bootstrap entry too.
 	bootstrapOdds = 4
@@ -91,7 +92,7 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
 	var unheard []hint.Entry
 	m.mu.Lock()
-	m.weigh(home, contacts)
+	m.preferFirstHand(home, contacts)
 	believed := make([]hint.Entry, 0, len(contacts))
 	for c, p := range m.peers {
 		if p.state == live && s.Contains(c.ID) {

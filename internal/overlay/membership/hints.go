@@ -24,11 +24,11 @@ type hints struct {
 	findings *recent.Map[transport.Contact, finding]
 	// These bound the pings that publish a change, those that check a doubtful round trip or hint, and the calls of inquiries.
 	publishing, checking, inquiring *rate.Limiter
-	// rehinting bounds the entries in whole copies of the table that only changed hints call for.
-	rehinting *rate.Limiter
-	landmarks landmarks
-	// surprise is a running share of the answers that showed a new place or a changed path.
-	surprise float64
+	// hintCopies bounds the entries in whole copies of the table that only changed hints call for.
+	hintCopies *rate.Limiter
+	landmarks  landmarks
+	// changeShare is a moving average of the share of pongs that showed a new place or a changed path.
+	changeShare float64
 }
 
 // A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for [hint.FindingLife] after.
@@ -37,16 +37,16 @@ type finding struct {
 	at      time.Time
 }
 
-// Whole copies that only changed hints call for may take rehintRate entries a second, which is twice what routine
+// Whole copies that only changed hints call for may take hintCopyRate entries a second, which is twice what routine
 // copies do. The burst is two tables of 20,000. Without a bound, they fill the queues of small machines, which moves more hints.
-const rehintRate, rehintBurst = 100, 40_000
+const hintCopyRate, hintCopyBurst = 100, 40_000
 
 // spendOnHints takes a copy of so many entries from that budget, and reports whether it could.
 // A large table waits until this peer has stopped moving, since the others probably move with it.
 func (m *Member) spendOnHints(length int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return (length < largeTable || m.landmarks.calm()) && m.strain() == 1 && m.rehinting.AllowN(time.Now(), min(length, rehintBurst))
+	return (length < largeTable || m.landmarks.calm()) && m.strain() == 1 && m.hintCopies.AllowN(time.Now(), min(length, hintCopyBurst))
 }
 
 func newHints(cfg Config) hints {
@@ -54,7 +54,7 @@ func newHints(cfg Config) hints {
 	return hints{
 		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
-		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize), rehinting: rate.NewLimiter(rehintRate, rehintBurst),
+		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize), hintCopies: rate.NewLimiter(hintCopyRate, hintCopyBurst),
 	}
 }
 
@@ -89,7 +89,7 @@ func (m *Member) SetFailing(c transport.Contact, failing bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.findings.Put(c, finding{failing, time.Now()})
-	m.table.SetHint(c, m.judged(c, m.table.Hint(c), false))
+	m.table.SetHint(c, m.applyFindings(c, m.table.Hint(c), false))
 }
 
 // publish tells the home slice of a change in this peer's hint.
@@ -110,7 +110,7 @@ func (m *Member) publish() {
 	m.published = m.own
 	for _, c := range home {
 		if p := m.alive(c); p != nil {
-			p.owed = true
+			p.mustTell = true
 			m.ping(c)
 		}
 	}
@@ -118,44 +118,44 @@ func (m *Member) publish() {
 
 // The methods below run with m.mu held.
 
-// measured takes in a neighbour's answer to a ping.
-func (m *Member) measured(p *peer, said hint.Hint, took time.Duration) {
+// takePong records the hint and the round trip of a live peer's pong.
+func (m *Member) takePong(p *peer, said hint.Hint, took time.Duration) {
 	changed := p.rtt.Add(took)
 	if p.said.Place.Known() {
-		m.noteSurprise(changed || !p.said.Place.Agrees(said.Place))
+		m.noteChange(changed || !p.said.Place.Agrees(said.Place))
 	}
-	m.described(p, said)
-	// A first sample needs another only if it tells against the peer.
+	m.takeOwnHint(p, said)
+	// An unsure round trip is measured again only if it has grown, or contradicts the peer's place.
 	rtt, sure := p.rtt.Get()
 	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && m.checking.Allow() {
-		m.pingIfEasy(p.Contact)
+		m.pingUnlessStrained(p.Contact)
 	}
 }
 
-// noteSurprise counts an answer, which is news if it shows a new place or a changed path.
-func (m *Member) noteSurprise(news bool) {
-	if m.surprise -= m.surprise / 8; news {
-		m.surprise += 1.0 / 8
+// noteChange counts an answer, which is news if it shows a new place or a changed path.
+func (m *Member) noteChange(news bool) {
+	if m.changeShare -= m.changeShare / 8; news {
+		m.changeShare += 1.0 / 8
 	}
-	if m.surprise > mostSurprise {
+	if m.changeShare > maxChangeShare {
 		beat.Signal(m.remeasure)
 	}
 }
 
-// mostSurprise is the share of such answers at which the place is measured again. Liars alone are too few for that.
-const mostSurprise = 1.0 / 3
+// maxChangeShare is the share of such answers at which the place is measured again. Liars alone are too few for that.
+const maxChangeShare = 1.0 / 3
 
-// described takes in a peer's word on itself. Others' word that it fails stands until it has moved.
-func (m *Member) described(p *peer, said hint.Hint) {
+// takeOwnHint records the hint that a peer gives for itself. If others have marked it as failing, that stays until its place changes.
+func (m *Member) takeOwnHint(p *peer, said hint.Hint) {
 	held := m.table.Hint(p.Contact)
-	said.Place, said.Uplink = cmp.Or(said.Place, held.Place), cmp.Or(said.Uplink, held.Uplink) // one that has restarted is as it was
+	said.Place, said.Uplink = cmp.Or(said.Place, held.Place), cmp.Or(said.Uplink, held.Uplink) // one that has just restarted may not know them yet
 	p.said = said
-	m.table.SetHint(p.Contact, m.judged(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
+	m.table.SetHint(p.Contact, m.applyFindings(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
 }
 
-// judged returns a peer's hint with its Failing flag set by this peer's findings, or if it has none by hearsay.
+// applyFindings returns a peer's hint with its Failing flag set by this peer's findings, or if it has none by hearsay.
 // It renews the finding on a peer that is still watched.
-func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
+func (m *Member) applyFindings(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
 	h.Failing = hearsay
 	if found, ok := m.findings.Get(c); ok && slices.Contains(m.watched, c) {
 		h.Failing = found.failing
@@ -170,9 +170,9 @@ func (m *Member) judged(c transport.Contact, h hint.Hint, hearsay bool) hint.Hin
 	return h
 }
 
-// weigh puts what this peer knows at first hand in place of the hints in a copy. A
-// peer of which the copy says otherwise is pinged, in case its last word was missed.
-func (m *Member) weigh(home wire.Slice, copied []hint.Entry) {
+// preferFirstHand overwrites the hints in a copy with those that peers have given this one directly.
+// Where the two differ the peer is pinged, in case it has changed since.
+func (m *Member) preferFirstHand(home wire.Slice, copied []hint.Entry) {
 	for i, e := range copied {
 		if e.Hint == (hint.Hint{}) {
 			continue
@@ -181,9 +181,9 @@ func (m *Member) weigh(home wire.Slice, copied []hint.Entry) {
 		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || time.Since(p.heard) < round) {
 			h = p.said
 			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(p.heard) > round && m.checking.Allow() {
-				m.pingIfEasy(e.Contact)
+				m.pingUnlessStrained(e.Contact)
 			}
 		}
-		copied[i].Hint = m.judged(e.Contact, h, hearsay)
+		copied[i].Hint = m.applyFindings(e.Contact, h, hearsay)
 	}
 }

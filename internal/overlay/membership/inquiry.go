@@ -12,11 +12,11 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Only the few peers that share shards with another audit it, so in copies of its slice their
-// word is outvoted. A member of the slice who hears two stories asks those peers instead.
+// A peer is audited only by the few that share its shards, so in copies of its slice their
+// finding is outvoted. When a copy and the table disagree on it, a member asks those auditors directly.
 
-// jurors of the [item.Copies] peers nearest to the accused are asked, and most must agree.
-const jurors = 3
+// auditorsAsked are drawn from the [item.Copies] peers nearest to the one in question, and most must agree.
+const auditorsAsked = 3
 
 // disputed returns the peers of whom an answer and the table disagree on whether they fail.
 func (m *Member) disputed(answer []hint.Entry) (peers []transport.Contact) {
@@ -35,33 +35,33 @@ func (m *Member) inquire(ctx context.Context, c routing.Caller, peers []transpor
 	var inquiries sync.WaitGroup
 	defer inquiries.Wait()
 	routing.SortByDistance(peers, rand.Uint64())
-	for _, accused := range slices.Compact(peers) {
+	for _, subject := range slices.Compact(peers) {
 		m.mu.Lock()
-		_, audited := m.findings.Get(accused)
-		allowed := (!audited || !slices.Contains(m.watched, accused)) && m.inquiring.Allow()
+		_, audited := m.findings.Get(subject)
+		allowed := (!audited || !slices.Contains(m.watched, subject)) && m.inquiring.Allow()
 		m.mu.Unlock()
 		if allowed {
-			inquiries.Go(func() { m.hearJurors(ctx, c, accused) })
+			inquiries.Go(func() { m.askAuditors(ctx, c, subject) })
 		}
 	}
 }
 
-// hearJurors takes over the verdict of the peers that audit the accused, if they agree.
-func (m *Member) hearJurors(ctx context.Context, c routing.Caller, accused transport.Contact) {
-	near := slices.DeleteFunc(m.table.Walk(uint64(accused.ID), 1+item.Copies), func(e hint.Entry) bool {
-		return !e.Sound() || m.table.Host(e.Contact) == m.table.Host(accused)
+// askAuditors takes over the verdict of the peers that audit a subject, if they agree.
+func (m *Member) askAuditors(ctx context.Context, c routing.Caller, subject transport.Contact) {
+	near := slices.DeleteFunc(m.table.Walk(uint64(subject.ID), 1+item.Copies), func(e hint.Entry) bool {
+		return !e.Sound() || m.table.Host(e.Contact) == m.table.Host(subject)
 	})
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	votes := map[bool]int{}
-	for _, juror := range near[:min(len(near), jurors)] {
-		_, said, _ := routing.AskNearestEntries(ctx, c, juror.Contact, uint64(accused.ID), 1)
-		if len(said) == 0 || said[0].Contact != accused {
+	for _, auditor := range near[:min(len(near), auditorsAsked)] {
+		_, said, _ := routing.AskNearestEntries(ctx, c, auditor.Contact, uint64(subject.ID), 1)
+		if len(said) == 0 || said[0].Contact != subject {
 			continue
 		}
-		if votes[said[0].Failing]++; 2*votes[said[0].Failing] > jurors {
+		if votes[said[0].Failing]++; 2*votes[said[0].Failing] > auditorsAsked {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.table.SetHint(accused, m.judged(accused, m.table.Hint(accused), said[0].Failing))
+			m.table.SetHint(subject, m.applyFindings(subject, m.table.Hint(subject), said[0].Failing))
 			return
 		}
 	}

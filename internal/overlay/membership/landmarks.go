@@ -26,8 +26,8 @@ const (
 	FarLandmarks = 24
 	// NearLandmarks are the nearest that have been timed. Without them, a small site could not be told from a slow line.
 	NearLandmarks = 8
-	// While places move, a pass over all landmarks follows the last by passGap. It is
-	// calm after calmPasses with no change, which is as many as a longer round trip needs to count.
+	// A pass times every landmark. While places move, passes are passGap apart, which lets the landmarks move in between.
+	// The place is at rest after calmPasses with no change, which is as many samples as a longer round trip needs to count.
 	passGap    = time.Second
 	calmPasses = 3
 	// All peers' places come to rest in some 15 passes. Beyond a burst of passBurst, nothing can cause more than one in three rounds.
@@ -73,8 +73,8 @@ func (m *Member) measure(ctx context.Context, c routing.Caller) {
 	for turn, checked := 0, time.Now(); ; turn++ {
 		member := m.Reach() == wire.Reachable && m.table.Len() > 0
 		m.mu.Lock()
-		if !ls.Place().Known() || m.surprise > mostSurprise || m.table.Len() > 2*ls.drawnFrom {
-			ls.passes, m.surprise = calmPasses, 0
+		if !ls.Place().Known() || m.changeShare > maxChangeShare || m.table.Len() > 2*ls.drawnFrom {
+			ls.passes, m.changeShare = calmPasses, 0
 		}
 		pass := member && !ls.calm() && m.strain() == 1 && budget.Allow()
 		m.mu.Unlock()
@@ -180,13 +180,13 @@ func (m *Member) pass(ctx context.Context, c routing.Caller, random *rand.Rand, 
 	defer m.mu.Unlock()
 	if ls.calm() && len(due) == 1 {
 		ls.Freeze()
-		m.noteSurprise(changed > 0)
+		m.noteChange(changed > 0)
 		return
 	}
 	if ls.passes = max(ls.passes-1, 0); ls.Step(samples, random) || 3*changed > len(due) {
 		ls.passes = calmPasses
 	}
-	m.own.Place, m.surprise = ls.Place(), 0
+	m.own.Place, m.changeShare = ls.Place(), 0
 }
 
 // time pings a landmark, and reports whether it has moved or its path has changed.

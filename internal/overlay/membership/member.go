@@ -111,7 +111,7 @@ func (m *Member) Watch(contacts []transport.Contact) {
 		case p == nil || p.state != live && time.Since(p.pinged) > round:
 			m.ping(c)
 		case p.state == live && time.Since(p.pinged) > round+overdue:
-			if m.pingIfEasy(c); p.busy {
+			if m.pingUnlessStrained(c); p.busy {
 				p.stale = true
 				continue
 			}
@@ -125,7 +125,7 @@ func (m *Member) Watch(contacts []transport.Contact) {
 
 // Neighbours returns the live peers among the nearest and the watched, nearest
 // first. One that dies leaves this list within 15 seconds.
-func (m *Member) Neighbours() []Neighbour { return m.those(live, m.neighbours()) }
+func (m *Member) Neighbours() []Neighbour { return m.inState(live, m.neighbours()) }
 
 // Guests returns the watched peers that answer this one, though strangers cannot
 // reach them. Their copies can be read from here, and must not be counted.
@@ -133,10 +133,10 @@ func (m *Member) Guests() []Neighbour {
 	m.mu.Lock()
 	watched := m.watched
 	m.mu.Unlock()
-	return m.those(guest, watched)
+	return m.inState(guest, watched)
 }
 
-func (m *Member) those(s state, among []transport.Contact) (found []Neighbour) {
+func (m *Member) inState(s state, among []transport.Contact) (found []Neighbour) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, c := range among {
@@ -193,7 +193,7 @@ func (m *Member) announce() {
 	defer m.mu.Unlock()
 	for c, p := range m.peers {
 		if p.state == live || p.busy {
-			p.owed = true
+			p.mustTell = true
 			m.ping(c)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// grace is how long a peer that has fallen silent stays in the table. Others
-	// copy that table, so a restart or a short partition must leave no hole in it.
+	// grace is how long a peer that has fallen silent stays in the table. Others copy that table, so a
+	// restart or a short partition must leave no hole in it. It is twice the time that repair allows for those.
 	grace = 90 * time.Second
 	// tombstone is how long hearsay cannot bring back a peer that has been dropped.
 	// Others drop it within their own grace, and their copies follow in a few rounds.
@@ -54,24 +54,24 @@ type peer struct {
 	// dropped says that it has been taken out of the table.
 	dropped bool
 
-	// busy says that a ping of it is queued or on its way, and again that another must follow if that fails.
+	// busy says that a ping of it is queued or on its way, and again says that another must follow if that one fails.
 	busy, again bool
 	// stale says that it is live by an answer too old to go by, and is being pinged.
 	stale bool
-	// heir, if its ID is not zero, has the same ID and waits to see whether this peer has gone.
-	heir transport.Contact
+	// claimant, unless its ID is zero, is another key with the same ID. It is pinged if this peer proves to be gone.
+	claimant transport.Contact
 
-	// counted says that dialers are to try it. They were last asked to at checked, and hidden says that they failed.
+	// counted says that its copies are counted, so dialers must test it. They last did so at checked, and failed if hidden is set.
 	counted, hidden bool
 	checked         time.Time
 
-	// said is its last word on itself, and owed says that it has yet to be told that this peer's hint or address has changed.
-	said hint.Hint
-	owed bool
-	rtt  hint.RoundTrip
+	// said is the hint in its last pong. mustTell says that it has yet to be told that this peer's hint or address has changed.
+	said     hint.Hint
+	mustTell bool
+	rtt      hint.RoundTrip
 }
 
-// standing is the peer's state, or guest if dialers belie its word.
+// standing is the peer's state, or guest if it says that it is reachable and dialers have found otherwise.
 func (p *peer) standing() state {
 	if p.state == live && p.hidden {
 		return guest
@@ -120,7 +120,7 @@ func (r *roster) tombstoned(c transport.Contact) bool {
 	return p != nil && p.dropped && time.Since(p.pinged) < tombstone && p.pinged.After(r.healedAt)
 }
 
-// claim returns a peer that may now be pinged, or nil if it is being pinged already or there is no room.
+// claim marks a peer as being pinged, and returns it; or nil if it is being pinged already or there is no room.
 func (r *roster) claim(c transport.Contact) *peer {
 	p := r.peers[c]
 	if p == nil && c.ID != r.table.Self() && len(r.peers) < maxPeers {
@@ -145,8 +145,8 @@ func (r *roster) ping(c transport.Contact) {
 	}
 }
 
-// pingIfEasy queues a ping that could be done without.
-func (r *roster) pingIfEasy(c transport.Contact) {
+// pingUnlessStrained queues a ping that could be done without.
+func (r *roster) pingUnlessStrained(c transport.Contact) {
 	if r.strain() == 1 {
 		r.ping(c)
 	}
@@ -179,46 +179,46 @@ type answer struct {
 	took time.Duration
 }
 
-// ended takes in the end of a ping.
+// ended updates a peer's state from the result of its ping.
 func (r *roster) ended(p *peer, a answer) {
 	before, status, stale, again := p.state, p.Status, p.stale, p.again
 	p.busy, p.again, p.stale = false, false, false
 	switch {
 	case a.heard && a.Reach == wire.Reachable:
-		r.vouched(p, a)
+		r.markLive(p, a)
 	case a.heard:
 		// One that is starting keeps its place, and will call when it has a verdict.
 		p.Key, p.Status = a.key, a.Status
-		r.absent(p, guest, a.Reach != wire.Unchecked)
+		r.markAbsent(p, guest, a.Reach != wire.Unchecked)
 	case a.excused:
 	case p.state == live && p.misses+1 < r.strain():
 		p.misses++
 	default:
 		// One that never answered is probably a liar's invention, unless neighbours are falling silent too.
 		// The first packets on a path can take seconds, so it gets a second ping.
-		r.absent(p, silent, before == silent && p.heard.IsZero() && time.Since(r.lostAt) > grace)
+		r.markAbsent(p, silent, before == silent && p.heard.IsZero() && time.Since(r.lostAt) > grace)
 		if before == unheard {
-			defer r.pingIfEasy(p.Contact)
+			defer r.pingUnlessStrained(p.Contact)
 		}
 	}
 	if p.pinged = time.Now(); p.state != live {
 		if again {
 			r.ping(p.Contact)
 		}
-		if p.heir.ID != 0 {
-			r.ping(p.heir)
+		if p.claimant.ID != 0 {
+			r.ping(p.claimant)
 		}
 	}
-	if p.owed && p.state == live {
+	if p.mustTell && p.state == live {
 		r.ping(p.Contact)
 	}
-	if p.heir = (transport.Contact{}); stale || p.state != before || !bytes.Equal(status, p.Status) {
+	if p.claimant = (transport.Contact{}); stale || p.state != before || !bytes.Equal(status, p.Status) {
 		r.changed()
 	}
 }
 
-// absent records that a peer is not live, and drops it if there is no hope or its grace is over.
-func (r *roster) absent(p *peer, s state, hopeless bool) {
+// markAbsent records that a peer is not live, and drops it if there is no hope or its grace is over.
+func (r *roster) markAbsent(p *peer, s state, hopeless bool) {
 	if p.state == live || p.state == unheard {
 		p.absent = time.Now()
 	}
@@ -234,13 +234,13 @@ func (r *roster) absent(p *peer, s state, hopeless bool) {
 	}
 }
 
-// vouched records that a peer is live, unless its ID is another's.
-func (r *roster) vouched(p *peer, a answer) {
+// markLive records that a peer is live, unless its ID is another's.
+func (r *roster) markLive(p *peer, a answer) {
 	// A path's first packet can be slow on an idle network too, and a few slow peers must not tip the mean.
 	if rtt, _ := p.rtt.Get(); p.state == live && time.Since(p.heard) < 3*round*time.Duration(r.strain()) {
 		r.lateness += (min(max(a.took-rtt, 0), maxStrain*strainStep) - r.lateness) / 16
 	}
-	if r.usurps(p, a.key) {
+	if r.contestID(p, a.key) {
 		return
 	}
 	if p.state != live {
@@ -258,16 +258,16 @@ func (r *roster) vouched(p *peer, a answer) {
 			r.healedAt = time.Now()
 		}
 		for _, c := range r.lost {
-			r.pingIfEasy(c)
+			r.pingUnlessStrained(c)
 		}
 	}
 	p.state, p.heard, p.misses, p.dropped, p.Key, p.Status = live, time.Now(), 0, false, a.key, a.Status
 }
 
-// usurps reports whether the table has another peer under the same ID. An ID is only
-// 64 bits of a key's hash, so a rich attacker can match one. The key that had it
-// first keeps its place until it has been dropped, and is pinged to see whether it should be.
-func (r *roster) usurps(p *peer, key transport.PublicKey) bool {
+// contestID deals with any other peer that the table has under the same ID, and reports whether
+// that one keeps it. An ID is only 64 bits of a key's hash, so a rich attacker can match one.
+// The key that had it first keeps it until it has been dropped, and is pinged to see whether it should be.
+func (r *roster) contestID(p *peer, key transport.PublicKey) bool {
 	held, ok := r.table.Get(p.ID)
 	if !ok || held.Contact == p.Contact {
 		return false
@@ -276,20 +276,20 @@ func (r *roster) usurps(p *peer, key transport.PublicKey) bool {
 	switch {
 	case old == nil || old.state == unheard:
 	case old.Key == key: // it has moved
-		r.absent(old, silent, true)
+		r.markAbsent(old, silent, true)
 		return false
 	case old.state != live:
 		return !old.heard.IsZero()
 	}
 	if r.ping(held.Contact); r.peers[held.Contact] != nil {
-		r.peers[held.Contact].heir = p.Contact
+		r.peers[held.Contact].claimant = p.Contact
 	}
 	return true
 }
 
-// due returns the peers to ping in one turn of a round. Every turn has its share of
+// claimDue claims the peers to ping in one turn of a round. Every turn has its share of
 // the neighbours, and the first has those of the home slice that are due and two that were lost.
-func (r *roster) due(turn int, neighbours []transport.Contact, home func() []transport.Contact) (due []*peer) {
+func (r *roster) claimDue(turn int, neighbours []transport.Contact, home func() []transport.Contact) (due []*peer) {
 	turns := roundTurns * r.strain()
 	add := func(c transport.Contact) {
 		if p := r.claim(c); p != nil {

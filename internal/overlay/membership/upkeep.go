@@ -19,17 +19,17 @@ import (
 const (
 	// Every neighbour is pinged once a round, so a death shows within a round and a timeout.
 	round = 10 * time.Second
-	// Neighbours that die together are the deaths that cannot wait. So a round is
-	// sent in turns, and an answer that is overdue has all the others pinged at once.
+	// Several deaths at once must be found sooner. So a round is sent in roundTurns parts, and when one
+	// pong is overdue, which allows for a lost packet on any path, all the neighbours are pinged at once.
 	roundTurns = 4
 	overdue    = 1500 * time.Millisecond
-	// alarmEvery, with a burst of two, bounds what a slow or spiteful neighbour can add to the pings in that way.
+	// alarmEvery, with a burst of two, bounds what a slow or dishonest neighbour can add to the pings in that way.
 	alarmEvery = 3 * round
 	// nearest is how many peers are neighbours for being near.
 	nearest = 12
 	// homeSize is the least number of peers in a member's home slice, in a network that has so many.
 	homeSize = 32
-	// homeSweep is the time in which all of the home slice is pinged.
+	// homeSweep is the time in which all of the home slice is pinged. At 15% churn an hour, under 1% of it dies meanwhile.
 	homeSweep = 3 * time.Minute
 	// maxPings bounds the queued pings that are on their way at once: a home slice, for a peer that joins.
 	maxPings = 2 * homeSize
@@ -104,7 +104,7 @@ func (m *Member) Run(ctx context.Context, c routing.Caller) {
 			for _, p := range m.takeDue(turn) {
 				tasks.Go(func() {
 					m.send(ctx, c, p)
-					m.checkClaim(ctx, c, p)
+					m.checkReachIfDue(ctx, c, p)
 				})
 			}
 		case <-m.wake:
@@ -114,7 +114,7 @@ func (m *Member) Run(ctx context.Context, c routing.Caller) {
 					m.send(ctx, c, p)
 					<-slots
 					beat.Signal(m.wake)
-					m.checkClaim(ctx, c, p)
+					m.checkReachIfDue(ctx, c, p)
 				})
 			}
 		}
@@ -128,7 +128,7 @@ func (m *Member) takeDue(turn int) []*peer {
 	if !member {
 		m.lost = nil
 	}
-	return m.due(turn, neighbours, func() []transport.Contact {
+	return m.claimDue(turn, neighbours, func() []transport.Contact {
 		if !member {
 			return nil
 		}
@@ -150,8 +150,8 @@ func (m *Member) takeQueued(onTheirWay int) []*peer {
 func (m *Member) send(ctx context.Context, c routing.Caller, p *peer) {
 	m.pace(ctx, p.Contact)
 	m.mu.Lock()
-	news, expected := p.owed, p.state == live && time.Since(p.heard) < 2*round
-	p.owed = false
+	news, expected := p.mustTell, p.state == live && time.Since(p.heard) < 2*round
+	p.mustTell = false
 	m.mu.Unlock()
 	if expected {
 		defer time.AfterFunc(overdue, m.alarm).Stop()
@@ -173,7 +173,7 @@ func (m *Member) send(ctx context.Context, c routing.Caller, p *peer) {
 	defer m.mu.Unlock()
 	m.heardOf(successor)
 	if m.ended(p, a); a.heard && p.state == live {
-		m.measured(p, pong.Hint, a.took)
+		m.takePong(p, pong.Hint, a.took)
 	}
 }
 
@@ -188,7 +188,7 @@ func (m *Member) alarm() {
 	m.alarmed = time.Now()
 	for _, c := range neighbours {
 		if m.alive(c) != nil {
-			m.pingIfEasy(c)
+			m.pingUnlessStrained(c)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// checkEvery is how soon a holder notices that it has new shards or new keepers.
+	// checkEvery is how soon a holder notices that it has new shards or new keepers: well within a client's deadline.
 	checkEvery = 3 * time.Second
 	// callsAtOnce bounds the calls of one check. Each is a new flow for a home router to track.
 	callsAtOnce = 96

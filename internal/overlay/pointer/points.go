@@ -31,21 +31,21 @@ func inQuarter(point uint64, quarter int) uint64 { return point ^ uint64(quarter
 
 // A reach is the peers round a point that lie within the radius where so many
 // are expected, however many are there, or else among so many nearest hosts.
-type reach struct{ expected, hosts int }
+type scope struct{ expected, hosts int }
 
 var (
 	// asked is whom a client asks at each point: 13 peers in all, on average.
-	asked = reach{expected: 3, hosts: 2}
+	asked = scope{expected: 3, hosts: 2}
 	// told is whom a holder tells. It is wider, since no two tables are quite alike.
-	told = reach{expected: 4, hosts: 4}
+	told = scope{expected: 4, hosts: 4}
 	// searched is where a holder needs no pointer. It is three quarters of a client's search.
-	searched = reach{expected: 12, hosts: 12}
+	searched = scope{expected: 12, hosts: 12}
 )
 
-// within returns the peers in the narrowest slice round a point that covers the reach.
-func (r reach) within(t *routing.Table, radius, point uint64) []transport.Contact {
+// within returns the peers in the narrowest slice round a point that covers the scope.
+func (s scope) within(t *routing.Table, radius, point uint64) []transport.Contact {
 	for depth := bits.LeadingZeros64(radius); ; depth-- {
-		if peers := t.In(wire.SliceOf(point, depth)); depth == 0 || len(hostsOf(t, peers, r.hosts)) == r.hosts {
+		if peers := t.In(wire.SliceOf(point, depth)); depth == 0 || len(hostsOf(t, peers, s.hosts)) == s.hosts {
 			return peers
 		}
 	}

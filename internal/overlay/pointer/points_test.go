@@ -37,7 +37,7 @@ func BenchmarkPoints(b *testing.B) {
 				}
 				runs := 0
 				for _, list := range keepers {
-					runs += len(bridge(list, 0))
+					runs += len(mergeRuns(list, 0))
 				}
 				b.ReportMetric(float64(len(keepers)), "keepers")
 				b.ReportMetric(float64(runs)/float64(len(keepers)), "runs/keeper")

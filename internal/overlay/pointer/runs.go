@@ -37,20 +37,20 @@ func (rs Runs) covers(other Runs) bool {
 // call, and a shard too few may hide a block.
 func join(runs []Run) Runs {
 	slices.SortFunc(runs, func(a, b Run) int { return cmp.Compare(a.First, b.First) })
-	joined := bridge(runs, 0)
+	joined := mergeRuns(runs, 0)
 	if len(joined) > MaxRuns {
 		gaps := make([]item.Shard, len(joined)-1)
 		for i := range gaps {
 			gaps[i] = joined[i+1].First - joined[i].Last - 1
 		}
 		slices.Sort(gaps)
-		joined = bridge(joined, gaps[len(gaps)-MaxRuns])
+		joined = mergeRuns(joined, gaps[len(gaps)-MaxRuns])
 	}
 	return slices.Clone(joined)
 }
 
-// bridge merges, in place, the sorted runs that have at most gap shards between them.
-func bridge(runs []Run, gap item.Shard) []Run {
+// mergeRuns merges, in place, the sorted runs that have at most gap shards between them.
+func mergeRuns(runs []Run, gap item.Shard) []Run {
 	merged := runs[:0]
 	for _, r := range runs {
 		if n := len(merged); n > 0 && r.First <= merged[n-1].Last+1+gap {

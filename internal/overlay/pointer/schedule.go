@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// renewal is how soon a keeper that has restarted learns of a pointer again.
+	// renewal is how soon a keeper that has restarted learns of a pointer again. Few of a shard's 13 restart in that time.
 	renewal = 5 * time.Minute
 	// renewalSpacing stretches that for a holder with thousands of keepers, to about 11 calls a second.
 	renewalSpacing = 100 * time.Millisecond

@@ -31,14 +31,14 @@ const (
 	RouterMemory = 130 * time.Second
 	// LongestMemory allows for routers that remember longer. The RFC suggests five minutes.
 	LongestMemory = 10 * time.Minute
-	// A settled verdict is checked by one dial in recheckEvery, and an unsettled
-	// one by rounds that double up to widestRound dials.
+	// A settled verdict is checked by one dial in recheckEvery, so an owner who opens the port sees
+	// the change within a minute. An unsettled one is checked by rounds that double up to widestRound dials.
 	recheckEvery = 45 * time.Second
 	widestRound  = 8
-	// roundGap is the least time between rounds. While nobody answers, they pause for up to longestPause more.
+	// roundGap, two long round trips, is the least time between rounds. While nobody answers, they pause for up to longestPause more.
 	roundGap     = 500 * time.Millisecond
 	longestPause = 20 * roundGap
-	// spareGap is the two round trips in which a relay on the far side of the world answers.
+	// While no relay answers, one more is tried each spareGap: the two round trips in which the farthest would.
 	spareGap = 700 * time.Millisecond
 	// poolSize is how many peers the relays are drawn from.
 	poolSize = 48

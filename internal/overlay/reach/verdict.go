@@ -51,9 +51,9 @@ type verdict struct {
 	strangers, called misses
 	// passed counts the rounds in which a called host got through, and failed those with a miss.
 	passed, failed int
-	// visited says that a stranger has called of its own accord before the first
-	// verdict. That proves nothing, since it may be a partner from before a
-	// restart, but it is why a bootstrap peer has no strangers left.
+	// visited says that a stranger has called unasked before the first verdict. That proves
+	// nothing, since it may be a partner from before a restart. But it explains a lack of
+	// strangers: a bootstrap peer has answered everyone, so none is left to dial it.
 	visited bool
 	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
 	rests int
@@ -61,7 +61,7 @@ type verdict struct {
 	vouched bool
 }
 
-// reached starts afresh, since the peer has been reached.
+// reached records that the peer is reachable, and forgets the misses.
 func (v *verdict) reached() { *v = verdict{reach: wire.Reachable, votes: v.votes} }
 
 // misses are dials that were sent, by others' word, and did not arrive.

@@ -3,10 +3,7 @@ package routing
 import (
 	"context"
 	"errors"
-	"net"
-	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
@@ -15,40 +12,15 @@ import (
 )
 
 const (
-	// ListTimeout bounds the wait for a list of peers. It allows for a first packet
-	// that takes seconds, and for a sixteenth of 20,000 peers at 100 kbit/s.
+	// ListTimeout bounds the wait for a list of peers. Some networks hold the first packet to a new
+	// address for seconds, while they set up a tunnel. It allows for that, and for a sixteenth of 20,000 peers at 100 kbit/s.
 	ListTimeout = 6 * time.Second
-	// PingTimeout bounds the wait for a short answer that matters. It allows for a first packet that takes seconds.
+	// PingTimeout bounds the wait for a short answer that matters. It allows for that too.
 	PingTimeout = 4500 * time.Millisecond
 	// ShortWait is for an answer that can be done without, or that another has
 	// already given. It covers the longest path, with two packets lost.
 	ShortWait = 2 * time.Second
 )
-
-// Credible drops the contacts that source has no business naming.
-func Credible(source netip.AddrPort, contacts []transport.Contact) []transport.Contact {
-	return slices.DeleteFunc(contacts, func(c transport.Contact) bool { return !MayBelieve(source, c) })
-}
-
-// MayBelieve reports whether to take a contact from source.
-func MayBelieve(source netip.AddrPort, c transport.Contact) bool {
-	return c.ID != 0 && MayName(source, c.Addr)
-}
-
-// MayName reports whether to take an address from source. A peer on the
-// internet must not be able to aim a node at its own machine or network.
-func MayName(source, addr netip.AddrPort) bool {
-	switch from, ip := source.Addr(), addr.Addr(); {
-	case addr.Port() == 0:
-		return false
-	case ip.IsLoopback():
-		return from.IsLoopback()
-	case !ip.IsGlobalUnicast():
-		return false
-	default:
-		return transport.IsPublic(ip) || !transport.IsPublic(from)
-	}
-}
 
 // maxContactsReply bounds a list of contacts: a sixteenth of the widest table, on IPv6.
 const maxContactsReply = 512 << 10
@@ -127,45 +99,4 @@ func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice)
 	entries = slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) })
 	SortEntries(entries, 0)
 	return slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }), nil
-}
-
-// Resolve turns a root file's bootstrap entries into contacts of unknown
-// identity. It leaves out the names that do not resolve now.
-func Resolve(ctx context.Context, bootstrap []string) []transport.Contact {
-	var contacts []transport.Contact
-	for _, entry := range bootstrap {
-		if addr, err := netip.ParseAddrPort(entry); err == nil {
-			contacts = append(contacts, transport.Contact{Addr: addr})
-			continue
-		}
-		host, service, _ := net.SplitHostPort(entry)
-		port, err := strconv.ParseUint(service, 10, 16)
-		if err != nil {
-			continue
-		}
-		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		for _, ip := range ips {
-			contacts = append(contacts, transport.Contact{Addr: netip.AddrPortFrom(ip.Unmap(), uint16(port))})
-		}
-	}
-	return contacts
-}
-
-// Answer answers a request for the nearest peers or for a slice. self is the entry of the table's owner, or zero if it is in no table.
-func (t *Table) Answer(req transport.Request, self hint.Entry) transport.Response {
-	var entries []hint.Entry
-	if q, err := wire.DecodeNearest(req.Body); err == nil {
-		entries = t.EntriesAround(q.Point, q.Count)
-	} else if s, err := wire.DecodeSlice(req.Body); err == nil {
-		if !req.Proved && entrySize*t.Len()>>min(s.Bits, 32) > req.Room {
-			return transport.Response{NeedProof: true}
-		}
-		entries = t.EntriesIn(s)
-		if self.ID != 0 && s.Contains(self.ID) {
-			entries = append(entries, self)
-		}
-	} else {
-		return transport.Response{}
-	}
-	return transport.Response{Body: wire.AppendEntries(nil, entries), Class: transport.Urgent}
 }

@@ -16,8 +16,8 @@ import (
 const (
 	// sampleSize peers show up all but one in a thousand copies that are half false.
 	sampleSize = 16
-	// A call lags once it has been silent for laggard times as long again as another of its round took.
-	laggard = 6
+	// Once one call of a round has been answered, the others get lagFactor times as long again.
+	lagFactor = 6
 )
 
 // A Copier fetches a slice of the table from other peers, any of whom may lie.
@@ -133,7 +133,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 		case <-lagging:
 			due = true
 		case a := <-answers:
-			open, due, lagging = open-1, false, time.After(laggard*time.Since(began))
+			open, due, lagging = open-1, false, time.After(lagFactor*time.Since(began))
 			if a.err == nil && a.sample {
 				e.samples = append(e.samples, a.opinion)
 			} else if a.err == nil && (k.Vet == nil || k.Vet(a.entries)) {

@@ -110,14 +110,14 @@ func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	}
 	SortEntries(region, point)
 	nearest := (n + 3) / 4
-	found := slices.Concat(region[:nearest], loneliest(region[nearest:], n-nearest))
+	found := slices.Concat(region[:nearest], mostIsolated(region[nearest:], n-nearest))
 	SortEntries(found, point)
 	return found
 }
 
-// loneliest returns the n entries that have the most empty space round them.
+// mostIsolated returns the n entries that have the most empty space round them.
 // It reorders entries.
-func loneliest(entries []hint.Entry, n int) []hint.Entry {
+func mostIsolated(entries []hint.Entry, n int) []hint.Entry {
 	if len(entries) <= n {
 		return entries
 	}

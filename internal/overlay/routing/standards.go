@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // A Standard says how much proof a copy of a slice needs. Each kind of node has
@@ -26,7 +25,7 @@ type ruling struct {
 }
 
 var (
-	// ForClient wants a copy that a sample from a second peer bears out.
+	// ForClient wants a copy that a sample from a second peer confirms.
 	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, ListTimeout}
 	// ForRenewal is [ForClient], where the table has an earlier copy that can stand in for the sample.
 	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout}
@@ -44,8 +43,8 @@ const (
 	memberCopies = 3
 	// A survey asks up to surveyCopies peers. It stops at surveyCredible, since more would only let shared errors through.
 	surveyCopies, surveyCredible = 12, 4
-	// loners is how many of a slice's peers that stand apart from any crowd a copy is checked against.
-	loners = 8
+	// isolatedChecked is how many of a slice's peers that stand apart from any crowd a copy is checked against.
+	isolatedChecked = 8
 )
 
 // judgeForClient is the quickest. A client asks few peers for an item, so it cannot afford a slice
@@ -57,7 +56,7 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 		opinions = append(opinions, whole(e.believed))
 	}
 	for i, copied := range e.copies {
-		if slices.ContainsFunc(opinions, func(o opinion) bool { return e.bearsOut(o, copied) }) {
+		if slices.ContainsFunc(opinions, func(o opinion) bool { return e.confirms(o, copied) }) {
 			return ruling{entries: copied, enough: true}
 		}
 		if i == 0 {
@@ -73,9 +72,9 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 	return r
 }
 
-// bearsOut reports whether a copy agrees with an opinion, as far as that goes. Two honest tables
+// confirms reports whether a copy agrees with an opinion, as far as that goes. Two honest tables
 // differ by the peers that came, went or moved of late, so a quarter of all may.
-func (e *evidence) bearsOut(o opinion, copied []hint.Entry) bool {
+func (e *evidence) confirms(o opinion, copied []hint.Entry) bool {
 	beyond := func(c hint.Entry) bool { return !e.slice.Contains(c.ID) || uint64(c.ID)^o.point > o.radius }
 	a, b := slices.DeleteFunc(slices.Clone(copied), beyond), slices.DeleteFunc(slices.Clone(o.entries), beyond)
 	both := OverlapOf(a, b)
@@ -92,7 +91,7 @@ func judgeForMember(e *evidence) (r ruling) {
 	}
 	// A crowd that names only itself would keep most of what the table has.
 	first := slices.IndexFunc(e.copies, func(copied []hint.Entry) bool {
-		return len(copied) > 0 && keeps(copied, e.believed) && keeps(copied, loneliest(e.believed, loners))
+		return len(copied) > 0 && keeps(copied, e.believed) && keeps(copied, mostIsolated(e.believed, isolatedChecked))
 	})
 	if e.asked.copies < memberCopies {
 		r.next = demand{copies: 1}
@@ -166,38 +165,6 @@ func judgeForSurvey(e *evidence) (r ruling) {
 	return r
 }
 
-// An Overlap counts the contacts that are in both of two lists.
-type Overlap struct {
-	Contacts int
-	// Agree have hints that agree, and differ have two hints that do not. Of those, moved have a place in both.
-	Agree, differ, moved int
-}
-
-// OverlapOf compares two lists, which it sorts.
-func OverlapOf(a, b []hint.Entry) (o Overlap) {
-	SortEntries(a, 0)
-	SortEntries(b, 0)
-	for len(a) > 0 && len(b) > 0 {
-		switch order := compare(a[0].Contact, b[0].Contact, 0); {
-		case order < 0:
-			a = a[1:]
-		case order > 0:
-			b = b[1:]
-		default:
-			x, y := a[0].Hint, b[0].Hint
-			a, b, o.Contacts = a[1:], b[1:], o.Contacts+1
-			if x.Agrees(y) {
-				o.Agree++
-			} else if x != (hint.Hint{}) && y != (hint.Hint{}) {
-				if o.differ++; x.Place.Known() && y.Place.Known() {
-					o.moved++
-				}
-			}
-		}
-	}
-	return o
-}
-
 func count[T any](list []T, is func(T) bool) (n int) {
 	for _, v := range list {
 		if is(v) {
@@ -205,13 +172,4 @@ func count[T any](list []T, is func(T) bool) (n int) {
 		}
 	}
 	return n
-}
-
-// Without returns the entries whose contacts are neither among others, which it sorts, nor in a slice.
-func Without(entries, others []hint.Entry, s wire.Slice) []hint.Entry {
-	SortEntries(others, 0)
-	return slices.DeleteFunc(slices.Clone(entries), func(e hint.Entry) bool {
-		_, found := slices.BinarySearchFunc(others, e, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, 0) })
-		return found || s.Contains(e.ID)
-	})
 }

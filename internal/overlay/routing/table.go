@@ -371,5 +371,5 @@ func (t *Table) admit(b int, entries []hint.Entry) []hint.Entry {
 		hosts[host]++
 		return false
 	})
-	return loneliest(entries, t.room(b))
+	return mostIsolated(entries, t.room(b))
 }
