@@ -47,8 +47,10 @@ const (
 	// A line of fastMbit makes up for slow ones: it sends what a client's padding
 	// could buy from several of those together. One that has not been measured counts as usualMbit.
 	fastMbit, usualMbit = 30, 20
-	// FastSpeed and UsualSpeed are those in bytes a second.
-	FastSpeed, UsualSpeed = fastMbit * 1_000_000 / 8, usualMbit * 1_000_000 / 8
+	// FastSpeed is fastMbit in bytes a second.
+	FastSpeed = fastMbit * 1_000_000 / 8
+	// UsualSpeed is usualMbit in bytes a second. It stands in for an uplink that is not known.
+	UsualSpeed = usualMbit * 1_000_000 / 8
 )
 
 var mbits = func() (mbits [1 << speedBits]int) {
