@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// witnesses is how many near peers, and how many others, are asked for
+	// checkpointPeers is how many near peers, and how many others, are asked for
 	// their checkpoint. None can invent one, but any can hold one back.
-	witnesses = 3
+	checkpointPeers = 3
 	// After the first answer, the others get as long again, and this much more.
-	grace = 50 * time.Millisecond
+	stragglerWait = 50 * time.Millisecond
 )
 
 var errNoAnswer = errors.New("no peer answered")
@@ -45,7 +45,7 @@ func (c *Client) askNewest(ctx context.Context, again bool) error {
 	ctx, cancel := context.WithTimeout(ctx, transport.RetryTime)
 	defer cancel()
 
-	start, peers := time.Now(), c.fetcher.Peers(ctx, witnesses, again)
+	start, peers := time.Now(), c.fetcher.Peers(ctx, checkpointPeers, again)
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
 		calls.Go(func() { answers <- c.learnFrom(ctx, peer) })
@@ -57,7 +57,7 @@ func (c *Client) askNewest(ctx context.Context, again bool) error {
 			if errors.Is(err, history.ErrConflict) {
 				return err
 			} else if err == nil && enough == nil {
-				enough = time.After(time.Since(start) + grace)
+				enough = time.After(time.Since(start) + stragglerWait)
 			}
 		case <-enough:
 			return nil

@@ -89,7 +89,7 @@ func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) b
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers := f.Peers(ctx, witnesses, true)
+	peers := f.Peers(ctx, checkpointPeers, true)
 	proved := make(chan bool, len(peers))
 	for _, peer := range peers {
 		calls.Go(func() {

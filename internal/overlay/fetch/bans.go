@@ -53,7 +53,7 @@ type offence struct {
 	scope Scope
 }
 
-// recent holds for as long again as the lies went on, so a liar with new keys stays among those who are asked last.
+// recent holds, after the last lie, for as long as the lies went on. So a liar that keeps making new keys stays among those who are asked last.
 func (o offence) recent() bool {
 	return time.Since(o.last) < min(max(o.last.Sub(o.first), leastShun), mostShun)
 }
@@ -173,9 +173,8 @@ func (f *Fetcher) Banned(c transport.Contact) bool {
 	return f.bans.bars(c)
 }
 
-// BannedKey reports whether the key under which a reply has come is banned. Its
-// owner is then at the reply's address, which is shunned.
-func (f *Fetcher) BannedKey(key transport.PublicKey, from netip.AddrPort) bool {
+// ShunIfBanned shuns the address of a reply that has come under a banned key, and reports whether it has.
+func (f *Fetcher) ShunIfBanned(key transport.PublicKey, from netip.AddrPort) bool {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
 	entry, banned := f.bans.find(key)
@@ -212,7 +211,7 @@ func (f *Fetcher) Do(ctx context.Context, to transport.Contact, ask transport.As
 
 func (f *Fetcher) finish(stream *transport.Stream) (transport.Reply, error) {
 	reply, err := stream.Finish()
-	if err == nil && f.BannedKey(reply.Key, reply.From.Addr) {
+	if err == nil && f.ShunIfBanned(reply.Key, reply.From.Addr) {
 		return transport.Reply{}, ErrBanned
 	}
 	return reply, err

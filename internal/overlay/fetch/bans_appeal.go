@@ -27,8 +27,8 @@ const (
 	referees = 4
 )
 
-// mayAppeal reports whether a contact that is barred gets an appeal now. It needs b.mu.
-func (b *bans) mayAppeal(c transport.Contact) bool {
+// claimAppeal takes a barred contact's turn for an appeal, and reports false if it has had one too lately. It needs b.mu.
+func (b *bans) claimAppeal(c transport.Contact) bool {
 	if last, _ := b.appealed.Get(c); time.Since(last) < appealPause {
 		return false
 	}
@@ -38,16 +38,16 @@ func (b *bans) mayAppeal(c transport.Contact) bool {
 
 // startAppeal gives a contact that is barred an appeal that nobody waits for, if one is due. It needs f.bans.mu.
 func (f *Fetcher) startAppeal(c transport.Contact) {
-	if b := f.bans; b.ctx.Err() == nil && b.mayAppeal(c) {
+	if b := f.bans; b.ctx.Err() == nil && b.claimAppeal(c) {
 		b.appeals.Go(func() { f.appeal(b.ctx, c, nil) })
 	}
 }
 
-// takeTurn reports whether a contact that was barred has been cleared since, or gets an appeal now.
-func (f *Fetcher) takeTurn(c transport.Contact) bool {
+// clearedOrClaimAppeal reports whether a contact is no longer barred, or else is [bans.claimAppeal].
+func (f *Fetcher) clearedOrClaimAppeal(c transport.Contact) bool {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	return !f.bans.bars(c) || f.bans.mayAppeal(c)
+	return !f.bans.bars(c) || f.bans.claimAppeal(c)
 }
 
 // appeal reports whether a contact may be asked. known are peers that the table may lack.
@@ -72,7 +72,7 @@ func (f *Fetcher) appeal(ctx context.Context, c transport.Contact, known []trans
 		}
 	default:
 		reply, err := f.cfg.Endpoint.Do(ctx, c, transport.Ask{Body: wire.Ping{}.Encode(), Expect: 1 + wire.MaxStatus, Limit: 1})
-		if err != nil || f.BannedKey(reply.Key, c.Addr) {
+		if err != nil || f.ShunIfBanned(reply.Key, c.Addr) {
 			return false
 		}
 		shown = reply.From // a bootstrap entry goes by its ID from now on
@@ -125,7 +125,7 @@ func (r *run) appeal(next *plan.Actions) {
 	}
 	defer func() { next.Absent = next.Absent && r.appeals == 0 }()
 	n.barred = slices.DeleteFunc(n.barred, func(c transport.Contact) bool {
-		if r.appeals == maxAppeals || !r.f.takeTurn(c) {
+		if r.appeals == maxAppeals || !r.f.clearedOrClaimAppeal(c) {
 			return false
 		}
 		known := slices.Concat(n.met.answered, n.met.entries)

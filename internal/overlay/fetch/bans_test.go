@@ -255,7 +255,7 @@ func TestBansOfVersionTwoStillHold(t *testing.T) {
 		saved := wire.AppendContacts(wire.AppendContacts([]byte{2}, nil), []transport.Contact{{ID: key.ID(), Addr: w.peers[1].Addr}})
 		saved = append(append(saved, 1), key[:]...)
 		c := w.client()
-		if err := c.LoadBans(fetch.ThisChain, binary.BigEndian.AppendUint32(saved, crc32.ChecksumIEEE(saved))); err != nil || !c.BannedKey(key, w.peers[1].Addr) {
+		if err := c.LoadBans(fetch.ThisChain, binary.BigEndian.AppendUint32(saved, crc32.ChecksumIEEE(saved))); err != nil || !c.ShunIfBanned(key, w.peers[1].Addr) {
 			t.Errorf("the ban is lost: %v", err)
 		}
 	})

@@ -19,7 +19,7 @@ const (
 	// staleAfter is the age at which a slice is copied again. At 15% churn an
 	// hour, a table of that age still has 19 of 20 peers right.
 	staleAfter = 20 * time.Minute
-	// recopyPause is the least time between two copies of one slice.
+	// recopyPause is the least time between two copies of one slice: its source's own copy changes little sooner.
 	recopyPause = 30 * time.Second
 	// alongside slices that were never copied come during a fetch.
 	alongside = 2
@@ -108,7 +108,7 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	guides := d.f.experience.guides()
 	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1; i++ {
 		if stale(d.copied[i]) && d.claim(i) {
-			d.copy(i, 0, byPlace(guides, routing.ClientSources))
+			d.copy(i, 0, byPosition(guides, routing.ClientSources))
 			if started++; !d.copied[i].IsZero() {
 				break
 			}
@@ -143,7 +143,7 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
 			known := slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
 			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
-			d.copy(i, delay, append(byPlace(known, routing.ClientSources), entries...))
+			d.copy(i, delay, append(byPosition(known, routing.ClientSources), entries...))
 		}
 	}
 }
@@ -179,7 +179,7 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 			return
 		}
 		d.f.table.ReplaceEntries(slice, entries)
-		d.f.experience.rehinted()
+		d.f.experience.hintsChanged()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if d.copied[i] = time.Now(); proof == routing.Disputed {

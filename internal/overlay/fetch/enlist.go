@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// Enlisting pays only for a client that goes on, and the best sign of that is that it has. So with
-	// each trace it enlists with one peer for every tracesPerPeer that it has made in the last habitHalfLife or so.
+	// Enlisting pays only for a client that goes on tracing, which its recent traces predict. So with
+	// each trace it enlists with one peer for every tracesPerPeer that it has made in the last tracesHalfLife or so.
 	// One that asks every 20 s then knows the largest region of 20,000 peers within an hour.
-	tracesPerPeer = 4
-	habitHalfLife = time.Hour
+	tracesPerPeer  = 4
+	tracesHalfLife = time.Hour
 	// mostEnlisted at once take 2 ms of a home uplink. Each is a flow in its router, so they come enlistPause apart.
 	mostEnlisted = 32
 	enlistPause  = 250 * time.Millisecond
@@ -31,10 +31,10 @@ const (
 // An enlistment has the peers that could push bundles to a client keep its token. It goes
 // through them in their [way.Order], and again for newcomers and old tokens as the table is renewed.
 type enlistment struct {
-	mu    sync.Mutex
-	habit float64   // a fading count of traces
-	at    time.Time // of the last
-	sent  time.Time // when it last enlisted
+	mu     sync.Mutex
+	traces float64   // a fading count of traces
+	at     time.Time // of the last
+	sent   time.Time // when it last enlisted
 	// next is the order that the present round has reached, and ended when the one before did so, or zero.
 	next  uint64
 	ended time.Time
@@ -56,8 +56,8 @@ func (e *enlistment) trace(key transport.PublicKey, due func(from uint64, all bo
 	if now.Sub(e.at) > renewAge {
 		e.next, e.queue = 0, nil
 	}
-	e.habit, e.at = e.habit*math.Exp2(-now.Sub(e.at).Seconds()/habitHalfLife.Seconds())+1, now
-	n := min(int(e.habit/tracesPerPeer), mostEnlisted)
+	e.traces, e.at = e.traces*math.Exp2(-now.Sub(e.at).Seconds()/tracesHalfLife.Seconds())+1, now
+	n := min(int(e.traces/tracesPerPeer), mostEnlisted)
 	if n == 0 || now.Sub(e.sent) < enlistPause || now.Sub(e.ended) < staleAfter {
 		return nil
 	}
@@ -80,15 +80,15 @@ func (e *enlistment) trace(key transport.PublicKey, due func(from uint64, all bo
 func (e *enlistment) append(b []byte) []byte {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	b = binary.BigEndian.AppendUint32(b, math.Float32bits(float32(e.habit)))
+	b = binary.BigEndian.AppendUint32(b, math.Float32bits(float32(e.traces)))
 	return appendTime(appendTime(binary.BigEndian.AppendUint64(b, e.next), e.at), e.ended)
 }
 
 func (e *enlistment) load(r *codec.Reader) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if habit := float64(math.Float32frombits(r.Uint32())); habit > 0 {
-		e.habit = min(habit, mostEnlisted*tracesPerPeer)
+	if traces := float64(math.Float32frombits(r.Uint32())); traces > 0 {
+		e.traces = min(traces, mostEnlisted*tracesPerPeer)
 	}
 	e.next, e.at, e.ended = r.Uint64(), readTime(r), readTime(r)
 }

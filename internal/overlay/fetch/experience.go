@@ -27,8 +27,8 @@ const (
 	leastWidth, mostWidth = 3, 6
 	// A place is fitted anew once this share of its round trips are new.
 	refitShare = 4
-	// maxGrudges bounds the peers that have let the node down. Each is asked last for [hint.FindingLife].
-	maxGrudges = 512
+	// maxFailed bounds the peers that have let the node down. Each is asked last for [hint.FindingLife].
+	maxFailed = 512
 )
 
 // experience is what a node has found out for itself about peers. It outranks their hints.
@@ -41,7 +41,7 @@ type experience struct {
 	unfit int // timings that are newer than place
 	// failures is a running mean of the peers that fail in a search.
 	failures float64
-	grudges  *recent.Map[transport.Contact, time.Time]
+	failedAt *recent.Map[transport.Contact, time.Time]
 	// misledAt is when the caches that a locator's holder named last failed.
 	misledAt time.Time
 }
@@ -56,7 +56,7 @@ type timing struct {
 }
 
 func newExperience(table *routing.Table) *experience {
-	return &experience{table: table, grudges: recent.New[transport.Contact, time.Time](maxGrudges)}
+	return &experience{table: table, failedAt: recent.New[transport.Contact, time.Time](maxFailed)}
 }
 
 // time records a round trip, in place of any other to the same address.
@@ -81,8 +81,8 @@ func (e *experience) time(t timing) {
 	}
 }
 
-// rehinted says that the table's hints have changed.
-func (e *experience) rehinted() {
+// hintsChanged says that the table's hints have changed.
+func (e *experience) hintsChanged() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.unfit = maxTimed
@@ -120,7 +120,7 @@ func (e *experience) nearest() (guides []transport.Contact) {
 	return guides
 }
 
-// searched takes the peers that a search has written off.
+// searched records the peers that a search has written off.
 func (e *experience) searched(failed []transport.Contact) {
 	for _, c := range failed {
 		e.letDown(c)
@@ -141,7 +141,7 @@ func (e *experience) width() int {
 func (e *experience) letDown(c transport.Contact) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.grudges.Put(c, time.Now())
+	e.failedAt.Put(c, time.Now())
 	for i := range e.timed {
 		e.timed[i].guide = e.timed[i].guide && e.timed[i].Addr != c.Addr
 	}
@@ -150,7 +150,7 @@ func (e *experience) letDown(c transport.Contact) {
 func (e *experience) distrusts(c transport.Contact) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	at, ok := e.grudges.Get(c)
+	at, ok := e.failedAt.Get(c)
 	return ok && time.Since(at) < hint.FindingLife
 }
 
@@ -161,7 +161,7 @@ func (e *experience) misled() {
 	e.misledAt = time.Now()
 }
 
-// heedsCaches reports whether to go to such caches first. Any holder of a locator can name some, so liars together get one try in a grudge's life.
+// heedsCaches reports whether to go to such caches first. Any holder of a locator can name some, so all liars together get one try in each [hint.FindingLife].
 func (e *experience) heedsCaches() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()

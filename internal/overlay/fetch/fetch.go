@@ -179,11 +179,11 @@ func (f *Fetcher) queue() time.Duration {
 	return f.late
 }
 
-// admits reports whether a client's fetch may begin.
-func (f *Fetcher) admits() bool {
+// admit is [plan.Strain.Admit], for a client's fetch.
+func (f *Fetcher) admit() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.strain.Admits(int(f.sharers.Load()), time.Now())
+	return f.strain.Admit(int(f.sharers.Load()), time.Now())
 }
 
 // ended takes the queue that a fetch has met, and whether it has got its item.

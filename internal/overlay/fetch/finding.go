@@ -20,8 +20,8 @@ import (
 const (
 	// farGuides are drawn from the table, in case the near ones are gone.
 	farGuides = 3
-	// witnesses more are drawn from the other half of the space than the key, to tell overload from a crowd's pretence of it.
-	witnesses = 8
+	// canaries more are drawn from the other half of the space than the key, to tell real overload from a crowd that feigns it.
+	canaries = 8
 	// The nearest beyond peers are asked for an item that is known to exist, in case its
 	// holder has left no pointers yet. Without a table, beyondSources peers say who they are.
 	beyond        = 128
@@ -53,8 +53,8 @@ type advice struct {
 	shortlist []hint.Entry
 	caches    []plan.Peer
 	pusher    transport.ID // to whom it has passed the warrant
-	// hollow is the asker's own note that this holder had to stand in for nearer mirrors.
-	hollow bool
+	// mirrorsFailed is noted by the asker: nearer mirrors failed to give the locator before this holder did.
+	mirrorsFailed bool
 }
 
 // acquaintances are the peers that a search has come across.
@@ -96,7 +96,7 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 		g.Shortlist = n.shortlist(n.advised.shortlist)
 		g.Shortlist.Hearsay = true
 	}
-	n.listed, g.Shortlist.Hollow = g.Shortlist.Peers, n.advised.hollow
+	n.listed, g.Shortlist.MirrorsFailed = g.Shortlist.Peers, n.advised.mirrorsFailed
 	// The holders of a hot block only stand by, in case its caches were a lie.
 	if list, caches := &g.Shortlist, n.advised.caches; len(caches) > 0 {
 		for i := range list.Peers {
@@ -108,16 +108,16 @@ func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 }
 
 func (n *finding) guides() []plan.Peer {
-	guides := byPlace(n.f.experience.guides(), maxGuides)
+	guides := byPosition(n.f.experience.guides(), maxGuides)
 	for range farGuides {
 		if c, ok := n.f.table.Random(); ok {
 			guides = append(guides, c)
 		}
 	}
 	peers := n.peers(guides)
-	for range witnesses {
+	for range canaries {
 		for _, p := range n.peers(n.f.table.Nearest(n.point^(1<<63|rand.Uint64()), 1)) {
-			p.Witness = (uint64(p.ID)^n.point)>>63 == 1
+			p.Canary = (uint64(p.ID)^n.point)>>63 == 1
 			peers = append(peers, p)
 		}
 	}
@@ -173,7 +173,7 @@ func (n *finding) shortlist(entries []hint.Entry) plan.Shortlist {
 	plan.Rank(distrusted, n.size)
 	plan.Rank(doubtful, n.size)
 	list := plan.Shortlist{Peers: slices.Concat(sound, distrusted, doubtful), Width: len(entries)}
-	// A grudge changes only the order. A busy node soon has one against most peers, and failures widen its searches already.
+	// A past failure changes only the order. A busy node soon has one recorded for most peers, and failures widen its searches already.
 	if known := len(sound) + len(distrusted); 2*known >= item.Copies {
 		if list.Width = known; sure {
 			list.Width = n.f.experience.width()
@@ -214,7 +214,7 @@ func (n *finding) lookups(ctx context.Context) []func() []transport.Contact {
 		return []func() []transport.Contact{func() []transport.Contact { return n.f.table.Nearest(n.point, beyond) }}
 	}
 	var lookups []func() []transport.Contact
-	for _, source := range byPlace(n.met.answered, beyondSources) {
+	for _, source := range byPosition(n.met.answered, beyondSources) {
 		lookups = append(lookups, func() []transport.Contact {
 			_, contacts, _ := routing.AskNearest(ctx, n.f, source, n.point, beyond)
 			return contacts
@@ -223,8 +223,8 @@ func (n *finding) lookups(ctx context.Context) []func() []transport.Contact {
 	return lookups
 }
 
-// bootstraps reports, once, that the root file's peers should be asked.
-func (n *finding) bootstraps() bool {
+// claimBootstrap returns true only at its first call, so that the root file's peers are added once.
+func (n *finding) claimBootstrap() bool {
 	defer func() { n.bootstrapped = true }()
 	return !n.bootstrapped
 }
@@ -297,7 +297,7 @@ func (n *finding) end(result Result, failed []transport.Contact, err error) {
 		return
 	}
 	if onward, ok := n.advice[result.From]; ok && err == nil {
-		onward.hollow = n.passedOver(result.From)
+		onward.mirrorsFailed = n.passedOver(result.From)
 		n.f.putOnward(item.BundleKey(result.Header.Number()), onward)
 	}
 	if caches := n.advised.caches; len(caches) > 0 {

@@ -22,7 +22,7 @@ import (
 const (
 	// A reply is very long if it has more than veryLong bytes to go, as no ordinary block has. One of its parts
 	// must first bring earnest bytes, more than most whole fetches take, so that a mere claim delays nobody.
-	veryLong, earnest = 2 << 20, 256 << 10
+	veryLong, provenLong = 2 << 20, 256 << 10
 	// blobsAsked of the largest contracts fill one reply, and asksEach at once keep a holder's line busy.
 	blobsAsked, asksEach = 6, 2
 	// gatherPatience without a new blob ends a gathering. It lets a reply come at under 1 Mbit/s.
@@ -95,7 +95,7 @@ func (r *run) gather() {
 
 func (r *run) considerNaming() {
 	for _, c := range r.calls {
-		if p := c.stream.Progress(); c.reply.partial.Load() > earnest && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
+		if p := c.stream.Progress(); c.reply.partial.Load() > provenLong && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
 			r.naming.on, r.gathered = true, map[item.BlobHash]item.Blob{}
 			for _, blob := range r.have {
 				r.gathered[blob.Hash()] = blob

@@ -14,9 +14,9 @@ import (
 // maxEntries bootstrap entries are asked a question that any peer can answer.
 const maxEntries = 6
 
-// byPlace draws up to n distinct contacts, each the nearest to a random point.
+// byPosition draws up to n distinct contacts, each the nearest to a random point.
 // So identities that were ground to crowd one spot count as one.
-func byPlace(contacts []transport.Contact, n int) (drawn []transport.Contact) {
+func byPosition(contacts []transport.Contact, n int) (drawn []transport.Contact) {
 	for contacts = slices.Clone(contacts); len(drawn) < n && len(contacts) > 0; {
 		point := transport.ID(rand.Uint64())
 		next := slices.MinFunc(contacts, func(a, b transport.Contact) int { return cmp.Compare(a.ID^point, b.ID^point) })
@@ -36,7 +36,7 @@ func (f *Fetcher) entries(ctx context.Context) []transport.Contact {
 // near, up to n from the table, and bootstrap entries if those are too few or
 // if the caller has already tried them in vain. In that case those who are barred get appeals.
 func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Contact {
-	peers := byPlace(f.experience.guides(), n)
+	peers := byPosition(f.experience.guides(), n)
 	for range n {
 		if c, ok := f.table.Random(); ok && !slices.Contains(peers, c) {
 			peers = append(peers, c)

@@ -82,7 +82,7 @@ func (r *reply) answer(f *Fetcher) (wire.Answer, error) {
 	if err != nil && !errors.Is(err, codec.ErrMalformed) {
 		return a, err
 	}
-	if r.from.Contact, r.from.key = r.stream.Peer(); f.BannedKey(r.from.key, r.from.Addr) {
+	if r.from.Contact, r.from.key = r.stream.Peer(); f.ShunIfBanned(r.from.key, r.from.Addr) {
 		return a, ErrBanned
 	}
 	return a, err

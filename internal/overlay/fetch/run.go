@@ -66,7 +66,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, fmt.Errorf("%w: none was asked (%w)", ErrUnavailable, err)
 	}
-	if want.class() == transport.Client && !f.admits() {
+	if want.class() == transport.Client && !f.admit() {
 		return Result{}, errSwamped
 	}
 	if f.directory != nil {
@@ -170,7 +170,7 @@ func (r *run) step() plan.Actions {
 			next.Wake = time.Now()
 		}
 	}
-	if next.Lost && r.finding.bootstraps() {
+	if next.Lost && r.finding.claimBootstrap() {
 		spares := r.finding.spares()
 		r.background(func() []transport.Contact { return append(r.f.entries(r.ctx), spares...) },
 			func(entries []transport.Contact) { r.planner.AddEntries(r.finding.entryGuides(entries)) })

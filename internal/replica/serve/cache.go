@@ -11,7 +11,7 @@ const (
 	cacheBytes = 6 << 20
 	// recordOverhead is about what an entry and each of its parts cost beside their bytes.
 	recordOverhead = 256
-	// keepWhileAsked is how long a fetched copy outlives its last use.
+	// keepWhileAsked is how long a fetched copy outlives its last use. A holder that relies on it asks again at half that.
 	keepWhileAsked = 30 * time.Second
 )
 

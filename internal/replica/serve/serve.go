@@ -48,7 +48,8 @@ type Config struct {
 const (
 	// maxInline is the longest reply with parts that a probe gets.
 	maxInline = 3300
-	// Past loadedWait of queue, a peer counts as loaded. Past shedWait, new reads are turned away.
+	// Past loadedWait of queue, a peer counts as loaded: that is about one usual reply on a home line.
+	// Past shedWait, new reads are turned away, since a holder on any continent would be sooner.
 	loadedWait = 60 * time.Millisecond
 	shedWait   = 400 * time.Millisecond
 	// parallelReads is how many bundles from the disk are in hand at once.
@@ -152,7 +153,7 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 			resp.Body = a.Encode()
 		} else if err == nil {
 			size, hot := s.admit(q, req, wire.Framed(rec.Parts, sizes), len(proof), &a)
-			if a.BlockCaches = s.blockCaches(q, req, rec); a.Status == wire.StatusParts && a.BlockCaches == nil {
+			if a.BlockCaches = s.spreadBlock(q, req, rec); a.Status == wire.StatusParts && a.BlockCaches == nil {
 				a.Pusher = s.pass(q, req, rec.Block)
 			}
 			resp = s.reply(q, req, a, proof, rec, size, from)
@@ -162,7 +163,7 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 	if resp.Body == nil {
 		a := s.directions(q, nil)
 		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
-		// Peers that have nothing to do with a key are how a client tells overload from a crowd's pretence of it.
+		// Peers that have nothing to do with a key are how a client tells real overload from a crowd that feigns it.
 		// So it is told the wait of usual clients, and not that behind its own bulk reads.
 		if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
 			a.Offer = wire.Offer{Speed: speed, Wait: wait}
@@ -238,7 +239,7 @@ func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSiz
 	}
 	load := s.demand.note(q.Key, req.From.Addr(), wanted, cost)
 	if hot = load.wanted*linkShare > req.Speed || load.wanted > 0 && req.Wait > loadedWait; hot {
-		a.Contacts = s.caches(wire.Keep{Key: q.Key, Parts: max(q.To, q.Describe)}, load.wanted)
+		a.Contacts = s.spread(wire.Keep{Key: q.Key, Parts: max(q.To, q.Describe)}, load.wanted)
 	}
 	// A short reply skips the queue, so only its own item's share of the link can rule it out.
 	if short && load.served*linkShare > req.Speed && !q.ForCache || !short && req.Wait > shedWait {

@@ -44,8 +44,8 @@ const (
 	declined
 )
 
-// caches returns some peers that have said that they keep a hot item, and asks one more to if they are too few for its demand.
-func (s *Server) caches(want wire.Keep, wanted int) []transport.Contact {
+// spread asks one more peer to cache a hot item, if its caches are too few for its demand, and returns some that have agreed.
+func (s *Server) spread(want wire.Keep, wanted int) []transport.Contact {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ring, ok := s.rings.Get(want.Key)
@@ -128,9 +128,9 @@ func draw(ready []*recruit) (caches []transport.Contact) {
 	return caches
 }
 
-// blockCaches counts the read of a locator toward its block, and returns caches of that if it is hot.
+// spreadBlock counts the read of a locator toward its block, and returns caches of that if it is hot.
 // A rush comes here first, and can be turned aside before its padding has filled the holders' lines.
-func (s *Server) blockCaches(q wire.Read, req transport.Request, rec *item.Record) []transport.Contact {
+func (s *Server) spreadBlock(q wire.Read, req transport.Request, rec *item.Record) []transport.Contact {
 	if q.Key.Kind != item.Locator || q.Upkeep || q.ForCache || s.cfg.Indexer == nil {
 		return nil
 	}
@@ -141,7 +141,7 @@ func (s *Server) blockCaches(q wire.Read, req transport.Request, rec *item.Recor
 		size = usualPart * usualParts
 	}
 	if wanted := s.demand.note(want.Key, req.From.Addr(), size, 0).wanted; wanted*linkShare > fastLine {
-		return s.caches(want, wanted)
+		return s.spread(want, wanted)
 	}
 	return nil
 }

@@ -45,16 +45,16 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	}
 	q, prompt := c.peer, !now.After(p.due(c))
 	c.begun, p.hedgeAnswered = true, p.hedgeAnswered || c.Hedge
-	p.timed(now.Sub(c.sent), !prompt && !q.hoped)
+	p.timed(now.Sub(c.sent), !prompt && !q.rttGuessed)
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied = true, a.Status == wire.StatusNotHere
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
 	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
-	prompt = prompt && a.Offer.Wait < loadedWait
+	prompt = prompt && a.Offer.Wait < strainedWait
 	// A guide that has the item may be loaded by that alone.
-	if strained := a.Offer.Wait >= loadedWait && q.denied; strained || prompt && a.Status != wire.StatusBusy {
-		p.weigh(c, strained)
+	if strained := a.Offer.Wait >= strainedWait && q.denied; strained || prompt && a.Status != wire.StatusBusy {
+		p.noteStrain(c, strained)
 	}
 	if a.Status != wire.StatusParts {
 		p.end(c)
@@ -147,7 +147,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 		p.search.anyone = append(p.search.anyone, q)
 	case errors.Is(err, transport.ErrBusy):
 		p.rest(q, busy, now)
-		p.weigh(c, true)
+		p.noteStrain(c, true)
 		p.hedgeShed = p.hedgeShed || c.Hedge
 		q.denied = false
 		q.trouble.begin(c.sent)

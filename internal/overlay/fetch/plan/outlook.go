@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// never stands for the finishing time of what is not coming.
+	// never stands for the finishing time of what is not coming. It is past any deadline, and can be added to.
 	never = time.Hour
-	// crawl is the finishing time past which it pays to look for more holders.
+	// crawl is the finishing time past which it pays to look for more holders: several times the longest round trip.
 	crawl = time.Second
 	// dripShare of the asker's line is too little to be worth waiting for.
 	dripShare = 64
@@ -176,7 +176,7 @@ func (p *Planner) bid(q *peer) bid {
 	case q.Doubtful && !q.delivered:
 		b.start += p.rtt(q) // it will probably cost another round trip
 	case q.standing != holds:
-		b.start += p.rtt(q) / 8 // as one in eight do that are only likely to hold an item
+		b.start += p.rtt(q) / 8 // one in eight of the likely holders turns out to lack the item
 	}
 	return b
 }

@@ -18,15 +18,15 @@ const (
 )
 
 const (
-	// A fifth of the witnesses may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
+	// A fifth of the canaries may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
 	// The count stops at mostStrain, so that the few who get through an overload do not end it.
 	overloadedAt, swampedAt, mostStrain = 3, 5, 8
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
-	// only within swampedFor of a witness's word, so that recovery is seen as soon.
+	// only within swampedFor of a canary's answer, so that recovery is seen as soon.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
 	// OverloadLife is how long a sign of overload counts. Overload seldom passes sooner.
 	OverloadLife = 5 * time.Second
-	// A fetch adds one to its client's debt when it begins, and n when it is turned away for the nth time. It pays off two if it is served.
+	// Debt is a retry budget. A fetch adds one to its client's debt when it begins, and n when it is turned away for the nth time. It pays off two if it is served.
 	// So peers are offered about two traces for each that they serve, however many are wanted.
 	mostDebt = 8
 	// usualSharers is more fetches than a client has in hand, unless it reads in bulk.
@@ -35,7 +35,7 @@ const (
 
 // A Strain is a client's one budget for asking an overloaded network, over all of its fetches. The zero Strain is ready.
 type Strain struct {
-	// level counts the witnesses that were busy or had a queue, less those that had none.
+	// level counts the canaries that were busy or had a queue, less those that had none.
 	// Peers round the key could feign that, and those near the client may be alone in it.
 	level       int
 	since, last time.Time // since when it has been at overloadedAt, and when it last changed
@@ -57,19 +57,19 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 	p.strain, p.debt = 0, 0
 }
 
-func (s *Strain) count(words int, now time.Time) {
+func (s *Strain) count(net int, now time.Time) {
 	if now.Sub(s.last) > OverloadLife {
 		s.level = 0
 	}
 	if s.level < overloadedAt {
 		s.since = now
 	}
-	s.level, s.last, s.rising = min(max(s.level+words, 0), mostStrain), now, words > 0
+	s.level, s.last, s.rising = min(max(s.level+net, 0), mostStrain), now, net > 0
 }
 
-// Admits reports whether a fetch may begin. A client that is swamped, or was when it last heard, begins one
-// in each swampedFor. It must not ask freely until it hears again, as that takes longest when it is most harmful.
-func (s *Strain) Admits(sharers int, now time.Time) bool {
+// Admit charges the budget for a new fetch, or reports false if none may begin. A client that is swamped, or was
+// at the last answer, begins one in each swampedFor. It must not resume merely because answers have stopped: they are slowest in the worst overload.
+func (s *Strain) Admit(sharers int, now time.Time) bool {
 	if s.spent(sharers, now) && now.Sub(s.tried) < swampedFor {
 		return false
 	}
@@ -77,11 +77,11 @@ func (s *Strain) Admits(sharers int, now time.Time) bool {
 	return true
 }
 
-// Served takes a fetch that has got its item. A witness that has not answered by then counts as calm:
+// Served takes a fetch that has got its item. A canary that has not answered by then counts as calm:
 // otherwise near ones that are busy would always be heard, and far ones that are idle seldom.
 func (s *Strain) Served(p *Planner, now time.Time) {
 	for _, c := range p.calls {
-		if c.guiding && c.peer.summoned {
+		if c.guiding && c.peer.asCanary {
 			p.strain--
 		}
 	}
@@ -94,7 +94,7 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 	s.debt = max(s.debt-2, 0)
 }
 
-// Load returns what the witnesses have shown, to a client that is fetching so many bundles.
+// Load returns what the canaries have shown, to a client that is fetching so many bundles.
 func (s *Strain) Load(sharers int, now time.Time) Load {
 	switch age := now.Sub(s.last); {
 	case s.level < overloadedAt || age > OverloadLife:
@@ -119,7 +119,7 @@ func (p *Planner) hedges(c *call) bool {
 	})
 }
 
-// refused takes a call that was turned away, or denied by a peer with a queue.
+// refused adds to the debt for a call that was turned away, or denied by a peer with a queue.
 func (p *Planner) refused(c *call) {
 	if !c.Hedge {
 		p.refusals++
@@ -127,13 +127,13 @@ func (p *Planner) refused(c *call) {
 	}
 }
 
-// weigh takes a call that was turned away or met a queue, or else was answered in time.
-func (p *Planner) weigh(c *call, strained bool) {
+// noteStrain records whether a call was turned away or met a queue, or was answered in time.
+func (p *Planner) noteStrain(c *call, strained bool) {
 	if c.peer.strained = strained; strained {
 		p.refused(c)
 	}
 	switch {
-	case !c.guiding || !c.peer.summoned:
+	case !c.guiding || !c.peer.asCanary:
 	case strained:
 		p.strain++
 	default:
@@ -141,14 +141,14 @@ func (p *Planner) weigh(c *call, strained bool) {
 	}
 }
 
-// witness returns the guide that should test the line once there are signs of overload, or nil.
+// nextCanary returns the guide that should test the line once there are signs of overload, or nil.
 // One that is strained is asked again only if all are, and they are several.
-func (p *Planner) witness() (best *peer) {
+func (p *Planner) nextCanary() (best *peer) {
 	if p.line.Load == Normal && p.count(func(q *peer) bool { return q.strained && q.guide }) == 0 {
 		return nil
 	}
 	strained := 0
-	for _, q := range p.search.witnesses {
+	for _, q := range p.search.canaries {
 		switch {
 		case q.standing != unasked && q.standing != lacks && q.standing != busy:
 		case !q.strained && q.standing != busy:

@@ -18,7 +18,7 @@ func TestShedHedgesNarrowLaterFetchesButRefuseNone(t *testing.T) {
 		now = now.Add(100 * time.Millisecond)
 		s.Served(&Planner{hedgeShed: true}, now)
 		s.Add(&Planner{debt: mostDebt}, now)
-		if load := s.Load(1, now); i > 0 && load != Overloaded || !s.Admits(1, now) {
+		if load := s.Load(1, now); i > 0 && load != Overloaded || !s.Admit(1, now) {
 			t.Fatalf("after %d fetches the load is %d, or the next is refused", i+1, load)
 		}
 	}

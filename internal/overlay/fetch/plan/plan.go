@@ -46,8 +46,9 @@ type Peer struct {
 	Cache bool
 	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
 	Banned bool
-	// Witness marks a guide that was drawn at random from the other half of the space than the key.
-	Witness bool
+	// Canary marks a guide that was drawn at random from the other half of the space than the key.
+	// Nobody near the key controls it, so its queue is evidence that the whole network is overloaded.
+	Canary bool
 }
 
 // A Shortlist is the likely holders of an item, best first.
@@ -57,8 +58,8 @@ type Shortlist struct {
 	Width int
 	// Hearsay is set if it is one peer's word. Guides are then asked the way at once.
 	Hearsay bool
-	// Hollow is set if mirrors have just failed the asker. An owner is then read at once too.
-	Hollow bool
+	// MirrorsFailed is set if mirrors have just failed the asker. An owner is then read at once too.
+	MirrorsFailed bool
 }
 
 // A Region is everyone who must be asked before an item is called absent.
@@ -158,15 +159,15 @@ type Line struct {
 	Load Load
 }
 
-// A standing is what a peer has said last.
+// A standing is the result of the last call to a peer.
 type standing uint8
 
 const (
 	unasked standing = iota
-	asked            // and has not answered
+	asked            // it has yet to answer
 	silent           // its call failed
 	lacks
-	busy // or behind
+	busy // it said "busy" or "behind"
 	holds
 	banned
 )
@@ -186,13 +187,13 @@ type peer struct {
 
 	trouble trouble
 
-	likely   bool // it is on a shortlist whose round trips are known, so it may be asked for parts unseen
-	guide    bool
-	summoned bool // as a witness
-	strained bool // when it last answered, it had a queue
-	entry    bool // the root file names it
-	hoped    bool // nothing else does, so its round trip is only a hope
-	gaveWay  bool // or has been asked to
+	likely     bool // it is on a shortlist whose round trips are known, so it may be asked for parts before it has made an offer
+	guide      bool
+	asCanary   bool // it has been asked as a canary
+	strained   bool // when it last answered, it had a queue
+	entry      bool // the root file names it
+	rttGuessed bool // only the root file names it, so its round trip is a guess
+	askedWay   bool // it has been asked the way
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
 
@@ -207,7 +208,7 @@ type call struct {
 	sent    time.Time
 	unsent  bool          // it was made in this step, and may still be changed
 	guiding bool          // it asks the way or tests the line, and takes no place in the window
-	begun   bool          // its reply has
+	begun   bool          // its reply has begun
 	ahead   time.Duration // how long its holder needs for what is queued before it
 	flow    Flow
 	held    time.Duration // how long the asker has kept its bytes back
@@ -231,8 +232,8 @@ type Planner struct {
 
 	search   search
 	silence  silence
-	strain   int // that [Strain.Add] has yet to take
-	debt     int // likewise
+	strain   int // the canaries' net count, which [Strain.Add] has yet to take
+	debt     int // the debt that it has yet to take
 	refusals int // of calls that were no hedges
 	// Whether any hedge has been turned away unread, and any answered.
 	hedgeShed, hedgeAnswered bool

@@ -68,7 +68,7 @@ func (p *Planner) schedule() bool {
 	case len(s.told) > 0:
 		p.race(s.told...)
 		confirmed = p.letDowns == 0 // or it needs more lists
-	case p.goal.Shortlist.Hollow || p.letDowns > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
+	case p.goal.Shortlist.MirrorsFailed || p.letDowns > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
 		p.race(s.owners)
 	}
 	for _, c := range p.calls {
@@ -125,9 +125,9 @@ func (p *Planner) gap(from int) Span {
 // bids returns what the peers that can be given parts would make of them: holders
 // in no trouble, and likely ones that have yet to answer, unless the line is in doubt.
 func (p *Planner) bids() (bids []bid) {
-	sure, bold := p.silence.trials == 0, p.goal.Exists && p.bold()
+	sure, mayReadUnseen := p.silence.trials == 0, p.goal.Exists && p.mayReadUnseen()
 	for _, q := range p.peers {
-		unseen := (sure || bold) && (p.unsent(q) != nil || p.awaited(q)) || bold && q.standing == unasked && !q.Doubtful
+		unseen := (sure || mayReadUnseen) && (p.unsent(q) != nil || p.awaited(q)) || mayReadUnseen && q.standing == unasked && !q.Doubtful
 		if q.standing == holds && q.trouble.since.IsZero() || q.likely && unseen {
 			bids = append(bids, p.bid(q))
 		}
@@ -185,7 +185,7 @@ func (p *Planner) fill(gap Span) bool {
 	return true
 }
 
-// race keeps one peer of each list reading. Peers fail by the list: a liar names only its accomplices, and
+// race keeps a read open to one peer of each list. Whole lists fail together: a liar names only its accomplices, and
 // anyone can choose to be a near mirror. Their offers would otherwise crowd out an honest list, or the owners.
 func (p *Planner) race(lists ...[]*peer) {
 	missing := Span{p.parts.Next(), p.parts.End()}

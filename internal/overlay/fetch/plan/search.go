@@ -22,8 +22,8 @@ const (
 	lastWays = 8
 	// cachesTaken bounds the caches that one answer may add.
 	cachesTaken = 2
-	// A peer that is busy or silent is asked again after retryPause, and one that
-	// lacks the item after denialPause. Each pause is then twice the last, up to 8 times the first.
+	// A peer that is busy or silent is asked again after retryPause, about a usual trace. One that lacks
+	// the item is asked again after denialPause, about the time in which a bridge brings it. Each pause is then twice the last, up to 8 times the first.
 	retryPause  = 150 * time.Millisecond
 	denialPause = time.Second
 )
@@ -35,7 +35,7 @@ type search struct {
 	urgent, anyone []*peer
 	// near is taken before wide, and wide before beyond.
 	near, wide, beyond lists
-	caches             int // the index of their list in near, plus one
+	caches             int // the index of the caches' list in near, plus one
 
 	// told has each shortlist of a bundle, if the asker has none of its own.
 	told [][]*peer
@@ -43,7 +43,7 @@ type search struct {
 	owners []*peer
 
 	guides     []*peer
-	witnesses  []*peer // those of the guides, as they were drawn: the near must not come first
+	canaries   []*peer // the guides that are canaries, in the random order of their drawing
 	regions    int     // how many have been added, the asker's own included
 	ways       int     // how many came from guides
 	pointers   []heardPointers
@@ -184,7 +184,7 @@ func (p *Planner) AddEntries(entries []Peer) {
 	for _, entry := range entries {
 		known := p.byAddr[entry.Addr] != nil
 		q := p.learn(entry)
-		q.entry, q.hoped = true, q.hoped || !known
+		q.entry, q.rttGuessed = true, q.rttGuessed || !known
 	}
 	p.addGuides(entries)
 	p.search.hasEntries = true
@@ -200,8 +200,8 @@ func (p *Planner) loadGuides() {
 
 func (p *Planner) addGuides(guides []Peer) {
 	for i, q := range p.learnAll(guides) {
-		if guides[i].Witness && !slices.Contains(p.search.witnesses, q) {
-			p.search.witnesses = append(p.search.witnesses, q)
+		if guides[i].Canary && !slices.Contains(p.search.canaries, q) {
+			p.search.canaries = append(p.search.canaries, q)
 		}
 		if !q.guide {
 			q.guide, p.search.guides = true, append(p.search.guides, q)
@@ -337,7 +337,7 @@ func (p *Planner) askGuides() {
 		// All that a new client does waits for the nearest of the root file's peers, and most of an old file's may be gone.
 		batch := entriesAtOnce
 		for _, q := range s.guides {
-			if q.entry && q.wayless() && batch > 0 {
+			if q.entry && q.mayAskWay() && batch > 0 {
 				p.askGuide(q)
 				batch, wanted = batch-1, wanted-1
 			}
@@ -353,24 +353,24 @@ func (p *Planner) askGuides() {
 		p.silence.testLine = false
 	}
 	p.silence.testLine = false
-	// All that the search knows may have come from one crowd. So once that has let it down, or before it gives up, it asks where nobody has sent it.
+	// Every list so far may have come from one crowd. So once a listed holder has failed, or before giving up, ask the root file's peers.
 	misled := len(s.told) > 0 && p.letDowns > 0
 	p.out.Lost = p.out.Lost || misled
 	for _, q := range s.guides {
-		if (s.wentFar || misled) && q.entry && q.wayless() && p.count(func(q *peer) bool { return q.entry && q.gaveWay && !q.trouble.writtenOff }) < entries {
+		if (s.wentFar || misled) && q.entry && q.mayAskWay() && p.count(func(q *peer) bool { return q.entry && q.askedWay && !q.trouble.writtenOff }) < entries {
 			p.askGuide(q)
 		}
 	}
 }
 
-// wayless reports whether a guide can be asked the way, and has not been.
-func (q *peer) wayless() bool { return !q.gaveWay && (q.standing == unasked || q.standing == lacks) }
+// mayAskWay reports whether a guide can be asked the way, and has not been.
+func (q *peer) mayAskWay() bool { return !q.askedWay && (q.standing == unasked || q.standing == lacks) }
 
 func (p *Planner) askGuide(q *peer) {
 	c := p.probe(q)
 	// The way costs a peer more than a read does. In overload, only a search that has no other asks it.
-	c.guiding, c.Way = true, !q.gaveWay && (p.line.Load == Normal || p.goal.Shortlist.Hearsay || p.search.wentWide)
-	q.gaveWay = q.gaveWay || c.Way
+	c.guiding, c.Way = true, !q.askedWay && (p.line.Load == Normal || p.goal.Shortlist.Hearsay || p.search.wentWide)
+	q.askedWay = q.askedWay || c.Way
 }
 
 // nextGuide returns a guide that has not been asked the way, or else any such peer that
@@ -382,13 +382,13 @@ func (p *Planner) nextGuide(test bool) *peer {
 		}
 		return nil
 	}
-	if q := p.witness(); test && q != nil {
-		q.summoned = true
+	if q := p.nextCanary(); test && q != nil {
+		q.asCanary = true
 		return q
 	}
 	fresh := cmp.Or(
-		first(p.search.guides, (*peer).wayless),
-		first(p.peers, func(q *peer) bool { return !q.gaveWay && (q.standing == lacks || q.standing == holds) }),
+		first(p.search.guides, (*peer).mayAskWay),
+		first(p.peers, func(q *peer) bool { return !q.askedWay && (q.standing == lacks || q.standing == holds) }),
 	)
 	if !test || fresh != nil && p.search.ways < waysWanted {
 		return fresh

@@ -11,8 +11,8 @@ import (
 const (
 	// margin allows for a peer's disk and scheduler. It is also the least gain for which parts are moved.
 	margin = 10 * time.Millisecond
-	// A peer whose replies queue for loadedWait has more than a burst of them.
-	loadedWait = 100 * time.Millisecond
+	// A peer whose replies queue for strainedWait has a standing queue, and not just a burst.
+	strainedWait = 100 * time.Millisecond
 	// longestBackoff leaves a fetch of 8 s a few tries after its line has come back.
 	longestBackoff = 1600 * time.Millisecond
 )
@@ -39,9 +39,10 @@ func (t trouble) open() bool { return !t.since.IsZero() && !t.writtenOff }
 type silence struct {
 	// clear is when the latest call was sent that has been answered in time.
 	clear time.Time
-	// trials counts the peers that were written off unproved since then, the last at tried.
-	trials   int
-	tried    time.Time
+	// trials counts the peers written off since then without such proof, and tried is when the last was.
+	trials int
+	tried  time.Time
+	// testLine asks for a call to a guide, to find out whether the line works.
 	testLine bool
 	// queue is the least time in which any answer is expected. It is set when even
 	// the first answer is late, and falls to that of any quicker one.
@@ -79,16 +80,16 @@ func (s *silence) heard(sent time.Time) {
 // calm reports whether there is no sign of a queue, on the asker's line or in the network.
 func (p *Planner) calm() bool { return p.silence.queue == 0 && p.line.Load == Normal && !p.line.Full }
 
-// bold reports whether one more peer may be asked for parts unseen. If it is the
-// line that is late, all such reads are answered in the end, so they cover the parts twice at most.
-func (p *Planner) bold() bool {
-	ventured := 0
+// mayReadUnseen reports whether one more peer may be asked for parts before it has made an offer. If the
+// delay is the asker's own line, all such reads will be answered in the end, so together they may cover the parts only twice.
+func (p *Planner) mayReadUnseen() bool {
+	unconfirmed := 0
 	for _, c := range p.calls {
 		if c.Mode != Probe && !c.begun && c.sent.After(p.silence.clear) {
-			ventured += sum(p.goal.Sizes, c.Parts)
+			unconfirmed += sum(p.goal.Sizes, c.Parts)
 		}
 	}
-	return p.calm() && ventured < 2*sum(p.goal.Sizes, Span{p.parts.Next(), p.parts.End()})
+	return p.calm() && unconfirmed < 2*sum(p.goal.Sizes, Span{p.parts.Next(), p.parts.End()})
 }
 
 func (p *Planner) rtt(q *peer) time.Duration {
@@ -125,7 +126,7 @@ func (p *Planner) judgeSilence() {
 		case !c.begun && p.flowing(c.peer): // it waits its turn behind another reply
 		case !c.begun && !p.now.Before(p.due(c)), c.begun && p.drips(c):
 			c.peer.trouble.begin(c.sent)
-			c.spare = c.spare || c.Mode == Eager && !c.begun && p.bold() // its parts need not wait for the proof
+			c.spare = c.spare || c.Mode == Eager && !c.begun && p.mayReadUnseen() // its parts need not wait for the proof
 		case c.begun && p.now.Sub(c.flow.First) > p.slack():
 			c.peer.trouble = trouble{}
 		}
