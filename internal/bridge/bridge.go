@@ -187,10 +187,12 @@ func (b *Bridge) Run(ctx context.Context) error {
 	tasks.Go(func() error { return b.journal.run(running) })
 	tasks.Go(func() error {
 		defer stop()
+		if b.shuffler != nil {
+			b.shuffler.farewell(running)
+		}
 		select {
 		case <-b.journal.complete:
 			if b.depot != nil {
-				b.shuffler.farewell(running)
 				b.depot.drain(running)
 			}
 		case <-running.Done():
@@ -213,7 +215,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		settled, tip := b.Progress().Settled, b.log.Size()
 		if b.cfg.To != 0 {
 			// What is final already is all backfill, so that it goes in few, large batches.
-			b.backlog.add(settled.lacking(b.cfg.From, b.last()))
+			b.backlog.add(settled.lacking(b.cfg.From, min(tip-1, b.cfg.To)))
 		} else {
 			tip = 0
 			start(b.republish) // the many bridges of a backfill would each audit every peer

@@ -58,7 +58,7 @@ func (p *placer) keep(ctx context.Context, o *offer, receipt admit.Receipt) *adm
 		var own []item.Key
 		for _, l := range o.lots {
 			for i, t := range l.tickets {
-				if t.group.receipts == nil {
+				if !t.group.handed {
 					own = append(own, l.records[i].Key)
 				}
 			}

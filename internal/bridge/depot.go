@@ -22,8 +22,8 @@ const (
 	fatWave = 96 << 20
 	// A wave that is not full goes once no parcel has come for a lull, or for [maxPatience] while more are on their way.
 	lull = time.Second
-	// parallelFetches is how many parcels an owner fetches at once.
-	parallelFetches = 8
+	// parallelFetches is how many parcels an owner fetches at once. A small one is three round trips, each of which may take a second on a full machine.
+	parallelFetches = 16
 )
 
 // A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
@@ -117,50 +117,49 @@ func (d *depot) Serve(_ context.Context, req transport.Request) transport.Respon
 func (d *depot) place(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt, err error) {
 	d.hear(+1)
 	defer d.hear(-1)
-	stored := make(chan struct{})
-	parcel, err := d.gather(ctx, from, fetch, func() { close(stored) })
-	if parcel == nil {
+	stored := make(chan map[*admit.Cutter][]item.Key, 1)
+	if ok, err := d.gather(ctx, from, fetch, stored); !ok {
 		return nil, err
 	}
 	select {
-	case <-stored:
+	case batches := <-stored:
+		for batch, keys := range batches {
+			receipts = append(receipts, batch.Cut(keys))
+		}
+		return receipts, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	for batch, keys := range parcel.receipts {
-		receipts = append(receipts, batch.Cut(keys))
-	}
-	return receipts, nil
 }
 
-// gather fetches a parcel in its turn, and adds it to the next wave. It returns nil if that fails, or if it has no items.
-func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error), onStored func()) (*group, error) {
+// gather fetches a parcel in its turn, and adds it to the next wave. It reports false if that fails, or if it has no items.
+func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error), stored chan<- map[*admit.Cutter][]item.Key) (bool, error) {
 	d.coming.Add(1)
 	defer d.coming.Add(-1)
 	for _, turn := range []chan struct{}{d.turns[from], d.fetching} {
 		if !beat.Send(ctx, turn, struct{}{}) {
-			return nil, ctx.Err()
+			return false, ctx.Err()
 		}
 		defer func() { <-turn }()
 	}
 	items, err := fetch()
 	if err != nil || len(items) == 0 {
-		return nil, err
+		return false, err
 	}
-	parcel, w := newGroup(len(items), d.memory, onStored, func() {}), d.newWave(backfill)
-	parcel.receipts = map[*admit.Cutter][]item.Key{}
+	parcel, w := newGroup(len(items), d.memory, nil, func() {}), d.newWave(backfill)
+	parcel.handed, parcel.onStored = true, func() { stored <- parcel.receipts() }
 	for _, v := range items {
 		rec := v.Item().Pack(v.Stub(), d.packer.pack)
 		w.add(rec, ticket{parcel, int64(admit.Size(rec))})
 	}
 	if err := d.memory.Acquire(ctx, w.weight); err != nil {
-		return nil, err
+		return false, err
 	}
 	if !beat.Send(ctx, d.arrivals, w.lots) {
 		d.memory.Release(w.weight)
-		return nil, ctx.Err()
+		return false, ctx.Err()
 	}
-	return parcel, nil
+	return true, nil
 }
 
 // hear notes a sign of the partners, and a change in their open parcels.

@@ -65,6 +65,7 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 			return next.err
 		}
 		number := next.number
+		w.blocks.add(number)
 		block := newGroup(len(next.records), l.memory,
 			func() { l.journal.record(ctx, entry{stored: number}) },
 			func() { l.journal.record(ctx, entry{settled: number}) })
@@ -100,6 +101,7 @@ type wave struct {
 	// directLocators says that its locators are not worth passing on. A new block's would wait. And once
 	// eight bridges share a backfill, the peers' calls cost more than the bytes: see journal/load-cpu.md.
 	directLocators bool
+	blocks         Ranges // that a lane has read into it
 	lots           []*lot
 	filling        map[item.Shard]*lot
 	size           int
@@ -146,6 +148,9 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 		l.shuffler.deal(ctx, w.lots)
 	} else {
 		beat.Send(ctx, l.placer.arrivals, w.inOrder())
+	}
+	if l.shuffler != nil {
+		l.shuffler.unsent.strike(w.blocks)
 	}
 	return ctx.Err()
 }

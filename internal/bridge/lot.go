@@ -137,15 +137,17 @@ func (l *lot) holders() int {
 	return len(set)
 }
 
-// quorum returns the receipts that make the lot stored.
-func (l *lot) quorum() (batches []*admit.Cutter) {
-	var set hostSet
+// receipts yields those that make the lot stored, and a spare if it has one. A partner may not
+// know every signer, and would then offer the item to all its hosts again.
+func (l *lot) receipts(yield func(*admit.Cutter) bool) {
+	set := make(hostSet, 0, Quorum+1)
 	for _, at := range l.placings {
-		if l.counts(at) && !set.has(at.peer) && len(set) < Quorum {
-			set, batches = set.with(at.peer), append(batches, at.batch)
+		if l.counts(at) && !at.void() && !set.has(at.peer) && len(set) <= Quorum {
+			if set = set.with(at.peer); !yield(at.batch) {
+				return
+			}
 		}
 	}
-	return batches
 }
 
 func (at placing) void() bool { return at.stage == sound && at.lapses != at.peer.lapses }

@@ -239,7 +239,7 @@ type run struct {
 
 // bridgeAddr returns the address of the nth bridge that a network starts, from 1.
 func bridgeAddr(n int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 0, byte(n)}), 7000)
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, byte(n >> 8), byte(n)}), 7000)
 }
 
 // bridge starts one, with the rest of cfg filled in.
@@ -248,7 +248,7 @@ func (n *network) bridge(cfg bridge.Config) *run {
 	r := &run{done: make(chan error, 1), receipts: hostsByKey{}, storedAt: map[uint64]time.Time{}}
 	r.addr = bridgeAddr(n.bridges)
 	r.conn = must(n.sim.Listen(r.addr, netsim.Peer))
-	cfg.Stranger = must(n.sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, 1, byte(n.bridges)}), 7000), netsim.Peer))
+	cfg.Stranger = must(n.sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, byte(128 + n.bridges>>8), byte(n.bridges)}), 7000), netsim.Peer))
 	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, bundle.Verifier{}
 	if cfg.FS == nil {
 		cfg.FS = disktest.NewMem()

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"iter"
 	"net/netip"
 	"time"
 
@@ -94,6 +95,23 @@ func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p
 // keepsUp reports whether a backfill can count on the peer for a quorum. One that has
 // signed before is given longer, since standing in for it only adds to a general load.
 func (p *peer) keepsUp() bool { return p.standing == working && !p.overdue && (p.late == 0 || p.signs) }
+
+// queued yields a queue's lots: first, unless that is nil, then those that still lack a quorum, and then the
+// rest. So a slow peer spends its time on the few shards that faster ones cannot store without it.
+func (p *peer) queued(pr priority, first *lot) iter.Seq[*lot] {
+	return func(yield func(*lot) bool) {
+		if first != nil && !yield(first) {
+			return
+		}
+		for _, stored := range []bool{false, true} {
+			for _, l := range p.queues[pr] {
+				if l != first && l.stored == stored && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func (p *peer) idle() bool {
 	return p.open == [priorities]int{} && len(p.queues[urgent])+len(p.queues[backfill]) == 0

@@ -87,12 +87,9 @@ func (p *placer) run(ctx context.Context) error {
 			p.shuffler.placed.Store(int64(time.Since(p.shuffler.started)))
 		}
 		for _, l := range do.stored {
-			quorum := l.quorum()
 			for i, t := range l.tickets {
-				if receipts := t.group.receipts; receipts != nil {
-					for _, batch := range quorum {
-						receipts[batch] = append(receipts[batch], l.records[i].Key)
-					}
+				if g := t.group; g.handed {
+					g.placed = append(g.placed, placedItem{l.records[i].Key, l})
 				}
 				t.stored()
 			}

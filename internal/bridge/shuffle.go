@@ -10,16 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 const (
-	// partnerCalls is how many partners a bridge calls at once. A new parcel keeps its place until it is
-	// fetched, for up to [grace]. Otherwise all owners would come to wait at the slowest bridge, and give up.
-	partnerCalls = 16
+	// maxUnfetched bounds the bytes of parcels that their owners have been told of and have yet to fetch, each for up to
+	// [grace]. Otherwise all owners would come to wait at the slowest bridge, and give up. A small parcel counts for leastParcel.
+	maxUnfetched, leastParcel = 16 * admit.BatchBytes, admit.BatchBytes / 2
 	// partnerPatience is how long a parcel is waited for while nothing else is
 	// stored. Machines start apart and differ in speed, so no partner is late while some work.
 	partnerPatience = 3 * time.Minute
@@ -36,8 +37,10 @@ const (
 // cover is placed by the bridge that read it. Whoever places a bundle replays it first, so that happens once.
 type shuffler struct {
 	*Bridge
-	started  time.Time
-	slots    chan struct{} // has a value for each call to a partner
+	started   time.Time
+	unfetched *semaphore.Weighted
+	// unsent is the blocks of the range that may yet give parcels.
+	unsent   *countdown
 	partners []partner
 	parcels  atomic.Int64 // that are out
 	// answered is when a parcel last came back, and placed when this bridge last stored anything itself, as times since started.
@@ -54,12 +57,15 @@ type partner struct {
 	failed atomic.Bool // it is handed nothing more
 	// doubted says that a signer whose receipt it brought has failed a spot check.
 	doubted atomic.Bool
+	// parcels counts those that it has yet to answer.
+	parcels sync.WaitGroup
 }
 
 func newShuffler(b *Bridge) *shuffler {
 	return &shuffler{
-		Bridge: b, started: time.Now(), slots: make(chan struct{}, partnerCalls), partners: make([]partner, len(b.cfg.Partners)),
+		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), wrong: make(chan error),
+		unsent: newCountdown(b.Progress().Settled, b.cfg.From, b.cfg.To),
 	}
 }
 
@@ -90,10 +96,12 @@ func (s *shuffler) deal(ctx context.Context, lots []*lot) {
 	}
 	rand.Shuffle(len(parcels), func(i, j int) { parcels[i], parcels[j] = parcels[j], parcels[i] })
 	for _, p := range parcels {
+		s.partners[p.owner].parcels.Add(1)
 		s.tasks.Go(func() {
 			if p.owner != s.cfg.Self {
 				p.lots = s.handOver(ctx, p)
 			}
+			s.partners[p.owner].parcels.Done()
 			s.place(ctx, p.lots)
 		})
 	}
@@ -170,18 +178,21 @@ func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) 
 	out := s.sender.Wrap(s.endpoint, s.cfg.Partners[p.owner], records)
 	defer func() { out.Close() }()
 	began := time.Now()
-	for heard, fresh := began, true; ; fresh = false {
-		receipts, err := s.call(ctx, p.owner, out, fresh)
+	for heard, inHand := (time.Time{}), false; ; {
+		receipts, err := s.call(ctx, p, out, inHand)
+		if heard.IsZero() { // its turn may have been long in coming
+			heard = time.Now()
+		}
 		pause := time.Second + time.Duration(s.parcels.Load())*time.Second/repeatedAsks
 		switch {
 		case err == nil:
 			s.answered.Store(int64(time.Since(s.started)))
 			return receipts, nil
 		case errors.Is(err, admit.ErrBusy):
-			heard, pause = time.Now(), 10*pause
+			heard, pause, inHand = time.Now(), 10*pause, true
 		case errors.Is(err, admit.ErrUnreachable): // it has tried, and may do better with a new ticket
 			out.Close()
-			heard, out = time.Now(), s.sender.Wrap(s.endpoint, s.cfg.Partners[p.owner], records)
+			heard, inHand, out = time.Now(), false, s.sender.Wrap(s.endpoint, s.cfg.Partners[p.owner], records)
 		case errors.Is(err, admit.ErrRejected), errors.Is(err, admit.ErrFull), errors.Is(err, errPartnerFailed), time.Since(heard) >= partnerPatience+10*pause:
 			return nil, err
 		}
@@ -201,18 +212,21 @@ func (s *shuffler) ask(ctx context.Context, p *parcel) ([]admit.Receipt, error) 
 	}
 }
 
-// call asks an owner once.
-func (s *shuffler) call(ctx context.Context, owner int, out *admit.Parcel, fresh bool) ([]admit.Receipt, error) {
-	if s.partners[owner].failed.Load() {
+// call asks an owner once. Only a parcel that it has yet to take in hand waits its turn: an answer is not kept for long.
+func (s *shuffler) call(ctx context.Context, p *parcel, out *admit.Parcel, inHand bool) ([]admit.Receipt, error) {
+	if s.partners[p.owner].failed.Load() {
 		return nil, errPartnerFailed
-	} else if !beat.Send(ctx, s.slots, struct{}{}) {
-		return nil, ctx.Err()
 	}
-	defer func() { <-s.slots }()
+	if size := int64(max(p.size, leastParcel)); !inHand {
+		if err := s.unfetched.Acquire(ctx, size); err != nil {
+			return nil, err
+		}
+		defer s.unfetched.Release(size)
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	receipts, err := out.HandOver(ctx)
-	if fresh && errors.Is(err, admit.ErrBusy) {
+	if !inHand && errors.Is(err, admit.ErrBusy) {
 		select {
 		case <-out.Fetched:
 		case <-time.After(grace):
@@ -228,19 +242,4 @@ func (s *shuffler) patience(began time.Time) time.Duration {
 	now := time.Since(s.started)
 	unanswered := min(time.Since(began), now-time.Duration(s.answered.Load()))
 	return min(partnerPatience-min(unanswered, now-time.Duration(s.placed.Load())), 4*partnerPatience-unanswered)
-}
-
-// farewell tells the partners that this bridge will hand over no more.
-func (s *shuffler) farewell(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for i, partner := range s.cfg.Partners {
-		if i != s.cfg.Self && !s.partners[i].failed.Load() && beat.Send(ctx, s.slots, struct{}{}) {
-			calls.Go(func() {
-				defer func() { <-s.slots }()
-				// A partner that misses this only waits longer before it exits.
-				_, _ = s.endpoint.Do(ctx, transport.Contact{Addr: partner}, transport.Ask{Body: []byte{byte(admit.TypeFarewell)}})
-			})
-		}
-	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -201,40 +202,56 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 // lyingOwner answers handovers with the true receipts of some peers, and counts them.
 func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomic.Int32) {
 	var (
-		log      = historydisk.Open(n.root, disktest.NewMem())
-		sender   = admit.NewSender(n.root.ChainID, log)
-		mux      wire.Mux
-		endpoint atomic.Pointer[transport.Endpoint]
+		log    = historydisk.Open(n.root, disktest.NewMem())
+		sender *admit.Sender
 	)
 	parcels = new(atomic.Int32)
-	mux.Handle(sender, admit.SenderTypes...)
-	mux.Handle(logsync.New(logsync.Config{Log: log}), logsync.Types...)
-	noBlobs := func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errors.ErrUnsupported }
-	receiver := admit.NewReceiver(log, bundle.Verifier{}, noBlobs, func(ctx context.Context, _ netip.AddrPort, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt, err error) {
+	sender = n.owner(addr, log, func() {}, func(ctx context.Context, e *transport.Endpoint, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt) {
 		parcels.Add(1)
 		var lot admit.Lot
 		for _, v := range must(fetch()) {
 			lot.Records = append(lot.Records, v.Item().Pack(v.Stub(), item.Blob.Pack))
 		}
 		for _, i := range signers {
-			result, err := sender.Offer(ctx, endpoint.Load(), n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}, Form: admit.Tree})
+			result, err := sender.Offer(ctx, e, n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}, Form: admit.Tree})
 			if err != nil {
 				n.tb.Error(err)
 			}
 			receipts = append(receipts, result.Receipt)
 		}
-		return receipts, nil
+		return receipts
+	})
+	return parcels
+}
+
+// owner starts a partner that has each parcel placed by a function, and adds junk to its receipts.
+func (n *network) owner(addr netip.AddrPort, log *history.Log, onFarewell func(),
+	place func(context.Context, *transport.Endpoint, func() ([]item.Verified, error)) []admit.Receipt,
+) *admit.Sender {
+	var (
+		sender   = admit.NewSender(n.root.ChainID, log)
+		mux      wire.Mux
+		endpoint atomic.Pointer[transport.Endpoint]
+	)
+	mux.Handle(sender, admit.SenderTypes...)
+	mux.Handle(logsync.New(logsync.Config{Log: log}), logsync.Types...)
+	noBlobs := func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errors.ErrUnsupported }
+	receiver := admit.NewReceiver(log, bundle.Verifier{}, noBlobs, func(ctx context.Context, _ netip.AddrPort, fetch func() ([]item.Verified, error)) ([]admit.Receipt, error) {
+		return place(ctx, endpoint.Load(), fetch), nil
 	})
 	n.tb.Cleanup(receiver.Close)
 	mux.Handle(transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
 		if !req.Proved {
 			return transport.Response{NeedProof: true}
+		} else if wire.Type(req.Body[0]) == admit.TypeFarewell {
+			onFarewell()
+			return transport.Response{Body: []byte{}}
 		}
 		resp := receiver.Serve(endpoint.Load(), req)
 		resp.Body = codec.AppendBytes(slices.Clip(resp.Body), []byte("not a receipt"))
 		return resp
-	}), admit.TypeHandOver)
+	}), admit.TypeHandOver, admit.TypeFarewell)
 	endpoint.Store(transport.New(must(n.sim.Listen(addr, netsim.Peer)), transport.Config{Handler: &mux}))
 	n.tb.Cleanup(func() { endpoint.Load().Close() })
-	return parcels
+	return sender
 }

@@ -12,11 +12,15 @@ import (
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
+// strangerTries is how often a builder tries a signer that does not answer in time. It has thousands to
+// check, each over a path that is new, and a failure has it place items in batches of one or two.
+const strangerTries = 2
+
 // signers holds, for each key of a parcel, the peers whose receipts a partner has brought.
 type signers map[item.Key][]transport.Contact
 
 // audit sorts a parcel's lots by whether receipts make them stored. The owner has checked the signers,
-// and this bridge checks the owner: by all the signers of one item, and by every signer once any has failed.
+// and this bridge checks the owner: by a quorum of the signers of one item, and by every signer once any has failed.
 // The signers have called the owner and not this bridge, so it needs no dialers.
 func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receipt) (stored, left []*lot) {
 	d, signed := s.placer.directory.Load(), make(signers, p.keys)
@@ -25,7 +29,7 @@ func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receip
 			continue
 		}
 		for _, key := range r.Keys {
-			signed[key] = append(slices.Grow(signed[key], max(Quorum-len(signed[key]), 0)), r.Holder)
+			signed[key] = append(slices.Grow(signed[key], max(Quorum+1-len(signed[key]), 0)), r.Holder)
 		}
 	}
 	stored, left = s.cover(d, p.lots, signed)
@@ -34,7 +38,7 @@ func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receip
 	}
 	drawn := stored[rand.IntN(len(stored))].records
 	sample, doubted := drawn[rand.IntN(len(drawn))], &s.partners[p.owner].doubted
-	if !doubted.Load() && len(s.failing(ctx, signed, []*item.Record{sample})) == 0 {
+	if !doubted.Load() && len(s.failing(ctx, signers{sample.Key: s.quorum(signed[sample.Key])}, []*item.Record{sample})) == 0 {
 		return stored, left
 	}
 	doubted.Store(true)
@@ -76,6 +80,17 @@ func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, lef
 	return stored, left
 }
 
+// quorum returns signers on as many distinct hosts as make an item stored, drawn at random.
+func (s *shuffler) quorum(all []transport.Contact) (some []transport.Contact) {
+	for _, i := range rand.Perm(len(all)) {
+		sameHost := func(c transport.Contact) bool { return s.table.Host(c) == s.table.Host(all[i]) }
+		if len(some) < Quorum && !slices.ContainsFunc(some, sameHost) {
+			some = append(some, all[i])
+		}
+	}
+	return some
+}
+
 // failing makes a spot check of each signer of some records, and returns those that fail.
 // One that has passed such a check before is checked only now and then.
 func (s *shuffler) failing(ctx context.Context, signed signers, records []*item.Record) (failed []transport.Contact) {
@@ -98,9 +113,11 @@ func (s *shuffler) failing(ctx context.Context, signed signers, records []*item.
 			continue
 		}
 		checks.Go(func() {
-			if s.check(ctx, c, rec) == passed {
-				s.proofs.Store(c, max(had, proofFor(rec.Key)))
-				return
+			for try, v := 0, unchecked; try < strangerTries && v != refuted; try++ {
+				if v = s.check(ctx, c, rec); v == passed {
+					s.proofs.Store(c, max(had, proofFor(rec.Key)))
+					return
+				}
 			}
 			s.proofs.Delete(c)
 			mu.Lock()

@@ -16,9 +16,26 @@ type group struct {
 	onStored, onSettled func()
 	// memory is taken by the weights of its unsettled items.
 	memory *semaphore.Weighted
-	// receipts is nil unless the items are a partner's. The placer then notes
-	// in it which batches store each, before it calls stored.
-	receipts map[*admit.Cutter][]item.Key
+	// handed says that the items are a partner's. The placer then notes in placed where each is, before it calls stored.
+	handed bool
+	placed []placedItem
+}
+
+type placedItem struct {
+	key item.Key
+	lot *lot
+}
+
+// receipts returns which batches store each of a partner's items. Only the placer may call it, as from onStored.
+func (g *group) receipts() map[*admit.Cutter][]item.Key {
+	batches := map[*admit.Cutter][]item.Key{}
+	for _, it := range g.placed {
+		for batch := range it.lot.receipts {
+			batches[batch] = append(batches[batch], it.key)
+		}
+	}
+	g.placed = nil
+	return batches
 }
 
 func newGroup(items int, memory *semaphore.Weighted, onStored, onSettled func()) *group {

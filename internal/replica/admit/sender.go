@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -81,14 +82,22 @@ type openBatch struct {
 	// prepare fills the other fields. It waits for their first use, since a busy node has none.
 	prepare  func()
 	manifest manifest
-	preface  []byte         // the manifest, and the items that come with it
-	records  []*item.Record // of its entries
+	preface  []byte   // the manifest, and the items that come with it
+	records  []listed // of its entries
 	class    transport.Class
 	// These are signalled by a recall, and once as many records as the batch has have been asked for.
 	recalled, fetched chan struct{}
 	enclosed          int
 	served            atomic.Int64
 	credit            atomic.Int64 // the bytes that may still be sent
+}
+
+// A listed record is one of a batch's, with the indexes of its lot and source.
+type listed struct {
+	*item.Record
+	rank   uint64
+	lot    uint16
+	source uint8
 }
 
 // NewSender returns a sender that completes short stubs from log.
@@ -118,27 +127,36 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 	}
 }
 
-// prepare lists a batch. Some locators go with the manifest: they are small,
-// so sending some that the peer has is cheaper than a call for the rest.
+// prepare lists a batch. Locators go first, by block: neighbours then share most of a stub, and one
+// builder's keys lie together in a receipt's tree, so that a cut needs few hashes. Some go with
+// the manifest: they are small, so sending some that the peer has is cheaper than a call for the rest.
 func (s *Sender) prepare(b *openBatch, batch Batch) {
 	count := 0
 	for _, lot := range batch.Lots {
 		count += len(lot.Records)
 	}
+	b.records = make([]listed, 0, count)
 	m, enclosed, total := manifest{[]transport.Contact{{}}, make([]entry, 0, count)}, wire.NewItemWriter(), 0
-	b.records = make([]*item.Record, 0, count)
-	for _, lot := range batch.Lots {
+	for i, lot := range batch.Lots {
 		source := slices.Index(m.sources, lot.Source)
 		if source < 0 {
 			source, m.sources = len(m.sources), append(m.sources, lot.Source)
 		}
 		for _, rec := range lot.Records {
-			size := Size(rec)
-			m.entries, b.records, total = append(m.entries, entry{key: rec.Key, source: uint8(source), long: size > pullBytes}), append(b.records, rec), total+size
-			if source == 0 && rec.Key.Kind == item.Locator && enclosed.Size()+size <= maxEnclosed {
-				enclosed.Add(rec, s.stub(rec))
-				b.enclosed++
+			rank := uint64(math.MaxUint64)
+			if rec.Key.Kind == item.Locator {
+				rank = rec.Block
 			}
+			b.records = append(b.records, listed{rec, rank, uint16(i), uint8(source)})
+		}
+	}
+	slices.SortFunc(b.records, func(x, y listed) int { return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.lot, y.lot)) })
+	for _, rec := range b.records {
+		size := Size(rec.Record)
+		m.entries, total = append(m.entries, entry{key: rec.Key, source: rec.source, long: size > pullBytes}), total+size
+		if rec.source == 0 && rec.Key.Kind == item.Locator && enclosed.Size()+size <= maxEnclosed {
+			enclosed.Add(rec.Record, s.stub(rec.Record))
+			b.enclosed++
 		}
 	}
 	b.manifest, b.preface = m, enclosed.Append(codec.AppendBytes(nil, m.encode()))
@@ -162,20 +180,13 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 	if err != nil {
 		return Result{}, err
 	}
-	var (
-		result Result
-		keys   []item.Key
-		next   int
-	)
-	for _, lot := range batch.Lots {
-		before := len(keys)
-		for _, rec := range lot.Records {
-			if a.held.has(next) {
-				keys = append(keys, rec.Key)
-			}
-			next++
+	result, keys := Result{Held: slices.Repeat([]bool{true}, len(batch.Lots))}, make([]item.Key, 0, len(b.records))
+	for i, rec := range b.records {
+		if a.held.has(i) {
+			keys = append(keys, rec.Key)
+		} else {
+			result.Held[rec.lot] = false
 		}
-		result.Held = append(result.Held, len(keys)-before == len(lot.Records))
 	}
 	result.Receipt = newReceipt(o.form, keys)
 	result.Receipt.Holder, result.Receipt.Signer, result.Receipt.Signature = reply.From, reply.Key, a.signature
@@ -245,10 +256,10 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	for i, rec := range b.records[:min(len(b.records), 8*len(picked))] {
 		if !picked.has(i) {
 			continue
-		} else if w.Size() > 0 && w.Size()+Size(rec) > pullBytes {
+		} else if w.Size() > 0 && w.Size()+Size(rec.Record) > pullBytes {
 			break
 		}
-		w.Add(rec, s.stub(rec))
+		w.Add(rec.Record, s.stub(rec.Record))
 		b.serve(1)
 	}
 	return reply(req, w, b.class)

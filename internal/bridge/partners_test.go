@@ -1,0 +1,147 @@
+package bridge_test
+
+import (
+	"context"
+	"flag"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+	"github.com/larchain/tracewell/internal/storage/historydisk"
+)
+
+var (
+	manyPartners = flag.Int("partners", 40, "in TestManyPartnersOnUnevenMachines; a thousand take a quarter of an hour")
+	manyBuilders = flag.Int("builders", 4, "how many of those have a parcel for nearly every other")
+)
+
+// slowness returns how many times as long as most a machine takes over anything. One in ten is slow.
+func slowness(machine netip.AddrPort) time.Duration {
+	if machine.Addr().As4()[3]%10 == 3 {
+		return 3
+	}
+	return 1
+}
+
+// loadedMachines is a network in which a packet waits for a full processor at each end.
+type loadedMachines struct{ netsim.Uniform }
+
+func (loadedMachines) Between(from, to netip.AddrPort) netsim.Path {
+	return netsim.Path{Delay: 50 * time.Millisecond * (slowness(from) + slowness(to))}
+}
+
+// One builder has a parcel for each of a thousand owners. They take 8 s to fetch it, and a minute to answer.
+func TestAThousandOwnersFetchEachItemOnceAndHearFarewell(t *testing.T) {
+	const owners = 1000
+	simulate(t, layout{peers: 8, blocks: owners / 2, shardBits: 12, onOffer: func(context.Context, int) (transport.Response, bool) {
+		return admit.Busy(), true
+	}}, func(t *testing.T, n *network) {
+		var (
+			partners       = []netip.AddrPort{bridgeAddr(1)}
+			fetched, heard sync.Map
+			parcels, left  atomic.Int32
+			log            = historydisk.Open(n.root, disktest.NewMem())
+		)
+		left.Store(owners)
+		for i := range owners {
+			partners = append(partners, bridgeAddr(i+2))
+			n.owner(bridgeAddr(i+2), log, func() {
+				if _, again := heard.LoadOrStore(i, true); !again {
+					left.Add(-1)
+				}
+			}, func(ctx context.Context, _ *transport.Endpoint, fetch func() ([]item.Verified, error)) []admit.Receipt {
+				_ = beat.Sleep(ctx, 8*time.Second)
+				items, _ := fetch() // it fails once the test has ended
+				for _, v := range items {
+					if _, again := fetched.LoadOrStore(v.Item().Key, true); again {
+						t.Errorf("%v was fetched twice", v.Item().Key)
+						break
+					}
+				}
+				parcels.Add(1)
+				_ = beat.Sleep(ctx, time.Minute)
+				return nil
+			})
+		}
+		n.bridge(bridge.Config{To: uint64(n.blocks), Partners: partners})
+		if time.Sleep(6 * time.Minute); left.Load() > 0 || parcels.Load() < owners*9/10 {
+			t.Errorf("%d parcels were fetched, and %d owners have heard no farewell", parcels.Load(), left.Load())
+		}
+	})
+}
+
+// Each machine takes seconds over a batch, paths take up to 3 s to set up, and a sixth of the peers lie.
+func TestManyPartnersOnUnevenMachines(t *testing.T) {
+	const peers = 60
+	var (
+		partners, builders = *manyPartners, *manyBuilders
+		each               = partners / 2 // of a builder's blocks, which have some seven items each
+		offers             atomic.Int64
+		l                  = layout{
+			peers: peers, perHost: 2, blocks: builders*each + partners - builders, shardBits: 10, age: time.Minute, configure: func(_ int, cfg *peer.Config) { cfg.NoMirrors = true },
+			model:      netsim.Cold(loadedMachines{}, 3*time.Second),
+			behaviours: slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, peers/30),
+		}
+	)
+	l.onOffer = func(ctx context.Context, peer int) (transport.Response, bool) {
+		offers.Add(1)
+		_ = beat.Sleep(ctx, time.Second*slowness(l.addr(peer)))
+		return transport.Response{}, false
+	}
+	simulate(t, l, func(t *testing.T, n *network) {
+		var (
+			log   lockedBuffer
+			addrs []netip.AddrPort
+			runs  []*run
+			began = time.Now()
+		)
+		for i := range partners {
+			addrs = append(addrs, bridgeAddr(i+1))
+		}
+		for i, last := 0, 0; i < partners; i++ {
+			cfg := bridge.Config{From: uint64(last + 1), Partners: addrs, Self: i, Logger: slog.New(slog.NewTextHandler(&log, nil))}
+			if last++; i < builders {
+				last += each - 1
+			}
+			cfg.To = uint64(last)
+			runs = append(runs, n.bridge(cfg))
+		}
+		n.await(runs, 30*time.Minute)
+		var stored time.Duration
+		for _, r := range runs {
+			for _, at := range r.stored() {
+				stored = max(stored, at.Sub(began))
+			}
+		}
+		ended, givenUp := time.Since(began), strings.Count(log.String(), "partner's share")
+		t.Logf("stored in %v, ended in %v; %d offers; %d partners given up", stored.Round(time.Second), ended.Round(time.Second), offers.Load(), givenUp)
+		if givenUp > 0 {
+			t.Error("an honest partner was given up")
+		}
+		if ended > stored+2*time.Minute {
+			t.Error("the bridges outstayed the load")
+		}
+		// Most of these owners have no bundle for a peer, and a dripper does give a locator back in time.
+		n.behaviours = slices.Clone(n.behaviours)
+		for i, b := range n.behaviours {
+			if b == workload.Drip {
+				n.behaviours[i] = workload.Honest
+			}
+		}
+		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
+	})
+}
