@@ -31,6 +31,27 @@ To be smaller, the product would have to do less.
 I did not write each timeout as a multiple of one round trip, though most of routing's happen to be multiples of 750 ms. It would halve the count of
 free durations and change nothing, and it would claim a reason that they do not have.
 
+## One quantity, one name
+
+A second reading listed every duration beside its comment, and merged those that must be equal for the product to work as it says. Most had only a comment to keep them so.
+
+| now | was also |
+| --- | --- |
+| `transport.ClientPatience`, `AssumedRTT` | the fetch planner's own copies |
+| `transport.MaxSilence` | an audit's base time, and the timeout of a pointer's announcement |
+| `transport.TokenLife` | the life of a client's key; a token's renewal is two thirds of it |
+| `transport.RetryTime` | how long a search, and a request for the newest checkpoint, wait for the last peer |
+| `routing.ShortWait` | an appeal's timeout |
+| `hint.Near` | the round trip hoped of a bootstrap peer, and the queue at which an eager read gets an offer |
+| `hint.FindingLife` | how long a client and a member each remember a peer that failed |
+| `plan.OverloadLife` | how long a queue is expected of the next search |
+
+The usual and the fast uplink, the last shard, the 11 likely hosts and the checksum of small files were each written two to four times too.
+I left equal values apart where they answer different questions, such as the several waits of 1 s and of 10 s.
+The reasons that I added to other durations say what each is set against. They are not results of a sweep.
+
+No value changed. With `-repeatable` and seed 7, `small/liars` and `small/churn` give the same histories byte for byte at `eaef0ae` and `615e216`.
+
 ## One copier
 
 Peers, clients and bridges each had a loop that asked for a slice, raced the sources and compared their answers. `status` used a fourth way in.
@@ -66,6 +87,16 @@ A model that had not seen the code followed a trace, a write and a repair from `
 | `routing` was three things in 3,750 lines: the table, a peer's pings, and the check for routers | `routing`, `membership` and `reach`. A client now imports only the first |
 | `explore` steered by `unsettled`, `stale`, `ripe`, `grew`, `busy` and `filling` | A type with no I/O, `cadence` |
 | `courtesy`, `Desk`, `tie`, `rota`; `mayRehint`, `waitUntil` and `candidate`, which changed things | Renamed |
+
+A second model, also new to the code, then read the manual and most of the core.
+
+| what stopped it | what was done |
+| --- | --- |
+| The page used "checkpoint", "stranger", "128 deep" and "warrant" before saying what they are, and never said what a trace needs | It opens with that, and explains each term where it first appears |
+| Nothing named the code between two steps: how a request reaches its handler, or a planner's decision its call | `peer.Peer.run`, `fetch.run.loop`, `admit.Sender.Offer` and `repair.Repairer.do` are named |
+| "Witness" was also a guide that tests for overload | That is a *canary* |
+| `usurps`, `judged`, `due`, `mayAppeal`, `BannedKey`, `Admits` and `caches` looked like questions, and changed things | They are verbs |
+| The protocol pages packed up to five rules into a sentence | Tables and lists, with the purpose first |
 
 ## Where the tests' time goes
 

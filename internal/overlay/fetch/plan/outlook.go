@@ -125,6 +125,7 @@ func (p *Planner) share(c *call, end int) float64 {
 }
 
 // forecast returns a call's outlook, when its wanted parts will have come, and their bytes that have not.
+// It records when the reply first ran past the sizes that its holder gave.
 func (p *Planner) forecast(c *call) (o outlook, finish time.Duration, left int) {
 	o = p.outlook(c)
 	wanted := p.share(c, c.wanted.To)
