@@ -32,12 +32,6 @@ type Arrival struct {
 	Digest uint64
 }
 
-func (c Contents) with(a Arrival) Contents {
-	t := &c[slices.Index(Kinds[:], a.Kind)]
-	t.Count, t.Digest = t.Count+1, t.Digest+a.Digest
-	return c
-}
-
 // Arrivals remembers what a peer has lately stored. It does no I/O.
 //
 // While a bridge writes, no two holders of a shard have the same tallies, and a
@@ -56,33 +50,76 @@ type Arrivals struct {
 	began, backfilledAt time.Time
 }
 
+// A write is items that were stored together. Each poll goes through all that are remembered, so they are laid out for that.
 type write struct {
-	at    time.Time
-	items []Arrival
+	at     time.Time
+	shards []item.Shard
+	items  []arrived // by block
 	// fresh is empty unless a bridge has made the write.
 	fresh Blocks
 }
 
+type arrived struct {
+	block, digest uint64
+	shard         int32 // among the write's
+	kind          uint8 // among Kinds
+}
+
+func newWrite(now time.Time, items []Arrival) write {
+	w, places := write{at: now, items: make([]arrived, len(items))}, map[item.Shard]int32{}
+	for i, it := range items {
+		place, ok := places[it.Shard]
+		if !ok {
+			place = int32(len(w.shards))
+			places[it.Shard], w.shards = place, append(w.shards, it.Shard)
+		}
+		w.items[i] = arrived{it.Block, it.Digest, place, uint8(slices.Index(Kinds[:], it.Kind))}
+	}
+	slices.SortFunc(w.items, func(a, b arrived) int { return cmp.Compare(a.block, b.block) })
+	return w
+}
+
+// tally adds the write's items in some blocks to sums.
+func (w write) tally(sums map[item.Shard]Contents, blocks Blocks) {
+	parts := make([]Contents, len(w.shards))
+	for _, it := range w.items {
+		for len(blocks) > 0 && blocks[0].To <= it.block {
+			blocks = blocks[1:]
+		}
+		if len(blocks) > 0 && blocks[0].From <= it.block {
+			t := &parts[it.shard][it.kind]
+			t.Count, t.Digest = t.Count+1, t.Digest+it.digest
+		}
+	}
+	for i, part := range parts {
+		if part != (Contents{}) {
+			sums[w.shards[i]] = sums[w.shards[i]].Plus(part)
+		}
+	}
+}
+
 // Pulled notes items that repair has stored.
-func (a *Arrivals) Pulled(now time.Time, items []Arrival) { a.add(write{at: now, items: items}) }
+func (a *Arrivals) Pulled(now time.Time, items []Arrival) { a.add(newWrite(now, items)) }
 
 // Written notes items that a bridge has stored. Those in blocks under the horizon are a backfill.
 func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 	if a.backfill == nil {
 		a.backfill, a.filledAt = map[item.Shard]Contents{}, map[item.Shard]time.Time{}
 	}
-	a.backfill = maps.Clone(a.backfill)
-	var blocks Blocks
-	for _, it := range items {
-		if blocks = append(blocks, store.Range{From: it.Block, To: it.Block + 1}); it.Block < horizon {
-			if now.Sub(a.backfilledAt) > longestLull {
-				a.began = now
-			}
-			a.backfill[it.Shard], a.filledAt[it.Shard], a.backfilledAt = a.backfill[it.Shard].with(it), now, now
-		}
+	w, old := newWrite(now, items), map[item.Shard]Contents{}
+	w.tally(old, Blocks{{To: horizon}})
+	if a.backfill = maps.Clone(a.backfill); len(old) > 0 && now.Sub(a.backfilledAt) > longestLull {
+		a.began = now
+	}
+	for shard, part := range old {
+		a.backfill[shard], a.filledAt[shard], a.backfilledAt = a.backfill[shard].Plus(part), now, now
+	}
+	for _, it := range w.items {
+		w.fresh = w.fresh.with(store.Range{From: it.block, To: it.block + 1})
 	}
 	// Every summary joins these, and a shared backfill has a block for each locator.
-	a.add(write{now, items, Union(blocks).coarsen(maxFresh)})
+	w.fresh = w.fresh.coarsen(maxFresh)
+	a.add(w)
 }
 
 func (a *Arrivals) add(w write) {
@@ -111,13 +148,15 @@ func (a *Arrivals) BackfillEnds() time.Time {
 func (a *Arrivals) Fresh(now time.Time, below uint64) Blocks {
 	var fresh Blocks
 	for _, w := range a.writes {
-		for _, r := range w.fresh {
-			if now.Sub(w.at) < FreshFor && r.From < below {
-				fresh = append(fresh, store.Range{From: r.From, To: min(r.To, below)})
-			}
+		if now.Sub(w.at) < FreshFor && len(w.fresh) > 0 {
+			fresh = union(fresh, w.fresh)
 		}
 	}
-	return Union(fresh).coarsen(maxFresh)
+	fresh = slices.DeleteFunc(fresh, func(r store.Range) bool { return r.From >= below })
+	if n := len(fresh); n > 0 {
+		fresh[n-1].To = min(fresh[n-1].To, below)
+	}
+	return fresh.coarsen(maxFresh)
 }
 
 // within sums up the arrivals in some blocks, by shard.
@@ -127,13 +166,8 @@ func (a *Arrivals) within(now time.Time, blocks Blocks) map[item.Shard]Contents 
 	}
 	sums := map[item.Shard]Contents{}
 	for _, w := range a.writes {
-		if now.Sub(w.at) >= rememberFor {
-			continue
-		}
-		for _, it := range w.items {
-			if blocks.has(it.Block) {
-				sums[it.Shard] = sums[it.Shard].with(it)
-			}
+		if now.Sub(w.at) < rememberFor {
+			w.tally(sums, blocks)
 		}
 	}
 	return sums
@@ -143,7 +177,7 @@ func (a *Arrivals) within(now time.Time, blocks Blocks) map[item.Shard]Contents 
 // are filling, and which part of each claim is in flight.
 func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 	s.Fresh = a.Fresh(now, q.Below)
-	inFlight := a.within(now, Union(q.Fresh, s.Fresh))
+	inFlight := a.within(now, union(q.Fresh, s.Fresh))
 	for i, c := range s.Claims {
 		s.Claims[i].Filling = a.Filling(now, c.Shard)
 		if part := inFlight[c.Shard]; !c.Contents.Fewer(part) { // unless it has been lost or dropped since
@@ -158,7 +192,7 @@ func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 // peer would hold if it had just the same items in flight as this one. Call it on a copy
 // of the arrivals from when the request was made, which later writes do not change.
 func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Contents {
-	ours, baselines := a.within(now, Union(q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
+	ours, baselines := a.within(now, union(q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
 	for i, c := range s.Claims {
 		baselines[i] = c.Contents.Minus(c.InFlight).Plus(ours[c.Shard]).Minus(a.backfill[c.Shard])
 	}
@@ -168,18 +202,25 @@ func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Cont
 // Blocks is a set of blocks, as ranges that are in order and do not overlap.
 type Blocks []store.Range
 
-// Union returns the blocks that are in any of some ranges.
-func Union(sets ...Blocks) (union Blocks) {
-	all := slices.Concat(sets...)
-	slices.SortFunc(all, func(a, b store.Range) int { return cmp.Compare(a.From, b.From) })
-	for _, r := range all {
-		if n := len(union); n > 0 && r.From <= union[n-1].To {
-			union[n-1].To = max(union[n-1].To, r.To)
-		} else {
-			union = append(union, r)
+// union returns the blocks that are in either of two sets, as a new one.
+func union(a, b Blocks) Blocks {
+	both := make(Blocks, 0, max(len(a), len(b)))
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].From < a[0].From {
+			a, b = b, a
 		}
+		both, a = both.with(a[0]), a[1:]
 	}
-	return union
+	return both
+}
+
+// with adds a range that begins no sooner than any of b's.
+func (b Blocks) with(r store.Range) Blocks {
+	if n := len(b); n > 0 && r.From <= b[n-1].To {
+		b[n-1].To = max(b[n-1].To, r.To)
+		return b
+	}
+	return append(b, r)
 }
 
 func (b Blocks) has(block uint64) bool {
