@@ -37,7 +37,7 @@ func small(tb testing.TB) (*workload.Workload, *archive.Index, []byte) {
 func TestOnlyTruePartsInTheirPlacesPass(t *testing.T) {
 	w, x, file := small(t)
 	r := must(Decode(bytes.NewReader(file), w))
-	chain := must(x.Extract(t.Context(), 1, w.Blocks))
+	chain := must(x.Extract(t.Context(), must(ledger.New(x.Config())), 1, w.Blocks))
 	var block uint64
 	var parts []item.Part
 	for i := 0; len(parts) < 3; i++ {

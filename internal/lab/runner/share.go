@@ -228,8 +228,9 @@ func (s *share) await(ctx context.Context, stage record.Stage) (time.Time, error
 }
 
 // prepare does the long computing before the load.
-func (s *share) prepare(ctx context.Context) (err error) {
-	if err := s.learnHashes(ctx); err != nil {
+func (s *share) prepare(ctx context.Context) error {
+	model, err := s.learnHashes(ctx)
+	if err != nil {
 		return fmt.Errorf("finding the hashes to ask for: %w", err)
 	}
 	f := s.feed
@@ -238,7 +239,7 @@ func (s *share) prepare(ctx context.Context) (err error) {
 		f.partners = append(f.partners, plan.RangeBridgeAddr(machine))
 	}
 	if _, f.to = s.Spread.Range(s.Machine); f.from <= f.to && s.elapsed() < SweepAt(s.Plan.Workload) {
-		f.source, err = s.Index.Extract(ctx, f.from, f.to)
+		f.source, err = s.Index.Extract(ctx, model, f.from, f.to)
 		debug.FreeOSMemory() // the peers have better use for it
 	}
 	return err
@@ -273,8 +274,8 @@ func (s *share) sends(since time.Duration) func(workload.Request) bool {
 }
 
 // learnHashes draws from the ledger's model the transactions of each block that
-// the machine will ask for. That takes no execution.
-func (s *share) learnHashes(ctx context.Context) error {
+// the machine will ask for. That takes no execution. It returns the model as it passed the machine's range, or as near as it came.
+func (s *share) learnHashes(ctx context.Context) (atRange *ledger.Ledger, err error) {
 	var (
 		blocks []uint64
 		sends  = s.sends(0)
@@ -292,17 +293,23 @@ func (s *share) learnHashes(ctx context.Context) error {
 	slices.Sort(blocks)
 	model, err := ledger.New(s.Index.Config())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, block := range slices.Compact(blocks) {
+		if before := archive.BeforeEpoch(s.From); atRange == nil && block > before {
+			if err := model.Skip(ctx, before-model.Number()); err != nil {
+				return nil, err
+			}
+			atRange = model.Clone()
+		}
 		if err := model.Skip(ctx, block-1-model.Number()); err != nil {
-			return err
+			return nil, err
 		}
 		for _, tx := range model.Next() {
 			s.txs[block] = append(s.txs[block], tx.Hash())
 		}
 	}
-	return nil
+	return cmp.Or(atRange, model), nil
 }
 
 // mirror lets the peers make their mirrors, from the time that it is told.

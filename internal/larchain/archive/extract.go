@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -21,9 +22,10 @@ type Extract struct {
 	hashes [][32]byte
 }
 
-// Extract builds the items of blocks from to to.
-func (x *Index) Extract(ctx context.Context, from, to uint64) (*Extract, error) {
-	r, err := x.Open(ctx, from, to)
+// Extract builds the items of blocks from to to. It uses up a ledger of the index's configuration,
+// which may stand anywhere up to [BeforeEpoch] of from: passing over a long chain takes as long as the building.
+func (x *Index) Extract(ctx context.Context, l *ledger.Ledger, from, to uint64) (*Extract, error) {
+	r, err := x.open(ctx, l, from, to)
 	if err != nil {
 		return nil, err
 	}

@@ -20,23 +20,31 @@ type Range struct {
 // Open returns the epochs that blocks from to to lie in. Blocks before those
 // are not executed: the ledger's model passes over them.
 func (x *Index) Open(ctx context.Context, from, to uint64) (*Range, error) {
-	if from > to || to > x.Blocks() {
-		return nil, fmt.Errorf("the index has blocks up to %d, and so no range from %d to %d", x.Blocks(), from, to)
-	}
 	l, err := ledger.New(x.config)
 	if err != nil {
 		return nil, err
 	}
-	epoch := from / history.EpochSize
-	if epoch > 0 {
-		if err := l.Skip(ctx, x.lastHeaders[epoch-1].Number); err != nil {
-			return nil, err
-		}
+	return x.open(ctx, l, from, to)
+}
+
+// BeforeEpoch returns the block after which a block's epoch is executed.
+func BeforeEpoch(block uint64) uint64 { return max(block&^(history.EpochSize-1), 1) - 1 }
+
+func (x *Index) open(ctx context.Context, l *ledger.Ledger, from, to uint64) (*Range, error) {
+	before := BeforeEpoch(from)
+	switch {
+	case from > to || to > x.Blocks():
+		return nil, fmt.Errorf("the index has blocks up to %d, and so no range from %d to %d", x.Blocks(), from, to)
+	case l.Number() > before:
+		return nil, fmt.Errorf("the ledger is past the start of block %d's epoch", from)
+	}
+	if err := l.Skip(ctx, before-l.Number()); err != nil {
+		return nil, err
 	}
 	state := l.State()
 	head := ledger.Genesis(state)
-	if epoch > 0 {
-		head.Header = x.lastHeaders[epoch-1]
+	if before > 0 {
+		head.Header = x.lastHeaders[before/history.EpochSize]
 	}
 	c := newChain(head, state)
 	last := min(to|(history.EpochSize-1), x.Blocks())

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
@@ -36,6 +37,11 @@ func TestRangesMeetInTheArchivesHistory(t *testing.T) {
 		r, err := x.Open(t.Context(), ends[0], ends[1])
 		check(t, err)
 		verifyItems(t, root, r, ends[:]...)
+		l, err := ledger.New(x.config)
+		check(t, errors.Join(err, l.Skip(t.Context(), BeforeEpoch(ends[0])/2)))
+		extract, err := x.Extract(t.Context(), l, ends[0], ends[1])
+		check(t, err)
+		verifyItems(t, root, extract, ends[:]...)
 		got, err := r.TraceBlockJSON(ends[1], "prestateTracer")
 		check(t, err)
 		if want, _ := a.TraceBlockJSON(ends[1], "prestateTracer"); !bytes.Equal(got, want) {
