@@ -127,7 +127,7 @@ func (b *Block) GasUsed() uint64 { return b.gasUsed }
 
 // Account returns an account as it is now, if the block has touched it.
 func (b *Block) Account(address larchain.Address) (larchain.Account, bool) {
-	if a := b.state.accounts[address]; a != nil {
+	if a := b.state.findAccount(address); a != nil {
 		return a.Account, true
 	}
 	return larchain.Account{}, false

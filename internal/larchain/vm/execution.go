@@ -64,7 +64,7 @@ func (x *Execution) rerun(hooks Hooks, output *[]byte) error {
 		s.addAccount(a.Address, a.Before, a.CodeBefore)
 	}
 	for _, slot := range x.Slots {
-		s.addSlot(slotKey{slot.Address, slot.Slot}, slot.Before)
+		s.addSlot(s.findAccount(slot.Address), new(uint256.Int).SetBytes32(slot.Slot[:]), slot.Before)
 	}
 	s.begin()
 	m := newMachine(x.Env, s, hooks)

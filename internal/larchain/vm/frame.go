@@ -70,7 +70,7 @@ func (f *frame) grow(size uint64) {
 }
 
 // slotKey names the slot of the frame's storage that is on top of the stack.
-func (f *frame) slotKey() slotKey { return slotKey{f.self.address, f.peek(0).Bytes32()} }
+func (f *frame) slotKey() slotKey { return slotKey{f.self, *f.peek(0)} }
 
 // copyPadded fills dst from src at offset, and with zeros past src's end.
 func copyPadded(dst, src []byte, offset *uint256.Int) {

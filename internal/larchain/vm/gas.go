@@ -191,10 +191,10 @@ func (m *machine) coldGas(address *uint256.Int) uint64 {
 
 // loadGas touches the slot only if the frame can pay.
 func (m *machine) loadGas(f *frame, q *quote) uint64 {
-	if f.gas < gasColdSlot && !m.state.isWarmSlot(f.slotKey()) {
+	if f.gas < gasColdSlot && !m.state.isWarmSlot(f.self, f.peek(0)) {
 		return gasColdSlot
 	}
-	if q.slot = m.state.priceSlot(f.slotKey()); q.slot.warm == m.state.serial {
+	if q.slot = m.state.priceSlot(f.self, f.peek(0)); q.slot.warm == m.state.serial {
 		return gasWarmSlot
 	}
 	return gasColdSlot
@@ -204,14 +204,14 @@ func (m *machine) storeGas(f *frame, q *quote) (gas uint64, err error) {
 	if f.gas <= gasStipend {
 		return 0, errSentry
 	}
-	e := m.state.priceSlot(f.slotKey())
+	e := m.state.priceSlot(f.self, f.peek(0))
 	if q.slot = e; e.warm != m.state.serial {
 		gas = gasColdSlot
 	}
 	switch {
-	case e.value != e.before || e.value == f.peek(1).Bytes32():
+	case !e.value.Eq(&e.before) || e.value.Eq(f.peek(1)):
 		return gas + gasWarmSlot, nil
-	case e.before == larchain.Hash{}:
+	case e.before.IsZero():
 		return gas + gasSetSlot, nil
 	default:
 		return gas + gasChangeSlot, nil

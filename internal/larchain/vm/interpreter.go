@@ -90,7 +90,7 @@ func (m *machine) showStep(f *frame, op Op, q *quote, err error) {
 	s.PC, s.Op, s.Gas, s.Cost, s.Depth, s.Address = f.pc, op, f.gas, q.gas, m.depth, f.self.address
 	s.Stack, s.Memory, s.ReturnData, s.Word, s.Err = f.stack[:f.height], f.memory, f.returnData, larchain.Hash{}, err
 	if err == nil && op == SLOAD {
-		f.step.Word = q.slot.value
+		f.step.Word = q.slot.value.Bytes32()
 	} else if err == nil && op == SSTORE {
 		f.step.Word = f.peek(1).Bytes32()
 	}
@@ -191,19 +191,18 @@ func (f *frame) copyIn(src []byte) {
 func (m *machine) opStorage(f *frame, op Op, e *slot) error {
 	switch op {
 	case SLOAD:
-		m.state.useSlot(e, e.value)
-		f.peek(0).SetBytes32(e.value[:])
+		m.state.useSlot(e, &e.value)
+		move(f.peek(0), &e.value)
 	case SSTORE:
-		m.state.useSlot(e, f.peek(1).Bytes32())
+		m.state.useSlot(e, f.peek(1))
 		f.height -= 2
 	case TLOAD:
-		value := m.state.transientValue(f.slotKey())
-		f.peek(0).SetBytes32(value[:])
+		*f.peek(0) = m.state.transientValue(f.slotKey())
 	case TSTORE:
 		if f.static {
 			return errWriteProtection
 		}
-		m.state.setTransient(f.slotKey(), f.peek(1).Bytes32())
+		m.state.setTransient(f.slotKey(), f.peek(1))
 		f.height -= 2
 	}
 	return nil

@@ -34,9 +34,13 @@ func (s *state) edit(a *account) *account {
 	return a
 }
 
-func (s *state) setSlot(e *slot, next slotValue) {
-	s.journal.slots = append(s.journal.slots, slotUndo{e, e.slotValue})
-	e.slotValue = next
+// setSlot gives a slot a value, and makes it warm.
+func (s *state) setSlot(e *slot, value *uint256.Int) {
+	s.journal.slots = append(s.journal.slots, slotUndo{entry: e})
+	old := &s.journal.slots[len(s.journal.slots)-1].old
+	move(&old.value, &e.value)
+	move(&e.value, value)
+	old.warm, e.warm = e.warm, s.serial
 }
 
 // transfer moves value, which from must have.
@@ -78,10 +82,11 @@ func (s *state) abandon(to boundary) {
 	s.revert(snapshot{})
 	for _, r := range s.reads[to.reads:] {
 		if r.slot != nil {
-			delete(s.slots, r.slot.key)
+			s.slots.remove(r.slot.owner.id, &r.slot.word)
 			continue
 		}
-		delete(s.accounts, r.account.address)
+		word := addressWord(&r.account.address)
+		s.accounts.remove(0, &word)
 		if r.account.loadedCode {
 			delete(s.codes, r.account.CodeHash)
 		}

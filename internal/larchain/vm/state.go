@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/larchain/tracewell/internal/base/slab"
+	"github.com/holiman/uint256"
+
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
@@ -14,17 +15,14 @@ import (
 // transaction's serial number, so nothing is cleared between transactions.
 type state struct {
 	reader   Reader
-	accounts map[larchain.Address]*account
-	slots    map[slotKey]*slot
+	accounts table[account]          // by address
+	slots    table[slot]             // by their account's id, and their key
 	codes    map[larchain.Hash]*Code // those that the reader gave
 	reads    []read
 	weight   int
 	// err aborts the transaction. Reads give zeros once it is set, and the
 	// machine stops before anything can act on them.
 	err error
-
-	accountEntries slab.Slab[account]
-	slotEntries    slab.Slab[slot]
 
 	serial          int
 	touchedAccounts []*account
@@ -37,8 +35,8 @@ type state struct {
 }
 
 type slotKey struct {
-	address larchain.Address
-	slot    larchain.Hash
+	owner *account
+	word  uint256.Int
 }
 
 // stamps hold the serial numbers of the last transactions that read an entry,
@@ -49,6 +47,7 @@ type account struct {
 	accountValue
 	stamps
 	address    larchain.Address
+	id         uint64           // its place among the block's reads
 	initial    larchain.Account // before the block
 	before     larchain.Account // before the transaction that last touched it
 	codeBefore *Code
@@ -65,14 +64,14 @@ type accountValue struct {
 type slot struct {
 	slotValue
 	stamps
-	key     slotKey
-	initial larchain.Hash // before the block
-	before  larchain.Hash // before the transaction that last touched it
+	slotKey
+	initial uint256.Int // before the block
+	before  uint256.Int // before the transaction that last touched it
 }
 
 // slotValue is the part of a slot that a failed call restores.
 type slotValue struct {
-	value larchain.Hash
+	value uint256.Int
 	warm  int
 }
 
@@ -86,7 +85,7 @@ func (r read) key() larchain.Key {
 	if r.account != nil {
 		return larchain.AccountKey(r.account.address)
 	}
-	return larchain.SlotKey(r.slot.key.address, r.slot.key.slot)
+	return larchain.SlotKey(r.slot.owner.address, r.slot.word.Bytes32())
 }
 
 // changed reports whether the value differs from the one before the block.
@@ -101,13 +100,11 @@ func (r read) value() []byte {
 	if r.account != nil {
 		return r.account.Value()
 	}
-	return larchain.SlotValue(r.slot.value)
+	return larchain.SlotValue(r.slot.value.Bytes32())
 }
 
 var states = sync.Pool{New: func() any {
-	return &state{
-		accounts: map[larchain.Address]*account{}, slots: map[slotKey]*slot{}, codes: map[larchain.Hash]*Code{},
-	}
+	return &state{accounts: newTable[account](), slots: newTable[slot](), codes: map[larchain.Hash]*Code{}}
 }}
 
 func newState(r Reader) *state {
@@ -119,30 +116,40 @@ func newState(r Reader) *state {
 // release returns s to the pool, unless an unusual block has made it large.
 func (s *state) release() {
 	const mostEntries, mostBytes = 2048, 64 << 10
-	if max(len(s.reads), cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs), cap(s.topics)) > mostEntries || cap(s.logData) > mostBytes {
+	if max(len(s.accounts.chains), len(s.slots.chains), cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs), cap(s.topics)) > mostEntries || cap(s.logData) > mostBytes {
 		return
 	}
-	clear(s.accounts)
-	clear(s.slots)
+	s.accounts.reset()
+	s.slots.reset()
 	clear(s.codes)
-	s.accountEntries.Reset()
-	s.slotEntries.Reset()
 	s.reader, s.reads, s.weight, s.transient = nil, s.reads[:0], 0, nil
 	states.Put(s)
 }
 
+func addressWord(address *larchain.Address) (word uint256.Int) {
+	word.SetBytes20(address[:])
+	return word
+}
+
+// findAccount returns an account if the block has read it, or else nil.
+func (s *state) findAccount(address larchain.Address) *account {
+	word := addressWord(&address)
+	return s.accounts.find(0, &word)
+}
+
 func (s *state) addAccount(address larchain.Address, value larchain.Account, code *Code) *account {
-	a := s.accountEntries.New()
-	a.address, a.Account, a.initial, a.code = address, value, value, code
-	s.accounts[address] = a
+	word := addressWord(&address)
+	a := s.accounts.add(0, &word)
+	a.address, a.id, a.Account, a.initial, a.code = address, uint64(len(s.reads)), value, value, code
 	s.reads = append(s.reads, read{account: a})
 	return a
 }
 
-func (s *state) addSlot(key slotKey, value larchain.Hash) *slot {
-	e := s.slotEntries.New()
-	e.key, e.value, e.initial = key, value, value
-	s.slots[key] = e
+func (s *state) addSlot(owner *account, word *uint256.Int, value larchain.Hash) *slot {
+	e := s.slots.add(owner.id, word)
+	e.owner = owner
+	move(&e.word, word)
+	move(&e.initial, e.value.SetBytes32(value[:]))
 	s.reads = append(s.reads, read{slot: e})
 	return e
 }
@@ -197,7 +204,7 @@ func (s *state) loadAccount(address larchain.Address) *account {
 
 // priceAccount touches an account in order to price an instruction.
 func (s *state) priceAccount(address larchain.Address) *account {
-	a := s.accounts[address]
+	a := s.findAccount(address)
 	if a == nil {
 		a = s.loadAccount(address)
 	}
@@ -229,44 +236,44 @@ func (s *state) warm(a *account) {
 }
 
 func (s *state) isWarmAccount(address larchain.Address) bool {
-	a := s.accounts[address]
+	a := s.findAccount(address)
 	return a != nil && a.warm == s.serial
 }
 
 // priceSlot touches a slot in order to price an instruction.
-func (s *state) priceSlot(key slotKey) *slot {
-	e := s.slots[key]
+func (s *state) priceSlot(owner *account, word *uint256.Int) *slot {
+	e := s.slots.find(owner.id, word)
 	if e == nil {
-		e = s.addSlot(key, load(s, larchain.SlotKey(key.address, key.slot), larchain.ParseSlot))
+		e = s.addSlot(owner, word, load(s, larchain.SlotKey(owner.address, word.Bytes32()), larchain.ParseSlot))
 	}
 	if e.touched != s.serial {
-		e.touched, e.before = s.serial, e.value
+		e.touched = s.serial
+		move(&e.before, &e.value)
 		s.touchedSlots = append(s.touchedSlots, e)
 	}
 	return e
 }
 
 // useSlot gives a slot its value after an instruction that has been paid for.
-func (s *state) useSlot(e *slot, value larchain.Hash) {
-	e.used = s.serial
-	if next := (slotValue{value, s.serial}); next != e.slotValue {
-		s.setSlot(e, next)
+func (s *state) useSlot(e *slot, value *uint256.Int) {
+	if e.used = s.serial; e.warm != s.serial || !e.value.Eq(value) {
+		s.setSlot(e, value)
 	}
 }
 
-func (s *state) isWarmSlot(key slotKey) bool {
-	e := s.slots[key]
+func (s *state) isWarmSlot(owner *account, word *uint256.Int) bool {
+	e := s.slots.find(owner.id, word)
 	return e != nil && e.warm == s.serial
 }
 
-func (s *state) transientValue(key slotKey) larchain.Hash {
+func (s *state) transientValue(key slotKey) uint256.Int {
 	if e := s.transient[key]; e != nil {
 		return e.value
 	}
-	return larchain.Hash{}
+	return uint256.Int{}
 }
 
-func (s *state) setTransient(key slotKey, value larchain.Hash) {
+func (s *state) setTransient(key slotKey, value *uint256.Int) {
 	e := s.transient[key]
 	if e == nil {
 		if s.transient == nil {
@@ -275,7 +282,7 @@ func (s *state) setTransient(key slotKey, value larchain.Hash) {
 		e = new(slot)
 		s.transient[key] = e
 	}
-	s.setSlot(e, slotValue{value: value})
+	s.setSlot(e, value)
 }
 
 // accesses returns what the present transaction has touched.
@@ -286,7 +293,7 @@ func (s *state) accesses() ([]AccountAccess, []SlotAccess) {
 	}
 	slots := make([]SlotAccess, len(s.touchedSlots))
 	for i, e := range s.touchedSlots {
-		slots[i] = SlotAccess{e.key.address, e.key.slot, e.before, e.value, e.used != s.serial}
+		slots[i] = SlotAccess{e.owner.address, e.word.Bytes32(), e.before.Bytes32(), e.value.Bytes32(), e.used != s.serial}
 	}
 	return accounts, slots
 }
