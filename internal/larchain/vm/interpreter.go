@@ -117,8 +117,8 @@ func (m *machine) execute(f *frame, op Op, q *quote) (output []byte, err error) 
 	case BALANCE, EXTCODESIZE, EXTCODEHASH, EXTCODECOPY:
 		opAccount(f, op, m.state.warmAccount(f.pop().Bytes20()))
 	case KECCAK256:
-		sum := m.hasher.sum(f.popMemory())
-		f.push().SetBytes32(sum[:])
+		data := f.popMemory()
+		m.hasher.sumTo(f.push(), data)
 	case CALLDATACOPY:
 		f.copyIn(f.input)
 	case CODECOPY:

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/bits"
 
+	"github.com/holiman/uint256"
 	"golang.org/x/crypto/sha3"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -41,25 +42,31 @@ func (h *hasher) sum(data []byte) *larchain.Hash {
 // a mapping's slot, and it does so anew for each read and each write.
 type slotHasher struct {
 	hasher
-	recent [256]struct {
-		known bool
-		data  [64]byte
-		sum   larchain.Hash
-	}
+	// tags spare a look at an entry that is for other words. None that is in use is zero.
+	tags   [256]uint8
+	recent [256]struct{ key, mapping, sum uint256.Int }
 }
 
-// sum returns a hash that is valid until the next call.
-func (h *slotHasher) sum(data []byte) *larchain.Hash {
+// sumTo sets z to the hash of data.
+func (h *slotHasher) sumTo(z *uint256.Int, data []byte) {
 	if len(data) != 64 {
-		return h.hasher.sum(data)
+		z.SetBytes32(h.sum(data)[:])
+		return
 	}
+	var key, mapping uint256.Int
+	key.SetBytes32(data)
+	mapping.SetBytes32(data[32:])
 	const golden = 0x9e3779b97f4a7c15
-	key, mapping := binary.BigEndian.Uint64(data[24:]), binary.BigEndian.Uint64(data[56:])
-	e := &h.recent[(key*golden+mapping)*golden>>56]
-	if !e.known || e.data != [64]byte(data) {
-		e.known, e.data, e.sum = true, [64]byte(data), *h.hasher.sum(data)
+	mixed := (key[0]*golden + mapping[0]) * golden
+	i, tag := mixed>>56, uint8(mixed>>48)|1
+	e := &h.recent[i]
+	if h.tags[i] != tag || !e.key.Eq(&key) || !e.mapping.Eq(&mapping) {
+		h.tags[i] = tag
+		move(&e.key, &key)
+		move(&e.mapping, &mapping)
+		e.sum.SetBytes32(h.sum(data)[:])
 	}
-	return &e.sum
+	move(z, &e.sum)
 }
 
 // CreateAddress returns where CREATE, or a transaction with no recipient, puts

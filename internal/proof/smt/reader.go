@@ -22,8 +22,10 @@ const maxUnproved = 16
 // is only a claim until [Reader.Prove] or [Reader.Finish] has passed. After any
 // error, the Reader must be dropped.
 type Reader struct {
-	root     Hash
-	first    *entry // opens the root
+	root  Hash
+	first *entry // opens the root
+	// starts has, for each first byte, the last entry that all paths with that byte lead through.
+	starts   [256]*entry
 	tape     codec.Reader
 	entries  slab.Slab[entry]
 	unproved []*entry
@@ -81,8 +83,8 @@ func (r *Reader) Finish() error {
 func (r *Reader) Get(path Path) ([]byte, error) {
 	var above *entry
 	link, depth := &r.first, 0
-	for *link != nil {
-		above = *link
+	for next := r.starts[path[0]]; next != nil; next = *link {
+		above = next
 		if depth = parting(&path, &above.path); depth >= above.bottom {
 			return above.valueAt(&path), nil
 		}
@@ -100,6 +102,12 @@ func (r *Reader) Get(path Path) ([]byte, error) {
 		return nil, r.Prove()
 	}
 	*link, r.unproved = e, append(r.unproved, e)
+	if depth <= 8 {
+		below := len(r.starts) >> depth
+		for i := range below {
+			r.starts[int(path[0])&-below+i] = e
+		}
+	}
 	if len(r.unproved) == maxUnproved {
 		if err := r.Prove(); err != nil {
 			return nil, err
