@@ -22,8 +22,8 @@ type assembly struct {
 	anchor history.Anchor // every proof is asked for, and checked, against this one
 
 	result  Result
-	end     int                // the number of parts wanted; exact once the head is checked
-	waiting map[int][]delivery // by index
+	end     int          // the number of parts wanted; exact once the head is checked
+	waiting [][]delivery // by index
 	// gathered has the blobs that parts have named, as far as they have come.
 	gathered map[item.BlobHash]item.Blob
 }
@@ -31,15 +31,17 @@ type assembly struct {
 func (f *Fetcher) newAssembly(want Want) assembly {
 	return assembly{
 		f: f, want: want, anchor: f.Anchor(),
-		end: min(cmp.Or(want.Parts, item.MaxParts), item.MaxParts), waiting: map[int][]delivery{},
+		end: min(cmp.Or(want.Parts, item.MaxParts), item.MaxParts),
 	}
 }
 
 // End, Next and Has implement plan.Parts.
 
-func (a *assembly) End() int           { return a.end }
-func (a *assembly) Next() int          { return len(a.result.Parts) }
-func (a *assembly) Has(index int) bool { return index < a.Next() || len(a.waiting[index]) > 0 }
+func (a *assembly) End() int  { return a.end }
+func (a *assembly) Next() int { return len(a.result.Parts) }
+func (a *assembly) Has(index int) bool {
+	return index < a.Next() || index < len(a.waiting) && len(a.waiting[index]) > 0
+}
 
 func (a *assembly) complete() bool { return a.Next() == a.end }
 
@@ -52,16 +54,24 @@ func (a *assembly) exists() bool {
 func (a *assembly) request(from, to int, have []item.Blob) wire.Read {
 	q := wire.Read{Key: a.want.Key, Known: a.anchor.Size(), From: from, To: to, Upkeep: a.want.Upkeep, ForCache: a.want.ForCache}
 	q.Have = make([]wire.ShortHash, len(have))
-	for i, blob := range have {
-		q.Have[i] = wire.Short(blob.Hash())
+	for i := range have {
+		q.Have[i] = wire.Short(have[i].Hash())
 	}
 	return q
 }
 
-// add keeps a part until those before it have been checked.
-func (a *assembly) add(d delivery) {
-	if a.Next() <= d.index && d.index < a.end {
-		a.waiting[d.index] = append(a.waiting[d.index], d)
+// add keeps some parts, and takes over their list, until those before them have been checked.
+func (a *assembly) add(ds ...delivery) {
+	for i, d := range slices.Backward(ds) {
+		if d.index < a.Next() || d.index >= a.end {
+			continue
+		}
+		a.waiting = append(a.waiting, make([][]delivery, max(d.index+1-len(a.waiting), 0))...)
+		if same := a.waiting[d.index]; len(same) > 0 {
+			a.waiting[d.index] = append(same, d)
+		} else {
+			a.waiting[d.index] = ds[i : i+1 : i+1]
+		}
 	}
 }
 
@@ -74,7 +84,7 @@ func (a *assembly) discard(match func(delivery) bool) {
 
 // advance checks all that can now be checked. It stops at a part that fails, which it drops and returns.
 func (a *assembly) advance(ctx context.Context) (delivery, error) {
-	for !a.complete() && len(a.waiting[a.Next()]) > 0 {
+	for !a.complete() && a.Has(a.Next()) {
 		d := a.waiting[a.Next()][0]
 		if len(a.lacking(d)) > 0 {
 			break
@@ -83,7 +93,7 @@ func (a *assembly) advance(ctx context.Context) (delivery, error) {
 		if err := a.check(ctx, d); err != nil {
 			return d, err
 		}
-		delete(a.waiting, d.index)
+		a.waiting[d.index] = nil
 	}
 	return delivery{}, nil
 }
@@ -97,7 +107,11 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	} else if err == nil {
 		part, own, err = wire.DecodePart(d.frame, d.have)
 	}
-	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, d.proof, a.anchor.Size(), part, err != nil})
+	var proof []byte
+	if d.index == 0 {
+		proof = d.proof
+	}
+	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, proof, a.anchor.Size(), part, err != nil})
 	switch {
 	case err != nil:
 	case d.index == 0:
@@ -131,8 +145,8 @@ func (a *assembly) checkHead(d delivery, head item.Part) error {
 	if err != nil {
 		return err
 	}
-	a.result = Result{Header: header, Check: check, From: d.from.Contact}
 	a.end = min(a.end, check.Parts())
+	a.result = Result{Header: header, Check: check, From: d.from.Contact, Parts: make([]item.Part, 0, a.end)}
 	return nil
 }
 

@@ -127,8 +127,10 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.heardOf = slices.Concat(met.named, d.heardOf)
-	d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
+	if len(met.named) > 0 {
+		d.heardOf = slices.Concat(met.named, d.heardOf)
+		d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
+	}
 	// A locator is followed at once by its bundle, which needs the line more.
 	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded {
 		return

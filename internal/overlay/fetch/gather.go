@@ -68,8 +68,8 @@ func (r *run) gather() {
 	}
 	var names []item.BlobHash
 	var namers []delivery
-	for _, index := range slices.Sorted(maps.Keys(r.waiting)) {
-		if ds := r.waiting[index]; len(ds) > 0 && ds[0].named {
+	for _, ds := range r.waiting {
+		if len(ds) > 0 && ds[0].named {
 			names, namers = append(names, r.lacking(ds[0])...), append(namers, ds[0])
 		}
 	}

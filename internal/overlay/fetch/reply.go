@@ -19,13 +19,18 @@ type sender struct {
 	key transport.PublicKey
 }
 
+// An origin is what all parts of one reply share.
+type origin struct {
+	from  sender
+	have  []item.Blob // as named in the request
+	named bool        // the frames have their blobs' hashes in place of their bytes
+	proof []byte      // for part 0
+}
+
 // A delivery is what one peer sent for one part.
 type delivery struct {
-	from  sender
+	*origin
 	index int
-	have  []item.Blob // as named in the request
-	named bool        // the frame has its blobs' hashes in place of their bytes
-	proof []byte      // with part 0
 	frame []byte
 	// broken is set if the reply ended cleanly in place of this part. That is
 	// a lie only if the part exists, which the head will tell.
@@ -88,10 +93,13 @@ func (r *reply) answer(f *Fetcher) (wire.Answer, error) {
 	return a, err
 }
 
+var errEndsEarly = fmt.Errorf("%w: the reply ends early", item.ErrInvalid)
+
 // parts delivers the frames that follow wire.StatusParts. Its error is no lie.
 func (r *reply) parts(deliver func(delivery)) error {
+	shared := &origin{from: r.from, have: r.have, named: r.q.Named}
 	for i := r.q.From; i < r.q.To; i++ {
-		d := delivery{from: r.from, index: i, have: r.have, named: r.q.Named}
+		d := delivery{origin: shared, index: i}
 		var err error
 		if i == 0 {
 			d.proof, err = wire.ReadFrame(r.in)
@@ -101,7 +109,7 @@ func (r *reply) parts(deliver func(delivery)) error {
 		}
 		switch {
 		case errors.Is(err, io.EOF):
-			d.broken = fmt.Errorf("%w: the reply ends early", item.ErrInvalid)
+			d.broken = errEndsEarly
 		case errors.Is(err, codec.ErrMalformed):
 			d.broken = err
 		case err != nil:

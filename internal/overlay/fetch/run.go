@@ -311,9 +311,7 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 		r.noteTimes(*n.answer, n.at)
 		r.planner.Answered(id, r.finding.heard(from.Contact, *n.answer), n.at)
 	}
-	for _, d := range n.parts {
-		r.add(d)
-	}
+	r.add(n.parts...)
 	if n.ended {
 		r.stop(id)
 		switch _, own := errors.AsType[roomError](n.err); {
