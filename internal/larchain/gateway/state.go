@@ -33,7 +33,11 @@ func (a api) account(field func(query.Account) any) jsonrpc.Method {
 			return nil, err
 		}
 		account, err := query.AccountAfter(ctx, a.backend, block, who)
-		if a.emptyMiner && who == (address{}) && errors.Is(err, query.Unsupported) {
+		if who == (address{}) && errors.Is(err, query.Unsupported) {
+			if !a.emptyMiner {
+				return nil, query.Refuse(query.Unsupported,
+					"no witness proves the zero address at block %d; if Foundry reads it as the miner, add /foundry to this gateway's URL", block)
+			}
 			err = nil
 		}
 		return field(account), err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -76,6 +77,9 @@ func TestOnlyFoundrysPathDeclaresTheMinerEmpty(t *testing.T) {
 			if got, plain := ask(t, foundry, p.fill(call)).String(), ask(t, p.light, p.fill(call)).String(); got != want || plain != "unsupported" {
 				t.Errorf("%s: got %s, want %s; at the root, %s", call, got, want, plain)
 			}
+		}
+		if refusal := ask(t, p.light, `eth_getBalance `+miner+`,"0x4"`).Error; !strings.Contains(refusal.Message, "/foundry") {
+			t.Errorf("the root's refusal does not name the path: %s", refusal.Message)
 		}
 	})
 }
