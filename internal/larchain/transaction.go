@@ -35,14 +35,19 @@ func (tx *Transaction) Append(b []byte) []byte {
 // ReadTransaction takes a transaction from r. Its input shares r's memory.
 func ReadTransaction(r *codec.Reader) *Transaction {
 	tx := new(Transaction)
+	tx.Read(r, new(Address))
+	return tx
+}
+
+// Read is [ReadTransaction] into tx, and into to if it has a recipient.
+func (tx *Transaction) Read(r *codec.Reader, to *Address) {
 	r.Fill(tx.From[:])
-	if r.Int(1) == 1 {
-		tx.To = new(Address)
-		r.Fill(tx.To[:])
+	if tx.To = nil; r.Int(1) == 1 {
+		tx.To = to
+		r.Fill(to[:])
 	}
 	tx.Nonce, tx.Gas, tx.Value = r.Uvarint(), r.Uvarint(), readAmount(r)
 	tx.Input = r.Take(r.Int(MaxInputSize))
-	return tx
 }
 
 // Hash returns the hash by which the transaction is known.

@@ -26,14 +26,24 @@ func appendBody(b []byte, tx *larchain.Transaction) []byte {
 	return b
 }
 
-func readBody(r *codec.Reader) *larchain.Transaction {
-	tx := larchain.ReadTransaction(r)
+// A body is the memory for one transaction at a time.
+type body struct {
+	tx larchain.Transaction
+	to larchain.Address
+}
+
+// read returns a transaction that is valid until the next call.
+func (b *body) read(r *codec.Reader) *larchain.Transaction {
+	tx, room := &b.tx, b.tx.Input[:0]
+	tx.Read(r, &b.to)
 	start := tx.Input
 	if len(start) >= wordSize {
 		r.Fail("a whole word of input is not packed")
 	}
 	words := r.Int(min(r.Len(), (larchain.MaxInputSize-len(start))/wordSize))
-	tx.Input = make([]byte, len(start)+words*wordSize)
+	size := len(start) + words*wordSize
+	tx.Input = slices.Grow(room, size)[:size]
+	clear(tx.Input)
 	for word := range slices.Chunk(tx.Input[copy(tx.Input, start):], wordSize) {
 		digits := r.Take(r.Int(wordSize))
 		if len(digits) > 0 && digits[0] == 0 {

@@ -81,7 +81,7 @@ func Measure(it item.Item) Size {
 	size := Size{Head: len(it.Parts[0].Data)}
 	for _, p := range it.Parts[1:] {
 		r := codec.NewReader(p.Data)
-		readBody(r)
+		new(body).read(r)
 		size.Transactions += len(p.Data) - r.Len()
 		size.Tape += r.Len()
 	}

@@ -15,11 +15,12 @@ import (
 // reads. The VM runs only proved code, but on values that are proved when the
 // part ends, before anything comes of them. After an error it must be dropped.
 type replay struct {
-	head  *head
-	block *vm.Block
-	tape  *smt.Reader
-	blobs []item.Blob // of the part being run
-	used  int         // of those blobs
+	head   *head
+	block  *vm.Block
+	tape   *smt.Reader
+	blobs  []item.Blob // of the part being run
+	used   int         // of those blobs
+	passed body        // for the transactions whose executions are not kept
 }
 
 func newReplay(h *head) *replay {
@@ -38,7 +39,11 @@ func (r *replay) release() {
 // It returns the execution only if that is to be kept.
 func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error) {
 	data := codec.NewReader(part.Data)
-	tx := readBody(data)
+	memory := &r.passed
+	if keep {
+		memory = new(body)
+	}
+	tx := memory.read(data)
 	if err := data.Err(); err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (m *machine) tick() {
 
 // footprint returns about the bytes that the run holds.
 func (m *machine) footprint() int {
-	const mapEntry = 128 // a key of 52 bytes and a pointer, in a table that has just doubled
+	const mapEntry = 128 // a key and a pointer, in a map that has just doubled
 	s := m.state
 	bytes := (len(s.touchedAccounts)+len(s.touchedSlots)+len(s.transient))*(sizeOf[slot]()+mapEntry) + cap(s.logData) +
 		room(s.logs) + room(s.topics) + room(s.journal.accounts) + room(s.journal.slots)

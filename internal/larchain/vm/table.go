@@ -9,8 +9,8 @@ import (
 	"github.com/larchain/tracewell/internal/base/slab"
 )
 
-// A table holds accounts or slots, each under a salt and a word. It is a third of a map's cost,
-// since it hashes and compares a word as the stack holds it, and is emptied at a stroke.
+// A table holds accounts or slots, each under a salt and a word. Unlike a map, it hashes
+// and compares a word as the stack holds it, and is emptied at a stroke.
 type table[V any] struct {
 	chains []*cell[V] // a power of two of them, and at least as many as there are cells
 	cells  slab.Slab[cell[V]]

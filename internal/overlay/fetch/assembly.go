@@ -119,8 +119,7 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	default:
 		err = a.result.Check.Feed(part)
 	}
-	var wrong *item.WrongBlobError
-	if errors.As(err, &wrong) && wrong.Index < len(own) && own[wrong.Index] &&
+	if wrong, ok := errors.AsType[*item.WrongBlobError](err); ok && wrong.Index < len(own) && own[wrong.Index] &&
 		wire.Short(wrong.Want) == wire.Short(part.Blobs[wrong.Index].Hash()) {
 		return errCollision
 	}

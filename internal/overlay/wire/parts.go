@@ -169,16 +169,16 @@ func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.
 func readFrame(r *bufio.Reader, limit int, take func(int) []byte) ([]byte, error) {
 	var prefix []byte
 	for len(prefix) == 0 || prefix[len(prefix)-1] >= 0x80 && len(prefix) < 4 {
-		b, err := r.ReadByte()
-		if err != nil && len(prefix) == 0 {
+		var err error
+		if prefix, err = r.Peek(len(prefix) + 1); err != nil && len(prefix) == 0 {
 			return nil, err
 		} else if err != nil {
 			return nil, cutShort(err)
 		}
-		prefix = append(prefix, b)
 	}
 	length := codec.NewReader(prefix)
 	size := length.Int(limit)
+	_, _ = r.Discard(len(prefix)) // they are buffered
 	var frame []byte
 	if take != nil && size <= slab.MaxBytes {
 		frame = take(size)[:0]
