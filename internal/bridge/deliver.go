@@ -16,6 +16,9 @@ import (
 
 // deliver makes an offer, records its receipt, and makes the spot check that it calls for.
 func (p *placer) deliver(ctx context.Context, o *offer) outcome {
+	if wrong := p.shuffler.vet(ctx, o, false); len(wrong) > 0 {
+		return outcome{offer: o, answer: withdrawn, wrong: wrong}
+	}
 	offering, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
 	o.batch.Form = p.cfg.form()
@@ -48,6 +51,11 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 			out.verdict = unreachable
 		}
 	}
+	if errors.Is(err, admit.ErrRejected) || out.verdict > passed {
+		if out.wrong = p.shuffler.vet(ctx, o, true); len(out.wrong) > 0 {
+			out.answer = withdrawn
+		}
+	}
 	return out
 }
 
@@ -58,7 +66,7 @@ func (p *placer) keep(ctx context.Context, o *offer, receipt admit.Receipt) *adm
 		var own []item.Key
 		for _, l := range o.lots {
 			for i, t := range l.tickets {
-				if !t.group.handed {
+				if t.group.origin == nil {
 					own = append(own, l.records[i].Key)
 				}
 			}

@@ -34,10 +34,10 @@ type depot struct {
 	arrivals chan []*lot
 	// memory is taken by the bytes of partners' unsettled items.
 	memory   *semaphore.Weighted
-	fetching chan struct{}                    // has a value for each parcel that is being fetched
-	turns    map[netip.AddrPort]chan struct{} // is the same for each partner, so that one which stalls holds up no other
-	coming   atomic.Int32                     // parcels that have yet to arrive
-	change   chan struct{}                    // is signalled when a partner's call or parcel ends
+	fetching chan struct{} // has a value for each parcel that is being fetched
+	origins  map[netip.AddrPort]*origin
+	coming   atomic.Int32  // parcels that have yet to arrive
+	change   chan struct{} // is signalled when a partner's call or parcel ends
 
 	mu sync.Mutex
 	// busy says for each other partner whether it has yet to say farewell.
@@ -49,12 +49,12 @@ type depot struct {
 func newDepot(b *Bridge) *depot {
 	d := &depot{
 		Bridge: b, arrivals: make(chan []*lot), memory: semaphore.NewWeighted(maxWave), fetching: make(chan struct{}, parallelFetches),
-		turns: map[netip.AddrPort]chan struct{}{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
+		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
 	}
-	d.receiver = admit.NewReceiver(b.log, b.cfg.Verifier, b.packer.blob, d.place)
+	d.receiver = admit.NewReceiver(b.log, headsOnly{b.cfg.Verifier}, b.packer.blob, d.place)
 	for i, partner := range b.cfg.Partners {
 		if i != b.cfg.Self {
-			d.busy[partner], d.turns[partner] = true, make(chan struct{}, max(parallelFetches/len(b.cfg.Partners), 1))
+			d.busy[partner], d.origins[partner] = true, &origin{turns: make(chan struct{}, max(parallelFetches/len(b.cfg.Partners), 1))}
 		}
 	}
 	return d
@@ -136,7 +136,7 @@ func (d *depot) place(ctx context.Context, from netip.AddrPort, fetch func() ([]
 func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error), stored chan<- map[*admit.Cutter][]item.Key) (bool, error) {
 	d.coming.Add(1)
 	defer d.coming.Add(-1)
-	for _, turn := range []chan struct{}{d.turns[from], d.fetching} {
+	for _, turn := range []chan struct{}{d.origins[from].turns, d.fetching} {
 		if !beat.Send(ctx, turn, struct{}{}) {
 			return false, ctx.Err()
 		}
@@ -147,7 +147,7 @@ func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([
 		return false, err
 	}
 	parcel, w := newGroup(len(items), d.memory, nil, func() {}), d.newWave(backfill)
-	parcel.handed, parcel.onStored = true, func() { stored <- parcel.receipts() }
+	parcel.origin, parcel.onStored = d.origins[from], func() { stored <- parcel.receipts() }
 	for _, v := range items {
 		rec := v.Item().Pack(v.Stub(), d.packer.pack)
 		w.add(rec, ticket{parcel, int64(admit.Size(rec))})

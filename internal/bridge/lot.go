@@ -27,6 +27,8 @@ type lot struct {
 	priority priority
 	// direct says that the bridge sends every copy itself.
 	direct bool
+	// vetting is the one field that those who deliver it may change.
+	vetting vetting
 
 	placings        []placing
 	stored, settled bool

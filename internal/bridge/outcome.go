@@ -25,6 +25,8 @@ const (
 	stalled
 	// failed is any other refusal, or a false receipt.
 	failed
+	// withdrawn is no fault of the peer's: the offer had a partner's wrong bundle.
+	withdrawn
 )
 
 // A verdict is the result of a spot check.
@@ -48,6 +50,8 @@ type outcome struct {
 	receipt *admit.Cutter
 	// held says for each lot whether the receipt covers it.
 	held []bool
+	// wrong lists the lots for which it was withdrawn.
+	wrong []*lot
 	// poor lists the sources that the peer says failed it.
 	poor    []transport.Contact
 	verdict verdict
@@ -92,6 +96,12 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 			source.letDown(now)
 		}
 	}
+	for _, l := range o.wrong {
+		if !l.settled { // its parcel is answered without receipts for it
+			pl.store(l)
+			pl.settle(l)
+		}
+	}
 	var again []*lot
 	for i, l := range o.lots {
 		if o.answer == silent {
@@ -123,6 +133,7 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 func (pl *planner) judge(o outcome) {
 	p := o.peer
 	switch {
+	case o.answer == withdrawn:
 	case o.answer == tooBusy, o.answer == silent && p.strikes == 0:
 		p.host.window.observe(false, 0, pl.now)
 		pl.strike(p, p.standing, longestPause)

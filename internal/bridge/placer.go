@@ -88,7 +88,7 @@ func (p *placer) run(ctx context.Context) error {
 		}
 		for _, l := range do.stored {
 			for i, t := range l.tickets {
-				if g := t.group; g.handed {
+				if g := t.group; g.origin != nil {
 					g.placed = append(g.placed, placedItem{l.records[i].Key, l})
 				}
 				t.stored()

@@ -34,7 +34,7 @@ const (
 // the others' items for it. Its batches are then large, and go to few peers.
 //
 // An owner is not trusted. Its receipts are checked, and whatever they do not
-// cover is placed by the bridge that read it. Whoever places a bundle replays it first, so that happens once.
+// cover is placed by the bridge that read it. That bridge replays only the bundles that it places.
 type shuffler struct {
 	*Bridge
 	started   time.Time
@@ -45,7 +45,7 @@ type shuffler struct {
 	parcels  atomic.Int64 // that are out
 	// answered is when a parcel last came back, and placed when this bridge last stored anything itself, as times since started.
 	answered, placed atomic.Int64
-	replays          chan struct{} // has a value for each parcel that is being replayed here
+	replays          chan struct{} // has a value for each bundle that is being replayed here
 	wrong            chan error    // has the first fault that is found in the source's bundles
 	tasks            sync.WaitGroup
 	// proofs has the [proof] of each signer that has passed its last spot check.
@@ -109,24 +109,17 @@ func (s *shuffler) deal(ctx context.Context, lots []*lot) {
 
 // place replays the bundles among some lots, and has this bridge place them all.
 func (s *shuffler) place(ctx context.Context, lots []*lot) {
-	if len(lots) == 0 || !beat.Send(ctx, s.replays, struct{}{}) {
-		return
-	}
-	defer func() { <-s.replays }()
 	for _, l := range lots {
 		if rec := l.records[0]; rec.Key.Kind == item.Bundle {
-			it, err := rec.Unpack()
-			header, unproved := s.log.Check(rec.Block, rec.Stub)
-			if err = errors.Join(err, unproved); err == nil {
-				err = s.verify(it, header)
-			}
-			if err != nil {
+			if err := s.replay(ctx, rec); err != nil {
 				beat.Send(ctx, s.wrong, err)
 				return
 			}
 		}
 	}
-	beat.Send(ctx, s.depot.arrivals, lots)
+	if len(lots) > 0 {
+		beat.Send(ctx, s.depot.arrivals, lots)
+	}
 }
 
 // run ends if the source has given a wrong bundle.

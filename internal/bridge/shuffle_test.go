@@ -1,6 +1,7 @@
 package bridge_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -140,36 +142,111 @@ func TestAnOwnerThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
 	})
 }
 
-// spoilt is a source with a wrong byte in one bundle.
+// spoilt is a source with a wrong byte in one part of some bundles.
 type spoilt struct {
 	bridge.Source
-	block uint64
+	blocks bridge.Ranges
+	head   bool // or else the last part
 }
 
 func (s spoilt) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 	items, err := s.Source.Items(ctx, block)
-	if err == nil && block == s.block {
+	if err == nil && s.blocks.Has(block) {
 		items = slices.Clone(items)
 		items[0].Parts = slices.Clone(items[0].Parts)
-		items[0].Parts[0].Data = append(slices.Clip(items[0].Parts[0].Data), 0)
+		part := &items[0].Parts[len(items[0].Parts)-1]
+		if s.head {
+			part = &items[0].Parts[0]
+		}
+		part.Data = append(slices.Clip(part.Data), 0)
 	}
 	return items, err
 }
 
 func TestAWrongBundleStopsItsBuilderWhoeverOwnsIt(t *testing.T) {
 	for _, block := range []uint64{1, 2} {
-		t.Run(fmt.Sprint(block), func(t *testing.T) {
-			simulate(t, layout{peers: 8, blocks: 4}, func(t *testing.T, n *network) {
-				partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
-				builder := n.bridge(bridge.Config{To: 2, Partners: partners, Source: spoilt{n.archive, block}})
-				owner := n.bridge(bridge.Config{From: 3, To: 4, Partners: partners, Self: 1})
-				if err := builder.wait(10 * time.Second); err == nil || !strings.Contains(err.Error(), fmt.Sprint("the source gave a wrong bundle ", block)) {
-					t.Errorf("the builder ended with %v", err)
-				}
-				owner.until(t, 3, 5*time.Minute)
-				owner.until(t, 4, 5*time.Minute)
+		// Only a peer finds a wrong tape, and it then shuns the owner for 30 s.
+		for head, within := range map[bool]time.Duration{true: 10 * time.Second, false: time.Minute} {
+			t.Run(fmt.Sprint(block, head), func(t *testing.T) {
+				simulate(t, layout{peers: 8, blocks: 4}, func(t *testing.T, n *network) {
+					partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
+					builder := n.bridge(bridge.Config{To: 2, Partners: partners, Source: spoilt{n.archive, bridge.Ranges{{block, block}}, head}})
+					owner := n.bridge(bridge.Config{From: 3, To: 4, Partners: partners, Self: 1})
+					if err := builder.wait(within); err == nil || !strings.Contains(err.Error(), fmt.Sprint("the source gave a wrong bundle ", block)) {
+						t.Errorf("the builder ended with %v", err)
+					}
+					owner.until(t, 3, 5*time.Minute)
+					owner.until(t, 4, 5*time.Minute)
+				})
 			})
-		})
+		}
+	}
+}
+
+// A partner hands over a parcel of junk every 20 s.
+func TestAPartnersJunkHasAnOwnerShunnedOnlyOnce(t *testing.T) {
+	var log lockedBuffer
+	simulate(t, layout{peers: 8, blocks: 40, configure: func(_ int, cfg *peer.Config) {
+		cfg.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	}}, func(t *testing.T, n *network) {
+		wrap := n.junkSender(bridgeAddr(2), bridgeAddr(1))
+		n.bridge(bridge.Config{To: 4, Partners: []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}})
+		rejections := 0
+		for block := uint64(5); block <= 40; block += 3 {
+			parcel := wrap(block, block+2)
+			time.Sleep(20 * time.Second)
+			if receipts, err := parcel.HandOver(t.Context()); err != nil || len(receipts) > 0 {
+				t.Fatalf("block %d: %d receipts, %v", block, len(receipts), err)
+			}
+			rejections = cmp.Or(rejections, strings.Count(log.String(), "refused a batch"))
+		}
+		if all := strings.Count(log.String(), "refused a batch"); rejections == 0 || all != rejections {
+			t.Errorf("peers rejected %d offers for the first parcel, and %d in all", rejections, all)
+		}
+	})
+}
+
+// late is a source that takes half a minute over a block.
+type late struct{ bridge.Source }
+
+func (s late) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	time.Sleep(30 * time.Second)
+	return s.Source.Items(ctx, block)
+}
+
+// Peers sign for bundles that they hold already, and a spot check against the junk then fails.
+func TestAPartnersJunkPutsNoHolderUnderSuspicion(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 20}, func(t *testing.T, n *network) {
+		n.load(time.Minute)
+		wrap := n.junkSender(bridgeAddr(3), bridgeAddr(2))
+		owner := n.bridge(bridge.Config{To: 1, Partners: []netip.AddrPort{bridgeAddr(2), bridgeAddr(3)}, Source: late{n.archive}})
+		time.Sleep(5 * time.Second)
+		wrap(2, 20)
+		owner.until(t, 1, 4*time.Minute)
+	})
+}
+
+// junkSender returns a function that hands an owner some bundles with wrong tapes.
+func (n *network) junkSender(from, owner netip.AddrPort) func(first, last uint64) *admit.Parcel {
+	ctx, headers := n.tb.Context(), historydisk.Open(n.root, disktest.NewMem())
+	if err := headers.Pull(ctx, n.archive); err != nil {
+		n.tb.Fatal(err)
+	}
+	sender := admit.NewSender(n.root.ChainID, headers)
+	e := transport.New(must(n.sim.Listen(from, netsim.Peer)), transport.Config{Handler: sender})
+	n.tb.Cleanup(func() { e.Close() })
+	return func(first, last uint64) *admit.Parcel {
+		var records []*item.Record
+		for block := first; block <= last; block++ {
+			if it := must(spoilt{n.archive, n.all(), false}.Items(ctx, block))[0]; len(it.Parts) > 1 {
+				records = append(records, it.Pack(must(headers.Header(block)).Stub(), item.Blob.Pack))
+			}
+		}
+		parcel := sender.Wrap(e, owner, records)
+		if _, err := parcel.HandOver(ctx); !errors.Is(err, admit.ErrBusy) {
+			n.tb.Fatalf("the owner did not take the parcel in hand: %v", err)
+		}
+		return parcel
 	}
 }
 

@@ -16,8 +16,8 @@ type group struct {
 	onStored, onSettled func()
 	// memory is taken by the weights of its unsettled items.
 	memory *semaphore.Weighted
-	// handed says that the items are a partner's. The placer then notes in placed where each is, before it calls stored.
-	handed bool
+	// origin is nil unless the items are a partner's. The placer then notes in placed where each is, before it calls stored.
+	origin *origin
 	placed []placedItem
 }
 
