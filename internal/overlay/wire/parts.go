@@ -167,7 +167,7 @@ func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.
 
 // readFrame reads a frame of up to limit bytes, into memory from take, unless that is nil or the frame is long.
 func readFrame(r *bufio.Reader, limit int, take func(int) []byte) ([]byte, error) {
-	var prefix []byte
+	prefix := make([]byte, 0, 4)
 	for len(prefix) == 0 || prefix[len(prefix)-1] >= 0x80 && len(prefix) < 4 {
 		var err error
 		if prefix, err = r.Peek(len(prefix) + 1); err != nil && len(prefix) == 0 {

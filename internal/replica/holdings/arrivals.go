@@ -81,7 +81,8 @@ func newWrite(now time.Time, items []Arrival) write {
 
 // tally adds the write's items in some blocks to sums.
 func (w write) tally(sums map[item.Shard]Contents, blocks Blocks) {
-	parts := make([]Contents, len(w.shards))
+	var room [64]Contents
+	parts := slices.Grow(room[:0], len(w.shards))[:len(w.shards)]
 	for _, it := range w.items {
 		for len(blocks) > 0 && blocks[0].To <= it.block {
 			blocks = blocks[1:]
@@ -146,10 +147,10 @@ func (a *Arrivals) BackfillEnds() time.Time {
 
 // Fresh returns the blocks under a horizon that are fresh here. Past [maxFresh] ranges, it adds the shortest gaps.
 func (a *Arrivals) Fresh(now time.Time, below uint64) Blocks {
-	var fresh Blocks
+	var fresh, spare Blocks
 	for _, w := range a.writes {
 		if now.Sub(w.at) < FreshFor && len(w.fresh) > 0 {
-			fresh = union(fresh, w.fresh)
+			fresh, spare = union(spare, fresh, w.fresh), fresh
 		}
 	}
 	fresh = slices.DeleteFunc(fresh, func(r store.Range) bool { return r.From >= below })
@@ -177,7 +178,7 @@ func (a *Arrivals) within(now time.Time, blocks Blocks) map[item.Shard]Contents 
 // are filling, and which part of each claim is in flight.
 func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 	s.Fresh = a.Fresh(now, q.Below)
-	inFlight := a.within(now, union(q.Fresh, s.Fresh))
+	inFlight := a.within(now, union(nil, q.Fresh, s.Fresh))
 	for i, c := range s.Claims {
 		s.Claims[i].Filling = a.Filling(now, c.Shard)
 		if part := inFlight[c.Shard]; !c.Contents.Fewer(part) { // unless it has been lost or dropped since
@@ -192,7 +193,7 @@ func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 // peer would hold if it had just the same items in flight as this one. Call it on a copy
 // of the arrivals from when the request was made, which later writes do not change.
 func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Contents {
-	ours, baselines := a.within(now, union(q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
+	ours, baselines := a.within(now, union(nil, q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
 	for i, c := range s.Claims {
 		baselines[i] = c.Contents.Minus(c.InFlight).Plus(ours[c.Shard]).Minus(a.backfill[c.Shard])
 	}
@@ -202,9 +203,9 @@ func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Cont
 // Blocks is a set of blocks, as ranges that are in order and do not overlap.
 type Blocks []store.Range
 
-// union returns the blocks that are in either of two sets, as a new one.
-func union(a, b Blocks) Blocks {
-	both := make(Blocks, 0, max(len(a), len(b)))
+// union returns the blocks that are in either of two sets. It overwrites room, which may be nil.
+func union(room, a, b Blocks) Blocks {
+	both := slices.Grow(room[:0], len(a)+len(b))
 	for len(a)+len(b) > 0 {
 		if len(a) == 0 || len(b) > 0 && b[0].From < a[0].From {
 			a, b = b, a
