@@ -37,6 +37,10 @@ const usage = `usage:
   blackbox growth  [flags]                         200 peers with no room join a small network
   blackbox routers [flags]                         among 200 peers: retirements, while others go behind routers
   blackbox mirrors [flags]                         among 200 peers: a block's owners die, and its mirrors but one lie
+  blackbox oneway  [flags]                         among 200 peers: split, but one side still hears the other
+  blackbox crowds  [flags]                         among 240 peers: crowds of ground keys deny, or sign and vanish
+  blackbox largest [flags]                         leave a last copy of one of the largest legal blocks, on slow lines
+  blackbox locators [flags]                        delete every copy of some locators, and kill a peer that rebuilds them
   blackbox upgrade -older PROGRAM [flags]          run on the files of a network that an older program loaded
   blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
   blackbox judge RECORD...                         judge the records of all hosts
@@ -103,6 +107,14 @@ func main() {
 		err = o.isolated(ctx, o.drill(drills.Routers, judge.Waits))
 	case "mirrors":
 		err = o.isolated(ctx, o.drill(drills.Mirrors, judge.Waits, judge.Rescues))
+	case "oneway":
+		err = o.isolated(ctx, o.drill(drills.OneWay, judge.Waits))
+	case "crowds":
+		err = o.isolated(ctx, o.drill(drills.Crowds, judge.Waits))
+	case "largest":
+		err = o.isolated(ctx, o.drill(drills.Largest, judge.Waits, judge.Rescues))
+	case "locators":
+		err = o.isolated(ctx, o.drill(drills.Locators, judge.Waits))
 	case "upgrade":
 		err = o.isolated(ctx, o.upgrade)
 	case "host":

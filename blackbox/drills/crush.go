@@ -26,7 +26,7 @@ func Crush(ctx context.Context, c drive.Setup) error {
 	defer stop()
 	drive.Sleep(ctx, calm)
 	holders := n.holders(everyShard)
-	doomed, err := n.doom(holders)
+	doomed, err := n.doom(holders, 1)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ const (
 	// patience bounds the steps that only set a drill up.
 	patience      = 5 * time.Minute
 	leastCapacity = "--capacity 4.37MB"
+	shardBits     = 8
 )
 
 // A network is an archive, peers and their clients. Its files are in the working directory.
@@ -63,7 +64,7 @@ func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan
 
 // design is create, but starts nothing.
 func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network {
-	const shardBits, mostBootstrap = 8, 16
+	const mostBootstrap = 16
 	n := &network{Setup: c, random: rand.New(rand.NewPCG(c.Seed, 0))}
 	var bootstrap []string
 	for i, rank := range n.random.Perm(peers) {

@@ -41,7 +41,7 @@ func Rescue(ctx context.Context, c drive.Setup) error {
 
 	holders := n.holders(everyShard)
 	maps.DeleteFunc(holders, func(item folder.Item, _ []*peer) bool { return item.Block <= backfill })
-	doomed, err := n.doom(holders)
+	doomed, err := n.doom(holders, 1)
 	if err != nil {
 		return err
 	}
@@ -99,10 +99,10 @@ func survivable(holders map[folder.Item][]*peer, doomed []*peer) bool {
 	return true
 }
 
-// doom draws all holders but one of some block, so that every item keeps a copy, and under a quarter of the network dies.
-func (n *network) doom(holders map[folder.Item][]*peer) ([]*peer, error) {
+// doom draws all holders but one of some block from first on, so that every item keeps a copy, and under a quarter of the network dies.
+func (n *network) doom(holders map[folder.Item][]*peer, first uint64) ([]*peer, error) {
 	items := slices.Collect(maps.Keys(holders))
-	items = slices.DeleteFunc(items, func(item folder.Item) bool { return !strings.HasPrefix(item.Shard, "bundles") })
+	items = slices.DeleteFunc(items, func(item folder.Item) bool { return !strings.HasPrefix(item.Shard, "bundles") || item.Block < first })
 	slices.SortFunc(items, func(a, b folder.Item) int { return cmp.Compare(a.Block, b.Block) })
 	for _, i := range n.random.Perm(len(items)) {
 		doomed := slices.Clone(holders[items[i]])

@@ -17,7 +17,13 @@ import (
 
 // Split cuts three tenths of the peers off, and then kills and restarts all. The clients of each side ask for what has
 // a copy there. Meanwhile a bridge on the small side stores blocks, which the large side must find once it is healed.
-func Split(ctx context.Context, c drive.Setup) error {
+func Split(ctx context.Context, c drive.Setup) error { return split(ctx, c, 0, 1) }
+
+// OneWay is Split, but one side still hears the other. The seed says which.
+func OneWay(ctx context.Context, c drive.Setup) error { return split(ctx, c, int(c.Seed%2)) }
+
+// split loses what the given sides send to the other. Side 0 is the small one.
+func split(ctx context.Context, c drive.Setup, mute ...int) error {
 	const more, calm = 64, 15 * time.Second
 	n := design(c, largeBlocks+more, large, fifthOf(large)...)
 	addrs := [2][]netip.Addr{{clientAddr(0)}, {clientAddr(1)}}
@@ -48,13 +54,13 @@ func Split(ctx context.Context, c drive.Setup) error {
 	drive.Sleep(ctx, calm)
 
 	from := time.Now()
-	healSmall, err := machine.UserOf(0).Cut(addrs[1])
-	if err != nil {
-		return err
-	}
-	healLarge, err := machine.UserOf(1).Cut(addrs[0])
-	if err != nil {
-		return err
+	var heals []func() error
+	for _, side := range mute {
+		heal, err := machine.UserOf(side).Cut(addrs[1-side])
+		if err != nil {
+			return err
+		}
+		heals = append(heals, heal)
 	}
 	drive.Sleep(ctx, calm)
 	if err := errors.Join(n.endPeers((*machine.Process).Kill), n.startPeers(ctx, 0)); err != nil {
@@ -68,8 +74,10 @@ func Split(ctx context.Context, c drive.Setup) error {
 	n.Log.Probe("all serve again during the partition", n.awaitPeers(ctx, "serving"))
 	n.within(ctx, "the small side stores new blocks", restarted, exited(ctx, bridge))
 	drive.Sleep(ctx, time.Until(from.Add(2*time.Minute))) // so that tables drop the other side
-	if err := errors.Join(healSmall(), healLarge()); err != nil {
-		return err
+	for _, heal := range heals {
+		if err := heal(); err != nil {
+			return err
+		}
 	}
 	healed := time.Now()
 	n.Log.Add(record.Event{From: from, Fault: &plan.Fault{Kind: plan.Partition}})

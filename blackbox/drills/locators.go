@@ -1,0 +1,86 @@
+package drills
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchain/tracewell/blackbox/drive"
+	"github.com/larchain/tracewell/blackbox/folder"
+	"github.com/larchain/tracewell/blackbox/machine"
+)
+
+// Locators deletes every copy of four shards' locators while the network is down, and no bridge runs again.
+// The first peer that begins to rebuild any is killed.
+func Locators(ctx context.Context, c drive.Setup) error {
+	const blocks, peers, shards = 1000, 60, 4
+	n, err := create(ctx, c, blocks, peers, fifthOf(peers)...)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(n.load(ctx, 1, blocks), n.endPeers((*machine.Process).Stop)); err != nil {
+		return err
+	}
+	var lost []folder.Item
+	all := slices.Clone(n.stored)
+	for _, shard := range n.random.Perm(1 << shardBits)[:shards] {
+		pattern := fmt.Sprintf("locators-%06x", shard)
+		for item := range n.holders(pattern) {
+			lost = append(lost, item)
+		}
+		n.stored = slices.DeleteFunc(n.stored, func(q question) bool { return strings.HasPrefix(q.target, fmt.Sprintf("0x%02x", shard)) })
+		err = errors.Join(err, removeAll("peer-*/"+pattern+".*"))
+	}
+	if err := errors.Join(err, removeAll("peer-*/journal.*"), n.startPeers(ctx, 0), n.awaitPeers(ctx, "serving")); err != nil {
+		return err
+	}
+	from := time.Now()
+	stop, err := n.offerLoad(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	r := n.run(ctx, "status --root root.json --check --grace 0s --max-age 0")
+	n.expect("status reports the loss", r.Code == 4 && strings.Contains(r.Stdout+r.Stderr, "lost"), r)
+
+	// The docs give no limit, but say that a loss is believed at the second of checks that are about two minutes apart.
+	var rebuilder int
+	n.within(ctx, "a rebuild begins", from, func() error {
+		if rebuilder = slices.IndexFunc(n.peers, rebuilds); rebuilder < 0 {
+			return errors.New("no peer has a file of its progress")
+		}
+		return nil
+	})
+	if rebuilder < 0 {
+		return ctx.Err()
+	}
+	from = time.Now()
+	if err := n.kill(n.peers[rebuilder : rebuilder+1]); err != nil {
+		return err
+	}
+	n.Log.Probe("every locator is rebuilt", drive.Await(ctx, 2*patience, func() error {
+		drive.Sleep(ctx, 3*time.Second)
+		return shortfall(lost, n.holders("locators-*"), 1)
+	}))
+	fmt.Printf("The locators were back %v after a peer that was rebuilding some had died.\n", time.Since(from).Round(time.Second))
+	n.stored = all
+	return n.conclude(ctx, time.Now(), stop)
+}
+
+func rebuilds(p *peer) bool {
+	_, err := os.Stat(filepath.Join(p.name, "rebuild"))
+	return err == nil
+}
+
+func removeAll(pattern string) error {
+	paths, err := filepath.Glob(pattern)
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
+}
