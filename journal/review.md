@@ -356,3 +356,18 @@ A reader who wrote none of them read every hunk that takes a line out of a test 
 | `fetch.TestOnlyFetchesThatShareALineAreBulk` | it waits 1 s after the first fetch | As strict: each later read must still name blobs |
 | `placement.TestChooseSkipsTheUnfitAndSharedHosts` | removed | It went with a function that nothing called |
 | `blackbox`, *liars*, changed by this reader | a banned address may get one ping, in a run of 2 s; it was no datagram, in 1 s | **Looser**, as the product now is: since 608f02f a bootstrap address has its appeal at once. Seed 132627254 failed the old form. A second reader accepted it: the ban is on the key, and the ping carries no read. A second ping, or any other datagram, still fails |
+
+## The tests that changed after that
+
+Another reader who wrote none of them read every hunk that takes a line out of a test, a workload or CI, from `635c40c` on, and the earlier ones in `bridge` and `admit`.
+Those that only follow a new name or signature are not listed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `bridge.TestALyingPartnerOnlyDelays` (d5aad14, c1f1f40) | the liar answers "busy" first, and calls back | As strict. Its lies still arrive: it fails with the builder's spot checks removed, and with a quorum of 3 |
+| `admit.TestABatchIsServedOnlyAFewTimesAndOnlyForItsTicket`, `FuzzMessages` (689286e) | a collection names entries by a bitmap | As strict. The fuzzer's sender has no batch open, so it does not reach the bitmap; by reading, that is bounded by the batch |
+| `host.TestTheCollectorFollowsTheHeap` (11cbaaf) | less garbage for a large heap | Stricter. It is no fault test |
+| `archive.BenchmarkMethods` (241e449) | removed | It asserted nothing |
+| the tests of `routing` (da89337) | moved to three packages | Compared line by line: only names differ |
+| `upgrade` (717d701) | 200 peers for 16, and new keys | Stricter |
+| `bridge.TestAWrongBundleStopsItsBuilderWhoeverOwnsIt` (a28ee8e) | a wrong tape may take a minute | The old case keeps its 10 s. The tape is a new one |
