@@ -9,6 +9,8 @@ import (
 const (
 	// Plenty is the number of copies at which a block counts as stored. Pulls of items with as many all rank alike.
 	Plenty = 5
+	// plentiful is their rank. Each count of copies has two before it, up to the Plenty that a scarce shard's items reach by being sent.
+	plentiful = 2 * (Plenty + 1)
 	// backlog is how much of the line's time may be booked for a pull to be answered.
 	// It covers a puller's round trip and its write, so the line does not stand idle.
 	backlog = time.Second
@@ -52,21 +54,25 @@ type Uplink struct {
 // A sending is a pull that has lately been answered.
 type sending struct {
 	Demand
-	until time.Time
+	// The line has sent it at ends. If it is scarce, the line waits until keptUntil for more that is.
+	ends, keptUntil time.Time
 }
+
+// counts reports whether its items still pass for one more copy.
+func (s *sending) counts(now time.Time) bool { return now.Sub(s.ends) < sentFor }
 
 // rankOf returns a pull's rank, of which lower is better, and whether its puller has begun on the shard.
 func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 	copies, sendings := d.Copies, 0
 	for _, s := range u.sent {
-		if s.Shard != d.Shard || !s.until.After(now) {
+		if s.Shard != d.Shard || !s.counts(now) {
 			continue
 		}
 		begun = begun || s.From == d.From
 		switch {
 		case s.Kind != d.Kind || !s.Blocks.overlaps(d.Blocks):
 		case s.From == d.From:
-			return 2*Plenty + 1, false
+			return plentiful + 1, false
 		case s.Sound || !d.Sound:
 			if sendings++; s.Copies+sendings > copies { // or it has been counted since
 				copies++
@@ -74,9 +80,9 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 		}
 	}
 	if d.Copies >= Plenty {
-		return 2 * Plenty, false
+		return plentiful, false
 	}
-	if rank = 2 * min(copies, Plenty-1); !d.Sound {
+	if rank = 2 * min(copies, Plenty); !d.Sound {
 		rank++
 	}
 	return rank, begun
@@ -89,6 +95,7 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	speed = min(speed, backlogSpeed)
 	u.owed, u.owedAt = min(max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed)/3, 0), float64(queued)), now
+	u.recount(now, d)
 	rank, begun := u.rankOf(now, d)
 	if rank > u.rank && now.Before(u.rankUntil) {
 		return false
@@ -98,7 +105,7 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 		return d.Copies >= Plenty && u.owed <= room/4
 	}
 	// A scarce shard that has been begun is finished first, so that it can be passed on.
-	if rank < 2*Plenty && !begun {
+	if rank < plentiful && !begun {
 		room /= 3
 	}
 	booked := u.owed > room
@@ -114,17 +121,39 @@ func (u *Uplink) drained(speed int) time.Time {
 
 // Book notes the reply to a pull that has just been admitted.
 func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
-	u.rank, _ = u.rankOf(now, d)
+	rank, _ := u.rankOf(now, d)
 	u.owed += float64(bytes)
-	sent := u.drained(speed)
-	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool { return !s.until.After(now) })
-	u.sent = append(u.sent, sending{d, sent.Add(sentFor)})
-	// The line then waits a moment, and a slow one longer, for more that is as scarce to be asked for.
-	if u.rankUntil = sent; u.rank < 2*Plenty {
-		u.rankUntil = sent.Add(max(backlog/2, sent.Sub(now)/4))
-		if d.Sound {
+	ends := u.drained(speed)
+	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool { return !s.counts(now) })
+	// It waits a moment, and a slow line longer.
+	u.sent = append(u.sent, sending{d, ends, ends.Add(max(backlog/2, ends.Sub(now)/4))})
+	u.keep(rank)
+}
+
+// keep holds the line for the last pull that was booked, at a rank.
+func (u *Uplink) keep(rank int) {
+	last := &u.sent[len(u.sent)-1]
+	if u.rank, u.rankUntil = rank, last.ends; rank < plentiful {
+		u.rankUntil = last.keptUntil
+		if last.Sound {
 			u.rescueUntil = u.rankUntil
 		}
+	}
+}
+
+// recount ranks the last pull again, if a new one shows that their shard has lost copies since. On a
+// slow line that is usual, and a second pull of the same items would otherwise outrank the rest of the shard.
+func (u *Uplink) recount(now time.Time, d Demand) {
+	if len(u.sent) == 0 {
+		return
+	}
+	last := &u.sent[len(u.sent)-1]
+	if last.Shard != d.Shard || d.Copies >= last.Copies || !now.Before(last.keptUntil) {
+		return
+	}
+	rest := Demand{Pull{Shard: d.Shard}, last.From, d.Copies, last.Sound}
+	if rank, _ := u.rankOf(now, rest); rank < u.rank {
+		u.keep(rank)
 	}
 }
 

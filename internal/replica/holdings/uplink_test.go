@@ -89,3 +89,23 @@ func TestALastCopyGoesToASoundPeerFirst(t *testing.T) {
 		t.Errorf("%d bytes lacked after %v; the line needs %v", sound.wants, sound.doneAt, lineTime)
 	}
 }
+
+// The line is slow, so the holder learns of the other holders' loss while it sends the first batch.
+func TestABatchIsNotSentTwiceForHavingBeenRankedBeforeALoss(t *testing.T) {
+	const speed = 100_000 / 8
+	pull := func(port uint16, batch uint64, copies int) Demand {
+		return Demand{Pull{Kind: item.Bundle, Blocks: Blocks{{From: batch, To: batch + 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), copies, true}
+	}
+	for before := 1; before <= item.Copies; before++ {
+		for after := 1; after <= min(before, Plenty-1); after++ {
+			var u Uplink
+			now := time.Unix(1e9, 0)
+			u.Admit(now, speed, 0, pull(1, 0, before))
+			u.Book(now, speed, pull(1, 0, before), PullSize)
+			now = now.Add(PullSize * time.Second / speed)
+			if again, next := u.Admit(now, speed, 0, pull(2, 0, after)), u.Admit(now, speed, 0, pull(1, 1, after)); again || !next {
+				t.Errorf("from %d copies to %d: the same batch is admitted %v, and the next %v", before, after, again, next)
+			}
+		}
+	}
+}

@@ -200,6 +200,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			j.end(planner.Result{Outcome: planner.Failed})
 		case other.uplink.Admit(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand):
 			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
+			w.trace(shard, "%v sends %x to %v, for %d copies; sound %v", other, uint64(batch), n, demand.Copies, demand.Sound)
 			j.receive(sync, other, batch)
 		case j.items > 0 && refused < 10:
 			j.after(300*time.Millisecond, func() { j.pull(sync, refused+1) })
