@@ -235,6 +235,24 @@ func TestTheSmallestNetworksForm(t *testing.T) {
 	}
 }
 
+// The newcomer has one stranger, which it soon calls. That one's first dial is lost.
+func TestALostDialIsNotTakenForARouter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const bootstrap, stranger, newcomer = 0, 4, 5
+		n := netsim.New(netsim.LAN(), 1)
+		join := func(i int) *node { return joinBehind(t, n, i, newRouter(open), workload.Honest) }
+		await(t, 30*time.Second, wire.Reachable, join(bootstrap), join(stranger))
+		var lost atomic.Bool
+		n.Block(func(from, to netip.AddrPort) bool {
+			return from.Addr() == addr(stranger).Addr() && from != addr(stranger) && to == addr(newcomer) && !lost.Swap(true)
+		})
+		if await(t, 30*time.Second, wire.Reachable, join(newcomer)); !lost.Load() {
+			t.Error("no dial was lost")
+		}
+	})
+}
+
 // Behind a router that translates addresses, a peer's own socket says nothing of where it is.
 func TestAPeerLearnsItsAddressFromOthers(t *testing.T) {
 	t.Parallel()

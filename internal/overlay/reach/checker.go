@@ -334,8 +334,14 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 	if d.dialer.ID != 0 {
 		r.dialer, r.stranger = d.dialer, true
 	}
-	sent := askDialBack(ctx, c, relay, wire.DialBack{Dial: number, Addr: d.addr, Dialer: d.dialer}, 2*routing.PingTimeout)
+	q := wire.DialBack{Dial: number, Addr: d.addr, Dialer: d.dialer}
+	sent := askDialBack(ctx, c, relay, q, 2*routing.PingTimeout)
 	if sent {
+		// A dial is one datagram, and comes before the reply unless it is lost. Before the first verdict
+		// one miss can cost a router's memory, since its dialer may be a stranger no more by the next round.
+		if _, reach := k.State(); reach == wire.Unchecked && r.stranger && len(d.arrived) == 0 {
+			askDialBack(ctx, c, relay, q, routing.PingTimeout)
+		}
 		select {
 		case <-d.arrived:
 			r.arrived = true
