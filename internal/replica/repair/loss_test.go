@@ -142,3 +142,48 @@ func TestARebuildOfLocatorsOutlastsItsPeer(t *testing.T) {
 		checkLocators(t, n)
 	})
 }
+
+// A reader tells of each block whose locators are made.
+type reader struct {
+	*peertest.Chain
+	read func(block uint64)
+}
+
+func (r reader) Locators(head item.Check) []item.Item {
+	locators := r.Chain.Locators(head)
+	r.read(locators[0].Block)
+	return locators
+}
+
+// A long chain takes longer to read than most peers stay, so one that started again would never reach the old blocks.
+func TestARebuildOfLocatorsGoesOnWhereADeadPeerLeftOff(t *testing.T) {
+	const blocks = 640
+	var first atomic.Pointer[peertest.Node]
+	var halfway atomic.Bool
+	var resumedAt atomic.Uint64
+	o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: blocks, BundleSize: 400, Locators: 4}
+	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
+		cfg.Verifier = reader{cfg.Verifier.(*peertest.Chain), func(block uint64) {
+			if first.CompareAndSwap(nil, node); node != first.Load() {
+				resumedAt.CompareAndSwap(0, block)
+			} else if block < blocks/2 { // it hangs, while others copy what it has made
+				halfway.Store(true)
+				time.Sleep(time.Minute)
+			}
+		}}
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		n.KillHolders(item.BundleKey(30))
+		for began := time.Now(); !halfway.Load(); time.Sleep(time.Second) {
+			if time.Since(began) > 7*time.Minute {
+				t.Fatal("no rebuild began")
+			}
+		}
+		time.Sleep(50 * time.Second)
+		n.Kill(first.Load())
+		time.Sleep(8 * time.Minute)
+		if checkLocators(t, n); resumedAt.Load() > 3*blocks/4 {
+			t.Errorf("the next peer began at block %d", resumedAt.Load())
+		}
+	})
+}

@@ -85,7 +85,7 @@ func (r *Repairer) startRebuilder(ctx context.Context) *rebuilder {
 func (b *rebuilder) order(thin []item.Shard, blocks store.Range) {
 	if slices.ContainsFunc(thin, func(id item.Shard) bool { return !slices.Contains(b.ordered, id) }) {
 		select {
-		case b.orders <- rebuild{Shards: thin, Unread: []store.Range{blocks}}:
+		case b.orders <- b.resume(thin, blocks):
 		default:
 			return
 		}
@@ -93,6 +93,20 @@ func (b *rebuilder) order(thin []item.Shard, blocks store.Range) {
 	if len(thin) > 0 || b.service.Stats().LostLocatorShards == 0 {
 		b.ordered = thin
 	}
+}
+
+// resume begins at the oldest locator that the shards have, which is where a peer that has died left
+// off: a long chain takes longer to read than most peers stay. That one may have missed newer blocks, so they follow.
+func (b *rebuilder) resume(shards []item.Shard, blocks store.Range) rebuild {
+	edge := blocks.From
+	for _, id := range shards {
+		oldest := blocks.To
+		if entries, _ := b.cfg.Store.List(id, item.Locator, blocks, 1); len(entries) > 0 {
+			oldest = entries[0].Block
+		}
+		edge = max(edge, oldest)
+	}
+	return rebuild{Shards: shards, Unread: []store.Range{{From: blocks.From, To: edge}}, Missed: []store.Range{{From: edge, To: blocks.To}}}
 }
 
 func (b *rebuilder) run(ctx context.Context, work rebuild) {
@@ -104,7 +118,7 @@ func (b *rebuilder) run(ctx context.Context, work rebuild) {
 		case order := <-b.orders:
 			b.cfg.Logger.Info("rebuilding a shard of locators from the blocks", "shards", order.Shards)
 			work.Shards = slices.Compact(slices.Sorted(slices.Values(append(work.Shards, order.Shards...))))
-			work.Unread, work.Missed, retry = order.Unread, nil, headTimeout
+			work.Unread, work.Missed, retry = order.Unread, order.Missed, headTimeout
 			b.save(work)
 		case <-next:
 		}
