@@ -186,7 +186,11 @@ func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
 	case !t.owns():
 		return p.wakeAt(t.waitingSince.Add(patience))
 	case s.urgent() && s.whole:
-		return p.wakeAt(max(t.waitingSince, p.local.RescueEnds).Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
+		since := t.waitingSince
+		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
+			since = max(since, p.local.RescueEnds)
+		}
+		return p.wakeAt(since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
 	}
 	return p.wakeAt(max(t.waitingSince, t.grewAt).Add(patience)) && p.wakeAt(t.waitingSince.Add(mostPatiences*patience))
 }
