@@ -20,8 +20,8 @@ const maxLists = 4
 type Planner interface {
 	// Demand adds to a pull what is known of its shard and its sender.
 	Demand(Pull, netip.AddrPort) Demand
-	// Rescuing is told each new [Uplink.RescueEnds].
-	Rescuing(until time.Time)
+	// Rescuing is told each new [Uplink.Rescues].
+	Rescuing(Rescues)
 }
 
 // A Server answers requests of [TypeList], [TypePull] and [wire.TypeBlobs] from a store.
@@ -110,7 +110,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	if s.uplink.Book(time.Now(), speed, demand, len(resp.Body)); resp.Class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
 	}
-	s.planner.Rescuing(s.uplink.RescueEnds())
+	s.planner.Rescuing(s.uplink.Rescues())
 	return resp
 }
 

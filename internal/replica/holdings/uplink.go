@@ -47,9 +47,12 @@ type Uplink struct {
 	rank      int
 	rankUntil time.Time
 	sent      []sending // oldest first
-	// rescueUntil is when the line will have sent the scarce items that it has booked for sound peers.
-	rescueUntil time.Time
+	rescues   Rescues
 }
+
+// Rescues says, for each scarce count of copies, until when a line is or was
+// taken by sound peers' pulls of shards with no more than so many.
+type Rescues [Plenty]time.Time
 
 // A sending is a pull that has lately been answered.
 type sending struct {
@@ -127,16 +130,16 @@ func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
 	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool { return !s.counts(now) })
 	// It waits a moment, and a slow line longer.
 	u.sent = append(u.sent, sending{d, ends, ends.Add(max(backlog/2, ends.Sub(now)/4))})
-	u.keep(rank)
+	u.keep(rank, d.Copies)
 }
 
-// keep holds the line for the last pull that was booked, at a rank.
-func (u *Uplink) keep(rank int) {
+// keep holds the line for the last pull that was booked, at a rank. Its shard has so many copies.
+func (u *Uplink) keep(rank, copies int) {
 	last := &u.sent[len(u.sent)-1]
 	if u.rank, u.rankUntil = rank, last.ends; rank < plentiful {
 		u.rankUntil = last.keptUntil
-		if last.Sound {
-			u.rescueUntil = u.rankUntil
+		for ; last.Sound && copies < Plenty; copies++ {
+			u.rescues[copies] = u.rankUntil
 		}
 	}
 }
@@ -153,9 +156,9 @@ func (u *Uplink) recount(now time.Time, d Demand) {
 	}
 	rest := Demand{Pull{Shard: d.Shard}, last.From, d.Copies, last.Sound}
 	if rank, _ := u.rankOf(now, rest); rank < u.rank {
-		u.keep(rank)
+		u.keep(rank, d.Copies)
 	}
 }
 
-// RescueEnds returns until when the line is or was taken by sound peers' pulls of scarce items.
-func (u *Uplink) RescueEnds() time.Time { return u.rescueUntil }
+// Rescues returns those of the line.
+func (u *Uplink) Rescues() Rescues { return u.rescues }

@@ -67,8 +67,7 @@ type Service struct {
 	stats    Stats
 	below    uint64
 	arrivals holdings.Arrivals
-	// rescueEnds is the uplink's [holdings.Uplink.RescueEnds].
-	rescueEnds time.Time
+	rescues  holdings.Rescues
 	// full says that a write has found no room since the last plan.
 	full, retiring bool
 	// No shard is in both of these.
@@ -135,9 +134,7 @@ func (sv *Service) describe(local *planner.Local, clock func(time.Time) planner.
 		local.Held[i].Filling = sv.arrivals.Filling(now, h.Shard)
 	}
 	local.Backfill, local.Full, local.Retiring, sv.full = sv.arrivals.Backfill(), sv.full, sv.retiring, false
-	if !sv.rescueEnds.IsZero() {
-		local.RescueEnds = clock(sv.rescueEnds)
-	}
+	local.SetRescues(sv.rescues, clock)
 	if ends := sv.arrivals.BackfillEnds(); ends.After(now) {
 		return ends
 	}
@@ -181,10 +178,10 @@ func (sv *Service) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Dema
 }
 
 // Rescuing implements [holdings.Planner].
-func (sv *Service) Rescuing(until time.Time) {
+func (sv *Service) Rescuing(rescues holdings.Rescues) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	sv.rescueEnds = until
+	sv.rescues = rescues
 }
 
 // Stats returns what the last plan found.

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -82,13 +83,22 @@ type Local struct {
 	// Strained says that the peer's own line or machine has a queue, so that a
 	// late answer says little about its sender.
 	Strained bool
-	// RescueEnds is its uplink's [holdings.Uplink.RescueEnds], or zero.
-	RescueEnds Time
+	// rescueEnds is its uplink's [holdings.Rescues].
+	rescueEnds [safeCopies]Time
 	// Retiring says that it is leaving, and Hidden that strangers cannot reach it.
 	// Either way it owns nothing, and sees to it that others have what it holds.
 	Retiring, Hidden bool
 	// NoMirrors says that it is to offer none.
 	NoMirrors bool
+}
+
+// SetRescues says what the peer's uplink is sending. clock gives the planner's time of a moment.
+func (l *Local) SetRescues(rescues holdings.Rescues, clock func(time.Time) Time) {
+	for copies, ends := range rescues {
+		if !ends.IsZero() {
+			l.rescueEnds[copies] = clock(ends)
+		}
+	}
 }
 
 // lanes returns how many syncs, and how many audits, can run at once at the speed

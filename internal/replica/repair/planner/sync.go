@@ -190,9 +190,9 @@ func (s *shard) heeds(t *candidate) bool {
 // syncTime returns when a shard that is behind may be synced. A peer that has been nudged does not
 // wait: whoever nudged it has. A gap that keeps changing is a bridge's lag, and is left to it.
 func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
-	switch {
-	case s.rank() <= 1 && p.local.RescueEnds > p.now: // a last copy should go to a peer whose line is free to pass it on
-		return max(s.restUntil, p.local.RescueEnds)
+	switch lineFree := p.local.rescueEnds[safeCopies-1]; {
+	case s.rank() <= 1 && lineFree > p.now: // a last copy should go to a peer whose line is free to pass it on
+		return max(s.restUntil, lineFree)
 	case s.invitedUntil > p.now:
 		return s.restUntil
 	case s.bridged:

@@ -173,7 +173,7 @@ func (p *Planner) keepsPlace(s *shard, t *candidate, w *walker) bool {
 // time. It has a patience, doubled so many times, from when it last grew.
 //
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
-// once that has been free for long enough to send the shard, nobody is waiting for it.
+// once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
 func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
 	patience := absence
 	if s.urgent() {
@@ -188,7 +188,7 @@ func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
 	case s.urgent() && s.whole:
 		since := t.waitingSince
 		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
-			since = max(since, p.local.RescueEnds)
+			since = max(since, p.local.rescueEnds[s.likely])
 		}
 		return p.wakeAt(since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
 	}

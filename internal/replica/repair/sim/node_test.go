@@ -301,9 +301,7 @@ func (n *node) plan() {
 		j.report()
 	}
 	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
-	if ends := n.uplink.RescueEnds(); !ends.IsZero() {
-		local.RescueEnds = planner.Start.Add(ends.Sub(w.epoch))
-	}
+	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
 	if !n.faulty {
 		local.Free = n.capacity - n.used
 	}
