@@ -331,7 +331,7 @@ func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
 	for _, squatters := range []int{4, 7} {
 		t.Run(fmt.Sprint(squatters), func(t *testing.T) {
-			each(t, 4, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+			each(t, 16, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 				shard := w.anyShard()
 				w.strand(shard)
 				for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers) {
