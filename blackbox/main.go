@@ -41,6 +41,7 @@ const usage = `usage:
   blackbox crowds  [flags]                         among 240 peers: crowds of ground keys deny, or sign and vanish
   blackbox largest [flags]                         leave a last copy of one of the largest legal blocks, on slow lines
   blackbox locators [flags]                        delete every copy of some locators, and kill a peer that rebuilds them
+  blackbox alone   [flags]                         kill every peer but one, and ask for what it has
   blackbox upgrade -older PROGRAM [flags]          run on the files of a network that an older program loaded
   blackbox host -index N -addresses A,B,... -seed N [flags]   play one machine's part
   blackbox judge RECORD...                         judge the records of all hosts
@@ -115,6 +116,8 @@ func main() {
 		err = o.isolated(ctx, o.drill(drills.Largest, judge.Waits, judge.Rescues))
 	case "locators":
 		err = o.isolated(ctx, o.drill(drills.Locators, judge.Waits))
+	case "alone":
+		err = o.isolated(ctx, o.drill(drills.Alone))
 	case "upgrade":
 		err = o.isolated(ctx, o.upgrade)
 	case "host":
