@@ -69,6 +69,10 @@ func heavyTrials(b *testing.B, a *archive.Archive) []trial {
 		{name: "logs", callers: 16, bodies: ask(2, "eth_getBlockReceipts", "BLOCK", slices.Repeat([][]byte{heavy.Logs}, 10)...)},
 		{name: "outputs", callers: 4, bodies: ask(1, trace, tree, slices.Repeat([][]byte{heavy.LongOutput}, 2900)...)},
 		{name: "largest blocks", callers: 64, bodies: ask(32, "tracewell_getEvidence", "TX", loads)},
+		{name: "preimages", callers: 64, bodies: slices.Concat(
+			ask(1, trace, `TX,{"tracer":"keccak256PreimageTracer"}`, heavy.Preimages), ask(1, trace, `TX,{"tracer":"erc7562Tracer"}`, heavy.Preimages))},
+		{name: "steps with memory", callers: 64, bodies: ask(1, trace, `TX,{"enableMemory":true,"limit":100000000}`, heavy.LongInputs)},
+		{name: "several tracers", callers: 64, bodies: ask(8, trace, `TX,{"tracer":"muxTracer","tracerConfig":{"prestateTracer":{},"erc7562Tracer":{},"flatCallTracer":{}}}`, loads)},
 		{name: "batches of ranges", callers: 1000, bodies: []string{"[" + strings.Repeat(logs+",", 15) + logs + "]"}},
 		{name: "long params", callers: 64, bodies: []string{call("eth_chainId", "%s0", strings.Repeat("0,", 2_500_000))}},
 	}

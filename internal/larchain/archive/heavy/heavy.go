@@ -14,6 +14,8 @@ var (
 	LongInputs = repeat(140, vmtest.Asm(0, 0, 1_000_000, 0, vmtest.Address(9), 0, vm.STATICCALL, vm.POP))
 	// Hashing hashes until its gas is gone.
 	Hashing = vmtest.Asm(vm.JUMPDEST, 1<<14, 0, vm.KECCAK256, vm.POP, 0, vm.JUMP)
+	// Preimages is Hashing of other bytes each time, which come to 150 MB.
+	Preimages = vmtest.Asm(vm.JUMPDEST, vm.GAS, 0, vm.MSTORE, 1<<14, 0, vm.KECCAK256, vm.POP, 0, vm.JUMP)
 	// Transient fills transient storage until its gas is gone, which takes the most memory for each gas.
 	Transient = vmtest.Asm(vm.JUMPDEST, 1, vm.GAS, vm.TSTORE, 0, vm.JUMP)
 	// Logs leaves 65,000 empty logs, in 26 million gas.
