@@ -111,6 +111,16 @@ func (e *experience) guides() []transport.Contact {
 	return e.nearest()
 }
 
+// latest returns the peer that has answered last, if any has.
+func (e *experience) latest() []transport.Contact {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.timed) == 0 {
+		return nil
+	}
+	return []transport.Contact{e.timed[len(e.timed)-1].Contact}
+}
+
 func (e *experience) nearest() (guides []transport.Contact) {
 	for _, t := range slices.SortedFunc(slices.Values(e.timed), func(a, b timing) int { return cmp.Compare(a.rtt, b.rtt) }) {
 		if t.guide && len(guides) < maxGuides {

@@ -85,7 +85,7 @@ func (n *finding) needsOnward() bool { return n.f.directory != nil && !n.f.direc
 func (n *finding) goal(want Want, parts int, exists bool) plan.Goal {
 	g := plan.Goal{
 		Point: n.point, Sizes: guessSizes(want, parts), Exists: exists && !want.ForCache,
-		Region: n.region, Guides: n.guides, Queue: n.f.queue(),
+		Region: n.region, Guides: n.guides, Latest: n.latest, Queue: n.f.queue(),
 	}
 	for _, size := range g.Sizes {
 		n.size += size
@@ -123,6 +123,8 @@ func (n *finding) guides() []plan.Peer {
 	}
 	return peers
 }
+
+func (n *finding) latest() []plan.Peer { return n.peers(n.f.experience.latest()) }
 
 // guessSizes returns the bytes that are expected in each part.
 func guessSizes(want Want, parts int) []int {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -232,6 +233,34 @@ func TestADeadNetworkIsUnavailableThoughHalfOfItIsBanned(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A client with a whole table can reach one peer, which it knows only as the last to answer, or from the root file.
+func TestATableOfTheDeadDoesNotHideAPeerThatIsKnownToAnswer(t *testing.T) {
+	for _, known := range []string{"as the last to answer", "from the root file"} {
+		t.Run(known, func(t *testing.T) {
+			for rank := 20; rank < 100; rank += 10 {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, delayed(20*time.Millisecond), 100, listItem(0, 2000), listItem(1, 2000))
+					w.place(0, w.ranked(0)[:8])
+					live := w.place(1, w.ranked(1)[rank:rank+1])[0]
+					if known == "from the root file" {
+						w.root.Bootstrap = []string{w.ranked(1)[0].Addr.String(), live.Addr.String()}
+					}
+					c := w.client()
+					w.mustGet(c, 0, 0)
+					time.Sleep(time.Second)
+					if known == "as the last to answer" {
+						c.Time(live.Contact)
+					}
+					w.net.Block(func(_, to netip.AddrPort) bool { return to != live.Addr && to.Addr().As4()[1] == 1 })
+					if w.mustGet(c, 1, 0); c.last.Done > 3*time.Second {
+						t.Errorf("peer %d: it took %v of simulated time", rank, c.last.Done)
+					}
+				})
+			}
+		})
+	}
 }
 
 func TestOneLivePeerInASavedTableIsEnough(t *testing.T) {

@@ -82,6 +82,8 @@ type Goal struct {
 	Shortlist Shortlist
 	// Guides returns peers that have nothing to do with the key, best first. Few searches need them.
 	Guides func() []Peer
+	// Latest returns the peer that has last answered the asker, in any fetch, if there is one.
+	Latest func() []Peer
 	// Region is called at most once, and only if the shortlist fails.
 	Region func() Region
 	// Queue is what [Planner.Queue] returned for the last fetch, if that still holds.

@@ -48,6 +48,7 @@ type search struct {
 	ways       int     // how many came from guides
 	pointers   []heardPointers
 	hasEntries bool
+	lost       bool // it has nobody left to ask the way but the root file's peers
 	wentWide   bool
 	wentFar    bool          // it has asked all that the regions name
 	slowest    time.Duration // of the answers so far
@@ -333,7 +334,7 @@ func (p *Planner) askGuides() {
 	if wanted > 0 {
 		p.loadGuides()
 	}
-	if p.silence.testLine && !p.silence.heardAny && p.count(isBusy) == 0 {
+	if p.silence.testLine && s.lost && !p.silence.heardAny && p.count(isBusy) == 0 {
 		// All that a new client does waits for the nearest of the root file's peers, and most of an old file's may be gone.
 		batch := entriesAtOnce
 		for _, q := range s.guides {
@@ -356,6 +357,8 @@ func (p *Planner) askGuides() {
 	// Every list so far may have come from one crowd. So once a listed holder has failed, or before giving up, ask the root file's peers.
 	misled := len(s.told) > 0 && p.letDowns > 0
 	p.out.Lost = p.out.Lost || misled
+	s.lost = s.lost || p.out.Lost
+	p.out.Lost = p.out.Lost || p.silence.trials > 2 && !p.silence.heardAny // for lastResort
 	for _, q := range s.guides {
 		if (s.wentFar || misled) && q.entry && q.mayAskWay() && p.count(func(q *peer) bool { return q.entry && q.askedWay && !q.trouble.writtenOff }) < entries {
 			p.askGuide(q)
@@ -386,13 +389,36 @@ func (p *Planner) nextGuide(test bool) *peer {
 		q.asCanary = true
 		return q
 	}
+	if trials := p.silence.trials; test && trials > 0 && trials%2 == 0 {
+		if q := p.lastResort(); q != nil {
+			return q
+		}
+	}
 	fresh := cmp.Or(
 		first(p.search.guides, (*peer).mayAskWay),
 		first(p.peers, func(q *peer) bool { return !q.askedWay && (q.standing == lacks || q.standing == holds) }),
 	)
+	p.search.lost = p.search.lost || fresh != nil && fresh.entry
 	if !test || fresh != nil && p.search.ways < waysWanted {
 		return fresh
 	}
 	denier := func(q *peer) bool { return q.standing == lacks && !q.strained }
 	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier))
+}
+
+// lastResort returns a peer that may answer though the asker's table is of the dead, or nil: the one that answered
+// it last, or else one from the root file. They get only every second test, since a crowd can choose to answer last.
+func (p *Planner) lastResort() *peer {
+	for _, q := range p.learnAll(p.goal.Latest()) {
+		if q.standing == unasked || q.standing == lacks && !q.strained {
+			p.addGuides([]Peer{q.Peer})
+			return q
+		}
+	}
+	for _, q := range p.search.guides {
+		if q.entry && q.mayAskWay() {
+			return q
+		}
+	}
+	return nil
 }

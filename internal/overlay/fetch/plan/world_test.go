@@ -119,6 +119,7 @@ func sizes() []int { return slices.Repeat([]int{partSize}, partCount) }
 func (w *world) fetch() (got bool, took time.Duration) {
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
 	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
+	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
 	if w.restarting == 0 {
 		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
 	}
