@@ -64,7 +64,7 @@ type openCall struct {
 // ends, unless the item seems not to exist.
 func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	if err := ctx.Err(); err != nil {
-		return Result{}, fmt.Errorf("%w: none was asked (%w)", ErrUnavailable, err)
+		return Result{}, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 	}
 	if want.class() == transport.Client && !f.admit() {
 		return Result{}, errSwamped
