@@ -148,6 +148,8 @@ func (c *Conn) depart(arrivals []time.Duration, size int, to netip.AddrPort, now
 	sent, ok := c.up.carry(size, now, access.Up, access.Queue)
 	if !ok {
 		c.stats.Overflowed++
+	} else if shared := c.network.shared.Load(); shared != nil {
+		sent, ok = shared.carry(size, now, sent)
 	}
 	if !ok || c.up.fades(sent, access.Fading) || path.MTU > 0 && size > path.MTU || c.random.Float64() < path.Loss {
 		c.lost.Add(1)

@@ -27,6 +27,7 @@ type Network struct {
 	tick    time.Duration // the step in which packets move
 	model   atomic.Pointer[Model]
 	blocked atomic.Pointer[func(from, to netip.AddrPort) bool]
+	shared  atomic.Pointer[bottleneck]
 	wheels  []wheel
 	sockets sync.Map // netip.AddrPort to *Conn, for sockets in memory
 }

@@ -2,11 +2,13 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -62,6 +64,12 @@ func (r *run) take(number int, s plan.Step) error {
 	case plan.Heal:
 		r.partitions = slices.DeleteFunc(r.partitions, func(p plan.Step) bool { return p.Event == s.Event })
 		r.setWeather(limited)
+	case workload.Bottleneck:
+		sim, ok := r.world.(*world.Sim)
+		if !ok {
+			return errors.New("it works only in a simulation")
+		}
+		sim.Narrow(netsim.Rate(s.Event.Mbit * float64(netsim.Mbit)))
 	case plan.Defect:
 		r.fleet.Defect()
 	case workload.KillHolders:

@@ -19,6 +19,7 @@ const (
 	Corrupt     Action = "corrupt"
 	Pause       Action = "pause"
 	Partition   Action = "partition"
+	Bottleneck  Action = "bottleneck"
 	Join        Action = "join"
 	KillHolders Action = "kill_holders"
 	Surround    Action = "surround"
@@ -29,7 +30,7 @@ const (
 
 // Actions lists every action that a scenario can name.
 func Actions() []Action {
-	return []Action{Kill, PowerLoss, Wipe, Rollback, Corrupt, Pause, Partition, Join, KillHolders, Surround, Forge, Reorg, StopBridges}
+	return []Action{Kill, PowerLoss, Wipe, Rollback, Corrupt, Pause, Partition, Bottleneck, Join, KillHolders, Surround, Forge, Reorg, StopBridges}
 }
 
 // An Aim says which of a block's keys an event means.
@@ -54,6 +55,7 @@ type Event struct {
 	Count  int       `json:"count,omitempty"`
 	As     Behaviour `json:"as,omitempty"`
 	Depth  int       `json:"depth,omitempty"`
+	Mbit   float64   `json:"mbit,omitempty"`
 	// CapacityMB has the least and the most that a newcomer offers, in place of the scenario's.
 	CapacityMB []float64 `json:"capacity_mb,omitempty"`
 }
@@ -70,6 +72,7 @@ var eventFields = map[Action]struct{ needs, may []string }{
 	Corrupt:     {[]string{hostsField}, nil},
 	Pause:       {[]string{hostsField, "for_s"}, nil},
 	Partition:   {[]string{hostsField, "for_s"}, nil},
+	Bottleneck:  {[]string{"mbit"}, nil},
 	Join:        {[]string{hostsField}, []string{"capacity_mb"}},
 	KillHolders: {[]string{"block"}, []string{"keep", "of"}},
 	Surround:    {[]string{"block", "count", "as"}, []string{"of"}},
@@ -90,7 +93,7 @@ func (e *Event) validate(s *Scenario) problems {
 	}{
 		{hostsField, e.Share != 0 || e.Region != ""}, {"for_s", e.For != 0}, {"block", e.Block != 0}, {"of", e.Of != ""},
 		{"keep", e.Keep != 0}, {"count", e.Count != 0}, {"as", e.As != ""}, {"depth", e.Depth != 0},
-		{"capacity_mb", e.CapacityMB != nil},
+		{"mbit", e.Mbit != 0}, {"capacity_mb", e.CapacityMB != nil},
 	} {
 		needed := slices.Contains(fields.needs, f.name)
 		p.require(f.set || !needed, "%s needs %s", e.Do, f.name)
@@ -105,6 +108,7 @@ func (e *Event) validate(s *Scenario) problems {
 	p.between("for_s", float64(e.For), 0, maxSeconds)
 	p.between("keep", float64(e.Keep), 0, MaxPeers)
 	p.between("count", float64(e.Count), 0, MaxPeers)
+	p.between("mbit", e.Mbit, 0, 1e6)
 	p.between("depth", float64(e.Depth), 0, 127)
 	p.require(s.BlockIntervalMS > 0 || max(e.Block, -e.Block) <= int64(s.Blocks), "block %d is not among the %d that are stored", e.Block, s.Blocks)
 	if e.CapacityMB != nil {

@@ -42,6 +42,9 @@ func (s *Sim) Listen(addr netip.AddrPort, role netsim.Role) (*netsim.Conn, error
 // SetWeather implements [World].
 func (s *Sim) SetWeather(w Weather) { w.apply(s.network) }
 
+// Narrow has all packets share one line of a rate, which queues a second of traffic.
+func (s *Sim) Narrow(rate netsim.Rate) { s.network.Narrow(rate, time.Second) }
+
 // Disk implements [World].
 func (s *Sim) Disk(peer int) Disk { return s.disk(peer) }
 

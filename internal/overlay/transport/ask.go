@@ -109,7 +109,11 @@ func (s *Stream) retry(p retryPacket, now time.Time) {
 func (s *Stream) answered(now time.Time) {
 	if !s.began.IsZero() {
 		// This counts repeated asks too: they add to a queue, and give no round trip that would show it.
-		s.e.late.add(max(now.Sub(s.began)-cmp.Or(s.session.rtt, AssumedRTT), 0))
+		rtt := cmp.Or(s.session.rtt, AssumedRTT)
+		s.e.late.add(max(now.Sub(s.began)-rtt, 0))
+		if s.request.flags&flagLong == 0 {
+			s.e.line.answered(shortCall{host: HostOf(s.to.Addr.Addr()), sent: s.began, rtt: rtt, starved: s.e.waited() > timerSlack}, now)
+		}
 	}
 	// A wait that only a passing queue explains is no round trip.
 	if !s.asked.IsZero() && now.Sub(s.asked) <= s.patience() {

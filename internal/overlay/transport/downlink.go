@@ -38,6 +38,8 @@ type downlink struct {
 	shares  shares
 	timer   *time.Timer // for the first of them
 
+	breaker breaker
+
 	meter  speedometer
 	tally  tally         // of pieces that came, and were lost
 	losers [2]netip.Addr // the last two hosts whose replies overflowed the line
@@ -109,7 +111,8 @@ func (d *downlink) fill(now time.Time) {
 
 // grant books up to want pieces.
 func (d *downlink) grant(b *booking, want int, now time.Time) int {
-	n := max(0, min(want, d.level/MaxDatagram))
+	n := d.breaker.most(b.stream.ask.Class, max(0, min(want, d.level/MaxDatagram)))
+	d.breaker.charge(b.stream.ask.Class, n, now)
 	d.level -= n * MaxDatagram
 	b.bytes += n * MaxDatagram
 	d.shares.charge(b.class, n)
@@ -120,13 +123,19 @@ func (d *downlink) grant(b *booking, want int, now time.Time) int {
 }
 
 // first returns the waiting call whose turn it is, or nil.
-func (d *downlink) first() (first *booking) {
+func (d *downlink) first(now time.Time) (first *booking) {
 	for _, b := range d.waiting {
-		if first == nil || d.before(b, first) {
+		if !d.breaker.holds(b.stream.ask.Class, now) && (first == nil || d.before(b, first)) {
 			first = b
 		}
 	}
 	return first
+}
+
+// isNext reports whether a call need wait for no other.
+func (d *downlink) isNext(b *booking, now time.Time) bool {
+	first := d.first(now)
+	return !d.breaker.holds(b.stream.ask.Class, now) && (first == nil || d.before(b, first))
 }
 
 func (d *downlink) before(a, b *booking) bool {
@@ -143,9 +152,9 @@ func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int,
 	defer d.mu.Unlock()
 	d.fill(now)
 	d.settle(b, 0)
-	if first := d.first(); first == nil || d.before(b, first) {
+	if d.isNext(b, now) {
 		granted = d.grant(b, want, now)
-		free = max(d.level/MaxDatagram, 0)
+		free = d.breaker.most(b.stream.ask.Class, max(d.level/MaxDatagram, 0))
 	}
 	if granted < want {
 		return granted, 0, 0 // spares would only add to the load on a line that is full
@@ -159,7 +168,7 @@ func (d *downlink) book(b *booking, want int, now time.Time) (n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fill(now)
-	if first := d.first(); (first == nil || d.before(b, first)) && d.lack(want) <= 0 {
+	if d.isNext(b, now) && d.lack(want) <= 0 {
 		n = d.grant(b, want, now)
 	}
 	if b.want = want - n; b.want > 0 {
@@ -174,12 +183,15 @@ func (d *downlink) lack(want int) int { return min(want*MaxDatagram, d.depth()/4
 
 // schedule sets the timer for the call whose turn it is.
 func (d *downlink) schedule() {
-	first := d.first()
-	if first == nil {
+	if len(d.waiting) == 0 {
 		return
 	}
-	wait := timeFor(max(d.lack(first.want), 0), d.pace) + time.Millisecond/4
-	if d.timer == nil {
+	now := time.Now()
+	wait := d.breaker.free.Sub(now)
+	if first := d.first(now); first != nil {
+		wait = timeFor(max(d.lack(first.want), 0), d.pace)
+	}
+	if wait += time.Millisecond / 4; d.timer == nil {
 		d.timer = time.AfterFunc(wait, d.turn)
 	} else {
 		d.timer.Reset(wait)
@@ -192,7 +204,7 @@ func (d *downlink) turn() {
 		now := time.Now()
 		d.mu.Lock()
 		d.fill(now)
-		b := d.first()
+		b := d.first(now)
 		if b == nil || d.lack(b.want) > 0 {
 			d.schedule()
 			d.mu.Unlock()

@@ -45,13 +45,16 @@ func (s *Stream) pull(now time.Time, always bool, again ...int) {
 	if n = min(n, s.permit); n == 0 && len(lost) == 0 && !always {
 		return
 	}
+	if lost = append(lost, again...); len(lost) > 0 {
+		s.e.line.repeated(s.ask.Class, len(lost), now)
+	}
 	s.permit -= n
 	w.limit += n
 	speed := 0
 	if s.run.Received >= reportEvery*dataPayload {
 		speed, s.run = s.run.Speed(), Progress{}
 	}
-	s.e.send(encodePull(s.id, feedback{s.salt, speed, s.latest}, w.limit, append(lost, again...)), s.to.Addr, Background)
+	s.e.send(encodePull(s.id, feedback{s.salt, speed, s.latest}, w.limit, lost), s.to.Addr, Background)
 	s.pulled = now
 	s.arm(now)
 }

@@ -64,6 +64,9 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	s.rebuild(now)
 	if w.losses > losses {
 		s.e.line.lost(HostOf(s.to.Addr.Addr()).Addr(), w.losses-losses, now)
+		if w.lossy() && s.e.server != nil { // whatever a light client asks for, someone is waiting for it
+			s.e.line.lossy(HostOf(s.to.Addr.Addr()), now)
+		}
 	}
 	if w.missing == 0 {
 		s.end(nil)

@@ -102,7 +102,7 @@ func (s *Stream) Progress() Progress {
 	defer s.mu.Unlock()
 	p := s.flow
 	p.RTT, p.Flight = s.session.rtt, offset(s.request.window, MaxReply)
-	p.Lossy = s.window != nil && s.window.losses > maxSpares/2 && s.window.losses > s.window.front/16
+	p.Lossy = s.window != nil && s.window.lossy()
 	p.Paused = s.window != nil && !s.ended && (s.queued || s.window.idle())
 	return p
 }

@@ -117,6 +117,9 @@ func (w *window) count(lost int) {
 	}
 }
 
+// lossy reports whether enough pieces have been lost to slow the reply.
+func (w *window) lossy() bool { return w.losses > maxSpares/2 && w.losses > w.front/16 }
+
 // lostAgain has a hole pulled once more.
 func (w *window) lostAgain(h *hole) {
 	if !h.asked.IsZero() {

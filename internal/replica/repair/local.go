@@ -55,7 +55,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	local := planner.Local{
 		Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free, Damaged: stats.Damaged,
 		Hidden: r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
-		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness,
+		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
 	if in.next > in.below && in.at.Before(stale) {
