@@ -128,6 +128,8 @@ type Spent struct {
 	// Bytes counts the data received, and Asked the requests made of peers.
 	Bytes int `json:"bytes"`
 	Asked int `json:"asked"`
+	// Used is the part of Bytes that went to the verifier. A run on several machines does not keep it.
+	Used int `json:"used,omitempty"`
 }
 
 // A Check is the archive's answer to a request that was answered.

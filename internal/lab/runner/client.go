@@ -114,6 +114,9 @@ func (c *client) Asked(ctx context.Context, peer transport.Contact) {
 
 // Consumed implements [fetch.Observer]. It compares each part with the chain's own.
 func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
+	c.mu.Lock()
+	attemptOf(ctx).spent.Used += got.Size
+	c.mu.Unlock()
 	if c.run.archive == nil {
 		c.suspect(ctx, got)
 		return

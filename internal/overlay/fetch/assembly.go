@@ -111,7 +111,7 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	if d.index == 0 {
 		proof = d.proof
 	}
-	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, proof, a.anchor.Size(), part, err != nil})
+	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, proof, a.anchor.Size(), part, len(d.frame) + len(proof), err != nil})
 	switch {
 	case err != nil:
 	case d.index == 0:

@@ -30,6 +30,8 @@ type Consumption struct {
 	Proof []byte
 	Known uint64
 	Part  item.Part
+	// Size is the bytes that the part and its proof took in the reply.
+	Size int
 	// Broken means that there is no part to check: it does not decode, or the
 	// reply ended cleanly before it.
 	Broken bool
