@@ -395,7 +395,8 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 		if h := usage(); h > heap+512<<10 {
 			t.Errorf("a heap of %d bytes, from %d", h, heap)
 		}
-		goleak.VerifyNone(t, goroutines)
+		// A peer keeps two idle workers, which need not be those that it had. One that is stuck in a request has another function on top.
+		goleak.VerifyNone(t, goroutines, goleak.IgnoreTopFunction("github.com/larchain/tracewell/internal/overlay/transport.(*server).work"))
 	})
 }
 
