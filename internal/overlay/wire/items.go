@@ -26,8 +26,10 @@ import (
 type ItemWriter struct {
 	names  []byte
 	places map[item.BlobHash]int // among the names
-	last   history.Stub
-	body   *[]byte
+	// namedSize is the size of the named blobs that first came with a record.
+	namedSize int
+	last      history.Stub
+	body      *[]byte
 }
 
 // usualBody is room for a pull's reply, which would otherwise be copied a dozen times as it grew.
@@ -62,6 +64,11 @@ func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 	w.last = append(w.last[:0], stub...)
 	b := codec.AppendBytes(*w.body, head)
 	for _, p := range rec.Parts {
+		for _, blob := range p.Blobs {
+			if named := len(w.places); w.place(blob.Hash) == named {
+				w.namedSize += len(blob.Packed)
+			}
+		}
 		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, w.place))), p, w.place)
 	}
 	*w.body = b
@@ -74,6 +81,9 @@ func (w *ItemWriter) Size() int {
 	}
 	return binary.MaxVarintLen32 + len(w.names) + len(*w.body)
 }
+
+// NamedSize returns what a reader that has none of the named blobs will ask for, as far as the records have brought them.
+func (w *ItemWriter) NamedSize() int { return w.namedSize }
 
 // Bytes ends the writer's use, and returns the reply, which is never nil.
 func (w *ItemWriter) Bytes() []byte { return w.Append(make([]byte, 0, w.Size())) }

@@ -20,6 +20,8 @@ type Chain struct {
 	*history.Builder
 	// BundleSize gives the size of a block's bundle. It must not change for a block that is published.
 	BundleSize func(block uint64) int
+	// Code holds the blobs of blocks that use more than one of the usual few. The same holds for it.
+	Code map[uint64][]item.Blob
 
 	locators int
 	blobs    []item.Blob
@@ -61,7 +63,8 @@ func (c *Chain) part(key item.Key, block uint64) item.Part {
 	if key.Kind == item.Locator {
 		return item.Part{Data: noise(block, 200)}
 	}
-	return item.Part{Data: noise(block, c.BundleSize(block)), Blobs: []item.Blob{c.blobs[block%uint64(len(c.blobs))]}}
+	usual := c.blobs[block%uint64(len(c.blobs))]
+	return item.Part{Data: noise(block, c.BundleSize(block)), Blobs: append([]item.Blob{usual}, c.Code[block]...)}
 }
 
 // Items returns a block's bundle, and then its locators.

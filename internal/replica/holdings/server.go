@@ -96,7 +96,8 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	if !s.uplink.Admit(time.Now(), speed, queued, demand) {
 		return transport.Response{}
 	}
-	resp := transport.Response{Body: s.items(p), Class: transport.Background}
+	reply, blobBytes := s.items(p)
+	resp := transport.Response{Body: reply, Class: transport.Background}
 	switch {
 	case p.Mirror:
 		resp.Class = transport.Mirror
@@ -107,16 +108,16 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	case demand.Copies < Plenty:
 		resp.Class = transport.Urgent
 	}
-	if s.uplink.Book(time.Now(), speed, demand, len(resp.Body)); resp.Class == transport.LastCopy {
+	if s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes); resp.Class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
 	}
 	s.planner.Rescuing(s.uplink.Rescues())
 	return resp
 }
 
-// items returns the reply to a pull. It leaves out what it cannot read or
-// prove, so a bad disk makes a reply short and never wrong.
-func (s *Server) items(p Pull) []byte {
+// items returns the reply to a pull, and the size of the blobs that its puller may ask for next.
+// It leaves out what it cannot read or prove, so a bad disk makes a reply short and never wrong.
+func (s *Server) items(p Pull) (reply []byte, blobBytes int) {
 	const leastItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	size := 0
@@ -127,12 +128,12 @@ func (s *Server) items(p Pull) []byte {
 		}
 		for _, e := range entries {
 			if size += e.Size; w.Size() > 0 && size > 2*PullSize {
-				return w.Bytes()
+				return w.Bytes(), w.NamedSize()
 			}
 			s.add(w, e.Key)
 		}
 	}
-	return w.Bytes()
+	return w.Bytes(), w.NamedSize()
 }
 
 func (s *Server) add(w *wire.ItemWriter, key item.Key) {

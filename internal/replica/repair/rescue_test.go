@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -143,5 +144,30 @@ func TestScarceShardsAreRescuedOverLinesThatClientsFill(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		n.KillHolders(key, survivor)
 		awaitHolders(t, n, scarce, 5, rescueTime)
+	})
+}
+
+// Nearly all of the block is code, which a pull only names.
+func TestALastCopyOfMuchCodeIsSentOnceBeforeAnyTwice(t *testing.T) {
+	const blobs, blobSize, line = 500, 24_000, 20 * netsim.Mbit
+	const sendOnce = 8 * blobs * blobSize * time.Second / time.Duration(line)
+	o := peertest.Options{Seed: 6, Peers: 20, ShardBits: 1, Blocks: 200, BundleSize: 400, Locators: 1, Configure: peertest.WithoutMirrors}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		block, code := n.Chain.Size(), make([]item.Blob, blobs)
+		for i := range code {
+			noise := make([]byte, blobSize)
+			_, _ = rand.Read(noise)
+			code[i] = item.NewBlob(noise)
+		}
+		n.Chain.Code = map[uint64][]item.Blob{block: code}
+		n.Chain.Grow(1)
+		if err := n.Publish(t.Context(), block, block); err != nil {
+			t.Fatal(err)
+		}
+		n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: line, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
+		time.Sleep(2 * time.Minute)
+		key := item.BundleKey(block)
+		n.KillHolders(key, n.Sweep()[key][0])
+		awaitHolders(t, n, []item.Key{key}, 5, rescueTime+sendOnce)
 	})
 }
