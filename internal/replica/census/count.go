@@ -62,7 +62,6 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 	for shard, copies := range shards {
 		locators[shard] = reference(copies, 1)
 	}
-	radius := t.table.Radius(item.Copies)
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
 		thin := holed[shard] || placement.TooFew(locators[shard], usual)
@@ -70,7 +69,7 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 			c.LostLocators = append(c.LostLocators, shard)
 		}
 		if thin || len(shards[shard]) > 0 {
-			n, crowded := t.wholeCopies(shards[shard], t.sharding.Point(shard), radius)
+			n, crowded := t.wholeCopies(shards[shard], t.sharding.Point(shard))
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
 			}
@@ -99,9 +98,9 @@ func reference(copies []copyOf, k int) int {
 
 // wholeCopies counts the hosts with a whole copy of the shard at a point. One
 // owner may run every peer in a crowd, so those count as one, and it says if there are any.
-func (t *Taker) wholeCopies(copies []copyOf, point, radius uint64) (hosts int, crowded bool) {
+func (t *Taker) wholeCopies(copies []copyOf, point uint64) (hosts int, crowded bool) {
 	bundles, locators := reference(copies, 0), reference(copies, 1)
-	crowds := t.crowdsRound(point, radius)
+	crowds := t.crowdsRound(point)
 	owners := map[netip.Prefix]bool{}
 	for _, c := range copies {
 		switch peer := c.remote.Peer; {
@@ -116,14 +115,14 @@ func (t *Taker) wholeCopies(copies []copyOf, point, radius uint64) (hosts int, c
 }
 
 // crowdsRound judges as repair does, and as far out as all of a small network would lie.
-func (t *Taker) crowdsRound(point, radius uint64) placement.Crowds {
+func (t *Taker) crowdsRound(point uint64) placement.PlainCrowds {
 	const shells = placement.SmallNetwork / item.Copies
-	near := t.table.Within(point, min(radius, math.MaxUint64/shells)*shells)
+	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
 	distances := make([]uint64, len(near))
 	for i, c := range near {
 		distances[i] = uint64(c.ID) ^ point
 	}
-	return placement.FindCrowds(distances, radius)
+	return placement.FindPlainCrowds(distances, t.table.Size())
 }
 
 // sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.

@@ -104,3 +104,23 @@ func (c Crowds) Has(distance uint64) bool {
 	shell, before := distance/c.radius, (distance-min(distance, c.radius/2))/c.radius
 	return before < c.inner || slices.Contains(c.shells, shell) || slices.Contains(c.shells, before)
 }
+
+// PlainCrowds are those that holders see too, though their tables differ from an outsider's. Any bar has
+// cases on its edge, and one who judged those otherwise would report a lack of copies that no holder mends.
+type PlainCrowds []Crowds
+
+// FindPlainCrowds is [FindCrowds] for an outsider that has found so many peers alive. Holders
+// may look no further than [SmallNetwork] others, and their tables still have some that have left.
+func FindPlainCrowds(distances []uint64, peers int) PlainCrowds {
+	views := PlainCrowds{FindCrowds(distances[:min(len(distances), SmallNetwork+1)], routing.Radius(peers, item.Copies))}
+	// The edges of shells move with the size, so it is tried in steps, up to an eighth more.
+	for step := range 5 {
+		views = append(views, FindCrowds(distances, routing.Radius(peers+step*peers/32, item.Copies)))
+	}
+	return views
+}
+
+// Has reports whether a distance lies in a crowd by every view.
+func (views PlainCrowds) Has(distance uint64) bool {
+	return !slices.ContainsFunc(views, func(c Crowds) bool { return !c.Has(distance) })
+}

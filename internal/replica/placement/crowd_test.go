@@ -116,3 +116,54 @@ func TestATightCrowdElsewhereSeldomTakesTheNearestPeersPlaces(t *testing.T) {
 		}
 	}
 }
+
+// Holders still list a twelfth more peers than are alive. They give places outside the crowds that they see.
+func TestAnOutsiderSeldomSeesACrowdWhereHoldersGivePlaces(t *testing.T) {
+	const points = 2000
+	for _, peers := range []int{125, 160, 500} {
+		random, disputed, plain := rand.New(rand.NewPCG(5, 5)), 0, 0
+		radius := routing.Radius(peers, item.Copies)
+		for range points {
+			live, _ := surrounded(random, peers, 0, 1)
+			for at := random.Uint64N(4 * radius); len(live) < peers+40; {
+				live = append(live, at+random.Uint64N(radius/16))
+			}
+			slices.Sort(live)
+			listed, _ := surrounded(random, peers/12, 0, 1)
+			listed = slices.Sorted(slices.Values(append(listed, live...)))
+			seen := placement.FindCrowds(listed[:min(len(listed), placement.SmallNetwork+1)], routing.Radius(peers+peers/12, item.Copies))
+			places := slices.DeleteFunc(slices.Clone(live), seen.Has)[:item.Copies]
+			if slices.ContainsFunc(places, placement.FindCrowds(live, radius).Has) {
+				disputed++
+			}
+			if slices.ContainsFunc(places, placement.FindPlainCrowds(live, peers).Has) {
+				plain++
+			}
+		}
+		if t.Logf("%d peers: %d of %d points by one view, and %d by all", peers, disputed, points, plain); plain > points/50 {
+			t.Fail()
+		}
+	}
+}
+
+func TestAnOutsiderSeesACrowdThatCouldHoldEveryCopy(t *testing.T) {
+	const points = 500
+	random := rand.New(rand.NewPCG(6, 6))
+	for _, peers := range []int{48, 160, 500} {
+		radius := routing.Radius(peers, item.Copies)
+		for _, crowd := range []int{20, 300} {
+			for _, width := range []uint64{radius >> 20, radius} {
+				hidden := 0
+				for range points {
+					all, ground := surrounded(random, peers, crowd, width)
+					if len(slices.DeleteFunc(ground, placement.FindPlainCrowds(all, peers).Has)) >= item.Copies {
+						hidden++
+					}
+				}
+				if hidden > points/100 {
+					t.Errorf("%d identities in %.2f of the radius of %d peers hide at %d points of %d", crowd, float64(width)/float64(radius), peers, hidden, points)
+				}
+			}
+		}
+	}
+}
