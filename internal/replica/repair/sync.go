@@ -72,6 +72,10 @@ func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int
 
 func (t *transfer) copyKind(ctx context.Context, k int) error {
 	slice := holdings.Section{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
+	// A source with fewer of a kind is only behind in it, as another mirror is in the middle of its own sync.
+	if ours, _ := t.cfg.Store.Summary(slice.Shard, slice.Kind, slice.Blocks); t.job.Mirror && t.job.Claim.Contents[k].Count < ours.Count {
+		return nil
+	}
 	listing, cancel := context.WithTimeout(ctx, turn)
 	defer cancel()
 	c := holdings.Comparison{Store: t.cfg.Store, Remote: t.remote(t.job.Peer), Slack: listingWorth, Listed: func() {
