@@ -126,6 +126,20 @@ func TestAnItemIsAbsentOnlyOnceMostHaveDeniedIt(t *testing.T) {
 	}
 }
 
+// Guides that have just started, or are on the same side of a partition, name only the peers that they can reach.
+func TestGuidesCannotStrikeTheSilentFromAFreshTable(t *testing.T) {
+	for fresh, want := range map[bool]plan.Verdict{true: plan.Unavailable, false: plan.NotFound} {
+		for seed := range uint64(seeds) {
+			w := newWorld(seed)
+			w.region(w.add(11, dead), w.add(12, denies))
+			w.forgotten, w.fresh = true, fresh
+			if _, took := w.fetch(); w.planner.Verdict() != want {
+				t.Errorf("fresh %t, seed %d: verdict %d after %v", fresh, seed, w.planner.Verdict(), took)
+			}
+		}
+	}
+}
+
 func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
 	for _, does := range []behaviour{dead, refuses} {
 		w := newWorld(1)

@@ -97,7 +97,7 @@ func (p *Planner) absent() bool {
 // believed reports whether a peer is known to exist. Hearsay that never answered may be invented,
 // so most regions must name it. Where there are only two, either will do.
 func (p *Planner) believed(q *peer, named int) bool {
-	return named > 0 && (q.answered || 2*named > p.search.regions || p.search.regions == 2)
+	return named > 0 && (q.answered || q.vouched || 2*named > p.search.regions || p.search.regions == 2)
 }
 
 func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {

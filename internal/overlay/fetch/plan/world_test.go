@@ -59,6 +59,8 @@ type world struct {
 	delay time.Duration
 	// restarting is how long peers know hardly anyone. The asker then has no table either.
 	restarting time.Duration
+	// forgotten has guides leave the dead out of their regions, and fresh makes the asker's own table up to date.
+	forgotten, fresh bool
 	// breaks is the share of replies that stop part of the way.
 	breaks float64
 
@@ -121,7 +123,11 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
 	if w.restarting == 0 {
-		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
+		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, func() plan.Region {
+			own := region()
+			own.Fresh = w.fresh
+			return own
+		}
 	}
 	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
 	entered := false
@@ -170,7 +176,9 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	}
 	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes()}}
 	if c.Way {
-		a.Region = region()
+		if a.Region = region(); w.forgotten {
+			a.Region.Members = slices.DeleteFunc(a.Region.Members, func(p plan.Peer) bool { return w.nodes[p.Addr].does == dead })
+		}
 		if w.now.Before(epoch.Add(w.restarting)) {
 			a.Region = plan.Region{Members: known(w.guides[:2])}
 		}
