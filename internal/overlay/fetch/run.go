@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -211,7 +210,7 @@ func (r *run) stop(ids ...plan.CallID) {
 // begin makes a call, and reads its reply in the background.
 func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	in := &reply{have: r.have}
-	ask := transport.Ask{Class: r.want.class(), Hedge: c.Hedge, Expect: expectOffer + c.Expect, Repeat: r.repeater(c.Way)}
+	ask := transport.Ask{Class: r.want.class(), Hedge: c.Hedge, Expect: expectOffer + c.Expect, Repeat: r.repeater(c)}
 	if c.Mode == plan.Probe {
 		in.have = r.have[:min(len(r.have), probeHave)]
 	}
@@ -257,19 +256,13 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	return nil
 }
 
-// repeater returns a call's turns to be sent again. One that asks the way always
-// has its first, since its peer may be the only one that the client can reach.
-func (r *run) repeater(way bool) func() bool {
-	var passed atomic.Int64
-	if way {
-		passed.Store(math.MaxInt32)
-	}
+// repeater returns a call's turns to be sent again. Calls that went together take different turns, so that some
+// go in every wait. One that asks the way always has its first, since its peer may be the only one that the client can reach.
+func (r *run) repeater(c plan.Call) func() bool {
+	var turns atomic.Int64
 	return func() bool {
-		if passed.Add(1) < r.repeatEvery.Load() {
-			return false
-		}
-		passed.Store(0)
-		return true
+		turn := turns.Add(1)
+		return c.Way && turn == 1 || (turn+int64(c.ID))%max(r.repeatEvery.Load(), 1) == 0
 	}
 }
 

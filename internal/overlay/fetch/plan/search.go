@@ -372,7 +372,7 @@ func (q *peer) mayAskWay() bool { return !q.askedWay && (q.standing == unasked |
 func (p *Planner) askGuide(q *peer) {
 	c := p.probe(q)
 	// The way costs a peer more than a read does. In overload, only a search that has no other asks it.
-	c.guiding, c.Way = true, !q.askedWay && (p.line.Load == Normal || p.goal.Shortlist.Hearsay || p.search.wentWide)
+	c.guiding, c.Way = true, (!q.askedWay || p.owesWay(q)) && (p.line.Load == Normal || p.goal.Shortlist.Hearsay || p.search.wentWide)
 	q.askedWay = q.askedWay || c.Way
 }
 
@@ -403,7 +403,22 @@ func (p *Planner) nextGuide(test bool) *peer {
 		return fresh
 	}
 	denier := func(q *peer) bool { return q.standing == lacks && !q.strained }
-	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier))
+	return cmp.Or(first(p.search.guides, denier), fresh, first(p.peers, denier), p.restedEntry())
+}
+
+// owesWay reports whether a peer is from the root file, in a search that nobody has shown the way.
+func (p *Planner) owesWay(q *peer) bool { return q.entry && p.search.regions == 0 }
+
+// restedEntry returns the least tried of the peers that owe the way and have had their pause, or nil.
+// They may all have been busy at once, and then fill the window, so that nothing else would ask them again.
+func (p *Planner) restedEntry() (best *peer) {
+	for _, q := range p.search.guides {
+		rested := (q.standing == busy || q.standing == silent) && !q.retry.After(p.now)
+		if p.owesWay(q) && rested && (best == nil || q.tries < best.tries) {
+			best = q
+		}
+	}
+	return best
 }
 
 // lastResort returns a peer that may answer though the asker's table is of the dead, or nil: the one that answered
