@@ -59,15 +59,16 @@ func Locators(ctx context.Context, c drive.Setup) error {
 	if rebuilder < 0 {
 		return ctx.Err()
 	}
-	from = time.Now()
 	if err := n.kill(n.peers[rebuilder : rebuilder+1]); err != nil {
 		return err
 	}
-	n.Log.Probe("every locator is rebuilt", drive.Await(ctx, 2*patience, func() error {
+	err = drive.Await(ctx, 2*patience, func() error {
 		drive.Sleep(ctx, 3*time.Second)
 		return shortfall(lost, n.holders("locators-*"), 1)
-	}))
-	fmt.Printf("The locators were back %v after a peer that was rebuilding some had died.\n", time.Since(from).Round(time.Second))
+	})
+	if n.Log.Probe("every locator is rebuilt", err); err != nil {
+		return ctx.Err()
+	}
 	n.stored = all
 	return n.conclude(ctx, time.Now(), stop)
 }
