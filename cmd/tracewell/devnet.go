@@ -15,10 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/devnet"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -37,8 +37,8 @@ type devnetCmd struct {
 
 func (c *devnetCmd) Validate() error {
 	switch {
-	case c.Peers < bridge.Quorum || c.Peers > devnet.MaxPeers:
-		return fmt.Errorf("--peers must be from %d, the receipts that a block needs, to %d", bridge.Quorum, devnet.MaxPeers)
+	case c.Peers < item.Quorum || c.Peers > devnet.MaxPeers:
+		return fmt.Errorf("--peers must be from %d, the receipts that a block needs, to %d", item.Quorum, devnet.MaxPeers)
 	case c.Blocks == 0:
 		return errors.New("--blocks must be at least 1")
 	case c.BlockInterval < 0:

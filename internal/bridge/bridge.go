@@ -27,17 +27,14 @@ import (
 	"github.com/larchain/tracewell/internal/storage/historydisk"
 )
 
-// Quorum is the number of distinct hosts whose receipts make an item stored.
-const Quorum = 5
-
 const (
 	// maxTransfers leaves room for the pulls of every open offer.
 	maxTransfers = 4096
 	// peersRemembered lets a second offer find the key and token of the first, in a large network too.
 	peersRemembered = 32 << 10
-	// pollEvery is how often the source is asked for its checkpoint.
+	// pollEvery is how often the source is asked for its checkpoint. It adds that much to the seconds that a new block takes.
 	pollEvery = 500 * time.Millisecond
-	// firstContact is how long a source that has never answered is waited for.
+	// firstContact is how long a source that has never answered is waited for: soon enough to show a wrong URL to whoever typed it.
 	firstContact = 10 * time.Second
 	// tipDepth is how many of the newest blocks go before the backfill: a few
 	// seconds of a slow line, so that they do not hold up the next one.

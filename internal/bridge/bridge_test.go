@@ -105,7 +105,7 @@ func TestBundlesDoNotRestOnPeersThatDrip(t *testing.T) {
 
 func TestReceiptsOfPeersThatFailTheirSpotChecksNeverCount(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny, workload.Forget}, 2)
-	simulate(t, layout{peers: bridge.Quorum - 1 + len(liars), blocks: 10, behaviours: liars}, func(t *testing.T, n *network) {
+	simulate(t, layout{peers: item.Quorum - 1 + len(liars), blocks: 10, behaviours: liars}, func(t *testing.T, n *network) {
 		r := n.bridge(bridge.Config{To: 10})
 		if err := r.wait(3 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
 			t.Fatalf("with four honest peers: %v, and %d blocks stored", err, len(r.stored()))
@@ -188,8 +188,8 @@ func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
 			}
 			r.stop()
 			counted := r.Progress().Stored
-			n.wantHosts("saved receipts", n.savedReceipts(folder), counted, bridge.Quorum)
-			n.wantHosts("copies", n.copies(), counted, bridge.Quorum)
+			n.wantHosts("saved receipts", n.savedReceipts(folder), counted, item.Quorum)
+			n.wantHosts("copies", n.copies(), counted, item.Quorum)
 			for _, run := range before {
 				if counted.Count(run[0], run[1]) != run[1]-run[0]+1 {
 					t.Fatalf("progress went from %v back to %v", before, counted)
@@ -294,7 +294,7 @@ func TestTipCatchesUpAfterAPartition(t *testing.T) {
 		if got := r.Progress().Settled; !slices.Equal(got, whole) {
 			t.Fatalf("after the heal it has settled %v, want %v", got, whole)
 		}
-		n.wantHosts("copies", n.copies(), whole, bridge.Quorum)
+		n.wantHosts("copies", n.copies(), whole, item.Quorum)
 	})
 }
 
@@ -323,7 +323,7 @@ func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) {
 				}
 				time.Sleep(2 * time.Minute)
 				r.stop()
-				n.wantHosts("copies", n.copies(), n.all(), bridge.Quorum)
+				n.wantHosts("copies", n.copies(), n.all(), item.Quorum)
 			})
 		})
 	}
@@ -453,6 +453,6 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 		if err := errors.Join(n.archive.Mine(1), r.wait(10*time.Second)); err != nil || len(r.stored()) != 1 {
 			t.Fatalf("it stored %v: %v", r.stored(), err)
 		}
-		n.wantHosts("saved receipts", n.savedReceipts(folder), bridge.Ranges{{1, 3}}, bridge.Quorum)
+		n.wantHosts("saved receipts", n.savedReceipts(folder), bridge.Ranges{{1, 3}}, item.Quorum)
 	})
 }

@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// fatWave is what an owner gathers before it places it. At full size that gives each shard a megabyte, which its
+	// ownerWave is what an owner gathers before it places it. At full size that gives each shard a megabyte, which its
 	// holders pull from one source, and write once. The first wave is a [minWave], so that the peers start early.
-	fatWave = 96 << 20
-	// A wave that is not full goes once no parcel has come for a lull, or for [maxPatience] while more are on their way.
-	lull = time.Second
+	ownerWave = 96 << 20
+	// A wave that is not full goes once no parcel has come for waveIdle, or for [maxPatience] while more are on their way.
+	waveIdle = time.Second
 	// parallelFetches is how many parcels an owner fetches at once. A small one is three round trips, each of which may take a second on a full machine.
 	parallelFetches = 16
 )
@@ -77,18 +77,18 @@ func (d *depot) run(ctx context.Context) error {
 			if w.size/minWave > before/minWave {
 				clear(w.filling) // a peer now has about a batch of these parcels' locators
 			}
-			if arrived, due = time.Now(), time.After(lull); w.size < full {
+			if arrived, due = time.Now(), time.After(waveIdle); w.size < full {
 				continue
 			}
 		case <-due:
-			if due = time.After(lull); d.coming.Load() > 0 && time.Since(arrived) < maxPatience {
+			if due = time.After(waveIdle); d.coming.Load() > 0 && time.Since(arrived) < maxPatience {
 				continue
 			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		beat.Send(ctx, d.placer.arrivals, w.inOrder())
-		w, full, due = d.newWave(backfill), max(fatWave, d.waveSize()/len(d.cfg.Partners)), nil
+		w, full, due = d.newWave(backfill), max(ownerWave, d.waveSize()/len(d.cfg.Partners)), nil
 	}
 }
 

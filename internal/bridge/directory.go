@@ -17,8 +17,6 @@ const (
 	// nearShells is how many radii from its point a shard is looked at first.
 	// That is 32 peers, among which a healthy network always has its eight.
 	nearShells = 4
-	// maxInRadius bounds the copies that a crowd can draw to itself.
-	maxInRadius = 3 * item.Copies
 )
 
 // A directory is the peers that a survey found. It is never changed.
@@ -57,7 +55,7 @@ func (d *directory) walk(point uint64, from, to, bit int, yield func(int, uint64
 	return d.walk(point, mid, to, bit-1, yield) && d.walk(point, from, mid, bit-1, yield)
 }
 
-// A region is what a directory shows of the space round one point.
+// A region is what a directory shows of the space around one point.
 type region struct {
 	of     *directory
 	crowds placement.Crowds
@@ -68,7 +66,7 @@ type region struct {
 	inner uint64
 }
 
-// region looks at so many radii round a point.
+// region looks at so many radii around a point.
 func (d *directory) region(point, shells uint64) region {
 	r := region{of: d, horizon: math.MaxUint64}
 	if d.radius < math.MaxUint64/shells {
@@ -84,8 +82,8 @@ func (d *directory) region(point, shells uint64) region {
 			inside++
 		}
 	}
-	if r.crowds = placement.FindCrowds(distances, d.radius); inside > maxInRadius {
-		r.inner = distances[inside-maxInRadius]
+	if r.crowds = placement.FindCrowds(distances, d.radius); inside > placement.MaxInRadius {
+		r.inner = distances[inside-placement.MaxInRadius]
 	}
 	return r
 }

@@ -88,9 +88,9 @@ func (pl *planner) list(p *peer, pr priority) {
 func (pl *planner) take(uplink int) actions {
 	for pr := range priorities {
 		for load := &pl.loads[pr]; load.offers < maxOffers; {
-			line, mayFeed := &pl.ready[pr], pr == urgent || load.direct < uplink
-			if pr == backfill && mayFeed && len(pl.unfed) > 0 {
-				line = &pl.unfed
+			line, uplinkFree := &pl.ready[pr], pr == urgent || load.direct < uplink
+			if pr == backfill && uplinkFree && len(pl.awaitingUplink) > 0 {
+				line = &pl.awaitingUplink
 			} else if len(*line) == 0 {
 				break
 			}
@@ -103,8 +103,8 @@ func (pl *planner) take(uplink int) actions {
 				}
 				return gone
 			})
-			if len(p.queues[pr]) > 0 && pl.mayOffer(p, pr) {
-				pl.open(p, pr, mayFeed)
+			if len(p.queues[pr]) > 0 && pl.claimTurn(p, pr) {
+				pl.open(p, pr, uplinkFree)
 			}
 		}
 	}
@@ -113,8 +113,8 @@ func (pl *planner) take(uplink int) actions {
 	return out
 }
 
-// mayOffer reports whether it is a peer's turn. If not, whatever it waits for lists it again.
-func (pl *planner) mayOffer(p *peer, pr priority) bool {
+// claimTurn reports whether a peer may be made an offer now. If not, it queues the peer for whatever it must wait for.
+func (pl *planner) claimTurn(p *peer, pr priority) bool {
 	switch w := &p.host.window; {
 	case p.open[pr] >= offersPerPeer, p.open[pr] > 0 && (p.proof == noProof || p.late > 0):
 		return false
@@ -131,7 +131,7 @@ func (pl *planner) mayOffer(p *peer, pr priority) bool {
 
 // open offers a peer as much of its queue as is ready and fits a batch. If the
 // bridge would have to send some itself, and may not, the peer waits for the uplink.
-func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
+func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 	var (
 		o          = &offer{peer: p, priority: pr, began: pl.now, batch: admit.Batch{Urgent: pr == urgent}}
 		sources    []*peer
@@ -166,8 +166,8 @@ func (pl *planner) open(p *peer, pr priority, mayFeed bool) {
 	if len(o.lots) == 0 || more && pr == backfill && size < room/2 {
 		return
 	}
-	if o.load.direct > 0 && !mayFeed {
-		p.listed[pr], pl.unfed = true, append(pl.unfed, p)
+	if o.load.direct > 0 && !uplinkFree {
+		p.listed[pr], pl.awaitingUplink = true, append(pl.awaitingUplink, p)
 		return
 	}
 	for _, l := range o.lots {

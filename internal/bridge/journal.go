@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// flushAfter is the longest that an entry waits to be written.
+	// flushAfter is the longest that an entry waits to be written, which bounds the fsyncs to a few a second.
 	flushAfter = 200 * time.Millisecond
 	// maxEntries bounds those that wait.
 	maxEntries = 4096

@@ -51,7 +51,7 @@ const (
 	crowdsCount
 )
 
-// crowded reports whether a peer's copy does not count, since one owner may have all the peers round it.
+// crowded reports whether a peer's copy does not count, since one owner may have all the peers around it.
 func (l *lot) crowded(p *peer) bool {
 	return l.resort < crowdsCount && l.region.crowds.Has(uint64(p.ID)^l.point)
 }
@@ -142,9 +142,9 @@ func (l *lot) holders() int {
 // receipts yields those that make the lot stored, and a spare if it has one. A partner may not
 // know every signer, and would then offer the item to all its hosts again.
 func (l *lot) receipts(yield func(*admit.Cutter) bool) {
-	set := make(hostSet, 0, Quorum+1)
+	set := make(hostSet, 0, item.Quorum+1)
 	for _, at := range l.placings {
-		if l.counts(at) && !at.void() && !set.has(at.peer) && len(set) <= Quorum {
+		if l.counts(at) && !at.void() && !set.has(at.peer) && len(set) <= item.Quorum {
 			if set = set.with(at.peer); !yield(at.batch) {
 				return
 			}

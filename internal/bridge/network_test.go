@@ -269,7 +269,7 @@ func (n *network) bridge(cfg bridge.Config) *run {
 			defer r.mu.Unlock()
 			r.storedAt[block] = time.Now()
 			for _, key := range n.keys(block) {
-				if len(r.receipts[key]) < bridge.Quorum {
+				if len(r.receipts[key]) < item.Quorum {
 					n.tb.Errorf("block %d was counted with %d hosts for %v", block, len(r.receipts[key]), key)
 				}
 			}

@@ -6,11 +6,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/placement"
 )
-
-// longestWait is how long a peer may stay too busy before its lots go to others.
-// Shorter waits passed hosts that were merely slow: see journal/write-path.md.
-const longestWait = 3 * time.Minute
 
 // An answer is how a peer met an offer.
 type answer uint8
@@ -93,7 +90,7 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 	pl.judge(o)
 	for _, c := range o.poor {
 		if source := pl.peers[c]; source != nil {
-			source.letDown(now)
+			source.penalize(now)
 		}
 	}
 	for _, l := range o.wrong {
@@ -210,7 +207,7 @@ func (pl *planner) markOverdue() {
 	pl.shuffle(pl.behind)
 	for _, p := range pl.behind {
 		switch waited := pl.now.Sub(p.behind); {
-		case waited >= longestWait && p.standing == working:
+		case waited >= placement.BridgeWait && p.standing == working:
 			p.standing = down
 			pl.replan(p)
 		case waited >= pl.patience()+longestPause && !p.overdue:

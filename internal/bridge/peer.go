@@ -14,9 +14,9 @@ const (
 	// up to longestPause; or to longestRest, if its failures cost more than a refusal does.
 	firstRest   = 250 * time.Millisecond
 	longestRest = 5 * time.Minute
-	// A source that fails another peer owes poorEach, which time pays off. It is not
-	// named while it owes for over two, so one bad moment or one liar's word does not count.
-	poorEach = 5 * time.Second
+	// Each report that a source has failed another peer adds a sourcePenalty, which runs down with time. It is not
+	// named while over two remain, so one bad moment or one liar's word does not count.
+	sourcePenalty = 5 * time.Second
 )
 
 // A host is the machine, or the IPv6 network, that some peers share.
@@ -71,9 +71,9 @@ type peer struct {
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
 	strikes, doubts int
 	// lapses counts all the spot checks that it has failed.
-	lapses    int
-	restUntil time.Time
-	owesUntil time.Time
+	lapses      int
+	restUntil   time.Time
+	penaltyEnds time.Time
 
 	// promised is the bytes that open offers have others pull from it, and pullers wait for that to fall.
 	promised int
@@ -124,11 +124,11 @@ func (p *peer) rest(now time.Time, failures int, longest time.Duration) {
 	p.restUntil = now.Add(min(firstRest<<min(failures, 16), longest))
 }
 
-// letDown notes another peer's word that this one failed it as a source.
-func (p *peer) letDown(now time.Time) {
-	p.owesUntil = now.Add(min(max(p.owesUntil.Sub(now), 0)+poorEach, 8*poorEach))
+// penalize notes another peer's word that this one failed it as a source.
+func (p *peer) penalize(now time.Time) {
+	p.penaltyEnds = now.Add(min(max(p.penaltyEnds.Sub(now), 0)+sourcePenalty, 8*sourcePenalty))
 }
 
 func (p *peer) goodSource(now time.Time) bool {
-	return p.standing == working && p.owesUntil.Sub(now) <= 2*poorEach
+	return p.standing == working && p.penaltyEnds.Sub(now) <= 2*sourcePenalty
 }

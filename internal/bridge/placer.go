@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// tickEvery is small beside any time that the planner waits.
-	tickEvery = 250 * time.Millisecond
 	// uplinkQueue is how much of its own line's time a backfill promises to peers
 	// at once: enough to cover their round trips and writes, and well within their patience.
 	uplinkQueue = 2 * time.Second
@@ -48,11 +46,11 @@ func (p *placer) meet() {
 
 func (p *placer) run(ctx context.Context) error {
 	var (
-		couriers sync.WaitGroup
-		tick     <-chan time.Time
-		pl       = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+		deliveries sync.WaitGroup
+		tick       <-chan time.Time
+		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
-	defer couriers.Wait()
+	defer deliveries.Wait()
 	meet := func() {
 		if d := p.directory.Load(); d != pl.directory {
 			pl.meet(d, time.Now())
@@ -81,7 +79,7 @@ func (p *placer) run(ctx context.Context) error {
 		speed, _ := p.endpoint.Load()
 		do := pl.take(min(max(int(float64(speed)*uplinkQueue.Seconds()), offersPerPeer*admit.BatchBytes), 2*minWave))
 		for _, o := range do.offers {
-			couriers.Go(func() { beat.Send(ctx, p.outcomes, p.deliver(ctx, o)) })
+			deliveries.Go(func() { beat.Send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
 		if len(do.stored) > 0 && p.shuffler != nil {
 			p.shuffler.placed.Store(int64(time.Since(p.shuffler.started)))
@@ -100,7 +98,7 @@ func (p *placer) run(ctx context.Context) error {
 			}
 		}
 		if tick == nil && pl.busy() {
-			tick = time.After(tickEvery)
+			tick = time.After(firstRest) // the shortest time that the planner waits
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 // actions. Its events are meet, add, answered, readBack, conclude and tick, and after any
 // of them its owner takes the actions.
 //
-// A lot is stored only with receipts from [Quorum] distinct hosts and identities, each
+// A lot is stored only with receipts from [item.Quorum] distinct hosts and identities, each
 // of which has given such an item back to a stranger, and has failed no spot check since.
 // Until it is settled it is queued at a working peer, on offer, or parked.
 type planner struct {
@@ -40,12 +41,12 @@ type planner struct {
 	peers     map[transport.Contact]*peer
 	hosts     map[netip.Prefix]*host
 
-	ready  [priorities][]*peer // may have lots to offer
-	unfed  []*peer             // wait for the bridge's uplink
-	behind []*peer
-	offers []*offer // that are open
-	loads  [priorities]load
-	delay  delay
+	ready          [priorities][]*peer // may have lots to offer
+	awaitingUplink []*peer             // wait for the bridge's uplink
+	behind         []*peer
+	offers         []*offer // that are open
+	loads          [priorities]load
+	delay          delay
 	// starved are the lots that grace has not been enough for. Those that are stored are dropped in time.
 	starved []*lot
 	parked  []*lot
@@ -150,8 +151,8 @@ func (pl *planner) shortage() shortage {
 	l := pl.starved[0]
 	signed, noRoom := l.holders(), peers[full]
 	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, %d have no room, and %d do not give back what they sign for",
-		l.records[0].Key, signed, Quorum, len(pl.listing), noRoom, peers[suspect])
-	if signed+noRoom >= Quorum {
+		l.records[0].Key, signed, item.Quorum, len(pl.listing), noRoom, peers[suspect])
+	if signed+noRoom >= item.Quorum {
 		return shortage{NoRoom, advice}
 	}
 	return shortage{NoPeers, advice}
@@ -209,15 +210,15 @@ func (pl *planner) plan(l *lot) {
 		return
 	}
 	holders := l.holders()
-	if holders >= Quorum {
+	if holders >= item.Quorum {
 		pl.store(l)
 	}
 	switch {
-	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < longestWait):
+	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < placement.BridgeWait):
 	case holders >= item.Copies:
 		pl.settle(l)
 	default:
-		pl.makeDo(l, &s)
+		pl.handleShortage(l, &s)
 	}
 }
 
@@ -230,7 +231,7 @@ func (pl *planner) plan(l *lot) {
 func (pl *planner) choose(l *lot, s *prospect) bool {
 	for i, distance := range pl.directory.nearest(l.point) {
 		p := pl.listing[i]
-		place, hurry := len(s.eventually) < item.Copies, len(s.soon) < Quorum
+		place, hurry := len(s.eventually) < item.Copies, len(s.soon) < item.Quorum
 		switch {
 		case distance > pl.directory.radius && !place && !hurry && l.resort == crowdsPassed:
 			return true
@@ -265,9 +266,9 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 	return !pl.now.Before(p.restUntil) && (inQueue || p.idle())
 }
 
-// makeDo deals with a lot that has under eight copies that count, and no working peer left.
+// handleShortage deals with a lot that has under eight copies that count, and no working peer left.
 // Short of a quorum, it turns to crowds, and then waits for more peers, or for one to pass its trial.
-func (pl *planner) makeDo(l *lot, s *prospect) {
+func (pl *planner) handleShortage(l *lot, s *prospect) {
 	if l.short.IsZero() {
 		l.short = pl.now
 	}

@@ -77,7 +77,7 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		pl       = newPlanner(history.ByAddress, rand.New(rand.NewPCG(m.random.Uint64(), 1)))
 		endings  []ending
 		trace    = fnv.New64()
-		nextTick = now.Add(tickEvery)
+		nextTick = now.Add(firstRest)
 	)
 	pl.meet(newDirectory(m.contacts, size), now)
 	pl.add(m.lots, now)
@@ -102,7 +102,7 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] != honestly })
 			crowd := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && l.region.crowds.Has(uint64(at.peer.ID)^l.point) })
 			passedOver := slices.ContainsFunc(pl.listing, func(p *peer) bool { return m.conducts[p.ID] == honestly && l.stage(p) != sound })
-			if liar || l.holders() < Quorum || crowd && passedOver {
+			if liar || l.holders() < item.Quorum || crowd && passedOver {
 				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; a crowd counted: %v", l.holders(), liar, crowd)
 			}
 		}
@@ -118,7 +118,7 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 			pl.conclude(endings[0].outcome, now)
 			endings = endings[1:]
 		} else {
-			now, nextTick = nextTick, nextTick.Add(tickEvery)
+			now, nextTick = nextTick, nextTick.Add(firstRest)
 			pl.tick(now)
 		}
 	}
@@ -216,7 +216,7 @@ func TestFiveHostsWithRoomAreFoundAmongThousands(t *testing.T) {
 	m := newModel(1)
 	for i := range peers {
 		c := conduct{answer: noRoom}
-		if i < Quorum {
+		if i < item.Quorum {
 			c = honestly
 		}
 		m.addPeer(m.random.Uint64(), i, c)

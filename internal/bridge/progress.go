@@ -22,7 +22,7 @@ type Progress struct {
 	Network string `json:"network"`
 	// Final is the newest block that the attesters have signed.
 	Final uint64 `json:"final"`
-	// Stored holds the blocks of which every item has receipts from [Quorum] hosts.
+	// Stored holds the blocks of which every item has receipts from [item.Quorum] hosts.
 	Stored Ranges `json:"stored"`
 	// Settled holds the blocks that the bridge has finished with: every item
 	// is on eight hosts, or on all that would take it.

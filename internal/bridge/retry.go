@@ -16,8 +16,10 @@ const (
 	// sourceTimeout bounds one call to the source, which may have to run
 	// many blocks to reach the one that is asked for.
 	sourceTimeout = 5 * time.Minute
+	// maxRetryPause is how late the source's return is noticed, well within the 10 s aimed at for a new block.
 	maxRetryPause = 2 * time.Second
-	warnEvery     = 30 * time.Second
+	// warnEvery keeps a lasting fault in the log's last screen, without filling it.
+	warnEvery = 30 * time.Second
 )
 
 // A fatal error is one that trying again will not cure.

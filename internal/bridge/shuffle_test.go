@@ -252,7 +252,7 @@ func (n *network) junkSender(from, owner netip.AddrPort) func(first, last uint64
 
 func TestALyingPartnerOnlyDelays(t *testing.T) {
 	const honest = 12
-	forgetful := slices.Repeat([]workload.Behaviour{workload.Forget}, bridge.Quorum)
+	forgetful := slices.Repeat([]workload.Behaviour{workload.Forget}, item.Quorum)
 	for name, signers := range map[string][]int{
 		"no receipts":            nil,
 		"too few":                {0, 1, 2, 3},
@@ -267,7 +267,7 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 				for block := range uint64(n.blocks) {
 					r.until(t, block+1, 30*time.Second)
 				}
-				n.wantHosts("honest copies", n.copies(), n.all(), bridge.Quorum)
+				n.wantHosts("honest copies", n.copies(), n.all(), item.Quorum)
 				if parcels.Load() == 0 {
 					t.Error("the liar was handed nothing")
 				}

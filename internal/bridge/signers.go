@@ -29,7 +29,7 @@ func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receip
 			continue
 		}
 		for _, key := range r.Keys {
-			signed[key] = append(slices.Grow(signed[key], max(Quorum+1-len(signed[key]), 0)), r.Holder)
+			signed[key] = append(slices.Grow(signed[key], max(item.Quorum+1-len(signed[key]), 0)), r.Holder)
 		}
 	}
 	stored, left = s.cover(d, p.lots, signed)
@@ -70,7 +70,7 @@ func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, lef
 				}
 				return false
 			})
-			return len(hosts) < Quorum
+			return len(hosts) < item.Quorum
 		}) {
 			left = append(left, l)
 		} else {
@@ -84,7 +84,7 @@ func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, lef
 func (s *shuffler) quorum(all []transport.Contact) (some []transport.Contact) {
 	for _, i := range rand.Perm(len(all)) {
 		sameHost := func(c transport.Contact) bool { return s.table.Host(c) == s.table.Host(all[i]) }
-		if len(some) < Quorum && !slices.ContainsFunc(some, sameHost) {
+		if len(some) < item.Quorum && !slices.ContainsFunc(some, sameHost) {
 			some = append(some, all[i])
 		}
 	}

@@ -7,13 +7,14 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// joinTime is two rounds of a new peer's check of its address.
-const joinTime = time.Second
+// joinTime is how long a new peer takes to enter tables: two rounds of its check of its address.
+const joinTime = 2 * reach.RoundGap
 
 // addresses returns peers to rejoin through, from all over the table.
 func (b *Bridge) addresses() []transport.Contact {

@@ -139,10 +139,10 @@ func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 
 func TestFiveHostsWithRoomAnywhereStoreABlock(t *testing.T) {
 	simulate(t, layout{peers: 200, blocks: 2, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
-		return transport.Response{Body: []byte{statusFull}}, peer >= bridge.Quorum
+		return transport.Response{Body: []byte{statusFull}}, peer >= item.Quorum
 	}}, func(_ *testing.T, n *network) {
 		n.load(30 * time.Second)
-		n.wantHosts("copies", n.copies(), n.all(), bridge.Quorum)
+		n.wantHosts("copies", n.copies(), n.all(), item.Quorum)
 	})
 }
 
@@ -165,7 +165,7 @@ func TestReceiptsOfPeersThatNoStrangerCanReadDoNotCount(t *testing.T) {
 	var up atomic.Bool
 	up.Store(true)
 	simulate(t, layout{peers: 12, blocks: 5, configure: func(i int, cfg *peer.Config) {
-		if i >= bridge.Quorum-1 {
+		if i >= item.Quorum-1 {
 			cfg.Conn = walled{cfg.Conn, &up}
 		}
 	}}, func(t *testing.T, n *network) {

@@ -47,7 +47,7 @@ type Config struct {
 	MaxTransfers int
 	// NoMirrors makes it keep none. That saves their disk and traffic, and costs near clients time.
 	NoMirrors bool
-	// Wrap, if not nil, goes round the handler of all requests.
+	// Wrap, if not nil, goes around the handler of all requests.
 	Wrap func(transport.Handler) transport.Handler
 	// Logger, if not nil, is told what an operator should know.
 	Logger *slog.Logger

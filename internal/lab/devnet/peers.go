@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/progress"
-	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer/monitor"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // joinLimit is how long the peers may go without finding more of each other
@@ -23,7 +23,7 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 	behaviours := n.config.Dishonest.Assign(len(l.Peers), rand.New(rand.NewPCG(l.Seed, 0)))
 	// A bridge counts no liar's receipt, so with too few others they have to be honest while the blocks are stored.
 	liars := slices.DeleteFunc(slices.Clone(behaviours), func(b workload.Behaviour) bool { return b == workload.Honest })
-	liarsWait, first := len(behaviours)-len(liars) < bridge.Quorum, len(n.children)
+	liarsWait, first := len(behaviours)-len(liars) < item.Quorum, len(n.children)
 	for i, addr := range l.Peers {
 		if err := n.startPeer(fmt.Sprintf("peer-%03d", i), Peer{Addr: addr, Behaviour: behaviours[i]}, liarsWait); err != nil {
 			return err

@@ -23,7 +23,7 @@ const (
 	appealPause = 5 * routing.ShortWait
 	// maxAppeals bounds those that one search has under way.
 	maxAppeals = 32
-	// referees are asked for a contact's key, drawn from twice as many round its ID. All lie once in 600 times.
+	// referees are asked for a contact's key, drawn from twice as many around its ID. All lie once in 600 times.
 	referees = 4
 )
 

@@ -69,7 +69,7 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 	}
 }
 
-// lookUpSelf meets the peers round this one.
+// lookUpSelf meets the peers around this one.
 func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 	bootstrap := m.cfg.Bootstrap
 	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {

@@ -52,7 +52,7 @@ func (m *Member) spendOnHints(length int) bool {
 func newHints(cfg Config) hints {
 	own := hint.Hint{Place: cfg.Place, Uplink: cfg.uplink(), Settled: true}
 	return hints{
-		own: own, published: own, findings: recent.New[transport.Contact, finding](maxWatched),
+		own: own, published: own, findings: recent.New[transport.Contact, finding](MaxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
 		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize), hintCopies: rate.NewLimiter(hintCopyRate, hintCopyBurst),
 	}

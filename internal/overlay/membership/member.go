@@ -90,8 +90,8 @@ func New(cfg Config) *Member {
 	return m
 }
 
-// maxWatched bounds the peers that are watched; the nearest stay.
-const maxWatched = 256
+// MaxWatched bounds the peers that are watched; the nearest stay.
+const MaxWatched = 256
 
 // Watch sets the peers that are neighbours however far away they are. One that
 // is new to the list is pinged at once, unless it has been within a round, and
@@ -99,7 +99,7 @@ const maxWatched = 256
 func (m *Member) Watch(contacts []transport.Contact) {
 	contacts = slices.Clone(contacts)
 	routing.SortByDistance(contacts, uint64(m.table.Self()))
-	contacts = contacts[:min(len(contacts), maxWatched)]
+	contacts = contacts[:min(len(contacts), MaxWatched)]
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if slices.Equal(contacts, m.watched) {

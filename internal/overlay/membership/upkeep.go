@@ -38,7 +38,7 @@ const (
 	newFlows = 40
 )
 
-// home returns the slice round this peer that it knows at first hand. Once
+// home returns the slice around this peer that it knows at first hand. Once
 // the network's size is known, a crowd next to the peer cannot shrink it.
 func (m *Member) home() wire.Slice {
 	home := m.homeAmong(m.table.Nearest(uint64(m.table.Self()), homeSize))

@@ -1,6 +1,6 @@
-// Package pointer finds holders that a search round a shard's point would miss.
+// Package pointer finds holders that a search around a shard's point would miss.
 //
-// A network can grow round a holder until it is far from its shards, and if the
+// A network can grow around a holder until it is far from its shards, and if the
 // newcomers have no room, the shards stay where they are. Such a holder tells a
 // few keepers, who keep a pointer to it in memory. A client that has found no
 // holder near the point asks the same keepers.
@@ -29,7 +29,7 @@ const (
 
 func inQuarter(point uint64, quarter int) uint64 { return point ^ uint64(quarter)<<(64-quarterBits) }
 
-// A reach is the peers round a point that lie within the radius where so many
+// A reach is the peers around a point that lie within the radius where so many
 // are expected, however many are there, or else among so many nearest hosts.
 type scope struct{ expected, hosts int }
 
@@ -42,7 +42,7 @@ var (
 	searched = scope{expected: 12, hosts: 12}
 )
 
-// within returns the peers in the narrowest slice round a point that covers the scope.
+// within returns the peers in the narrowest slice around a point that covers the scope.
 func (s scope) within(t *routing.Table, radius, point uint64) []transport.Contact {
 	for depth := bits.LeadingZeros64(radius); ; depth-- {
 		if peers := t.In(wire.SliceOf(point, depth)); depth == 0 || len(hostsOf(t, peers, s.hosts)) == s.hosts {

@@ -35,9 +35,9 @@ const (
 	// the change within a minute. An unsettled one is checked by rounds that double up to widestRound dials.
 	recheckEvery = 45 * time.Second
 	widestRound  = 8
-	// roundGap, two long round trips, is the least time between rounds. While nobody answers, they pause for up to longestPause more.
-	roundGap     = 500 * time.Millisecond
-	longestPause = 20 * roundGap
+	// RoundGap is the least time between rounds: two long round trips. While nobody answers, they pause for up to longestPause more.
+	RoundGap     = 500 * time.Millisecond
+	longestPause = 20 * RoundGap
 	// While no relay answers, one more is tried each spareGap: the two round trips in which the farthest would.
 	spareGap = 700 * time.Millisecond
 	// poolSize is how many peers the relays are drawn from.
@@ -233,14 +233,14 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 	}
 	for width, pause := 2, time.Duration(0); ; {
 		next, answered := k.round(ctx, c, k.relays(ctx, width, k.recentCallers()))
-		width, pause = min(2*width, widestRound), min(2*pause+roundGap/2, longestPause)
+		width, pause = min(2*width, widestRound), min(2*pause+RoundGap/2, longestPause)
 		wait := pause
 		if _, reach := k.State(); next == settle {
 			width, pause, wait = 1, 0, recheckEvery/2+rand.N(recheckEvery)
 		} else if answered && reach == wire.Unchecked {
 			pause, wait = 0, 0
 		}
-		gap := roundGap
+		gap := RoundGap
 		if next == rest {
 			width, gap = 1, RouterMemory+2*time.Second // the log counts whole seconds
 		}

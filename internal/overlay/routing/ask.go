@@ -70,7 +70,7 @@ func AskKey(ctx context.Context, c Caller, to transport.Contact, id transport.ID
 	return key, nil
 }
 
-// AskNearest asks a peer for n peers round a point, as [Table.EntriesAround] picks them. It also returns who answered.
+// AskNearest asks a peer for n peers around a point, as [Table.EntriesAround] picks them. It also returns who answered.
 func AskNearest(ctx context.Context, c Caller, to transport.Contact, point uint64, n int) (transport.Contact, []transport.Contact, error) {
 	from, entries, err := AskNearestEntries(ctx, c, to, point, n)
 	return from, Contacts(entries), err

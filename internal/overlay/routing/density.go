@@ -12,7 +12,7 @@ import (
 )
 
 // Honest identities fall evenly over the space. Anyone can grind identities that
-// lie round one key, but such a crowd is far denser than chance allows. So the
+// lie around one key, but such a crowd is far denser than chance allows. So the
 // network is measured where it is even, and a region is named by its radius,
 // which a crowd cannot shrink, and not by a count of the nearest, which it can fill.
 
@@ -115,7 +115,7 @@ func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	return found
 }
 
-// mostIsolated returns the n entries that have the most empty space round them.
+// mostIsolated returns the n entries that have the most empty space around them.
 // It reorders entries.
 func mostIsolated(entries []hint.Entry, n int) []hint.Entry {
 	if len(entries) <= n {

@@ -23,7 +23,7 @@ const (
 // Windows and paces do not: most replies end within their first window, and arrive at the line's full
 // speed however small the endpoint's share of it is. So the breaker goes by all calls together. Heavy losses
 // from two hosts arm it. It then halves the rate at which upkeep is asked for whenever short calls to several hosts in a row are
-// late, and lets it grow otherwise. Clients' reads are not held, so no crowd round a key can slow them.
+// late, and lets it grow otherwise. Clients' reads are not held, so no crowd around a key can slow them.
 //
 // It does no I/O, and is told the time.
 type breaker struct {

@@ -52,7 +52,7 @@ func Shortlist(t *routing.Table, point uint64) []hint.Entry {
 	return list
 }
 
-// Members returns the region round a point, in a network of some size: all
+// Members returns the region around a point, in a network of some size: all
 // within the radius where 16 peers are expected, and all as near as the 16th host.
 // Identities that are ground to lie near the point add to it, and displace nobody.
 func Members(t *routing.Table, point uint64, size int) []transport.Contact {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/replica/census"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
@@ -94,7 +94,7 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 	case s.Repair.LostBlocks > 0:
 		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
 	case scarce(s.Repair.Counts) > s.Repair.Unchecked:
-		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", census.SafeCopies)
+		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", item.Quorum)
 	default:
 		return Serving, ""
 	}
@@ -102,7 +102,7 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 
 // scarce counts the shards with too few audited copies.
 func scarce(c planner.Counts) (shards int) {
-	for _, n := range c.Copies[:census.SafeCopies] {
+	for _, n := range c.Copies[:item.Quorum] {
 		shards += n
 	}
 	return shards

@@ -35,8 +35,8 @@ const (
 	flushBytes, maxGathered = 1 << 20, 2 << 20
 	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
 	blobCache = 1 << 20
-	// prefaceTimeout bounds the fetching of the manifest and of history.
-	prefaceTimeout = 20 * time.Second
+	// prefaceTimeout bounds the fetching of history and then of the manifest, both from the sender.
+	prefaceTimeout = 2 * senderPatience
 
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
 	// of patience. The sender gets more of it, since there is no other after it,

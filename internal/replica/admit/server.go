@@ -34,9 +34,9 @@ const (
 	// parallelReplies is how many pulls are answered from the disk at once. The
 	// rest wait their turn, and hold nothing meanwhile.
 	parallelReplies = 3
-	// shunFor is how long a sender is told "busy" after it has sent junk.
+	// shunFor is how long a sender is told "busy" after it has sent junk, which bounds the replays that it can waste.
 	shunFor = 30 * time.Second
-	// fullFor is how long a peer that ran out of room refuses without trying.
+	// fullFor is how long a peer that ran out of room refuses without trying: about the time in which repair can free some.
 	fullFor = 5 * time.Second
 )
 

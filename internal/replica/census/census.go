@@ -83,7 +83,7 @@ type Census struct {
 	// Copies[n] counts the shards that have whole copies on n hosts, among
 	// those that hold anything or should. All the hosts in a crowd count as one.
 	Copies []int `json:"shards_by_copies"`
-	// Scarce lists the shards that have a copy, but fewer than [SafeCopies].
+	// Scarce lists the shards that have a copy, but fewer than [item.Quorum].
 	Scarce []item.Shard `json:"scarce_shards"`
 	// Crowded lists the shards with copies where identities lie too densely to be chance.
 	Crowded []item.Shard `json:"crowded_shards"`

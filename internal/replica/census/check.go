@@ -10,9 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// SafeCopies is the number of hosts on which a block counts as stored.
-const SafeCopies = 5
-
 // A Problem is one reason for which a network fails a check.
 type Problem struct {
 	// Kind is "lost", "scarce", "stale" or "full".
@@ -62,7 +59,7 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
 	}
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
-		add("scarce", "shards on fewer than %d hosts: %s", SafeCopies, some(uint64(len(shards)), shards))
+		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
 	if late := overlap(before.unstored(), now.unstored()); len(late) > 0 {
 		add("stale", "final blocks that are not stored: %s", some(total(late), late))
@@ -71,7 +68,7 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 		add("stale", "no new checkpoint for %v; check the bridge and its archive node", now.quiet())
 	}
 	if before.full() && now.full() {
-		add("full", "a new block needs %d hosts with room, and it can have %d", SafeCopies, now.HostsWithRoom)
+		add("full", "a new block needs %d hosts with room, and it can have %d", item.Quorum, now.HostsWithRoom)
 	}
 	return found
 }
@@ -90,7 +87,7 @@ func (c *Census) unstored() []Span {
 
 func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
 
-func (c *Census) full() bool { return c.HostsWithRoom < SafeCopies }
+func (c *Census) full() bool { return c.HostsWithRoom < item.Quorum }
 
 // overlap returns the blocks that are in both of two ordered lists.
 func overlap(a, b []Span) (both []Span) {

@@ -73,7 +73,7 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
 			}
-			if len(shards[shard]) > 0 && n < SafeCopies {
+			if len(shards[shard]) > 0 && n < item.Quorum {
 				c.Scarce = append(c.Scarce, shard)
 			}
 			c.Copies = append(c.Copies, make([]int, max(n+1-len(c.Copies), 0))...)

@@ -22,7 +22,7 @@ const (
 )
 
 // Holders returns the peers that send a whole, valid item from their own disks
-// just now, nearest first. It asks every peer in the region round the item,
+// just now, nearest first. It asks every peer in the region around the item,
 // however many they are, and every one that a keeper points to.
 func (t *Taker) Holders(ctx context.Context, key item.Key) ([]transport.Contact, error) {
 	if !t.orient(ctx) {

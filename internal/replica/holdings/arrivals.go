@@ -17,8 +17,8 @@ const (
 	FreshFor = 15 * time.Second
 	// Arrivals are remembered for longer, so that one holder can still leave out what has only just reached another.
 	rememberFor = 3 * FreshFor
-	// longestLull is the longest pause between two writes of one backfill. Busy machines have shown a minute.
-	longestLull = 6 * FreshFor
+	// longestWritePause is the longest pause between two writes of one backfill. Busy machines have shown a minute.
+	longestWritePause = 6 * FreshFor
 	// maxArrivals bounds the memory, to 1 MB. It is FreshFor of the fastest load.
 	maxArrivals = 1 << 15
 )
@@ -109,7 +109,7 @@ func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 	}
 	w, old := newWrite(now, items), map[item.Shard]Contents{}
 	w.tally(old, Blocks{{To: horizon}})
-	if a.backfill = maps.Clone(a.backfill); len(old) > 0 && now.Sub(a.backfilledAt) > longestLull {
+	if a.backfill = maps.Clone(a.backfill); len(old) > 0 && now.Sub(a.backfilledAt) > longestWritePause {
 		a.began = now
 	}
 	for shard, part := range old {
@@ -136,13 +136,13 @@ func (a *Arrivals) Backfill() map[item.Shard]Contents { return a.backfill }
 
 // Filling reports whether a backfill is under way, and has lately written to a shard.
 func (a *Arrivals) Filling(now time.Time, shard item.Shard) bool {
-	return now.Sub(a.filledAt[shard]) < longestLull && now.Before(a.BackfillEnds())
+	return now.Sub(a.filledAt[shard]) < longestWritePause && now.Before(a.BackfillEnds())
 }
 
 // BackfillEnds returns when the latest backfill is taken to be over, unless more is written.
-// The longer it has lasted, the likelier a pause is only a lull.
+// The longer it has lasted, the likelier it is to resume after a pause.
 func (a *Arrivals) BackfillEnds() time.Time {
-	return a.backfilledAt.Add(min(max(2*a.backfilledAt.Sub(a.began), FreshFor), longestLull))
+	return a.backfilledAt.Add(min(max(2*a.backfilledAt.Sub(a.began), FreshFor), longestWritePause))
 }
 
 // Fresh returns the blocks under a horizon that are fresh here. Past [maxFresh] ranges, it adds the shortest gaps.

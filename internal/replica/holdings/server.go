@@ -103,9 +103,9 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 		resp.Class = transport.Mirror
 	// A scarce shard's pull meets a client as often as clients fill the line. So it gives
 	// way to the usual few, and goes ahead of a flood that would starve it.
-	case demand.Copies <= 1, demand.Copies < Plenty && clients:
+	case demand.Copies <= 1, demand.Copies < item.Quorum && clients:
 		resp.Class = transport.LastCopy
-	case demand.Copies < Plenty:
+	case demand.Copies < item.Quorum:
 		resp.Class = transport.Urgent
 	}
 	if s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes); resp.Class == transport.LastCopy {

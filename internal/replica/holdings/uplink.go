@@ -4,13 +4,13 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (
-	// Plenty is the number of copies at which a block counts as stored. Pulls of items with as many all rank alike.
-	Plenty = 5
-	// plentiful is their rank. Each count of copies has two before it, up to the Plenty that a scarce shard's items reach by being sent.
-	plentiful = 2 * (Plenty + 1)
+	// plentiful is their rank. Each count of copies has two before it, up to the item.Quorum that a scarce shard's items reach by being sent.
+	plentiful = 2 * (item.Quorum + 1)
 	// backlog is how much of the line's time may be booked for a pull to be answered.
 	// It covers a puller's round trip and its write, so the line does not stand idle.
 	backlog = time.Second
@@ -52,7 +52,7 @@ type Uplink struct {
 
 // Rescues says, for each scarce count of copies, until when a line is or was
 // taken by sound peers' pulls of shards with no more than so many.
-type Rescues [Plenty]time.Time
+type Rescues [item.Quorum]time.Time
 
 // A sending is a pull that has lately been answered.
 type sending struct {
@@ -82,10 +82,10 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 			}
 		}
 	}
-	if d.Copies >= Plenty {
+	if d.Copies >= item.Quorum {
 		return plentiful, false
 	}
-	if rank = 2 * min(copies, Plenty); !d.Sound {
+	if rank = 2 * min(copies, item.Quorum); !d.Sound {
 		rank++
 	}
 	return rank, begun
@@ -105,7 +105,7 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	}
 	room := backlog.Seconds() * float64(speed)
 	if d.Mirror { // which is never worth a scarce shard's line, and leaves room for a durable copy
-		return d.Copies >= Plenty && u.owed <= room/4
+		return d.Copies >= item.Quorum && u.owed <= room/4
 	}
 	// A scarce shard that has been begun is finished first, so that it can be passed on.
 	if rank < plentiful && !begun {
@@ -138,7 +138,7 @@ func (u *Uplink) keep(rank, copies int) {
 	last := &u.sent[len(u.sent)-1]
 	if u.rank, u.rankUntil = rank, last.ends; rank < plentiful {
 		u.rankUntil = last.keptUntil
-		for ; last.Sound && copies < Plenty; copies++ {
+		for ; last.Sound && copies < item.Quorum; copies++ {
 			u.rescues[copies] = u.rankUntil
 		}
 	}

@@ -61,7 +61,7 @@ func TestALastHolderSendsEachShardOnceBeforeAnyTwice(t *testing.T) {
 
 func TestMirrorsGetOnlyTheLineThatDurableCopiesLeave(t *testing.T) {
 	mirror := &puller{shard: 1, copies: 8, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
-	ofScarce := &puller{shard: 2, copies: Plenty - 1, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
+	ofScarce := &puller{shard: 2, copies: item.Quorum - 1, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
 	durable := &puller{copies: 7, gap: 300 * time.Millisecond, wants: testShard}
 	share([]*puller{mirror, ofScarce, durable})
 	if durable.wants > 0 || durable.doneAt > lineTime+backlog || mirror.wants > 0 || ofScarce.wants < testShard {
@@ -97,7 +97,7 @@ func TestABatchIsNotSentTwiceForHavingBeenRankedBeforeALoss(t *testing.T) {
 		return Demand{Pull{Kind: item.Bundle, Blocks: Blocks{{From: batch, To: batch + 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), copies, true}
 	}
 	for before := 1; before <= item.Copies; before++ {
-		for after := 1; after <= min(before, Plenty-1); after++ {
+		for after := 1; after <= min(before, item.Quorum-1); after++ {
 			var u Uplink
 			now := time.Unix(1e9, 0)
 			u.Admit(now, speed, 0, pull(1, 0, before))

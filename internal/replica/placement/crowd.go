@@ -8,7 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Crowds says where, round one point, identities lie too densely to be chance.
+// Crowds says where, around one point, identities lie too densely to be chance.
 // One owner may have ground them all, so no copy there counts among the eight.
 //
 // The space is cut into shells, each one [routing.Radius] thick, in which eight peers
@@ -65,10 +65,10 @@ const (
 	fullShell = 20
 )
 
-// lopsided returns how many shells round the point hold too large a share of
+// lopsided returns how many shells around the point hold too large a share of
 // a small network. A crowd that outnumbers it shrinks the radius until no one
 // shell is dense, but leaves the rest of the space too empty.
-// This is Kulldorff's scan statistic, over the balls round the point.
+// This is Kulldorff's scan statistic, over the balls around the point.
 func lopsided(distances []uint64, radius uint64) (shells uint64) {
 	if len(distances) == 0 || radius < routing.Radius(SmallNetwork, item.Copies) {
 		return 0

@@ -6,6 +6,7 @@ package placement
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -23,6 +24,14 @@ const (
 	// Chosen means that the peer is needed as one of the eight.
 	Chosen
 )
+
+// MaxInRadius bounds the peers that hold a shard for being [InRadius]. It is more than chance puts there.
+// Of too many, the farthest are taken, which are honest if a crowd is packed around the point.
+const MaxInRadius = 3 * item.Copies
+
+// BridgeWait is how long a bridge waits for a busy peer before it turns to others, and so how long repair
+// leaves a gap to it. Shorter waits passed over hosts that were merely slow: see journal/write-path.md.
+const BridgeWait = 3 * time.Minute
 
 // Median returns the middle of what holders claim, which it sorts, or zero. It
 // is taken as the size of a whole copy: a minority can neither inflate it,

@@ -100,8 +100,6 @@ func (o *overlay) refresh() {
 	}
 }
 
-func (o *overlay) Size() int { return o.Table.Size() }
-
 func (o *overlay) Presence(c transport.Contact) planner.Presence {
 	if presence, ok := o.live[c]; ok {
 		return presence

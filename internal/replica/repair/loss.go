@@ -131,7 +131,7 @@ func (r *Repairer) nearestShards() []item.Shard {
 	if len(near) == 0 {
 		return nil
 	}
-	// They lie in the subtree that holds the peers round this one, unless a whole subtree as large is empty.
+	// They lie in the subtree that holds the peers around this one, unless a whole subtree as large is empty.
 	free := max(width-bits.LeadingZeros64(self^uint64(near[len(near)-1].ID))+1, 0)
 	var shards []item.Shard
 	for i := range item.Shard(min(1<<min(free, width), maxSearched)) {

@@ -19,10 +19,10 @@ type hints struct {
 func (h hints) Own() hint.Hint { return h.member.Hint() }
 
 // Mirrors returns, in order, the shards that this peer keeps only for speed.
-func (d *Service) Mirrors() (shards []item.Shard) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, s := range d.notice.Shards {
+func (sv *Service) Mirrors() (shards []item.Shard) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	for _, s := range sv.notice.Shards {
 		if s.State == planner.Mirror {
 			shards = append(shards, s.Shard)
 		}

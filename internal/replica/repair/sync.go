@@ -71,9 +71,9 @@ func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int
 }
 
 func (t *transfer) copyKind(ctx context.Context, k int) error {
-	slice := holdings.Section{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
+	section := holdings.Section{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
 	// A source with fewer of a kind is only behind in it, as another mirror is in the middle of its own sync.
-	if ours, _ := t.cfg.Store.Summary(slice.Shard, slice.Kind, slice.Blocks); t.job.Mirror && t.job.Claim.Contents[k].Count < ours.Count {
+	if ours, _ := t.cfg.Store.Summary(section.Shard, section.Kind, section.Blocks); t.job.Mirror && t.job.Claim.Contents[k].Count < ours.Count {
 		return nil
 	}
 	listing, cancel := context.WithTimeout(ctx, turn)
@@ -83,7 +83,7 @@ func (t *transfer) copyKind(ctx context.Context, k int) error {
 		t.run.checked.Add(listingCredit)
 		t.service.count(func(s *Stats) { s.Listings++ })
 	}}
-	gaps, unlisted := c.Gaps(listing, slice, t.job.Claim.Contents[k])
+	gaps, unlisted := c.Gaps(listing, section, t.job.Claim.Contents[k])
 	batches := holdings.Batches(gaps)
 	if t.job.Salvage {
 		rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
@@ -99,7 +99,7 @@ func (t *transfer) copyKind(ctx context.Context, k int) error {
 			return cmp.Or(pulls.Wait(), errTurnOver)
 		}
 		pulls.Go(func() error {
-			err := t.fill(ctx, slice.Kind, batch)
+			err := t.fill(ctx, section.Kind, batch)
 			failed.CompareAndSwap(false, err != nil)
 			return err
 		})

@@ -97,7 +97,7 @@ func (s *Server) recruit(r *recruit, keep wire.Keep) {
 	}
 }
 
-// ring returns the peers round a key that are not expected to hold it, best first. Clients ask
+// ring returns the peers around a key that are not expected to hold it, best first. Clients ask
 // peers that are near them, so those at this peer's site come first. Others there choose the same.
 func (s *Server) ring(key item.Key) []*recruit {
 	point, here := s.point(key), s.cfg.Self().Place

@@ -47,7 +47,7 @@ func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []b
 // with zeros for heads, which no scan takes for frames, and are synced there.
 // Only then does the journal give them their heads.
 //
-// While writes keep coming it goes round its file in laps. Overwriting changes
+// While writes keep coming it goes around its file in laps. Overwriting changes
 // nothing that the file system must log, so it costs a part of what appending does.
 type journal struct {
 	*folder

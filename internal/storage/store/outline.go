@@ -120,7 +120,7 @@ func (o *Outline) ReadBlob(p []byte, hash item.BlobHash, off int) error {
 	return err
 }
 
-// copyData fills p from an offset in the body, and checks the cuts round it.
+// copyData fills p from an offset in the body, and checks the cuts around it.
 func (o *Outline) copyData(p []byte, off int) error {
 	after := func(off int) int {
 		i, _ := slices.BinarySearchFunc(o.cuts, off+1, func(c cut, off int) int { return c.off - off })

@@ -55,7 +55,7 @@ func (p *Planner) planAudits() {
 				next = q
 			}
 		case inDoubt || q.excuses > 0:
-			if !p.wakeAt(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*beat))) {
+			if !p.wakeAt(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*step))) {
 				p.audit(q)
 			}
 		case q.suspectedAt > q.auditedAt, q.hasUnshownKind():
@@ -76,7 +76,7 @@ func (p *Planner) planAudits() {
 	p.wakeAt(r.next)
 }
 
-func (p *Planner) auditsFull() bool { return p.audits >= min(maxAudits, p.local.lanes()) }
+func (p *Planner) auditsFull() bool { return p.audits >= min(maxAudits, p.local.parallelism()) }
 
 // hasUnshownKind reports whether a partner has passed only with locators, say, and now claims bundles too.
 func (q *partner) hasUnshownKind() bool {
@@ -154,7 +154,7 @@ func (p *Planner) judge(q *partner, outcome Outcome) {
 	p.counts.AuditsFailed++
 	// One strike is worth passing on: a peer that then withdraws its claims gets no second.
 	if wasSound {
-		if q.turnedAt = p.now; q.record.Failing() {
+		if q.failedAt = p.now; q.record.Failing() {
 			p.auditPace.calmSince = p.now
 		}
 	}
@@ -175,13 +175,13 @@ func (p *Planner) excuses(q *partner, outcome Outcome) bool {
 // suspects reports whether a partner was sound, and has lately failed an audit.
 func (p *Planner) suspects(q *partner) bool {
 	_, inDoubt := q.record.Retry()
-	return (inDoubt || q.mirrorRecord.Failing()) && p.wakeAt(q.turnedAt.Add(memory/2))
+	return (inDoubt || q.mirrorRecord.Failing()) && p.wakeAt(q.failedAt.Add(recordLife/2))
 }
 
-// heedSuspects brings forward the audits of those whom a sound partner suspects.
-func (p *Planner) heedSuspects(witness *partner) {
-	for _, id := range witness.summary.Suspects {
-		if q := p.byID[id]; q != nil && witness.record.Sound() && p.now.Sub(q.suspectedAt) > memory/2 {
+// noteSuspects brings forward the audits of those whom a sound partner suspects.
+func (p *Planner) noteSuspects(accuser *partner) {
+	for _, id := range accuser.summary.Suspects {
+		if q := p.byID[id]; q != nil && accuser.record.Sound() && p.now.Sub(q.suspectedAt) > recordLife/2 {
 			q.suspectedAt = p.now
 		}
 	}

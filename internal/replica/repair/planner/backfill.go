@@ -1,34 +1,38 @@
 package planner
 
-import "time"
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
 
 // While a bridge fills a shard, its holders' tallies differ by whatever the slowest has yet to
 // be sent, which can be minutes of writes. Most shards then look scarce, and none is: the bridge
 // counts an item as stored only at five copies. So only deaths are taken as signs of danger.
 
-// dangerousLosses is how many hosts round a shard must fall silent before an item may be left with under four copies.
+// dangerousLosses is how many hosts around a shard must fall silent before an item may be left with under four copies.
 const dangerousLosses = 2
 
 // A backfill is how a shard stands with the bridges that write old items, as of the present plan.
 type backfill struct {
 	// filling says that one is writing to the shard, here or at a sound holder.
 	filling bool
-	// bridged says that what holders lack is left to one that is writing here.
-	bridged bool
-	// placing says that the choice of holders is too, which outlasts deaths that vacate no place.
-	placing bool
-	// bereftAt is when the first host round the shard fell silent, of those that have within bridgeTime.
-	bereftAt Time
+	// leftToBridge says that repair does not fill the holders' gaps, since a bridge is expected to.
+	leftToBridge bool
+	// bridgePlaces says that repair does not replace slow holders either. That still holds after deaths, if none was an owner's.
+	bridgePlaces bool
+	// firstLossAt is when the first host around the shard fell silent, of those that have within [placement.BridgeWait].
+	firstLossAt Time
 }
 
 // inherits reports whether a partner has its place through a death that a bridge cannot make good.
 func (b *backfill) inherits(t *candidate) bool {
-	return b.bereftAt != 0 && t.placed && t.placedAt >= b.bereftAt
+	return b.firstLossAt != 0 && t.placed && t.placedAt >= b.firstLossAt
 }
 
-// observeBackfill works out whether bridges are filling this peer's shards. They may be passing it
-// over, so its partners' word counts too, if most of them agree. Were it to catch up by itself,
-// it would take every shard for scarce, and set its partners racing the bridges as well.
+// observeBackfill works out whether bridges are filling this peer's shards. They may be skipping this peer
+// because it is slow, so it also believes a majority of its fellow owners. Otherwise it would
+// take every shard for scarce, and set off repair that competes with the bridges.
 func (p *Planner) observeBackfill() {
 	votes := 0
 	for _, s := range p.shards {
@@ -50,10 +54,10 @@ func (p *Planner) observeBackfill() {
 	if p.local.Strained {
 		p.strainedAt = p.now
 	}
-	// While machines are busy, a pause may be a lull, or the bridges may be at work on other shards.
-	p.busy = p.wakeAt(p.strainedAt.Add(absence))
-	if p.loading = p.loadedAt == p.now || p.busy && p.wakeAt(p.loadedAt.Add(memory)); p.loading {
-		p.wakeAt(p.now.Add(haste))
+	// While machines are busy, the writes may only have paused, or the bridges may be at work on other shards.
+	p.busy = p.wakeAt(p.strainedAt.Add(usualPatience))
+	if p.loading = p.loadedAt == p.now || p.busy && p.wakeAt(p.loadedAt.Add(recordLife)); p.loading {
+		p.wakeAt(p.now.Add(urgentPatience))
 	}
 }
 
@@ -64,15 +68,15 @@ func (p *Planner) weighBackfill(s *shard) {
 	for _, t := range s.candidates {
 		s.filling = s.filling || t.claim != nil && t.claim.Filling && t.record.Sound()
 		// A peer that never gave a summary may be a liar's invention.
-		if loading && t.liveness == silent && t.summary != nil && p.wakeAt(t.since.Add(bridgeTime)) {
-			if lost.add(t.host); s.bereftAt == 0 || t.since < s.bereftAt {
-				s.bereftAt = t.since
+		if loading && t.liveness == silent && t.summary != nil && p.wakeAt(t.since.Add(placement.BridgeWait)) {
+			if lost.add(t.host); s.firstLossAt == 0 || t.since < s.firstLossAt {
+				s.firstLossAt = t.since
 			}
 		}
 	}
-	s.bridged = loading && lost.len < dangerousLosses
-	s.placing = s.bridged || loading && s.awaited == 0
-	if loading && !s.bridged {
+	s.leftToBridge = loading && lost.len < dangerousLosses
+	s.bridgePlaces = s.leftToBridge || loading && s.awaited == 0
+	if loading && !s.leftToBridge {
 		for _, t := range s.candidates {
 			t.needed = p.round
 		}
@@ -83,7 +87,7 @@ func (p *Planner) weighBackfill(s *shard) {
 // bring it anything. That is longer where machines are too busy to keep up with the bridges.
 func (p *Planner) bridgeLag() time.Duration {
 	if p.busy {
-		return memory
+		return recordLife
 	}
-	return bridgeTime
+	return placement.BridgeWait
 }

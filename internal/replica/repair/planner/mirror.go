@@ -120,7 +120,7 @@ func (p *Planner) observeDurable(s *shard) {
 // mayBeMirror reports whether a copy can stop counting. A durable one waits until eight owners have all of it.
 func (s *shard) mayBeMirror() bool {
 	lacks := func(t *candidate) bool { return t.has.Fewer(s.held.All) }
-	return !s.durable || s.spared && !s.held.Filling && !slices.ContainsFunc(s.places, lacks)
+	return !s.durable || s.redundant && !s.held.Filling && !slices.ContainsFunc(s.places, lacks)
 }
 
 func (p *Planner) isOwnedNearby(id item.Shard) bool {
@@ -133,8 +133,8 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 	})
 }
 
-// isLasting reports whether a choice has outlasted what a wobble of the hints would cause.
-func (p *Planner) isLasting(c *choice) bool { return !p.wakeAt(c.since.Add(absence)) }
+// isLasting reports whether a choice has outlasted any brief change of the hints.
+func (p *Planner) isLasting(c *choice) bool { return !p.wakeAt(c.since.Add(usualPatience)) }
 
 // HasAmpleRoom reports whether a peer that owns so many bytes would begin to offer mirrors.
 func HasAmpleRoom(owned, capacity int64) bool { return owned < capacity/100*amplePercent }
@@ -146,7 +146,7 @@ func (p *Planner) offerMirrors(owned int64) {
 	m := &p.mirrors
 	// Peers that start together make no offer until each has seen that the others have none.
 	if p.round == 1 && len(p.local.Held) == 0 {
-		m.offerAt = p.now.Add(absence)
+		m.offerAt = p.now.Add(usualPatience)
 	}
 	if p.now < m.offerAt && m.established {
 		m.offerAt = p.startedAt.Add(probation)
@@ -165,7 +165,7 @@ func (p *Planner) releaseMirrors() {
 			growth += max(s.size-held, 0)
 		case s.state == Mirror:
 			unwanted = append(unwanted, s)
-		case s.spared, p.now < s.releasedAt.Add(absence):
+		case s.redundant, p.now < s.releasedAt.Add(usualPatience):
 			growth -= held
 		}
 	}
@@ -179,7 +179,7 @@ func (p *Planner) releaseMirrors() {
 	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
 	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
 	for _, s := range p.shards {
-		if s.state == Surplus && (s.choice != nil || roomy && s.spared && s.whole) && s.mayBeMirror() {
+		if s.state == Surplus && (s.choice != nil || roomy && s.redundant && s.whole) && s.mayBeMirror() {
 			s.state = Mirror
 		}
 	}

@@ -17,10 +17,10 @@ const (
 	shirkRatio = 4
 )
 
-// A mirrorTrial is how a partner has done at keeping mirrors. It decides only
+// A mirrorHistory is how a partner has done at keeping mirrors. It decides only
 // whether clients are sent to it, so mirrors can neither win nor lose it a place.
-type mirrorTrial struct {
-	// expected lists the shards round this peer that the hints say it mirrors.
+type mirrorHistory struct {
+	// expected lists the shards around this peer that the hints say it mirrors.
 	expected []item.Shard
 	// It has claimed too few of them, and no more than mirrored, since shirkingSince, or that is zero.
 	mirrored      int
@@ -32,7 +32,7 @@ type mirrorTrial struct {
 
 // failsMirrors reports whether a partner does not keep the mirrors that it offers.
 func (p *Planner) failsMirrors(q *partner) bool {
-	return q.mirrorRecord.Failing() || q.shirkingSince != 0 && p.now.Sub(q.shirkingSince) > memory
+	return q.mirrorRecord.Failing() || q.shirkingSince != 0 && p.now.Sub(q.shirkingSince) > recordLife
 }
 
 // discredited reports whether a partner fails the audits that cover its claim.
@@ -101,7 +101,7 @@ func (p *Planner) judgeMirrors(q *partner, outcome Outcome) {
 		p.judge(q, Lied)
 	case q.liveness == live && outcome != Paused && outcome != Busy && !p.local.Strained:
 		if !q.mirrorRecord.Failing() {
-			q.turnedAt = p.now
+			q.failedAt = p.now
 		}
 		q.mirrorRecord, q.stale = q.mirrorRecord.Fail(), true
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// A look at the hints is followed by a rest of haste, or of restPerShard for each shard
+// A look at the hints is followed by a rest of [urgentPatience], or of restPerShard for each shard
 // that it went through. Looking then takes a hundredth of the time at most.
 const restPerShard = time.Millisecond
 
@@ -41,13 +41,13 @@ type choosing struct {
 	lookedAt, restUntil Time
 }
 
-// watchHints chooses again if the hints round this peer have changed. What is
+// watchHints chooses again if the hints around this peer have changed. What is
 // expected of partners depends on this peer's items too, so no look stands for ever.
 func (p *Planner) watchHints() {
 	m := &p.mirrors
 	self := hint.Entry{Contact: p.Self, Hint: p.Hints.Own()}
 	self.Settled, self.Mirrors = true, m.offered
-	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < memory
+	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
 	// Nothing signals a change, and one is likely soon after another.
 	if stands && (p.wakeAt(m.restUntil) || version == m.version) {
 		return
@@ -57,7 +57,7 @@ func (p *Planner) watchHints() {
 		return
 	}
 	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
-	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(haste, time.Duration(count)*restPerShard))
+	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(urgentPatience, time.Duration(count)*restPerShard))
 	p.wakeAt(m.restUntil)
 
 	expected, offering := p.chooseMirrors(self, region, count), 0
@@ -71,7 +71,7 @@ func (p *Planner) watchHints() {
 	m.established = 2*offering > len(region)
 }
 
-// chooseMirrors applies [hint.Holders] to so many shards round this peer. It
+// chooseMirrors applies [hint.Holders] to so many shards around this peer. It
 // returns the mirrors that others should have, of the shards that are near.
 func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
 	m := &p.mirrors
@@ -122,7 +122,7 @@ func (p *Planner) holdsAny(id item.Shard) bool {
 	return s != nil && s.held.Settled.Count() > 0
 }
 
-// region returns, in order of identity, the narrowest slice round this peer that has over
+// region returns, in order of identity, the narrowest slice around this peer that has over
 // [hint.Depth] peers, and the bits that they share. A point outside it has about as many nearer.
 func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 	// A crowd in the slice hides what lies behind it, which costs only mirrors.

@@ -37,9 +37,9 @@ func (p *Planner) follow(s *shard) bool {
 		return false
 	}
 	if s.trustUntil == 0 {
-		s.trustUntil = p.now.Add(absence)
+		s.trustUntil = p.now.Add(usualPatience)
 	}
-	s.sources = slices.DeleteFunc(s.sources, func(t *candidate) bool { return p.shuns(s, t) })
+	s.sources = slices.DeleteFunc(s.sources, func(t *candidate) bool { return p.rejectSource(s, t) })
 	if len(s.sources) < sourcesPerMirror {
 		p.findSources(s)
 	}
@@ -54,7 +54,7 @@ func (p *Planner) follow(s *shard) bool {
 	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.wakeAt(s.trustUntil)
 	mayOwn := s.point^uint64(p.Self.ID) <= p.radius || s.choice != nil && s.choice.standIn || p.wakeAt(s.consideredUntil)
 	if s.followed = safe && !mayOwn; s.followed {
-		s.likely, s.places, s.duty, s.spared = item.Copies, s.places[:0], placement.None, false
+		s.likely, s.places, s.duty, s.redundant = item.Copies, s.places[:0], placement.None, false
 		for _, t := range s.candidates {
 			t.met, t.placed, t.waitingSince = 0, false, 0
 		}
@@ -62,19 +62,19 @@ func (p *Planner) follow(s *shard) bool {
 	return s.followed
 }
 
-// shuns reports whether a partner is of no use as a mirror's source. That is
-// remembered for a term, since nothing more is heard of one that is not watched.
-func (p *Planner) shuns(s *shard, t *candidate) bool {
+// rejectSource rules a partner out as a mirror's source if it is of no use, and reports whether it is
+// ruled out. That lasts for a [lease], since nothing more is heard of one that is not watched.
+func (p *Planner) rejectSource(s *shard, t *candidate) bool {
 	if t.hidden && p.now < s.trustUntil { // peers that start together have yet to find that they are reachable
 		return false
 	}
 	// An owner claims nothing of a shard that has no items yet.
 	lacks := p.believed(t.partner) && !t.owns() && (len(t.summary.Claims) == 0 || s.hasItems())
 	if lacks || t.liveness == silent || t.failing() || t.record.Faulted() || t.letdowns > 0 && p.now < t.nextSync {
-		t.shunnedUntil = p.now.Add(term)
+		t.rejectedUntil = p.now.Add(lease)
 		return true
 	}
-	return p.now < t.shunnedUntil && !t.counts()
+	return p.now < t.rejectedUntil && !t.counts()
 }
 
 // hasItems reports whether a shard is known to have any. A claim of a mirror does not show that.
@@ -104,7 +104,7 @@ func (p *Planner) findSources(s *shard) {
 		if len(s.sources) == sourcesPerMirror {
 			return
 		}
-		if t := s.candidate(p.partner(e.Contact)); !slices.Contains(s.sources, t) && !p.shuns(s, t) {
+		if t := s.candidate(p.partner(e.Contact)); !slices.Contains(s.sources, t) && !p.rejectSource(s, t) {
 			s.sources = append(s.sources, t)
 		}
 	}
@@ -112,5 +112,5 @@ func (p *Planner) findSources(s *shard) {
 
 // pullTime guesses how long the smallest sync takes from a peer: a listing, a pull and its blobs.
 func (p *Planner) pullTime(h hint.Hint) time.Duration {
-	return 3*cmp.Or(p.mirrors.own.Place.RTT(h.Place), beat) + leastCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
+	return 3*cmp.Or(p.mirrors.own.Place.RTT(h.Place), step) + leastCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
 }

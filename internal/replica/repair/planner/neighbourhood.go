@@ -12,12 +12,9 @@ import (
 const (
 	// firstLook is how many peers a shard's neighbourhood has at first: five shells' worth.
 	firstLook = 5 * item.Copies
-	// maxBystanders is more than chance puts in a radius. Of a crowd there, it
-	// takes the farthest, which are honest if the crowd is packed round the point.
-	maxBystanders = 3 * item.Copies
 )
 
-// A neighbourhood is the peers round a shard's point, while the table stands still.
+// A neighbourhood is the peers around a shard's point, while the table stands still.
 type neighbourhood struct {
 	version, radius uint64
 	// look is how many peers were asked for, and complete says that there are no more.
@@ -26,13 +23,13 @@ type neighbourhood struct {
 	crowds   placement.Crowds
 	// candidates are those outside crowds, nearest first, this peer included.
 	candidates []transport.Contact
-	// bystanders are the others that should hold the shard for being within its radius.
+	// inRadius are the others that should hold the shard for being within its radius.
 	// crowded are those in crowds, which are asked to hold it if the candidates are too few.
-	bystanders, crowded []transport.Contact
+	inRadius, crowded []transport.Contact
 }
 
-// survey brings a shard's neighbourhood up to date.
-func (p *Planner) survey(s *shard) {
+// updateNeighbourhood brings a shard's neighbourhood up to date.
+func (p *Planner) updateNeighbourhood(s *shard) {
 	if s.near.look == 0 || s.near.version != p.version || s.near.radius != p.radius {
 		p.look(s, firstLook)
 	}
@@ -59,7 +56,7 @@ func (p *Planner) look(s *shard, count int) {
 	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
 	n.crowds = placement.FindCrowds(distances, shell)
-	n.candidates, n.bystanders, n.crowded = n.candidates[:0], n.bystanders[:0], n.crowded[:0]
+	n.candidates, n.inRadius, n.crowded = n.candidates[:0], n.inRadius[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {
 		if !n.complete && distances[i]/shell+1 >= lastShell {
@@ -71,7 +68,7 @@ func (p *Planner) look(s *shard, count int) {
 			n.crowded = append(n.crowded, c)
 		}
 		if distances[i] <= p.radius && c != p.Self {
-			n.bystanders = append(n.bystanders, c)
+			n.inRadius = append(n.inRadius, c)
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (p *Planner) announce() {
 	n := Notice{Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
-	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(haste)), len(p.ready.Watch)
+	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.All.Count() > 0 {
 			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil})

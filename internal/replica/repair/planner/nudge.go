@@ -9,11 +9,11 @@ import (
 // Anyone may nudge, so these bound what strangers can make a peer look at.
 // Past them a nudge is ignored, and comes again.
 const (
-	maxGuests  = 96
+	maxNudgers = 96
 	maxInvited = 8192
 	// A shard is far if its point is over farRadii away, where 128 peers are
 	// expected to be nearer. Each far shard has other partners to watch, so one
-	// guest may have only maxFar looked at. Those that are taken make room for more.
+	// nudger may have only maxFar looked at. Those that are taken make room for more.
 	farRadii = 16
 	maxFar   = 64
 )
@@ -38,20 +38,20 @@ type nudging struct {
 // Nudged tells the planner of a nudge that has come from a proved address.
 func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) {
 	p.now = now
-	guests := 0
+	nudgers := 0
 	for _, q := range p.partners {
-		if q.guestUntil > now {
-			guests++
+		if q.nudgerUntil > now {
+			nudgers++
 		}
 	}
-	if from.ID == p.Self.ID || p.byID[from.ID] == nil && guests >= maxGuests {
+	if from.ID == p.Self.ID || p.byID[from.ID] == nil && nudgers >= maxNudgers {
 		return
 	}
 	q := p.partner(from)
 	if q.Contact != from {
 		return
 	}
-	q.guestUntil, q.watchedAt, q.stale = now.Add(term), now, true
+	q.nudgerUntil, q.watchedAt, q.stale = now.Add(lease), now, true
 	invited, far := 0, 0
 	for _, s := range p.shards {
 		if s.held.All.Count() == 0 {
@@ -70,7 +70,7 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 			}
 		}
 		s := p.shard(id)
-		s.inviter, s.invitedUntil, s.consideredUntil = q, q.guestUntil, q.guestUntil
+		s.inviter, s.invitedUntil, s.consideredUntil = q, q.nudgerUntil, q.nudgerUntil
 	}
 }
 
@@ -78,7 +78,7 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 func (p *Planner) Consider(now Time, shards []item.Shard) {
 	p.now = now
 	for _, id := range shards {
-		p.shard(id).consideredUntil = now.Add(term)
+		p.shard(id).consideredUntil = now.Add(lease)
 	}
 }
 
@@ -101,13 +101,13 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudges == 0 && s.bridged && !s.inherits(t) {
+			if t.nudges == 0 && s.leftToBridge && !s.inherits(t) {
 				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
-				if due = max(due, t.gapSince).Add(p.bridgeLag()); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= term {
+				if due = max(due, t.gapSince).Add(p.bridgeLag()); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= lease {
 					p.beginNudge(t.partner)
 				}
 			}
-			if t.liveness == live && !p.wakeAt(due) && (t.nudge != nil || !p.wakeAt(t.nudgedAt.Add(beat))) {
+			if t.liveness == live && !p.wakeAt(due) && (t.nudge != nil || !p.wakeAt(t.nudgedAt.Add(step))) {
 				p.nudge(s, t)
 			}
 		}
@@ -144,7 +144,7 @@ func (p *Planner) beginNudge(q *partner) {
 
 func (p *Planner) nudge(s *shard, t *candidate) {
 	if p.beginNudge(t.partner); len(t.nudge.Shards) == holdings.MaxNudged {
-		p.wakeAt(p.now.Add(beat))
+		p.wakeAt(p.now.Add(step))
 		return
 	}
 	t.nudge.Shards, t.nudge.candidates = append(t.nudge.Shards, s.id), append(t.nudge.candidates, t)
@@ -154,7 +154,7 @@ func (p *Planner) nudge(s *shard, t *candidate) {
 	if t.nudges++; t.nudges == 1 && !t.owns() {
 		t.waitingSince = p.now
 	}
-	first := haste
+	first := urgentPatience
 	if s.urgent() {
 		first /= 2 // so that one lost nudge does not cost the peer its place
 	}

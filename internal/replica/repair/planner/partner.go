@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxWatched is as many as membership will ping. Those that were wanted first stay.
-	maxWatched = 256
 	// maxPolls bounds the summaries that are in flight.
 	maxPolls = 32
 	// missesToFail is how many polls in a row a live partner may leave unanswered.
@@ -46,12 +44,12 @@ type partner struct {
 	watchedAt Time
 	// needed is the last round in which a shard that is filling had need of it, for having lost holders.
 	needed uint64
-	// guestUntil is how long it is watched for having nudged this peer.
-	guestUntil Time
+	// nudgerUntil is how long it is watched for having nudged this peer.
+	nudgerUntil Time
 
 	report
-	trial
-	mirrorTrial
+	auditHistory
+	mirrorHistory
 	// nudgedAt is when it was last nudged, and ignoredSince when first, if it has claimed nothing at all since.
 	nudgedAt, ignoredSince Time
 	// nudge gathers the shards of which it is told in this plan.
@@ -110,14 +108,14 @@ func (p *Planner) watch(q *partner) {
 
 func (p *Planner) observePartners() {
 	p.partners = slices.DeleteFunc(p.partners, func(q *partner) bool {
-		if p.now.Sub(q.watchedAt) > memory {
+		if p.now.Sub(q.watchedAt) > recordLife {
 			delete(p.byID, q.ID)
 			q.liveness, q.summary, q.since = unknown, nil, 0
 			return true
 		}
 		p.observe(q)
 		unchanged := q.liveness == live && q.status == q.polledStatus && q.poll == nil && !q.stale
-		if q.lapsed = !unchanged && (q.lapsed || q.watched+1 < p.round); q.guestUntil > p.now {
+		if q.lapsed = !unchanged && (q.lapsed || q.watched+1 < p.round); q.nudgerUntil > p.now {
 			p.watch(q)
 		}
 		return false
@@ -150,7 +148,7 @@ func (q *partner) failing() bool { return q.record.Failing() || q.misses >= miss
 
 // denies reports whether a partner goes on claiming nothing at all, though it has been nudged.
 func (p *Planner) denies(q *partner) bool {
-	return q.ignoredSince != 0 && !p.wakeAt(q.ignoredSince.Add(absence))
+	return q.ignoredSince != 0 && !p.wakeAt(q.ignoredSince.Add(usualPatience))
 }
 
 // A Poll asks a peer for its summary.
@@ -170,23 +168,23 @@ func (p *Planner) planPolls() {
 		if q.liveness != live || q.watched != p.round || q.poll != nil || p.polls == maxPolls || p.local.Below == 0 {
 			continue
 		}
-		gap := backoff(beat, q.misses+1)
+		gap := backoff(step, q.misses+1)
 		switch {
 		case q.summary == nil, q.stale, q.misses > 0:
 		case p.loading && q.needed != p.round:
-			if gap = term; q.status != q.polledStatus {
-				gap = haste
+			if gap = lease; q.status != q.polledStatus {
+				gap = urgentPatience
 			}
 			if p.now.Sub(q.polledAt) < gap { // plans come often enough for these
 				continue
 			}
 		case p.loading, p.filledAt > q.polledAt: // what was in flight should have arrived
-			gap = haste / 2
+			gap = urgentPatience / 2
 		case q.filling: // its status does not show that
-			gap = haste
+			gap = urgentPatience
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
 		case p.denies(q): // no audit can clear it
-			gap = memory / 2
+			gap = recordLife / 2
 		default:
 			continue
 		}
@@ -234,12 +232,12 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 	}
 	news := q.lapsed || q.misses > 0 || q.below != j.Request.Below || !r.Summary.Same(q.summary) || !slices.Equal(r.Baselines, q.baselines) || q.stale || q.status != q.polledStatus
 	q.summary, q.baselines, q.below, q.items, q.misses, q.lapsed = r.Summary, r.Baselines, j.Request.Below, items, 0, false
-	p.heedSuspects(q)
+	p.noteSuspects(q)
 	return news && (!p.loading || q.needed == p.round || j.urgent) || p.polls == maxPolls-1
 }
 
-// A trial is a partner's history of audits.
-type trial struct {
+// An auditHistory is how a partner has done in audits.
+type auditHistory struct {
 	record    audit.Record
 	auditedAt Time
 	auditing  bool
@@ -251,6 +249,6 @@ type trial struct {
 	// doubted is what it was last told.
 	doubted bool
 	// suspectedAt is when it was last given reason for an audit out of turn,
-	// and turnedAt when it last failed one while sound.
-	suspectedAt, turnedAt Time
+	// and failedAt when it last failed one while sound.
+	suspectedAt, failedAt Time
 }

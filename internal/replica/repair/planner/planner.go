@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -84,7 +85,7 @@ type Local struct {
 	// late answer says little about its sender.
 	Strained bool
 	// rescueEnds is its uplink's [holdings.Rescues].
-	rescueEnds [safeCopies]Time
+	rescueEnds [item.Quorum]Time
 	// Retiring says that it is leaving, and Hidden that strangers cannot reach it.
 	// Either way it owns nothing, and sees to it that others have what it holds.
 	Retiring, Hidden bool
@@ -101,9 +102,9 @@ func (l *Local) SetRescues(rescues holdings.Rescues, clock func(time.Time) Time)
 	}
 }
 
-// lanes returns how many syncs, and how many audits, can run at once at the speed
+// parallelism returns how many syncs, and how many audits, can run at once at the speed
 // that is asked of each. More would make this peer blame others for its own line.
-func (l *Local) lanes() int {
+func (l *Local) parallelism() int {
 	if l.Downlink == 0 {
 		return 2
 	}
@@ -209,14 +210,14 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 	p.planMirrorAudits()
 	p.planProofs()
 	p.announce()
-	p.ready.Watch = p.ready.Watch[:min(len(p.ready.Watch), maxWatched)]
+	p.ready.Watch = p.ready.Watch[:min(len(p.ready.Watch), membership.MaxWatched)]
 	return p.ready
 }
 
 func (p *Planner) begin(now Time, local Local) {
 	if p.round++; p.round == 1 {
 		if p.auditPace.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
-			p.settledAt = now.Add(absence)
+			p.settledAt = now.Add(usualPatience)
 		}
 	}
 	p.now, p.local = now, local
@@ -224,9 +225,9 @@ func (p *Planner) begin(now Time, local Local) {
 	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
 		p.version, p.peers = version, p.Overlay.Size()
 	}
-	// Strangers can make a table grow, so this too ends an absence after the start.
+	// Strangers can make a table grow, so this too ends a [usualPatience] after the start.
 	if p.peers > p.settledPeers+p.settledPeers/8 {
-		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(haste), p.startedAt.Add(absence)))
+		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(urgentPatience), p.startedAt.Add(usualPatience)))
 	}
 	p.radius = routing.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
 }

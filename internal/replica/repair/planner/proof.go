@@ -40,10 +40,10 @@ type handover struct {
 	dropped bool
 }
 
-// spared reports whether eight places are held by whole, audited copies. A
+// redundant reports whether eight places are held by whole, audited copies. A
 // retiring peer makes do with all that there are, but with no fewer than five
 // where the network has as many hosts.
-func (p *Planner) spared(s *shard) bool {
+func (p *Planner) redundant(s *shard) bool {
 	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
 		return false
 	}
@@ -54,7 +54,7 @@ func (p *Planner) spared(s *shard) bool {
 	for _, c := range p.Overlay.Nearest(s.point, s.near.look) {
 		hosts.add(p.Overlay.Host(c))
 	}
-	return len(s.places) >= max(min(safeCopies, hosts.len), 1)
+	return len(s.places) >= max(min(item.Quorum, hosts.len), 1)
 }
 
 // planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
@@ -72,7 +72,7 @@ func (p *Planner) planProofs() {
 				s.dropped = true
 				p.start(&Drop{holdings.Claim{Shard: s.id, Contents: s.proved}, s})
 			}
-		case held.Count() > 0 && s.spared && (!p.local.Retiring || !s.proved.Same(held)):
+		case held.Count() > 0 && s.redundant && (!p.local.Retiring || !s.proved.Same(held)):
 			surplus = append(surplus, s)
 		}
 	}
@@ -107,7 +107,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		return true
 	}
 	s.unproved++
-	s.restUntil = p.now.Add(min(backoff(2*beat, s.unproved), absence))
+	s.restUntil = p.now.Add(min(backoff(2*step, s.unproved), usualPatience))
 	switch q := p.byID[r.Culprit]; {
 	case q == nil, r.Outcome == Busy, r.Outcome == Paused:
 	case r.Outcome == Lied:
@@ -125,7 +125,7 @@ func (j *Drop) finish(p *Planner, r Result) bool {
 	if s.state, s.proved = Surplus, (holdings.Contents{}); r.Outcome == Done {
 		p.counts.ShardsDropped++
 	} else {
-		s.restUntil = p.now.Add(haste)
+		s.restUntil = p.now.Add(urgentPatience)
 	}
 	return true
 }

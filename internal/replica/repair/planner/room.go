@@ -38,7 +38,7 @@ func (p *Planner) allot() {
 		held := s.held.All.Bytes()
 		if room += held; s.state == Owned {
 			unpromised -= s.size - held
-		} else if s.spared || s.state == Mirror {
+		} else if s.redundant || s.state == Mirror {
 			unpromised += held
 		}
 		if p.isNeeded(s) {

@@ -9,9 +9,6 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// safeCopies is the number at which a block counts as stored. A shard with fewer is scarce.
-const safeCopies = holdings.Plenty
-
 // A State is what a peer does about a shard. Only an Owned copy is claimed as
 // one that others may count, and only a Dropping one is ever removed.
 type State uint8
@@ -50,19 +47,19 @@ type shard struct {
 	candidates   []*candidate
 	near         neighbourhood
 
-	survey
+	assessment
 	handover
 	mirror
 	// behind says that a partner may have items that this peer lacks.
 	behind bool
-	// unevenAt is when a place was last held by a peer whose copy did not count.
-	unevenAt Time
+	// uncountedAt is when a place was last held by a peer whose copy did not count.
+	uncountedAt Time
 	// restUntil holds back a proof or a sync, after one has failed for a reason that would recur.
 	restUntil Time
 }
 
-// A survey is how a shard stands, as of the present plan.
-type survey struct {
+// An assessment is how a shard stands, as of the present plan.
+type assessment struct {
 	// size is the bytes of a whole copy, and whole says that this peer has one.
 	size  int64
 	whole bool
@@ -80,8 +77,8 @@ type survey struct {
 	// places are the other peers on which the shard belongs, nearest first.
 	places []*candidate
 	duty   placement.Duty
-	// spared says that enough of those own whole, audited copies for this one to go.
-	spared bool
+	// redundant says that enough of those own whole, audited copies for this one to go.
+	redundant bool
 }
 
 // A candidate is what this peer knows of one partner's dealings with one shard.
@@ -110,15 +107,15 @@ type candidate struct {
 
 	nudging
 	source
-	// It is no source for a mirror until shunnedUntil.
-	shunnedUntil Time
+	// It is no source for a mirror until rejectedUntil.
+	rejectedUntil Time
 }
 
 func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
-func (s *shard) scarce() bool               { return s.likely < safeCopies }
+func (s *shard) scarce() bool               { return s.likely < item.Quorum }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
-func (s *shard) urgent() bool { return s.scarce() && !s.placing }
+func (s *shard) urgent() bool { return s.scarce() && !s.bridgePlaces }
 
 // owns reports whether the partner answers for the shard, and counts whether its copy is one of the eight too.
 func (t *candidate) owns() bool { return t.claim != nil && !t.claim.Surplus && !t.hidden }
@@ -162,7 +159,7 @@ func (p *Planner) observeShards() {
 			t.claim = nil
 			return p.now.Sub(t.watchedAt) > longestPause && t.sync == nil
 		})
-		p.survey(s)
+		p.updateNeighbourhood(s)
 	}
 	for _, q := range p.partners {
 		if !p.believed(q) {

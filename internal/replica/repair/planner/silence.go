@@ -20,15 +20,15 @@ const sampleSize = 32
 type partitionTest struct {
 	sample  []transport.Contact
 	drawnAt Time // zero while there is no sample
-	last    *roll
-	// missing is how many of the sample do not answer now, and worst the most that a whole roll has missed.
+	last    *pingRound
+	// missing is how many of the sample do not answer now, and worst the most that a whole round of pings has missed.
 	missing, worst int
 	// needed says that a shard has gone by it since the last plan began.
 	needed bool
 }
 
-// A roll is one ping of each of the sample.
-type roll struct {
+// A pingRound is one ping of each of the sample.
+type pingRound struct {
 	at                  Time
 	pending, unanswered int
 }
@@ -37,24 +37,24 @@ type roll struct {
 type Ping struct {
 	Peer transport.Contact
 
-	roll *roll
+	pingRound *pingRound
 }
 
-// certain says that nine tenths have answered every roll, and clear three quarters. cutOff says that
+// certain says that nine tenths have answered every round, and clear three quarters. cutOff says that
 // under a third answer now. A small network has few to draw from, and a few dead ones prove nothing.
 func (r *partitionTest) certain() bool { return max(r.missing, r.worst) <= len(r.sample)/10 }
 func (r *partitionTest) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
 func (r *partitionTest) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
 
 // longestCutOff is when a peer that is cut off has come to want all eight copies.
-const longestCutOff = (item.Copies - 1) * term
+const longestCutOff = (item.Copies - 1) * lease
 
 func (p *Planner) testForPartition() {
 	r := &p.partition
 	if !r.needed && (!r.cutOff() || !p.wakeAt(r.drawnAt.Add(longestCutOff))) {
 		*r = partitionTest{}
-	} else if r.needed = false; r.last.pending == 0 && !p.wakeAt(r.last.at.Add(haste)) {
-		p.callRoll()
+	} else if r.needed = false; r.last.pending == 0 && !p.wakeAt(r.last.at.Add(urgentPatience)) {
+		p.pingSample()
 	}
 }
 
@@ -73,28 +73,28 @@ func (p *Planner) drawSample(s *shard) {
 		}
 	}
 	r.drawnAt, r.missing = p.now, len(r.sample)
-	p.callRoll()
+	p.pingSample()
 }
 
-func (p *Planner) callRoll() {
+func (p *Planner) pingSample() {
 	r := &p.partition
-	r.last = &roll{p.now, len(r.sample), len(r.sample)}
+	r.last = &pingRound{p.now, len(r.sample), len(r.sample)}
 	for _, c := range r.sample {
 		p.start(&Ping{c, r.last})
 	}
 }
 
 func (j *Ping) finish(p *Planner, result Result) bool {
-	r, roll := &p.partition, j.roll
-	if roll != r.last {
+	r, pingRound := &p.partition, j.pingRound
+	if pingRound != r.last {
 		return false
 	}
 	if result.Outcome == Done || result.Outcome == Busy {
-		roll.unanswered--
+		pingRound.unanswered--
 	}
-	r.missing = min(r.missing, roll.unanswered)
-	if roll.pending--; roll.pending == 0 {
-		r.missing, r.worst = roll.unanswered, max(r.worst, roll.unanswered)
+	r.missing = min(r.missing, pingRound.unanswered)
+	if pingRound.pending--; pingRound.pending == 0 {
+		r.missing, r.worst = pingRound.unanswered, max(r.worst, pingRound.unanswered)
 	}
 	return true
 }
@@ -106,7 +106,7 @@ func (p *Planner) await(s *shard, t *candidate) {
 	if !t.owned {
 		since = s.since
 	}
-	if !p.wakeAt(since.Add(absence)) {
+	if !p.wakeAt(since.Add(usualPatience)) {
 		return
 	}
 	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {
@@ -120,20 +120,20 @@ func (p *Planner) await(s *shard, t *candidate) {
 func (p *Planner) want(s *shard) int {
 	const lastResort = 2
 	r, want := &p.partition, item.Copies-s.awaited
-	if want < safeCopies {
+	if want < item.Quorum {
 		if r.needed = true; r.drawnAt == 0 {
 			p.drawSample(s)
 		}
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
 		if r.certain() {
 			want = item.Copies
-		} else if r.clear() || !p.wakeAt(s.lostAt.Add(hesitation)) {
-			want = safeCopies
+		} else if r.clear() || !p.wakeAt(s.lostAt.Add(partitionWait)) {
+			want = item.Quorum
 		}
 	}
 	if r.cutOff() {
-		terms := p.now.Sub(r.drawnAt) / term
-		p.wakeAt(r.drawnAt.Add((terms + 1) * term))
+		terms := p.now.Sub(r.drawnAt) / lease
+		p.wakeAt(r.drawnAt.Add((terms + 1) * lease))
 		want = min(want, 1+int(terms))
 	}
 	return max(want, lastResort)

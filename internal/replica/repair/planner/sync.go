@@ -34,7 +34,7 @@ func budget(copies int) int64 {
 	switch {
 	case copies <= 1:
 		return 6 * mostCost
-	case copies < safeCopies:
+	case copies < item.Quorum:
 		return 4 * mostCost
 	case copies < item.Copies:
 		return 3 * mostCost
@@ -144,7 +144,7 @@ func (p *Planner) review(j *Sync) {
 	switch {
 	case j.stopped:
 	case j.Mirror && (s.state != Mirror || !p.wakeAt(j.deadline())),
-		!j.Mirror && s.state != Owned, t.liveness == silent, p.local.Faulty, s.heeds(t),
+		!j.Mirror && s.state != Owned, t.liveness == silent, p.local.Faulty, s.isDoubtedBy(t),
 		j.salvage && t.claim != nil && t.has.Same(s.held.Settled):
 		p.halt(j)
 	case !j.salvage && !p.wakeAt(j.deadline()):
@@ -167,7 +167,7 @@ func (p *Planner) offers(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Same(s.held.Settled) || !p.pulls(s) {
 		return false
 	}
-	if s.heeds(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
+	if s.isDoubtedBy(t) || t.damaged == p.local.Damaged && t.absorbed.Same(t.claim.Contents) {
 		return false
 	}
 	more, differs := false, false
@@ -181,21 +181,21 @@ func (p *Planner) offers(s *shard, t *candidate) bool {
 	return more || differs && t.current && !t.claim.Mirror && s.state != Mirror && (t.claim.Surplus || !p.wakeAt(t.grewAt.Add(longestPause)))
 }
 
-// heeds reports whether this peer leaves a source alone because the source would
-// not count its copy. It still mends a whole one, and helps with a scarce shard.
-func (s *shard) heeds(t *candidate) bool {
-	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= safeCopies
+// isDoubtedBy reports whether a source would not count this peer's copy, so that pulling from it
+// would be wasted. That never holds if the copy is whole already, or the shard is scarce.
+func (s *shard) isDoubtedBy(t *candidate) bool {
+	return t.claim != nil && t.summary.Doubts && !s.whole && s.rank() >= item.Quorum
 }
 
 // syncTime returns when a shard that is behind may be synced. A peer that has been nudged does not
 // wait: whoever nudged it has. A gap that keeps changing is a bridge's lag, and is left to it.
 func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
-	switch lineFree := p.local.rescueEnds[safeCopies-1]; {
+	switch lineFree := p.local.rescueEnds[item.Quorum-1]; {
 	case s.rank() <= 1 && lineFree > p.now: // a last copy should go to a peer whose line is free to pass it on
 		return max(s.restUntil, lineFree)
 	case s.invitedUntil > p.now:
 		return s.restUntil
-	case s.bridged:
+	case s.leftToBridge:
 		return max(s.restUntil, stuckSince.Add(p.bridgeLag()))
 	}
 	return max(s.restUntil, p.settledAt)
@@ -235,7 +235,7 @@ func (p *Planner) trySync(s *shard) {
 	if batch := min(max(lacking, 0), holdings.PullSize); p.local.Faulty || p.local.Free <= batch+batch/4+load/2 {
 		return
 	}
-	if best.lastResort() && !p.makeRoomToSalvage(s, best.promise()) || !best.lastResort() && (load+cost > budget(s.rank()) || rivals >= p.local.lanes()) {
+	if best.lastResort() && !p.makeRoomToSalvage(s, best.likelySpeed()) || !best.lastResort() && (load+cost > budget(s.rank()) || rivals >= p.local.parallelism()) {
 		return
 	}
 	best.sync = &Sync{
@@ -247,8 +247,8 @@ func (p *Planner) trySync(s *shard) {
 	p.wakeAt(p.now.Add(audit.Allowance(0)))
 }
 
-// promise returns the speed that a salvage from a partner may have: what it has shown, or else that of the slowest honest line.
-func (t *candidate) promise() int64 {
+// likelySpeed returns the speed that a salvage from a partner may have: what it has shown, or else that of the slowest honest line.
+func (t *candidate) likelySpeed() int64 {
 	if t.speed == 0 && t.letdowns == 0 {
 		return slowestLine
 	}
@@ -261,7 +261,7 @@ func (t *candidate) lastResort() bool { return t.slow || t.discredited() }
 func (p *Planner) load(copies int) (bytes int64, rivals int) {
 	for _, j := range p.syncs {
 		if !j.salvage && (!j.Mirror || copies == mirrorRank) {
-			if bytes += j.cost; j.Copies < safeCopies || copies >= safeCopies {
+			if bytes += j.cost; j.Copies < item.Quorum || copies >= item.Quorum {
 				rivals++
 			}
 		}
@@ -307,7 +307,7 @@ func trueFirst(a, b bool) int { return cmp.Compare(bit(b), bit(a)) }
 
 // makeRoomToSalvage reports whether one more salvage of a shard may run, from a source
 // that has shown some speed. If the slots are taken it stops the slowest rival: at once
-// if that has shown under half as much, and otherwise when it has had its term.
+// if that has shown under half as much, and otherwise when it has run for a [lease].
 func (p *Planner) makeRoomToSalvage(s *shard, speed int64) bool {
 	var all, same []*Sync
 	for _, j := range p.syncs {
@@ -324,7 +324,7 @@ func (p *Planner) makeRoomToSalvage(s *shard, speed int64) bool {
 		}
 	}
 	slowest := slices.MinFunc(rivals, func(a, b *Sync) int { return cmp.Compare(a.speed(p.now), b.speed(p.now)) })
-	patience := term
+	patience := lease
 	if 2*slowest.speed(p.now) < speed {
 		patience = audit.Allowance(0)
 	}
@@ -350,17 +350,17 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 	case Done:
 		t.absorbed, t.damaged = j.Claim.Contents, j.damaged
 	case Unwritten:
-		s.restUntil = p.now.Add(haste)
+		s.restUntil = p.now.Add(urgentPatience)
 	case Busy:
 		// A last holder refuses all but one puller of a shard, and its line must not stand idle when that one is done.
 		t.refusals++
-		wait := backoff(beat/4, t.refusals)
+		wait := backoff(step/4, t.refusals)
 		if j.Salvage { // on so slow a line, even refusals weigh
-			wait = min(wait, haste)
-		} else if j.Copies < safeCopies {
-			wait = min(wait, beat)
+			wait = min(wait, urgentPatience)
+		} else if j.Copies < item.Quorum {
+			wait = min(wait, step)
 		}
-		t.nextSync, t.restUntil = p.now.Add(min(wait, term)), p.now.Add(beat/8)
+		t.nextSync, t.restUntil = p.now.Add(min(wait, lease)), p.now.Add(step/8)
 	case Paused:
 		if r.Items == 0 && (t.slow || j.Mirror && p.now >= j.deadline()) {
 			p.letDown(t)
@@ -379,5 +379,5 @@ func (j *Sync) finish(p *Planner, r Result) bool {
 
 func (p *Planner) letDown(t *candidate) {
 	t.letdowns++
-	t.nextSync = p.now.Add(backoff(2*beat, t.letdowns))
+	t.nextSync = p.now.Add(backoff(2*step, t.letdowns))
 }

@@ -1,6 +1,11 @@
 package planner
 
-import "time"
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+)
 
 // A Time is a moment on the caller's clock. Zero means never, and must lie
 // further back than any duration here: [Start] is a good first moment.
@@ -18,35 +23,31 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 // Every duration of the planner. A last copy must have five again within 45 s,
 // and any shard eight within five minutes. Pings find a death in 5 to 15 s.
 const (
-	// beat is about the time that a few round trips take on a poor path. It is the
-	// least gap between two polls or nudges of one peer, and the first step of a backoff.
-	beat = 2 * time.Second
-	// trialTime lets a nudged peer ping, poll and audit those nearer than itself.
-	trialTime = 3 * time.Second
-	// haste is how long a peer has to show progress with a scarce shard. One
+	// step is the least gap between two polls or nudges of one peer, and the first step of a backoff.
+	step = routing.ShortWait
+	// checkTime lets a nudged peer ping, poll and audit those nearer than itself.
+	checkTime = 3 * time.Second
+	// urgentPatience is how long a peer has to show progress with a scarce shard. One
 	// round of liars can then be replaced inside the 45 s.
-	haste = 10 * time.Second
-	// absence is how long a peer may be silent, or idle, when there is no haste.
+	urgentPatience = 10 * time.Second
+	// usualPatience is how long a peer may be silent, or idle, unless the shard is scarce.
 	// It outlasts a restart or a short partition, and four rounds fit five minutes.
-	absence = 45 * time.Second
-	// hesitation replaces it for the third to fifth copy when the silence may be a
+	usualPatience = 45 * time.Second
+	// partitionWait replaces it for the third to fifth copy when the silence may be a
 	// partition. It is what the 45 s leave after finding the deaths, and before copying.
-	hesitation = 30 * time.Second
-	// term is how long a nudge holds a peer's attention, and a salvage its slot.
-	// While a peer is cut off it also makes one more copy each term.
-	term = time.Minute
+	partitionWait = 30 * time.Second
+	// lease is how long a nudge holds a peer's attention, and a salvage its slot.
+	// While a peer is cut off it also makes one more copy in each.
+	lease = time.Minute
 	// longestPause bounds how late a change is seen that nothing signals, such
 	// as a far newcomer in the table. Routine audits are no rarer.
 	longestPause = 90 * time.Second
-	// bridgeTime is how long a backfill is given to reach a holder that lags, and how long
-	// a death counts against it. It is how long a bridge waits for a busy peer.
-	bridgeTime = 3 * time.Minute
-	// memory is how long a peer's record outlasts the need for it, and the longest backoff.
-	memory = 10 * time.Minute
+	// recordLife is how long a peer's record outlasts the need for it, and the longest backoff.
+	recordLife = hint.FindingLife
 )
 
 // backoff returns the wait after so many tries in vain, which doubles from first.
 func backoff(first time.Duration, tries int) time.Duration {
-	const mostDoublings = 12 // enough to pass memory from a quarter of a beat
-	return min(first<<min(max(tries-1, 0), mostDoublings), memory)
+	const mostDoublings = 12 // enough to pass recordLife from a quarter of a step
+	return min(first<<min(max(tries-1, 0), mostDoublings), recordLife)
 }

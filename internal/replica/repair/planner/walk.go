@@ -51,10 +51,10 @@ func (p *Planner) walk(s *shard) {
 	}
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
-	} else if s.placing { // a bridge gives these what the owners are slow to take, so their deaths matter
-		p.lookAhead(s, max(i, min(len(s.near.bystanders)+1, maxBystanders)), safeCopies-1)
+	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
+		p.lookAhead(s, max(i, min(len(s.near.inRadius)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
-	if p.ask(s, s.near.bystanders, 0); w.hosts.len < want {
+	if p.ask(s, s.near.inRadius, 0); w.hosts.len < want {
 		p.ask(s, s.near.crowded, maxPassed)
 	}
 	for _, t := range s.candidates {
@@ -73,10 +73,10 @@ func (p *Planner) watchDisplaced(s *shard) {
 		return // it has no count to report, or a rescue comes first
 	}
 	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
-		s.unevenAt = p.now
+		s.uncountedAt = p.now
 	}
 	for _, t := range s.candidates {
-		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.wakeAt(s.unevenAt.Add(absence)) {
+		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.wakeAt(s.uncountedAt.Add(usualPatience)) {
 			p.watch(t.partner)
 		}
 	}
@@ -85,8 +85,8 @@ func (p *Planner) watchDisplaced(s *shard) {
 // ask has the farthest of some peers nudged to hold a shard, without a place.
 // It goes one nearer for each that is known not to deliver, up to so many further.
 func (p *Planner) ask(s *shard, peers []transport.Contact, further int) {
-	count := maxBystanders
-	for i := 1; i <= min(count, len(peers)) && count < maxBystanders+further; i++ {
+	count := placement.MaxInRadius
+	for i := 1; i <= min(count, len(peers)) && count < placement.MaxInRadius+further; i++ {
 		if q := p.byID[peers[len(peers)-i].ID]; q != nil && (q.failing() || p.denies(q)) {
 			count++
 		}
@@ -101,7 +101,7 @@ func (p *Planner) ask(s *shard, peers []transport.Contact, further int) {
 
 // passesFromMemory passes over a far peer, without watching it, if it was full or failing when last seen.
 func (p *Planner) passesFromMemory(s *shard, q *partner, w *walker) bool {
-	if w.passed < maxPassed || q.summary == nil || p.now.Sub(q.watchedAt) > memory/2 {
+	if w.passed < maxPassed || q.summary == nil || p.now.Sub(q.watchedAt) > recordLife/2 {
 		return false
 	}
 	claim, claims := q.summary.Claim(s.id)
@@ -128,7 +128,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker, want int) {
 	if !t.placed {
 		t.placedAt = p.now
 	}
-	if t.placed, t.owned = p.keepsPlace(s, t, w), t.owns(); !t.placed {
+	if t.placed, t.owned = p.judgePlace(s, t, w), t.owns(); !t.placed {
 		w.passed++
 		return
 	}
@@ -148,8 +148,8 @@ func (p *Planner) inReserve(s *shard, t *candidate) bool {
 
 func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
 
-// keepsPlace reports whether a peer holds a shard, or can be expected to soon.
-func (p *Planner) keepsPlace(s *shard, t *candidate, w *walker) bool {
+// judgePlace reports whether a peer holds a shard or can be expected to soon, and starts or stops the clock on it.
+func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 	known := p.believed(t.partner)
 	switch {
 	case t.failing(), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
@@ -175,10 +175,10 @@ func (p *Planner) keepsPlace(s *shard, t *candidate, w *walker) bool {
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
 // once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
 func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
-	patience := absence
+	patience := usualPatience
 	if s.urgent() {
-		patience = haste
-	} else if s.bridged && t.owns() {
+		patience = urgentPatience
+	} else if s.leftToBridge && t.owns() {
 		patience = p.bridgeLag()
 	}
 	patience = backoff(patience, 1+doublings)
@@ -215,7 +215,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 // take the shard: whoever nudged it has done that. It counts only those that have.
 func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state == Owned || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(trialTime))
+	committed := s.state == Owned || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(checkTime))
 	switch {
 	case placed, committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
@@ -224,7 +224,7 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 	default:
 		s.duty = placement.None
 	}
-	s.spared = p.spared(s)
+	s.redundant = p.redundant(s)
 }
 
 // displaced reports whether eight nearer hosts, or a nearer peer on this one,
@@ -239,7 +239,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 			continue
 		}
 		// Before it begins, a peer gives its first audits a moment more.
-		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.wakeAt(s.since.Add(haste))
+		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.wakeAt(s.since.Add(urgentPatience))
 		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}

@@ -46,13 +46,13 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
 				others := slices.DeleteFunc(near, func(c transport.Contact) bool { return slices.Contains(filled, w.byID[c.ID]) || c.ID == lone.ID })
 				lone.store(shard, oldItem, true)
-				for _, c := range others[:holdings.Plenty-1] {
+				for _, c := range others[:item.Quorum-1] {
 					w.byID[c.ID].store(shard, oldItem, true)
 					w.after(time.Second, w.byID[c.ID].die)
 				}
 				w.run(time.Second)
 				w.run(rescueTime)
-				if have := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
+				if have := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < item.Quorum {
 					t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
 				}
 			})
@@ -65,7 +65,7 @@ func TestAGapIsFilledDuringABackfillThoughNobodyDies(t *testing.T) {
 		owners := w.owners(0)
 		w.backfill(0, owners, laterBlocks, 20*time.Second, holdings.FreshFor/2)
 		w.run(time.Minute)
-		for _, n := range owners[:holdings.Plenty] {
+		for _, n := range owners[:item.Quorum] {
 			n.store(0, oldItem, true)
 		}
 		w.shards[0].published |= oldItem
@@ -112,7 +112,7 @@ func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
 		}
 		for shard := range item.Shard(len(w.shards)) {
 			if owners := w.owners(shard); shard%4 == 0 {
-				w.backfill(shard, owners[:holdings.Plenty], oldItem, 0, time.Second)
+				w.backfill(shard, owners[:item.Quorum], oldItem, 0, time.Second)
 			} else {
 				w.backfill(shard, owners, laterBlocks, 20*time.Second, 10*time.Second)
 			}
@@ -130,7 +130,7 @@ func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
 			t.Errorf("repair pulled %d bytes", w.pulled)
 		}
 		w.strand(1)
-		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+		w.await(t, item.Quorum, rescueTime+w.lineTime())
 	})
 }
 
@@ -145,7 +145,7 @@ func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
 		w.run(20 * time.Second)
 		far.set(shard, far.has(shard)|oldItem)
 		w.run(rescueTime)
-		if have := slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < holdings.Plenty {
+		if have := slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return n.has(shard)&oldItem == 0 }); len(have) < item.Quorum {
 			t.Errorf("%d owners have the item%s", len(have), w.describe(shard))
 		}
 	})
@@ -181,7 +181,7 @@ func TestPeersThatABridgePassesOverDoNotRaceIt(t *testing.T) {
 func TestAnOverloadedBackfillPutsOffNoRescue(t *testing.T) {
 	each(t, 4, options{peers: 40, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		shard := w.anyShard()
-		signers := w.owners(shard)[:holdings.Plenty]
+		signers := w.owners(shard)[:item.Quorum]
 		w.overload()
 		w.run(time.Minute)
 		for _, n := range signers {
@@ -189,7 +189,7 @@ func TestAnOverloadedBackfillPutsOffNoRescue(t *testing.T) {
 		}
 		signers[0].die()
 		signers[1].die()
-		if w.run(rescueTime); w.having(shard, oldItem) < holdings.Plenty {
+		if w.run(rescueTime); w.having(shard, oldItem) < item.Quorum {
 			t.Errorf("%d hosts have the item%s", w.having(shard, oldItem), w.describe(shard))
 		}
 	})

@@ -70,7 +70,7 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 				survivor, _ := w.strand(w.anyShard())
 				survivor.speed = 10e6 / 8
 				w.excuseAll(w.lineTime())
-				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+				w.await(t, item.Quorum, rescueTime+w.lineTime())
 				w.await(t, item.Copies, repairTime)
 			})
 		})
@@ -87,7 +87,7 @@ func TestACrowdNeverCountsAsAllEight(t *testing.T) {
 					w.run(2 * time.Minute)
 					survivor, _ := w.strand(shard)
 					survivor.retiring = true // which the checker lets it do only on the proof of others
-					w.await(t, holdings.Plenty, rescueTime)
+					w.await(t, item.Quorum, rescueTime)
 					w.await(t, item.Copies, repairTime)
 					if w.run(time.Minute); w.retired != 1 {
 						t.Error("the survivor has not retired")
@@ -145,7 +145,7 @@ func TestFullPeersUseUpNoPlace(t *testing.T) {
 		for _, n := range first[1:] {
 			n.die()
 		}
-		w.await(t, holdings.Plenty, rescueTime)
+		w.await(t, item.Quorum, rescueTime)
 		w.await(t, item.Copies, repairTime)
 	})
 }
@@ -163,7 +163,7 @@ func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
 			w.run(time.Second)
 		}
 		tries := time.Duration(len(holders)-1) * audit.Allowance(0)
-		w.await(t, holdings.Plenty, w.lineTime()+rescueTime+tries)
+		w.await(t, item.Quorum, w.lineTime()+rescueTime+tries)
 	})
 }
 
@@ -189,7 +189,7 @@ func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
 				}
 			}
 		}
-		w.await(t, holdings.Plenty, 0)
+		w.await(t, item.Quorum, 0)
 	})
 }
 
@@ -341,7 +341,7 @@ func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
 					}
 				}
 				w.excuseAll(auditTime)
-				w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+				w.await(t, item.Quorum, rescueTime+w.lineTime())
 			})
 		})
 	}
@@ -357,7 +357,7 @@ func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
 		for range 40 {
 			w.any().die()
 		}
-		w.await(t, holdings.Plenty, rescueTime+w.lineTime())
+		w.await(t, item.Quorum, rescueTime+w.lineTime())
 	})
 }
 
@@ -372,7 +372,7 @@ func TestSendersOfJunkDoNotHoldUpASlowLastHolder(t *testing.T) {
 		w.excuseAll(auditTime)
 		w.check()
 		syncs := map[*job]bool{}
-		for end := w.now + auditTime; w.now < end && w.shards[0].copies < holdings.Plenty; w.run(100 * time.Millisecond) {
+		for end := w.now + auditTime; w.now < end && w.shards[0].copies < item.Quorum; w.run(100 * time.Millisecond) {
 			for _, n := range w.nodes {
 				for _, j := range n.jobs {
 					if sync, ok := j.Job.(*planner.Sync); ok && sync.Claim.Shard == 0 && w.byID[sync.Peer.ID].behaviour == junk {
@@ -382,7 +382,7 @@ func TestSendersOfJunkDoNotHoldUpASlowLastHolder(t *testing.T) {
 			}
 		}
 		// A source that brings nothing is tried eight times in its first ten minutes.
-		if w.await(t, holdings.Plenty, 0); len(syncs) > 8*len(holders)*item.Copies {
+		if w.await(t, item.Quorum, 0); len(syncs) > 8*len(holders)*item.Copies {
 			t.Errorf("%d syncs from senders of junk", len(syncs))
 		}
 	})

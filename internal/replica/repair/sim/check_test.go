@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
@@ -129,7 +128,7 @@ func (w *world) check() {
 			if before < item.Copies && r.copies == item.Copies {
 				w.repairs = append(w.repairs, took)
 			}
-			if before < holdings.Plenty && r.copies >= holdings.Plenty {
+			if before < item.Quorum && r.copies >= item.Quorum {
 				w.rescues = append(w.rescues, took)
 			}
 		}

@@ -263,7 +263,7 @@ func (j *job) prove(proof *planner.Proof) {
 					j.end(planner.Result{Outcome: outcome, Culprit: holder.ID})
 				} else if left == 0 {
 					n.proved[shard] = ours
-					w.checkCopies(n, shard, holdings.Plenty)
+					w.checkCopies(n, shard, item.Quorum)
 					j.end(planner.Result{})
 				}
 			})

@@ -208,7 +208,7 @@ func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 		if w.run(20 * time.Second); last.notice.Standing(shard).Followed && w.shards[shard].copies == 0 {
 			t.Error("the last copy leaves no pointers")
 		}
-		w.await(t, holdings.Plenty, rescueTime-20*time.Second)
+		w.await(t, item.Quorum, rescueTime-20*time.Second)
 		if w.await(t, item.Copies, repairTime); w.shards[shard].published != firstItems {
 			t.Error("items were lost")
 		}
