@@ -22,7 +22,7 @@ const (
 	// The count stops at mostStrain, so that the few who get through an overload do not end it.
 	overloadedAt, swampedAt, mostStrain = 3, 5, 8
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
-	// only within swampedFor of a canary's answer, so that recovery is seen as soon.
+	// only within twice swampedFor of a canary's answer, so that recovery is seen as soon.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
 	// OverloadLife is how long a sign of overload counts. Overload seldom passes sooner.
 	OverloadLife = 5 * time.Second
@@ -73,6 +73,9 @@ func (s *Strain) Admit(sharers int, now time.Time) bool {
 	if s.spent(sharers, now) && now.Sub(s.tried) < swampedFor {
 		return false
 	}
+	if min(now.Sub(s.tried), now.Sub(s.last)) > 2*swampedFor { // it has added nothing to the load meanwhile
+		s.debt = 0
+	}
 	s.debt, s.tried = min(s.debt+1, mostDebt), now
 	return true
 }
@@ -96,10 +99,10 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 
 // Load returns what the canaries have shown, to a client that is fetching so many bundles.
 func (s *Strain) Load(sharers int, now time.Time) Load {
-	switch age := now.Sub(s.last); {
-	case s.level < overloadedAt || age > OverloadLife:
+	switch {
+	case s.level < overloadedAt || now.Sub(s.last) > OverloadLife:
 		return Normal
-	case age > swampedFor || !s.spent(sharers, now):
+	case !s.spent(sharers, now):
 		return Overloaded
 	}
 	return Swamped

@@ -26,3 +26,22 @@ func TestShedHedgesNarrowLaterFetchesButRefuseNone(t *testing.T) {
 		t.Errorf("the load is still %d long after", load)
 	}
 }
+
+// One queue that is met some seconds after an overload must not bring back its refusals.
+func TestAClientThatHasPausedOwesNothing(t *testing.T) {
+	var s Strain
+	now := time.Now()
+	for range 10 {
+		now = now.Add(swampedFor / 2)
+		s.Admit(1, now)
+		s.Add(&Planner{strain: 1, debt: mostDebt}, now)
+	}
+	if load := s.Load(1, now); load != Swamped {
+		t.Fatalf("the load is %d in a lasting overload", load)
+	}
+	now = now.Add(3 * time.Second)
+	s.Admit(1, now)
+	if s.Add(&Planner{strain: 1, debt: 1}, now); s.Load(1, now) != Overloaded {
+		t.Errorf("the load is %d after a pause", s.Load(1, now))
+	}
+}
