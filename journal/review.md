@@ -371,3 +371,6 @@ Those that only follow a new name or signature are not listed.
 | the tests of `routing` (da89337) | moved to three packages | Compared line by line: only names differ |
 | `upgrade` (717d701) | 200 peers for 16, and new keys | Stricter |
 | `bridge.TestAWrongBundleStopsItsBuilderWhoeverOwnsIt` (a28ee8e) | a wrong tape may take a minute | The old case keeps its 10 s. The tape is a new one |
+| `fetch.TestAbandonedFetchesLeaveNothing` (eb1145c) | it ignores a peer's idle workers | **A little looser**: it passes with their limit of two removed. They are reused, so they cannot grow with the fetches, and one that is stuck in a request still fails it |
+| `sim.TestRecruitsThatCopyNothingDoNotHoldUpARescue` (2f63fa2) | 16 seeds for 4 | Stricter |
+| the models of `repair/sim` and `fetch/plan` (1dd58ee, f0079bd) | they give the planners their new inputs | As strict: each new behaviour of the model is off in the old tests, or is the product's own code |
