@@ -8,6 +8,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision | replaced |
 | --- | --- | --- |
 | [hot-items](hot-items.md) | Caches are asked, and named once they have the item. A locator's holder names its block's | |
+| [dead-tables](dead-tables.md) | A silent line is tested on peers that are known to answer, and guides cannot outvote a fresh table | |
 | [failed-holders](failed-holders.md) | After a failure, read the next holder unseen, and keep one peer of each list reading | |
 | [warrants](warrants.md) | A client that goes on enlists with near peers, and a locator's holder has one of them send the bundle unasked | |
 | [slowest-traces](slowest-traces.md) | False slices of the table and third round trips make the tail. Asking twice does not cure it | |

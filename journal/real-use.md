@@ -9,6 +9,7 @@ Each feature for auditors, operators, volunteers and wallets was tried again on 
 | the page opened any transaction that has a log on that log, and changed its own address | "no call is named" matched the first row that is no call | the browser test of the address |
 | the dashboard's count fell when peers returned | [displaced holders went unwatched](status-check.md#the-dashboards-count-of-copies) | a test of the planner, and the browser test |
 | a crowded gateway blamed the peers for the last blocks of a range | those began when the time was gone, and had not waited themselves | `TestAForkThatBeginsLateTakesItsRequestsBlame`; `BenchmarkHeavyCallers` now fails on a wrong cause |
+| `cast run` at the gateway's plain URL was told to ask a full node | the refusal of the miner's account did not name `/foundry` | `TestOnlyFoundrysPathDeclaresTheMinerEmpty` |
 | `trigramTracer` took 196 ms for the largest block | it hashed three names for each step | it counts by number: 92 ms, side by side |
 
 ## Timings
@@ -29,6 +30,13 @@ The command line and Go read it from `tracewell_getEvidence`'s response.
 | `trigramTracer` | the same | 3.7; 2.2; 21 | 114; 110; 155 | 33; 40; 67 |
 
 A command's first 17 ms are the start of the process, of which two fifths are page faults. The slowest tracers are those that see every step.
+
+| on loopback, three runs on a busy machine, ms | 10 peers and 10 blocks | 100 peers and 1,000 blocks |
+| --- | --- | --- |
+| `status --check`, when all is well | 41 to 73 | 160 to 243 |
+| the gateway's `/health`; `/metrics` | 3 to 4; 2 to 4 | 4 to 16; 6 to 41 |
+
+A check that finds a problem waits out its `--grace`. `cast run` agreed with the receipt on 29 transactions drawn at random, and Hardhat 2 read blocks.
 
 ## Windows
 
