@@ -152,7 +152,7 @@ func (p *Peer) run(cfg Config) {
 		Uplink: p.endpoint.LineSpeed,
 		Status: func() []byte { return p.service.Status() },
 	})
-	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log})
+	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log, Large: fetch.NewLarge()})
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
@@ -169,7 +169,7 @@ func (p *Peer) run(cfg Config) {
 	})
 	writes := admit.New(admit.Config{
 		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.service,
-		Table: p.table, Takes: p.service.Takes, Logger: p.logger,
+		Table: p.table, Takes: p.service.Takes, Large: p.fetcher.Large(), Logger: p.logger,
 	})
 	writes.Attach(p.endpoint)
 

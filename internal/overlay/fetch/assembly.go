@@ -102,7 +102,9 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	var part item.Part
 	var own []bool
 	err := d.broken
-	if err == nil && d.named {
+	if d.part != nil {
+		part = *d.part
+	} else if err == nil && d.named {
 		part, err = wire.DecodeNamedPart(d.frame, func(hash item.BlobHash) item.Blob { return a.gathered[hash] })
 	} else if err == nil {
 		part, own, err = wire.DecodePart(d.frame, d.have)

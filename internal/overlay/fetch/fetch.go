@@ -46,6 +46,8 @@ type Config struct {
 	// Log is the node's history, if it keeps one. Items are then asked for
 	// against its checkpoint. [Fetcher.Items] needs it.
 	Log *history.Log
+	// Large, if not nil, is asked before [Fetcher.From] keeps megabytes.
+	Large Large
 	// Observer, if not nil, is told what the Fetcher does.
 	Observer Observer
 }
@@ -92,6 +94,9 @@ func New(cfg Config) *Fetcher {
 	f.experience = newExperience(f.table)
 	return f
 }
+
+// Large returns that of the Fetcher's configuration.
+func (f *Fetcher) Large() Large { return f.cfg.Large }
 
 // Close waits for the upkeep that follows a fetch. It does not close the endpoint.
 func (f *Fetcher) Close() {

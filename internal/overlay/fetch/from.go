@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -10,6 +11,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
+
+// errNoTurn is no fault of the holder's.
+var errNoTurn = fmt.Errorf("%w: this node has another large item in hand", transport.ErrBusy)
 
 // From reads from one peer alone. Its error is ErrNotFound, item.ErrInvalid,
 // history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
@@ -27,6 +31,17 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &reply{q: a.request(0, a.end, nil), room: a.want.Room}
+	turn, unpacked := Turn{Of: a.f.cfg.Large}, 0
+	defer turn.End()
+	r.unpacked = func(bytes int) error {
+		if unpacked += bytes; r.consumed+unpacked > usualBlobs && !turn.Try() {
+			return errNoTurn
+		}
+		return nil
+	}
+	if r.room == nil {
+		r.room = func(int) error { return r.unpacked(0) }
+	}
 	var err error
 	if r.stream, err = a.f.open(ctx, holder, transport.Ask{Body: r.q.Encode(), Class: a.want.class(), Expect: expectLocator}); err != nil {
 		return err
@@ -61,7 +76,7 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 			case err != nil:
 				cancel(err)
 			default:
-				checked += int64(len(d.frame))
+				checked = int64(r.consumed - r.in.Buffered())
 			}
 		})
 	}

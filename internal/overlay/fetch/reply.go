@@ -32,6 +32,8 @@ type delivery struct {
 	*origin
 	index int
 	frame []byte
+	// part stands in for the frame, if that was decoded as it came.
+	part *item.Part
 	// broken is set if the reply ended cleanly in place of this part. That is
 	// a lie only if the part exists, which the head will tell.
 	broken error
@@ -44,6 +46,8 @@ type reply struct {
 	have   []item.Blob
 	// room, if not nil, is asked before more bytes are kept.
 	room func(bytes int) error
+	// unpacked, if not nil, has the parts after the head decoded as they come, and is asked before their blobs are kept.
+	unpacked func(bytes int) error
 	// waiting, if not nil, is called before a read that must wait for the network, or else after longestRun.
 	waiting func()
 
@@ -104,7 +108,10 @@ func (r *reply) parts(deliver func(delivery)) error {
 		if i == 0 {
 			d.proof, err = wire.ReadFrame(r.in)
 		}
-		if err == nil {
+		if i > 0 && r.unpacked != nil {
+			d.part = new(item.Part)
+			*d.part, err = wire.ReadPart(r.in, r.unpacked)
+		} else if err == nil {
 			d.frame, err = wire.ReadFrame(r.in)
 		}
 		switch {

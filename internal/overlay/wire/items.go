@@ -171,7 +171,7 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 			return item.Item{}, nil, err
 		}
 		for i, blob := range part.Blobs {
-			size := max(len(blob.Bytes()), 64)
+			size := blobWeight(blob)
 			if blobs += size; !own[i] {
 				ir.unpacked += size
 			}

@@ -92,8 +92,7 @@ func decodePart(frame []byte, have []item.Blob, unpack func([]byte) (item.Blob, 
 		default:
 			r.Fail("blob that the reader does not have")
 		}
-		// No part needs a short or empty blob this often, and each costs memory.
-		if size += max(len(blob.Bytes()), 64); size > item.MaxSize {
+		if size += blobWeight(blob); size > item.MaxSize {
 			r.Fail("too many blobs")
 		}
 		part.Blobs, own = append(part.Blobs, blob), append(own, v%2 == 1)
@@ -167,18 +166,31 @@ func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.
 
 // readFrame reads a frame of up to limit bytes, into memory from take, unless that is nil or the frame is long.
 func readFrame(r *bufio.Reader, limit int, take func(int) []byte) ([]byte, error) {
-	prefix := make([]byte, 0, 4)
+	size, err := readLength(r, limit)
+	if err != nil {
+		return nil, err
+	}
+	return readBytes(r, size, take)
+}
+
+// readLength reads a varint of up to limit, or gives io.EOF if there is nothing more.
+func readLength(r *bufio.Reader, limit int) (int, error) {
+	var prefix []byte
 	for len(prefix) == 0 || prefix[len(prefix)-1] >= 0x80 && len(prefix) < 4 {
 		var err error
 		if prefix, err = r.Peek(len(prefix) + 1); err != nil && len(prefix) == 0 {
-			return nil, err
+			return 0, err
 		} else if err != nil {
-			return nil, cutShort(err)
+			return 0, cutShort(err)
 		}
 	}
 	length := codec.NewReader(prefix)
 	size := length.Int(limit)
 	_, _ = r.Discard(len(prefix)) // they are buffered
+	return size, length.Finish()
+}
+
+func readBytes(r *bufio.Reader, size int, take func(int) []byte) ([]byte, error) {
 	var frame []byte
 	if take != nil && size <= slab.MaxBytes {
 		frame = take(size)[:0]
@@ -190,8 +202,44 @@ func readFrame(r *bufio.Reader, limit int, take func(int) []byte) ([]byte, error
 			return nil, cutShort(err)
 		}
 	}
-	return frame, length.Finish()
+	return frame, nil
 }
+
+// ReadPart is [ReadFrame] and [DecodePart] at once, for a reader that has named no blobs. Each blob is unpacked
+// as it comes, so megabytes of code are not held twice. keep is told of their bytes, and its error ends the read.
+func ReadPart(r *bufio.Reader, keep func(bytes int) error) (part item.Part, err error) {
+	size, err := readLength(r, transport.MaxReply)
+	if err != nil {
+		return part, err
+	}
+	rest := &io.LimitedReader{R: r, N: int64(size)}
+	frame := bufio.NewReaderSize(rest, 0)
+	if part.Data, err = readFrame(frame, size, nil); err != nil {
+		return part, cutShort(err)
+	}
+	for total := 0; rest.N > 0 || frame.Buffered() > 0; {
+		tag, err := readLength(frame, 2*size)
+		if err != nil {
+			return part, cutShort(err)
+		}
+		packed, err := readBytes(frame, tag/2, nil)
+		if err != nil {
+			return part, err
+		}
+		blob, err := item.Unpack(packed)
+		if total += blobWeight(blob); err != nil || tag%2 == 1 || total > item.MaxSize {
+			return part, fmt.Errorf("%w: a blob that does not unpack, or too many", codec.ErrMalformed)
+		}
+		if err := keep(len(blob.Bytes())); err != nil {
+			return part, err
+		}
+		part.Blobs = append(part.Blobs, blob)
+	}
+	return part, nil
+}
+
+// blobWeight is a blob's size, or more: no part needs a short or empty one very often, and each costs memory.
+func blobWeight(b item.Blob) int { return max(len(b.Bytes()), 64) }
 
 func cutShort(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

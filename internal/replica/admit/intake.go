@@ -41,9 +41,7 @@ const (
 	// A pull is dropped when fewer than leastProgress bytes come in one spell
 	// of patience. The sender gets more of it, since there is no other after it,
 	// and may ask as much for its sources while all peers are slow.
-	leastProgress = 16 << 10
-	// A long item keeps others waiting, so it must come at leastLongSpeed bytes a second: the largest then takes four minutes.
-	leastLongSpeed = 64 << 10
+	leastProgress  = 16 << 10
 	peerPatience   = 3 * time.Second
 	senderPatience = 10 * time.Second
 )
@@ -58,15 +56,15 @@ type puller struct {
 	// knows reports whether a sender may direct the node to a source.
 	knows func(transport.Contact) bool
 
-	large   chan struct{} // a lock, held from pulling a long item, or much code, until that is stored
+	large   fetch.Large   // is held from pulling a long item, or much code, until that is stored
 	spare   chan struct{} // has a value for each pull beyond its batch's first
 	running atomic.Int32  // intakes
 }
 
-func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, knows func(transport.Contact) bool) *puller {
+func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, large fetch.Large, knows func(transport.Contact) bool) *puller {
 	return &puller{
 		Puller: fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log: log, stored: stored, knows: knows,
-		large: make(chan struct{}, 1), spare: make(chan struct{}, sparePulls),
+		large: large, spare: make(chan struct{}, sparePulls),
 	}
 }
 
@@ -242,21 +240,14 @@ func (in *intake) usable(source int) bool {
 
 // read makes one pull, and gives each item that passes to keep.
 func (in *intake) read(ctx context.Context, source int, entries []entry, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) (err error) {
-	locked := false
-	defer func() {
-		if locked {
-			<-in.large
-		}
-	}()
+	turn := fetch.Turn{Of: in.large}
+	defer turn.End()
 	var memory slab.Bytes
 	b := fetch.Batch{
 		Ask: transport.Ask{Class: in.class, Limit: pullBytes}, Stored: in.stored,
 		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) },
-		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience},
-		Swell: func(ctx context.Context) (fetch.Pace, error) {
-			locked = locked || beat.Send(ctx, in.large, struct{}{})
-			return fetch.Pace{Bytes: int64(patience.Seconds() * leastLongSpeed), Spell: patience}, ctx.Err()
-		},
+		Pace:  fetch.Pace{Bytes: leastProgress, Spell: patience},
+		Swell: func(ctx context.Context) (fetch.Pace, error) { return turn.Await(ctx, patience) },
 	}
 	if source == 0 {
 		b.Ask.Body = encodePick(entries)

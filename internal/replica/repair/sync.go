@@ -149,8 +149,17 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 	var items []item.Verified
 	var bytes uint64
 	seen := map[item.Key]bool{}
+	pace, turn := fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute}, fetch.Turn{Of: t.cfg.Fetcher.Large()}
+	defer turn.End()
 	err := t.cfg.Fetcher.Items(ctx, t.job.Peer, fetch.Batch{
-		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute},
+		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: pace,
+		Swell: func(ctx context.Context) (fetch.Pace, error) {
+			if t.job.Salvage || !t.job.Mirror && t.job.Copies < item.Quorum { // a scarce item comes before memory
+				turn.Try()
+				return pace, nil
+			}
+			return turn.Await(ctx, pace.Spell)
+		},
 		Received: &t.run.received, Stored: t.cfg.Store.Blob,
 		Wanted: func(key item.Key) bool { return !seen[key] && !t.cfg.Store.Has(key) },
 		Each: func(v item.Verified) error {

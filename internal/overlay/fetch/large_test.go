@@ -1,0 +1,47 @@
+package fetch_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func TestAReadOfMegabytesNeedsThePeersTurn(t *testing.T) {
+	code := make([]item.Blob, 60)
+	for i := range code {
+		code[i] = item.NewBlob(append(make([]byte, 60<<10), byte(i)))
+	}
+	for name, c := range map[string]struct {
+		it   item.Item
+		busy error
+	}{
+		"usual":      {listItem(0, 100, code[:3]...), nil},
+		"much code":  {listItem(0, 100, code...), transport.ErrBusy},
+		"long parts": {listItem(0, 1<<20, code[:3]...), transport.ErrBusy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, netsim.LAN(), 8, c.it)
+				holder, other := w.place(0, w.peers)[0], fetch.Turn{Of: fetch.NewLarge()}
+				f := fetch.New(fetch.Config{Root: w.root, Endpoint: w.client().ep, Verifier: listVerifier{}, Large: other.Of})
+				defer f.Close()
+				other.Try()
+				if _, err := f.From(t.Context(), holder.Contact, fetch.Want{Key: c.it.Key}); !errors.Is(err, c.busy) {
+					t.Errorf("in another's turn: %v", err)
+				}
+				other.End()
+				if got, err := f.From(t.Context(), holder.Contact, fetch.Want{Key: c.it.Key}); err != nil || len(got.Parts) != len(c.it.Parts) {
+					t.Errorf("after it: %d parts, %v", len(got.Parts), err)
+				}
+				if !other.Try() {
+					t.Error("the read has kept the turn")
+				}
+			})
+		})
+	}
+}
