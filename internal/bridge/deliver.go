@@ -38,7 +38,8 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		out.answer = failed
 	}
 	if len(result.Receipt.Keys) > 0 {
-		out.receipt = p.keep(ctx, o, result.Receipt)
+		out.receipt = result.Cutter
+		p.keep(ctx, o, result)
 	}
 	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
@@ -59,9 +60,9 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	return out
 }
 
-// keep records a receipt, without the items that partners answer for. If there are partners, it returns the whole.
-func (p *placer) keep(ctx context.Context, o *offer, receipt admit.Receipt) *admit.Cutter {
-	var batch *admit.Cutter
+// keep records a receipt, without the items that partners answer for.
+func (p *placer) keep(ctx context.Context, o *offer, result admit.Result) {
+	receipt := result.Receipt
 	if p.depot != nil {
 		var own []item.Key
 		for _, l := range o.lots {
@@ -71,13 +72,11 @@ func (p *placer) keep(ctx context.Context, o *offer, receipt admit.Receipt) *adm
 				}
 			}
 		}
-		batch = receipt.Cutter()
-		receipt = batch.Cut(own)
+		receipt = result.Cutter.Cut(own)
 	}
 	if len(receipt.Keys) > 0 {
 		p.journal.record(ctx, entry{receipt: &receipt})
 	}
-	return batch
 }
 
 // sample returns one of the records that a peer has signed for, a bundle if there is one, or nil.

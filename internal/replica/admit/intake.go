@@ -275,7 +275,7 @@ func (in *intake) keep(v item.Verified, memory *slab.Bytes) error {
 	h := &in.gathered
 	h.memory.Adopt(memory)
 	if h.add(v); h.size >= min(max(maxGathered/int(in.running.Load()), pullBytes), flushBytes) {
-		flush, *h = *h, heap{}
+		flush, *h = *h, heap{items: make([]item.Verified, 0, len(h.items))}
 	}
 	in.mu.Unlock()
 	if flush.items == nil {

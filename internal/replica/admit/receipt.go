@@ -56,19 +56,21 @@ func newReceipt(form Form, keys []item.Key) Receipt {
 }
 
 // statement returns what the peer signs, or nil if the receipt's parts do not fit together.
-func (r Receipt) statement(chainID uint64) []byte {
+func (r Receipt) statement(chainID uint64, root func() (hash, bool)) []byte {
 	if r.leaves == 0 {
 		return fmt.Appendf(nil, "tracewell receipt 1\n%d\n%x\n", chainID, sha256.Sum256(appendKeys(nil, r.Keys)))
 	}
-	if root, ok := r.root(); ok {
+	if root, ok := root(); ok {
 		return fmt.Appendf(nil, "tracewell receipt 2\n%d\n%d\n%x\n", chainID, r.leaves, root)
 	}
 	return nil
 }
 
 // Valid reports whether the holder signed for the receipt's keys, on this chain.
-func (r Receipt) Valid(chainID uint64) bool {
-	text := r.statement(chainID)
+func (r Receipt) Valid(chainID uint64) bool { return r.signs(chainID, r.root) }
+
+func (r Receipt) signs(chainID uint64, root func() (hash, bool)) bool {
+	text := r.statement(chainID, root)
 	return text != nil && r.Holder.ID == r.Signer.ID() && ed25519.Verify(r.Signer[:], text, r.Signature[:])
 }
 
@@ -154,7 +156,7 @@ type Cutter struct {
 	places map[item.Key]int
 }
 
-// Cutter prepares a [Tree] receipt that came from [Sender.Offer] to be cut many times.
+// Cutter prepares a [Tree] receipt that is whole to be cut many times.
 func (r Receipt) Cutter() *Cutter {
 	c := &Cutter{r, newTree(r.Keys), make(map[item.Key]int, len(r.Keys))}
 	for i, key := range r.Keys {
@@ -162,6 +164,8 @@ func (r Receipt) Cutter() *Cutter {
 	}
 	return c
 }
+
+func (c *Cutter) root() (hash, bool) { return c.tree[len(c.tree)-1][0], true }
 
 // Cut returns the receipt for those of the keys that the whole one has.
 func (c *Cutter) Cut(keys []item.Key) Receipt {

@@ -21,7 +21,7 @@ func TestACutReceiptProvesItsKeysAndNoOthers(t *testing.T) {
 		for i := range whole.leaves {
 			whole.Keys = append(whole.Keys, item.BundleKey(uint64(i)))
 		}
-		copy(whole.Signature[:], ed25519.Sign(key, whole.statement(1)))
+		copy(whole.Signature[:], ed25519.Sign(key, whole.statement(1, whole.root)))
 		wanted := rapid.SliceOfNDistinct(rapid.SampledFrom(whole.Keys), 1, -1, rapid.ID).Draw(t, "wanted")
 		encoded := whole.Cutter().Cut(append(wanted, item.BundleKey(999))).Append(nil)
 		cut := must(DecodeReceipt(encoded, Tree))

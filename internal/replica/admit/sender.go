@@ -56,6 +56,8 @@ type Lot struct {
 type Result struct {
 	// Receipt is valid, and may cover nothing.
 	Receipt Receipt
+	// Cutter is nil unless the receipt is a [Tree] of some keys.
+	Cutter *Cutter
 	// Held says for each lot whether the receipt covers all of it.
 	Held []bool
 	// Poor lists the sources that the peer says failed it.
@@ -195,7 +197,12 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 			result.Poor = append(result.Poor, source)
 		}
 	}
-	if !result.Receipt.Valid(s.chainID) {
+	root := result.Receipt.root
+	if o.form == Tree && len(keys) > 0 {
+		result.Cutter = result.Receipt.Cutter()
+		root = result.Cutter.root
+	}
+	if !result.Receipt.signs(s.chainID, root) {
 		return Result{}, ErrBadReceipt
 	}
 	return result, nil
