@@ -121,12 +121,7 @@ func TestManyPartnersOnUnevenMachines(t *testing.T) {
 			runs = append(runs, n.bridge(cfg))
 		}
 		n.await(runs, 30*time.Minute)
-		var stored time.Duration
-		for _, r := range runs {
-			for _, at := range r.stored() {
-				stored = max(stored, at.Sub(began))
-			}
-		}
+		stored := lastStored(runs).Sub(began)
 		ended, givenUp := time.Since(began), strings.Count(log.String(), "partner's share")
 		t.Logf("stored in %v, ended in %v; %d offers; %d partners given up", stored.Round(time.Second), ended.Round(time.Second), offers.Load(), givenUp)
 		if givenUp > 0 {
