@@ -65,6 +65,8 @@ func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 
 // Run prints the node's URL once it is ready and the root file is written.
 func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
+	host.SlackenTimers()
+	host.PreferHugePages()
 	attesters, err := c.attesters()
 	if err != nil {
 		return err
