@@ -2,5 +2,7 @@
 
 package host
 
-// SlackenTimers does nothing, since only Linux has such a setting.
-func SlackenTimers() {}
+import "time"
+
+// setTimerSlack does nothing, since only Linux has such a setting.
+func setTimerSlack(time.Duration) {}
