@@ -47,7 +47,7 @@ type Config struct {
 	// against its checkpoint. [Fetcher.Items] needs it.
 	Log *history.Log
 	// Large, if not nil, is asked before [Fetcher.From] keeps megabytes.
-	Large Large
+	Large *Large
 	// Observer, if not nil, is told what the Fetcher does.
 	Observer Observer
 }
@@ -96,7 +96,7 @@ func New(cfg Config) *Fetcher {
 }
 
 // Large returns that of the Fetcher's configuration.
-func (f *Fetcher) Large() Large { return f.cfg.Large }
+func (f *Fetcher) Large() *Large { return f.cfg.Large }
 
 // Close waits for the upkeep that follows a fetch. It does not close the endpoint.
 func (f *Fetcher) Close() {

@@ -3,7 +3,6 @@ package fetch
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -11,9 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
-
-// errNoTurn is no fault of the holder's.
-var errNoTurn = fmt.Errorf("%w: this node has another large item in hand", transport.ErrBusy)
 
 // From reads from one peer alone. Its error is ErrNotFound, item.ErrInvalid,
 // history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
@@ -31,11 +27,11 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &reply{q: a.request(0, a.end, nil), room: a.want.Room}
-	turn, unpacked := Turn{Of: a.f.cfg.Large}, 0
+	turn, unpacked := Turn{Of: a.f.cfg.Large, Yield: cancel}, 0
 	defer turn.End()
 	r.unpacked = func(bytes int) error {
 		if unpacked += bytes; r.consumed+unpacked > usualBlobs && !turn.Try() {
-			return errNoTurn
+			return ErrNoTurn
 		}
 		return nil
 	}

@@ -2,49 +2,93 @@ package fetch
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // leastLargeSpeed, in bytes a second, is what a source must send while others wait for it. The largest item then takes four minutes.
 const leastLargeSpeed = 64 << 10
 
-// Large lets a peer have one item of many megabytes in memory at a time, whether it
-// is written, pulled or audited. The nil Large allows any number. It is safe for concurrent use.
-type Large chan struct{}
+// ErrNoTurn ends a read that would put a second large item in memory. It is no fault of the source's.
+var ErrNoTurn = fmt.Errorf("%w: this node has another large item in hand", transport.ErrBusy)
+
+// Large lets a peer have one item of many megabytes in memory at a time, whether it is written, pulled
+// or audited. Only rescues and a write may overlap. The nil Large allows any number. It is safe for concurrent use.
+type Large struct {
+	mu      sync.Mutex
+	readers int
+	// yield, if not nil, ends the read of the first of them.
+	yield context.CancelCauseFunc
+	freed chan struct{} // is closed, and replaced, when there are none
+}
 
 // NewLarge returns a Large with no item in hand.
-func NewLarge() Large { return make(Large, 1) }
+func NewLarge() *Large { return &Large{freed: make(chan struct{})} }
 
 // A Turn is one reader's claim on a [Large]. It must be ended.
 type Turn struct {
-	Of   Large
-	held bool
+	Of *Large
+	// Yield, if not nil, is called with [ErrNoTurn] when a rescue or a write needs the memory.
+	Yield context.CancelCauseFunc
+	held  bool
 }
 
 // Await returns once it is the reader's turn. Its source must then keep to the pace, in spells of the given length.
 func (t *Turn) Await(ctx context.Context, spell time.Duration) (Pace, error) {
-	t.held = t.held || t.Of != nil && beat.Send(ctx, t.Of, struct{}{})
-	return Pace{Bytes: int64(spell.Seconds() * leastLargeSpeed), Spell: spell}, ctx.Err()
+	for freed := t.take(); freed != nil; freed = t.take() {
+		select {
+		case <-freed:
+		case <-ctx.Done():
+			return Pace{}, ctx.Err()
+		}
+	}
+	return Pace{Bytes: int64(spell.Seconds() * leastLargeSpeed), Spell: spell}, nil
 }
 
 // Try takes the turn if it is free, and reports whether the reader has it.
-func (t *Turn) Try() bool {
-	if !t.held {
-		select {
-		case t.Of <- struct{}{}:
-			t.held = true
-		default:
-		}
+func (t *Turn) Try() bool { return t.take() == nil }
+
+// take returns nil if the reader has the turn, and otherwise what to wait for.
+func (t *Turn) take() <-chan struct{} {
+	l := t.Of
+	if l == nil || t.held {
+		return nil
 	}
-	return t.held || t.Of == nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.readers > 0 {
+		return l.freed
+	}
+	l.readers, l.yield, t.held = 1, t.Yield, true
+	return nil
+}
+
+// Seize takes a turn at once, for a rescue or a write, and ends the read that has it if that can yield.
+func (t *Turn) Seize() {
+	l := t.Of
+	if l == nil || t.held {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.readers, t.held = l.readers+1, true; l.yield != nil {
+		l.yield(ErrNoTurn)
+	}
 }
 
 // End gives the turn up, if it was taken.
 func (t *Turn) End() {
-	if t.held {
-		<-t.Of
+	if !t.held {
+		return
 	}
-	t.held = false
+	l := t.Of
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.readers, t.held = l.readers-1, false; l.readers == 0 {
+		close(l.freed)
+		l.yield, l.freed = nil, make(chan struct{})
+	}
 }

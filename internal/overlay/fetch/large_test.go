@@ -1,9 +1,11 @@
 package fetch_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
@@ -44,4 +46,22 @@ func TestAReadOfMegabytesNeedsThePeersTurn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARescueEndsTheReadThatHasTheTurnAndKeepsOthersOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large := fetch.NewLarge()
+		ctx, yield := context.WithCancelCause(t.Context())
+		audit, rescue, mirror := fetch.Turn{Of: large, Yield: yield}, fetch.Turn{Of: large}, fetch.Turn{Of: large}
+		audit.Try()
+		if rescue.Seize(); !errors.Is(context.Cause(ctx), fetch.ErrNoTurn) {
+			t.Errorf("the audit goes on: %v", context.Cause(ctx))
+		}
+		audit.End()
+		began := time.Now()
+		time.AfterFunc(time.Minute, rescue.End)
+		if _, err := mirror.Await(t.Context(), time.Second); err != nil || time.Since(began) != time.Minute {
+			t.Errorf("the mirror's pull began after %v: %v", time.Since(began), err)
+		}
+	})
 }

@@ -94,7 +94,7 @@ type consignment struct {
 // It asks only for the blobs that are not stored. The caller must close it.
 func NewReceiver(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, place Placer) *Receiver {
 	r := &Receiver{
-		puller: newPuller(log, verifier, stored, fetch.NewLarge(), func(transport.Contact) bool { return false }), place: place,
+		puller: newPuller(log, verifier, stored, nil, func(transport.Contact) bool { return false }), place: place,
 		parcels: map[parcelID]*consignment{}, open: map[netip.AddrPort]int{},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())

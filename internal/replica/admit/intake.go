@@ -56,15 +56,17 @@ type puller struct {
 	// knows reports whether a sender may direct the node to a source.
 	knows func(transport.Contact) bool
 
-	large   fetch.Large   // is held from pulling a long item, or much code, until that is stored
-	spare   chan struct{} // has a value for each pull beyond its batch's first
-	running atomic.Int32  // intakes
+	// large is held from pulling a long item, or much code, until that is stored. So is shared, but
+	// that is not waited for: the source of a peer's repair must not be able to hold up its writes.
+	large, shared *fetch.Large
+	spare         chan struct{} // has a value for each pull beyond its batch's first
+	running       atomic.Int32  // intakes
 }
 
-func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, large fetch.Large, knows func(transport.Contact) bool) *puller {
+func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, shared *fetch.Large, knows func(transport.Contact) bool) *puller {
 	return &puller{
 		Puller: fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log: log, stored: stored, knows: knows,
-		large: large, spare: make(chan struct{}, sparePulls),
+		large: fetch.NewLarge(), shared: shared, spare: make(chan struct{}, sparePulls),
 	}
 }
 
@@ -240,14 +242,21 @@ func (in *intake) usable(source int) bool {
 
 // read makes one pull, and gives each item that passes to keep.
 func (in *intake) read(ctx context.Context, source int, entries []entry, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) (err error) {
-	turn := fetch.Turn{Of: in.large}
+	turn, shared := fetch.Turn{Of: in.large}, fetch.Turn{Of: in.shared}
 	defer turn.End()
+	defer shared.End()
 	var memory slab.Bytes
 	b := fetch.Batch{
 		Ask: transport.Ask{Class: in.class, Limit: pullBytes}, Stored: in.stored,
 		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) },
-		Pace:  fetch.Pace{Bytes: leastProgress, Spell: patience},
-		Swell: func(ctx context.Context) (fetch.Pace, error) { return turn.Await(ctx, patience) },
+		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience},
+		Swell: func(ctx context.Context) (fetch.Pace, error) {
+			pace, err := turn.Await(ctx, patience)
+			if err == nil {
+				shared.Seize()
+			}
+			return pace, err
+		},
 	}
 	if source == 0 {
 		b.Ask.Body = encodePick(entries)

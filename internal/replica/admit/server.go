@@ -65,8 +65,8 @@ type Config struct {
 	Store    Store
 	// Table holds the only peers that a sender may direct this one to.
 	Table *routing.Table
-	// Large is shared with the peer's other readers. Without one, the server has its own.
-	Large fetch.Large
+	// Large, if not nil, is that of the peer's other readers, who make way for a large write.
+	Large *fetch.Large
 	// Takes reports whether the peer should hold a shard.
 	Takes func(item.Shard) bool
 	// Logger, if not nil, is told of junk.
@@ -91,9 +91,6 @@ type Server struct {
 // New returns a server, which is busy until it is attached.
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	if cfg.Large == nil {
-		cfg.Large = fetch.NewLarge()
-	}
 	return &Server{
 		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Store.Blob, cfg.Large, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
 		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),

@@ -149,13 +149,15 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 	var items []item.Verified
 	var bytes uint64
 	seen := map[item.Key]bool{}
-	pace, turn := fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute}, fetch.Turn{Of: t.cfg.Fetcher.Large()}
+	ctx, yield := context.WithCancelCause(ctx)
+	defer yield(nil)
+	pace, turn := fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute}, fetch.Turn{Of: t.cfg.Fetcher.Large(), Yield: yield}
 	defer turn.End()
 	err := t.cfg.Fetcher.Items(ctx, t.job.Peer, fetch.Batch{
 		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: pace,
 		Swell: func(ctx context.Context) (fetch.Pace, error) {
-			if t.job.Salvage || !t.job.Mirror && t.job.Copies < item.Quorum { // a scarce item comes before memory
-				turn.Try()
+			if t.job.Salvage || !t.job.Mirror && t.job.Copies < item.Quorum {
+				turn.Seize()
 				return pace, nil
 			}
 			return turn.Await(ctx, pace.Spell)
@@ -175,6 +177,9 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 			return nil
 		},
 	})
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, fetch.ErrNoTurn) {
+		err = cause
+	}
 	if len(items) == 0 {
 		return err
 	}
