@@ -51,7 +51,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | its collector and its figures, by [load-roofline](load-roofline.md) |
 | [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | |
-| [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | its handover, by [load-roofline](load-roofline.md) |
+| [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | its handover, by [load-roofline](load-roofline.md) and [thousand-bridges](thousand-bridges.md) |
+| [thousand-bridges](thousand-bridges.md) | Only new parcels wait their turn, farewells go early, and slow peers get first what lacks a quorum | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
