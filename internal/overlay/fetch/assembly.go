@@ -102,11 +102,13 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	var part item.Part
 	var own []bool
 	err := d.broken
-	if d.part != nil {
+	switch {
+	case err != nil:
+	case d.part != nil:
 		part = *d.part
-	} else if err == nil && d.named {
+	case d.named:
 		part, err = wire.DecodeNamedPart(d.frame, func(hash item.BlobHash) item.Blob { return a.gathered[hash] })
-	} else if err == nil {
+	default:
 		part, own, err = wire.DecodePart(d.frame, d.have)
 	}
 	var proof []byte
