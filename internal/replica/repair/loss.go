@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
@@ -26,13 +27,22 @@ const (
 
 // watchForLosses notices what no peer has any more. Nobody nudges for a shard
 // that has no holder left, so the peer nearest to each looks for itself.
+// That one may lie, so the others round it look for lost locators too, each a search later than the one before.
 func (r *Repairer) watchForLosses(ctx context.Context) {
 	rebuilder := r.startRebuilder(ctx)
 	var wasThin []item.Shard
+	var lacked map[item.Shard]int // the searches in a row since a shard's locators were last seen, here or elsewhere
 	for rest := searchRest / 2; beat.Sleep(ctx, rest) == nil; rest = searchRest {
 		norm := r.norm()
 		rebuilder.usual.Store(int64(norm.locators))
-		lost, thin := r.search(ctx, norm)
+		var short []duty
+		short, lacked = r.shortShards(norm, lacked)
+		lost, thin := r.search(ctx, norm, short)
+		for _, d := range short {
+			if !slices.Contains(thin, d.shard) {
+				delete(lacked, d.shard)
+			}
+		}
 		stats := r.service.Stats()
 		if lost > stats.LostBlocks || len(thin) > stats.LostLocatorShards {
 			r.cfg.Logger.Warn("no peer in reach has some of the data that belongs here; a bridge can publish it again",
@@ -47,25 +57,50 @@ func (r *Repairer) watchForLosses(ctx context.Context) {
 	}
 }
 
-// search counts the blocks that nobody shows of this peer's nearest shards, and lists those with too few locators.
-func (r *Repairer) search(ctx context.Context, n norm) (lost int, thin []item.Shard) {
-	short := slices.DeleteFunc(r.nearestShards(), func(id item.Shard) bool {
-		has, _ := holdings.ContentsOf(r.cfg.Store, id, n.below)
-		lacking, tooFew := n.shortfall(id, has)
-		return lacking == 0 && !tooFew
-	})
+// A duty is a shard that this peer looks after, behind so many nearer peers.
+type duty struct {
+	shard  item.Shard
+	behind int
+}
+
+// shortShards returns those that this peer lacks, and whose turn it is to look for. It
+// counts one more search for each whose locators it lacks, given the counts so far.
+func (r *Repairer) shortShards(n norm, before map[item.Shard]int) (short []duty, lacked map[item.Shard]int) {
+	lacked = map[item.Shard]int{}
+	for _, d := range r.duties() {
+		has, _ := holdings.ContentsOf(r.cfg.Store, d.shard, n.below)
+		lacking, tooFew := n.shortfall(d.shard, has)
+		if tooFew {
+			lacked[d.shard] = before[d.shard] + 1
+		}
+		if lacked[d.shard] > d.behind || lacking > 0 && d.behind == 0 {
+			short = append(short, d)
+		}
+	}
+	return short, lacked
+}
+
+// search lists the shards of which nobody shows enough locators, and counts the lost blocks of those to which this peer is nearest.
+func (r *Repairer) search(ctx context.Context, n norm, short []duty) (lost int, thin []item.Shard) {
 	if len(short) == 0 {
 		return 0, nil
 	}
-	r.tell(ctx, func() bool { r.planner.Consider(r.now(), short); return true })
+	shards := make([]item.Shard, len(short))
+	for i, d := range short {
+		shards[i] = d.shard
+	}
+	r.tell(ctx, func() bool { r.planner.Consider(r.now(), shards); return true })
 	counted := make(chan struct{})
 	count := func() bool {
 		defer close(counted)
-		for _, id := range short {
-			if best, filling := r.planner.Best(id); !filling {
-				lacking, tooFew := n.shortfall(id, best)
-				if lost += lacking; tooFew {
-					thin = append(thin, id)
+		for _, d := range short {
+			if best, filling := r.planner.Best(d.shard); !filling {
+				lacking, tooFew := n.shortfall(d.shard, best)
+				if d.behind == 0 {
+					lost += lacking
+				}
+				if tooFew {
+					thin = append(thin, d.shard)
 				}
 			}
 		}
@@ -124,8 +159,8 @@ func (r *Repairer) norm() norm {
 	return n
 }
 
-// nearestShards returns the shards to which no known peer is nearer than this one.
-func (r *Repairer) nearestShards() []item.Shard {
+// duties returns the shards to which this peer is among the eight nearest, or within the radius, which a crowd cannot fill.
+func (r *Repairer) duties() (duties []duty) {
 	self, width := uint64(r.cfg.Self.ID), int(r.cfg.Sharding)
 	near := r.cfg.Table.Nearest(self, item.Copies)
 	if len(near) == 0 {
@@ -133,13 +168,14 @@ func (r *Repairer) nearestShards() []item.Shard {
 	}
 	// They lie in the subtree that holds the peers around this one, unless a whole subtree as large is empty.
 	free := max(width-bits.LeadingZeros64(self^uint64(near[len(near)-1].ID))+1, 0)
-	var shards []item.Shard
+	radius := r.cfg.Table.Radius(item.Copies)
 	for i := range item.Shard(min(1<<min(free, width), maxSearched)) {
 		id := item.Shard(self>>(64-width)) ^ i
 		point := r.cfg.Sharding.Point(id)
-		if rival := r.cfg.Table.Nearest(point, 1); len(rival) == 0 || point^self < point^uint64(rival[0].ID) {
-			shards = append(shards, id)
+		nearer := slices.DeleteFunc(r.cfg.Table.Nearest(point, item.Copies), func(c transport.Contact) bool { return point^uint64(c.ID) > point^self })
+		if len(nearer) < item.Copies || point^self <= radius {
+			duties = append(duties, duty{id, len(nearer)})
 		}
 	}
-	return shards
+	return duties
 }

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -186,4 +187,29 @@ func TestARebuildOfLocatorsGoesOnWhereADeadPeerLeftOff(t *testing.T) {
 			t.Errorf("the next peer began at block %d", resumedAt.Load())
 		}
 	})
+}
+
+// An idler makes no locators.
+type idler struct{ item.Verifier }
+
+func TestLocatorsAreRebuiltThoughTheNearestPeersWillNot(t *testing.T) {
+	for _, idlers := range []int{1, item.Copies + 1} {
+		t.Run(fmt.Sprint(idlers), func(t *testing.T) {
+			o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 80, Locators: 12}
+			o.Configure = func(node *peertest.Node, cfg *peer.Config) {
+				if node.Index >= o.Peers {
+					cfg.Verifier = idler{cfg.Verifier}
+				}
+			}
+			simulate(t, o, func(t *testing.T, n *peertest.Network) {
+				key := item.BundleKey(30)
+				n.KillHolders(key)
+				for range idlers {
+					n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 10)
+				}
+				time.Sleep(time.Duration(10+2*min(idlers, item.Copies)) * time.Minute)
+				checkLocators(t, n)
+			})
+		})
+	}
 }

@@ -32,8 +32,8 @@ const maxNudges = 128
 type Stats struct {
 	planner.Counts
 	// LostBlocks counts the blocks that no peer in reach has, and
-	// LostLocatorShards the shards with too few locators, among the shards to
-	// which this peer is the nearest. They are looked for every few minutes.
+	// LostLocatorShards the shards with too few locators, among the shards that
+	// this peer looks after. They are looked for every few minutes.
 	LostBlocks, LostLocatorShards int
 	// Listings counts the requests for a partner's keys.
 	Listings uint64
