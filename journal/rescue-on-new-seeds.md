@@ -68,9 +68,12 @@ It could not tell that from a router, and kept quiet for 130 s. Before its first
 
 ## Rebuilt locators
 
+**One liar could stop a rebuild for good,** as the outside check's `locators` drill showed in 2 shards of 4: only the nearest peer looked for losses. To take the nearest that passes audits would not do, since a peer can pass and never rebuild.
+Now all of the 8 nearest and of the radius look, each a search later than the one before. On a short chain the first has finished by then. On a long one they all read it, at 2 Mbit/s each; no test of progress was built, since a liar could pass it slowly.
+
 A rebuild of 18 million blocks takes three days, and the next peer began again at the newest. At 15% churn an hour none would have reached the old blocks. It now goes on from the oldest locator that the shard has.
 
-**Blocks that stay unreadable for a whole rebuild are still forgotten if its peer then dies.** That takes the loss of a shard, an outage of every holder of another, and that death. To keep the shard thin until they return would hide
+**Blocks that stay unreadable for a whole rebuild are still forgotten if all who made it then die.** That takes the loss of a shard, an outage of every holder of another, and those deaths. To keep the shard thin until they return would hide
 five standard deviations of its locators for as long as any block is lost. To hand the list on needs a message by which strangers could order reads. Neither was built.
 
 ## A mirror's idle listing
@@ -80,3 +83,11 @@ It now skips a kind of which its source has fewer: 0 of 120. Two more of the fir
 
 ## The long runs
 
+| run | code | outcome |
+| --- | --- | --- |
+| 400 days, from seed 20001 | `eaef0ae` | passed; faults took the last copy of 75 items before repair was due |
+| 1,000 days, from 30001 | `5a29cc7`, whose planner makes today's decisions | **passed.** Five copies took 8 s in the median, 39 s at the 99th percentile and 56 s at most; 8 took 29 s, 105 s and 239 s. Faults took 284 items; they were not traced. 150 minutes of CPU |
+| `-upkeep 5h`, with mirrors | the same | passed for both shapes of churn: no shard stayed at 7 |
+| `long/twelve-hours` | `eaef0ae` | passed: none of 2,000 blocks lost, 8 copies or more, and none of 473 answers wrong or refused. 72 minutes on 3 or 4 cores of a busy machine |
+
+The choice of mirrors is 30% of the twelve hours' CPU, and a fortieth of a percent of a core for each peer. It was left alone.
