@@ -80,7 +80,7 @@ Two copies of one build agree within 1.5% there, but a layout alone seems to mov
 | check a new jump target inside the loop | +0.9% | +2.2% | | no |
 | short frames share an allocation | | | 0% | no |
 | a smaller buffer for a reply, and fewer looks at its progress | | | 0%; +1.8% | no |
-| rank the cache of code less often | | | -2.4%; +0.7% | no: within the noise |
+| rank the cache of code less often | | | -2.4%; -1.1% | no: within the noise |
 | a cache of 16 MB, not 2, on top of that | | | 0% | no: a read names only 256 contracts |
 | refit the client's place a fiftieth as often | | | -2.7%; -2.6% | no: only a trial of what it costs. Its share of the profile is 0.8% |
 | huge pages for the heap | | | 0% | no |
