@@ -78,9 +78,21 @@ The first release waited 30 minutes, and so never met this.
 
 Three new cases in the planners' simulation fail on the old rule, on every seed: peers that are passed over, two deaths in an overload, and one.
 
-## What is left
+## What showed on 50 machines
+
+These came one after another, each from a run or two of a few minutes. Their raw output was not kept, so the figures are from my notes.
+
+| finding | change | gain |
+| --- | --- | --- |
+| Fast machines finished early, and their routine repair then loaded the slow ones that everybody was waiting for | After a backfill, a gap that is no danger waits until the machines are idle, for up to 10 minutes | From about 8% stored after 8.5 minutes to all in 537 s. The first run had a flawed start, so the gain is overstated |
+| Each poll sorted the list of freshly written blocks anew | It is coarsened once | A tenth of the peers' processor time, by profile |
+| On the slowest machines pings waited seconds in the socket, each with its repeats behind it, and all were answered | An ask that has waited 2 s is dropped | Not timed by itself |
+
+The last 3 of those 9 minutes were nearly idle. [hundred-machines.md](hundred-machines.md) has the run at 100.
 
 For five minutes after the last block is stored, repair copies about a fifth as much again. Liars catch up then, and holes are filled.
+
+The reports of the stalled run and of an earlier thin one are in `experiments/scale/results`, as `100-stalled` and `20-thin`.
 
 ## Other costs
 
