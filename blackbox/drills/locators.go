@@ -13,18 +13,28 @@ import (
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/folder"
 	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
 )
 
 // Locators deletes every copy of four shards' locators while the network is down, and no bridge runs again.
 // The first peer that begins to rebuild any is killed.
 func Locators(ctx context.Context, c drive.Setup) error {
 	const blocks, peers, shards = 1000, 60, 4
-	n, err := create(ctx, c, blocks, peers, fifthOf(peers)...)
+	n := design(c, blocks, peers, fifthOf(peers)...)
+	// A bridge may give a junk peer nothing to lie about, so those are honest until the restart.
+	turncoats := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return p.behaviour != plan.Junk })
+	for _, p := range turncoats {
+		p.behaviour = plan.Honest
+	}
+	err := n.launch(ctx)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(n.load(ctx, 1, blocks), n.endPeers((*machine.Process).Stop)); err != nil {
 		return err
+	}
+	for _, p := range turncoats {
+		p.behaviour = plan.Junk
 	}
 	var lost []folder.Item
 	all := slices.Clone(n.stored)
