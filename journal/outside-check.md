@@ -596,3 +596,10 @@ These are all the runs before the code was frozen.
 | `locators` | eaef0ae, 86669853 | | **failed**, and was stopped. The other two shards came back after 260 s |
 | `largest` | b59d59a, 975173842 | 3,821 | 42 s. **Failed**: 75 MB |
 | `crowds` | 1493d45, 567219813 | 4,974 | passed |
+| `surface` | 1493d45, 22762225 | | 328 probes |
+| `deaths` | 853178c, 69641444 | 5,739 | 8 by `status` in 161 s |
+| `faults -mode full` | 38d0f72, 419679198 | 15,892 | none of 10,640 refused outside partitions |
+| `flood`, `rescue`, `oneway` | f36762f; 556395703, 261987942, 719756411 | 1,118; 574; 10,894 | passed |
+| `locators` | 1575206, 252741434 | 16,768 | all came back in 10.5 minutes. **Failed** its own guard, that some liar is banned |
+
+In that last run the two junk peers had probably been given nothing, [as once before](#a-liar-with-nothing-to-lie-about). The guard stays, and they are now honest until the restart.
