@@ -51,7 +51,9 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | its collector and its figures, by [load-roofline](load-roofline.md) |
-| [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | |
+| [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | its figures, by [load-half](load-half.md) |
+| [load-half](load-half.md) | Owners leave replays to holders, and timers are slacker in a backfill | |
+| [large-items](large-items.md) | A peer's audits and pulls of large items take turns | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | its handover, by [load-roofline](load-roofline.md) and [thousand-bridges](thousand-bridges.md) |
 | [thousand-bridges](thousand-bridges.md) | Only new parcels wait their turn, farewells go early, and slow peers get first what lacks a quorum | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |

@@ -45,6 +45,7 @@ That has 24 hosts whose processors differ by up to three times, 6 partners and 4
 | `eaef0ae` | 81, 121, 136 | 189, 170, 280 |
 | what lacks a quorum goes first | 82, 89, 85 | 160, 172, 150 |
 
+On 25 real machines the last block was then stored after 6.4 minutes, against 8.2 on other machines before; the last bridge ended after 9.75.
 It costs no copies. Peers wrote 5.0 GB in place of 4.8 after this group of changes, presumably since a batch has shorter runs of one shard.
 
 | other ways to end sooner | why not |
@@ -60,4 +61,4 @@ The rest runs by the clock: pings and polls 35, the runtime's monitor and schedu
 
 It stops on a failed check of its own in the tests that use `testing/synctest` on several processors. The cause is Go's ([issue 78156](https://github.com/golang/go/issues/78156)):
 a timer that is already due runs on whichever goroutine looks at it, and all of a bubble's timers share one context of the detector. Eight goroutines that loop on `<-time.After(0)` in a bubble
-crash it at once, with none of our code. With `-overlay` and a copy of `runtime/time.go` in which `unlockAndRun` always takes the processor's context, they pass. Otherwise use `-cpu 1`.
+crash it at once, with none of our code. With `-overlay` and a copy of `runtime/time.go` in which `unlockAndRun` always takes the processor's context, they pass, and so do 13 of `bridge`'s tests, with no race found. Otherwise use `-cpu 1`.
