@@ -81,6 +81,21 @@ five standard deviations of its locators for as long as any block is lost. To ha
 `TestAGrowingTipIsLeftToTheBridge` began to fail, in 7 runs of 120, when a change to the bridge moved its timing. A mirror had synced from a source with the new bundles and not yet the locators, and listed those in vain.
 It now skips a kind of which its source has fewer: 0 of 120. Two more of the first 120 failed another way, which is left: the bridge made extra copies at its start, and the owners listed them.
 
+## In a backfill
+
+`blackbox rescue` ran 30 times at `1575206` and just after, on 11 cores of a machine at a load of 30 to 265. All but three runs had a build that logs each planner's beliefs. No answer was refused or wrong in those three.
+
+| the slowest shard had 5 copies in | runs |
+| --- | --- |
+| 13 to 31 s | 25 |
+| **49 to 54 s** | 4 |
+| **over 120 s**, for one shard of 64, on seed 459525036 | 1, without the log; five more runs of that seed took 15 to 54 s |
+
+One late run was traced. Seven hosts had the shard 22 s after the deaths, and the drill counted four. The other three had neither passed an audit nor failed one after 45 s, so they kept their places, and the shard did not look scarce.
+The eighth place was a denier's, which then has 45 s. By the code, a peer that is filling is excused four slow audits in a row, and that is the likely cause.
+
+**This is open.** The next step is to excuse no peer that has never passed, while a shard has lost holders. It must be tried on a large load first, where honest peers are slow too.
+
 ## The long runs
 
 | run | code | outcome |
@@ -89,5 +104,9 @@ It now skips a kind of which its source has fewer: 0 of 120. Two more of the fir
 | 1,000 days, from 30001 | `5a29cc7`, whose planner makes today's decisions | **passed.** Five copies took 8 s in the median, 39 s at the 99th percentile and 56 s at most; 8 took 29 s, 105 s and 239 s. Faults took 284 items; they were not traced. 150 minutes of CPU |
 | `-upkeep 5h`, with mirrors | the same | passed for both shapes of churn: no shard stayed at 7 |
 | `long/twelve-hours` | `eaef0ae` | passed: none of 2,000 blocks lost, 8 copies or more, and none of 473 answers wrong or refused. 72 minutes on 3 or 4 cores of a busy machine |
+| the same | `f6a5cc8` | stopped after 4 h 20 min of the 12, for lack of time |
+
+That second run had 167,000 items on disks after three hours, against 140,000. It was not traced. The transport's breaker never tripped in 20 minutes of a third.
+In two pairs of runs of 100 peers, both builds had 8.3 or 8.4 durable copies and the same upkeep, and 0.9 to 4.2 mirrors, so mirrors are my guess.
 
 The choice of mirrors is 30% of the twelve hours' CPU, and a fortieth of a percent of a core for each peer. It was left alone.
