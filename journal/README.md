@@ -36,6 +36,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [transport](transport.md) | Our own transport, and not QUIC | |
 | [paid-flights](paid-flights.md) | A caller pays for a first flight with padding, and a token draws only one | |
 | [peer-cpu](peer-cpu.md) | A peer counts the wait in its socket, and clients ask less of an overloaded network | |
+| [overload-curve](overload-curve.md) | A peer sheds after 10 ms; goodput and recovery, past capacity | |
+| [one-bottleneck](one-bottleneck.md) | A peer slows all of its upkeep at a line that many share | |
 | [one-queue](one-queue.md) | A peer ranks all work in one queue, and a caller shares one measured line | |
 | [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |

@@ -546,7 +546,7 @@ The 50 machines had one core each, at three sites 80 to 200 ms apart that lost 0
 | --- | --- | --- |
 | Two gateways at the slowest site refused stored blocks as "the network is overloaded", most within 0.1 s, while the other 48 hosts were refused nothing | a client judged the network by near guides, so one busy site looked like all | fixed in bbb57c4: `TestABusySiteIsNoOverloadedNetwork` |
 | Under a flood, scarce shards missed the 45 s in 3 runs of 3 | pulls of a shard with 2 to 4 copies ranked below clients. The checker's guess, that locators queue behind bundles, was not the cause | fixed: `TestScarceShardsAreRescuedOverLinesThatClientsFill` |
-| Peers that share one bottleneck do not back off enough | see below | **open** |
+| Peers that share one bottleneck do not back off enough | see below | [fixed](one-bottleneck.md) in simulation: `TestManyPeersShareOneBottleneck` |
 
 ### One bottleneck for all
 
@@ -560,7 +560,7 @@ The run of `mirrors` that broke off did not recover when the machine calmed down
 | 12,600 again, for 60 s | 24,000 to 33,000, over half of it replies between peers | 48 to 61% | about 85% |
 
 The rest of that run was spoilt by a starved line. The likely cause is the floors of the transport: 200 peers at 1 Mbit/s each are more than the line carried.
-RFC 8085 asks for a circuit breaker here, and there is none. It takes many peers behind one line.
+RFC 8085 asks for a circuit breaker here, and there was none. It takes many peers behind one line. [one-bottleneck.md](one-bottleneck.md) has the true cause, and the fix.
 
 ## Five more drills
 

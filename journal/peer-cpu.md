@@ -28,6 +28,8 @@ With one change left out at a time, at `73c12a4`, one run each:
 
 ## Beside the first release
 
+[overload-curve.md](overload-curve.md) has later figures.
+
     cd experiments && go run ./overload -limits cpu -step 4s -cpu-capacity 1200 -seed 7301
     go run ./overload -limits cpu -step 4s -cpu-capacity 400 -seed 7301 -program FIRST_RELEASE
 

@@ -322,7 +322,7 @@ The peer's side of `transport` was read at `fa7f221`, with the asking and paddin
 | RFC 9000, 8.1.4: replay of tokens | Holds as documented. Pushing a host's debt out of memory costs more bytes than it buys |
 | Warrants | One is not bound to a pusher, so its carrier can tell every holder of the block. Each sends one allowance at most, and only to the signer's host |
 | RFC 9000, 21.5: requests that others can aim | **Not kept.** A client pads its ask to an address that it has only from a hint, and that has never answered. An entry of about 19 bytes can send tens of KB to a third party |
-| RFC 8085, 3.1.10: a circuit breaker | **None**: see [the measurement](outside-check.md#one-bottleneck-for-all) |
+| RFC 8085, 3.1.10: a circuit breaker | None at the time: see [the measurement](outside-check.md#one-bottleneck-for-all). There is [one now](one-bottleneck.md) |
 | RFC 8085, 3.5: keep-alives 15 s apart | The transport has none, but a peer pings its neighbours every 10 s |
 
 To find decoders with no fuzzer, every target's seeds were run under coverage, and the functions that read bytes and were never reached were listed. Seven targets were added: blobs' frames, named parts,
