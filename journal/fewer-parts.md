@@ -15,6 +15,7 @@ Unnamed ones are counted too, so that inlining a constant gains nothing.
 | the first release, `b6ef0fa` | 14 | 20,037 | 184 | 182 | 39 |
 | before this work, `fa7f221` | 20 | 33,025 | 175 | 165 | 56 |
 | after it and other work, `d7dfc36` | 22 | 34,224 | 168 | 158 | 56 |
+| after a second reading and other work, `ba6ddb9` | 22 | 35,068 | 156 | 141 | 56 |
 
 The aim was fewer lines than the first release, and under 91 durations. **Both are missed, by far.** Three searches for needless code found little:
 
@@ -41,16 +42,23 @@ A second reading listed every duration beside its comment, and merged those that
 | `transport.MaxSilence` | an audit's base time, and the timeout of a pointer's announcement |
 | `transport.TokenLife` | the life of a client's key; a token's renewal is two thirds of it |
 | `transport.RetryTime` | how long a search, and a request for the newest checkpoint, wait for the last peer |
-| `routing.ShortWait` | an appeal's timeout |
+| `routing.ShortWait` | an appeal's timeout, and the first step of repair's backoffs |
 | `hint.Near` | the round trip hoped of a bootstrap peer, and the queue at which an eager read gets an offer |
-| `hint.FindingLife` | how long a client and a member each remember a peer that failed |
+| `hint.FindingLife` | how long a client, a member and repair each remember a peer that failed |
 | `plan.OverloadLife` | how long a queue is expected of the next search |
+| `placement.BridgeWait` | how long a bridge waits for a busy peer, and how long repair leaves a gap to it |
+| `bridge.firstRest` | the tick of the bridge's planner |
 
-The usual and the fast uplink, the last shard, the 11 likely hosts and the checksum of small files were each written two to four times too.
+The 5 copies of a stored item, the limits on peers in a radius and on watched peers, the usual and the fast uplink, the last shard, the 11 likely hosts and the checksum of small files were each written two to four times too.
 I left equal values apart where they answer different questions, such as the several waits of 1 s and of 10 s.
 The reasons that I added to other durations say what each is set against. They are not results of a sweep.
 
 No value changed. With `-repeatable` and seed 7, `small/liars` and `small/churn` give the same histories byte for byte at `eaef0ae` and `615e216`.
+Across the later renaming in repair and the bridge, `77f4551`, the histories of `small/churn` and `small/tip` differed, and I did not find why: a seed is only known to fix a run [for one binary](simulator.md).
+So I compared the compiler's output. Of 12,172 functions, all but two have the same machine code. One is a wrapper that I removed, and the other, `Planner.Nudged`, differs in its source only by names.
+
+**What is left.** `planner.wakeAt` answers a question and also books a wake-up, and so do the predicates that call it; the fetch planner's `forecast` notes a time.
+"Place", "offer", "pull" and "settled" each still have two meanings, which the glossary lists. The tests' time and the workload's p99 were not measured again.
 
 ## One copier
 
@@ -95,7 +103,8 @@ A second model, also new to the code, then read the manual and most of the core.
 | The page used "checkpoint", "stranger", "128 deep" and "warrant" before saying what they are, and never said what a trace needs | It opens with that, and explains each term where it first appears |
 | Nothing named the code between two steps: how a request reaches its handler, or a planner's decision its call | `peer.Peer.run`, `fetch.run.loop`, `admit.Sender.Offer` and `repair.Repairer.do` are named |
 | "Witness" was also a guide that tests for overload | That is a *canary* |
-| `usurps`, `judged`, `due`, `mayAppeal`, `BannedKey`, `Admits` and `caches` looked like questions, and changed things | They are verbs |
+| `usurps`, `judged`, `due`, `mayAppeal`, `BannedKey`, `Admits`, `caches`, `shuns`, `keepsPlace` and `mayOffer` looked like questions, and changed things | They are verbs |
+| `haste`, `absence`, `hesitation`, `term`, `bereftAt`, `hollow`, `grudges`, `unfed` and `makeDo` | Named for their use |
 | The protocol pages packed up to five rules into a sentence | Tables and lists, with the purpose first |
 
 ## Where the tests' time goes
