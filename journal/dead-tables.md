@@ -1,6 +1,6 @@
 # When a client's table is of the dead
 
-**Decision.** Every second test of a silent line goes to the peer that last answered the client, or else to one from the root file. And no guide's word strikes a silent peer from a fresh table.
+**Decision.** Every second test of a silent line goes to the peer that last answered the client, or else to one from the root file. And no guide's word strikes a silent peer that has answered the client before.
 
 ## A live peer was never asked
 
@@ -29,4 +29,16 @@ A root file whose peers are mostly dead can still outlast a request: a search wi
 A peer that never answers counts against `not_found` only if most lists name it, since a liar can invent peers. But guides that have just started name only those whom they have reached, and three of them outvoted
 the client's own table. One request of 9,954 was so refused, in a partition during which all peers restarted. The planner's model gives the same verdict with 11 of 23 members silent; the drill itself was not run again.
 
-Now a slice that was copied in the last 20 minutes is believed, whatever guides say. An older one is not, or a client that had been away would wait out its timeout for each mistyped hash.
+The first cure believed a slice that was copied in the last 20 minutes, whatever guides said. It failed the outside check in CI: an unknown hash was `unavailable`, after the whole timeout.
+A client's table may hold a liar's inventions, and those then counted as silent holders. So I started 40 gateways for each of three devnets of 20 peers, half of them dishonest. Each traced eight blocks, and then asked for two unknown hashes.
+
+| a silent peer is believed if | `unavailable` in place of `not_found` |
+| --- | --- |
+| most lists name it, and only then (`eaef0ae`) | 0 of 240 |
+| or the table has it, and the key's slice is fresh (`f0079bd`) | 19 of 240 |
+| or the table has it, and its own slice is fresh and undisputed | 6 of 240 |
+| **or the client holds a token from it** | 0 of 800, on five devnets |
+
+I had guessed that disputed slices were the whole cause. But two copies count as agreeing if they differ by one peer, and in a small network that is one invention for each slice.
+A token is the client's own evidence that a peer exists, and needs no rule about age. It protects less: a peer that the client has never called can still be struck.
+So **a new client can still get `not_found` while a whole network restarts**. The cure is probably at the peers, which should not deny until most of their address book is back.

@@ -68,13 +68,6 @@ func (d *directory) covers(point uint64) bool {
 	return copied && (d.complete() || len(d.f.table.In(wire.SliceOf(point, routing.SurveyBits))) >= 2*item.Copies)
 }
 
-// fresh reports whether the slice in which a point lies has been copied lately, and was not disputed.
-func (d *directory) fresh(point uint64) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return time.Since(d.copied[sliceOf(point)]) < staleAfter
-}
-
 // complete reports whether every slice has been copied.
 func (d *directory) complete() bool {
 	d.mu.Lock()

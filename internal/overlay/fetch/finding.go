@@ -147,7 +147,6 @@ func (n *finding) region() (r plan.Region) {
 	t := n.f.table
 	if n.f.directory == nil || n.f.directory.complete() {
 		r.Members, r.Keepers = n.peers(way.Members(t, n.point, t.Size())), n.peers(pointer.Keepers(t, n.f.sharding(), n.shard))
-		r.Fresh = n.f.directory != nil && n.f.directory.fresh(n.point)
 	}
 	return r
 }

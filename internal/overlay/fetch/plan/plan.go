@@ -68,8 +68,6 @@ type Region struct {
 	Members []Peer
 	// Keepers know of holders that lie beyond it.
 	Keepers []Peer
-	// Fresh is set if it is from a light client's own table, and that is up to date. No guide's word then makes its peers count for less.
-	Fresh bool
 }
 
 // A Goal says what a fetch wants, and what its own table knows.
@@ -200,7 +198,6 @@ type peer struct {
 	askedWay   bool // it has been asked the way
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
-	vouched            bool // a fresh region names it
 
 	offer     wire.Offer
 	shown     int  // the speed at which it was sending when others had to take over, or zero

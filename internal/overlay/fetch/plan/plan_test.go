@@ -127,14 +127,19 @@ func TestAnItemIsAbsentOnlyOnceMostHaveDeniedIt(t *testing.T) {
 }
 
 // Guides that have just started, or are on the same side of a partition, name only the peers that they can reach.
-func TestGuidesCannotStrikeTheSilentFromAFreshTable(t *testing.T) {
-	for fresh, want := range map[bool]plan.Verdict{true: plan.Unavailable, false: plan.NotFound} {
+// A peer that has never answered may be a liar's invention, though the asker's own table has it.
+func TestGuidesCannotStrikeASilentPeerThatHasAnsweredBefore(t *testing.T) {
+	for met, want := range map[bool]plan.Verdict{true: plan.Unavailable, false: plan.NotFound} {
 		for seed := range uint64(seeds) {
 			w := newWorld(seed)
-			w.region(w.add(11, dead), w.add(12, denies))
-			w.forgotten, w.fresh = true, fresh
+			silent := w.add(11, dead)
+			for _, n := range silent {
+				n.Proved = met
+			}
+			w.region(silent, w.add(12, denies))
+			w.forgotten = true
 			if _, took := w.fetch(); w.planner.Verdict() != want {
-				t.Errorf("fresh %t, seed %d: verdict %d after %v", fresh, seed, w.planner.Verdict(), took)
+				t.Errorf("met %t, seed %d: verdict %d after %v", met, seed, w.planner.Verdict(), took)
 			}
 		}
 	}

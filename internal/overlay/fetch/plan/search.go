@@ -120,10 +120,10 @@ func (p *Planner) addRegion(r Region) {
 		return
 	}
 	for _, q := range distinct(members) {
-		q.asMember, q.vouched = q.asMember+1, q.vouched || r.Fresh
+		q.asMember++
 	}
 	for _, q := range distinct(keepers) {
-		q.asKeeper, q.vouched = q.asKeeper+1, q.vouched || r.Fresh
+		q.asKeeper++
 	}
 	p.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	s.wide.add(members)

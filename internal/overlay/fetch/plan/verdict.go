@@ -94,10 +94,10 @@ func (p *Planner) absent() bool {
 	return p.denied()
 }
 
-// believed reports whether a peer is known to exist. Hearsay that never answered may be invented,
-// so most regions must name it. Where there are only two, either will do.
+// believed reports whether a peer is known to exist. It is if it has answered, in this fetch or with a token that is
+// still held. Any other may be invented, so most regions must name it. Where there are only two, either will do.
 func (p *Planner) believed(q *peer, named int) bool {
-	return named > 0 && (q.answered || q.vouched || 2*named > p.search.regions || p.search.regions == 2)
+	return named > 0 && (q.answered || q.Proved || 2*named > p.search.regions || p.search.regions == 2)
 }
 
 func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {

@@ -59,8 +59,8 @@ type world struct {
 	delay time.Duration
 	// restarting is how long peers know hardly anyone. The asker then has no table either.
 	restarting time.Duration
-	// forgotten has guides leave the dead out of their regions, and fresh makes the asker's own table up to date.
-	forgotten, fresh bool
+	// forgotten has guides leave the dead out of their regions.
+	forgotten bool
 	// breaks is the share of replies that stop part of the way.
 	breaks float64
 
@@ -123,11 +123,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
 	if w.restarting == 0 {
-		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, func() plan.Region {
-			own := region()
-			own.Fresh = w.fresh
-			return own
-		}
+		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
 	}
 	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
 	entered := false
