@@ -71,3 +71,11 @@ On seed 15, where one fast host there leaves early, the p99 stayed at 311 to 316
 
 The dead are the part that could be cured. A peer stays in its neighbours' tables for 90 s, in other tables for minutes, and in a client's for up to 20 more.
 Deaths would have to be spread at once, and the locator's holder would have to pass them on. That was not built.
+
+## Three more seeds
+
+At `3d25f8b`, seeds 41 to 43 met every must but one. [performance.md](../docs/performance.md#simulated) has them. Seeds 31 to 33 had given 381, 327 and 413 ms after a mass death, and these gave **570, 456** and 316.
+`eaef0ae` gives 570 on seed 41 too, so it is the seed and not a change. There, 73 of the slowest 80 had no near holder of the bundle left, and spent 359 ms in finding a far one, against 52 in the median.
+Mirrors had not been replaced within those 30 s. No cure was tried. The hot transaction's row leaves out seed 33, which draws an empty block.
+
+Seed 42 ends with an item at 4 honest copies in every variant, also 60 s after the traffic, and `sly` runs end at 3 or 4. The head start places copies without regard to liars. That was not traced.

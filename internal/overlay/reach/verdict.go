@@ -119,10 +119,11 @@ func (v *verdict) worthAsking(dialer transport.Contact) bool {
 }
 
 // roundsToPass is how often called hosts must get through. Each round hears of more
-// peers, so it waits longer if one was missed, or if it may have met only others behind routers.
+// peers, so it waits longer for each that was missed, and if it may have met only others behind routers.
+// Then one relay may have arranged every miss, and it takes a second to show that the first is no liar.
 func (v *verdict) roundsToPass() int {
 	if !v.vouched && !v.visited {
-		return roundsToFail
+		return min(roundsToFail+2*v.strangers.count, missesToFail)
 	}
 	return min(2+v.strangers.count, roundsToFail)
 }
