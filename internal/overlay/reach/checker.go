@@ -330,7 +330,7 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 		return result{}, false
 	}
 
-	r := result{relay: relay, dialer: relay, member: seen.Reach == wire.Reachable}
+	r := result{relay: relay, dialer: relay}
 	if d.dialer.ID != 0 {
 		r.dialer, r.stranger = d.dialer, true
 	}

@@ -34,8 +34,6 @@ type result struct {
 	// stranger says that this peer had not lately sent to the dialer.
 	stranger bool
 	arrived  bool
-	// member says that the relay is reachable, by its own word.
-	member bool
 }
 
 // A verdict sums up the dials since a stranger last got through.
@@ -57,8 +55,6 @@ type verdict struct {
 	visited bool
 	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
 	rests int
-	// vouched says that a host which got through is itself known to be reachable.
-	vouched bool
 }
 
 // reached records that the peer is reachable, and forgets the misses.
@@ -118,14 +114,13 @@ func (v *verdict) worthAsking(dialer transport.Contact) bool {
 	return !v.strangers.involve(dialer) || again && (v.reach != wire.Reachable || v.strangers.count < missesToFail)
 }
 
-// roundsToPass is how often called hosts must get through. Each round hears of more
-// peers, so it waits longer for each that was missed, and if it may have met only others behind routers.
-// Then one relay may have arranged every miss, and it takes a second to show that the first is no liar.
+// roundsToPass is how often called hosts must get through. Each round hears of more peers, and so may find a stranger.
+// It waits longer for each that was kept out: one relay may have arranged every miss, and it takes a second to show that the first is no liar.
 func (v *verdict) roundsToPass() int {
-	if !v.vouched && !v.visited {
-		return min(roundsToFail+2*v.strangers.count, missesToFail)
+	if v.visited {
+		return min(2+v.strangers.count, roundsToFail)
 	}
-	return min(2+v.strangers.count, roundsToFail)
+	return min(roundsToFail+2*v.strangers.count, missesToFail)
 }
 
 // round takes in dials of which none came through from a stranger. hosts counts
@@ -136,7 +131,6 @@ func (v *verdict) round(results []result, hosts func() int) step {
 		switch {
 		case r.arrived:
 			arrived++
-			v.vouched = v.vouched || r.member
 		case r.stranger:
 			v.strangers.add(r)
 		default:
