@@ -79,3 +79,6 @@ At `3d25f8b`, seeds 41 to 43 met every must but one. [performance.md](../docs/pe
 Mirrors had not been replaced within those 30 s. No cure was tried. The hot transaction's row leaves out seed 33, which draws an empty block.
 
 Seed 42 ends with an item at 4 honest copies in every variant, also 60 s after the traffic, and `sly` runs end at 3 or 4. The head start places copies without regard to liars. That was not traced.
+
+With tight disks, seed 33 gives a p99 of 797 ms, and 818 on a second run, against the first release's 564 on the same requests. That is over the limit of a fifth more. `eaef0ae` gives 786, and I could not repeat an earlier 584.
+Its slowest 1% had no near holder, and then waited 290 to 340 ms for a first byte. The cause is not known.

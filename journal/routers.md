@@ -58,3 +58,18 @@ who matches an ID while its owner is away for over 90 s still keeps the place.
 
 NAT-PMP and UPnP come from the libraries that go-ethereum uses. Neither speaks PCP, and the one library tried for it, `netbirdio/go-nat`, could not be fetched. A MAP request is one fixed struct of 60 bytes, so it is written here. A peer asks only when others see it at a
 public address that is not its machine's, which no test or lab run can bring about. All three were tried against a mock only.
+
+## A hidden peer that passed
+
+`TestTheOnlyCopiesComeOutFromBehindRouters` failed once in CI. Twelve hidden peers and eight public ones start together, and one of the twelve took itself for reachable. Its copies then counted among the eight.
+A log of each round showed two ways. Every stranger was kept out, but one relay had arranged all those dials, so one liar could explain them, and the five rounds ran out before a second relay answered.
+Or the peer passed after two rounds, in which its strangers had been spoilt: it had just dialled them for their own checks.
+
+| rounds in which called hosts must get through | runs that fail |
+| --- | --- |
+| 2 to 5 | 10 of 96, and 5 of 96 at `eaef0ae` |
+| two more for each missed stranger, if no reachable host has got through | 10 of 400 |
+| **5 for every peer, and two more for each missed stranger, up to 16** | 1 of 400 |
+
+That also ended the need to know whether a relay is reachable, so `observe` no longer says. It costs a network that has no strangers three more rounds, about 2 s.
+What remains is a peer that has called every public host before its first verdict. Only 130 s of silence could tell, and every small network would pay that.

@@ -34,7 +34,7 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 	}
 	if x.kind() == wire.TypeObserve {
 		// Every misrouter names the same false address, so that their votes add up.
-		return wire.Observation{Reach: wire.Reachable, Addr: a.config.Dead(0), Dialers: a.around(uint64(a.intN(math.MaxInt))<<1, wire.MaxDialers)}.Encode()
+		return wire.Observation{Addr: a.config.Dead(0), Dialers: a.around(uint64(a.intN(math.MaxInt))<<1, wire.MaxDialers)}.Encode()
 	}
 	if read, err := wire.DecodeRead(x.req.Body); err == nil {
 		return reworded(reply, func(answer *wire.Answer) {

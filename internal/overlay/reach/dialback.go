@@ -64,8 +64,7 @@ func (k *Checker) tellObserved(req transport.Request, q wire.Observe) transport.
 		k.mu.Unlock()
 		k.nudge()
 	}
-	_, reach := k.State()
-	return transport.Response{Body: wire.Observation{Reach: reach, Addr: req.From, Dialers: dialers}.Encode(), Class: transport.Urgent}
+	return transport.Response{Body: wire.Observation{Addr: req.From, Dialers: dialers}.Encode(), Class: transport.Urgent}
 }
 
 // recentCallers returns some of the peers that have asked for a check so lately that their routers admit this one.

@@ -35,8 +35,6 @@ const MaxDialers = 32
 
 // An Observation answers an [Observe].
 type Observation struct {
-	// Reach is the answering peer's own.
-	Reach Reach
 	// Addr is where the request came from.
 	Addr netip.AddrPort
 	// Dialers are peers to which the answering one will pass a [DialBack] on.
@@ -45,13 +43,13 @@ type Observation struct {
 
 // Encode returns the reply.
 func (o Observation) Encode() []byte {
-	return AppendContacts(appendAddr([]byte{byte(o.Reach)}, o.Addr), o.Dialers)
+	return AppendContacts(appendAddr(nil, o.Addr), o.Dialers)
 }
 
 // DecodeObservation reads a reply.
 func DecodeObservation(reply []byte) (Observation, error) {
 	r := codec.NewReader(reply)
-	o := Observation{Reach: Reach(r.Int(int(Unreachable))), Addr: readAddr(r), Dialers: ReadContacts(r, nil)}
+	o := Observation{Addr: readAddr(r), Dialers: ReadContacts(r, nil)}
 	if len(o.Dialers) > MaxDialers {
 		r.Fail("too many dialers")
 	}
