@@ -82,3 +82,15 @@ Seed 42 ends with an item at 4 honest copies in every variant, also 60 s after t
 
 With tight disks, seed 33 gives a p99 of 797 ms, and 818 on a second run, against the first release's 564 on the same requests. That is over the limit of a fifth more. `eaef0ae` gives 786, and I could not repeat an earlier 584.
 Its slowest 1% had no near holder, and then waited 290 to 340 ms for a first byte. The cause is not known.
+
+## On real processes, twice
+
+Both timings are of 500 processes, in turns with the first release, by [the same method](../docs/performance.md#on-real-processes).
+
+| warm p50 / p99, ms | ours | the first release |
+| --- | --- | --- |
+| seeds 7201 to 7203, before this round's work on overload and repair | 159 / 309, 157 / 310, 151 / 294 | 205 / 481, 205 / 504, 203 / 547 |
+| seeds 7301 to 7303, `3d25f8b` | 158 / **342**, 150 / **338**, 156 / **976** | 213 / 620, 211 / 652, 206 / 536 |
+
+In the second, the host kept the machine's threads waiting for 150 to 1,170 s in each run, and the release was slower too. The lab found its own packets up to 32, 16 and 64 ms late at p99.
+That may explain the 976, but its wait for the host was not the longest of the three. It was not run again, so a fault of ours is not ruled out.
