@@ -55,6 +55,9 @@ func Locators(ctx context.Context, c drive.Setup) error {
 		return err
 	}
 	defer stop()
+	if err := n.sweep(ctx, 8604); err != nil { // Clients soon stop asking the junk peers, whom hints mark as failing.
+		return err
+	}
 	r := n.run(ctx, "status --root root.json --check --grace 0s --max-age 0")
 	n.expect("status reports the loss", r.Code == 4 && strings.Contains(r.Stdout+r.Stderr, "lost"), r)
 
