@@ -119,11 +119,15 @@ func (n Node) Ask(ctx context.Context, call Call) record.Outcome {
 	return record.Outcome{Malformed: err.Error()}
 }
 
-// Reference gives the digest of an archive's answer, or "" if it has none.
+// Reference gives the digest of an archive's answer, or "" if it has none. One that is too busy is asked again.
 func (n Node) Reference(ctx context.Context, call Call) (string, error) {
 	var result json.RawMessage
+	var failure *Error
 	err := n.Do(ctx, call, &result)
-	if errors.As(err, new(*Error)) || string(result) == "null" {
+	for try := 0; try < 10 && errors.As(err, &failure) && strings.Contains(string(failure.Data), `"unavailable"`) && Sleep(ctx, time.Second); try++ {
+		err = n.Do(ctx, call, &result)
+	}
+	if errors.As(err, &failure) || string(result) == "null" {
 		return "", nil
 	}
 	return digest(result), err
