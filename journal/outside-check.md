@@ -602,4 +602,73 @@ These are all the runs before the code was frozen.
 | `flood`, `rescue`, `oneway` | f36762f; 556395703, 261987942, 719756411 | 1,118; 574; 10,894 | passed |
 | `locators` | 1575206, 252741434 | 16,768 | all came back in 10.5 minutes. **Failed** its own guard, that some liar is banned |
 
-In that last run the two junk peers had probably been given nothing, [as once before](#a-liar-with-nothing-to-lie-about). The guard stays, and they are now honest until the restart.
+My guess for that last failure was that the two junk peers had been given nothing, so they are now honest until the restart. The guard failed again.
+It looks only at lasting clients, and a capture showed that those send nothing to the junk peers, presumably since hints mark them as failing. New clients banned both. A new gateway now reads everything just after the restart.
+
+## The frozen code
+
+**The check is not clean.** No answer differed from the archive's, no bundle was lost, and no honest peer was banned. But the runs below found [faults that are open](#open-faults).
+
+The code was frozen at `3d25f8b`. A change to the verdict `not_found` then made `727dae4`, and one to the check for routers `82ebdab`. There was time to repeat only some parts on those.
+These are all the runs, on new seeds. Three to five ran at a time on 16 cores, at a load of 70 to 210, so a starved machine may explain what was only late.
+
+| part | at `3d25f8b`: seed, result | at `727dae4` |
+| --- | --- | --- |
+| `surface` | 258001005, passed | 241076046, passed |
+| `faults -mode short` | 474897724, passed | 175317775, passed |
+| `faults -mode full` | 275242026, passed | 488043532, passed |
+| `faults -mode half` | 433820971, **late**: two refusals took 8.2 and 8.4 s | |
+| `faults -mode backfill` | 930293269, **failed**: `receipts` took over a minute. 8 copies in 131 s | |
+| `faults -mode tight` | 179976496, **failed**: 66 blocks on 6 or 7 hosts | |
+| `disks` | | 548806845, passed: 25 power losses, 51,519 reads |
+| `upgrade` of 200 peers from `b6ef0fa` | 256333034, passed | 343316372, passed |
+| `restart` | 369229602, **failed**: 2 `not_found` | 589078192, passed |
+| `rescue` | 245993159, 14 s | 451122476, 24 s |
+| `distant` | | 121976864, passed |
+| `flood` | 175018944, **failed** its guard: 7 of 24 greedy readers lasted, and it wants 8 | 190406719, passed |
+| `signers` | 387895008, passed | 854747776, passed |
+| `alone` | 20433810, passed | 150633621, passed |
+| `largest` | 263699561, **failed**: 62 MB; 51 s, where 50 are allowed | 20159153, **failed**: 65 MB; 73 s |
+| `locators` | 796708309, all rebuilt, but **failed** the guard above; 979229703, **failed**: 14 not rebuilt | |
+| `deaths` | 559200953, passed | 102964780, **failed**: 3 blocks counted on 4 hosts; 922365995, passed |
+| `split` | 798932477, **failed**: one `invalid_proof` | 872021583, passed |
+| `oneway` | | 318963484, passed |
+| `crush` | 627847398, **late**: 51 s; one refusal took 11.1 s | 266716957, 30 s |
+| `growth` | 528857699, passed | 415648530, passed |
+| `routers` | 852664183, **failed**: one peer never retired; 589421101, passed, with more logging | |
+| `mirrors` | 311832379, 14 s | 593374312, 13 s |
+| `crowds` | 179900203, passed; 8 by `status` in 255 s | |
+
+At `82ebdab`, `surface` (816417261), `faults -mode short` (557423322) and `routers` (809194592) passed. **The whole check has not run on that commit.**
+
+Throwaway copies also ran `locators` twice on seed 796708309, cut short, to find why the guard failed. Another made six restarts one by one, on seed 369229602:
+it got 5 `not_found` at `eaef0ae`, and 2 at `3d25f8b`. A pass at `727dae4` does not close a failure at `3d25f8b`, since the change between them touched none of their causes.
+
+### On 50 machines
+
+These ran at `3d25f8b`, at three sites 80 to 200 ms apart that lost 0.3 to 0.5%. Host 0 had four cores and the others one. Eighteen had lines of 50 Mbit/s, and ten of 20.
+
+| mode, seed | answers | stored, refused | blocks kept | all copies back | peak memory | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| full, 618204417 | 36,437 | 0 of 24,350 | 607 | 45 s | 48 MB | **late**: 15 refusals took over 8 s, and the longest that was printed 10.0 s |
+| backfill, 275930861 | 12,951 | 0 of 9,903 | 2,222 | 87 s | 47 MB | **failed**: some answers had no reference |
+
+The second failure is the checker's. Its 49 hosts asked the archive 392 questions at once, and 170 got an error, which it took for "no such block". A local archive under such a load says that it is busy.
+No answer differs from any reference. Of the 129 that had none, 119 equal those of an archive that was built again from the seed. The other 10 are of blocks from the run itself, after its reorgs, and **stay unchecked**.
+The checker now asks again.
+
+### Open faults
+
+| fault | seen | what is known |
+| --- | --- | --- |
+| **A rebuild can leave locators out for good**, which hides their transactions | 14 locators after 10 minutes, in one run of the three since the fix | The one that was printed is of a shard whose only rebuilder was a `drip` liar. Probably the holders pulled most of it from there, so that it passed for whole |
+| With partners, a block can count as stored on 4 hosts that serve | 3 blocks of 1,600, in one run | They are in neighbouring shards. Probably one liar's receipt escaped the sampled checks. All had 8 copies later |
+| A stored item is `not_found` or `invalid_proof` while a whole network restarts | 1 or 2 requests, in two runs | Peers that have just started deny, and name only those whom they have reached. [The likely cure](dead-tables.md) is at the peers. The `invalid_proof` was not traced |
+| A retiring peer hands nothing over | 1 of 30 peers, for 8 minutes, in one of the three runs here | Not traced. It kept its data, and logged nothing. Three of its 18 nearest were behind routers |
+| On nearly full disks, new blocks stay under 8 copies | 66 of 639 | All but one of the honest folders were over 96% full, while some older blocks had 11 to 13 copies |
+| A peer passes 60 MB while the largest blocks are rescued | every run of `largest` here; up to 65 MB | Two such rescues may overlap |
+| A rescue misses its limit | by 6 s in `crush`, and by up to 23 s in `largest` | On crowded cores |
+| A gateway refuses after up to 10 s, and not 8 | one-core hosts, in partitions | Some of those refusals say that the gateway is busy |
+| `tracewell receipts` takes over a minute for 2,100 blocks | on crowded cores, as twice before | |
+
+Still not tried from outside: `sly` peers among 200, a borrowed address, IPv6, and a partition that some hosts bridge.

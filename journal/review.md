@@ -374,3 +374,7 @@ Those that only follow a new name or signature are not listed.
 | `fetch.TestAbandonedFetchesLeaveNothing` (eb1145c) | it ignores a peer's idle workers | **A little looser**: it passes with their limit of two removed. They are reused, so they cannot grow with the fetches, and one that is stuck in a request still fails it |
 | `sim.TestRecruitsThatCopyNothingDoNotHoldUpARescue` (2f63fa2) | 16 seeds for 4 | Stricter |
 | the models of `repair/sim` and `fetch/plan` (1dd58ee, f0079bd) | they give the planners their new inputs | As strict: each new behaviour of the model is off in the old tests, or is the product's own code |
+| `plan.TestGuidesCannotStrikeASilentPeerThatHasAnsweredBefore` (727dae4) | it wants a token from the silent peers, where a fresh table was enough | **Looser**, as the product is: a peer that the client never called can be struck again. The strict form refused unknown hashes as `unavailable` among liars |
+| `reach.TestAnyKnownHostThatWasKeptOutRaisesSuspicion` (e576425) | a result has lost a field | As strict |
+
+The reader also changed the outside check, and nobody has reviewed that. `locators` twice gained steps [to satisfy a guard](outside-check.md#five-more-drills), and a busy archive is asked again for a reference. No verdict or limit changed.
