@@ -138,3 +138,8 @@ The longest simulation's profile is flat: no function has 4%. Its largest piece 
 In that run `TestAFalseClaimToBeReachableCountsAsNoCopy` failed, and I suspected the new survey. It failed once in 200 runs with the old one too.
 A count of the checks by dialers showed the cause. Among 24 peers, a draw ran out at five to seven noes about once in each run, and an undecided check passed the hidden peer for 30 minutes.
 Lowering the eight noes would let liars fail honest peers more often. So hosts that have not voted are drawn again, twice at most. The test had failed 7 runs of 832, and now failed none of 937.
+
+## A test that needs a processor
+
+`TestMachines` kills half of 16 real peers and allows a request 3 s. It failed once in CI, with one refusal. Beside a whole CI run and 15 copies of itself, at a load of about 160, it failed 33 runs of 64.
+At a load of about 120 it passed 36 of 36, while `eaef0ae` failed 5 of 16. No refusal was traced, so starvation is only the likely cause. The test is unchanged, and CI now runs it before the simulations start.
