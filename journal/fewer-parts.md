@@ -142,4 +142,4 @@ Lowering the eight noes would let liars fail honest peers more often. So hosts t
 ## A test that needs a processor
 
 `TestMachines` kills half of 16 real peers and allows a request 3 s. It failed once in CI, with one refusal. Beside a whole CI run and 15 copies of itself, at a load of about 160, it failed 33 runs of 64.
-At a load of about 120 it passed 36 of 36, while `eaef0ae` failed 5 of 16. No refusal was traced, so starvation is only the likely cause. The test is unchanged, and CI now runs it before the simulations start.
+At a load of about 120 it passed 36 of 36, while `eaef0ae` failed 5 of 16. No refusal was traced, so starvation is only the likely cause. The test is unchanged, and CI now runs it only before the simulations start. I first counted on Go's cache to spare the second run; it ran again, and failed again.
