@@ -25,7 +25,7 @@ import (
 
 // Config is the parts of a peer that repair works with.
 type Config struct {
-	// Self is this peer. Its address tells which partners share its host.
+	// Self is this peer. Its address stands until the Member has found where others reach it.
 	Self     transport.Contact
 	Sharding item.Sharding
 	Store    *store.Store

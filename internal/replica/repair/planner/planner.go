@@ -57,6 +57,7 @@ type Presence struct {
 
 // Config sets up a [Planner].
 type Config struct {
+	// Self is this peer. Its address follows [Local.Addr].
 	Self     transport.Contact
 	Sharding item.Sharding
 	Overlay  Overlay
@@ -67,6 +68,8 @@ type Config struct {
 
 // Local is how the peer itself stands.
 type Local struct {
+	// Addr is where others reach the peer, if it has found that out. It tells which of them share its host.
+	Addr netip.AddrPort
 	// Below is the horizon: holdings are compared in the blocks under it.
 	Below uint64
 	// Held lists the shards that have any item, in order.
@@ -221,6 +224,9 @@ func (p *Planner) begin(now Time, local Local) {
 		}
 	}
 	p.now, p.local = now, local
+	if local.Addr.IsValid() && local.Addr != p.Self.Addr {
+		p.move(local.Addr)
+	}
 	p.ready = Ready{Watch: p.ready.Watch[:0], Wake: now.Add(longestPause)}
 	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
 		p.version, p.peers = version, p.Overlay.Size()
@@ -230,6 +236,15 @@ func (p *Planner) begin(now Time, local Local) {
 		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(urgentPatience), p.startedAt.Add(usualPatience)))
 	}
 	p.radius = routing.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
+}
+
+// move takes a new address for this peer's own, and forgets what was worked out from the old one.
+func (p *Planner) move(addr netip.AddrPort) {
+	p.Self.Addr = addr
+	p.host, p.mirrors.lookedAt = p.Overlay.Host(p.Self), 0
+	for _, s := range p.shards {
+		s.near.look = 0
+	}
 }
 
 // wakeAt asks for a plan at a time, and reports whether that is still to come.
