@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/base/metrics"
+	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/attester"
@@ -44,7 +45,7 @@ func (c *attesterInitCmd) Run() error {
 			return fmt.Errorf("%s: %w", c.Key, err)
 		}
 	}
-	dir, err := disk.Open(c.Data)
+	dir, err := disk.Occupy(c.Data, occupant.Attester)
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (c *attesterRunCmd) Validate() error {
 }
 
 func (c *attesterRunCmd) Run(ctx context.Context) error {
-	dir, err := disk.Open(c.Data)
+	dir, err := disk.Occupy(c.Data, occupant.Attester)
 	if err != nil {
 		return err
 	}

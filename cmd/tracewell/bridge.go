@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/metrics"
+	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/bridge"
@@ -109,7 +110,7 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	folder, err := disk.Open(c.Data)
+	folder, err := disk.Occupy(c.Data, occupant.Bridge)
 	if err != nil {
 		return err
 	}

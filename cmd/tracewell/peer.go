@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -65,7 +66,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	if err != nil {
 		return err
 	}
-	dir, err := disk.Open(c.Data)
+	dir, err := disk.Occupy(c.Data, occupant.Peer)
 	if errors.Is(err, disk.ErrLocked) {
 		return fmt.Errorf("%w: stop the peer that runs there, or give this one another --data", err)
 	} else if err != nil {

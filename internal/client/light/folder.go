@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -42,7 +44,7 @@ const (
 // Open returns a client on a new UDP socket, which keeps its state below a
 // folder; or below the user's cache folder, if that is empty. Nothing in the
 // folder is trusted, and other processes may use it at the same time. A folder
-// that cannot be written is an error of [Client.Close] alone.
+// that cannot be written is an error of [Client.Close] alone. That of another kind of program is refused.
 //
 // The client also joins through the peers in bootstrap, given as HOST:PORT.
 func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, error) {
@@ -50,16 +52,18 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
+	if cache, err := os.UserCacheDir(); stateDir == "" && err == nil {
+		stateDir = filepath.Join(cache, "tracewell")
+	}
+	if err := occupant.Check(stateDir, occupant.Client); errors.Is(err, occupant.ErrTaken) {
+		return nil, err
+	}
 	conn, err := transport.Listen(":0")
 	if err != nil {
 		return nil, err
 	}
-	if stateDir == "" {
-		cache, err := os.UserCacheDir()
-		if err != nil {
-			return New(Config{Root: joining, Conn: conn}), nil //nolint:nilerr // A user without a home needs no state.
-		}
-		stateDir = filepath.Join(cache, "tracewell")
+	if stateDir == "" { // A user without a home needs no state.
+		return New(Config{Root: joining, Conn: conn}), nil
 	}
 	// No ban for wrong data is taken to another network: the honest peers of one
 	// would look like liars to a client of the other. A ban for a false history

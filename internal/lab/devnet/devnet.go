@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -78,7 +79,7 @@ func Start(ctx context.Context, config Config) (*Net, error) {
 		return nil, err
 	}
 	n := &Net{config: config, ports: webPorts{}}
-	if n.folder, err = disk.Open(config.Dir); errors.Is(err, disk.ErrLocked) {
+	if n.folder, err = disk.Occupy(config.Dir, occupant.Devnet); errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("%w: stop the devnet that runs there, or choose another --dir", err)
 	} else if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -59,7 +60,7 @@ func (e event) start() uint64 {
 
 // openJournal locks a folder, and returns its journal with the events so far.
 func openJournal(path string, c ledger.Config, keys Keys) (*journal, []event, error) {
-	dir, err := disk.Open(path)
+	dir, err := disk.Occupy(path, occupant.Node)
 	if err != nil {
 		return nil, nil, err
 	}
