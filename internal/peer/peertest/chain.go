@@ -23,12 +23,12 @@ type Chain struct {
 	// Code holds the blobs of blocks that use more than one of the usual few. The same holds for it.
 	Code map[uint64][]item.Blob
 
-	locators int
-	blobs    []item.Blob
+	locators, locatorSize int
+	blobs                 []item.Blob
 }
 
-func newChain(bundleSize, locators int) *Chain {
-	c := &Chain{Builder: historytest.NewBuilder(header(0)), BundleSize: func(uint64) int { return bundleSize }, locators: locators}
+func newChain(bundleSize, locators, locatorSize int) *Chain {
+	c := &Chain{Builder: historytest.NewBuilder(header(0)), BundleSize: func(uint64) int { return bundleSize }, locators: locators, locatorSize: locatorSize}
 	for i := range uint64(8) {
 		c.blobs = append(c.blobs, item.NewBlob(noise(^i, min(bundleSize/4, item.MaxBlobSize))))
 	}
@@ -61,7 +61,7 @@ func (c *Chain) Keys(block uint64) []item.Key {
 
 func (c *Chain) part(key item.Key, block uint64) item.Part {
 	if key.Kind == item.Locator {
-		return item.Part{Data: noise(block, 200)}
+		return item.Part{Data: noise(block, c.locatorSize)}
 	}
 	usual := c.blobs[block%uint64(len(c.blobs))]
 	return item.Part{Data: noise(block, c.BundleSize(block)), Blobs: append([]item.Blob{usual}, c.Code[block]...)}

@@ -30,6 +30,7 @@ type Options struct {
 	Blocks       int
 	BundleSize   int
 	Locators     int // in a block
+	LocatorSize  int
 	// Configure, if not nil, may change a node's configuration at each start.
 	Configure func(*Node, *peer.Config)
 }
@@ -74,7 +75,7 @@ func New(t testing.TB, o Options) *Network {
 	o.Peers, o.PeersPerHost, o.ShardBits = cmp.Or(o.Peers, 24), cmp.Or(o.PeersPerHost, 1), cmp.Or(o.ShardBits, 5)
 	o.Blocks, o.BundleSize, o.Locators = cmp.Or(o.Blocks, 96), cmp.Or(o.BundleSize, 2000), cmp.Or(o.Locators, 3)
 	n := &Network{
-		Sim: netsim.New(netsim.WAN{Seed: o.Seed}, o.Seed), Chain: newChain(o.BundleSize, o.Locators),
+		Sim: netsim.New(netsim.WAN{Seed: o.Seed}, o.Seed), Chain: newChain(o.BundleSize, o.Locators, cmp.Or(o.LocatorSize, 200)),
 		Sharding: item.Sharding(o.ShardBits), Rand: rand.New(rand.NewPCG(o.Seed, 0)), t: t, options: o,
 	}
 	n.Chain.Grow(o.Blocks)

@@ -82,6 +82,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3, Fresh: sampleSummary.Fresh}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
+	f.Add(Pull{Kind: item.Locator, Blocks: samplePull.Blocks[:1], Skip: 1300}.Append(nil))
 	f.Add(appendList(nil, Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		q, err := ParseSummaryRequest(in)

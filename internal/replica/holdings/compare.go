@@ -21,6 +21,14 @@ type Gap struct {
 	// Count and Bytes are of all that the other peer lists there.
 	Count int
 	Bytes int64
+	Piece
+}
+
+// A Piece is what one reply holds of a block whose locators need several. The zero Piece is whole blocks.
+type Piece struct {
+	// Skip is its [Pull.Skip], and Keys are those that should come.
+	Skip int
+	Keys []item.Key
 }
 
 // A Comparison sets a store beside what another peer lists. One goroutine uses it.
@@ -79,7 +87,7 @@ func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) ([]Gap, 
 	err := c.walk(ctx, s, theirs, visitor{
 		differs: func(blocks store.Range, ours, theirs Tally) bool {
 			if theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize {
-				gaps = append(gaps, Gap{blocks, theirs.Count, theirs.Bytes})
+				gaps = append(gaps, Gap{Blocks: blocks, Count: theirs.Count, Bytes: theirs.Bytes})
 				return false
 			}
 			return theirs.Count > 0
@@ -97,19 +105,37 @@ func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) ([]Gap, 
 func (c *Comparison) lackingBlocks(entries []store.Entry) []Gap {
 	var gaps []Gap
 	for inRun := false; len(entries) > 0; {
-		block := entries[0].Block
+		block, ofBlock := entries[0].Block, entries
 		gap, lacking := Gap{Blocks: store.Range{From: block, To: block + 1}}, false
 		for ; len(entries) > 0 && entries[0].Block == block; entries = entries[1:] {
 			gap.Count, gap.Bytes = gap.Count+1, gap.Bytes+int64(entries[0].Size)
 			lacking = lacking || !c.Store.Has(entries[0].Key)
 		}
-		if lacking {
+		if gap.Count > 1 && gap.Bytes > replySize {
+			gaps, lacking = append(gaps, c.lackingPieces(gap.Blocks, ofBlock[:gap.Count])...), false
+		} else if lacking {
 			if inRun {
 				gap.Blocks.From = gaps[len(gaps)-1].Blocks.To
 			}
 			gaps = append(gaps, gap)
 		}
 		inRun = lacking
+	}
+	return gaps
+}
+
+// lackingPieces cuts one block's locators into replies, each from an entry that the store lacks.
+func (c *Comparison) lackingPieces(block store.Range, entries []store.Entry) (gaps []Gap) {
+	for i := 0; i < len(entries); {
+		if c.Store.Has(entries[i].Key) {
+			i++
+			continue
+		}
+		gap := Gap{Blocks: block, Piece: Piece{Skip: i}}
+		for ; i < len(entries) && (gap.Count == 0 || gap.Bytes+int64(entries[i].Size) <= replySize); i++ {
+			gap.Count, gap.Bytes, gap.Keys = gap.Count+1, gap.Bytes+int64(entries[i].Size), append(gap.Keys, entries[i].Key)
+		}
+		gaps = append(gaps, gap)
 	}
 	return gaps
 }

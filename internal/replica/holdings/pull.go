@@ -11,6 +11,8 @@ import (
 const (
 	// PullSize is about how many bytes of items one pull asks for.
 	PullSize = 512 << 10
+	// replySize is the bytes of items after which the reply to a pull stops.
+	replySize = 2 * PullSize
 	// maxRanges bounds [Pull.Blocks], so that a pull fits one request.
 	maxRanges = 16
 )
@@ -24,6 +26,9 @@ type Pull struct {
 	Blocks Blocks
 	// Mirror asks for only the capacity that nothing else needs.
 	Mirror bool
+	// Skip is how many of the first locators to leave out, in the order of the peer's
+	// listing. It lets a pull go on inside a block that has more than one reply holds.
+	Skip int
 }
 
 // Asks reports whether an item is among those that the pull asks for.
@@ -31,18 +36,32 @@ func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
 	return it.Key.Kind == p.Kind && sharding.Of(it.Key) == p.Shard && p.Blocks.has(it.Block)
 }
 
+// repeats reports whether two pulls of a shard ask for any of the same items.
+func (p Pull) repeats(q Pull) bool {
+	const leastInReply = 512 // locators, if they fill it
+	return p.Kind == q.Kind && p.Blocks.overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < leastInReply
+}
+
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	return p.Blocks.append(append(b, byte(p.Kind), flags(p.Mirror)))
+	if b = p.Blocks.append(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0))); p.Skip > 0 {
+		b = binary.AppendUvarint(b, uint64(p.Skip))
+	}
+	return b
 }
 
 // ParsePull reads what [Pull.Append] wrote.
 func ParsePull(body []byte) (Pull, error) {
 	r := wire.OpenRequest(body, TypePull)
 	p := Pull{Shard: readShard(r), Kind: readKind(r)}
-	readFlags(r, &p.Mirror)
-	p.Blocks = readBlocks(r, maxRanges)
+	var skips bool
+	readFlags(r, &p.Mirror, &skips)
+	if p.Blocks = readBlocks(r, maxRanges); skips {
+		if p.Skip = r.Int(maxEntries); p.Skip == 0 || p.Kind != item.Locator || len(p.Blocks) != 1 {
+			r.Fail("a pull skips nothing, or other than the locators of one range")
+		}
+	}
 	return p, r.Finish()
 }
 
@@ -52,6 +71,7 @@ type Batch struct {
 	// Count and Bytes are of the items that should come.
 	Count int
 	Bytes int64
+	Piece
 }
 
 // Batches groups gaps, which are in order, into pulls.
@@ -59,7 +79,7 @@ func Batches(gaps []Gap) []Batch {
 	var batches []Batch
 	for _, gap := range gaps {
 		if n := len(batches); n == 0 || !batches[n-1].add(gap) {
-			batches = append(batches, Batch{[]store.Range{gap.Blocks}, gap.Count, gap.Bytes})
+			batches = append(batches, Batch{[]store.Range{gap.Blocks}, gap.Count, gap.Bytes, gap.Piece})
 		}
 	}
 	return batches
@@ -69,7 +89,7 @@ func Batches(gaps []Gap) []Batch {
 func (b *Batch) add(gap Gap) bool {
 	last := &b.Blocks[len(b.Blocks)-1]
 	switch {
-	case b.Bytes+gap.Bytes > PullSize:
+	case b.Bytes+gap.Bytes > PullSize, b.Keys != nil, gap.Keys != nil:
 		return false
 	case last.To == gap.Blocks.From:
 		last.To = gap.Blocks.To

@@ -122,12 +122,12 @@ func (s *Server) items(p Pull) (reply []byte, blobBytes int) {
 	w := wire.NewItemWriter()
 	size := 0
 	for _, blocks := range p.Blocks {
-		entries, err := s.store.List(p.Shard, p.Kind, blocks, (2*PullSize-size)/leastItem)
+		entries, err := s.store.List(p.Shard, p.Kind, blocks, (replySize-size)/leastItem)
 		if err != nil {
 			break
 		}
-		for _, e := range entries {
-			if size += e.Size; w.Size() > 0 && size > 2*PullSize {
+		for _, e := range entries[min(p.Skip, len(entries)):] {
+			if size += e.Size; w.Size() > 0 && size > replySize {
 				return w.Bytes(), w.NamedSize()
 			}
 			s.add(w, e.Key)

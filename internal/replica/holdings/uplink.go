@@ -73,7 +73,7 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 		}
 		begun = begun || s.From == d.From
 		switch {
-		case s.Kind != d.Kind || !s.Blocks.overlaps(d.Blocks):
+		case !s.repeats(d.Pull):
 		case s.From == d.From:
 			return plentiful + 1, false
 		case s.Sound || !d.Sound:

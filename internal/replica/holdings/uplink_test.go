@@ -35,7 +35,7 @@ func share(pullers []*puller) {
 		for i, p := range pullers {
 			now := time.Unix(1e9, 0).Add(at)
 			batch := p.had % (testShard / PullSize)
-			d := Demand{Pull{p.shard, item.Bundle, Blocks{{From: batch, To: batch + 1}}, p.mirror}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.copies, !p.unproved}
+			d := Demand{Pull{Shard: p.shard, Kind: item.Bundle, Blocks: Blocks{{From: batch, To: batch + 1}}, Mirror: p.mirror}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.copies, !p.unproved}
 			if p.wants > 0 && at%p.gap == 0 && u.Admit(now, estimate, int(max(free-at, 0).Seconds()*testSpeed), d) {
 				u.Book(now, estimate, d, PullSize)
 				free = max(free, at) + PullSize*time.Second/testSpeed

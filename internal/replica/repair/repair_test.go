@@ -190,3 +190,19 @@ func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+// Each shard has over three replies' worth of the one block's locators.
+func TestAPullGoesOnInsideABlock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 10, Peers: 5, ShardBits: 1, Blocks: 1, Locators: 1200, LocatorSize: 5500})
+		newcomer := n.Join()
+		time.Sleep(time.Minute)
+		if lacking := slices.DeleteFunc(n.Keys(), newcomer.Peer.Has); len(lacking) > 0 {
+			t.Errorf("the newcomer lacks %d items", len(lacking))
+		}
+		if got, want := pulled(newcomer.Peer.Stats()), uint64(len(n.Keys())); got != want {
+			t.Errorf("it has pulled %d items of %d", got, want)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,9 +132,12 @@ func (t *transfer) fill(ctx context.Context, kind item.Kind, batch holdings.Batc
 	}
 }
 
-// held counts what the store has in a batch's blocks. A reply cannot show
+// held counts what the store has of a batch. A reply cannot show
 // that: the items in it that the store has are not checked, and may be any.
 func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
+	if batch.Keys != nil {
+		return len(batch.Keys) - len(slices.DeleteFunc(slices.Clone(batch.Keys), t.cfg.Store.Has))
+	}
 	for _, blocks := range batch.Blocks {
 		sum, _ := t.cfg.Store.Summary(t.job.Claim.Shard, kind, blocks) // what cannot be read is lacking
 		count += sum.Count
@@ -145,7 +149,7 @@ func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
 // itself, but a source must not choose what fills this disk. It keeps what a source
 // that breaks off did send, since that may be the only copy.
 func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
-	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks, Mirror: t.job.Mirror}
+	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks, Mirror: t.job.Mirror, Skip: batch.Skip}
 	var items []item.Verified
 	var bytes uint64
 	seen := map[item.Key]bool{}
