@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -32,7 +33,7 @@ func (s salt) unseal(b []byte) ([]byte, bool) {
 }
 
 // A frame is a sealed head and then a sealed body. The head has a checksum of
-// its own so that a scan can step over bodies, and find its way after damage.
+// its own so that a lookup can read it alone, and a scan find its way after damage.
 const (
 	headSize  = sumSize + 4 + 6 + 32
 	bodyStart = headSize + sumSize
@@ -104,15 +105,20 @@ func (s salt) parseFrame(b []byte) (head, []byte, error) {
 	return head{}, nil, errCorrupt
 }
 
-// scan calls visit for each frame with a sound head between two offsets of a
-// file. It steps over whatever is not one, and over a frame that visit finds
-// corrupt, and reports whether any of that was unreadable.
-func (f *folder) scan(name string, off, end int64, visit func(off int64, h head) error) (unread bool, err error) {
+// scan calls visit for each sound head between two offsets of a file, and
+// reports whether anything there was unreadable. The body is nil if the rest of
+// the frame is not sound. Otherwise it is good until visit returns.
+//
+// Only a body's checksum shows that a frame is as long as its head says: a file
+// may have lost its end and grown again, and the journal holds bare heads. So
+// after anything but a sound frame, scan tries the next offset.
+func (f *folder) scan(name string, off, end int64, visit func(off int64, h head, body []byte) error) (unread bool, err error) {
 	var (
 		buffer = make([]byte, sectorSize+headSize)
-		ahead  []byte // the bytes at off
+		ahead  []byte      // the bytes at off
+		sound  = int64(-1) // the end of the last frame that was
 	)
-	for off+bodyStart <= end {
+	for off+headSize <= end {
 		step, err := 1, error(nil)
 		if len(ahead) < headSize {
 			// A read stops with the head's sector, since the next may be bad.
@@ -121,8 +127,21 @@ func (f *folder) scan(name string, off, end int64, visit func(off int64, h head)
 		}
 		if err != nil {
 			step, ahead = int(sectorEnd(off)-off), nil
-		} else if h, ok := f.salt.parseHead(ahead); ok && off+int64(h.size) <= end {
-			step, err = h.size, visit(off, h)
+		} else if h, ok := f.salt.parseHead(ahead); ok {
+			err = errCorrupt
+			if off+int64(h.size) <= end {
+				err = f.withBody(name, off, h, ahead, func(body []byte) error {
+					step, sound = h.size, off+int64(h.size)
+					return visit(off, h, body)
+				})
+			}
+			if step == 1 && errors.Is(err, errCorrupt) {
+				err = cmp.Or(visit(off, h, nil), err)
+			}
+		} else if off == sound {
+			// By chance, the first bytes of a frame may make good a few that the last had lost.
+			off, sound, ahead = off-sumSize, -1, nil
+			continue
 		}
 		if ignoreCorrupt(err) != nil {
 			return unread, err
@@ -131,6 +150,24 @@ func (f *folder) scan(name string, off, end int64, visit func(off int64, h head)
 		off, ahead = off+int64(step), ahead[min(step, len(ahead)):]
 	}
 	return unread, nil
+}
+
+// withBody calls use if the frame at off is sound. Its first bytes are in ahead.
+func (f *folder) withBody(name string, off int64, h head, ahead []byte, use func(body []byte) error) error {
+	frame := ahead
+	if len(ahead) < h.size {
+		buffer := borrow(h.size)
+		defer buffer.release()
+		frame = buffer.b
+		if err := f.readAt(name, frame, off); err != nil {
+			return err
+		}
+	}
+	_, body, err := f.salt.parseFrame(frame[:h.size])
+	if err != nil {
+		return err
+	}
+	return use(body)
 }
 
 // sectorEnd returns the offset of the sector after the one that holds off.

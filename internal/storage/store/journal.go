@@ -214,21 +214,22 @@ func (j *journal) reapply(w write) error {
 }
 
 // eachWrite calls visit for the writes in the first size bytes of the journal.
+// A write's data is good until visit returns.
+//
 // Its frames of writes have no name, and their lap in place of a block. After the last lap
 // come what is left of earlier ones, and of the frames inside those.
 func (f *folder) eachWrite(size int64, visit func(write) error) error {
 	var lap uint64
 	sound := int64(-1) // the offset of the last frame of writes that was
-	_, err := f.scan(f.journalFile, 0, size, func(off int64, h head) error {
+	_, err := f.scan(f.journalFile, 0, size, func(off int64, h head, body []byte) (err error) {
 		e, isParity := guarded(h, off)
-		if h.block < lap || h.name != [32]byte{} && (!isParity || e.off == sound) {
+		if body == nil || h.block < lap || h.name != [32]byte{} && (!isParity || e.off == sound) {
 			return nil
 		}
 		lap = h.block
-		_, body, err := f.readFrame(f.journalFile, make([]byte, h.size), off)
-		if err == nil && isParity {
-			body, err = f.restore(e, body)
-		} else if err == nil {
+		if isParity {
+			body, err = f.restore(e, slices.Clone(body))
+		} else {
 			sound = off
 		}
 		for _, w := range parseWrites(body) {

@@ -11,7 +11,7 @@ func (f *folder) loadTable(id tableID) (*table, error) {
 	if ignoreCorrupt(err) != nil {
 		return nil, err
 	}
-	t, err := f.scanTable(id, x, false)
+	t, err := f.scanTable(id, x)
 	if _, damaged := errors.AsType[*damage](err); damaged {
 		return f.rebuildTable(id)
 	}
@@ -20,16 +20,16 @@ func (f *folder) loadTable(id tableID) (*table, error) {
 
 // rebuildTable builds a table from the sound frames of its data alone.
 func (f *folder) rebuildTable(id tableID) (*table, error) {
-	t, err := f.scanTable(id, index{}, true)
+	t, err := f.scanTable(id, index{})
 	if err == nil {
 		t.stale = true
 	}
 	return t, err
 }
 
-// scanTable builds a table from an index, which may be empty, and the frames
-// that it does not cover. Unless it is thorough, it reads only their heads.
-func (f *folder) scanTable(id tableID, x index, thorough bool) (*table, error) {
+// scanTable builds a table from an index, which may be empty, and the sound
+// frames that it does not cover.
+func (f *folder) scanTable(id tableID, x index) (*table, error) {
 	t := f.emptyTable(id)
 	t.index, t.total = x, x.total
 	var err error
@@ -40,16 +40,11 @@ func (f *folder) scanTable(id tableID, x index, thorough bool) (*table, error) {
 		return nil, t.blame(errCorrupt, entry{})
 	}
 	var found []entry
-	unread, err := f.scan(t.dataFile, x.covered, t.end, func(off int64, h head) (err error) {
-		if thorough {
-			buffer := borrow(h.size)
-			defer buffer.release()
-			_, _, err = f.readFrame(t.dataFile, buffer.b, off)
-		}
-		if err == nil {
+	unread, err := f.scan(t.dataFile, x.covered, t.end, func(off int64, h head, body []byte) error {
+		if body != nil {
 			found = append(found, entry{idOf(h.name), h.block, off, h.size})
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err

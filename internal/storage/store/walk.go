@@ -23,6 +23,7 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 		return err
 	}
 	err = f.eachWrite(size, func(w write) error {
+		w.data = slices.Clone(w.data)
 		journaled[w.table] = append(journaled[w.table], w)
 		return nil
 	})
@@ -71,12 +72,11 @@ func (f *folder) eachFrame(id tableID, journaled []write, visit func(head, []byt
 	if err != nil {
 		return err
 	}
-	_, err = f.scan(name, 0, size, func(off int64, h head) error {
-		_, body, err := f.readFrame(name, make([]byte, h.size), off)
-		if err != nil {
-			return err
+	_, err = f.scan(name, 0, size, func(_ int64, h head, body []byte) error {
+		if body == nil {
+			return nil
 		}
-		return visit(h, body)
+		return visit(h, slices.Clone(body))
 	})
 	for _, w := range journaled {
 		if err == nil {
