@@ -83,7 +83,8 @@ func (a *Attester) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if heard = err == nil; !heard {
+		// A node that is behind proposes no more until it has seen this attester's vote.
+		if heard = err == nil || errors.Is(err, history.ErrBehind) && a.History.Size() > 0; err != nil {
 			a.report(stateOf(err), err)
 			_ = beat.Sleep(ctx, retryAfter)
 		}

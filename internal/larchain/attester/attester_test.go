@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -245,6 +246,45 @@ func TestANodeCountsOnlyItsAttestersOnItsHistory(t *testing.T) {
 	}
 	if _, err := remote.Checkpoint(t.Context()); !errors.Is(err, history.ErrBehind) {
 		t.Errorf("afterwards the checkpoint gives %v", err)
+	}
+}
+
+func TestARestoredNodeGetsCheckpointsOnceItHasGrownBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(4)
+		first := node(t, small(12, keys))
+		for _, d := range disks[:3] {
+			_, stop := start(t, d, first)
+			settle()
+			stop()
+		}
+		root, restored := first.Root(4, history.HostRule(0), nil), node(t, small(5, keys))
+		for _, d := range disks[1:] { // two are past its first proposal, one is not, and one is down
+			start(t, d, restored)
+		}
+		settle()
+		check(restored.Mine(10))
+		settle()
+		if size := signed(t, root, restored); size != 16 {
+			t.Errorf("%d blocks are signed, of 16", size)
+		}
+	})
+}
+
+func TestOneAttesterCannotKeepTheProposalMoving(t *testing.T) {
+	disks, keys := folders(4)
+	a := node(t, small(2, keys))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel() // so a vote waits for nothing
+	for range 3 {
+		check(a.Mine(1))
+		var ahead history.Frontier
+		for _, hash := range must(a.HeaderHashes(ended, 0, int(a.Final()+1))) {
+			ahead, _ = ahead.Extend(hash)
+		}
+		if proposed := must(a.Cast(ended, ahead.Sign(larchain.ChainID, must(load(disks[0])).key))); proposed != 4 {
+			t.Errorf("after a vote on %d blocks, %d are proposed", ahead.Size(), proposed)
+		}
 	}
 }
 

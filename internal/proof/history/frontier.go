@@ -26,6 +26,19 @@ func (f Frontier) Extend(header [32]byte) (Frontier, Proven) {
 	return Frontier{checkpoint{size: f.cp.size + 1, peaks: peaks}}, Proven{number: f.cp.size, hash: header, path: path}
 }
 
+func (f Frontier) extendAll(headers [][32]byte) Frontier {
+	for _, header := range headers {
+		f, _ = f.Extend(header)
+	}
+	return f
+}
+
+// Commits reports whether these are the hashes of all the anchor's headers, from block 0 on.
+func (a Anchor) Commits(headers [][32]byte) bool {
+	f := Frontier{}.extendAll(headers)
+	return f.cp.size == a.cp.size && slices.Equal(f.cp.peaks, a.cp.peaks)
+}
+
 // Sign returns one attester's part of the checkpoint, for a [Tally]. The frontier must not be empty.
 func (f Frontier) Sign(chainID uint64, key ed25519.PrivateKey) Vote {
 	return Vote{key.Public().(ed25519.PublicKey), f.cp.size, ed25519.Sign(key, f.cp.text(chainID))}

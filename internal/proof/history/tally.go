@@ -17,7 +17,7 @@ type Vote struct {
 
 // A Tally is a [Builder] whose attesters keep their own keys. Their signatures
 // count only together if they are on one size, so it proposes a size, and keeps
-// to that until a quorum has signed. It is safe for concurrent use.
+// to that until a quorum has signed, or an attester shows that it is past it. It is safe for concurrent use.
 type Tally struct {
 	builder *Builder
 	policy
@@ -26,6 +26,7 @@ type Tally struct {
 	proposal   *checkpoint   // the newest; nil while there are no headers
 	signatures [][]byte      // on the proposal, by attester
 	signed     *checkpoint   // the newest that had a quorum, or nil
+	passed     uint16        // a bit for each attester that has moved the proposal since then
 	changed    chan struct{} // closed when proposal or signed is replaced
 }
 
@@ -42,14 +43,13 @@ func (t *Tally) Append(headers ...[32]byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.builder.Append(headers...)
-	t.propose()
+	if t.proposal == nil || t.signed != nil && t.signed.size == t.proposal.size {
+		t.propose()
+	}
 }
 
-// propose moves on to all the headers so far, unless a proposal still waits for its quorum.
+// propose moves on to all the headers so far.
 func (t *Tally) propose() {
-	if t.proposal != nil && (t.signed == nil || t.signed.size < t.proposal.size) {
-		return
-	}
 	if newest := t.builder.sign(); newest != t.proposal {
 		t.proposal, t.signatures = newest, make([][]byte, len(t.attesters))
 	}
@@ -63,10 +63,11 @@ func (t *Tally) propose() {
 func (t *Tally) Cast(ctx context.Context, v Vote) (proposed uint64, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	before := t.proposal
 	if err := t.count(v); err != nil {
 		return 0, err
 	}
-	t.await(ctx, func() bool { return t.proposal.size != v.Size })
+	t.await(ctx, func() bool { return t.proposal != before || t.proposal.size != v.Size })
 	return t.proposal.size, nil
 }
 
@@ -77,10 +78,16 @@ func (t *Tally) count(v Vote) error {
 		return fmt.Errorf("%w: %#.32x is not one of this chain's attesters", ErrInvalid, []byte(v.Attester))
 	case t.proposal == nil:
 		return fmt.Errorf("%w: no block is final yet", ErrBehind)
-	case v.Size != t.proposal.size:
+	case v.Size < t.proposal.size, v.Size > t.proposal.size && (v.Size > t.builder.Size() || t.passed&(1<<i) != 0):
 		return nil
-	case !ed25519.Verify(v.Attester, t.proposal.text(t.chainID), v.Signature):
+	case !ed25519.Verify(v.Attester, t.extended(v.Size).text(t.chainID), v.Signature):
 		return fmt.Errorf("%w: the signature is not on this history's first %d blocks", ErrConflict, v.Size)
+	case v.Size > t.proposal.size:
+		// The attester can never sign the proposal, as after a node's restore. Once is
+		// enough for an honest one, and another must not keep the rest from agreeing.
+		t.passed |= 1 << i
+		t.propose()
+		return nil
 	}
 	t.signatures[i] = v.Signature
 	c := &checkpoint{size: t.proposal.size, peaks: t.proposal.peaks}
@@ -90,10 +97,17 @@ func (t *Tally) count(v Vote) error {
 		}
 	}
 	if len(c.signatures) == t.quorum*ed25519.SignatureSize {
-		t.signed = c
+		t.signed, t.passed = c, 0
 		t.propose()
 	}
 	return nil
+}
+
+// extended returns the unsigned checkpoint of a size from the proposal's up to the builder's.
+func (t *Tally) extended(size uint64) *checkpoint {
+	headers, _ := t.builder.HeaderHashes(context.Background(), t.proposal.size, int(size-t.proposal.size))
+	f := Frontier{*t.proposal}.extendAll(headers)
+	return &f.cp
 }
 
 // await lets go of the lock until done reports true, or ctx ends.
