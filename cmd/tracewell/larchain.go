@@ -1,14 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
-	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func init() { register("larchain", "Work with Larchain, the chain that is traced.", &larchainCmd{}) }
@@ -48,34 +46,4 @@ func (f ledgerFlags) config() ledger.Config {
 func (f ledgerFlags) startProgress() (set func(uint64), stop func()) {
 	bar := progress.Start(os.Stderr, "Running blocks", int64(f.Blocks))
 	return func(done uint64) { bar.Set(int64(done)) }, bar.Stop
-}
-
-// rootFlags describe a root file to write.
-type rootFlags struct {
-	RootOut   string           `type:"path" placeholder:"FILE" help:"Write a root file for the chain."`
-	ShardBits uint8            `default:"16" help:"The root file's bits in the name of a shard."`
-	Hosts     history.HostRule `default:"subnet" help:"The root file's rule for what counts as one host: subnet or address."`
-	Bootstrap []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
-}
-
-// validate tries the flags on a history of one header, so that a mistake shows before a long run.
-func (f rootFlags) validate() error {
-	trial := history.NewBuilder(0, nil)
-	trial.Append([32]byte{})
-	root := trial.Root(f.ShardBits)
-	root.Bootstrap = f.Bootstrap
-	_, err := history.ParseRoot(root.Marshal())
-	return err
-}
-
-func (f rootFlags) write(root *history.Root) error {
-	if f.RootOut == "" {
-		return nil
-	}
-	// Peers may be reading it, so a root file that has not changed is left alone.
-	text := root.Marshal()
-	if old, _ := os.ReadFile(f.RootOut); bytes.Equal(old, text) {
-		return nil
-	}
-	return os.WriteFile(f.RootOut, text, 0o644)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 type larchainIndexCmd struct {
@@ -19,6 +20,13 @@ func (c *larchainIndexCmd) Validate() error {
 }
 
 func (c *larchainIndexCmd) Run(ctx context.Context) error {
+	published, found, err := c.Root.published()
+	if found {
+		err = c.Root.checkRules(published)
+	}
+	if err != nil {
+		return err
+	}
 	// A path that cannot be written should show now, and an old index should outlast a run that fails.
 	out, err := os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
@@ -32,8 +40,12 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	if stop(); err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.Out, index.Marshal(), 0o644); err != nil {
+	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
 		return err
 	}
-	return c.Root.write(index.Root(c.Root.ShardBits, c.Root.Hosts, c.Root.Bootstrap))
+	root := index.Root(c.Root.ShardBits, c.Root.Hosts, nil)
+	if found && published.Network() != root.Network() {
+		return c.Root.otherNetwork("it names other attesters")
+	}
+	return c.Root.write(*root, published)
 }

@@ -31,6 +31,7 @@ type larchainNodeCmd struct {
 	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
 	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
 	SeedKeys      bool          `xor:"keys,seed" help:"Derive a new chain's attester keys from the seed, as the devnet does. Anyone can then sign for it."`
+	Restored      bool          `help:"Start on a copy of --data although no peer can say what has been signed. The copy must have every such block."`
 	Root          rootFlags     `embed:""`
 }
 
@@ -42,7 +43,7 @@ func (c *larchainNodeCmd) Validate() error {
 		host.CheckAddress("--feed", cmp.Or(c.Feed, ":0")))
 }
 
-// attesters reads --attesters. Other keys make another network, so it takes them in place of the root file's only with --new-keys.
+// attesters reads --attesters.
 func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 	if c.Attesters == "" {
 		return nil, nil
@@ -52,13 +53,11 @@ func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 		return nil, err
 	}
 	keys, err := history.ParseAttesters(strings.Fields(string(text)))
-	switch old, noOld := history.LoadRoot(c.Root.RootOut); {
+	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", c.Attesters, err)
 	case len(keys) == 0:
 		return nil, fmt.Errorf(`%s is empty; it needs a line from each "tracewell attester init"`, c.Attesters)
-	case noOld == nil && !old.HasAttesters(keys) && !c.NewKeys:
-		return nil, fmt.Errorf("%s does not list the attesters of %s, in their order; to begin a new network, add --new-keys", c.Attesters, c.Root.RootOut)
 	}
 	return keys, nil
 }
@@ -67,10 +66,6 @@ func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	host.SlackenTimers()
 	host.PreferHugePages()
-	attesters, err := c.attesters()
-	if err != nil {
-		return err
-	}
 	var feed net.Listener
 	if c.Feed != "" {
 		if feed, err = host.ListenTCP(ctx, "--feed", c.Feed, slog.Default()); err != nil {
@@ -83,16 +78,13 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer listener.Close()
-	a, err := archive.Open(ctx, archive.Config{
-		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
-		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(), Attesters: attesters,
-	})
+	a, published, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
 	switch {
-	case attesters != nil:
+	case c.Attesters != "":
 		slog.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", cmp.Or(feed, listener).Addr()))
 	case !a.HasSecretKeys() && !c.SeedKeys:
 		fmt.Fprintln(os.Stderr, "tracewell: warning: this chain's attester keys follow from its seed, so anyone can sign for it; see --new-keys")
@@ -106,7 +98,7 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	}
 	if a.AwaitQuorum(ctx) == nil {
 		tasks.Go(func() error {
-			err := c.Root.write(c.rootFile(ctx, a))
+			err := c.publish(a, published)
 			if err == nil {
 				fmt.Printf("http://%v\n", listener.Addr())
 			}
@@ -114,6 +106,24 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		})
 	}
 	return tasks.Wait()
+}
+
+// open builds the chain, and returns it with the root file that was at --root-out, or nil.
+func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.Root, error) {
+	attesters, err := c.attesters()
+	if err != nil {
+		return nil, nil, err
+	}
+	published, _, err := c.Root.published()
+	if err != nil {
+		return nil, nil, err
+	}
+	a, err := archive.Open(ctx, archive.Config{
+		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
+		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(), Attesters: attesters,
+		Vet: func(start archive.Start) (*history.Anchor, error) { return c.vet(ctx, published, start) },
+	})
+	return a, published, c.explain(err)
 }
 
 func (c *larchainNodeCmd) keys() archive.Keys {
@@ -126,17 +136,11 @@ func (c *larchainNodeCmd) keys() archive.Keys {
 	return archive.SecretKeys
 }
 
-// rootFile keeps the pin of an earlier root file of this chain, so that a
-// restart does not leave peers' histories behind their root.
-func (c *larchainNodeCmd) rootFile(ctx context.Context, a *archive.Archive) *history.Root {
-	root := a.Root(c.Root.ShardBits, c.Root.Hosts, c.Root.Bootstrap)
-	old, err := history.LoadRoot(c.Root.RootOut)
-	if err != nil {
-		return root
+// publish writes the root file. It keeps the pin of the one that was there, unless the attesters have changed.
+func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
+	root := a.Root(c.Root.ShardBits, c.Root.Hosts, nil)
+	if old != nil && old.Network() == root.Network() {
+		root = old
 	}
-	old.ShardBits, old.Hosts, old.Bootstrap = root.ShardBits, root.Hosts, root.Bootstrap
-	if old.Network() != root.Network() || history.NewLog(old).Pull(ctx, a) != nil {
-		return root
-	}
-	return old
+	return c.Root.write(*root, old)
 }

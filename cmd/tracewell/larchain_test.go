@@ -1,27 +1,181 @@
 package main
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-func TestARestartedNodeKeepsOnlyItsOwnPin(t *testing.T) {
-	node := larchainNodeCmd{Root: rootFlags{RootOut: filepath.Join(t.TempDir(), "root.json")}}
-	for i, run := range []struct{ seed, blocks, pinned uint64 }{{1, 5, 5}, {1, 9, 5}, {1, 3, 3}, {2, 9, 9}} {
-		a, err := archive.Open(t.Context(), archive.Config{Seed: run.seed, Blocks: run.blocks, BlockScale: 0.01, StateScale: 0.01})
-		if err != nil {
-			t.Fatal(err)
+func noError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func smallNode(t *testing.T) larchainNodeCmd {
+	dir := t.TempDir()
+	return larchainNodeCmd{
+		Ledger: ledgerFlags{Seed: 1, Blocks: 5, BlockScale: 0.01, StateScale: 0.01}, Data: filepath.Join(dir, "chain"),
+		Root: rootFlags{RootOut: filepath.Join(dir, "root.json"), ShardBits: 8, Hosts: history.ByAddress},
+	}
+}
+
+// startNode takes a node as far as printing its URL, and stops it.
+func startNode(t *testing.T, node larchainNodeCmd) (*archive.Archive, error) {
+	a, published, err := node.open(t.Context())
+	if err != nil {
+		return nil, err
+	}
+	return a, errors.Join(node.publish(a, published), a.Close())
+}
+
+func TestARestartedNodeKeepsItsRootFile(t *testing.T) {
+	node := smallNode(t)
+	node.Root.Bootstrap = []string{"127.0.0.1:9"}
+	_, err := startNode(t, node)
+	noError(t, err)
+	before, _ := os.ReadFile(node.Root.RootOut)
+	node.Ledger.Blocks, node.Root.Bootstrap = 9, nil
+	a, err := startNode(t, node)
+	noError(t, err)
+	if after, _ := os.ReadFile(node.Root.RootOut); !bytes.Equal(before, after) || a.Final() != 9 {
+		t.Errorf("with %d final blocks, the root file is\n%s\nand was\n%s", a.Final(), after, before)
+	}
+}
+
+func TestANodeReplacesNoOtherNetworksRootFile(t *testing.T) {
+	for want, mistake := range map[string]func(*larchainNodeCmd){
+		"--shard-bits 8":  func(n *larchainNodeCmd) { n.Root.ShardBits = 16 },
+		"--hosts address": func(n *larchainNodeCmd) { n.Root.Hosts, n.NewKeys = history.BySubnet, true },
+		"mounted":         func(n *larchainNodeCmd) { n.Data, n.NewKeys = t.TempDir(), true },
+		"no saved chain":  func(n *larchainNodeCmd) { n.Data = "" },
+		"it is empty":     func(n *larchainNodeCmd) { noError(t, os.Truncate(n.Root.RootOut, 0)) },
+		"how far its keys have signed": func(n *larchainNodeCmd) {
+			noError(t, os.Remove(filepath.Join(n.Data, "chain.jsonl")))
+		},
+	} {
+		node := smallNode(t)
+		_, err := startNode(t, node)
+		noError(t, err)
+		mistake(&node)
+		before, _ := os.ReadFile(node.Root.RootOut)
+		files, _ := os.ReadDir(node.Data)
+		if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("error = %v, want one with %q", err, want)
 		}
-		node.Root.ShardBits = uint8(4 + i)
-		root := node.rootFile(t.Context(), a)
-		if got := root.Anchor().Size() - 1; got != run.pinned || root.ShardBits != node.Root.ShardBits {
-			t.Errorf("%+v: the root file pins block %d, with %d shard bits", run, got, root.ShardBits)
+		after, _ := os.ReadFile(node.Root.RootOut)
+		if now, _ := os.ReadDir(node.Data); !bytes.Equal(before, after) || len(now) != len(files) {
+			t.Errorf("%s: the root file or the folder has changed", want)
 		}
-		if err := errors.Join(node.Root.write(root), a.Close()); err != nil {
-			t.Fatal(err)
+	}
+}
+
+func TestSeedKeysReplaceNoOtherHistorysRootFile(t *testing.T) {
+	node := smallNode(t)
+	node.Data, node.SeedKeys = "", true
+	_, err := startNode(t, node)
+	noError(t, err)
+	node.Ledger.BlockScale = 0.2
+	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
+		t.Errorf("another block scale gives %v", err)
+	}
+}
+
+func TestNewKeysGetANewRootFile(t *testing.T) {
+	node := smallNode(t)
+	node.SeedKeys = true
+	old, err := startNode(t, node)
+	noError(t, err)
+	node.SeedKeys, node.NewKeys = false, true
+	a, err := startNode(t, node)
+	noError(t, err)
+	root, err := history.LoadRoot(node.Root.RootOut)
+	noError(t, err)
+	if network := root.Network(); network != a.Root(8, 0, nil).Network() || network == old.Root(8, 0, nil).Network() {
+		t.Errorf("the root file is of %s", network)
+	}
+}
+
+// A reader that has the old file open shows whether it was written over, which a power loss could leave half done.
+func TestARootFileIsReplacedInOneStep(t *testing.T) {
+	node := smallNode(t)
+	_, err := startNode(t, node)
+	noError(t, err)
+	held := node.Root.RootOut + ".held"
+	noError(t, os.Link(node.Root.RootOut, held))
+	node.Root.Bootstrap = []string{"127.0.0.1:9"}
+	_, err = startNode(t, node)
+	noError(t, err)
+	old, err := history.LoadRoot(held)
+	noError(t, err)
+	if now, err := history.LoadRoot(node.Root.RootOut); err != nil || len(now.Bootstrap) != 1 || len(old.Bootstrap) != 0 {
+		t.Errorf("the new file is %+v, %v, and the old one %+v", now, err, old)
+	}
+}
+
+// restorable starts a network whose node has secret keys, and copies the node's folder. The chain then goes on, and
+// its peers get the blocks. The node that is returned starts on the copy.
+func restorable(t *testing.T, then func(*archive.Archive) error) (larchainNodeCmd, *lighttest.Network) {
+	node, live := smallNode(t), t.TempDir()
+	conns, err := lighttest.Loopback(3)
+	noError(t, err)
+	n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 5, BlockScale: 0.01, StateScale: 0.01, Dir: live, Keys: archive.SecretKeys}, conns)
+	noError(t, err)
+	t.Cleanup(func() { noError(t, n.Close()) })
+	noError(t, errors.Join(os.WriteFile(node.Root.RootOut, n.Root.Marshal(), 0o600), os.CopyFS(node.Data, os.DirFS(live))))
+	noError(t, errors.Join(then(n.Archive), n.Publish()))
+	return node, n
+}
+
+func TestARestoredNodeCatchesUpWithWhatItHasSigned(t *testing.T) {
+	for _, grown := range []int{60, 200} {
+		node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(grown) })
+		a, _, err := node.open(t.Context())
+		noError(t, err)
+		noError(t, errors.Join(a.Reorg(archive.Depth-1), a.Mine(300), a.Close()))
+		log := history.NewLog(n.Root)
+		noError(t, log.Pull(t.Context(), n.Archive))
+		if err := log.Pull(t.Context(), a); err != nil {
+			t.Errorf("%d blocks after the copy: the restored node's checkpoint gives %v", grown, err)
+		}
+	}
+}
+
+func TestANodeOnTooOldACopySignsNothing(t *testing.T) {
+	node, n := restorable(t, func(a *archive.Archive) error {
+		return errors.Join(a.Send(&larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}), a.Mine(archive.Depth))
+	})
+	node.Restored = true
+	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
+		t.Errorf("beside its peers, the error is %v", err)
+	}
+	for _, p := range n.Peers {
+		p.Stop()
+	}
+	node.Restored = false
+	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "cannot tell how far") {
+		t.Errorf("with no peer, the error is %v", err)
+	}
+}
+
+func TestACopyStartsAloneOnItsOwnersWord(t *testing.T) {
+	node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(60) })
+	for _, p := range n.Peers {
+		p.Stop()
+	}
+	for _, node.Restored = range []bool{true, false} {
+		a, err := startNode(t, node)
+		if noError(t, err); a.Final() != 5+archive.Depth {
+			t.Errorf("blocks up to %d are final, and a reorg can reach others of the copy", a.Final())
 		}
 	}
 }

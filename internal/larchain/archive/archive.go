@@ -43,6 +43,21 @@ type Config struct {
 	Keys Keys
 	// Attesters, if there are any, keep their own keys and send [history.Vote]s. Keys is then ignored.
 	Attesters []ed25519.PublicKey
+	// Vet, if not nil, is asked before anything is saved or signed. It returns a checkpoint that the chain must
+	// extend, or nil. The chain grows as far as that needs, and one that differs is refused with [history.ErrConflict].
+	Vet func(Start) (*history.Anchor, error)
+}
+
+// A Start is what an archive has found in its folder.
+type Start struct {
+	// Attesters will sign for the chain.
+	Attesters []ed25519.PublicKey
+	// Saved is set if the chain is not new.
+	Saved bool
+	// Secret is set unless the attesters' keys follow from the seed.
+	Secret bool
+	// Doubtful is set if the archive has secret keys, and cannot tell from its folder how far they have signed.
+	Doubtful bool
 }
 
 func (c Config) ledger() ledger.Config {
@@ -87,33 +102,28 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	a := &Archive{funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
-	var past []event
-	keys := seedKeys(c.Seed)
-	if len(c.Attesters) > 0 {
-		c.Keys = noKeys
-	}
-	if c.Dir != "" {
-		if a.journal, past, err = openJournal(c.Dir, l.Config(), c.Keys); err != nil {
-			return nil, err
-		}
-		if a.secret = a.journal.keys != nil; a.secret {
-			keys = a.journal.keys
-		}
-	} else if a.secret = c.Keys.secret(false); a.secret {
-		keys = randomKeys()
-	}
-	if a.attested = history.NewBuilder(larchain.ChainID, keys); c.Keys == noKeys {
-		a.attested, a.secret = history.NewTally(larchain.ChainID, c.Attesters), true
-	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, a.Close())
 		}
 	}()
-	state := l.State()
-	a.chain = newChain(ledger.Genesis(state), state)
-	if err := a.catchUp(ctx, state, past, c.Blocks+Depth); err != nil {
+	start, err := a.openFolder(c)
+	if err != nil {
 		return nil, err
+	}
+	var signed *history.Anchor
+	if c.Vet != nil {
+		if signed, err = c.Vet(start); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.build(ctx, c.Blocks, signed); err != nil {
+		return nil, err
+	}
+	if a.journal != nil {
+		if err := a.journal.begin(); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Dir, err)
+		}
 	}
 	a.opened, a.firstLate = time.Now(), a.Tip()-Depth+1
 	if err := a.settle(event{}); err != nil {
@@ -121,6 +131,54 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	}
 	a.SetInterval(c.Interval)
 	return a, nil
+}
+
+// openFolder reads the folder, if there is one, and settles who the attesters are.
+func (a *Archive) openFolder(c Config) (start Start, err error) {
+	keys := seedKeys(c.Seed)
+	if len(c.Attesters) > 0 {
+		c.Keys = noKeys
+	}
+	if c.Dir != "" {
+		if a.journal, err = openJournal(c.Dir, a.ledger.Config(), c.Keys); err != nil {
+			return start, err
+		}
+		if a.secret = a.journal.keys != nil; a.secret {
+			keys = a.journal.keys
+		}
+		start.Saved, start.Doubtful = a.journal.saved, a.journal.doubtful && a.journal.hadKeys
+	} else if a.secret = c.Keys.secret(false); a.secret {
+		keys = randomKeys()
+	}
+	a.attested, start.Attesters = history.NewBuilder(larchain.ChainID, keys), publicKeys(keys)
+	if c.Keys == noKeys {
+		a.attested, start.Attesters, a.secret = history.NewTally(larchain.ChainID, c.Attesters), c.Attesters, true
+	}
+	start.Secret = a.secret
+	return start, nil
+}
+
+// build makes the chain, so that some blocks are final, and all that a checkpoint covers.
+func (a *Archive) build(ctx context.Context, blocks uint64, signed *history.Anchor) error {
+	var past []event
+	if a.journal != nil {
+		past = a.journal.events
+	}
+	if len(past) > 0 && a.secret && a.journal.doubtful {
+		blocks = max(blocks, past[len(past)-1].Tip) // any of them may have been signed, so no reorg may reach them
+	}
+	if signed != nil {
+		blocks = max(blocks, signed.Size()-1)
+	}
+	state := a.ledger.State()
+	a.chain = newChain(ledger.Genesis(state), state)
+	if err := a.catchUp(ctx, state, past, blocks+Depth); err != nil || signed == nil {
+		return err
+	}
+	if !signed.Commits(a.headerHashes(0, signed.Size())) {
+		return fmt.Errorf("%w: blocks up to %d have been signed, and this chain has others", history.ErrConflict, signed.Size()-1)
+	}
+	return nil
 }
 
 func checkBlocks(n uint64) error {
@@ -135,7 +193,7 @@ func (a *Archive) Close() error {
 	a.SetInterval(0)
 	a.mining.Lock()
 	defer a.mining.Unlock()
-	a.halted = errors.New("the archive is closed")
+	a.closed = true
 	j := a.journal
 	if a.journal = nil; j == nil {
 		return nil

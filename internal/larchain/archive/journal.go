@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -23,19 +24,44 @@ const (
 	versionNoKeys   = 3
 )
 
+// headSize leaves the first line room to be rewritten in place, within one sector.
+const headSize = 256
+
 // A journal is all that is saved of a chain: its seed, and what was done to it.
 // Its first line is a [journalHead], and each other an [event].
 type journal struct {
 	dir  *disk.Dir
-	size int64
-	keys []ed25519.PrivateKey // nil unless the folder has them
+	path string // of the file
+	head journalHead
+	keys []ed25519.PrivateKey // nil unless the folder has them, or is to get them
+	// events leaves out those that a later one implies.
+	events []event
+
+	// These say what was found at the start.
+	saved   bool // there was a file
+	hadKeys bool // and keys that may have signed for it
+	// doubtful is set if lines may be missing on which a checkpoint rests: the file is a copy, or may have lost its end.
+	doubtful bool
 }
 
-type journalHead struct {
-	Version    int     `json:"version"`
+// chainName is what fixes a ledger.
+type chainName struct {
 	Seed       uint64  `json:"seed"`
 	BlockScale float64 `json:"block_scale"`
 	StateScale float64 `json:"state_scale"`
+}
+
+type journalHead struct {
+	Version int `json:"version"`
+	chainName
+	// Synced is the file's length up to the last line that anybody was told of, and File is its [birth].
+	// Both are written after that line is durable. An older journal has neither.
+	Synced int64  `json:"synced,omitempty"`
+	File   string `json:"file,omitempty"`
+}
+
+func (h journalHead) line() []byte {
+	return fmt.Appendf(nil, "%-*s\n", headSize-1, bytes.TrimSpace(appendLine(nil, h)))
 }
 
 // An event says that the chain grew, and then took transactions, or was reorganised, or neither.
@@ -46,6 +72,8 @@ type event struct {
 	// Sent is the transactions, one after another.
 	Sent  larchain.Bytes `json:"sent,omitempty"`
 	Reorg int            `json:"reorg,omitempty"`
+	// Keep is set if that reorg kept every transaction. One in an older journal pushed them out of a full block.
+	Keep bool `json:"keep,omitempty"`
 }
 
 func (e event) isGrowth() bool { return e.Sent == nil && e.Reorg == 0 }
@@ -58,96 +86,140 @@ func (e event) start() uint64 {
 	return e.Tip
 }
 
-// openJournal locks a folder, and returns its journal with the events so far.
-func openJournal(path string, c ledger.Config, keys Keys) (*journal, []event, error) {
+// openJournal locks a folder, and reads it. Nothing there changes before [journal.begin].
+func openJournal(path string, c ledger.Config, keys Keys) (*journal, error) {
 	dir, err := disk.Occupy(path, occupant.Node)
 	if err != nil {
-		return nil, nil, err
-	}
-	j := &journal{dir: dir}
-	events, err := j.load(journalHead{versionSeedKeys, c.Seed, c.BlockScale, c.StateScale}, keys)
-	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
-	}
-	return j, events, nil
-}
-
-// load reads the events, and writes them back without those that a later one implies.
-func (j *journal) load(head journalHead, keys Keys) ([]event, error) {
-	text, err := disk.ReadFile(j.dir, journalFile)
-	var events []event
-	saved := err == nil
-	if saved {
-		head.Version, events, err = parseJournal(text, head)
-	}
-	if disk.IgnoreMissing(err) != nil {
 		return nil, err
 	}
-	// The keys are durable before the head says that there are any, and are never made anew after that.
-	switch has := head.Version == versionKeyFiles; {
-	case keys == noKeys:
-		head.Version = versionNoKeys
-	case head.Version == versionNoKeys:
-		return nil, errors.New("its chain's attesters keep their own keys; name them with --attesters")
-	case has || keys.secret(saved):
-		if j.keys, err = loadKeys(j.dir, !has); err != nil {
-			return nil, err
-		}
-		head.Version = versionKeyFiles
+	j := &journal{dir: dir, path: filepath.Join(path, journalFile)}
+	j.head = journalHead{Version: versionSeedKeys, chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}
+	if err := j.load(keys); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
 	}
-	text = appendLine(nil, head)
-	for _, e := range events {
-		text = appendLine(text, e)
-	}
-	j.size = int64(len(text))
-	return events, disk.Replace(j.dir, journalFile, text)
+	return j, nil
 }
 
-// parseJournal reads the journal of the chain that want names, in any version.
-func parseJournal(text []byte, want journalHead) (version int, events []event, err error) {
-	lines := bytes.Split(text, []byte("\n"))
+func (j *journal) load(keys Keys) error {
+	text, err := disk.ReadFile(j.dir, journalFile)
+	if j.saved = err == nil; j.saved {
+		err = j.parse(text)
+	}
+	if disk.IgnoreMissing(err) != nil {
+		return err
+	}
+	if j.head.File != "" {
+		file, err := birth(j.path)
+		if err != nil {
+			return err
+		}
+		j.doubtful = file != j.head.File
+	}
+	switch has := j.head.Version == versionKeyFiles; {
+	case keys == noKeys:
+		j.head.Version = versionNoKeys
+	case j.head.Version == versionNoKeys:
+		return errors.New("its chain's attesters keep their own keys; name them with --attesters")
+	case has || keys.secret(j.saved):
+		j.head.Version, j.hadKeys = versionKeyFiles, has
+		j.keys, err = loadKeys(j.dir, !has)
+		return err
+	}
+	return nil
+}
+
+// parse reads the journal of the chain that j.head names, in any version.
+func (j *journal) parse(text []byte) error {
+	lines := bytes.SplitAfter(text, []byte("\n"))
 	var head journalHead
 	switch err := json.Unmarshal(lines[0], &head); {
 	case err != nil || len(lines) < 2:
-		return 0, nil, fmt.Errorf("line 1 of %s is damaged", journalFile)
+		return damaged(1)
 	case head.Version < versionSeedKeys || head.Version > versionNoKeys:
-		return 0, nil, fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionNoKeys)
-	case head != journalHead{head.Version, want.Seed, want.BlockScale, want.StateScale}:
-		return 0, nil, fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
+		return fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionNoKeys)
+	case head.chainName != j.head.chainName:
+		return fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
 			head.Seed, head.BlockScale, head.StateScale)
 	}
-	tip := uint64(Depth)
-	// What follows the last newline was never synced, so nobody was told of it.
-	// Nor was a last line with zeros, which stand for a page that did not reach the disk.
+	j.head = head
+	tip, read, number := uint64(Depth), int64(len(lines[0])), 2
+	// A write that a crash cut off has no newline, or has zeros for a page that did not reach the disk.
 	lines = lines[1 : len(lines)-1]
 	if last := len(lines) - 1; last >= 0 && bytes.IndexByte(lines[last], 0) >= 0 {
 		lines = lines[:last]
 	}
-	for i, line := range lines {
+	for _, line := range lines {
 		var e event
 		if json.Unmarshal(line, &e) != nil || e.Tip < tip || e.start() < tip || e.Tip > 2*MaxBlocks || e.Sent != nil && e.Reorg != 0 {
-			return 0, nil, fmt.Errorf("line %d of %s is damaged", i+2, journalFile)
+			return damaged(number)
 		}
-		if last := len(events) - 1; last >= 0 && events[last].isGrowth() {
-			events = events[:last]
-		}
-		events, tip = append(events, e), e.Tip
+		j.note(e)
+		tip, read, number = e.Tip, read+int64(len(line)), number+1
 	}
-	return head.Version, events, nil
+	// Damage looks the same as such a write, and only the head tells them apart.
+	if read < head.Synced {
+		return damaged(number)
+	}
+	j.doubtful = head.Synced == 0 && read < int64(len(text))
+	return nil
 }
 
-// append returns once the event is durable.
-func (j *journal) append(e event) error {
-	line := appendLine(nil, e)
-	if err := j.dir.WriteAt(journalFile, line, j.size); err != nil {
+func (j *journal) note(e event) {
+	if last := len(j.events) - 1; last >= 0 && j.events[last].isGrowth() {
+		j.events = j.events[:last]
+	}
+	j.events = append(j.events, e)
+}
+
+func damaged(line int) error {
+	return fmt.Errorf("line %d of %s is damaged or missing; restore the folder from a backup", line, journalFile)
+}
+
+// begin saves the keys, and then writes the events back. So the head never says that there are keys before they are durable.
+func (j *journal) begin() error {
+	if err := saveKeys(j.dir, j.keys); err != nil {
 		return err
 	}
-	j.size += int64(len(line))
-	if err := j.dir.Sync(journalFile); err != nil {
+	return j.rewrite()
+}
+
+// rewrite puts the events in a new file.
+func (j *journal) rewrite() (err error) {
+	var events []byte
+	for _, e := range j.events {
+		events = appendLine(events, e)
+	}
+	j.head.Synced, j.head.File = int64(headSize+len(events)), ""
+	if j.doubtful {
+		j.head.File = "unknown" // until the next line says how far the chain has caught up
+	}
+	if err := disk.Replace(j.dir, journalFile, append(j.head.line(), events...)); err != nil {
+		return err
+	}
+	j.head.File, err = birth(j.path)
+	return err
+}
+
+// append returns once the event is durable, and the head says so. After an error, only [journal.rewrite] saves it.
+func (j *journal) append(e event) error {
+	j.note(e)
+	line := appendLine(nil, e)
+	if err := j.write(line, j.head.Synced); err != nil {
+		return err
+	}
+	j.head.Synced += int64(len(line))
+	if err := j.write(j.head.line(), 0); err != nil {
 		return err
 	}
 	_, err := j.dir.Probe()
 	return err
+}
+
+func (j *journal) write(text []byte, at int64) error {
+	if err := j.dir.WriteAt(journalFile, text, at); err != nil {
+		return err
+	}
+	return j.dir.Sync(journalFile)
 }
 
 func appendLine(text []byte, v any) []byte {

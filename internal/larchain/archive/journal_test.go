@@ -5,10 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -66,17 +68,101 @@ func TestARestartOfAnUntouchedChainKeepsItsLength(t *testing.T) {
 	}
 }
 
+// tears are what a crash leaves of a line that was being written, and what damage leaves of one that was synced.
+var tears = map[string]func([]byte) []byte{
+	"its end":    func(text []byte) []byte { return text[:len(text)-9] },
+	"its middle": func(text []byte) []byte { clear(text[len(text)-20 : len(text)-9]); return text },
+}
+
 func TestATornLastLineIsDropped(t *testing.T) {
-	for name, tear := range map[string]func([]byte) []byte{
-		"its end":    func(text []byte) []byte { return text[:len(text)-9] },
-		"its middle": func(text []byte) []byte { clear(text[len(text)-20 : len(text)-9]); return text },
-	} {
+	for name, tear := range tears {
 		first, c := saved(t)
-		editJournal(t, c, tear)
-		second := open(t, c)
-		if check(t, second.Mine(1)); tipHash(second) != tipHash(first) {
+		editJournal(t, c, func(text []byte) []byte { return tear(appendLine(text, event{Tip: first.Tip() + 1})) })
+		if second := open(t, c); tipHash(second) != tipHash(first) {
 			t.Errorf("without %s, the tip is %d, want %d again", name, second.Tip(), first.Tip())
 		}
+	}
+}
+
+func TestNoSyncedByteIsLostUnnoticed(t *testing.T) {
+	_, c := saved(t)
+	whole, err := os.ReadFile(filepath.Join(c.Dir, journalFile))
+	check(t, err)
+	for end := range whole {
+		for _, text := range [][]byte{whole[:end], append(whole[:end:end], make([]byte, len(whole)-end)...)} {
+			j := journal{head: journalHead{chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}}
+			if err := j.parse(text); err == nil || !strings.Contains(err.Error(), "damaged") {
+				t.Fatalf("with %d bytes of %d, the error is %v", end, len(whole), err)
+			}
+		}
+	}
+	editJournal(t, c, tears["its middle"])
+	before, _ := os.ReadFile(filepath.Join(c.Dir, journalFile))
+	_, err = Open(t.Context(), c)
+	if after, _ := os.ReadFile(filepath.Join(c.Dir, journalFile)); err == nil || !bytes.Equal(before, after) {
+		t.Errorf("Open gives %v, and must leave the damaged file as it is", err)
+	}
+}
+
+// released takes out of a journal what the releases did not write.
+func released(text []byte) []byte {
+	return regexp.MustCompile(`,"synced":\d+|,"file":"[^"]*"|,"keep":true| +`).ReplaceAll(text, nil)
+}
+
+func TestAReleasedJournalOpensAndATornOneIsInDoubt(t *testing.T) {
+	for _, torn := range []bool{false, true} {
+		first, c := saved(t)
+		network(t, c, ReplaceSeedKeys)
+		editJournal(t, c, func(text []byte) []byte {
+			if text = released(text); torn {
+				text = append(text, `{"tip":`...)
+			}
+			return text
+		})
+		c.Vet = func(s Start) (*history.Anchor, error) {
+			if s.Doubtful != torn {
+				t.Errorf("torn: %v; the start is %+v", torn, s)
+			}
+			return new(rootOf(first).Anchor()), nil
+		}
+		if _, err := open(t, c).Locate(t.Context(), tipHash(first)); err != nil {
+			t.Errorf("torn: %v; the last run's tip: %v", torn, err)
+		}
+	}
+}
+
+// fill mines a block with as many transfers as it has room for, and then one with another of that sender's.
+func fill(t *testing.T, a *Archive) (last larchain.Hash) {
+	t.Helper()
+	a.pending = a.ledger.Next()
+	txs := make([]*larchain.Transaction, larchain.MaxTransactions-len(a.pending)+1)
+	for i := range txs {
+		txs[i] = &larchain.Transaction{From: a.funded[0], To: &a.funded[1], Nonce: uint64(i), Gas: 21_000}
+	}
+	check(t, a.Send(txs[:len(txs)-1]...))
+	check(t, a.Send(txs[len(txs)-1]))
+	return txs[len(txs)-1].Hash()
+}
+
+func TestAReorgOverAFullBlockKeepsEveryTransaction(t *testing.T) {
+	c := small(2)
+	c.Dir = t.TempDir()
+	a := open(t, c)
+	last, before := fill(t, a), tipHash(a)
+	check(t, errors.Join(a.Reorg(3), a.Close()))
+	if _, err := open(t, c).Locate(t.Context(), last); err != nil || tipHash(a) == before {
+		t.Errorf("after the reorg the sender's last transaction gives %v; the tip is %v, and was %v", err, tipHash(a), before)
+	}
+}
+
+func TestAReleasedReorgOverAFullBlockIsRebuiltAsItWas(t *testing.T) {
+	c := small(2)
+	c.Dir = t.TempDir()
+	a := open(t, c)
+	fill(t, a)
+	check(t, errors.Join(a.change(func() (event, error) { return event{Reorg: 3}, a.reorg(3, false) }), a.Close()))
+	if editJournal(t, c, released); tipHash(open(t, c)) != tipHash(a) {
+		t.Error("it has another tip")
 	}
 }
 
@@ -86,6 +172,21 @@ func TestAChainStopsWhenItsFolderIsDetached(t *testing.T) {
 	check(t, os.RemoveAll(c.Dir))
 	if err := a.Mine(1); !errors.Is(err, disk.ErrDetached) {
 		t.Errorf("Mine = %v", err)
+	}
+}
+
+func TestAChainCarriesOnOnceItCanBeSaved(t *testing.T) {
+	_, c := saved(t)
+	a, away := open(t, c), filepath.Join(t.TempDir(), "away")
+	check(t, os.Rename(c.Dir, away))
+	final, tip := a.Final(), a.Tip()
+	if a.Mine(1) == nil || a.Mine(2) == nil || a.Final() != final || a.Tip() > tip+1 {
+		t.Fatalf("with its folder away, the chain went from %d to %d, and signed up to %d", tip, a.Tip(), a.Final())
+	}
+	check(t, os.Rename(away, c.Dir))
+	pay(t, a, 2, larchain.Address{3})
+	if check(t, a.Close()); tipHash(open(t, c)) != tipHash(a) || a.Final() != final+2 {
+		t.Errorf("a restart has another tip, or the final block is %d, and was %d", a.Final(), final)
 	}
 }
 
@@ -122,9 +223,10 @@ func FuzzParseJournal(f *testing.F) {
 	head := journalHead{Version: versionSeedKeys}
 	f.Add(appendLine(appendLine(appendLine(nil, head), event{Tip: 130, Sent: []byte{1}}), event{Tip: 131, Reorg: 2}))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		_, events, _ := parseJournal(text, head)
+		j := journal{head: head}
+		_ = j.parse(text)
 		tip := uint64(Depth)
-		for _, e := range events {
+		for _, e := range j.events {
 			if e.start() < tip {
 				t.Fatalf("the chain shrinks from %d to %d", tip, e.start())
 			}

@@ -56,7 +56,7 @@ func keyFile(attester int) string { return fmt.Sprintf("attester-%d.key", attest
 
 const pemType = "PRIVATE KEY"
 
-// loadKeys reads a folder's keys. With create, it first makes those that are missing, durably.
+// loadKeys reads a folder's keys. With create, it makes those that are missing, for [saveKeys].
 func loadKeys(dir disk.FS, create bool) ([]ed25519.PrivateKey, error) {
 	keys := randomKeys()
 	for i := range keys {
@@ -65,7 +65,7 @@ func loadKeys(dir disk.FS, create bool) ([]ed25519.PrivateKey, error) {
 		case err == nil:
 			keys[i], err = ParseKey(text)
 		case create && errors.Is(err, fs.ErrNotExist):
-			err = disk.Replace(dir, keyFile(i), MarshalKey(keys[i]))
+			err = nil
 		}
 		for j, other := range keys[:i] {
 			if err == nil && other.Equal(keys[i]) {
@@ -77,6 +77,27 @@ func loadKeys(dir disk.FS, create bool) ([]ed25519.PrivateKey, error) {
 		}
 	}
 	return keys, nil
+}
+
+// saveKeys writes the keys that have no file yet, durably.
+func saveKeys(dir disk.FS, keys []ed25519.PrivateKey) error {
+	for i, key := range keys {
+		_, err := dir.Size(keyFile(i))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = disk.Replace(dir, keyFile(i), MarshalKey(key))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func publicKeys(keys []ed25519.PrivateKey) (public []ed25519.PublicKey) {
+	for _, key := range keys {
+		public = append(public, key.Public().(ed25519.PublicKey))
+	}
+	return public
 }
 
 // MarshalKey returns the text of a key's file.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -19,8 +20,8 @@ type miner struct {
 	// pending is the ledger's transactions for the next block, once they are drawn.
 	pending []*larchain.Transaction
 	journal *journal // nil without a folder
-	// halted is why the chain may not change any more.
-	halted error
+	// unsaved is set while the newest change is not durable. The chain takes no other until it is.
+	unsaved, closed bool
 }
 
 // Mine adds n blocks of the ledger.
@@ -51,19 +52,28 @@ func (a *Archive) send(txs []*larchain.Transaction) (e event, err error) {
 	return e, a.mine(txs...)
 }
 
-// Reorg replaces the newest blocks, fewer than [Depth]. Each new block has a
-// transaction that the old one lacked, and after it all of the old one's. So
-// every hash, state root and position changes, and nobody's transaction is lost.
+// Reorg replaces the newest blocks, fewer than [Depth]. Each new block has all of the
+// old one's transactions, so nobody's is lost. If there is room, one that the old block
+// lacked goes before them, which changes every hash, state root and position.
 func (a *Archive) Reorg(depth int) error {
-	return a.change(func() (event, error) { return event{Reorg: depth}, a.reorg(depth) })
+	return a.change(func() (event, error) { return event{Reorg: depth, Keep: true}, a.reorg(depth, true) })
 }
 
 // change runs f while no other change can, and then settles what it did.
 func (a *Archive) change(f func() (event, error)) error {
 	a.mining.Lock()
 	defer a.mining.Unlock()
-	if a.halted != nil {
-		return a.halted
+	if a.closed {
+		return errors.New("the archive is closed")
+	}
+	if a.unsaved {
+		// After a failed write, nothing is known of what the old file has on the disk.
+		if err := a.journal.rewrite(); err != nil {
+			return fmt.Errorf("the chain takes no change until it can be saved: %w", err)
+		}
+		if err := a.settle(event{}); err != nil {
+			return err
+		}
 	}
 	e, err := f()
 	if err != nil {
@@ -77,9 +87,9 @@ func (a *Archive) change(f func() (event, error)) error {
 func (a *Archive) settle(e event) error {
 	if a.journal != nil {
 		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
-		if err := a.journal.append(e); err != nil {
-			a.halted = fmt.Errorf("the chain has stopped, since it could not be saved: %w", err)
-			return a.halted
+		err := a.journal.append(e)
+		if a.unsaved = err != nil; a.unsaved {
+			return fmt.Errorf("block %d is not saved yet, and a restart may undo it: %w", e.Tip, err)
 		}
 	}
 	a.attest()
@@ -107,7 +117,7 @@ func (a *Archive) mine(sent ...*larchain.Transaction) error {
 	return nil
 }
 
-func (a *Archive) reorg(depth int) error {
+func (a *Archive) reorg(depth int, keep bool) error {
 	if depth < 1 || depth >= Depth {
 		return fmt.Errorf("a reorg replaces 1 to %d blocks, not %d", Depth-1, depth)
 	}
@@ -117,7 +127,11 @@ func (a *Archive) reorg(depth int) error {
 		hash := old.header.Hash()
 		rival := larchain.Address(hash[:]) // gas is free, so an account that never existed can send
 		marker := &larchain.Transaction{From: rival, To: &rival, Gas: 21_000}
-		b, _ := a.execute(append([]*larchain.Transaction{marker}, old.block().Transactions...))
+		txs := old.block().Transactions
+		b, refused := a.execute(append([]*larchain.Transaction{marker}, txs...))
+		if keep && len(refused) > 0 {
+			b, _ = a.execute(txs) // markers touch only their own accounts, so these run as they did
+		}
 		a.seal(b)
 	}
 	return nil
@@ -154,7 +168,7 @@ func (a *Archive) catchUp(ctx context.Context, genesis *ledger.State, past []eve
 			return err
 		}
 		if err := a.redo(e); err != nil {
-			return fmt.Errorf("the saved chain cannot be rebuilt at block %d; remove its folder to start afresh: %w", e.Tip, err)
+			return fmt.Errorf("the saved chain cannot be rebuilt at block %d; restore its folder from a backup: %w", e.Tip, err)
 		}
 	}
 	return a.mineTo(ctx, tip)
@@ -171,7 +185,7 @@ func (a *Archive) mineTo(ctx context.Context, tip uint64) error {
 
 func (a *Archive) redo(e event) (err error) {
 	if e.Reorg != 0 {
-		err = a.reorg(e.Reorg)
+		err = a.reorg(e.Reorg, e.Keep)
 	} else if e.Sent != nil {
 		r := codec.NewReader(e.Sent)
 		var txs []*larchain.Transaction
@@ -212,15 +226,18 @@ func (a *Archive) SetInterval(d time.Duration) {
 func (a *Archive) grow(ctx context.Context, d time.Duration) {
 	ticker := time.NewTicker(d)
 	defer ticker.Stop()
-	for {
+	for failing := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if err := a.Mine(1); err != nil {
+			err := a.Mine(1)
+			if err != nil && !failing {
 				slog.Error("the chain cannot grow", "error", err)
-				return
+			} else if err == nil && failing {
+				slog.Info("the chain grows again")
 			}
+			failing = err != nil
 		}
 	}
 }

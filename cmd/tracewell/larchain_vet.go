@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+// vet returns the newest checkpoint that a starting node's chain must extend. Its folder may be an old copy, so
+// that is learnt from outside it: from the published root file, which may be nil, and from the peers there.
+func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, start archive.Start) (*history.Anchor, error) {
+	if published == nil {
+		return nil, c.checkDoubt(start.Doubtful, "there is no root file at --root-out to name peers that know")
+	}
+	pin := published.Anchor()
+	if !published.HasAttesters(start.Attesters) {
+		switch {
+		case !start.Saved:
+			return nil, c.Root.otherNetwork("it names other attesters, and there is no saved chain. Is --data right, and its disk mounted?")
+		case !c.NewKeys:
+			return nil, c.Root.otherNetwork("it names other attesters, or in another order. To change this chain's, add --new-keys")
+		}
+		return &pin, c.checkDoubt(start.Doubtful, "the root file is of other keys")
+	}
+	if err := c.Root.checkRules(published); err != nil {
+		return nil, err
+	}
+	if !start.Secret {
+		if !start.Saved && pin.Size()-1 > c.Ledger.Blocks {
+			return nil, c.Root.otherNetwork(fmt.Sprintf("it needs --blocks %d or more", pin.Size()-1))
+		}
+		return &pin, nil // anyone can sign for this chain, so peers' checkpoints show nothing
+	}
+	newest, answers, err := c.askPeers(ctx, published)
+	if err != nil {
+		return nil, fmt.Errorf("asking the peers of %s what has been signed: %w", c.Root.RootOut, err)
+	}
+	lostChain := !start.Saved && c.Attesters == "" // and yet it has the network's keys
+	return &newest, c.checkDoubt((start.Doubtful || lostChain) && answers == 0, "no peer of the root file or of --bootstrap has a checkpoint to show")
+}
+
+func (c *larchainNodeCmd) askPeers(ctx context.Context, root *history.Root) (newest history.Anchor, answers int, err error) {
+	asked := *root
+	if len(c.Root.Bootstrap) > 0 {
+		asked.Bootstrap = c.Root.Bootstrap
+	}
+	conn, err := transport.Listen(":0")
+	if err != nil {
+		return newest, 0, err
+	}
+	client := light.New(light.Config{Root: &asked, Conn: conn})
+	newest, answers, err = client.Signed(ctx)
+	return newest, answers, errors.Join(err, client.Close(), ctx.Err())
+}
+
+func (c *larchainNodeCmd) checkDoubt(doubtful bool, why string) error {
+	if !doubtful || c.Restored {
+		return nil
+	}
+	return fmt.Errorf("%s is a copy or has lost its end, so the node cannot tell how far its keys have signed, and %s. "+
+		"Start the peers first; or, if the folder has every block that was ever signed, add --restored once", c.Data, why)
+}
+
+// explain says what to do about a chain that is not the signed one.
+func (c *larchainNodeCmd) explain(err error) error {
+	if !errors.Is(err, history.ErrConflict) {
+		return err
+	}
+	return fmt.Errorf("%w. Check --seed, the scales and --data, or restore a newer backup. To begin a new network, remove %s and use an empty folder", err, c.Root.RootOut)
+}

@@ -1,0 +1,18 @@
+# A restored node let a reorg replace signed blocks, and signed those too
+
+**Found by** a tester, which is a model, on real processes.
+
+**How it showed.** A backup had blocks up to 168, and those up to 100 were signed later. After the restore only block 40 counted as final. `larchain_reorg 80` was taken, and block 100 was signed twice.
+
+**Cause.** The folder was the node's only record of what it had signed, and a copy looks like the original.
+
+**Fix.** A node with secret attesters asks the root file's peers for their newest checkpoint at each start, grows until that is final, and refuses a chain that differs. The journal names its own inode and time of creation,
+so a copy shows. A copy's blocks are all made final. With keys of its own and no peer's answer, the node refuses a copy, unless `--restored` vouches for it.
+
+**Tests.** `TestARestoredNodeCatchesUpWithWhatItHasSigned`, `TestANodeOnTooOldACopySignsNothing`, `TestACopyStartsAloneOnItsOwnersWord`, and the restore in docs/operating.md, which runs as a test.
+
+**Cost.** A start takes up to 2 s longer if some of the root file's peers are down. Moving a folder adds 128 blocks, and needs a peer or the flag.
+
+**Rejected.** Forbidding reorgs below the tip of the start: it does nothing for a copy that lacks a signed transaction. Demanding a peer's answer at every start: a whole network could not start with the node first.
+
+**What cannot be told.** A rolled-back disk image, while no peer answers, is the same in every bit as an ordinary restart. So is a copy of a folder that only a release has written. Attesters in their own processes close that too.
