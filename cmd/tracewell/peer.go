@@ -117,9 +117,6 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	if usable := disk.Bytes(p.Stats().Store.Capacity); usable < c.Capacity {
 		logger.Warn("the disk has less room than --capacity, so the peer takes only what fits", "room", usable)
 	}
-	if shed := p.Stats().Store.Shed; shed > 0 {
-		logger.Warn("the folder held more than --capacity, so the farthest shards were dropped", "shards", shed)
-	}
 	return errors.Join(attend(ctx, p, dir, config.Advertise, web, logger), p.Close())
 }
 

@@ -92,7 +92,6 @@ func (p *Peer) open(cfg *Config) error {
 		Sharding: sharding,
 		Network:  cfg.Root.Network(),
 		Reserve:  reserve(cfg.Root, quota.Usable()),
-		Distance: func(s item.Shard) uint64 { return sharding.Point(s) ^ uint64(id) },
 	})
 	if err != nil {
 		return err

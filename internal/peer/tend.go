@@ -37,7 +37,7 @@ func (p *Peer) tend(ctx context.Context) {
 			return
 		case <-tidy.C:
 			// A fault is in the peer's Stats, whose watcher logs it once.
-			if p.store.Tidy() != nil || faulty {
+			if version := p.store.Version(); p.store.Tidy() != nil || faulty || p.store.Version() != version {
 				faulty = p.store.Fault() != nil
 				p.service.Changed()
 			}

@@ -34,8 +34,8 @@ type Quota struct {
 	mu    sync.Mutex
 	sizes map[string]int64
 	used  int64
-	// ceiling is the capacity, once the folder has been within it.
-	ceiling int64
+	// stretch is the room that is allowed beyond the capacity.
+	stretch int64
 	waived  bool
 	// device is the size at which the folder would fill its device, as of the last Probe.
 	device int64
@@ -46,8 +46,7 @@ type Quota struct {
 	progressed time.Time
 }
 
-// NewQuota caps fsys. A folder that is over capacity already may not pass its
-// present size while its owner rewrites files to shrink it.
+// NewQuota caps fsys, which may be over the capacity already.
 func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 	sizes, err := fsys.List()
 	if err != nil {
@@ -57,7 +56,6 @@ func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 	for _, size := range sizes {
 		q.used += Cost(size)
 	}
-	q.ceiling = q.used
 	_, _ = q.Probe() // A folder that fails here has a Fault, and can still be read.
 	return q, nil
 }
@@ -144,8 +142,15 @@ func (q *Quota) Waive() (end func()) {
 	return func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.waived, q.ceiling = false, max(q.ceiling, q.used)
+		q.waived = false
 	}
+}
+
+// Stretch allows so many bytes beyond the capacity, for a folder that needs room to shrink in.
+func (q *Quota) Stretch(extra int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.stretch = extra
 }
 
 // WriteAt implements [FS].
@@ -167,10 +172,7 @@ func (q *Quota) grow(name string, size int64) error {
 		}
 		more -= Cost(old)
 	}
-	if q.used <= q.capacity {
-		q.ceiling = q.capacity
-	}
-	if more > 0 && !q.waived && q.used+more > q.ceiling {
+	if more > 0 && !q.waived && q.used+more > q.capacity+q.stretch {
 		return fmt.Errorf("%w: %s would take the folder past its %v", ErrFull, name, Bytes(q.capacity))
 	}
 	q.used += more

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -71,16 +72,22 @@ func (s *Store) mend(d *damage) error {
 		}
 		d.unreadable = true
 	}
-	if d.missing != nil {
-		s.stranded[*d.missing] = append(s.stranded[*d.missing], d.location)
-	} else {
+	if d.missing == nil {
 		s.damaged.Add(1)
 	}
 	if d.entry == (entry{}) {
 		return s.rebuild(d.table)
 	}
 	t := s.table(d.table).without(d.entry)
-	t.unread = t.unread || d.unreadable || d.missing != nil && s.table(blobTable(*d.missing)).unread
+	if d.missing != nil {
+		t = t.omitting(omission{entry: d.entry, cause: setAside, missing: new(*d.missing)})
+	} else if d.unreadable {
+		if !t.hasUnread() {
+			t.readErr = t.refusal(d.entry)
+		}
+		t = t.omitting(omission{entry: d.entry, cause: unreadable, since: time.Now(), badSector: s.readsAround(t, d.entry)})
+		t.reviewAt = time.Time{}
+	}
 	s.publish(t)
 	s.version.Add(1)
 	return nil
@@ -98,33 +105,20 @@ func (s *Store) rebuild(id tableID) error {
 }
 
 func (s *Store) relist(id tableID) error {
-	t, err := s.rebuildTable(id)
-	if err != nil {
-		return err
-	}
-	for blob, waiting := range s.stranded {
-		s.stranded[blob] = slices.DeleteFunc(waiting, func(l location) bool { return l.table == id })
-	}
-	changed := t.total != s.table(id).total
-	if s.publish(t); changed {
-		s.version.Add(1)
-	}
-	return nil
+	t := s.emptyTable(id)
+	t.omitted = s.table(id).omitted
+	return s.publishRebuilt(t)
 }
 
-// revive lists again the bundles that were waiting for a blob. Without this,
-// one damaged byte in a popular contract would cost every bundle that was
-// read before the contract came back.
-func (s *Store) revive(blob item.BlobHash) {
-	for _, l := range s.stranded[blob] {
-		t := s.table(l.table)
-		if _, err := t.find(item.BundleKey(l.block).Name); errors.Is(err, ErrNotFound) {
-			t = t.with([]entry{l.entry}, t.end)
-			t.stale = true
-			s.publish(t)
-		}
+// publishRebuilt reviews the whole file of a table that lists nothing.
+func (s *Store) publishRebuilt(t *table) (err error) {
+	if t.end, err = s.sizeOf(t.dataFile); err != nil {
+		return err
 	}
-	delete(s.stranded, blob)
+	t.omitted, t.stale = slices.DeleteFunc(slices.Clone(t.omitted), func(o omission) bool { return o.end() > t.end }), true
+	// The only damage that this passes on is that of an index of blobs.
+	_, err = mending(s, func() (struct{}, error) { return struct{}{}, s.publishReviewed(t) })
+	return err
 }
 
 // vouch is view for a read that tells others what the store holds.

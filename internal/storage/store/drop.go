@@ -1,46 +1,77 @@
 package store
 
 import (
-	"bufio"
-	"cmp"
 	"errors"
-	"slices"
+	"fmt"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// Drop removes shards, and frees their room. Blobs that nothing uses any more
-// are freed as soon as there are enough of them to be worth the work.
-func (s *Store) Drop(shards ...item.Shard) error {
+// ErrChanged refuses to drop a shard that lists other items than were proved.
+var ErrChanged = errors.New("the shard has changed since it was proved")
+
+// A Proof says what of a shard others have shown that they hold.
+type Proof struct {
+	Shard item.Shard
+	// Bundles and Locators describe the items that the store listed. Their sizes do not matter.
+	Bundles, Locators Summary
+	// Shown holds further items, for a shard that has a [Doubt].
+	Shown []Missing
+}
+
+// DropProved is [Store.Drop] for a shard that holds, at that moment, nothing but what the
+// proof covers. Otherwise the error is [ErrChanged] or [ErrUnproved].
+func (s *Store) DropProved(p Proof) error {
 	return s.change(func() error {
-		if err := s.drop(shards); err != nil {
-			return err
+		for i, proved := range [len(itemKinds)]Summary{p.Bundles, p.Locators} {
+			id := tableOf(itemKinds[i], p.Shard)
+			if err := s.review(id); err != nil {
+				return err
+			}
+			if listed := s.table(id).total; listed.Count != proved.Count || listed.Digest != proved.Digest {
+				return ErrChanged
+			}
 		}
-		// A sweep reads the start of every bundle.
-		if s.unswept == 0 || s.unswept < s.Stats().Bundles.Bytes/32 {
-			return nil
-		}
-		return s.sweep()
+		return s.drop([]item.Shard{p.Shard}, p.Shown)
 	})
 }
 
-func (s *Store) drop(shards []item.Shard) error {
+// Drop removes shards, and frees their room. If one has a [Doubt] it removes none, and returns [ErrUnproved].
+// Blobs that nothing uses any more are freed as soon as there are enough of them to be worth the work.
+func (s *Store) Drop(shards ...item.Shard) error {
+	return s.change(func() error { return s.drop(shards, nil) })
+}
+
+func (s *Store) drop(shards []item.Shard, shown []Missing) error {
+	if err := s.unlisted(); err != nil {
+		return err
+	}
+	var tables []*table
+	for _, shard := range shards {
+		if !s.doubt(shard).ShownBy(shown) {
+			return fmt.Errorf("shard %d: %w", shard, ErrUnproved)
+		}
+		for _, kind := range itemKinds {
+			if t := s.lookIn(tableOf(kind, shard)); t != noTable {
+				tables = append(tables, t)
+			}
+		}
+	}
 	// A replay of the journal would bring parts of the files back.
 	if err := s.settle(); err != nil {
 		return err
 	}
-	clear(s.stranded)
-	var tables []*table
-	for _, t := range s.allTables() {
-		if t.id.kind() != blobKind && slices.Contains(shards, t.id.shard()) {
-			tables = append(tables, t)
-			if t.id.kind() == item.Bundle {
-				s.unswept += t.end
-			}
+	for _, t := range tables {
+		if t.id.kind() == item.Bundle {
+			s.unswept += t.end
 		}
 	}
-	return s.remove(tables...)
+	if err := s.remove(tables...); err != nil {
+		return err
+	}
+	s.heldBy = nil
+	return s.sweepIfDue()
 }
 
 // remove deletes tables, whose files the journal must not mention.
@@ -52,9 +83,7 @@ func (s *Store) remove(tables ...*table) error {
 		if err := disk.IgnoreMissing(s.fs.Remove(t.dataFile)); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		delete(s.tables, t.id)
-		s.mu.Unlock()
+		s.withdraw(t.id)
 		s.version.Add(1)
 	}
 	return s.fs.SyncDir()
@@ -68,89 +97,4 @@ func (s *Store) removeIndexes(tables ...*table) error {
 		}
 	}
 	return s.fs.SyncDir()
-}
-
-// sweep frees the blobs that no bundle names. The journal must be empty.
-func (s *Store) sweep() error {
-	used, err := mending(s, s.usedBlobs)
-	if err != nil {
-		return err
-	}
-	for shard := range item.Shard(blobTables) {
-		id := tableOf(blobKind, shard)
-		entries, err := mending(s, func() ([]entry, error) { return s.table(id).entries(All) })
-		if err != nil {
-			return err
-		}
-		entries = slices.DeleteFunc(entries, func(e entry) bool {
-			_, ok := slices.BinarySearch(used, e.id)
-			return !ok
-		})
-		// With no room to rewrite a file, it waits for the next sweep.
-		if err := s.compact(s.table(id), entries); err != nil && !errors.Is(err, disk.ErrFull) {
-			return err
-		}
-	}
-	s.unswept = 0
-	return nil
-}
-
-// usedBlobs returns the ids of the blobs that bundles name, in order.
-func (s *Store) usedBlobs() ([]uint64, error) {
-	var ids []uint64
-	tidy := func() {
-		slices.Sort(ids)
-		ids = slices.Compact(ids)
-	}
-	err := s.eachBundle(func(t *table, e entry) error {
-		blobs, err := t.blobsOf(e)
-		if len(ids)+len(blobs) > cap(ids) {
-			tidy()
-			ids = slices.Grow(ids, len(ids)/2+len(blobs))
-		}
-		for _, blob := range blobs {
-			ids = append(ids, idOf(blob.Hash))
-		}
-		return err
-	})
-	tidy()
-	return ids, err
-}
-
-// compact rewrites a table with only the entries in keep, if that frees a
-// sixteenth of it.
-func (s *Store) compact(t *table, keep []entry) error {
-	var size int64
-	for _, e := range keep {
-		size += int64(e.size)
-	}
-	if size >= t.end-t.end/16 {
-		return nil
-	}
-	if size == 0 {
-		return s.remove(t)
-	}
-	if err := s.removeIndexes(t); err != nil {
-		return err
-	}
-	slices.SortFunc(keep, func(a, b entry) int { return cmp.Compare(a.off, b.off) })
-	err := disk.ReplaceWith(s.fs, t.dataFile, func(file *disk.Writer) error {
-		w := bufio.NewWriterSize(file, 256<<10)
-		for _, e := range keep {
-			frame, err := s.read(t.dataFile, e.off, e.size)
-			if ignoreCorrupt(err) != nil {
-				return err
-			}
-			if _, err := w.Write(frame); err != nil {
-				return err
-			}
-		}
-		return w.Flush()
-	})
-	// Whether or not that worked, the file is whole, and has no index.
-	next, scanErr := s.rebuildTable(t.id)
-	if scanErr == nil {
-		s.publish(next)
-	}
-	return errors.Join(err, scanErr)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
@@ -174,6 +175,16 @@ func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 
 func outside(items []item.Verified, shards ...item.Shard) []item.Verified {
 	return slices.DeleteFunc(slices.Clone(items), func(v item.Verified) bool { return slices.Contains(shards, shardOf(v)) })
+}
+
+// age makes it seem that all unread bytes have been so for longer.
+func age(s *Store, by time.Duration) {
+	for _, t := range s.troubledTables() {
+		for i := range t.omitted {
+			t.omitted[i].since = t.omitted[i].since.Add(-by)
+		}
+		t.reviewAt = t.reviewAt.Add(-by)
+	}
 }
 
 // indexAll writes every table's index, as growth would in the end.

@@ -27,7 +27,10 @@ func idOf(name [32]byte) uint64 {
 
 func byID(a, b entry) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.off, b.off)) }
 
+func byOffset(a, b entry) int { return cmp.Compare(a.off, b.off) }
+
 const (
+	omissionSize  = entrySize + 8
 	entrySize     = 8 + 6 + 6 + 4
 	pageEntries   = 170
 	pageSize      = sumSize + pageEntries*entrySize // just under 4 KiB
@@ -41,7 +44,6 @@ type index struct {
 	covered int64
 	total   Summary
 	blocks  Range // spans every entry
-	unread  bool  // as in table
 	firsts  []uint64
 	// salt is the checksum of the file's head, so that the pages of one
 	// index never pass for those of another.
@@ -50,13 +52,9 @@ type index struct {
 
 // writeIndex replaces an index file, a few pages at a time. x describes the
 // entries, which each gives in order; the result has its firsts and salt too.
-func (f *folder) writeIndex(name string, x index, each func(visit func(entry) bool) error) (index, error) {
-	var unread uint64
-	if x.unread {
-		unread = 1
-	}
+func (f *folder) writeIndex(name string, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
 	head := appendSealed(nil, f.salt,
-		uint64(x.covered), uint64(x.total.Count), uint64(x.total.Bytes), x.total.Digest, x.blocks.From, x.blocks.To, unread)
+		uint64(x.covered), uint64(x.total.Count), uint64(x.total.Bytes), x.total.Digest, x.blocks.From, x.blocks.To, uint64(len(omitted)))
 	x.salt, x.firsts = salt(binary.BigEndian.Uint32(head)), make([]uint64, 0, x.pages())
 	err := disk.ReplaceWith(f.fs, name, func(file *disk.Writer) error {
 		w := bufio.NewWriterSize(file, 16*pageSize)
@@ -71,7 +69,7 @@ func (f *folder) writeIndex(name string, x index, each func(visit func(entry) bo
 			}
 		}
 		err := each(func(e entry) bool {
-			if words = append(words, e.id, e.block<<16|uint64(e.off)>>32, uint64(e.off)<<32|uint64(e.size)); len(words) == cap(words) {
+			if words = e.appendWords(words); len(words) == cap(words) {
 				endPage()
 			}
 			return true
@@ -81,9 +79,23 @@ func (f *folder) writeIndex(name string, x index, each func(visit func(entry) bo
 		}
 		endPage()
 		write(appendSealed(nil, x.salt, x.firsts...))
+		if len(omitted) > 0 {
+			for _, o := range omitted {
+				words = append(o.appendWords(words), uint64(o.cause))
+			}
+			write(appendSealed(nil, x.salt, words...))
+		}
 		return w.Flush()
 	})
 	return x, err
+}
+
+func (e entry) appendWords(words []uint64) []uint64 {
+	return append(words, e.id, e.block<<16|uint64(e.off)>>32, uint64(e.off)<<32|uint64(e.size))
+}
+
+func parseEntry(b []byte) entry {
+	return entry{binary.BigEndian.Uint64(b), uint48(b[8:]), int64(uint48(b[14:])), int(binary.BigEndian.Uint32(b[20:]))}
 }
 
 func appendSealed(b []byte, s salt, words ...uint64) []byte {
@@ -108,28 +120,39 @@ func (f *folder) readSealed(name string, s salt, b []byte, off int64) ([]byte, e
 }
 
 // openIndex reads all of an index file but its pages.
-func (f *folder) openIndex(name string) (index, error) {
+func (f *folder) openIndex(name string) (index, []omission, error) {
 	b, err := f.readSealed(name, f.salt, make([]byte, indexHeadSize), 0)
 	if err != nil {
-		return index{}, err
+		return index{}, nil, err
 	}
 	r := codec.NewReader(b)
 	x := index{
 		covered: int64(r.Uint64()),
 		total:   Summary{Count: int(r.Uint64()), Bytes: int64(r.Uint64()), Digest: r.Uint64()},
 		blocks:  Range{r.Uint64(), r.Uint64()},
-		unread:  r.Uint64() != 0,
 		salt:    salt(f.salt.sum(b)),
 	}
 	pagesEnd := int64(indexHeadSize + x.pages()*sumSize + x.total.Count*entrySize)
 	if b, err = f.readSealed(name, x.salt, make([]byte, sumSize+8*x.pages()), pagesEnd); err != nil {
-		return index{}, err
+		return index{}, nil, err
 	}
 	x.firsts = make([]uint64, x.pages())
 	for i := range x.firsts {
 		x.firsts[i] = binary.BigEndian.Uint64(b[8*i:])
 	}
-	return x, nil
+	omitted, err := f.readOmissions(name, x.salt, int(r.Uint64()), pagesEnd+int64(sumSize+len(b)))
+	return x, omitted, ignoreCorrupt(err) // Without them, a review has more to search.
+}
+
+func (f *folder) readOmissions(name string, s salt, count int, off int64) (omitted []omission, err error) {
+	if count == 0 {
+		return nil, nil
+	}
+	b, err := f.readSealed(name, s, make([]byte, sumSize+count*omissionSize), off)
+	for record := range slices.Chunk(b, omissionSize) {
+		omitted = append(omitted, omission{entry: parseEntry(record), cause: cause(record[omissionSize-1])})
+	}
+	return omitted, err
 }
 
 func (x *index) pages() int { return (x.total.Count + pageEntries - 1) / pageEntries }
@@ -151,7 +174,7 @@ func (x *index) each(f *folder, name string, lo, hi uint64, visit func(entry) bo
 		}
 		for ; len(b) > 0; b = b[entrySize:] {
 			id := binary.BigEndian.Uint64(b)
-			if id > hi || id >= lo && !visit(entry{id, uint48(b[8:]), int64(uint48(b[14:])), int(binary.BigEndian.Uint32(b[20:]))}) {
+			if id > hi || id >= lo && !visit(parseEntry(b)) {
 				return nil
 			}
 		}

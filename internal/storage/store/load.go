@@ -1,55 +1,36 @@
 package store
 
-import (
-	"errors"
-	"slices"
-)
+import "slices"
 
-// loadTable opens a table's index, and scans the data that follows it.
-func (f *folder) loadTable(id tableID) (*table, error) {
-	x, err := f.openIndex(f.file(id, "index"))
-	if ignoreCorrupt(err) != nil {
-		return nil, err
-	}
-	t, err := f.scanTable(id, x)
-	if _, damaged := errors.AsType[*damage](err); damaged {
-		return f.rebuildTable(id)
-	}
-	return t, err
-}
-
-// rebuildTable builds a table from the sound frames of its data alone.
-func (f *folder) rebuildTable(id tableID) (*table, error) {
-	t, err := f.scanTable(id, index{})
-	if err == nil {
-		t.stale = true
-	}
-	return t, err
-}
-
-// scanTable builds a table from an index, which may be empty, and the sound
-// frames that it does not cover.
-func (f *folder) scanTable(id tableID, x index) (*table, error) {
-	t := f.emptyTable(id)
-	t.index, t.total = x, x.total
+// loadTable opens a table's index, and scans the data that follows
+// it. What is not listed then is left to a review.
+func (s *Store) loadTable(id tableID) (*table, error) {
+	t := s.emptyTable(id)
 	var err error
-	if t.end, err = f.sizeOf(t.dataFile); err != nil {
+	if t.index, t.omitted, err = s.openIndex(t.indexFile); ignoreCorrupt(err) != nil {
 		return nil, err
 	}
-	if x.covered > t.end {
-		return nil, t.blame(errCorrupt, entry{})
+	if t.end, err = s.sizeOf(t.dataFile); err != nil {
+		return nil, err
 	}
+	if t.index.covered > t.end {
+		t.index, t.omitted, t.stale = index{}, nil, true
+		return t, nil
+	}
+	t.total = t.index.total
 	var found []entry
-	unread, err := f.scan(t.dataFile, x.covered, t.end, func(off int64, h head, body []byte) error {
+	_, err = s.scan(t.dataFile, t.index.covered, t.end, func(off int64, h head, body []byte) error {
 		if body != nil {
 			found = append(found, entry{idOf(h.name), h.block, off, h.size})
+		} else {
+			s.damaged.Add(1)
+			t.stale = true // so that the next start does not count it again
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	t.unread = x.unread || unread
 	slices.SortFunc(found, byID)
 
 	// Of two frames with one name, the earlier was damaged and fetched again. It

@@ -1,20 +1,16 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // Open returns the store in a folder, which may be empty, and may hold other
-// files. If it holds more than now fits, Open drops shards until it does.
+// files. It deletes no data: over its capacity, the store takes nothing new until shards are dropped.
 func Open(quota *disk.Quota, config Config) (*Store, error) {
-	// Refusing here keeps a mistyped capacity from costing the data.
 	if least := config.Reserve + 4*batchSize; quota.Capacity() < least {
 		return nil, fmt.Errorf("a capacity of %v is too small: a store needs at least %v", disk.Bytes(quota.Capacity()), disk.Bytes(least))
 	}
@@ -22,7 +18,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}, stranded: map[item.BlobHash][]location{}}
+	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}, troubled: map[tableID]*table{}}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()
 	s.journal, err = openJournal(&s.folder)
@@ -53,50 +49,29 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
-	if err := s.change(s.shrink); err != nil {
-		return nil, fmt.Errorf("shrinking the store to %v: %w", disk.Bytes(quota.Capacity()), err)
+	if s.stretched = quota.Used() > quota.Capacity(); s.stretched {
+		quota.Stretch(batchSize - s.room(quota.Capacity()) + s.journal.length.Load())
+	}
+	// Blobs come first, so a review of bundles knows which there are.
+	err = s.change(func() error {
+		for _, id := range ids {
+			if err := s.review(id); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
-// shrink drops the farthest shards until the folder is within its capacity. A
-// device that others have filled costs no shard.
-func (s *Store) shrink() error {
-	capacity := s.quota.Capacity()
-	if s.quota.Used() <= capacity {
-		return nil
+// endStretch holds the folder to its capacity, once that leaves room for its upkeep. Until then, one that
+// opened over its capacity has that room beyond it: for its other files, for indexes and for a sweep.
+func (s *Store) endStretch() {
+	if s.stretched && s.room(s.quota.Capacity()) >= 0 {
+		s.stretched = false
+		s.quota.Stretch(0)
 	}
-	sizes := map[item.Shard]int64{}
-	var shards []item.Shard
-	for _, t := range s.allTables() {
-		if t.id.kind() != blobKind {
-			sizes[t.id.shard()] += disk.Cost(t.end)
-			shards = append(shards, t.id.shard())
-		}
-	}
-	distance := s.config.Distance
-	if distance == nil {
-		distance = func(shard item.Shard) uint64 { return uint64(shard) }
-	}
-	slices.SortFunc(shards, func(a, b item.Shard) int { return cmp.Or(cmp.Compare(distance(b), distance(a)), cmp.Compare(b, a)) })
-	shards = slices.Compact(shards)
-	for s.room(capacity) < 0 {
-		// Blobs go with the shards that use them, so half of the excess is
-		// dropped at a time.
-		n := 0
-		for excess := -s.room(capacity) / 2; excess >= 0 && n < len(shards); n++ {
-			excess -= sizes[shards[n]]
-		}
-		if err := s.drop(shards[:n]); err != nil {
-			return err
-		}
-		s.shed += n
-		if err := s.sweep(); err != nil {
-			return err
-		}
-		if shards = shards[n:]; n == 0 && s.room(capacity) < 0 {
-			return fmt.Errorf("%w: other files fill the folder", disk.ErrFull)
-		}
-	}
-	return nil
 }

@@ -172,6 +172,9 @@ func (s *Store) commit(b *batch) error {
 		for _, r := range runs {
 			t := s.table(r.frames[0].table)
 			start := s.appendAt(t)
+			if start > t.end {
+				t = t.omitting(omission{entry: entry{off: t.end, size: int(start - t.end)}, cause: padding})
+			}
 			end := start
 			appendRun := func(data []byte) []byte {
 				for _, f := range r.frames {
@@ -193,7 +196,7 @@ func (s *Store) commit(b *batch) error {
 			} else {
 				body = appendWrite(body, t.id, start, appendRun)
 			}
-			grown = append(grown, t.with(entries, end))
+			grown = append(grown, t.with(entries, end).replacing(entries))
 			if growth += disk.Cost(end) + int64(len(entries))*entrySize; t.end > 0 {
 				growth -= disk.Cost(t.end)
 			}
@@ -205,11 +208,7 @@ func (s *Store) commit(b *batch) error {
 	}
 	for _, t := range grown {
 		s.publish(t)
-	}
-	for _, f := range b.frames {
-		if f.table.kind() == blobKind {
-			s.revive(f.name)
-		}
+		s.newBlobs = s.newBlobs || t.id.kind() == blobKind
 	}
 	s.version.Add(1)
 	return nil
@@ -218,7 +217,7 @@ func (s *Store) commit(b *batch) error {
 // appendAt returns the offset for more frames. A disk that cannot read the
 // file's last sector cannot add to it either, so they then go in the next.
 func (s *Store) appendAt(t *table) int64 {
-	if t.unread && s.endsInBadSector(t) {
+	if (t.badEnd || len(t.omitted) > 0) && s.endsInBadSector(t) {
 		return sectorEnd(t.end)
 	}
 	return t.end

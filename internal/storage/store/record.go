@@ -183,7 +183,7 @@ func (t *table) blobsOf(e entry) ([]item.PackedBlob, error) {
 		size = min(size, e.size-bodyStart)
 		b, err := t.read(t.dataFile, e.off+bodyStart, size)
 		if err != nil {
-			return nil, ignoreCorrupt(err)
+			return nil, t.blame(err, e)
 		}
 		if listEnd(b) > 0 {
 			b = b[listStart:]

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -54,7 +53,7 @@ func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error)
 				entries = append(entries, e)
 			}
 		})
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.off, b.off) })
+		slices.SortFunc(entries, byOffset)
 		for err == nil && len(entries) > 0 {
 			entries, err = s.scrubSpan(t, entries, budget)
 		}
@@ -97,17 +96,12 @@ func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, er
 	return entries[n:], nil
 }
 
-// lookAgain lists the frames of a table that were unreadable and no longer are.
+// lookAgain reviews a table that does not list all its file.
 func (s *Store) lookAgain(id tableID) error {
-	if !s.table(id).unread {
+	if s.table(id).whole() {
 		return nil
 	}
-	return s.change(func() error {
-		if !s.table(id).unread { // It has been dropped meanwhile.
-			return nil
-		}
-		return s.rebuild(id)
-	})
+	return s.change(func() error { return s.review(id) })
 }
 
 func (s *Store) checkBlobs(t *table, e entry) error {

@@ -109,6 +109,14 @@ func TestABadSectorBlocksNoBatch(t *testing.T) {
 		items = slices.Concat(items, newMaker(18).blocks(16, 24, 100, 4))
 		must(t, s.Put(items))
 		holdsExactly(t, s, items)
+		// Only if the sector hides a head that no index has can the store not tell that all is back.
+		if doubts := s.Doubts(); len(doubts) > 0 {
+			if len(doubts) > 1 || len(doubts[0].Items) > 0 || s.Stats().ReadError != "" {
+				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", doubts, s.Stats())
+			}
+			age(s, badForGood)
+			must(t, s.Tidy())
+		}
 		must(t, s.Drop(1))
 		holdsExactly(t, s, outside(items, 1))
 	})

@@ -6,7 +6,8 @@
 // fsync of a journal. Indexes are on disk, and can be rebuilt from the data.
 //
 // Every read is checksummed. What is found damaged is forgotten, never served,
-// so that repair fetches it again. docs/storage.md gives the formats.
+// so that repair fetches it again. What may yet be sound is a [Doubt], and is
+// not deleted. docs/storage.md gives the formats.
 package store
 
 import (
@@ -37,9 +38,6 @@ type Config struct {
 	// Reserve is the room left free for the folder's other files to grow or
 	// be replaced in.
 	Reserve int64
-	// Distance ranks shards when the capacity has shrunk: [Open] drops the
-	// farthest until the rest fit. If nil, it drops the highest.
-	Distance func(item.Shard) uint64
 }
 
 // A Store is safe for concurrent use. Reads never wait for writes, unless
@@ -55,10 +53,14 @@ type Store struct {
 	writing sync.Mutex
 	journal *journal
 	closed  bool
-	// stranded holds sound bundles that lack a blob, until the blob returns.
-	stranded map[item.BlobHash][]location
+	// newBlobs says that blobs have been listed since bundles were last revived.
+	newBlobs bool
 	// unswept counts the bytes of bundles dropped since blobs were last swept.
 	unswept int64
+	// heldBy is how things stood when the last sweep was held back, if it was.
+	heldBy *Omissions
+	// stretched says that the quota allows more than the capacity.
+	stretched bool
 	// tidiedAt is the version at the last call of Tidy.
 	tidiedAt uint64
 
@@ -67,10 +69,10 @@ type Store struct {
 
 	mu     sync.RWMutex
 	tables map[tableID]*table
+	// troubled holds those of the tables that have omissions.
+	troubled map[tableID]*table
 	// listErr is why the folder could not be listed when that was last tried.
 	listErr error
-
-	shed int // set by Open
 
 	version atomic.Uint64
 	damaged atomic.Uint64
@@ -94,17 +96,34 @@ func (s *Store) lookIn(id tableID) *table {
 }
 
 // allTables returns the tables that have files, in order.
-func (s *Store) allTables() []*table {
+func (s *Store) allTables() []*table { return s.inOrder(s.tables) }
+
+// troubledTables returns the tables that have omissions, in order.
+func (s *Store) troubledTables() []*table { return s.inOrder(s.troubled) }
+
+func (s *Store) inOrder(tables map[tableID]*table) []*table {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.SortedFunc(maps.Values(s.tables), func(a, b *table) int { return cmp.Compare(a.id, b.id) })
+	return slices.SortedFunc(maps.Values(tables), func(a, b *table) int { return cmp.Compare(a.id, b.id) })
 }
 
 // publish shows readers a table's new state.
 func (s *Store) publish(t *table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.tables[t.id] = t
+	if s.tables[t.id] = t; len(t.omitted) > 0 {
+		s.troubled[t.id] = t
+	} else {
+		delete(s.troubled, t.id)
+	}
+}
+
+// withdraw forgets a table whose files are gone.
+func (s *Store) withdraw(id tableID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.tables, id)
+	delete(s.troubled, id)
 }
 
 // change runs do as the only writer.
@@ -115,10 +134,12 @@ func (s *Store) change(do func() error) error {
 		return ErrClosed
 	}
 	defer s.writeIndexes()
+	defer s.revive()
+	defer s.endStretch()
 	return do()
 }
 
-// Version returns a number that changes whenever the holdings do. It also
+// Version returns a number that changes whenever the holdings or the doubts do. It also
 // differs after a restart that finds other holdings.
 func (s *Store) Version() uint64 { return s.version.Load() }
 
@@ -173,8 +194,9 @@ type Stats struct {
 	Blobs                Summary
 	// Damaged counts the items, blobs and indexes found damaged since Open.
 	Damaged uint64
-	// Shed counts the shards that Open dropped to fit a smaller capacity.
-	Shed int
+	Omissions
+	// Over is how many bytes the folder has beyond the capacity that was offered.
+	Over int64
 	// WriteError is the text of [Store.Fault], or empty.
 	WriteError string
 }
@@ -183,7 +205,8 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	st := Stats{
 		Capacity: s.quota.Usable(), Used: s.quota.Used(), Free: s.Free(),
-		Shards: len(s.Shards()), Damaged: s.damaged.Load(), Shed: s.shed,
+		Shards: len(s.Shards()), Damaged: s.damaged.Load(), Omissions: s.omissions(),
+		Over: max(s.quota.Used()-s.quota.Capacity(), 0),
 	}
 	if err := s.Fault(); err != nil {
 		st.WriteError = err.Error()

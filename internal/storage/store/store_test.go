@@ -203,49 +203,53 @@ func TestCapacityIsKeptAndUsed(t *testing.T) {
 		t.Errorf("dropping a quarter of %d blocks made room for %d", next, more)
 	}
 	holdsExactly(t, s, items)
+}
 
-	config := testConfig
-	config.Distance = func(shard item.Shard) uint64 { return uint64(shard ^ 5) }
-	for _, smaller := range []int64{capacity, 25_000_000, 8_000_000} {
-		mem = mem.PowerLoss(nil)
-		s, err := tryOpen(mem, smaller, config)
-		must(t, err)
-		kept := s.Shards()
-		for shard := range item.Shard(8) {
-			if nearest := int(shard^5) < len(kept); nearest != slices.Contains(kept, shard) {
-				t.Errorf("at %d bytes the store kept shards %v", smaller, kept)
-			} else if !nearest {
-				items = outside(items, shard)
-			}
+// shrinks checks that a store which opens over its capacity has all its items, takes no
+// more, leaves its folder's other files their room, and gets within the capacity by drops.
+func shrinks(t *testing.T, mem *disktest.Mem, capacity int64, items []item.Verified) {
+	t.Helper()
+	s := open(t, mem, capacity)
+	holdsExactly(t, s, items)
+	if st := s.Stats(); st.Over <= 0 || st.Over != st.Used-capacity || st.Free != 0 {
+		t.Errorf("at %d bytes the store has %+v", capacity, st)
+	}
+	if err := s.Put(newMaker(99).blocks(2000, 2001, 10, 0)); !errors.Is(err, disk.ErrFull) || s.Fault() != nil {
+		t.Errorf("Put = %v, with the fault %v", err, s.Fault())
+	}
+	must(t, disk.Replace(s.quota, "history", make([]byte, testConfig.Reserve-5000)))
+	for shard := item.Shard(0); s.Free() == 0; shard++ {
+		blobs := s.Stats().Blobs.Bytes
+		must(t, s.Drop(shard))
+		if items = outside(items, shard); s.Stats().Blobs.Bytes >= blobs {
+			t.Fatalf("dropping shard %d freed no code", shard)
 		}
-		holdsExactly(t, s, items)
-		if used := s.Stats().Used; used > smaller || used < smaller-8_000_000 || len(kept) == 0 || (s.Stats().Shed == 0) != (smaller == capacity) {
-			t.Errorf("at %d bytes the store uses %d, for shards %v", smaller, used, kept)
-		}
+	}
+	holdsExactly(t, s, items)
+	if st := s.Stats(); st.Over != 0 || st.Used > capacity || len(items) == 0 {
+		t.Errorf("at %d bytes the store ends with %+v", capacity, st)
+	}
+	if err := s.quota.WriteAt("other", []byte{0}, capacity-s.quota.Used()); !errors.Is(err, disk.ErrFull) {
+		t.Errorf("a write past %d bytes: %v", capacity, err)
 	}
 }
 
-func TestASmallerCapacityAfterACrash(t *testing.T) {
-	crashed, items := disktest.NewMem(), newMaker(9).blocks(0, 64, 150_000, 3)
-	must(t, open(t, crashed, roomy).Put(items))
-	crashed = crashed.PowerLoss(nil) // about 11 MB are left, in the journal alone
-	for _, capacity := range []int64{8_000_000, 16_000_000} {
-		s, err := tryOpen(crashed.Clone(), capacity, testConfig)
-		must(t, err)
-		kept := items
-		for shard := range item.Shard(8) {
-			if !slices.Contains(s.Shards(), shard) {
-				kept = outside(kept, shard)
-			}
-		}
-		holdsExactly(t, s, kept)
-		if st := s.Stats(); st.Used > capacity || st.Shards == 0 || (st.Shed == 0) != (capacity == 16_000_000) {
-			t.Errorf("at %d bytes the store has %+v", capacity, st)
-		}
-		if err := s.quota.WriteAt("other", []byte{0}, capacity-s.quota.Used()); !errors.Is(err, disk.ErrFull) {
-			t.Errorf("a write past %d bytes: %v", capacity, err)
-		}
-	}
+func TestAStartOverTheCapacityDeletesNothing(t *testing.T) {
+	mem, items := disktest.NewMem(), newMaker(9).blocks(0, 64, 150_000, 3)
+	s := open(t, mem, roomy)
+	must(t, s.Put(items))
+	t.Run("a smaller capacity after a crash", func(t *testing.T) {
+		shrinks(t, mem.Clone().PowerLoss(nil), 8_000_000, items) // about 11 MB are left, in the journal alone
+		holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), 16_000_000), items)
+	})
+	must(t, s.Close())
+	t.Run("a smaller capacity", func(t *testing.T) { shrinks(t, mem.Clone(), 8_000_000, items) })
+	t.Run("a foreign file", func(t *testing.T) {
+		mem := mem.Clone()
+		must(t, disk.Replace(mem, "backup.tar", make([]byte, 8_000_000)))
+		shrinks(t, mem.Clone(), 16_000_000, items)
+		holdsExactly(t, open(t, mem, 7_000_000), items)
+	})
 }
 
 func TestOpenRefusesWithoutHarm(t *testing.T) {

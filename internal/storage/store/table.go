@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 // A table is one state of a data file and its index. It never changes, so
@@ -28,9 +29,14 @@ type table struct {
 	// stale says that a restart would not arrive at this state until the
 	// index is written again.
 	stale bool
-	// unread says that frames were left out because the disk would not give
-	// them or their blobs. Each scrub looks for them again.
-	unread bool
+
+	// omitted holds what the file has, or may have, beyond the entries.
+	omitted []omission
+	// readErr is why some of that is unread, and reviewAt is when to try it again.
+	readErr  error
+	reviewAt time.Time
+	// badEnd says that a write has found the file's last sector bad.
+	badEnd bool
 }
 
 func (f *folder) emptyTable(id tableID) *table {
@@ -207,14 +213,14 @@ func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 
 // reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
-	x := index{covered: t.end, total: t.total, blocks: Range{From: maxBlock}, unread: t.unread}
+	x := index{covered: t.end, total: t.total, blocks: Range{From: maxBlock}}
 	if t.index.total.Count > 0 {
 		x.blocks = t.index.blocks
 	}
 	for _, e := range t.recent {
 		x.blocks = Range{min(x.blocks.From, e.block), max(x.blocks.To, e.block+1)}
 	}
-	x, err := t.writeIndex(t.indexFile, x, func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
+	x, err := t.writeIndex(t.indexFile, x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
 	next.index, next.recent, next.tags, next.forgotten, next.stale = x, nil, nil, nil, false
 	return &next, err

@@ -40,16 +40,19 @@ func (s *Store) write(bodies []write, frame []byte, growth int64) error {
 }
 
 // Tidy is to be called every few seconds. It looks for faults of the folder, and
-// for the end of one. It gives back the room of a journal that a load has made
-// long, if the store has not changed since the last call.
+// for the end of one, tries unread bytes again, and makes up for a sweep that was held back. It gives back
+// the room of a journal that a load has made long, if the store has not changed since the last call.
 func (s *Store) Tidy() error {
 	return s.change(func() error {
 		quiet := s.tidiedAt == s.Version()
 		s.tidiedAt = s.Version()
 		if s.Fault() != nil || s.journal.doubtful {
-			return s.recover()
+			return cmp.Or(s.recover(), s.reviewDue())
 		}
-		if err := s.checkFolder(); err != nil || !quiet || s.journal.length.Load() <= batchSize {
+		if err := s.checkFolder(); err != nil {
+			return err
+		}
+		if err := cmp.Or(s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
 			return err
 		}
 		return s.settle()
@@ -61,7 +64,7 @@ func (s *Store) settle() error {
 	if s.journal.doubtful {
 		for id := range s.journal.unsynced {
 			if t := *s.table(id); s.endsInBadSector(&t) {
-				t.unread = true
+				t.badEnd = true
 				s.publish(&t)
 			}
 		}

@@ -1,0 +1,324 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// badForGood is how long a disk that gives other bytes must refuse some, before nothing waits for them.
+	badForGood = time.Hour
+	// What is unread is tried again after an eighth of the time that it has been so, up to longestWait.
+	longestWait = 5 * time.Minute
+)
+
+// review looks again at all that a table does not list, and lists what has become sound.
+func (s *Store) review(id tableID) error {
+	if s.table(id).whole() {
+		return nil
+	}
+	_, err := mending(s, func() (struct{}, error) { return struct{}{}, s.publishReviewed(s.table(id)) })
+	return err
+}
+
+// reviewDue reviews the tables whose unread bytes are due another try.
+func (s *Store) reviewDue() (err error) {
+	for _, t := range s.troubledTables() {
+		if t.hasUnread() && !time.Now().Before(t.reviewAt) {
+			err = cmp.Or(err, s.review(t.id))
+		}
+	}
+	return err
+}
+
+// revive reviews the tables with a bundle whose missing blob is back. Without this,
+// one damaged byte in a popular contract would cost every bundle that uses it.
+func (s *Store) revive() {
+	if !s.newBlobs {
+		return
+	}
+	s.newBlobs = false
+	blobs := s.blobFinder()
+	for _, t := range s.troubledTables() {
+		back := func(o omission) bool {
+			if o.cause != setAside || o.missing == nil {
+				return false
+			}
+			listed, err := blobs(*o.missing)
+			return listed || err != nil
+		}
+		if slices.ContainsFunc(t.omitted, back) && s.review(t.id) != nil {
+			s.newBlobs = true // for the next change
+		}
+	}
+}
+
+// blobFinder returns a function that tells whether a blob is listed, and remembers its answers.
+func (s *Store) blobFinder() func(item.BlobHash) (bool, error) {
+	known := map[item.BlobHash]bool{}
+	return func(hash item.BlobHash) (bool, error) {
+		listed, ok := known[hash]
+		if !ok {
+			_, err := s.lookIn(blobTable(hash)).search(hash, func(entry) (bool, error) { return true, nil })
+			if err != nil && !errors.Is(err, ErrNotFound) {
+				return false, err
+			}
+			listed = err == nil
+			known[hash] = listed
+		}
+		return listed, nil
+	}
+}
+
+// A review is one look at what a table does not list.
+type review struct {
+	*table
+	hasBlob func(item.BlobHash) (bool, error)
+	// unsettled says that the journal may have sound bytes for those that are corrupt.
+	unsettled bool
+	// found holds the entries to list, by id, and left what stays out.
+	found map[uint64][]entry
+	left  []omission
+}
+
+// publishReviewed publishes the state that a review of t arrives at.
+func (s *Store) publishReviewed(t *table) error {
+	r := review{table: t, hasBlob: s.blobFinder(), unsettled: s.journal.doubtful && s.journal.unsynced[t.id], found: map[uint64][]entry{}}
+	if err := r.run(); err != nil {
+		return err
+	}
+	var found []entry
+	for _, entries := range r.found {
+		found = append(found, entries...)
+	}
+	slices.SortFunc(found, byID)
+	next := t.with(found, t.end)
+	next.omitted = r.left
+	next.stale = t.stale || len(found) > 0 || !slices.EqualFunc(next.recorded(), t.recorded(), sameOmission)
+	s.ageUnread(next)
+
+	before := s.table(t.id)
+	s.publish(next)
+	s.newBlobs = s.newBlobs || t.id.kind() == blobKind && len(found) > 0
+	if next.total != before.total || !slices.EqualFunc(next.omitted, before.omitted, sameOmission) {
+		s.version.Add(1)
+	}
+	return nil
+}
+
+func sameOmission(a, b omission) bool {
+	return a.entry == b.entry && a.cause == b.cause && a.lasting == b.lasting
+}
+
+func (r *review) run() error {
+	for _, o := range r.omitted {
+		if o.cause == padding {
+			r.left = append(r.left, o)
+		} else if o.cause != gap {
+			if err := r.judge(o, o.cause == setAside); ignoreCorrupt(err) != nil {
+				return err
+			}
+		}
+	}
+	holes, err := r.holes()
+	if err != nil {
+		return err
+	}
+	for _, hole := range holes {
+		if err := r.search(hole); err != nil {
+			return err
+		}
+	}
+	// The copy of a frame may have been found after it.
+	for i, o := range r.left {
+		if o.cause < replaced && slices.ContainsFunc(r.found[o.id], func(e entry) bool { return r.isCopy(e, o.entry) }) {
+			r.left[i] = omission{entry: o.entry, cause: replaced}
+		}
+	}
+	slices.SortFunc(r.left, func(a, b omission) int { return byOffset(a.entry, b.entry) })
+	return nil
+}
+
+// judge adds a frame to what is found or left, unless it is corrupt. It returns the error of reading it.
+func (r *review) judge(o omission, checked bool) error {
+	copied, err := r.hasCopy(o.entry)
+	if err != nil {
+		return err
+	}
+	if !checked {
+		_, err = r.checkBody(o.entry)
+	}
+	var missing *item.BlobHash
+	if err == nil && !copied && r.id.kind() == item.Bundle {
+		missing, err = r.missingBlob(o)
+	}
+	if d, damaged := errors.AsType[*damage](err); damaged && d.location == (location{r.id, o.entry}) {
+		if !d.unreadable && !r.unsettled {
+			return errCorrupt
+		}
+		err = errUnreadable
+	} else if err != nil {
+		return err
+	}
+	switch {
+	case copied:
+		r.left = append(r.left, omission{entry: o.entry, cause: replaced})
+	case err != nil:
+		r.left = append(r.left, omission{entry: o.entry, cause: unreadable, since: o.since})
+	case missing != nil:
+		r.left = append(r.left, omission{entry: o.entry, cause: setAside, missing: missing})
+	default:
+		r.found[o.id] = append(r.found[o.id], o.entry)
+	}
+	return err
+}
+
+// hasCopy reports whether another frame of the same item is listed, or will be.
+func (r *review) hasCopy(e entry) (bool, error) {
+	copied := slices.ContainsFunc(r.found[e.id], func(other entry) bool { return r.isCopy(other, e) })
+	err := r.each(e.id, e.id, func(other entry) bool {
+		copied = copied || r.isCopy(other, e)
+		return !copied
+	})
+	return copied, err
+}
+
+// isCopy reports whether two frames that share an id are of one item. Without both heads, the blocks decide.
+func (t *table) isCopy(a, b entry) bool {
+	first, errA := t.readHead(a)
+	second, errB := t.readHead(b)
+	return a.block == b.block && (errA != nil || errB != nil || first.name == second.name)
+}
+
+// missingBlob returns a blob that a bundle names and the store does not list, or nil.
+func (r *review) missingBlob(o omission) (*item.BlobHash, error) {
+	if o.missing != nil {
+		if listed, err := r.hasBlob(*o.missing); !listed {
+			return o.missing, err
+		}
+	}
+	blobs, err := r.blobsOf(o.entry)
+	for _, blob := range blobs {
+		if listed, err := r.hasBlob(blob.Hash); !listed {
+			return new(blob.Hash), err
+		}
+	}
+	return nil, err
+}
+
+// holes returns the parts of the file that are neither listed, found nor left.
+func (r *review) holes() ([]entry, error) {
+	var known []entry
+	for _, entries := range r.found {
+		known = append(known, entries...)
+	}
+	for _, o := range r.left {
+		known = append(known, o.entry)
+	}
+	listed, err := r.entries(All)
+	return uncovered(0, r.end, append(listed, known...)), err
+}
+
+// search judges the frames in a hole. If any of it is unread, all that is not such a frame is a gap.
+func (r *review) search(hole entry) error {
+	var frames []entry
+	unread, err := r.scan(r.dataFile, hole.off, hole.end(), func(off int64, h head, body []byte) error {
+		e := entry{idOf(h.name), h.block, off, h.size}
+		if e.end() > hole.end() {
+			return nil
+		}
+		err := r.judge(omission{entry: e}, body != nil)
+		if err == nil || errors.Is(err, errUnreadable) {
+			frames = append(frames, e)
+		}
+		return ignoreCorrupt(err)
+	})
+	if err != nil || !unread {
+		return err
+	}
+	for _, e := range uncovered(hole.off, hole.end(), frames) {
+		o := omission{entry: e, cause: gap}
+		if i := slices.IndexFunc(r.omitted, func(old omission) bool { return old.entry == e }); i >= 0 {
+			o.since = r.omitted[i].since
+		}
+		r.left = append(r.left, o)
+	}
+	return nil
+}
+
+// uncovered returns the stretches between two offsets that no entry covers, and that have room for a frame.
+func uncovered(from, to int64, entries []entry) (holes []entry) {
+	slices.SortFunc(entries, byOffset)
+	for _, e := range append(entries, entry{off: to}) {
+		if size := min(e.off, to) - from; size >= bodyStart {
+			holes = append(holes, entry{off: from, size: int(size)})
+		}
+		from = max(from, e.end())
+	}
+	return holes
+}
+
+// ageUnread works out which of an unpublished table's unread bytes are bad for good, and when to try them again.
+func (s *Store) ageUnread(t *table) {
+	now, wait := time.Now(), longestWait
+	t.readErr = nil
+	for i := range t.omitted {
+		o := &t.omitted[i]
+		if !o.unread() {
+			continue
+		}
+		if t.readErr == nil {
+			t.readErr = t.refusal(o.entry)
+		}
+		if o.since.IsZero() {
+			o.since = now
+		}
+		age := now.Sub(o.since)
+		o.badSector = s.readsAround(t, o.entry)
+		o.lasting = o.badSector && age >= badForGood
+		wait = min(wait, age/8)
+	}
+	t.reviewAt = now.Add(wait)
+}
+
+// refusal returns the disk's own reason for not giving some bytes.
+func (t *table) refusal(e entry) error {
+	for off := e.off; off < e.end(); off = sectorEnd(off) {
+		if err := t.fs.ReadAt(t.dataFile, make([]byte, 1), off); err != nil {
+			return fmt.Errorf("%s: %w", t.dataFile, err)
+		}
+	}
+	return fmt.Errorf("%s: a read has failed", t.dataFile)
+}
+
+// readsAround reports whether the disk gives other bytes of a file. For a file of one sector, any other file stands in.
+func (s *Store) readsAround(t *table, e entry) bool {
+	gives := func(t *table, off int64) bool {
+		return 0 <= off && off < t.end && t.readAt(t.dataFile, make([]byte, 1), off) == nil
+	}
+	if t.end > sectorSize {
+		return gives(t, 0) || gives(t, t.end-1) || gives(t, e.off-1) || gives(t, e.end())
+	}
+	other := s.untroubledTable(t.id)
+	return other != nil && !errors.Is(t.readErr, fs.ErrPermission) && gives(other, 0)
+}
+
+// untroubledTable returns any table but one that lists something and omits nothing, or nil.
+func (s *Store) untroubledTable(but tableID) *table {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.troubled) < len(s.tables) {
+		for id, t := range s.tables {
+			if id != but && t.total.Count > 0 && len(t.omitted) == 0 {
+				return t
+			}
+		}
+	}
+	return nil
+}
