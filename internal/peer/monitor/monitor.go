@@ -67,6 +67,7 @@ func (m *Monitor) Status() Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	status.State, status.Advice = m.judge(stats)
+	status.Advice = strings.TrimSpace(strings.Join(append([]string{status.Advice}, folderTroubles(stats.Store)...), " "))
 	status.Traffic = append([]Sample{}, m.traffic...)
 	return status
 }
@@ -75,6 +76,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 	switch {
 	case s.Store.WriteError != "":
 		return DiskFailing, fmt.Sprintf("the data folder is failing (%s). The peer serves what it can still read, and takes nothing new until that ends.", s.Store.WriteError)
+	case s.Store.ReadError != "":
+		return DiskFailing, fmt.Sprintf("some files cannot be read (%s). Check the disk, and that this user owns the data folder's files.", s.Store.ReadError)
 	case s.Repair.Retiring && s.Neighbours > 0:
 		return Retiring, "the peer is handing its data over, and stops when that is done."
 	case s.Reach == wire.Unreachable && m.advertise.IsValid():

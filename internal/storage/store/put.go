@@ -14,6 +14,9 @@ import (
 // far. It bounds the memory that a Put uses, at one commit each.
 const batchSize = 1 << 20
 
+// maxStaged is the size at which a batch is committed in the middle of an item.
+const maxStaged = batchSize + batchSize/4
+
 // minDirect is the least that a batch must add to a file of bundles to be
 // written there directly. Under it, the fsync that this adds costs more
 // processor time than writing the bytes twice: see journal/write-once.md.
@@ -30,6 +33,7 @@ func (s *Store) Put(items []item.Verified) error {
 			return err
 		}
 		b := batch{frames: make([]stagedFrame, 0, len(items)), sound: make(map[frameName]bool, len(items))}
+		defer func() { s.unswept += b.ahead }()
 		for i, v := range items {
 			if err := s.stage(&b, v); err != nil {
 				return err
@@ -38,6 +42,7 @@ func (s *Store) Put(items []item.Verified) error {
 				if err := s.flush(&b); err != nil {
 					return err
 				}
+				b.ahead = 0
 			}
 		}
 		// Writes to a folder that has been unmounted or deleted succeed as ever.
@@ -52,6 +57,8 @@ type batch struct {
 	// sound has their names, and those of frames that the disk has just shown.
 	sound map[frameName]bool
 	size  int // no less than that of the frames
+	// ahead counts the bytes committed before their bundle. If that fails, a sweep frees them.
+	ahead int64
 }
 
 type frameName struct {
@@ -100,6 +107,7 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 	if len(it.Parts) == 0 || it.Block > maxBlock {
 		return fmt.Errorf("%v is not an item that can be stored", it.Key)
 	}
+	fits := false
 	for _, p := range it.Parts {
 		for _, blob := range p.Blobs {
 			name := frameName{blobTable(blob.Hash()), blob.Hash()}
@@ -109,11 +117,18 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 				packed := blob.Pack().Packed
 				b.add(name, 0, len(packed), func(body []byte) []byte { return append(body, packed...) })
 			}
-			// One bundle may bring 12 MB of code. If it then fails, the next sweep frees that.
-			if b.size >= batchSize+batchSize/4 {
-				if err := s.flush(b); err != nil {
+			// One bundle may bring 12 MB of code, which is begun only if all of it fits.
+			if b.size < maxStaged {
+				continue
+			}
+			if !fits {
+				if err := s.checkRoom(b, v); err != nil {
 					return err
 				}
+			}
+			fits, b.ahead = true, b.ahead+int64(b.size)
+			if err := s.flush(b); err != nil {
+				return err
 			}
 		}
 	}
@@ -123,6 +138,28 @@ func (s *Store) stage(b *batch, v item.Verified) error {
 		b.add(name, it.Block, itemSize(it, v.Stub()), func(body []byte) []byte { return s.salt.appendItem(body, it, v.Stub()) })
 	}
 	return err
+}
+
+// checkRoom returns nil if there is room for b, and for an item with all the blobs that it still needs.
+func (s *Store) checkRoom(b *batch, v item.Verified) error {
+	code, counted := int64(b.size), map[item.BlobHash]bool{}
+	for _, p := range v.Item().Parts {
+		for _, blob := range p.Blobs {
+			lacking, err := s.lacks(b, frameName{blobTable(blob.Hash()), blob.Hash()})
+			if err != nil {
+				return err
+			}
+			if lacking && !counted[blob.Hash()] {
+				code, counted[blob.Hash()] = code+int64(bodyStart+entrySize+len(blob.Pack().Packed)), true
+			}
+		}
+	}
+	// The room for rewriting a file of blobs grows with them, and the last batch is in the journal too.
+	size := int64(itemSize(v.Item(), v.Stub()))
+	if code+code/(blobTables/2)+size+max(size, maxStaged) > s.room(s.quota.Usable()) {
+		return s.errFull()
+	}
+	return nil
 }
 
 // lacks reports whether neither b nor its table has a sound frame of a name.

@@ -55,7 +55,7 @@ type Store struct {
 	closed  bool
 	// newBlobs says that blobs have been listed since bundles were last revived.
 	newBlobs bool
-	// unswept counts the bytes of bundles dropped since blobs were last swept.
+	// unswept counts the bytes of bundles dropped, and of code left by failed writes, since blobs were last swept.
 	unswept int64
 	// heldBy is how things stood when the last sweep was held back, if it was.
 	heldBy *Omissions
