@@ -46,7 +46,11 @@ func (p *Peer) tend(ctx context.Context) {
 			continue
 		case <-timer.C:
 		}
+		version := p.store.Version()
 		passed, err := p.store.Scrub(scrubStep)
+		if p.store.Version() != version {
+			p.service.Changed()
+		}
 		if err != nil && p.store.Fault() == nil {
 			p.logger.Warn("cannot check the store", "err", err)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // A State sums a peer up in one word.
@@ -67,7 +68,7 @@ func (m *Monitor) Status() Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	status.State, status.Advice = m.judge(stats)
-	status.Advice = strings.TrimSpace(strings.Join(append([]string{status.Advice}, folderTroubles(stats.Store)...), " "))
+	status.Advice = withFolderTroubles(status.Advice, stats.Store)
 	status.Traffic = append([]Sample{}, m.traffic...)
 	return status
 }
@@ -101,6 +102,22 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 	default:
 		return Serving, ""
 	}
+}
+
+// withFolderTroubles adds to advice what is wrong in the folder, and does not decide the peer's state.
+func withFolderTroubles(advice string, s store.Stats) string {
+	add := func(trouble bool, text string) {
+		if trouble && advice == "" {
+			advice = text
+		} else if trouble {
+			advice += " Also, " + text
+		}
+	}
+	add(s.Over > 0, "the folder holds more than --capacity. The peer takes nothing new, and drops shards as others prove that they hold them. "+
+		"To keep them, restart with a larger --capacity, or move out any files that are not the peer's and restart.")
+	add(s.Unread > 0, "the disk does not give some of the peer's data. Its shards are neither dropped nor handed over until it can be read, or others have it.")
+	add(s.SetAside > 0, "some blocks are set aside, since a contract that they use is damaged or unread. They are kept until it is back, or others have them.")
+	return advice
 }
 
 // scarce counts the shards with too few audited copies.
@@ -137,12 +154,16 @@ func (m *Monitor) Run(ctx context.Context) {
 		last, lastAt = stats.Transport, time.Now()
 		now := m.Status()
 		changed := now.State != said.State || now.Advice != said.Advice && now.State == Joining
-		if (changed || now.State != Serving && time.Since(saidAt) >= remindEvery) && lines.Allow() {
+		changed = changed || now.folderTroubles() != said.folderTroubles()
+		if (changed || (now.State != Serving || now.folderTroubled()) && time.Since(saidAt) >= remindEvery) && lines.Allow() {
 			m.log(now)
 			said, saidAt = now, time.Now()
 		}
 	}
 }
+
+func (s Status) folderTroubles() [3]bool { return [...]bool{s.Over > 0, s.Unread > 0, s.SetAside > 0} }
+func (s Status) folderTroubled() bool    { return s.folderTroubles() != [3]bool{} }
 
 func (m *Monitor) sample(speed Sample) {
 	m.mu.Lock()
@@ -152,6 +173,8 @@ func (m *Monitor) sample(speed Sample) {
 
 func (m *Monitor) log(s Status) {
 	switch {
+	case s.folderTroubled():
+		m.logger.Warn(s.Advice, "state", s.State, "over_capacity_bytes", s.Over, "unread", s.Unread, "set_aside", s.SetAside)
 	case s.State == Serving:
 		m.logger.Info("serving: others can reach this peer", "at", s.Addr, "peers", s.Peers, "newest_block", s.NewestBlock)
 	case s.State == Retiring, s.State == Joining && s.Advice != alone:

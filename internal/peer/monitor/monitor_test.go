@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/replica/repair"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 func get(m *monitor.Monitor, path string) *httptest.ResponseRecorder {
@@ -56,6 +57,12 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
 			{func() {}, time.Hour, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Reach, stats.Neighbours = wire.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Store.Over = 5 }, time.Minute, monitor.Serving, 200, 200, "WARN.*more than --capacity"},
+			{func() { stats.Store.Over = 4 }, time.Hour, monitor.Serving, 200, 200, "WARN.*more than --capacity.*bytes=4"},
+			{func() { stats.Store.Over, stats.Store.SetAside = 0, 2 }, time.Minute, monitor.Serving, 200, 200, "WARN.*blocks are set aside"},
+			{func() { stats.Store.Unread = 1 }, time.Minute, monitor.Serving, 200, 200, "WARN.*does not give some.*Also, some blocks"},
+			{func() { stats.Store.ReadError = "permission denied" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*cannot be read .permission denied"},
+			{func() { stats.Store = store.Stats{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
 			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},

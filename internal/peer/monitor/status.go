@@ -42,9 +42,9 @@ type Status struct {
 	Blobs        int    `json:"blobs" gauge:"Contracts stored."`
 	BlobBytes    int64  `json:"blob_bytes" gauge:"Size of the contracts stored, compressed."`
 	Damaged      uint64 `json:"damaged" counter:"Items, contracts and indexes found damaged on disk."`
-	Unread int `json:"unread" gauge:"Items, contracts and parts of files that the disk would not give, and that are not back."`
-	SetAside int `json:"set_aside" gauge:"Blocks on disk that wait for a damaged or unread contract."`
-	Over int64 `json:"over_capacity_bytes" gauge:"Size of the folder beyond the capacity."`
+	Unread       int    `json:"unread" gauge:"Items, contracts and parts of files that the disk would not give, and that are not back."`
+	SetAside     int    `json:"set_aside" gauge:"Blocks on disk that wait for a damaged or unread contract."`
+	Over         int64  `json:"over_capacity_bytes" gauge:"Size of the folder beyond the capacity."`
 
 	Sent          uint64 `json:"sent_bytes" counter:"UDP payload sent."`
 	SentToClients uint64 `json:"sent_to_clients_bytes" counter:"UDP payload sent in answer to clients."`
