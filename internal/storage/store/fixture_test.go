@@ -144,6 +144,22 @@ func holdsExactly(t testing.TB, s *Store, items []item.Verified) {
 		t.Fatalf("%d of %d items are served", n, len(items))
 	}
 	checkRange(t, s, items, All)
+	checkTally(t, s)
+}
+
+// checkTally compares the store's running sums with its tables.
+func checkTally(t testing.TB, s *Store) {
+	t.Helper()
+	want := tally{shards: len(s.Shards()), longest: s.longest, troubled: map[tableID]*table{}, due: map[tableID]*table{}}
+	for _, tab := range s.allTables() {
+		want.byKind[tab.id.kind()].merge(tab.total)
+		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.backlog(), max(want.longest, tab.total.Count)
+		keepIf(want.troubled, tab.id, tab, len(tab.omitted) > 0)
+		keepIf(want.due, tab.id, tab, tab.indexDue())
+	}
+	if !reflect.DeepEqual(s.tally, want) {
+		t.Fatalf("the tally is %+v, and the tables have %+v", s.tally, want)
+	}
 }
 
 func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {

@@ -18,7 +18,8 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}, troubled: map[tableID]*table{}}
+	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}}
+	s.troubled, s.due = map[tableID]*table{}, map[tableID]*table{}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()
 	s.journal, err = openJournal(&s.folder)

@@ -61,6 +61,8 @@ type Store struct {
 	heldBy *Omissions
 	// stretched says that the quota allows more than the capacity.
 	stretched bool
+	// laggards holds the tables whose indexes were furthest behind when they were last ranked.
+	laggards []tableID
 	// tidiedAt is the version at the last call of Tidy.
 	tidiedAt uint64
 
@@ -69,8 +71,7 @@ type Store struct {
 
 	mu     sync.RWMutex
 	tables map[tableID]*table
-	// troubled holds those of the tables that have omissions.
-	troubled map[tableID]*table
+	tally
 	// listErr is why the folder could not be listed when that was last tried.
 	listErr error
 
@@ -92,8 +93,10 @@ func (s *Store) table(id tableID) *table {
 func (s *Store) lookIn(id tableID) *table {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return cmp.Or(s.tables[id], noTable)
+	return s.tableLocked(id)
 }
+
+func (s *Store) tableLocked(id tableID) *table { return cmp.Or(s.tables[id], noTable) }
 
 // allTables returns the tables that have files, in order.
 func (s *Store) allTables() []*table { return s.inOrder(s.tables) }
@@ -105,25 +108,6 @@ func (s *Store) inOrder(tables map[tableID]*table) []*table {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.SortedFunc(maps.Values(tables), func(a, b *table) int { return cmp.Compare(a.id, b.id) })
-}
-
-// publish shows readers a table's new state.
-func (s *Store) publish(t *table) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.tables[t.id] = t; len(t.omitted) > 0 {
-		s.troubled[t.id] = t
-	} else {
-		delete(s.troubled, t.id)
-	}
-}
-
-// withdraw forgets a table whose files are gone.
-func (s *Store) withdraw(id tableID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.tables, id)
-	delete(s.troubled, id)
 }
 
 // change runs do as the only writer.
@@ -149,11 +133,13 @@ func (s *Store) Shards() []item.Shard {
 		return nil
 	}
 	var shards []item.Shard
-	for _, t := range s.allTables() {
-		if t.id.kind() != blobKind && t.total.Count > 0 {
-			shards = append(shards, t.id.shard())
+	s.mu.RLock()
+	for id, t := range s.tables {
+		if id.kind() != blobKind && t.total.Count > 0 {
+			shards = append(shards, id.shard())
 		}
 	}
+	s.mu.RUnlock()
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }
@@ -170,14 +156,10 @@ func (s *Store) Free() int64 {
 // room returns what is left of a capacity once the journal is emptied, and
 // room is set aside to write every index and to rewrite any file of blobs.
 func (s *Store) room(capacity int64) int64 {
-	var aside, largest int64
 	s.mu.RLock()
-	for _, t := range s.tables {
-		aside += int64(len(t.recent)) * (entrySize + 1)
-		largest = max(largest, int64(t.total.Count)*(entrySize+1))
-		if t.id.kind() == blobKind {
-			largest = max(largest, t.end)
-		}
+	aside, largest := int64(s.recent)*(entrySize+1), int64(s.longest)*(entrySize+1)
+	for shard := range item.Shard(blobTables) {
+		largest = max(largest, s.tableLocked(tableOf(blobKind, shard)).end)
 	}
 	s.mu.RUnlock()
 	return capacity - s.quota.Used() + s.journal.length.Load() - s.config.Reserve - aside - disk.Cost(largest)
@@ -205,7 +187,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	st := Stats{
 		Capacity: s.quota.Usable(), Used: s.quota.Used(), Free: s.Free(),
-		Shards: len(s.Shards()), Damaged: s.damaged.Load(), Omissions: s.omissions(),
+		Damaged: s.damaged.Load(), Omissions: s.omissions(),
 		Over: max(s.quota.Used()-s.quota.Capacity(), 0),
 	}
 	if err := s.Fault(); err != nil {
@@ -214,12 +196,9 @@ func (s *Store) Stats() Stats {
 	if s.unlisted() != nil {
 		return st
 	}
-	totals := map[item.Kind]*Summary{item.Bundle: &st.Bundles, item.Locator: &st.Locators, blobKind: &st.Blobs}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for id, t := range s.tables {
-		totals[id.kind()].merge(t.total)
-	}
+	st.Shards, st.Bundles, st.Locators, st.Blobs = s.shards, s.byKind[item.Bundle], s.byKind[item.Locator], s.byKind[blobKind]
 	return st
 }
 

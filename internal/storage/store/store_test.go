@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -349,4 +350,24 @@ func TestABundleIsWrittenOnce(t *testing.T) {
 		t.Errorf("Walk found %d of %d items", walked, len(items))
 	}
 	holdsExactly(t, open(t, mem, roomy), items)
+}
+
+func TestAWriteAllocatesNoMoreAmongManyShards(t *testing.T) {
+	m := newMaker(40)
+	cost := func(locators int) uint64 {
+		s, err := tryOpen(disktest.NewMem(), roomy, Config{Sharding: 16})
+		must(t, err)
+		must(t, errors.Join(s.Put(m.blocks(0, 1, 10, locators)), s.Drop()))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range 100 {
+			must(t, s.Put([]item.Verified{m.locator(1)}))
+			s.Stats() // as repair does after each
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if few, many := cost(10), cost(20_000); many > 2*few {
+		t.Errorf("100 writes allocate %d bytes among few shards, and %d among many", few, many)
+	}
 }

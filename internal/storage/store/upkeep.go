@@ -101,26 +101,41 @@ func (s *Store) writeIndexes() {
 	if s.Fault() != nil {
 		return
 	}
-	s.mu.RLock()
-	backlog, entries, due := 0, 0, false
-	for _, t := range s.tables {
-		backlog, entries, due = backlog+t.backlog(), entries+t.total.Count, due || t.indexDue()
-	}
-	s.mu.RUnlock()
-	limit := max(minBacklog, entries/backlogShare)
-	if !due && backlog <= limit {
-		return
-	}
-	tables := s.allTables()
-	slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(b.backlog(), a.backlog()) })
-	for _, t := range tables {
-		if t.indexDue() || backlog > limit {
-			if s.reindex(t.id) != nil {
-				return
-			}
-			backlog -= t.backlog()
+	for _, t := range s.inOrder(s.due) {
+		if s.reindex(t.id) != nil {
+			return
 		}
 	}
+	for s.backlogged() {
+		if t := s.lookIn(s.nextLaggard()); len(t.recent) > 0 && s.reindex(t.id) != nil {
+			return
+		}
+	}
+}
+
+func (s *Store) backlogged() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	entries := 0
+	for _, sum := range s.byKind {
+		entries += sum.Count
+	}
+	return s.backlog > max(minBacklog, entries/backlogShare)
+}
+
+// nextLaggard returns a table whose index is among those furthest behind. One
+// ranking serves for a share of the tables, so its cost for each does not grow with their number.
+func (s *Store) nextLaggard() tableID {
+	if len(s.laggards) == 0 {
+		tables := s.allTables()
+		slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(b.backlog(), a.backlog()) })
+		for _, t := range tables[:1+len(tables)/64] {
+			s.laggards = append(s.laggards, t.id)
+		}
+	}
+	id := s.laggards[0]
+	s.laggards = s.laggards[1:]
+	return id
 }
 
 func (s *Store) reindex(id tableID) error {
