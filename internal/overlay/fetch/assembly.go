@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -19,7 +20,9 @@ var errCollision = errors.New("two blobs have the same short hash")
 type assembly struct {
 	f      *Fetcher
 	want   Want
-	anchor history.Anchor // every proof is asked for, and checked, against this one
+	anchor history.Anchor // every proof is checked against this one
+	// older has the smaller sizes that holders are asked with, once they have said that they are behind.
+	older map[netip.AddrPort]uint64
 
 	result  Result
 	end     int          // the number of parts wanted; exact once the head is checked
@@ -58,6 +61,26 @@ func (a *assembly) request(from, to int, have []item.Blob) wire.Read {
 		q.Have[i] = wire.Short(have[i].Hash())
 	}
 	return q
+}
+
+// known returns the size that a holder is asked with.
+func (a *assembly) known(holder netip.AddrPort) uint64 {
+	if size, ok := a.older[holder]; ok {
+		return size
+	}
+	return a.anchor.Size()
+}
+
+// fallBack notes that a holder is behind at some size, and reports whether there is another to ask it with.
+func (a *assembly) fallBack(holder netip.AddrPort, known uint64) bool {
+	size, ok := a.anchor.Fallback(a.f.cfg.Root.Anchor(), known)
+	if ok && size < a.known(holder) {
+		if a.older == nil {
+			a.older = map[netip.AddrPort]uint64{}
+		}
+		a.older[holder] = size
+	}
+	return ok
 }
 
 // add keeps some parts, and takes over their list, until those before them have been checked.
@@ -115,7 +138,7 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	if d.index == 0 {
 		proof = d.proof
 	}
-	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, proof, a.anchor.Size(), part, len(d.frame) + len(proof), err != nil})
+	a.f.cfg.Observer.Consumed(ctx, Consumption{d.from.Contact, a.want.Key, d.index, proof, d.known, part, len(d.frame) + len(proof), err != nil})
 	switch {
 	case err != nil:
 	case d.index == 0:
@@ -135,7 +158,7 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 }
 
 func (a *assembly) checkHead(d delivery, head item.Part) error {
-	header, anchor, err := a.anchor.Verify(d.proof)
+	header, anchor, err := a.anchor.VerifyAt(a.f.cfg.Root.Anchor(), d.known, d.proof)
 	if errors.Is(err, history.ErrBeyondPin) && a.exists() {
 		return fmt.Errorf("%w: the proof is of a block past the pin", history.ErrInvalid)
 	} else if err != nil {

@@ -16,6 +16,9 @@ import (
 func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want) (Result, error) {
 	a, start := f.newAssembly(want), time.Now()
 	err := a.readFrom(ctx, holder)
+	for errors.Is(err, history.ErrBehind) && a.fallBack(holder.Addr, a.known(holder.Addr)) {
+		err = a.readFrom(ctx, holder)
+	}
 	f.cfg.Observer.Fetched(ctx, want.Key, Timing{Done: time.Since(start), Asked: 1}, err)
 	if err != nil {
 		return Result{}, err
@@ -27,6 +30,7 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &reply{q: a.request(0, a.end, nil), room: a.want.Room}
+	r.q.Known = a.known(holder.Addr)
 	turn, unpacked := Turn{Of: a.f.cfg.Large, Yield: cancel}, 0
 	defer turn.End()
 	r.unpacked = func(bytes int) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/slab"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -48,6 +49,9 @@ type Batch struct {
 	Memory *slab.Bytes
 	// Each takes every item that passes. Its error ends the batch.
 	Each func(item.Verified) error
+
+	// fill, if not nil, gives the log, durably, what the source's short stubs of an old epoch need.
+	fill func(epoch uint64) error
 }
 
 // A Puller reads batches of whole items, for repair and for a bridge's offers. It is safe for concurrent use.
@@ -104,6 +108,7 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 		return short
 	}
 	var behind error
+	filled := map[uint64]error{}
 	items := wire.NewItemReader(reply, blobs)
 	for items.Memory = b.Memory; ; {
 		pull.working.Store(false)
@@ -120,6 +125,14 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 			return short
 		}
 		verified, err := p.Verify(it, stub)
+		epoch := it.Block / history.EpochSize
+		if _, tried := filled[epoch]; !tried && b.fill != nil && errors.Is(err, history.ErrBehind) && it.Block < p.log.Size() {
+			filled[epoch] = b.fill(epoch)
+			verified, err = p.Verify(it, stub)
+		}
+		if err == nil && filled[epoch] != nil {
+			err = fmt.Errorf("%w: epoch %d is not saved", history.ErrBehind, epoch)
+		}
 		if errors.Is(err, history.ErrBehind) {
 			behind = err
 			continue
@@ -192,6 +205,12 @@ func (p *pull) watch(giveUp func()) (stop func()) {
 
 // Items is [Puller.Items] from a peer that is not banned. A lie ends the batch with item.ErrInvalid and bans the peer.
 func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) error {
+	b.fill = func(epoch uint64) error {
+		if err := logsync.Fill(ctx, f, from, f.cfg.Log, epoch); err != nil {
+			return err
+		}
+		return f.cfg.Log.Sync()
+	}
 	var first *transport.Stream
 	err := f.puller.Items(ctx, func(ctx context.Context, ask transport.Ask) (stream *transport.Stream, err error) {
 		if first != nil { // only the key that named the blobs may answer for them

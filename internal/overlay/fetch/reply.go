@@ -25,6 +25,7 @@ type origin struct {
 	have  []item.Blob // as named in the request
 	named bool        // the frames have their blobs' hashes in place of their bytes
 	proof []byte      // for part 0
+	known uint64      // the size that the proof was asked for with
 }
 
 // A delivery is what one peer sent for one part.
@@ -101,7 +102,7 @@ var errEndsEarly = fmt.Errorf("%w: the reply ends early", item.ErrInvalid)
 
 // parts delivers the frames that follow wire.StatusParts. Its error is no lie.
 func (r *reply) parts(deliver func(delivery)) error {
-	shared := &origin{from: r.from, have: r.have, named: r.q.Named}
+	shared := &origin{from: r.from, have: r.have, named: r.q.Named, known: r.q.Known}
 	for i := r.q.From; i < r.q.To; i++ {
 		d := delivery{origin: shared, index: i}
 		var err error

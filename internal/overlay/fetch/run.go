@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -113,6 +114,12 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		r.result.warrant, r.warrant.pusher = r.warrant, r.finding.advice[r.result.From].pusher
 	}
 	f.blobs.Used(r.result.Parts)
+	// A node will keep or serve the item, and the hashes that its stub needs may be only where it came from.
+	if log, header := f.cfg.Log, r.result.Header; log != nil {
+		if _, err := log.Check(header.Number(), header.Stub()); errors.Is(err, history.ErrBehind) {
+			_ = logsync.Fill(ctx, f, r.result.From, log, header.Number()/history.EpochSize) // or else others are asked, at the first read
+		}
+	}
 	return r.result, nil
 }
 
@@ -219,7 +226,7 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 		in.have = nil
 	}
 	in.q = r.request(c.Parts.From, c.Parts.To, in.have)
-	in.q.Named = named
+	in.q.Named, in.q.Known = named, r.known(c.To.Addr)
 	in.q.Probe, in.q.Way, in.q.Bulk = c.Mode == plan.Probe, c.Way, line.Sharers > bulkFetches
 	if c.Mode == plan.Eager {
 		in.q.Describe = r.end
@@ -233,7 +240,7 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	switch t := r.warrant; {
 	case c.Pushed:
 		in.have, in.q, ask.Warrant = t.have, t.read.Bundle(r.want.Key.Block(), r.end), t.read.Warrant
-	case t != nil && r.want.Onward && r.timing.Asked < leastWidth && !c.Way:
+	case t != nil && r.want.Onward && r.timing.Asked < leastWidth && !c.Way && in.q.Known == t.read.Known:
 		in.q.Have, in.q.Warrant, in.q.Place = t.read.Have, t.read.Warrant, t.read.Place
 	}
 	ask.Body = in.q.Encode()
@@ -302,6 +309,10 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 	}
 	if n.answer != nil {
 		r.noteTimes(*n.answer, n.at)
+		// The planner asks such a holder again only when nobody else is left to ask.
+		if n.answer.Status == wire.StatusBehind {
+			r.fallBack(from.Addr, r.calls[id].reply.q.Known)
+		}
 		r.planner.Answered(id, r.finding.heard(from.Contact, *n.answer), n.at)
 	}
 	r.add(n.parts...)

@@ -43,6 +43,8 @@ type network struct {
 	chain *history.Builder
 	root  *history.Root
 	nodes []*node
+	// source, if not nil, makes the next node a bridge.
+	source history.Feed
 }
 
 func newNetwork(tb testing.TB) *network {
@@ -61,7 +63,7 @@ func (n *network) add(log *history.Log, handler transport.Handler, knows ...*nod
 	for _, other := range knows {
 		d.table.Add(other.contact)
 	}
-	if d.Syncer = New(Config{Log: log, Table: d.table}); handler == nil {
+	if d.Syncer = New(Config{Log: log, Table: d.table, Source: n.source}); handler == nil {
 		handler = d.Syncer
 	}
 	d.endpoint = transport.New(conn, transport.Config{Handler: handler})
@@ -189,6 +191,31 @@ func TestReturningPeerGetsTheEpochThatClosedWithoutIt(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		if stub, err := log.Complete(590, header.Stub()); err != nil || len(stub) != history.StubSize {
 			t.Errorf("the stub has %d bytes: %v", len(stub), err)
+		}
+	})
+}
+
+func TestPeersThatAreBackWithOlderDisksHearFromAnIdleBridge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		peer := n.add(history.NewLog(n.root), nil)
+		n.source = n.chain
+		bridge := n.add(history.NewLog(n.root), nil, peer)
+		n.source = nil
+		older := historytest.NewLog(n.root, grow(n.chain, 600))
+		header, _ := older.Header(590)
+		n.advance(bridge, 9000)
+		time.Sleep(time.Minute)
+		// One is behind. The other has caught up elsewhere, and misses an epoch that only the bridge has.
+		if err := older.Pull(t.Context(), peer.log); err != nil {
+			t.Fatal(err)
+		}
+		behind, missing := n.add(history.NewLog(n.root), nil), n.add(older, nil)
+		bridge.table.Add(behind.contact)
+		bridge.table.Add(missing.contact)
+		time.Sleep(3 * time.Minute)
+		if stub, _ := missing.log.Complete(590, header.Stub()); behind.log.Size() != 9000 || len(stub) != history.StubSize {
+			t.Errorf("one peer is at size %d, and the other's stub has %d bytes", behind.log.Size(), len(stub))
 		}
 	})
 }

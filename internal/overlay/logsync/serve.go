@@ -8,8 +8,8 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-// Serve implements [transport.Handler]. Until the log has caught up with its
-// pin, it says that it is behind.
+// Serve implements [transport.Handler]. While the log is
+// empty, it says that it is behind.
 func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Response {
 	q, err := decodeRequest(req.Body)
 	if err != nil {
@@ -22,7 +22,7 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 		hashes [][32]byte
 	)
 	// Neither a pull from a forged address, nor a long list for one, is worth making.
-	if !req.Proved && (q.kind == TypeAnnounce || 32*q.count > req.Room) {
+	if !req.Proved && (q.kind == TypeAnnounce || 32*q.hashes() > req.Room) {
 		return transport.Response{NeedProof: true}
 	}
 	switch q.kind {
@@ -39,8 +39,10 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 		if err != nil && req.Proved && s.cfg.Source != nil && log.Fill(ctx, s.cfg.Source, q.number/history.EpochSize) == nil {
 			hashes, err = log.HeaderHashes(ctx, q.number, q.count)
 		}
+	case TypeRemnant:
+		body, err = log.Remnant(q.number, q.count)
 	case TypeAnnounce:
-		s.Heard(transport.Contact{Addr: req.From}, q.number)
+		s.announced(transport.Contact{Addr: req.From}, q.number)
 	default:
 		return transport.Response{}
 	}

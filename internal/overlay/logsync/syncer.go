@@ -36,6 +36,8 @@ const (
 	// every eagerPoll at first, and any log every idlePoll.
 	eagerPoll = 500 * time.Millisecond
 	idlePoll  = 30 * time.Second
+	// scrubEvery is the pause between two passes over the log's files.
+	scrubEvery = 6 * time.Hour
 )
 
 // Config sets up a [Syncer].
@@ -56,13 +58,15 @@ type Syncer struct {
 	wake chan struct{}
 	// unsaved says that the last save failed. Only Run touches it.
 	unsaved bool
+	scrubAt time.Time // only Run touches it
 
 	mu      sync.Mutex
 	leads   []lead
 	shunned *recent.Map[netip.AddrPort, time.Time] // until
+	asked   *recent.Map[netip.AddrPort, time.Time] // when an announcement with nothing new last became a lead
 }
 
-// A lead is a node's claim to have a log of some size.
+// A lead is a node's claim to have a log of some size. One of size 0 is followed whatever the log's own.
 type lead struct {
 	from transport.Contact
 	size uint64
@@ -71,7 +75,10 @@ type lead struct {
 // New returns a Syncer that is not yet running.
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	return &Syncer{cfg: cfg, wake: make(chan struct{}, 1), shunned: recent.New[netip.AddrPort, time.Time](64)}
+	return &Syncer{
+		cfg: cfg, wake: make(chan struct{}, 1),
+		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
+	}
 }
 
 // Heard says that a node claims a log of some size. It never blocks.
@@ -84,9 +91,27 @@ func (s *Syncer) Heard(from transport.Contact, size uint64) {
 	if until, _ := s.shunned.Get(from.Addr); time.Now().Before(until) {
 		return
 	}
+	s.addLead(lead{from, size})
+}
+
+// announced is Heard, but a log that misses epochs also asks a node that has nothing newer: that may be a bridge, which nobody polls.
+func (s *Syncer) announced(from transport.Contact, size uint64) {
+	if size > s.cfg.Log.Size() || len(s.cfg.Log.Missing()) == 0 {
+		s.Heard(from, size)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if at, _ := s.asked.Get(from.Addr); time.Since(at) > idlePoll {
+		s.asked.Put(from.Addr, time.Now())
+		s.addLead(lead{from: from})
+	}
+}
+
+func (s *Syncer) addLead(next lead) {
 	// One lead an address, and the oldest makes way, so no few nodes can crowd out the rest.
-	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.from.Addr.Addr() == from.Addr.Addr() })
-	s.leads = append(s.leads[max(len(s.leads)+1-maxLeads, 0):], lead{from, size})
+	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.from.Addr.Addr() == next.from.Addr.Addr() })
+	s.leads = append(s.leads[max(len(s.leads)+1-maxLeads, 0):], next)
 	beat.Signal(s.wake)
 }
 
@@ -94,7 +119,7 @@ func (s *Syncer) Heard(from transport.Contact, size uint64) {
 func (s *Syncer) nextLead() (lead, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.size <= s.cfg.Log.Size() })
+	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.size > 0 && l.size <= s.cfg.Log.Size() })
 	if len(s.leads) == 0 {
 		return lead{}, false
 	}
@@ -143,12 +168,13 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 				beat.Signal(s.wake)
 			}
 		case <-poll.C:
+			s.scrub()
 			s.save()
 			peer, ok := s.randomPeer()
 			if ok {
 				start(lead{from: peer})
 			}
-			if s.cfg.Log.Size() > 0 && len(s.cfg.Log.Missing()) == 0 && ok {
+			if s.cfg.Log.Pinned() && len(s.cfg.Log.Missing()) == 0 && ok {
 				pause = eagerPoll
 				poll.Reset(beat.Align(idlePoll/2 + rand.N(idlePoll)))
 			} else {
@@ -161,11 +187,25 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 
 // save logs only the first of a run of failures, since a dead disk fails for every block.
 func (s *Syncer) save() {
-	err := s.cfg.Log.Sync()
+	err := s.cfg.Log.Tend()
 	if err != nil && !s.unsaved {
 		s.cfg.Logger.Warn("cannot save history", "err", err)
 	}
 	s.unsaved = err != nil
+}
+
+// scrub goes on with the pass over the log's files, if one is due.
+func (s *Syncer) scrub() {
+	if time.Now().Before(s.scrubAt) {
+		return
+	}
+	passed, err := s.cfg.Log.Scrub()
+	if err != nil {
+		s.cfg.Logger.Warn("cannot mend history", "err", err)
+	}
+	if passed {
+		s.scrubAt = time.Now().Add(scrubEvery)
+	}
 }
 
 func (s *Syncer) pull(ctx context.Context, c routing.Caller, l lead) {
@@ -201,14 +241,16 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 			return
 		}
 		// If nobody has been told, it tries again: no one polls a peer behind a router, which may have the only log.
+		// Nor does anyone poll a bridge, so that goes on telling others: they may be back with older disks.
 		var retry <-chan time.Time
-		if !partner.Addr.IsValid() {
+		if !partner.Addr.IsValid() || s.cfg.Source != nil {
 			retry = time.After(beat.Align(idlePoll))
 		}
 		select {
 		case <-ctx.Done():
 		case <-grown:
 		case <-retry:
+			partner = transport.Contact{}
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -34,10 +35,12 @@ const (
 	TypeHeaderHashes wire.Type = 0x23
 	// TypeAnnounce says what size the caller's log has.
 	TypeAnnounce wire.Type = 0x24
+	// TypeRemnant asks for a checkpoint that ends inside an epoch, with more of that epoch's hashes than the count.
+	TypeRemnant wire.Type = 0x25
 )
 
 // Types lists the requests that a [Syncer] serves.
-var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce}
+var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant}
 
 // The first byte of a reply.
 const (
@@ -54,6 +57,8 @@ const (
 	maxCheckpoint = 4096
 	// usualCheckpoint is enough for most.
 	usualCheckpoint = 1200
+	// A pull stops asking for missing epochs once the node has lacked maxUnfilled, since nobody may have them.
+	maxUnfilled = 4
 
 	// A call may take patience, and long enough for its hashes at 16 KB/s.
 	patience        = 3 * time.Second
@@ -70,6 +75,14 @@ func (q request) encode() []byte {
 	return binary.AppendUvarint(binary.AppendUvarint([]byte{byte(q.kind)}, q.number), uint64(q.count))
 }
 
+// hashes returns the most that the reply has in a list.
+func (q request) hashes() int {
+	if q.kind == TypeRemnant {
+		return history.EpochSize
+	}
+	return q.count
+}
+
 func decodeRequest(body []byte) (request, error) {
 	r := codec.NewReader(body)
 	q := request{wire.Type(r.Byte()), uint64(r.Int(math.MaxInt)), r.Int(maxHashes)}
@@ -78,7 +91,7 @@ func decodeRequest(body []byte) (request, error) {
 
 // call returns a reader of what follows the status in a peer's reply.
 func (q request) call(ctx context.Context, c routing.Caller, to transport.Contact, expect, limit int) (*codec.Reader, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(q.count)*patiencePerHash)
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(q.hashes())*patiencePerHash)
 	defer cancel()
 	reply, err := c.Do(ctx, to, transport.Ask{Body: q.encode(), Expect: expect, Limit: limit})
 	if err != nil {
@@ -115,14 +128,32 @@ func Announce(ctx context.Context, c routing.Caller, to transport.Contact, size 
 // epochs that the log has missed the end of, since it may be the only one that
 // has them; if it does not, the log goes on listing them as missing.
 func Pull(ctx context.Context, c routing.Caller, from transport.Contact, log *history.Log) error {
-	err := log.Pull(ctx, &remote{caller: c, peer: from, have: log.Size()})
-	filled := err
-	for _, epoch := range log.Missing() {
-		if filled == nil || errors.Is(filled, history.ErrBehind) {
-			filled = log.Fill(ctx, &remote{caller: c, peer: from}, epoch)
+	if err := log.Follow(ctx, &remote{caller: c, peer: from, have: log.Size()}); err != nil {
+		return err
+	}
+	missing, failed := log.Missing(), 0
+	for _, i := range rand.Perm(len(missing)) {
+		if err := Fill(ctx, c, from, log, missing[i]); errors.Is(err, history.ErrBehind) && failed+1 < maxUnfilled {
+			failed++
+		} else if err != nil {
+			break
 		}
 	}
-	return err
+	return nil
+}
+
+// Fill has a log take the header hashes of an epoch from another node, or else
+// a longer remnant of it than its own. [history.ErrBehind] means that the node has neither.
+func Fill(ctx context.Context, c routing.Caller, from transport.Contact, log *history.Log, epoch uint64) error {
+	err := log.Fill(ctx, &remote{caller: c, peer: from}, epoch)
+	if !errors.Is(err, history.ErrBehind) {
+		return err
+	}
+	r, unsent := request{TypeRemnant, epoch, log.RemnantLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
+	if unsent != nil {
+		return err // a node that does not know the request has not lied
+	}
+	return log.Adopt(epoch, r.Rest())
 }
 
 // A remote is another node's log as a feed, for one pull.

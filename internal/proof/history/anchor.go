@@ -40,6 +40,37 @@ func (a Anchor) Verify(proof []byte) (Proven, Anchor, error) {
 	return o.proven(), Anchor{a.policy, o.checkpoint}, nil
 }
 
+// Fallback returns the size to ask a holder with next, once it is behind at size known:
+// that of the root file's pin, and then 0. It returns false if there is none.
+func (a Anchor) Fallback(pin Anchor, known uint64) (uint64, bool) {
+	if known > pin.Size() {
+		return pin.Size(), true
+	}
+	return 0, known > 0 && len(a.policy.attesters) > 0
+}
+
+// VerifyAt is [Anchor.Verify] for a proof that was asked for with a's size, or with one
+// from [Anchor.Fallback]. At the pin's, the proof is checked as a new client would check it.
+// At 0 it is checked as evidence is: by a quorum of signatures. Either must agree with both
+// anchors wherever it meets them. Neither advances a, since it does not show that it extends a.
+func (a Anchor) VerifyAt(pin Anchor, known uint64, proof []byte) (Proven, Anchor, error) {
+	if known == a.Size() {
+		return a.Verify(proof)
+	}
+	if known == pin.Size() && len(proof) > 0 && proof[0] == formPath {
+		p, err := pin.verifyPath(proof[1:])
+		return p, a, err
+	}
+	o, err := pin.open(proof, formBoth, known)
+	if err == nil {
+		err = a.cp.agrees(o.lookup)
+	}
+	if err != nil {
+		return Proven{}, a, err
+	}
+	return o.proven(), a, nil
+}
+
 func (a Anchor) verifyPath(proof []byte) (Proven, error) {
 	r := codec.NewReader(proof)
 	p := Proven{number: r.Uvarint(), hash: r.Hash(), under: a.cp}

@@ -1,19 +1,28 @@
 package history
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 )
 
 // Files is the folder in which a [Log] is kept. Nothing read from it is trusted.
+// Each change is made in one step, and is durable on return. The error for a
+// file that does not exist matches [fs.ErrNotExist]; any other may pass.
 type Files interface {
+	List() ([]string, error)
 	ReadFile(name string) ([]byte, error)
-	// WriteFile replaces a file in one step, and returns once that is durable.
 	WriteFile(name string, data []byte) error
+	Rename(from, to string) error
+	Remove(name string) error
+	// Mend writes a file anew if it can be read, but would not outlast one more fault.
+	// Only if grow is set may the file then take more room.
+	Mend(name string, grow bool) error
 }
 
 // Each file starts with fileVersion.
@@ -26,55 +35,42 @@ const (
 // epochFile holds the header hashes of one closed epoch.
 func epochFile(index uint64) string { return fmt.Sprintf("history.%d", index) }
 
-// OpenLog returns the log that files hold. If they are missing, damaged, older
-// than the pin or of another chain, the log is empty and must catch up again.
-func OpenLog(root *Root, files Files) *Log {
-	l := &Log{pin: root.Anchor(), files: files, syncing: make(chan struct{}, 1)}
-	l.state.Store(&state{anchor: l.pin, replaced: make(chan struct{})})
-	if tip, err := files.ReadFile(tipFile); err == nil && l.Pull(context.Background(), newSavedFeed(files, tip)) == nil {
-		l.saved = l.Size()
-	}
-	return l
+// former returns the name of an earlier tipFile or rootsFile. A number tells it from the others.
+func former(name string, number int) string { return fmt.Sprintf("%s.%d", name, number) }
+
+// formerNumber returns the number in the name of a former tip, or false for any other name.
+func formerNumber(name string) (number int, ok bool) {
+	_, err := fmt.Sscanf(name, tipFile+".%d", &number)
+	return number, err == nil && number > 0 && name == former(tipFile, number)
 }
 
-// Sync returns once all that the log has accepted would survive a power loss.
-// A receipt for an item is worth nothing without it.
-func (l *Log) Sync() error {
-	need := l.Size()
-	l.syncing <- struct{}{}
-	defer func() { <-l.syncing }()
-	s := l.state.Load()
-	for index, headers := range l.shelf.pending() {
-		if err := l.write(epochFile(index), nil, headers); err != nil {
-			return err
-		}
-		l.shelf.saved(index)
+// readFile returns what follows a file's version.
+func readFile(files Files, name string) ([]byte, error) {
+	b, err := files.ReadFile(name)
+	if err != nil {
+		return nil, err
 	}
-	if need <= l.saved {
+	if len(b) == 0 || b[0] != fileVersion {
+		return nil, fmt.Errorf("%w: %s has an unknown version", ErrInvalid, name)
+	}
+	return b[1:], nil
+}
+
+func writeFile(files Files, name string, body []byte) error {
+	return files.WriteFile(name, append([]byte{fileVersion}, body...))
+}
+
+// readHashes returns the hashes in a file.
+func readHashes(files Files, name string) ([][32]byte, error) {
+	b, err := readFile(files, name)
+	return ReadHashes(codec.NewReader(b)), err
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if s.roots.leaves > l.saved/EpochSize {
-		roots, _ := s.epochRoots(0, int(s.roots.leaves))
-		if err := l.write(rootsFile, nil, roots); err != nil {
-			return err
-		}
-	}
-	if err := l.write(tipFile, codec.AppendBytes(nil, s.anchor.Marshal()), s.closed.headers, s.open.headers); err != nil {
-		return err
-	}
-	l.saved = s.size()
-	return nil
-}
-
-func (l *Log) write(name string, head []byte, lists ...[][32]byte) error {
-	b := append([]byte{fileVersion}, head...)
-	for _, list := range lists {
-		b = AppendHashes(b, list)
-	}
-	if err := l.files.WriteFile(name, b); err != nil {
-		return fmt.Errorf("saving history: %w", err)
-	}
-	return nil
+	return err
 }
 
 // AppendHashes appends a list of hashes, without its length.
@@ -94,50 +90,6 @@ func ReadHashes(r *codec.Reader) [][32]byte {
 	return hashes
 }
 
-func fileReader(b []byte) *codec.Reader {
-	r := codec.NewReader(b)
-	if r.Byte() != fileVersion {
-		r.Fail("unknown version")
-	}
-	return r
-}
-
-// readHashes returns the hashes in a file, or none if it cannot be read.
-func readHashes(files Files, name string) [][32]byte {
-	b, err := files.ReadFile(name)
-	if err != nil {
-		return nil
-	}
-	return ReadHashes(fileReader(b))
-}
-
-// A savedFeed offers a folder's files to the same checks as any other feed.
-type savedFeed struct {
-	files      Files
-	checkpoint []byte
-	first      uint64 // the block of recent[0]
-	recent     [][32]byte
-}
-
-func newSavedFeed(files Files, tip []byte) *savedFeed {
-	r := fileReader(tip)
-	f := &savedFeed{files: files, checkpoint: r.Bytes(), recent: ReadHashes(r)}
-	if o, err := decode(f.checkpoint, formCheckpoint, 0); err == nil {
-		f.first = recentStart(o.size)
-	}
-	return f
-}
-
-func (f *savedFeed) Checkpoint(context.Context) ([]byte, error) { return f.checkpoint, nil }
-
-func (f *savedFeed) EpochRoots(_ context.Context, first uint64, count int) ([][32]byte, error) {
-	return cut(readHashes(f.files, rootsFile), first, count)
-}
-
-func (f *savedFeed) HeaderHashes(_ context.Context, first uint64, count int) ([][32]byte, error) {
-	return cut(f.recent, first-f.first, count)
-}
-
 // cut returns count hashes from first on, sharing the list's memory.
 func cut(hashes [][32]byte, first uint64, count int) ([][32]byte, error) {
 	if err := within(first, count, uint64(len(hashes))); err != nil {
@@ -147,16 +99,46 @@ func cut(hashes [][32]byte, first uint64, count int) ([][32]byte, error) {
 }
 
 // memoryFiles is the folder of a log that need not outlive its process.
-type memoryFiles struct{ files sync.Map }
+type memoryFiles struct {
+	mu    sync.Mutex
+	files map[string][]byte
+}
+
+func (m *memoryFiles) List() ([]string, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Keys(m.files)), nil
+}
 
 func (m *memoryFiles) ReadFile(name string) ([]byte, error) {
-	if data, ok := m.files.Load(name); ok {
-		return data.([]byte), nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if data, ok := m.files[name]; ok {
+		return data, nil
 	}
 	return nil, fs.ErrNotExist
 }
 
 func (m *memoryFiles) WriteFile(name string, data []byte) error {
-	m.files.Store(name, data)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.files[name] = data
 	return nil
 }
+
+func (m *memoryFiles) Rename(from, to string) error {
+	data, err := m.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.WriteFile(to, data), m.Remove(from))
+}
+
+func (m *memoryFiles) Remove(name string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.files, name)
+	return nil
+}
+
+func (m *memoryFiles) Mend(string, bool) error { return nil }

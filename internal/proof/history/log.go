@@ -4,23 +4,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
 // A Log is the history that a peer or bridge keeps: the newest checkpoint, all
 // epoch roots, the recent header hashes, and those of every epoch that it has
-// seen open, which complete the short stubs of that time. It starts empty, and
-// holds only what it has verified. It is safe for concurrent use.
+// seen open, which complete the short stubs of that time. Of an epoch whose end it
+// has missed it keeps a [remnant]. It starts empty, and holds only what it has
+// verified. It is safe for concurrent use.
 type Log struct {
-	pin   Anchor
-	files Files
-	state atomic.Pointer[state]
-	shelf shelf
+	pin    Anchor
+	files  Files
+	holder Holder // may be nil
+	state  atomic.Pointer[state]
+	shelf  shelf
+	fault  atomic.Pointer[error]
 
-	advancing sync.Mutex    // held to replace state; never during input or output
-	syncing   chan struct{} // a lock, held while writing files
-	saved     uint64        // the size that files hold; guarded by syncing
+	advancing sync.Mutex // held to replace state; never during input or output
+
+	syncing  chan struct{} // a lock, held while changing files; it guards what follows
+	saved    *state        // what the tip's file holds, or nil if that is not known
+	stranded bool          // there may be such a file, and the log has not taken it up
+	unread   bool          // a file has yet to be read
+	scrubbed uint64        // the epoch that [Log.Scrub] has come to
 }
 
 // A state is one verified checkpoint with its view. It never changes.
@@ -31,14 +39,17 @@ type state struct {
 }
 
 // NewLog returns an empty log that lives in memory.
-func NewLog(root *Root) *Log { return OpenLog(root, &memoryFiles{}) }
+func NewLog(root *Root) *Log { return OpenLog(root, &memoryFiles{files: map[string][]byte{}}) }
 
 // Anchor returns the newest checkpoint, which is the pin while the log is empty.
 func (l *Log) Anchor() Anchor { return l.state.Load().anchor }
 
-// Size returns the number of blocks that the log can prove. It is 0 until the
-// log has first caught up with its pin, and then the size of its anchor.
+// Size returns the number of blocks that the log can prove. It is 0 while the
+// log is empty, and then the size of its anchor.
 func (l *Log) Size() uint64 { return l.state.Load().size() }
+
+// Pinned reports whether the log has reached the root file's pin.
+func (l *Log) Pinned() bool { return l.Size() >= l.pin.Size() }
 
 // Grown returns a channel that is closed once the log is larger than it is now.
 func (l *Log) Grown() <-chan struct{} { return l.state.Load().replaced }
@@ -48,24 +59,23 @@ func (l *Log) Grown() <-chan struct{} { return l.state.Load().replaced }
 // Calls may overlap, so a slow feed holds up no other.
 func (l *Log) Pull(ctx context.Context, feed Feed) error {
 	c, err := l.target(ctx, feed)
-	for err == nil {
-		old := l.state.Load()
-		if c.size <= old.size() {
-			return c.agrees(old.lookup)
-		}
-		var v view
-		if v, err = old.extend(ctx, feed, c); errors.Is(err, ErrInvalid) && old.size() > 0 {
-			// A forgery and a fork look alike on top of our own hashes.
-			v, err = new(view).extend(ctx, feed, c)
-		}
-		if err == nil {
-			err = old.anchor.cp.agrees(v.lookup)
-		}
-		if err == nil && l.replace(old, c, v) {
-			return nil
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	if c.size < l.pin.Size() {
+		return fmt.Errorf("%w: its checkpoint has %d blocks, and the root file pins %d", ErrBehind, c.size, l.pin.Size())
+	}
+	return l.advance(ctx, feed, c)
+}
+
+// Follow is [Log.Pull], but it also goes to a checkpoint below the pin. The peers
+// that are left may all be older than the root file, and must still copy their items.
+func (l *Log) Follow(ctx context.Context, feed Feed) error {
+	c, err := l.target(ctx, feed)
+	if err != nil {
+		return err
+	}
+	return l.advance(ctx, feed, c)
 }
 
 // target returns the checkpoint that a feed may lead the log to.
@@ -77,39 +87,71 @@ func (l *Log) target(ctx context.Context, feed Feed) (*checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	o, err := l.Anchor().open(signed, formCheckpoint, 0)
+	newest := l.pin
+	if l.Pinned() {
+		newest = l.Anchor()
+	}
+	o, err := newest.open(signed, formCheckpoint, 0)
 	if err != nil {
 		return nil, err
-	}
-	if o.size < l.pin.Size() {
-		return nil, fmt.Errorf("%w: its checkpoint has %d blocks, and the root file pins %d", ErrBehind, o.size, l.pin.Size())
 	}
 	return o.checkpoint, nil
 }
 
+// advance moves the log to an accepted checkpoint, unless it is past that.
+func (l *Log) advance(ctx context.Context, feed Feed, c *checkpoint) error {
+	for {
+		old := l.state.Load()
+		if c.size <= old.size() {
+			return c.agrees(old.lookup)
+		}
+		v, err := old.extend(ctx, feed, c)
+		if errors.Is(err, ErrInvalid) && old.size() > 0 {
+			// A forgery and a fork look alike on top of our own hashes.
+			v, err = new(view).extend(ctx, feed, c)
+		}
+		if err == nil {
+			err = l.pin.cp.agrees(v.lookup)
+		}
+		// The pin outranks what the log took before it could compare that with the pin.
+		if reachesPin := old.size() < l.pin.Size() && c.size >= l.pin.Size(); err == nil && !reachesPin {
+			err = old.anchor.cp.agrees(v.lookup)
+		}
+		if err != nil || l.replace(old, c, v) {
+			return err
+		}
+	}
+}
+
 // replace installs a new state, unless another call has replaced old.
+// What the old one has, and a short stub may need, goes on the shelf first.
 func (l *Log) replace(old *state, c *checkpoint, v view) bool {
 	l.advancing.Lock()
 	defer l.advancing.Unlock()
 	if l.state.Load() != old {
 		return false
 	}
-	// Short stubs may exist for the epoch that was open.
-	if index := old.roots.leaves; index < v.roots.leaves && len(old.open.headers) > 0 {
-		if e, ok := v.recent(index); ok {
-			l.shelf.add(index, e)
-		} else {
-			l.shelf.miss(index)
+	if v.roots.leaves > old.roots.leaves {
+		l.shelf.add(v.roots.leaves-1, v.closed)
+		// A full store may have taken an item of this one since it was passed over.
+		if v.hasEpoch(old.roots.leaves-1, old.closed) {
+			l.shelf.add(old.roots.leaves-1, old.closed)
 		}
+	}
+	if e, ok := v.recent(old.roots.leaves); len(old.open.headers) > 0 && (!ok || !e.leadsTo(old.anchor.cp)) {
+		l.shelf.addRemnant(&remnant{tip: tip{old.anchor.cp, old.open.headers}})
 	}
 	l.state.Store(&state{Anchor{l.pin.policy, c}, v, make(chan struct{})})
 	close(old.replaced)
 	return true
 }
 
-// Missing returns closed epochs whose header hashes the log needs for short
-// stubs: it was away when they closed, or its copy is damaged. See [Log.Fill].
-func (l *Log) Missing() []uint64 { return l.shelf.missing() }
+// Missing returns closed epochs whose header hashes the log lacks, or has only a remnant of,
+// and which short stubs need: it was away when they closed, or its copy is damaged. See [Log.Fill].
+func (l *Log) Missing() []uint64 {
+	closed := l.state.Load().roots.leaves
+	return slices.DeleteFunc(l.shelf.missing(), func(index uint64) bool { return index >= closed })
+}
 
 // Fill makes the log keep the header hashes of an epoch that it covers.
 func (l *Log) Fill(ctx context.Context, feed Feed, index uint64) error {
@@ -120,17 +162,17 @@ func (l *Log) Fill(ctx context.Context, feed Feed, index uint64) error {
 	if index == s.roots.leaves {
 		return nil // it is kept when it closes
 	}
-	e, ok := l.epoch(s, index)
-	if !ok {
-		headers, err := read(ctx, feed.HeaderHashes, index*EpochSize, (index+1)*EpochSize)
-		if err != nil {
-			return err
-		}
-		if e = (epoch{}).grow(headers); e.root() != s.epochRoot(index) {
-			return fmt.Errorf("%w: the headers of epoch %d miss its root", ErrInvalid, index)
-		}
-	} else if index+1 < s.roots.leaves {
+	if _, ok := l.epoch(s, index); ok {
+		l.shelf.forget(index)
 		return nil
+	}
+	headers, err := read(ctx, feed.HeaderHashes, index*EpochSize, (index+1)*EpochSize)
+	if err != nil {
+		return err
+	}
+	e := epoch{}.grow(headers)
+	if !s.hasEpoch(index, e) {
+		return fmt.Errorf("%w: the headers of epoch %d miss its root", ErrInvalid, index)
 	}
 	l.shelf.add(index, e)
 	return nil

@@ -29,6 +29,23 @@ func (f *folder) ReadFile(name string) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }
 
+func (f *folder) List() ([]string, error) { return slices.Collect(maps.Keys(f.files)), nil }
+func (f *folder) Mend(string, bool) error { return nil }
+
+func (f *folder) Remove(name string) error {
+	delete(f.files, name)
+	return nil
+}
+
+func (f *folder) Rename(from, to string) error {
+	data, err := f.ReadFile(from)
+	if err == nil {
+		f.files[to] = data
+		delete(f.files, from)
+	}
+	return err
+}
+
 func (f *folder) WriteFile(name string, data []byte) error {
 	if f.writes--; f.writes < 0 {
 		return errors.New("power is off")

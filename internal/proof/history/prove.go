@@ -9,36 +9,64 @@ import (
 
 // Check verifies a stub, from another peer or from disk. The result's stub is
 // complete if the block's epoch has closed. [ErrBehind] means that the block is
-// newer than the log, or that the stub is short and its epoch is not kept here.
+// newer than the log, or that the stub is short and its header's hash is not kept here.
 func (l *Log) Check(block uint64, stub Stub) (Proven, error) {
-	return l.check(l.state.Load(), block, stub, false)
+	p, err := l.check(l.state.Load(), block, stub, false)
+	return p.Proven, err
+}
+
+// A placed header has the checkpoint that it was checked against, and the nodes that are known of that history.
+type placed struct {
+	Proven
+	cp     *checkpoint
+	lookup func(node) (tlog.Hash, bool)
 }
 
 // check is Check at one state. If own is set, the stub is of an item that is
 // held here, so an epoch that would complete it is worth fetching.
-func (l *Log) check(s *state, block uint64, stub Stub, own bool) (Proven, error) {
+func (l *Log) check(s *state, block uint64, stub Stub, own bool) (placed, error) {
 	p, err := stub.parse(block)
 	if err != nil {
-		return Proven{}, err
+		return placed{}, err
 	}
 	index := block / EpochSize
 	if len(p.path) > 0 && index < s.roots.leaves {
 		if climb(block, p.hash, p.path) != s.epochRoot(index) {
-			return Proven{}, fmt.Errorf("%w: the stub of block %d misses its epoch's root", ErrInvalid, block)
+			return placed{}, fmt.Errorf("%w: the stub of block %d misses its epoch's root", ErrInvalid, block)
 		}
-		return p, nil
+		return s.place(p), nil
 	}
-	kept, err := l.header(s, block)
-	if err != nil {
-		if own && block < s.size() {
-			l.shelf.miss(index)
+	kept, err := l.find(s, block)
+	if own && block < s.size() && kept.cp != s.anchor.cp {
+		l.shelf.miss(index)
+	}
+	if err == nil && kept.hash != p.hash {
+		return placed{}, fmt.Errorf("%w: block %d has another header", ErrInvalid, block)
+	}
+	return kept, err
+}
+
+// place takes a header whose path, if it has one, leads to its epoch's root.
+func (s *state) place(p Proven) placed {
+	return placed{p, s.anchor.cp, func(n node) (tlog.Hash, bool) {
+		if n.height < len(p.path) && n == sibling(p.number, n.height) {
+			return p.path[n.height], true
 		}
-		return Proven{}, err
+		return s.lookup(n)
+	}}
+}
+
+// find returns a header from its epoch, or else from a remnant of that.
+func (l *Log) find(s *state, block uint64) (placed, error) {
+	p, err := l.header(s, block)
+	if err == nil {
+		return s.place(p), nil
 	}
-	if kept.hash != p.hash {
-		return Proven{}, fmt.Errorf("%w: block %d has another header", ErrInvalid, block)
+	r, e := l.remnant(s, block/EpochSize)
+	if r == nil || block >= r.cp.size {
+		return placed{}, err
 	}
-	return kept, nil
+	return placed{Proven{number: block, hash: e.headers[block%EpochSize]}, r.cp, r.lookup(e)}, nil
 }
 
 // Header returns the header of a block whose epoch the log keeps, or [ErrBehind].
@@ -76,44 +104,47 @@ func (l *Log) Complete(block uint64, stub Stub) (Stub, error) {
 // has size known. It checks the stub first, so a damaged one gives [ErrInvalid]
 // here and never makes this peer a liar. Its other error is [ErrBehind].
 func (l *Log) Prove(block uint64, stub Stub, known uint64) ([]byte, error) {
-	s := l.state.Load()
-	p, err := l.check(s, block, stub, true)
+	p, err := l.check(l.state.Load(), block, stub, true)
 	if err != nil {
 		return nil, err
 	}
-	at := func(n node) tlog.Hash {
-		if n.height < len(p.path) && n == sibling(block, n.height) {
-			return p.path[n.height]
-		}
-		return s.at(n)
-	}
-	if block >= known {
-		return s.proveCheckpoint(known, block, p.hash, at)
-	}
-	top := peakOver(block, min(known, maxSize))
-	if top.end() > s.size() {
-		return nil, fmt.Errorf("%w: the asker knows %d blocks, and this log %d", ErrBehind, known, s.size())
-	}
-	b := make([]byte, 0, 1+binary.MaxVarintLen64+(1+top.height)*tlog.HashSize)
-	b = append(binary.AppendUvarint(append(b, formPath), block), p.hash[:]...)
-	for height := range top.height {
-		h := at(sibling(block, height))
-		b = append(b, h[:]...)
-	}
-	return b, nil
+	return p.prove(known)
 }
 
 // ProveNewest returns the log's checkpoint, for [Anchor.Advance] on an anchor
 // of size known. It gives [ErrBehind] if the log is smaller than that.
 func (l *Log) ProveNewest(known uint64) ([]byte, error) {
 	s := l.state.Load()
-	return s.proveCheckpoint(known, noBlock, [32]byte{}, s.at)
+	if s.size() == 0 {
+		return nil, fmt.Errorf("%w: the log is empty", ErrBehind)
+	}
+	return s.place(Proven{number: noBlock}).prove(known)
 }
 
-func (s *state) proveCheckpoint(known, block uint64, header [32]byte, at func(node) tlog.Hash) ([]byte, error) {
-	c := s.anchor.cp
-	if s.size() < max(known, 1) || c.signers == 0 {
-		return nil, fmt.Errorf("%w: no signed checkpoint of %d blocks or more is here", ErrBehind, known)
+// prove returns the proof of a header, or of the checkpoint alone if its number is noBlock.
+func (p placed) prove(known uint64) (proof []byte, err error) {
+	whole := true
+	at := func(n node) tlog.Hash {
+		h, ok := p.lookup(n)
+		whole = whole && ok
+		return h
 	}
-	return c.encode(opening{consistentFrom(known, c.size), block}, header, at), nil
+	switch {
+	case p.number < min(known, maxSize):
+		top := peakOver(p.number, min(known, maxSize))
+		proof = make([]byte, 0, 1+binary.MaxVarintLen64+(1+top.height)*tlog.HashSize)
+		proof = append(binary.AppendUvarint(append(proof, formPath), p.number), p.hash[:]...)
+		for height := range top.height {
+			h := at(sibling(p.number, height))
+			proof = append(proof, h[:]...)
+		}
+	case p.cp.size < known || p.cp.signers == 0:
+		return nil, fmt.Errorf("%w: no signed checkpoint of %d blocks or more is here", ErrBehind, known)
+	default:
+		proof = p.cp.encode(opening{consistentFrom(known, p.cp.size), p.number}, p.hash, at)
+	}
+	if !whole {
+		return nil, fmt.Errorf("%w: the asker knows %d blocks, and the checkpoint here has %d", ErrBehind, known, p.cp.size)
+	}
+	return proof, nil
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -9,21 +10,23 @@ import (
 const (
 	// cachedEpochs bounds the old epochs that stay in memory, at 48 KB each.
 	cachedEpochs = 4
-	// maxMissing bounds the list of epochs to fetch. One that does not fit is
+	// maxMissing bounds the list of epochs to fetch. One that has made way is
 	// listed again when it is next needed.
 	maxMissing = 64
 )
 
-// A shelf holds the memory's side of the closed epochs that a log keeps.
+// A shelf holds the memory's side of what a log keeps of closed epochs.
 type shelf struct {
-	mu      sync.Mutex
-	unsaved map[uint64][][32]byte
-	cached  []cachedEpoch // most recently used last
-	wanted  []uint64
+	mu       sync.Mutex
+	unsaved  map[uint64][][32]byte
+	remnants []*remnant    // smallest first
+	cached   []cachedEpoch // most recently used last
+	wanted   []uint64      // oldest first
 }
 
+// A cachedEpoch is an epoch's hashes below some block.
 type cachedEpoch struct {
-	index uint64
+	end uint64
 	epoch
 }
 
@@ -50,34 +53,63 @@ func (s *shelf) saved(index uint64) {
 	delete(s.unsaved, index)
 }
 
-// find returns an epoch from the cache, or else its hashes if they are unsaved.
-func (s *shelf) find(index uint64) (cached epoch, unsaved [][32]byte) {
+// addRemnant keeps a remnant, and lists its epoch as missing.
+func (s *shelf) addRemnant(r *remnant) {
+	s.swap(nil, r)
+	s.miss(r.index())
+}
+
+// swap puts one remnant in the place of another. Either may be nil.
+func (s *shelf) swap(old, next *remnant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remnants = slices.DeleteFunc(slices.Clone(s.remnants), func(r *remnant) bool { return r == old })
+	if next != nil {
+		s.remnants = append(s.remnants, next)
+		slices.SortStableFunc(s.remnants, func(a, b *remnant) int { return cmp.Compare(a.cp.size, b.cp.size) })
+	}
+}
+
+// allRemnants returns a list that never changes.
+func (s *shelf) allRemnants() []*remnant {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.remnants
+}
+
+// find returns the cached hashes of an epoch up to a block, or none.
+func (s *shelf) find(end uint64) epoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, c := range s.cached {
-		if c.index == index {
+		if c.end == end {
 			s.cached = append(slices.Delete(s.cached, i, i+1), c)
-			return c.epoch, nil
+			return c.epoch
 		}
 	}
-	return epoch{}, s.unsaved[index]
+	return epoch{}
 }
 
-func (s *shelf) cache(index uint64, e epoch) {
+func (s *shelf) cache(end uint64, e epoch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.cached) == cachedEpochs {
-		s.cached = slices.Delete(s.cached, 0, 1)
-	}
-	s.cached = append(s.cached, cachedEpoch{index, e})
+	s.cached = slices.DeleteFunc(s.cached, func(c cachedEpoch) bool { return c.end == end })
+	s.cached = append(slices.Delete(s.cached, 0, max(len(s.cached)+1-cachedEpochs, 0)), cachedEpoch{end, e})
 }
 
 func (s *shelf) miss(index uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.wanted) < maxMissing && !slices.Contains(s.wanted, index) {
-		s.wanted = append(s.wanted, index)
+	if !slices.Contains(s.wanted, index) {
+		s.wanted = append(slices.Delete(s.wanted, 0, max(len(s.wanted)+1-maxMissing, 0)), index)
 	}
+}
+
+// forget takes an epoch off the list of those to fetch.
+func (s *shelf) forget(index uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanted = slices.DeleteFunc(s.wanted, func(w uint64) bool { return w == index })
 }
 
 func (s *shelf) missing() []uint64 {
@@ -94,19 +126,18 @@ func (l *Log) epoch(s *state, index uint64) (epoch, bool) {
 	if index > s.roots.leaves {
 		return epoch{}, false
 	}
-	e, headers := l.shelf.find(index)
-	if e.closed() {
+	end := (index + 1) * EpochSize
+	if e := l.shelf.find(end); s.hasEpoch(index, e) {
 		return e, true
 	}
+	headers := l.shelf.pending()[index]
 	if headers == nil {
-		headers = readHashes(l.files, epochFile(index))
+		headers, _ = readHashes(l.files, epochFile(index)) // it is read again at the next need
 	}
-	if len(headers) != EpochSize {
+	e := epoch{}.grow(headers)
+	if !s.hasEpoch(index, e) {
 		return epoch{}, false
 	}
-	if e = e.grow(headers); e.root() != s.epochRoot(index) {
-		return epoch{}, false
-	}
-	l.shelf.cache(index, e)
+	l.shelf.cache(end, e)
 	return e, true
 }

@@ -46,6 +46,11 @@ func (v *view) at(n node) tlog.Hash {
 
 func (v *view) epochRoot(index uint64) tlog.Hash { return v.roots.at(leaf(index)) }
 
+// hasEpoch reports whether e is the whole of one of the view's closed epochs.
+func (v *view) hasEpoch(index uint64, e epoch) bool {
+	return index < v.roots.leaves && e.closed() && e.root() == v.epochRoot(index)
+}
+
 func (v *view) epochRoots(first uint64, count int) ([][32]byte, error) {
 	if err := within(first, count, v.roots.leaves); err != nil {
 		return nil, err

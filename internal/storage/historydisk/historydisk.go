@@ -1,8 +1,12 @@
-// Package historydisk keeps a log in a folder. It stands apart so that clients,
-// which have no folder to lock, build on every system.
+// Package historydisk keeps a log in a folder, in files that outlast the loss of any one
+// sector. It stands apart so that clients, which have no folder to lock, build on every system.
 package historydisk
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -12,5 +16,57 @@ func Open(root *history.Root, fsys disk.FS) *history.Log { return history.OpenLo
 
 type files struct{ fsys disk.FS }
 
-func (f files) ReadFile(name string) ([]byte, error)     { return disk.ReadFile(f.fsys, name) }
-func (f files) WriteFile(name string, data []byte) error { return disk.Replace(f.fsys, name, data) }
+func (f files) List() ([]string, error) {
+	sizes, err := f.fsys.List()
+	return slices.Collect(maps.Keys(sizes)), err
+}
+
+func (f files) ReadFile(name string) ([]byte, error) {
+	data, _, err := f.read(name)
+	return data, err
+}
+
+func (f files) WriteFile(name string, data []byte) error {
+	return disk.Replace(f.fsys, name, encode(data))
+}
+
+func (f files) Rename(from, to string) error { return f.durable(f.fsys.Rename(from, to)) }
+func (f files) Remove(name string) error     { return f.durable(f.fsys.Remove(name)) }
+
+func (f files) durable(err error) error {
+	if err != nil {
+		return err
+	}
+	return f.fsys.SyncDir()
+}
+
+func (f files) Mend(name string, grow bool) error {
+	data, state, err := f.read(name)
+	if err != nil || state == sound || state == plain && !grow {
+		return err
+	}
+	return f.WriteFile(name, data)
+}
+
+// read returns a file's contents. If the disk fails the whole, it reads each sector that it can.
+func (f files) read(name string) ([]byte, condition, error) {
+	size, err := f.fsys.Size(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	raw := make([]byte, size)
+	failed := f.fsys.ReadAt(name, raw, 0)
+	for off := int64(0); failed != nil && off < size; off += sectorSize {
+		if sector := raw[off:min(off+sectorSize, size)]; f.fsys.ReadAt(name, sector, off) != nil {
+			clear(sector)
+		}
+	}
+	data, state := decode(raw)
+	switch {
+	case failed != nil && (state == plain || state == lost):
+		return nil, 0, fmt.Errorf("reading %s: %w", name, failed)
+	case state == lost:
+		return nil, 0, fmt.Errorf("%s has more than one bad sector", name)
+	}
+	return data, state, nil
+}
