@@ -11,5 +11,6 @@ could not be read was taken for none, and overwritten.
 again, and an unread tip is renamed before a new one is written.
 
 **Tests.** `TestNoOneSectorCostsAnything`, `TestAFileThatCannotBeReadIsNeitherLostNorGivenUp`, `TestFilesWithoutParityOpenWholeAndGetIt`.
+A file of an earlier release that already has a wrong bit is put right by trying each bit against the root: `TestTheRootFindsAWrongBitInAFileWithoutParity`.
 
 **Cost.** 4 KB more for each file, which is 24 KB an epoch in place of 20. Earlier releases cannot read these files.

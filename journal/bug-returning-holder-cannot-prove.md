@@ -19,3 +19,7 @@ signatures, as it takes evidence. So whoever holds a quorum of keys can forge a 
 holder answers first; before, only one from the pin on. A root file with no attesters never falls back so.
 
 **Wrong guess.** I first planned a new form of proof. Released clients would have banned its sender, and asking with `known` = 0 gives the same.
+
+**Folders that had already lost their hashes** get them from a bridge or any peer with the epoch or a remnant. Failing that, peers pool the hashes in their stubs
+and bundles until those lead to the epoch's root or to the pin (`TestPeersPutALostEpochTogetherFromTheirItems`). If some block of the epoch is stored nowhere, and the
+pin does not end in it, no signed checkpoint is left that reaches those items, and only a bridge can help.

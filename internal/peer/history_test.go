@@ -2,7 +2,9 @@ package peer_test
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/historydisk"
 )
 
 const firstBlocks = 20
@@ -137,4 +140,45 @@ func TestOlderHoldersServeAClientThatHasMovedOn(t *testing.T) {
 		n.Chain.Grow(firstBlocks)
 		wantFirstBlocks(t, n)
 	})
+}
+
+// loseHashes restarts the live peers with no history but the chain's newest checkpoint, and what every log has with that.
+func loseHashes(t *testing.T, n *peertest.Network) {
+	t.Helper()
+	nodes := n.Live()
+	n.Kill(nodes...)
+	n.Chain.Grow(3 * history.EpochSize)
+	for _, node := range nodes {
+		files, err := node.Disk.List()
+		for name := range files {
+			if strings.HasPrefix(name, "history.") {
+				err = errors.Join(err, node.Disk.Remove(name))
+			}
+		}
+		log := historydisk.Open(n.Root, node.Disk)
+		if err := errors.Join(err, log.Pull(t.Context(), n.Chain), log.Sync()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.Start(nodes...)
+	time.Sleep(15 * time.Minute)
+}
+
+func TestPeersPutALostEpochTogetherFromTheirItems(t *testing.T) {
+	for name, later := range map[string]int{"as far as the pin": 0, "whole": history.EpochSize} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := peertest.New(t, peertest.Options{Seed: 4, Peers: 14, Blocks: firstBlocks, BundleSize: 200, Locators: 1, Configure: peertest.WithoutMirrors})
+				if later > 0 {
+					n.Chain.Grow(later)
+					if err := n.Publish(t.Context(), firstBlocks+1, n.Chain.Size()-1); err != nil {
+						t.Fatal(err)
+					}
+					renewRoot(n, n.Nodes...)
+				}
+				loseHashes(t, n)
+				wantFirstBlocks(t, n)
+			})
+		})
+	}
 }

@@ -99,6 +99,7 @@ func (p *Peer) open(cfg *Config) error {
 	p.folder, p.checkAt = quota, filteredUntil(quota)
 	cfg.Measured = cmp.Or(cfg.Measured, loadMeasured(quota))
 	p.log = historydisk.Open(cfg.Root, quota)
+	p.log.Beside(heldItems{p.store, cfg.Verifier})
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
 	p.table.MergeEntries(wire.Slice{}, cfg.Known)
 	return nil
@@ -153,7 +154,7 @@ func (p *Peer) run(cfg Config) {
 		Status: func() []byte { return p.service.Status() },
 	})
 	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log, Large: fetch.NewLarge()})
-	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Logger: p.logger})
+	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Glean: heldItems{p.store, cfg.Verifier}.glean, Logger: p.logger})
 	repairer := repair.New(repair.Config{
 		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
 		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, HeardOfLog: syncer.Heard,

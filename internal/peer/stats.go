@@ -23,6 +23,8 @@ type Stats struct {
 	Peers, Neighbours int
 	// LogSize is the number of blocks that it can prove, or 0 until it has caught up.
 	LogSize uint64
+	// LogFault is why its history cannot be saved, or nil.
+	LogFault error
 	// Loaded says that clients are waiting for its link.
 	Loaded bool
 
@@ -42,6 +44,7 @@ func (p *Peer) Stats() Stats {
 		Peers:      p.table.Len(),
 		Neighbours: len(p.member.Neighbours()),
 		LogSize:    p.log.Size(),
+		LogFault:   p.log.Fault(),
 		Loaded:     p.reads.Loaded(),
 		Store:      p.store.Stats(),
 		Repair:     p.service.Stats(),

@@ -79,6 +79,14 @@ func openLocator(hash larchain.Hash, header history.Proven, data []byte) (item.C
 	return locatorCheck{Location{Block: header.Number(), Index: index}}, checkSummary(summary, header)
 }
 
+// ParentHash returns the hash of its parent that a stored bundle's head gives. Nothing has checked it.
+func (Verifier) ParentHash(block uint64, head []byte) [32]byte {
+	r := codec.NewReader(head)
+	readSummary(r, block)
+	r.Hash()
+	return larchain.ReadHeader(r).ParentHash
+}
+
 // PartsFor implements [item.Indexer].
 func (Verifier) PartsFor(locator item.Key, block uint64, head []byte) int {
 	r := codec.NewReader(head)

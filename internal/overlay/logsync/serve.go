@@ -41,6 +41,12 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 		}
 	case TypeRemnant:
 		body, err = log.Remnant(q.number, q.count)
+	case TypeGleanings:
+		if err = history.ErrBehind; req.Proved && q.number <= log.Size()/history.EpochSize {
+			if found := s.gleaner.stored(q.number); found != nil {
+				hashes, err = found[:], nil
+			}
+		}
 	case TypeAnnounce:
 		s.announced(transport.Contact{Addr: req.From}, q.number)
 	default:

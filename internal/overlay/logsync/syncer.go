@@ -48,14 +48,17 @@ type Config struct {
 	// Source, if not nil, has every epoch. A bridge has one, and answers from it
 	// those peers that missed the end of an epoch while no bridge was running.
 	Source history.Feed
+	// Glean, if not nil, returns what the node's stored items show of an epoch, or nil. It may be slow.
+	Glean func(epoch uint64) *Gleanings
 	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
 	Logger *slog.Logger
 }
 
 // A Syncer keeps one log current, and serves it. Route [Types] to it, and call Run.
 type Syncer struct {
-	cfg  Config
-	wake chan struct{}
+	cfg     Config
+	wake    chan struct{}
+	gleaner *gleaner
 	// unsaved says that the last save failed. Only Run touches it.
 	unsaved bool
 	scrubAt time.Time // only Run touches it
@@ -76,7 +79,7 @@ type lead struct {
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Syncer{
-		cfg: cfg, wake: make(chan struct{}, 1),
+		cfg: cfg, wake: make(chan struct{}, 1), gleaner: newGleaner(cfg.Glean),
 		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
@@ -194,13 +197,13 @@ func (s *Syncer) save() {
 	s.unsaved = err != nil
 }
 
-// scrub goes on with the pass over the log's files, if one is due.
+// scrub goes on with the pass over the log's files, if one is due, or may make room for a save that has failed.
 func (s *Syncer) scrub() {
-	if time.Now().Before(s.scrubAt) {
+	if time.Now().Before(s.scrubAt) && !s.unsaved {
 		return
 	}
 	passed, err := s.cfg.Log.Scrub()
-	if err != nil {
+	if err != nil && !s.unsaved {
 		s.cfg.Logger.Warn("cannot mend history", "err", err)
 	}
 	if passed {
@@ -213,6 +216,9 @@ func (s *Syncer) pull(ctx context.Context, c routing.Caller, l lead) {
 	err := Pull(ctx, c, l.from, log)
 	if errors.Is(err, history.ErrConflict) {
 		s.cfg.Logger.Error("refused a checkpoint", "from", l.from.Addr, "err", err)
+	}
+	if l.size == 0 && err == nil {
+		s.gleaner.glean(ctx, c, l.from, log)
 	}
 	if log.Size() < l.size {
 		s.mu.Lock()

@@ -37,10 +37,12 @@ const (
 	TypeAnnounce wire.Type = 0x24
 	// TypeRemnant asks for a checkpoint that ends inside an epoch, with more of that epoch's hashes than the count.
 	TypeRemnant wire.Type = 0x25
+	// TypeGleanings asks for the header hashes of an epoch that the peer's items show.
+	TypeGleanings wire.Type = 0x26
 )
 
 // Types lists the requests that a [Syncer] serves.
-var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant}
+var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings}
 
 // The first byte of a reply.
 const (
@@ -77,7 +79,7 @@ func (q request) encode() []byte {
 
 // hashes returns the most that the reply has in a list.
 func (q request) hashes() int {
-	if q.kind == TypeRemnant {
+	if q.kind == TypeRemnant || q.kind == TypeGleanings {
 		return history.EpochSize
 	}
 	return q.count
@@ -131,15 +133,23 @@ func Pull(ctx context.Context, c routing.Caller, from transport.Contact, log *hi
 	if err := log.Follow(ctx, &remote{caller: c, peer: from, have: log.Size()}); err != nil {
 		return err
 	}
-	missing, failed := log.Missing(), 0
+	fillMissing(ctx, c, from, log)
+	return nil
+}
+
+func fillMissing(ctx context.Context, c routing.Caller, from transport.Contact, log *history.Log) {
+	missing, lacked := log.Missing(), 0
 	for _, i := range rand.Perm(len(missing)) {
-		if err := Fill(ctx, c, from, log, missing[i]); errors.Is(err, history.ErrBehind) && failed+1 < maxUnfilled {
-			failed++
+		err := Fill(ctx, c, from, log, missing[i])
+		if errors.Is(err, history.ErrBehind) {
+			lacked++
 		} else if err != nil {
-			break
+			return
+		}
+		if lacked == maxUnfilled {
+			return
 		}
 	}
-	return nil
 }
 
 // Fill has a log take the header hashes of an epoch from another node, or else

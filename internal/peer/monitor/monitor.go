@@ -79,6 +79,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("the data folder is failing (%s). The peer serves what it can still read, and takes nothing new until that ends.", s.Store.WriteError)
 	case s.Store.ReadError != "":
 		return DiskFailing, fmt.Sprintf("some files cannot be read (%s). Check the disk, and that this user owns the data folder's files.", s.Store.ReadError)
+	case s.LogFault != nil:
+		return DiskFailing, fmt.Sprintf("the chain's history cannot be saved (%v), so the peer takes nothing new. Make room on the disk, or raise --capacity.", s.LogFault)
 	case s.Repair.Retiring && s.Neighbours > 0:
 		return Retiring, "the peer is handing its data over, and stops when that is done."
 	case s.Reach == wire.Unreachable && m.advertise.IsValid():

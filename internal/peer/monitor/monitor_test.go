@@ -3,6 +3,7 @@ package monitor_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -63,6 +64,8 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Store.Unread = 1 }, time.Minute, monitor.Serving, 200, 200, "WARN.*does not give some.*Also, some blocks"},
 			{func() { stats.Store.ReadError = "permission denied" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*cannot be read .permission denied"},
 			{func() { stats.Store = store.Stats{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.LogFault = errors.New("no room") }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*history cannot be saved .no room"},
+			{func() { stats.LogFault = nil }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
 			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},

@@ -90,6 +90,9 @@ func (c *Chain) Open(key item.Key, proven history.Proven, head item.Part) (item.
 	return onePart{proven.Number()}, nil
 }
 
+// ParentHash stands for the parent's header in a bundle's head.
+func (*Chain) ParentHash(block uint64, _ []byte) [32]byte { return header(block - 1) }
+
 // Locators makes the chain a repair.Indexer.
 func (c *Chain) Locators(head item.Check) []item.Item { return c.items(head.(onePart).block)[1:] }
 

@@ -82,10 +82,7 @@ func (l *Log) header(s *state, block uint64) (Proven, error) {
 	}
 	p := Proven{number: block, hash: e.headers[block%EpochSize]}
 	if e.closed() {
-		p.path = make([]tlog.Hash, epochHeight)
-		for height := range p.path {
-			p.path[height] = e.at(sibling(block, height))
-		}
+		p.path = e.path(block)
 	}
 	return p, nil
 }

@@ -170,29 +170,33 @@ func (l *Log) Tend() error {
 }
 
 // Scrub mends the next few files, before a second fault finds them. It reports whether those were the last.
+// If the log cannot be saved beside a full store, it removes those epochs of which the store surely has no item.
 func (l *Log) Scrub() (passed bool, err error) {
 	l.syncing <- struct{}{}
 	defer func() { <-l.syncing }()
 	var errs []error
-	mend := func(name string, grow bool) error {
-		err := l.files.Mend(name, grow)
+	mend := func(name string) error {
+		err := l.files.Mend(name, true)
 		errs = append(errs, ignoreMissing(err))
 		return err
 	}
 	if l.scrubbed == 0 {
-		if l.saved != nil && (mend(tipFile, true) != nil || l.saved.roots.leaves > 0 && mend(rootsFile, true) != nil) {
+		if l.saved != nil && (mend(tipFile) != nil || l.saved.roots.leaves > 0 && mend(rootsFile) != nil) {
 			l.saved = nil // the next Sync writes both from memory
 		}
 		for _, r := range l.shelf.allRemnants() {
 			if r.file != 0 {
-				_ = mend(former(tipFile, r.file), true)
+				_ = mend(former(tipFile, r.file))
 			}
 		}
 	}
-	closed, grow := l.state.Load().roots.leaves, l.hasRoom()
+	s, grow := l.state.Load(), l.hasRoom()
+	closed := s.roots.leaves
 	for end := min(l.scrubbed+mendedAtOnce, closed); l.scrubbed < end; l.scrubbed++ {
-		if ignoreMissing(mend(epochFile(l.scrubbed), grow)) != nil {
-			l.shelf.miss(l.scrubbed)
+		if l.Fault() != nil && !l.worthSaving(l.scrubbed) {
+			errs = append(errs, ignoreMissing(l.files.Remove(epochFile(l.scrubbed))))
+		} else {
+			errs = append(errs, ignoreMissing(l.mendEpoch(s, l.scrubbed, grow)))
 		}
 	}
 	if passed = l.scrubbed >= closed; passed {

@@ -102,3 +102,12 @@ func (e epoch) at(n node) tlog.Hash {
 }
 
 func (e epoch) root() tlog.Hash { return e.at(node{epochHeight, 0}) }
+
+// path returns a block's way to the root of its epoch, which is closed.
+func (e epoch) path(block uint64) []tlog.Hash {
+	path := make([]tlog.Hash, epochHeight)
+	for height := range path {
+		path[height] = e.at(sibling(block, height))
+	}
+	return path
+}

@@ -244,3 +244,33 @@ func TestBesideAFullStoreHistoryStaysWithinItsRoom(t *testing.T) {
 	}
 	wantProofs(t, "after a restart", log, 590)
 }
+
+func TestEpochsThatNoItemNeedsMakeWayForTheTip(t *testing.T) {
+	mem := plainFolder(t, 9*epoch+1, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+	unbounded, err := disk.NewQuota(mem, disk.Unlimited)
+	check(t, err)
+	quota, err := disk.NewQuota(mem, unbounded.Used())
+	check(t, err)
+	log := historydisk.Open(firstRoot, quota)
+	log.Beside(full(590))
+	if check(t, log.Pull(t.Context(), chain(11*epoch))); log.Tend() == nil || !errors.Is(log.Fault(), disk.ErrFull) {
+		t.Fatalf("in a full folder the fault is %v", log.Fault())
+	}
+	_, _ = log.Scrub() // it finds no room to give the tip parity
+	check(t, log.Tend(), log.Fault())
+	if log = historydisk.Open(firstRoot, mem); log.Size() != 11*epoch {
+		t.Errorf("the saved log has size %d", log.Size())
+	}
+	wantProofs(t, "after a restart", log, 590)
+}
+
+func TestTheRootFindsAWrongBitInAFileWithoutParity(t *testing.T) {
+	for _, off := range []int64{0, 1, 16000} {
+		mem := plainFolder(t, 7*epoch+300, 1)
+		flip(t, mem, "history.1", off)
+		log := historydisk.Open(firstRoot, mem)
+		_, err := log.Scrub()
+		check(t, err, log.Tend())
+		wantProofs(t, fmt.Sprint("byte ", off), historydisk.Open(firstRoot, mem), 590)
+	}
+}

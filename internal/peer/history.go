@@ -1,0 +1,72 @@
+package peer
+
+import (
+	"math"
+
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// A parentReader is an [item.Verifier] that can read the hash of a block's parent from the head of its bundle.
+type parentReader interface {
+	ParentHash(block uint64, head []byte) [32]byte
+}
+
+// heldItems tells a peer's history what its store holds. It is a [history.Holder].
+type heldItems struct {
+	store    *store.Store
+	verifier item.Verifier
+}
+
+var itemKinds = []item.Kind{item.Bundle, item.Locator}
+
+func (h heldItems) HasRoom() bool { return h.store.Free() > 0 }
+
+func (h heldItems) MayHold(first, end uint64) bool {
+	for _, shard := range h.store.Shards() {
+		for _, kind := range itemKinds {
+			if sum, err := h.store.Summary(shard, kind, store.Range{From: first, To: end}); err != nil || sum.Count > 0 {
+				return true
+			}
+		}
+	}
+	return h.store.Fault() != nil || len(h.store.Doubts()) > 0
+}
+
+// glean returns the header hashes of an epoch that the stubs and heads in the store show, or nil if there are none.
+// What it cannot read is left for the next time.
+func (h heldItems) glean(epoch uint64) *logsync.Gleanings {
+	var (
+		hashes logsync.Gleanings
+		blocks = store.Range{From: epoch * history.EpochSize, To: (epoch+1)*history.EpochSize + 1} // the next block names its parent
+	)
+	lacks := func(block uint64) bool {
+		return block-blocks.From < history.EpochSize && hashes[block-blocks.From] == [32]byte{}
+	}
+	parents, _ := h.verifier.(parentReader)
+	for _, shard := range h.store.Shards() {
+		for _, kind := range itemKinds {
+			entries, _ := h.store.List(shard, kind, blocks, math.MaxInt32)
+			for _, e := range entries {
+				parent := kind == item.Bundle && parents != nil && lacks(e.Block-1)
+				if !parent && !lacks(e.Block) {
+					continue
+				}
+				_ = h.store.View(e.Key, store.Want{To: 1}, func(rec *item.Record, _ []int) {
+					if lacks(e.Block) {
+						copy(hashes[e.Block-blocks.From][:], rec.Stub)
+					}
+					if parent {
+						hashes[e.Block-1-blocks.From] = parents.ParentHash(e.Block, rec.Parts[0].Data)
+					}
+				})
+			}
+		}
+	}
+	if hashes == (logsync.Gleanings{}) {
+		return nil
+	}
+	return &hashes
+}
