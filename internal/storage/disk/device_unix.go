@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"syscall"
 )
 
@@ -37,4 +38,13 @@ func (d *Dir) available() (int64, error) {
 		return 0, &fs.PathError{Op: "write", Path: d.path, Err: syscall.ENOSPC}
 	}
 	return max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), nil
+}
+
+// fileLimit returns how many files the process may have open.
+func fileLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }

@@ -11,3 +11,5 @@ var errWindows = fmt.Errorf("%w: peers, bridges and archive folders need Linux o
 func (*Dir) lock() error { return errWindows }
 
 func (*Dir) available() (int64, error) { return 0, errWindows }
+
+func fileLimit() int { return 1 << 24 }

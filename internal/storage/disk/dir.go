@@ -10,21 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-const (
-	// maxOpenFiles bounds the descriptors that a Dir keeps for files with
-	// nothing unsynced. It covers the data and indexes of 250 shards.
-	maxOpenFiles = 1100
-	// maxCalls bounds the system calls that wait for the disk at once. Each
-	// holds a thread, so a stalled disk would otherwise take one for every
-	// request, until the process may have no more and dies. It is the depth of
-	// a SATA disk's queue: more would only wait in the kernel.
-	maxCalls = 32
-)
+// maxCalls bounds the system calls that wait for the disk at once. Each
+// holds a thread, so a stalled disk would otherwise take one for every
+// request, until the process may have no more and dies. It is the depth of
+// a SATA disk's queue: more would only wait in the kernel.
+const maxCalls = 32
 
 // A Dir is an [FS] on a folder of the operating system. It stays with the
 // folder that it opened, whatever comes to be at its path.
@@ -36,8 +30,7 @@ type Dir struct {
 	mode  int
 	calls chan struct{} // has a value for each call that may wait for the disk
 
-	// naming is held while names are changed or bound to handles, so that
-	// reads of open files need not wait for that.
+	// naming is held while files are renamed or removed. No read waits for it.
 	naming sync.Mutex
 	// checked is the folder's time of change when its open files were last
 	// found in it, and lost says that one was not. naming guards both.
@@ -46,25 +39,10 @@ type Dir struct {
 
 	mu   sync.Mutex
 	open map[string]*handle
-}
-
-// A handle is closed when it has left Dir.open and its last user is done.
-type handle struct {
-	*os.File
-	fd    uintptr
-	self  fs.FileInfo
-	users atomic.Int32 // Dir.open counts as one
-	// unsynced keeps the file open. Once it is closed, the kernel may forget
-	// that it failed to write it back, and the next fsync would succeed.
-	unsynced atomic.Bool
-	// uncached says that readCached does not work on this file.
-	uncached atomic.Bool
-}
-
-func (h *handle) release() {
-	if h.users.Add(-1) == 0 {
-		h.Close()
-	}
+	// renamings counts the renames and removals so far.
+	renamings uint64
+	// failed holds the failures of fsyncs that Sync has yet to report.
+	failed map[string]error
 }
 
 // Inspect opens a folder for reading, whether or not another process holds it.
@@ -73,7 +51,7 @@ func Inspect(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: path, root: root, mode: os.O_RDONLY, calls: make(chan struct{}, maxCalls), open: map[string]*handle{}}
+	d := &Dir{path: path, root: root, mode: os.O_RDONLY, calls: make(chan struct{}, maxCalls), open: map[string]*handle{}, failed: map[string]error{}}
 	if d.dir, err = root.Open("."); err == nil {
 		d.self, err = d.dir.Stat()
 	}
@@ -114,68 +92,13 @@ func (d *Dir) callNaming(do func() error) error {
 }
 
 // use calls do with the file open.
-func (d *Dir) use(name string, flag int, do func(*handle) error) error {
-	h, err := d.acquire(name, flag)
+func (d *Dir) use(name string, need access, do func(*handle) error) error {
+	h, err := d.acquire(name, need)
 	if err != nil {
 		return err
 	}
 	defer h.release()
 	return d.call(func() error { return do(h) })
-}
-
-// acquire returns a file's handle, which the caller must release.
-func (d *Dir) acquire(name string, flag int) (*handle, error) {
-	if h := d.opened(name); h != nil {
-		return h, nil
-	}
-	var h *handle
-	err := d.callNaming(func() (err error) {
-		if h = d.opened(name); h == nil {
-			h, err = d.openFile(name, flag)
-		}
-		return err
-	})
-	return h, err
-}
-
-func (d *Dir) opened(name string) *handle {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	h := d.open[name]
-	if h != nil {
-		h.users.Add(1)
-	}
-	return h
-}
-
-func (d *Dir) openFile(name string, flag int) (*handle, error) {
-	f, err := d.root.OpenFile(name, d.mode|flag, 0o600)
-	if errors.Is(err, syscall.EROFS) && flag&os.O_CREATE == 0 {
-		// A failing disk is often remounted read-only, and can still be served from.
-		f, err = d.root.Open(name)
-	}
-	if err != nil {
-		return nil, d.withPath(err)
-	}
-	h := &handle{File: f, fd: f.Fd()}
-	if h.self, err = f.Stat(); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	h.adviseRandom()
-	h.users.Store(2)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for name, other := range d.open {
-		if len(d.open) < maxOpenFiles {
-			break
-		}
-		if other.users.Load() == 1 && !other.unsynced.Load() {
-			delete(d.open, name)
-			other.release()
-		}
-	}
-	d.open[name] = h
-	return h, nil
 }
 
 // withPath gives an error of d.root the whole path of its file.
@@ -186,19 +109,9 @@ func (d *Dir) withPath(err error) error {
 	return err
 }
 
-func (d *Dir) evict(name string) {
-	d.mu.Lock()
-	h := d.open[name]
-	delete(d.open, name)
-	d.mu.Unlock()
-	if h != nil {
-		h.release()
-	}
-}
-
 // ReadAt implements [FS].
 func (d *Dir) ReadAt(name string, p []byte, off int64) error {
-	h, err := d.acquire(name, 0)
+	h, err := d.acquire(name, reading)
 	if err != nil {
 		return err
 	}
@@ -217,20 +130,16 @@ func (d *Dir) ReadAt(name string, p []byte, off int64) error {
 }
 
 // change calls do with the file open for writing.
-func (d *Dir) change(name string, flag int, do func(*handle) error) error {
-	return d.use(name, flag, func(h *handle) error {
+func (d *Dir) change(name string, need access, do func(*handle) error) error {
+	return d.use(name, need, func(h *handle) error {
 		defer h.unsynced.Store(true)
-		err := do(h)
-		if errors.Is(err, syscall.EBADF) || errors.Is(err, syscall.EINVAL) {
-			d.evict(name) // It was opened while the disk was read-only, which may have ended.
-		}
-		return err
+		return do(h)
 	})
 }
 
 // WriteAt implements [FS].
 func (d *Dir) WriteAt(name string, p []byte, off int64) error {
-	return d.change(name, os.O_CREATE, func(h *handle) error {
+	return d.change(name, creating, func(h *handle) error {
 		_, err := h.WriteAt(p, off)
 		return err
 	})
@@ -238,32 +147,32 @@ func (d *Dir) WriteAt(name string, p []byte, off int64) error {
 
 // Truncate implements [FS].
 func (d *Dir) Truncate(name string, size int64) error {
-	return d.change(name, 0, func(h *handle) error { return h.Truncate(size) })
+	return d.change(name, writing, func(h *handle) error { return h.Truncate(size) })
 }
 
 // Sync implements [FS].
 func (d *Dir) Sync(name string) error {
-	return d.use(name, 0, func(h *handle) error {
-		h.unsynced.Store(false)
-		return h.syncData()
+	return d.use(name, reading, func(h *handle) error {
+		d.sync(h)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		err := d.failed[name]
+		delete(d.failed, name)
+		return err
 	})
 }
 
+// Uncache implements [FS].
+func (d *Dir) Uncache(name string) error { return d.use(name, reading, (*handle).uncache) }
+
 // Rename implements [FS].
 func (d *Dir) Rename(from, to string) error {
-	return d.callNaming(func() error {
-		d.evict(from)
-		d.evict(to)
-		return d.root.Rename(from, to)
-	})
+	return d.rename(func() error { return d.root.Rename(from, to) }, from, to)
 }
 
 // Remove implements [FS].
 func (d *Dir) Remove(name string) error {
-	return d.callNaming(func() error {
-		d.evict(name)
-		return d.withPath(d.root.Remove(name))
-	})
+	return d.rename(func() error { return d.withPath(d.root.Remove(name)) }, name)
 }
 
 // SyncDir implements [FS].

@@ -26,9 +26,10 @@ const Unlimited = 1 << 60
 // A write survives power loss only after Sync. A file's creation, renaming or
 // removal does so only after SyncDir.
 //
-// If Sync fails, every write since the last Sync must be made again. Linux
-// gives up on those bytes, reports that once, and may go on showing them to
-// reads, even to those of a later process. So reading a file back proves nothing.
+// If Sync fails, Linux gives up on every write since the last Sync, reports that
+// once, and may go on showing those bytes to reads, even to those of a later
+// process. On ext4 it does not help to write them again while they are cached: the
+// next Sync succeeds, and the medium has zeros. Uncache or Truncate must come first.
 type FS interface {
 	// ReadAt fills p, or fails; with [io.ErrUnexpectedEOF] if the file is too short.
 	ReadAt(name string, p []byte, off int64) error
@@ -37,6 +38,9 @@ type FS interface {
 	// Truncate cuts a file down to size.
 	Truncate(name string, size int64) error
 	Sync(name string) error
+	// Uncache makes the next reads of a file come from the medium, but for
+	// what has been written since the last Sync, whether or not that failed.
+	Uncache(name string) error
 	// Rename replaces any file called to, in one step.
 	Rename(from, to string) error
 	Remove(name string) error

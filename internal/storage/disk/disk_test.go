@@ -98,17 +98,28 @@ func TestOneProcessHoldsAFolder(t *testing.T) {
 
 func TestAFailedSyncGivesUpOnItsPages(t *testing.T) {
 	mem, page := disktest.NewMem(), bytes.Repeat([]byte("x"), 4096)
-	must(t, errors.Join(mem.WriteAt("a", page, 0), mem.WriteAt("a", page, 4096), mem.SyncDir()))
+	expect := func(when string, cached, saved int) {
+		t.Helper()
+		read, _ := disk.ReadFile(mem, "a")
+		medium, _ := disk.ReadFile(mem.Clone().PowerLoss(nil), "a")
+		if c, s := bytes.Count(read, page[:1]), bytes.Count(medium, page[:1]); c != cached*4096 || s != saved*4096 {
+			t.Errorf("%s, reads saw %d bytes, and the medium has %d", when, c, s)
+		}
+	}
+	// The medium has had the first two of three pages.
+	must(t, errors.Join(mem.WriteAt("a", make([]byte, 8192), 0), mem.Sync("a"), mem.SyncDir(), mem.WriteAt("a", bytes.Repeat(page, 3), 0)))
 	mem.FailWriteback()
 	if mem.Sync("a") == nil {
 		t.Error("the failure was not reported")
 	}
 	must(t, errors.Join(mem.WriteAt("a", page[:1], 0), mem.Sync("a")))
-	cached, _ := disk.ReadFile(mem, "a")
-	saved, _ := disk.ReadFile(mem.PowerLoss(nil), "a")
-	if bytes.Count(cached, page[:1]) != 8192 || bytes.Count(saved, page[:1]) != 4096 {
-		t.Errorf("reads saw %d bytes, and the medium has %d", bytes.Count(cached, page[:1]), bytes.Count(saved, page[:1]))
-	}
+	expect("with an old page written again", 3, 1)
+	must(t, errors.Join(mem.WriteAt("a", page, 8192), mem.Uncache("a"), mem.Sync("a")))
+	expect("with the new page written again", 2, 1)
+	must(t, mem.Uncache("a"))
+	expect("out of the cache", 1, 1)
+	must(t, errors.Join(mem.WriteAt("a", page, 8192), mem.Sync("a")))
+	expect("with the new page written once more", 2, 2)
 }
 
 func TestReplaceIsAtomicAndDurable(t *testing.T) {

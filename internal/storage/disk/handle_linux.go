@@ -33,6 +33,13 @@ func (h *handle) readCached(p []byte, off int64) int {
 // a bundle for the start of a stream, and fetches five times what is wanted.
 func (h *handle) adviseRandom() { _ = unix.Fadvise(int(h.fd), 0, 0, unix.FADV_RANDOM) }
 
+func (h *handle) uncache() error {
+	if err := unix.Fadvise(int(h.fd), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return &os.PathError{Op: "fadvise", Path: h.Name(), Err: err}
+	}
+	return nil
+}
+
 // syncData makes the file's bytes and length durable. It leaves out the time of
 // the last change, which would cost a commit of the file system's own journal.
 func (h *handle) syncData() error {

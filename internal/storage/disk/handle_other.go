@@ -8,3 +8,6 @@ func (*handle) readCached([]byte, int64) int { return 0 }
 func (h *handle) syncData() error { return h.Sync() }
 
 func (*handle) adviseRandom() {}
+
+// uncache does nothing, since only Linux is known to need it.
+func (*handle) uncache() error { return nil }

@@ -105,18 +105,21 @@ func (s salt) parseFrame(b []byte) (head, []byte, error) {
 	return head{}, nil, errCorrupt
 }
 
-// scan calls visit for each sound head between two offsets of a file, and
-// reports whether anything there was unreadable. The body is nil if the rest of
-// the frame is not sound. Otherwise it is good until visit returns.
+// scan calls visit for each sound head between two offsets of a file. The body
+// is nil if the rest of the frame is not sound. Otherwise it is good until visit
+// returns. scan counts the sectors that it skipped as unreadable, or gives 1 if
+// only other reads failed.
 //
 // Only a body's checksum shows that a frame is as long as its head says: a file
 // may have lost its end and grown again, and the journal holds bare heads. So
 // after anything but a sound frame, scan tries the next offset.
-func (f *folder) scan(name string, off, end int64, visit func(off int64, h head, body []byte) error) (unread bool, err error) {
+func (f *folder) scan(name string, off, end int64, visit func(off int64, h head, body []byte) error) (unread int, err error) {
 	var (
-		buffer = make([]byte, sectorSize+headSize)
-		ahead  []byte      // the bytes at off
-		sound  = int64(-1) // the end of the last frame that was
+		buffer      = make([]byte, sectorSize+headSize)
+		ahead       []byte      // the bytes at off
+		sound       = int64(-1) // the end of the last frame that was
+		skipped     int
+		lastSkipped int64 // the end of that sector
 	)
 	for off+headSize <= end {
 		step, err := 1, error(nil)
@@ -127,6 +130,9 @@ func (f *folder) scan(name string, off, end int64, visit func(off int64, h head,
 		}
 		if err != nil {
 			step, ahead = int(sectorEnd(off)-off), nil
+			if sector := sectorEnd(off + headSize - 1); errors.Is(err, errUnreadable) && sector != lastSkipped {
+				skipped, lastSkipped = skipped+1, sector
+			}
 		} else if h, ok := f.salt.parseHead(ahead); ok {
 			err = errCorrupt
 			if off+int64(h.size) <= end {
@@ -146,7 +152,9 @@ func (f *folder) scan(name string, off, end int64, visit func(off int64, h head,
 		if ignoreCorrupt(err) != nil {
 			return unread, err
 		}
-		unread = unread || errors.Is(err, errUnreadable)
+		if errors.Is(err, errUnreadable) {
+			unread = max(skipped, 1)
+		}
 		off, ahead = off+int64(step), ahead[min(step, len(ahead)):]
 	}
 	return unread, nil

@@ -10,7 +10,7 @@ import (
 // Fault returns why the folder cannot be trusted with new items, or nil. It
 // covers every writer of the folder, and does not wait for the disk. A fault
 // ends once a [Store.Put] or a [Store.Tidy] finds the disk working.
-func (s *Store) Fault() error { return cmp.Or(s.unlisted(), s.quota.Fault()) }
+func (s *Store) Fault() error { return cmp.Or(s.unlisted(), s.quota.Fault(), s.journal.fault()) }
 
 // Writable returns nil if the store expects to take size more bytes of items.
 // If there is no room, in its capacity or on the device, the error matches

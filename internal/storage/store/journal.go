@@ -1,17 +1,14 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -60,48 +57,22 @@ type journal struct {
 	unsynced map[tableID]bool
 	// unnamed says that a data file may have been made since the folder was synced.
 	unnamed bool
-	// refused holds the heads in a frame that failed, and may yet be in the file.
+	// refused holds the writes of a batch that failed, and may yet be in the files.
+	// Of a head it has the zeros that undo it, and of the others only the table.
 	refused []write
 	// doubtful says that the disk failed. Files may then hold writes that
 	// were refused, or have lost those that an fsync could not save.
 	doubtful bool
-}
 
-// openJournal finishes the writes that a crash interrupted. It believes nothing
-// that the last process left to be durable, whatever reads show: that process
-// may have ended before an fsync, or after one that failed.
-func openJournal(f *folder) (*journal, error) {
-	size, err := f.sizeOf(f.journalFile)
-	if err != nil {
-		return nil, err
-	}
-	j := &journal{folder: f, size: size, unsynced: map[tableID]bool{}, doubtful: true}
-	j.length.Store(size)
-	if size > 0 {
-		// Which files a damaged frame named is unknown, so all are synced.
-		ids, _, err := f.findTables()
-		if err != nil {
-			return nil, err
-		}
-		for _, id := range ids {
-			j.unsynced[id] = true
-		}
-	}
-	if j.checkpoint() == nil {
-		return j, nil
-	}
-	// A disk that cannot be written can still be served from, if the writes are
-	// in place. The journal stays doubtful, so nothing is confirmed until it works.
-	err = j.eachWrite(j.size, func(w write) error {
-		if have, err := j.read(j.file(w.table, "data"), w.off, len(w.data)); err == nil && bytes.Equal(have, w.data) {
-			return nil
-		}
-		return j.reapply(w)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("replaying the journal: %w", err)
-	}
-	return j, nil
+	// unfinished is why the disk has not let the start do its work. Anyone may read it. Meanwhile
+	// late has the tables whose files a replay has changed, and litter the files to remove.
+	unfinished atomic.Pointer[error]
+	late       map[tableID]bool
+	litter     []string
+
+	// salvaged has the names of the files of salvage, and adoptions counts the calls of [Store.adopt] since the last was made.
+	salvaged  []string
+	adoptions uint
 }
 
 // trial finds out whether the disk takes a batch. The journal must be empty, and is left so.
@@ -115,11 +86,20 @@ func (j *journal) trial() error {
 // must have room for its parity. If it fails, the journal is doubtful, and
 // takes no more until it has been settled.
 func (j *journal) commit(bodies []write, frame []byte) (err error) {
-	defer func() { j.doubtful = err != nil }()
-	if err := j.writeBodies(bodies); err != nil {
+	if err := j.unsettled(); err != nil {
 		return err
 	}
 	writes := parseWrites(frame[bodyStart:])
+	defer func() {
+		if j.doubtful = err != nil; j.doubtful {
+			for _, w := range writes {
+				j.refused = append(j.refused, write{table: w.table})
+			}
+		}
+	}()
+	if err := j.writeBodies(bodies); err != nil {
+		return err
+	}
 	j.salt.renumber(frame, j.lap)
 	frame = j.salt.appendParity(frame, j.size, j.lap)
 	err = j.fs.WriteAt(j.journalFile, frame, j.size)
@@ -147,9 +127,23 @@ func (j *journal) commit(bodies []write, frame []byte) (err error) {
 	return nil
 }
 
+// unsettled returns nil if the journal may take more frames.
+func (j *journal) unsettled() error {
+	if j.doubtful {
+		return errUnsettled
+	}
+	return j.fault()
+}
+
 func (j *journal) writeBodies(bodies []write) error {
 	if len(bodies) == 0 {
 		return nil
+	}
+	if j.length.Load() == 0 {
+		// Should their fsync fail, only a journal that is not empty makes a start doubt the data files.
+		if err := j.fs.WriteAt(j.journalFile, []byte{0}, 0); err != nil {
+			return err
+		}
 	}
 	tables := make([]tableID, len(bodies))
 	for i, w := range bodies {
@@ -167,22 +161,24 @@ func (j *journal) apply(w write) error {
 	return j.fs.WriteAt(j.file(w.table, "data"), w.data, w.off)
 }
 
-// settle empties the journal. After a failure it also cuts each data file back
-// to its end, which removes what the refused frame left there.
+// settle empties the journal. After a failure it also cuts the files of the refused
+// batch back to their ends, which removes what it left there.
 func (j *journal) settle(end func(tableID) int64) error {
 	cut := func(id tableID) error { return disk.IgnoreMissing(j.fs.Truncate(j.file(id, "data"), end(id))) }
 	// Until the journal is empty a crash may replay the refused frame, so the
 	// bodies that it names only lose their heads.
 	headless := map[tableID]bool{}
 	for _, w := range j.refused {
-		if err := j.reapply(w); err != nil {
-			return err
+		if w.isHead() {
+			if err := j.reapply(w); err != nil {
+				return err
+			}
+			headless[w.table] = true
 		}
-		headless[w.table] = true
 	}
-	for id := range j.unsynced {
-		if j.doubtful && !headless[id] {
-			if err := cut(id); err != nil {
+	for _, w := range j.refused {
+		if !headless[w.table] {
+			if err := cut(w.table); err != nil {
 				return err
 			}
 		}
@@ -195,63 +191,6 @@ func (j *journal) settle(end func(tableID) int64) error {
 		_ = cut(id) // If they stay, the next frames overwrite them.
 	}
 	return nil
-}
-
-// reapply is apply, except that it gives up the bytes that fall in sectors
-// which can be neither written nor read. Later reads find them damaged.
-func (j *journal) reapply(w write) error {
-	if j.apply(w) == nil {
-		return nil
-	}
-	for len(w.data) > 0 {
-		n := min(int(sectorEnd(w.off)-w.off), len(w.data))
-		if err := j.apply(write{w.table, w.off, w.data[:n]}); err != nil && !j.unreadable(j.file(w.table, "data"), w.off) {
-			return err
-		}
-		w.off, w.data = w.off+int64(n), w.data[n:]
-	}
-	return nil
-}
-
-// eachWrite calls visit for the writes in the first size bytes of the journal.
-// A write's data is good until visit returns.
-//
-// Its frames of writes have no name, and their lap in place of a block. After the last lap
-// come what is left of earlier ones, and of the frames inside those.
-func (f *folder) eachWrite(size int64, visit func(write) error) error {
-	var lap uint64
-	sound := int64(-1) // the offset of the last frame of writes that was
-	_, err := f.scan(f.journalFile, 0, size, func(off int64, h head, body []byte) (err error) {
-		e, isParity := guarded(h, off)
-		if body == nil || h.block < lap || h.name != [32]byte{} && (!isParity || e.off == sound) {
-			return nil
-		}
-		lap = h.block
-		if isParity {
-			body, err = f.restore(e, slices.Clone(body))
-		} else {
-			sound = off
-		}
-		for _, w := range parseWrites(body) {
-			if err := visit(w); err != nil {
-				return err
-			}
-		}
-		return err
-	})
-	return err
-}
-
-func parseWrites(body []byte) []write {
-	var writes []write
-	for r := codec.NewReader(body); r.Len() > 0; {
-		w := write{tableID(r.Uint32()), int64(r.Uint64()), r.Take(int(r.Uint32()))}
-		if r.Err() != nil || w.off < 0 || int(w.table.kind()) >= len(kindNames) {
-			return nil
-		}
-		writes = append(writes, w)
-	}
-	return writes
 }
 
 // checkpoint syncs the data files, and empties the journal.
@@ -267,9 +206,15 @@ func (j *journal) checkpoint() error {
 // rewind syncs the data files, and begins a lap. Until that has a frame, a crash
 // replays the last, so no data file may be rewritten without a checkpoint.
 func (j *journal) rewind() error {
-	err := j.syncData()
-	j.doubtful = err != nil
-	return err
+	if err := j.unsettled(); err != nil {
+		return err
+	}
+	if err := j.syncUnsynced(); err != nil {
+		j.doubtful = true
+		return err
+	}
+	j.beginLap()
+	return nil
 }
 
 // parallelCalls lets a file system serve several fsyncs with one flush, and a
@@ -291,27 +236,26 @@ func (j *journal) syncTables(ids []tableID) error {
 	return err
 }
 
-// syncData makes the frames so far needless.
-func (j *journal) syncData() error {
-	if j.doubtful {
-		// After a failed fsync the next may succeed with nothing written.
-		if err := j.eachWrite(j.size, j.reapply); err != nil {
-			return err
-		}
-	}
+func (j *journal) syncUnsynced() error {
 	j.unnamed = true // or renamed, by a writer that has not lived to sync that
-	if err := j.syncTables(slices.Sorted(maps.Keys(j.unsynced))); err != nil {
-		return err
-	}
+	return j.syncTables(slices.Sorted(maps.Keys(j.unsynced)))
+}
+
+// beginLap is for when the frames so far are needless.
+func (j *journal) beginLap() {
 	clear(j.unsynced)
 	j.size, j.lap = 0, j.lap+1
-	return nil
 }
 
 func (j *journal) syncAndEmpty() error {
-	if err := j.syncData(); err != nil {
+	save := j.syncUnsynced
+	if j.doubtful {
+		save = j.replay
+	}
+	if err := save(); err != nil {
 		return err
 	}
+	j.beginLap()
 	j.length.Store(0)
 	err := errors.Join(disk.IgnoreMissing(j.fs.Truncate(j.journalFile, 0)), disk.IgnoreMissing(j.fs.Sync(j.journalFile)))
 	if current := j.journalOf(folderVersion); err == nil && j.journalFile != current {

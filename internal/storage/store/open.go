@@ -30,11 +30,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range litter {
-		if err := s.fs.Remove(name); err != nil {
-			return nil, err
-		}
-	}
+	s.journal.clearAway(litter)
 	var loads errgroup.Group
 	loads.SetLimit(parallelCalls)
 	for _, id := range ids {
@@ -60,6 +56,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 				return err
 			}
 		}
+		s.adopt()
 		return nil
 	})
 	if err != nil {

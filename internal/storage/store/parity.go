@@ -49,12 +49,12 @@ func guarded(h head, off int64) (e entry, ok bool) {
 
 // restore returns the body of a frame of the journal that has one bad sector.
 // It overwrites parity.
-func (f *folder) restore(e entry, parity []byte) ([]byte, error) {
+func (f *folder) restore(name string, e entry, parity []byte) ([]byte, error) {
 	frame := make([]byte, e.size)
 	var sectors [][2]int // as ranges of frame
 	for from := 0; from < e.size; {
 		to := min(int(sectorEnd(e.off+int64(from))-e.off), e.size)
-		if err := f.readAt(f.journalFile, frame[from:to], e.off+int64(from)); ignoreCorrupt(err) != nil {
+		if err := f.readAt(name, frame[from:to], e.off+int64(from)); ignoreCorrupt(err) != nil {
 			return nil, err
 		}
 		sectors, from = append(sectors, [2]int{from, to}), to

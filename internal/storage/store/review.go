@@ -239,7 +239,7 @@ func (r *review) search(hole entry) error {
 		}
 		return ignoreCorrupt(err)
 	})
-	if err != nil || !unread {
+	if err != nil || unread == 0 {
 		return err
 	}
 	for _, e := range uncovered(hole.off, hole.end(), frames) {

@@ -52,6 +52,7 @@ func (s *Store) Tidy() error {
 		if err := s.checkFolder(); err != nil {
 			return err
 		}
+		s.adopt()
 		if err := cmp.Or(s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
 			return err
 		}
@@ -69,7 +70,10 @@ func (s *Store) settle() error {
 			}
 		}
 	}
-	return s.journal.settle(func(id tableID) int64 { return s.table(id).end })
+	if err := s.journal.settle(func(id tableID) int64 { return s.table(id).end }); err != nil {
+		return err
+	}
+	return s.catchUp()
 }
 
 // Entries that no index covers are held in memory, and found by a scan at Open.

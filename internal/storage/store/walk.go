@@ -22,11 +22,11 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 	if err != nil {
 		return err
 	}
-	err = f.eachWrite(size, func(w write) error {
+	_, err = f.eachWrite(f.journalFile, size, func(w write) error {
 		w.data = slices.Clone(w.data)
 		journaled[w.table] = append(journaled[w.table], w)
 		return nil
-	})
+	}, nil)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,14 @@ type contents struct {
 
 func (c contents) clone() contents { return contents{slices.Clone(c.pages), c.size} }
 
+// page returns a page, which is nil if it has never been written.
+func (c contents) page(i int) []byte {
+	if i < len(c.pages) {
+		return c.pages[i]
+	}
+	return nil
+}
+
 func (c *contents) resize(size int64) {
 	n := int((size + pageSize - 1) / pageSize)
 	if n < len(c.pages) {

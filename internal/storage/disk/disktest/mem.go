@@ -30,7 +30,7 @@ const (
 	Rename   Op = "rename"
 	Remove   Op = "remove"
 	SyncDir  Op = "syncdir"
-	Stat     Op = "stat" // Size, List and Probe
+	Stat     Op = "stat" // Size, List, Probe and Uncache
 )
 
 // Changes reports whether the operation can change what is on the disk.
@@ -40,6 +40,8 @@ func (op Op) Changes() bool { return op != Read && op != Stat }
 //
 // Like Linux, it gives up on the pages that a failed Sync should have saved.
 // Reads still see them, but no later Sync saves one until it is written again.
+// Like ext4, it does not even then if the page is new to the medium, unless it
+// has first left the cache or been cut off.
 type Mem struct {
 	mu     sync.Mutex
 	names  map[string]*file
@@ -50,24 +52,54 @@ type Mem struct {
 
 type file struct {
 	now, synced contents
-	// abandoned is the file as it was when writing it back last failed.
+	// abandoned is the file as it was when writing it back last failed, or passed over stuck pages.
 	abandoned contents
-	// unreported says that no Sync has told of that failure.
+	// stuck has the numbers of the pages that no Sync saves.
+	stuck map[int]bool
+	// unreported says that no Sync has told of a failure.
 	unreported bool
+}
+
+// givenUp reports whether a page has not been written since it was abandoned.
+func (f *file) givenUp(i int) bool {
+	a, b := f.abandoned.page(i), f.now.page(i)
+	return len(a) > 0 && len(b) > 0 && &a[0] == &b[0]
 }
 
 // writtenBack returns what the medium would hold once the dirty pages were on it.
 func (f *file) writtenBack() contents {
 	c := f.now.clone()
-	for i, page := range f.abandoned.pages[:min(len(f.abandoned.pages), len(c.pages))] {
-		if len(page) > 0 && len(c.pages[i]) > 0 && &page[0] == &c.pages[i][0] {
-			if c.pages[i] = nil; i < len(f.synced.pages) {
-				c.pages[i] = f.synced.pages[i]
-			}
+	for i := range min(len(f.abandoned.pages), len(c.pages)) {
+		if f.stuck[i] || f.givenUp(i) {
+			c.pages[i] = f.synced.page(i)
 		}
 	}
 	c.resize(c.size)
 	return c
+}
+
+// abandon gives up on the dirty pages.
+func (f *file) abandon() {
+	f.abandoned = f.now.clone()
+	if f.stuck == nil {
+		f.stuck = map[int]bool{}
+	}
+	for i, page := range f.now.pages {
+		if page != nil && f.synced.page(i) == nil {
+			f.stuck[i] = true
+		}
+	}
+}
+
+// uncache shows reads the medium in place of the pages that were given up on.
+func (f *file) uncache() {
+	for i := range min(len(f.abandoned.pages), len(f.now.pages)) {
+		if f.givenUp(i) {
+			f.now.pages[i] = f.synced.page(i)
+			delete(f.stuck, i)
+		}
+	}
+	f.now.resize(f.now.size)
 }
 
 // NewMem returns an empty disk.
@@ -96,7 +128,8 @@ func (m *Mem) FailWriteback() {
 	defer m.mu.Unlock()
 	for _, f := range m.names {
 		if !slices.EqualFunc(f.writtenBack().pages, f.synced.pages, slices.Equal) {
-			f.abandoned, f.unreported = f.now.clone(), true
+			f.abandon()
+			f.unreported = true
 		}
 	}
 }
@@ -106,7 +139,7 @@ func (m *Mem) DropCaches() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, f := range m.names {
-		f.now, f.abandoned = f.writtenBack(), contents{}
+		f.uncache()
 	}
 }
 
@@ -120,7 +153,7 @@ func (m *Mem) Clone() *Mem {
 		names = maps.Clone(names)
 		for name, f := range names {
 			if copies[f] == nil {
-				copies[f] = &file{f.now.clone(), f.synced, f.abandoned, f.unreported}
+				copies[f] = &file{f.now.clone(), f.synced, f.abandoned, maps.Clone(f.stuck), f.unreported}
 			}
 			names[name] = copies[f]
 		}
@@ -251,6 +284,7 @@ func (m *Mem) WriteAt(name string, p []byte, off int64) error {
 func (m *Mem) Truncate(name string, size int64) error {
 	return m.do(Truncate, name, func(f *file) error {
 		f.now.resize(size)
+		maps.DeleteFunc(f.stuck, func(i int, _ bool) bool { return i >= len(f.now.pages) })
 		return nil
 	})
 }
@@ -265,13 +299,24 @@ func (m *Mem) Sync(name string) error {
 		err = cmp.Or(err, fs.ErrNotExist)
 	case errors.Is(err, ErrPowerLost):
 	case err != nil:
-		f.abandoned, f.unreported = f.now.clone(), false
+		f.abandon()
+		f.unreported = false
 	case f.unreported:
 		f.unreported, err = false, syscall.EIO
 	default:
-		f.synced = f.writtenBack()
+		if f.synced = f.writtenBack(); len(f.stuck) > 0 {
+			f.abandoned = f.now.clone()
+		}
 	}
 	return pathError(Sync, name, err)
+}
+
+// Uncache implements [disk.FS].
+func (m *Mem) Uncache(name string) error {
+	return m.do(Stat, name, func(f *file) error {
+		f.uncache()
+		return nil
+	})
 }
 
 // Rename implements [disk.FS].

@@ -1,0 +1,235 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+// openJournal finishes the writes that a crash interrupted. It believes nothing
+// that the last process left to be durable, whatever reads show: that process
+// may have ended before an fsync, or after one that failed.
+func openJournal(f *folder) (*journal, error) {
+	files, err := f.fs.List()
+	if err != nil {
+		return nil, err
+	}
+	j := &journal{folder: f, size: files[f.journalFile], unsynced: map[tableID]bool{}, doubtful: true}
+	j.length.Store(j.size)
+	j.findSalvage(files)
+	if j.size > 0 {
+		// Which files a damaged frame named is unknown, so all are synced.
+		ids, _, err := f.findTables()
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			j.unsynced[id] = true
+		}
+	}
+	if err := j.checkpoint(); err != nil {
+		// A disk that cannot be written can still be served from. Nothing is confirmed until it works.
+		_, _ = j.eachWrite(j.journalFile, j.size, func(w write) error {
+			if ok, _ := j.inPlace(w); !ok {
+				_ = j.reapply(w)
+			}
+			return nil
+		}, nil)
+		j.late = map[tableID]bool{}
+		j.unfinished.Store(new(fmt.Errorf("replaying the journal: %w", err)))
+	}
+	return j, nil
+}
+
+// clearAway removes files that a crash left behind. Until that has worked, the start is unfinished.
+func (j *journal) clearAway(litter []string) {
+	for j.litter = litter; len(j.litter) > 0; j.litter = j.litter[1:] {
+		if err := disk.IgnoreMissing(j.fs.Remove(j.litter[0])); err != nil {
+			j.unfinished.Store(&err)
+			return
+		}
+	}
+}
+
+// replay puts the journal's writes on the medium, and reads them back from there.
+// What it cannot put in place it salvages.
+func (j *journal) replay() error {
+	// A write to pages that have once failed may be lost with no error, so the
+	// first round may only serve to get those out of the cache.
+	for round := 1; ; round++ {
+		if err := j.rewrite(); err != nil {
+			return err
+		}
+		var frames []byte
+		save := func(h head, body []byte) error {
+			frames = j.salt.appendFrame(frames, h.name, h.block, func(b []byte) []byte { return append(b, body...) })
+			return nil
+		}
+		again := false
+		unread, err := j.eachWrite(j.journalFile, j.size, func(w write) error {
+			if ok, err := j.inPlace(w); ok || err != nil {
+				return err
+			}
+			if again = round == 1; again {
+				return nil
+			}
+			return j.eachFrameOf(w, save)
+		}, save)
+		switch {
+		case err != nil:
+			return err
+		case again:
+		case unread > 1: // The parity makes good only one sector.
+			return j.salvageWhole()
+		default:
+			return j.salvage(frames)
+		}
+	}
+}
+
+// rewrite makes the journal's writes again, syncs them, and leaves none in the cache.
+func (j *journal) rewrite() error {
+	_, err := j.eachWrite(j.journalFile, j.size, func(w write) error {
+		if j.late != nil {
+			if ok, _ := j.inPlace(w); !ok {
+				j.late[w.table] = true
+			}
+		}
+		return j.reapply(w)
+	}, nil)
+	if err == nil {
+		err = j.syncUnsynced()
+	}
+	for id := range j.unsynced {
+		if err == nil {
+			err = disk.IgnoreMissing(j.fs.Uncache(j.file(id, "data")))
+		}
+	}
+	return err
+}
+
+// inPlace reports whether a read of the data file shows a write.
+func (j *journal) inPlace(w write) (bool, error) {
+	have := borrow(len(w.data))
+	defer have.release()
+	err := j.readAt(j.file(w.table, "data"), have.b, w.off)
+	return err == nil && bytes.Equal(have.b, w.data), ignoreCorrupt(err)
+}
+
+// reapply is apply, except that it leaves out the bytes that fall in sectors
+// which can be neither written nor read.
+func (j *journal) reapply(w write) error {
+	if j.apply(w) == nil {
+		return nil
+	}
+	for len(w.data) > 0 {
+		n := min(int(sectorEnd(w.off)-w.off), len(w.data))
+		if err := j.apply(write{w.table, w.off, w.data[:n]}); err != nil && !j.unreadable(j.file(w.table, "data"), w.off) {
+			return err
+		}
+		w.off, w.data = w.off+int64(n), w.data[n:]
+	}
+	return nil
+}
+
+// eachWrite calls visit for the writes in the first size bytes of a journal. It
+// calls loose, unless that is nil, for each sound frame of an item or a blob that
+// lies in no sound frame of writes. Their bytes are good until those return.
+// The count is that of [folder.scan].
+//
+// Frames of writes have no name, and their lap in place of a block. After the last
+// lap come what is left of earlier ones, and of the frames inside those.
+func (f *folder) eachWrite(name string, size int64, visit func(write) error, loose func(head, []byte) error) (unread int, err error) {
+	var lap uint64
+	sound := int64(-1) // the offset of the last frame of writes that was
+	return f.scan(name, 0, size, func(off int64, h head, body []byte) error {
+		var writes []write
+		e, isParity := guarded(h, off)
+		if h.name == [32]byte{} { // as is that of block 0's bundle
+			writes = parseWrites(body)
+		}
+		switch {
+		case writes == nil && !isParity:
+			return f.visitLoose(name, off, h, body, loose)
+		case body == nil || h.block < lap || isParity && e.off == sound:
+			return nil
+		case isParity:
+			lap = h.block
+			restored, err := f.restore(name, e, slices.Clone(body))
+			if err != nil {
+				return err
+			}
+			writes = parseWrites(restored)
+		default:
+			lap, sound = h.block, off
+		}
+		for _, w := range writes {
+			if err := visit(w); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// visitLoose passes on what a scan has found in a journal, if that is a sound frame or the bare head of one.
+func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose func(head, []byte) error) error {
+	if loose == nil {
+		return nil
+	}
+	if body != nil {
+		return loose(h, body)
+	}
+	if off < writeHeadSize {
+		return nil
+	}
+	// No checksum covers the write's own head, but only at the right place does the body's pass.
+	b, err := f.read(name, off-writeHeadSize, writeHeadSize+headSize)
+	if writes := parseWrites(b); err == nil && len(writes) == 1 {
+		return f.eachFrameOf(writes[0], loose)
+	}
+	return ignoreCorrupt(err)
+}
+
+func parseWrites(body []byte) []write {
+	var writes []write
+	for r := codec.NewReader(body); r.Len() > 0; {
+		w := write{tableID(r.Uint32()), int64(r.Uint64()), r.Take(int(r.Uint32()))}
+		if r.Err() != nil || w.off < 0 || int(w.table.kind()) >= len(kindNames) {
+			return nil
+		}
+		writes = append(writes, w)
+	}
+	return writes
+}
+
+// errUnsettled refuses a write to a journal that has failed, and has not been settled since.
+var errUnsettled = errors.New("the disk has failed, and the journal is not yet replayed")
+
+// fault returns why the start is unfinished, or nil.
+func (j *journal) fault() error {
+	if err := j.unfinished.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// catchUp finishes a start, once the journal is empty. It lists what has reached the data files since they were loaded.
+func (s *Store) catchUp() error {
+	if s.journal.clearAway(s.journal.litter); len(s.journal.litter) > 0 {
+		return s.journal.fault()
+	}
+	for id := range s.journal.late {
+		if err := s.relist(id); err != nil {
+			return err
+		}
+		delete(s.journal.late, id)
+	}
+	s.journal.late = nil
+	s.journal.unfinished.Store(nil)
+	return nil
+}

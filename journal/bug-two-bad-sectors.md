@@ -1,0 +1,16 @@
+# Two bad sectors in a frame of the journal cost its batch
+
+**Found in** the project's own records: the page on storage admitted it, against the guarantee that a bad sector costs only its own items.
+
+**Cause.** A frame of the journal has one checksum, and its parity mends one sector. The frames of items inside it have checksums of their own, but nothing read them.
+
+**Fix.** A replay saves those that are sound in a file of salvage before it empties the journal, and the store adopts what it lacks as an ordinary batch. A frame's name and block give its table, so the
+lost offsets do not matter. The format is unchanged, so this works on the journals of earlier releases. A bundle whose code was in the damage is set aside.
+
+The same mistake was next to it: a journal that met passing read errors at a start was stepped over and emptied. It is now kept whole, and tried again.
+
+**Tests.** `TestTwoBadSectorsOfTheJournalCostOnlyTheirItems` tries every pair, garbled and unreadable. Also `TestCrashAtEveryWriteOfASalvage` and `TestAJournalThatCannotBeReplayedAtTheStartIsKept`.
+
+**Cost.** A torn batch cannot be told from a damaged one, so a part of a batch that was never confirmed may survive a power loss. A journal with sectors that are bad for good keeps its room until it is deleted.
+
+**Not built.** More parity only moves the limit, and a second copy doubles the journal's bytes.
