@@ -52,6 +52,8 @@ type Attester struct {
 	Config
 	folder
 	status atomic.Pointer[Status]
+	// savingSince is nil unless the history is being saved.
+	savingSince atomic.Pointer[time.Time]
 }
 
 // Open reads an attester's folder. It sends nothing.
@@ -117,7 +119,8 @@ func (a *Attester) round(ctx context.Context, heard bool) error {
 	return nil
 }
 
-// extend checks the next blocks side by side, and saves the history that ends with them.
+// extend checks the next blocks side by side, and saves the history that ends with them. If the node
+// fails to give one, those before it are kept. Nothing is kept from a node that gives a wrong one.
 func (a *Attester) extend(ctx context.Context, count int) error {
 	hashes, err := a.Source.HeaderHashes(ctx, a.History.Size(), count)
 	if err != nil {
@@ -126,24 +129,39 @@ func (a *Attester) extend(ctx context.Context, count int) error {
 	if len(hashes) != count {
 		return fmt.Errorf("%w: the node gave %d hashes, not %d", item.ErrInvalid, len(hashes), count)
 	}
-	next, links := a.folder, make([]link, count)
+	next, links, folders := a.folder, make([]link, count), make([]folder, count)
 	for i, hash := range hashes {
 		links[i].after = next.Newest
 		next.History, links[i].header = next.History.Extend(hash)
 		next.Newest = hash
+		folders[i] = next
 	}
-	for err := range pipeline.Map(ctx, slices.Values(links), 2*runtime.GOMAXPROCS(0), a.check) {
+	checked := 0
+	for err = range pipeline.Map(ctx, slices.Values(links), 2*runtime.GOMAXPROCS(0), a.check) {
 		if err != nil {
-			return err
+			break
 		}
+		checked++
 	}
+	if err != nil && (checked == 0 || stateOf(err) != NoSource) {
+		return err
+	}
+	if err := a.keep(folders[checked-1]); err != nil {
+		return err
+	}
+	if err == nil && a.Status().State != Signing {
+		a.report(Checking, nil)
+	}
+	return err
+}
+
+func (a *Attester) keep(next folder) error {
+	a.savingSince.Store(new(time.Now()))
+	defer a.savingSince.Store(nil)
 	if err := next.save(a.FS); err != nil {
 		return err
 	}
 	a.folder = next
-	if a.Status().State != Signing {
-		a.report(Checking, nil)
-	}
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -196,6 +197,61 @@ func (s spoiled) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 		items = s.spoil(items)
 	}
 	return items, err
+}
+
+// flaky is a node that fails every so many requests for a block.
+type flaky struct {
+	*archive.Archive
+	every uint64
+	asked atomic.Uint64
+}
+
+func (f *flaky) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	if f.asked.Add(1)%f.every == 0 {
+		return nil, errors.New("bad gateway")
+	}
+	return f.Archive.Items(ctx, block)
+}
+
+func TestAFailedRequestKeepsTheBlocksBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		a, _ := start(t, disks[0], &flaky{Archive: node(t, small(100, keys)), every: 23})
+		time.Sleep(5 * time.Minute)
+		if got := a.Status(); got.State != Signing || got.Checked != 101 {
+			t.Errorf("the attester is %+v", got)
+		}
+	})
+}
+
+// stalling is a disk whose syncs wait for their turn.
+type stalling struct {
+	disk.FS
+	turn chan struct{}
+}
+
+func (s stalling) Sync(name string) error {
+	s.turn <- struct{}{}
+	<-s.turn
+	return s.FS.Sync(name)
+}
+
+func TestAStalledDiskShowsInHealth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		n, dir := node(t, small(2, keys)), stalling{disks[0], make(chan struct{}, 1)}
+		a, _ := start(t, dir, n)
+		settle()
+		dir.turn <- struct{}{}
+		check(n.Mine(1))
+		time.Sleep(time.Minute)
+		during := a.Status()
+		<-dir.turn
+		settle()
+		if _, well := during.Health(); well || during.State != DiskFailing || a.Status().State != Signing {
+			t.Errorf("during the stall the attester is %+v, and then %+v", during, a.Status())
+		}
+	})
 }
 
 func TestWhatDoesNotCheckIsNotSigned(t *testing.T) {

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/metrics"
 )
+
+// stallLimit is far longer than a busy disk takes to sync a small file.
+const stallLimit = 30 * time.Second
 
 // A State says whether an attester is signing, and if not, why.
 type State string
@@ -49,7 +53,13 @@ func (s Status) WriteMetrics(w io.Writer) {
 }
 
 // Status returns how the attester stands. It is safe at any time.
-func (a *Attester) Status() Status { return *a.status.Load() }
+func (a *Attester) Status() Status {
+	s := *a.status.Load()
+	if since := a.savingSince.Load(); since != nil && time.Since(*since) > stallLimit {
+		s.State, s.Advice = DiskFailing, fmt.Sprintf("the disk has not saved the history in %v, so nothing new is signed", time.Since(*since).Round(time.Second))
+	}
+	return s
+}
 
 // report sets the status, and logs a change of state.
 func (a *Attester) report(state State, problem error) {
