@@ -71,10 +71,10 @@ test("the dashboard is right as real peers leave and return, on each screen", { 
     await sleep(60_000); // a death is noticed in 15 s, and the place is kept for 45 s
     await shown("#copies .figure", "Every shard has 8 copies");
     // What they have missed of the growing chain shows once it is old enough to be compared.
-    // A holder may then truly lack a new block for a moment, so one copy fewer is no fault.
     holders.forEach(restart);
     for (const end = Date.now() + 45_000; Date.now() < end; await sleep(100)) {
-      for (const text of await read("#copies .figure")) assert.match(text, /has 8 copies|t least 7 of 8/, `it fell to: ${text}`);
+      assert((await status(watched)).fewest_copies >= 8, "it fell in /status");
+      for (const text of await read("#copies .figure")) assert.equal(text, "Every shard has 8 copies");
     }
   });
 

@@ -106,20 +106,11 @@ function draw(s) {
   }
 }
 
-// Each time that holders compare newer blocks, some lack one for a few seconds, though every block has its copies.
-// So the copies shown are the best of the last four answers.
-let recent = [];
-function steadied(s) {
-  recent = [s, ...recent.filter((old) => old.state === s.state && old.uptime_seconds <= s.uptime_seconds)].slice(0, 4);
-  const { copies, advice, unchecked_shards } = recent.reduce((best, old) => (old.fewest_copies > best.fewest_copies ? old : best));
-  return { ...s, copies, advice, unchecked_shards: s.unchecked_shards && unchecked_shards };
-}
-
 async function refresh() {
   const status = await fetch("status", { signal: AbortSignal.timeout(5000) })
     .then((response) => response.json())
     .catch(() => null);
-  if (status) draw(steadied(status));
+  if (status) draw(status);
   else drawState("offline", "The peer does not answer. These figures are the last that it gave.");
   setTimeout(refresh, 2000);
 }

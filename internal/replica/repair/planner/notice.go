@@ -162,11 +162,11 @@ func (p *Planner) announce() {
 		}
 		switch {
 		case s.state == Owned:
-			c.Copies[min(s.copies, item.Copies)]++
-			c.Unchecked += int(bit(s.copies < item.Copies && slices.ContainsFunc(s.places, p.unchecked)))
+			c.Copies[min(s.reported, item.Copies)]++
+			c.Unchecked += int(bit(s.reported < item.Copies && slices.ContainsFunc(s.places, p.unchecked)))
 			whole += int(bit(s.mostHere))
-			if c.Shards++; c.Shards == 1 || s.copies < c.FewestCopies {
-				c.FewestCopies = s.copies
+			if c.Shards++; c.Shards == 1 || s.reported < c.FewestCopies {
+				c.FewestCopies = s.reported
 			}
 		case s.state == Mirror:
 			c.countMirror(s)

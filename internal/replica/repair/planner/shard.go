@@ -48,6 +48,7 @@ type shard struct {
 	near         neighbourhood
 
 	assessment
+	lastWhole
 	handover
 	mirror
 	// behind says that a partner may have items that this peer lacks.
@@ -65,6 +66,8 @@ type assessment struct {
 	whole bool
 	// copies counts the hosts with a whole, audited copy, and kept those of them that own the shard.
 	copies, kept int
+	// reported counts the hosts whose audited copies keep up.
+	reported int
 	// likely counts those that seem to have most of it, before any audit. It
 	// ranks the shard's work. mostHere says that this peer is among them.
 	likely   int
@@ -93,6 +96,7 @@ type candidate struct {
 	gapSince Time
 	// current says that its tallies are of the same blocks as this peer's.
 	current, whole bool
+	lastWhole
 	// most says that it has three quarters of the largest claim.
 	most bool
 	// met is the last round in which the walk came to it, and asked the last in
@@ -192,7 +196,10 @@ func (p *Planner) weigh(s *shard) {
 	ours := s.held.Settled
 	s.whole, s.mostHere = s.held.All.Count() > 0 && isWhole(ours, usual), s.held.All.Count() > 0 && hasMost(ours, largest)
 	s.awaited, s.lostAt = 0, 0
-	var copies, kept, likely hostSet
+	var copies, kept, likely, reported hostSet
+	if p.keepsUp(&s.lastWhole, s.whole, s.held.All) && !p.local.Hidden {
+		reported.add(p.host)
+	}
 	if s.whole && !p.local.Hidden {
 		if copies.add(p.host); s.state == Owned {
 			kept.add(p.host)
@@ -220,11 +227,14 @@ func (p *Planner) weigh(s *shard) {
 				kept.add(t.host)
 			}
 		}
+		if p.keepsUp(&t.lastWhole, t.whole, t.claim.Contents) && t.record.Sound() {
+			reported.add(t.host)
+		}
 		if !t.record.Faulted() && t.misses == 0 && t.most {
 			likely.add(t.host)
 		}
 	}
-	s.copies, s.kept, s.likely = copies.len, kept.len, likely.len
+	s.copies, s.kept, s.likely, s.reported = copies.len, kept.len, likely.len, reported.len
 	p.weighBackfill(s)
 }
 
