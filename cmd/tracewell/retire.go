@@ -27,16 +27,22 @@ func (c *retireCmd) Run(ctx context.Context) error {
 	}
 	fmt.Fprintln(os.Stderr, "Asking the peer to hand its data over. It goes on even if you press Ctrl-C.")
 	var (
-		bar   *progress.Bar
-		total int
+		bar      *progress.Bar
+		total    int
+		obstacle string
 	)
-	err := retirement.Request(ctx, c.Data, func(left int) {
-		if bar == nil && left > 0 {
-			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(left)), left
+	err := retirement.Request(ctx, c.Data, func(p retirement.Progress) {
+		if bar == nil && p.Left > 0 {
+			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(p.Left)), p.Left
 		}
-		if bar != nil {
-			bar.Set(int64(max(total-left, 0)))
+		if bar == nil {
+			return
 		}
+		bar.Set(int64(max(total-p.Left, 0)))
+		if p.Obstacle != obstacle && p.Obstacle != "" {
+			bar.Println("Waiting: " + p.Obstacle + ". Keep the folder.")
+		}
+		obstacle = p.Obstacle
 	})
 	if bar != nil {
 		bar.Stop()

@@ -184,7 +184,7 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(p.ifReachable(writes), admit.Types...)
 	mux.Handle(p.service, repair.Types...)
-	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.service), holdings.TypeList, holdings.TypePull, wire.TypeBlobs)
+	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.service), holdings.Types...)
 	var h transport.Handler = mux
 	if cfg.Wrap != nil {
 		h = cfg.Wrap(h)

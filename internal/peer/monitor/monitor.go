@@ -81,6 +81,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("some files cannot be read (%s). Check the disk, and that this user owns the data folder's files.", s.Store.ReadError)
 	case s.LogFault != nil:
 		return DiskFailing, fmt.Sprintf("the chain's history cannot be saved (%v), so the peer takes nothing new. Make room on the disk, or raise --capacity.", s.LogFault)
+	case s.Repair.Obstacle != 0:
+		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: %v.", s.Repair.Obstacle)
 	case s.Repair.Retiring && s.Neighbours > 0:
 		return Retiring, "the peer is handing its data over, and stops when that is done."
 	case s.Reach == wire.Unreachable && m.advertise.IsValid():
@@ -155,7 +157,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		})
 		last, lastAt = stats.Transport, time.Now()
 		now := m.Status()
-		changed := now.State != said.State || now.Advice != said.Advice && now.State == Joining
+		changed := now.State != said.State || now.Advice != said.Advice && (now.State == Joining || now.State == Retiring)
 		changed = changed || now.folderTroubles() != said.folderTroubles()
 		if (changed || (now.State != Serving || now.folderTroubled()) && time.Since(saidAt) >= remindEvery) && lines.Allow() {
 			m.log(now)

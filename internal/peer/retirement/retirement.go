@@ -4,7 +4,7 @@
 // They talk through a file in the peer's folder. So whoever may write there
 // may retire the peer, no port is needed, and a peer that is restarted half-way
 // carries on. The file is empty when it is a request, then holds the number of
-// shards left, and in the end the word "done".
+// shards left, and in the end the word "done". A second file says what the peer waits for.
 package retirement
 
 import (
@@ -26,7 +26,8 @@ import (
 const File = "retire"
 
 const (
-	done = "done"
+	obstacleFile = "retire-waits"
+	done         = "done"
 	// idlePoll is how often a peer looks for a request, and busyPoll how often
 	// progress is written and read.
 	idlePoll = 5 * time.Second
@@ -36,20 +37,28 @@ const (
 // ErrNotRunning says that a request waits for a peer that is not running.
 var ErrNotRunning = errors.New("the peer is not running: start it, and it will hand its data over and stop")
 
-func read(dir string) (string, error) {
-	text, err := os.ReadFile(filepath.Join(dir, File))
+// Progress is how far a retirement is.
+type Progress struct {
+	// Left counts the shards that others have yet to prove. It rises if holders are lost.
+	Left int
+	// Obstacle says what the peer waits for, or is empty.
+	Obstacle string
+}
+
+func read(dir, name string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, name))
 	return strings.TrimSpace(string(text)), err
 }
 
 // Done reports whether the peer in dir has handed everything over.
 func Done(dir string) bool {
-	state, _ := read(dir)
+	state, _ := read(dir, File)
 	return state == done
 }
 
 // Request asks the peer in dir to retire, and waits until it has. It passes on
-// the number of shards left. The request stands if ctx ends first.
-func Request(ctx context.Context, dir string, report func(left int)) error {
+// the progress. The request stands if ctx ends first.
+func Request(ctx context.Context, dir string, report func(Progress)) error {
 	f, err := os.OpenFile(filepath.Join(dir, File), os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
@@ -63,15 +72,16 @@ func Request(ctx context.Context, dir string, report func(left int)) error {
 		if err != nil {
 			return err
 		}
-		state, err := read(dir)
+		state, err := read(dir, File)
 		if left, err := strconv.Atoi(state); err == nil {
-			report(left)
+			obstacle, _ := read(dir, obstacleFile) // it only explains
+			report(Progress{left, obstacle})
 		}
 		switch {
 		case err != nil:
 			return err
 		case state == done:
-			report(0)
+			report(Progress{})
 			return nil
 		case !held:
 			return ErrNotRunning
@@ -83,8 +93,8 @@ func Request(ctx context.Context, dir string, report func(left int)) error {
 }
 
 // Await waits for a request in a peer's folder, and then calls retire, while it
-// passes on what shardsLeft says. It returns nil only once retire has.
-func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error, shardsLeft func() int) error {
+// passes on what progress says. It returns nil only once retire has.
+func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error, progress func() Progress) error {
 	for {
 		if _, err := fsys.Size(File); err == nil {
 			break
@@ -95,10 +105,15 @@ func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error
 	}
 	result := make(chan error)
 	go func() { result <- retire(ctx) }()
-	for written := -1; ; {
+	defer fsys.Remove(obstacleFile) //nolint:errcheck // the next retirement replaces it
+	for written := (Progress{Left: -1}); ; {
 		// A disk too full to take the progress is a good reason to go on retiring.
-		if left := shardsLeft(); left != written && disk.Replace(fsys, File, fmt.Appendln(nil, left)) == nil {
-			written = left
+		now := progress()
+		if (now.Obstacle != written.Obstacle || written.Left < 0) && disk.Replace(fsys, obstacleFile, fmt.Appendln(nil, now.Obstacle)) == nil {
+			written.Obstacle = now.Obstacle
+		}
+		if now.Left != written.Left && disk.Replace(fsys, File, fmt.Appendln(nil, now.Left)) == nil {
+			written.Left = now.Left
 		}
 		select {
 		case err := <-result:

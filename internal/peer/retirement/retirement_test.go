@@ -18,6 +18,11 @@ type slowPeer struct{ left atomic.Int64 }
 
 func (p *slowPeer) ShardsLeft() int { return int(p.left.Load()) }
 
+// Progress has an obstacle at the last shard.
+func (p *slowPeer) Progress() retirement.Progress {
+	return retirement.Progress{Left: p.ShardsLeft(), Obstacle: map[int]string{1: "a line is down"}[p.ShardsLeft()]}
+}
+
 func (p *slowPeer) Retire(ctx context.Context) error {
 	for ; p.left.Load() > 0; p.left.Add(-1) {
 		select {
@@ -39,7 +44,7 @@ func run(t *testing.T, path string, p *slowPeer, limit time.Duration) <-chan err
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
-		err := retirement.Await(ctx, dir, p.Retire, p.ShardsLeft)
+		err := retirement.Await(ctx, dir, p.Retire, p.Progress)
 		dir.Close()
 		result <- err
 	}()
@@ -56,7 +61,10 @@ func TestRetirementOutlastsARestart(t *testing.T) {
 		}
 
 		var seen []int
-		report := func(left int) { seen = slices.Compact(append(seen, left)) }
+		var obstacles []string
+		report := func(p retirement.Progress) {
+			seen, obstacles = slices.Compact(append(seen, p.Left)), slices.Compact(append(obstacles, p.Obstacle))
+		}
 		interrupted := run(t, path, p, 90*time.Second)
 		if err := retirement.Request(t.Context(), path, report); !errors.Is(err, retirement.ErrNotRunning) || <-interrupted == nil || retirement.Done(path) {
 			t.Fatalf("with a peer that stops half-way: %v", err)
@@ -67,8 +75,8 @@ func TestRetirementOutlastsARestart(t *testing.T) {
 		if err := errors.Join(retirement.Request(t.Context(), path, report), <-resumed); err != nil || !retirement.Done(path) {
 			t.Fatalf("after the restart: %v", err)
 		}
-		if !slices.Equal(seen, []int{3, 2, 1, 0}) {
-			t.Errorf("progress = %v", seen)
+		if !slices.Equal(seen, []int{3, 2, 1, 0}) || !slices.Equal(obstacles, []string{"", "a line is down", ""}) {
+			t.Errorf("progress = %v, waiting for %q", seen, obstacles)
 		}
 	})
 }

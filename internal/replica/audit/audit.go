@@ -128,6 +128,16 @@ func (p Probe) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remot
 	if err != nil {
 		return nil, err
 	}
+	return read(ctx, f, remote.Peer, entry, own, parts)
+}
+
+// Read returns nil if a peer delivers the whole of an item that this one has, in time.
+func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
+	_, err := read(ctx, f, peer, ours, true, 0)
+	return err
+}
+
+func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, own bool, parts int) ([]item.Part, error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
 		if own {
@@ -135,7 +145,7 @@ func (p Probe) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remot
 		}
 		return Allowance(min(int64(entry.Size), checked+Credit))
 	}
-	result, err := f.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: true, Allowance: allowance})
+	result, err := f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: true, Allowance: allowance})
 	return result.Parts, err
 }
 

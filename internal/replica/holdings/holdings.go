@@ -18,10 +18,12 @@ import (
 
 // The first bytes of this package's requests. A new format gets a new type.
 const (
-	TypeSummary wire.Type = 0x30
-	TypeList    wire.Type = 0x31
-	TypePull    wire.Type = 0x32
-	TypeNudge   wire.Type = 0x33
+	TypeSummary  wire.Type = 0x30
+	TypeList     wire.Type = 0x31
+	TypePull     wire.Type = 0x32
+	TypeNudge    wire.Type = 0x33
+	TypeShow     wire.Type = 0x34
+	TypeFarewell wire.Type = 0x35
 )
 
 // Kinds lists the kinds of item, in the order in which they are sent.
@@ -83,6 +85,14 @@ type Section struct {
 	Shard  item.Shard
 	Kind   item.Kind
 	Blocks store.Range
+}
+
+func appendSection(b []byte, s Section) []byte {
+	return appendRange(append(binary.AppendUvarint(b, uint64(s.Shard)), byte(s.Kind)), s.Blocks, 0)
+}
+
+func readSection(r *codec.Reader) Section {
+	return Section{Shard: readShard(r), Kind: readKind(r), Blocks: readRange(r, 0)}
 }
 
 // Bounds that keep sums of decoded numbers from overflowing.

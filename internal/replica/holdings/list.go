@@ -40,13 +40,12 @@ func split(blocks store.Range) []store.Range {
 
 // appendList appends the request for a section's listing, with its type.
 func appendList(b []byte, s Section) []byte {
-	b = append(binary.AppendUvarint(append(b, byte(TypeList)), uint64(s.Shard)), byte(s.Kind))
-	return appendRange(b, s.Blocks, 0)
+	return appendSection(append(b, byte(TypeList)), s)
 }
 
 func parseList(body []byte) (Section, error) {
 	r := wire.OpenRequest(body, TypeList)
-	s := Section{Shard: readShard(r), Kind: readKind(r), Blocks: readRange(r, 0)}
+	s := readSection(r)
 	return s, r.Finish()
 }
 

@@ -38,3 +38,18 @@ func ParseNudge(body []byte) (Nudge, error) {
 	}
 	return n, r.Finish()
 }
+
+// A Farewell says that its sender is retiring. The peer answers with one zero byte.
+type Farewell struct{ From transport.ID }
+
+// Append appends the request, with its type.
+func (f Farewell) Append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, byte(TypeFarewell)), uint64(f.From))
+}
+
+// ParseFarewell reads what [Farewell.Append] wrote.
+func ParseFarewell(body []byte) (Farewell, error) {
+	r := wire.OpenRequest(body, TypeFarewell)
+	f := Farewell{transport.ID(r.Uint64())}
+	return f, r.Finish()
+}

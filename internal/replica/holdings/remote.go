@@ -50,6 +50,12 @@ func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
 	return err
 }
 
+// Farewell tells the peer that this one is retiring.
+func (r Remote) Farewell(ctx context.Context) error {
+	_, err := r.call(ctx, transport.Ask{Body: Farewell{r.Endpoint.ID()}.Append(nil), Limit: 1})
+	return err
+}
+
 func (r Remote) list(ctx context.Context, s Section) (listing, error) {
 	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s), Limit: maxListing})
 	if err != nil {

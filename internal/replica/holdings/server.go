@@ -13,8 +13,11 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// maxLists bounds the lists, and requests for blobs, that read the disk at once.
-const maxLists = 4
+// maxLists bounds the lists, and requests for blobs, that read the disk at once, and maxShows the showings.
+const maxLists, maxShows = 4, 2
+
+// Types lists the requests that a [Server] serves.
+var Types = []wire.Type{TypeList, TypePull, TypeShow, wire.TypeBlobs}
 
 // A Planner is the part of repair that a [Server] consults. No method may block.
 type Planner interface {
@@ -24,13 +27,13 @@ type Planner interface {
 	Rescuing(Rescues)
 }
 
-// A Server answers requests of [TypeList], [TypePull] and [wire.TypeBlobs] from a store.
+// A Server answers requests from a store.
 type Server struct {
-	store   *store.Store
-	log     *history.Log
-	line    *transport.Endpoint
-	planner Planner
-	lists   chan struct{}
+	store        *store.Store
+	log          *history.Log
+	line         *transport.Endpoint
+	planner      Planner
+	lists, shows chan struct{}
 	// turn is held by the pull that is being read, and guards uplink.
 	turn   chan struct{}
 	uplink Uplink
@@ -40,7 +43,10 @@ type Server struct {
 
 // NewServer returns a server of a store, whose stubs the log completes. It answers on line.
 func NewServer(s *store.Store, log *history.Log, line *transport.Endpoint, planner Planner) *Server {
-	return &Server{store: s, log: log, line: line, planner: planner, lists: make(chan struct{}, maxLists), turn: make(chan struct{}, 1)}
+	return &Server{
+		store: s, log: log, line: line, planner: planner,
+		lists: make(chan struct{}, maxLists), shows: make(chan struct{}, maxShows), turn: make(chan struct{}, 1),
+	}
 }
 
 // Serve implements [transport.Handler].
@@ -53,6 +59,9 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
+	}
+	if c, err := parseChallenge(req.Body); err == nil {
+		return inTurn(ctx, s.shows, func() transport.Response { return s.show(c) })
 	}
 	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
 		// The asker can check nothing of its batch without them, so they must not wait behind it.

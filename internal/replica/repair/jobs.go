@@ -1,11 +1,9 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -16,10 +14,6 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
-
-// fewBundles is the number under which a proof makes spot checks, since eight
-// whole bundles would be over half of what it lets go.
-const fewBundles = 2 * item.Copies
 
 // longItem is the mean size from which a routine audit is a spot check: it then reads a third as much at most.
 const longItem = 48 << 10
@@ -46,11 +40,11 @@ func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (resul
 	case *planner.Sync:
 		result.Items, err = r.sync(ctx, j, run)
 	case *planner.Proof:
-		result.Culprit, err = r.prove(ctx, j)
-	case *planner.Drop:
-		if err = r.service.drop(j.Held); err != nil && !errors.Is(err, errChanged) {
-			r.cfg.Logger.Warn("cannot drop a shard", "shard", j.Held.Shard, "err", err)
-		}
+		result.Verdicts, err = r.prove(ctx, j)
+	case *planner.Release:
+		result.Verdicts, err = r.release(ctx, j)
+	case *planner.Farewell:
+		err = r.remote(j.Peer).Farewell(ctx)
 	}
 	result.Outcome = outcome(err)
 	return result
@@ -121,84 +115,22 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 	return a.Run(ctx, r.cfg.Fetcher, r.remote(j.Peer))
 }
 
-// prove returns the first holder that fails. The reads may weigh more than the
-// shard, so they wait until nothing else can fail.
-func (r *Repairer) prove(ctx context.Context, j *planner.Proof) (transport.ID, error) {
-	for _, step := range []func(context.Context, holdings.Remote, holdings.Claim) error{r.covers, r.reachable, r.serves} {
-		errs := make([]error, len(j.Holders))
-		var steps sync.WaitGroup
-		for i, holder := range j.Holders {
-			steps.Go(func() { errs[i] = step(ctx, r.remote(holder), j.Held) })
-		}
-		steps.Wait()
-		for i, err := range errs {
-			if err != nil {
-				return j.Holders[i].ID, err
-			}
-		}
-	}
-	return 0, nil
-}
-
-// covers checks that a peer owns a shard, and lists all of ours.
-func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
-	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
-	if err != nil {
-		return err
-	}
-	theirs, ok := summary.Claim(ours.Shard)
-	if !ok || theirs.Surplus {
-		return errLacking
-	}
-	for k, kind := range holdings.Kinds {
-		c := holdings.Comparison{Store: r.cfg.Store, Remote: remote}
-		if covered, err := c.Covered(ctx, r.whole(ours.Shard, kind), theirs.Contents[k]); !covered {
-			return cmp.Or(err, errLacking)
-		}
-	}
-	return nil
-}
-
-// reachable checks that strangers can reach a peer.
-func (r *Repairer) reachable(ctx context.Context, remote holdings.Remote, _ holdings.Claim) error {
-	return r.cfg.Member.CheckReach(ctx, remote.Endpoint, remote.Peer)
-}
-
-// serves checks that a peer serves an item of each kind that this peer draws from ours.
-func (r *Repairer) serves(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
-	var a audit.Audit
-	for k, kind := range holdings.Kinds {
-		probe := audit.Probe{Section: r.whole(ours.Shard, kind), Claim: ours.Contents[k], Own: r.cfg.Store}
-		if kind != item.Bundle || probe.Claim.Count == 0 || probe.Claim.Count >= fewBundles {
-			a.Probes[k] = probe
-		} else if err := r.spotCheck(ctx, remote, probe.Section); err != nil {
-			return err
-		}
-	}
-	return a.Run(ctx, r.cfg.Fetcher, remote)
-}
-
-// spotCheck checks that a peer serves a random piece of a random item of ours.
-func (r *Repairer) spotCheck(ctx context.Context, remote holdings.Remote, ours holdings.Section) error {
-	spot, err := r.drawSpot(ours)
-	if err != nil {
-		return err
-	}
-	return spot.Check(ctx, remote.Endpoint, remote.Peer)
-}
-
 func (r *Repairer) drawSpot(ours holdings.Section) (audit.Spot, error) {
-	entry, err := r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
+	entry, err := r.draw(ours)
 	if err != nil {
 		return audit.Spot{}, err
 	}
-	rec, err := r.cfg.Store.Get(entry.Key)
+	return r.spotOf(entry.Key)
+}
+
+func (r *Repairer) draw(ours holdings.Section) (store.Entry, error) {
+	return r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
+}
+
+func (r *Repairer) spotOf(key item.Key) (audit.Spot, error) {
+	rec, err := r.cfg.Store.Get(key)
 	if err != nil {
 		return audit.Spot{}, err
 	}
 	return audit.DrawSpot(r.cfg.Log, rec)
-}
-
-func (r *Repairer) whole(shard item.Shard, kind item.Kind) holdings.Section {
-	return holdings.Section{Shard: shard, Kind: kind, Blocks: store.Range{To: r.cfg.Log.Size()}}
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"hash/maphash"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -11,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 const (
@@ -41,20 +43,14 @@ type inventory struct {
 func (r *Repairer) local() (planner.Local, time.Time) {
 	in, st := &r.inventory, r.cfg.Store
 	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() {
-		in.version, in.held = st.Version(), in.held[:0]
-		_, err := holdings.ContentsOf(st, 0, 0) // a folder that cannot be read lists no shards
-		in.complete = err == nil
-		for _, shard := range st.Shards() {
-			all, err := holdings.ContentsOf(st, shard, everything)
-			settled, err2 := holdings.ContentsOf(st, shard, in.below)
-			in.held = append(in.held, planner.Holding{Shard: shard, All: all, Settled: settled})
-			in.complete = in.complete && err == nil && err2 == nil
-		}
+		in.version = st.Version()
+		in.held, in.complete = takeStock(st, in.held[:0], in.below)
 	}
 	stats := st.Stats()
 	local := planner.Local{
-		Addr: r.cfg.Member.Addr(), Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free, Damaged: stats.Damaged,
-		Hidden: r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
+		Addr: r.cfg.Member.Addr(), Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
+		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
+		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
@@ -62,6 +58,27 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 		stale = in.at
 	}
 	return local, stale
+}
+
+// takeStock appends what a store has or may have, in order of shard, and reports whether all its tallies could be read.
+func takeStock(st *store.Store, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
+	shards, doubts := st.Shards(), st.Doubts()
+	_, err := holdings.ContentsOf(st, 0, 0)
+	if complete = err == nil; !complete { // a folder that cannot be read lists no shards, and may have any
+		shards = append(shards, 0)
+	}
+	for _, d := range doubts {
+		shards = append(shards, d.Shard)
+	}
+	slices.Sort(shards)
+	for _, shard := range slices.Compact(shards) {
+		all, err := holdings.ContentsOf(st, shard, everything)
+		settled, err2 := holdings.ContentsOf(st, shard, below)
+		doubt := doubtOf(doubts, shard)
+		held = append(held, planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(doubt), Unknown: doubt.Unknown || err != nil})
+		complete = complete && err == nil && err2 == nil
+	}
+	return held, complete
 }
 
 func (r *Repairer) moveHorizon() (moved bool) {

@@ -29,7 +29,7 @@ type Config struct {
 	Self     transport.Contact
 	Sharding item.Sharding
 	Store    *store.Store
-	// Folder keeps the progress of a rebuild.
+	// Folder keeps the progress of a rebuild, and the count of hosts.
 	Folder   disk.FS
 	Log      *history.Log
 	Table    *routing.Table
@@ -61,6 +61,8 @@ type Repairer struct {
 	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
 	events chan func() bool
 	tasks  sync.WaitGroup
+	// recounted is signalled when the count of hosts has changed.
+	recounted chan struct{}
 
 	// That goroutine owns the rest.
 	planner   *planner.Planner
@@ -79,10 +81,12 @@ type running struct {
 // New returns a repairer that is not yet running.
 func New(cfg Config) *Repairer {
 	r := &Repairer{
-		cfg: cfg, service: newService(cfg), events: make(chan func() bool),
+		cfg: cfg, service: newService(cfg), events: make(chan func() bool), recounted: make(chan struct{}, 1),
 		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
 	}
-	r.planner = planner.New(planner.Config{Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64()})
+	r.planner = planner.New(planner.Config{
+		Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64(), Hosts: loadHosts(cfg.Folder),
+	})
 	return r
 }
 
@@ -93,6 +97,7 @@ func (r *Repairer) Service() *Service { return r.service }
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.tasks.Wait()
 	r.tasks.Go(func() { r.watchForLosses(ctx) })
+	r.tasks.Go(func() { r.keepHosts(ctx, r.planner.Hosts) })
 	timer, wake := time.NewTimer(0), time.Now()
 	defer timer.Stop()
 	for {
@@ -108,8 +113,8 @@ func (r *Repairer) Run(ctx context.Context) {
 			if !event() {
 				continue
 			}
-		case n := <-r.service.nudges:
-			r.planner.Nudged(r.now(), n.from, n.shards)
+		case message := <-r.service.messages:
+			message(r.planner, r.now())
 		case <-r.cfg.Member.Changed():
 		case <-r.service.changed:
 			if pause = writePause; r.service.Backfilling() {
@@ -136,7 +141,10 @@ func (r *Repairer) plan(ctx context.Context) time.Time {
 	if ready.Notice.Counts.CutOff && !r.service.Stats().CutOff {
 		r.cfg.Logger.Warn("most peers are silent; copying slowly, in case this is a partition")
 	}
-	r.service.post(ready.Notice, &r.inventory)
+	hosts := r.service.Stats().Hosts
+	if r.service.post(ready.Notice, local.Below); hosts != ready.Notice.Counts.Hosts {
+		beat.Signal(r.recounted)
+	}
 	r.cfg.Member.Watch(ready.Watch)
 	r.cfg.Member.SetStanding(ready.Notice.Settled, ready.Notice.Mirrors)
 	for _, c := range ready.Failed {

@@ -23,10 +23,10 @@ import (
 )
 
 // Types lists the requests that a [Service] serves.
-var Types = []wire.Type{holdings.TypeSummary, holdings.TypeNudge}
+var Types = []wire.Type{holdings.TypeSummary, holdings.TypeNudge, holdings.TypeFarewell}
 
-// maxNudges bounds those that wait for the planner.
-const maxNudges = 128
+// maxMessages bounds those that wait for the planner.
+const maxMessages = 128
 
 // Stats is what repair knows at one moment. Totals run from the peer's start.
 type Stats struct {
@@ -41,11 +41,8 @@ type Stats struct {
 	ItemsPulled, BytesPulled, ItemsMirrored uint64
 }
 
-// A nudge is one that has come in, from a proved address.
-type nudge struct {
-	from   transport.Contact
-	shards []item.Shard
-}
+// A message is a nudge or a farewell that has come from a proved address, as a call of the planner.
+type message func(*planner.Planner, planner.Time)
 
 // A Service is where the rest of a peer, and other peers, meet its [Repairer]. It
 // answers from the last plan, so it never waits for one. All writes to the
@@ -55,10 +52,11 @@ type Service struct {
 	self     transport.ID
 	store    *store.Store
 	log      *history.Log
-	nudges   chan nudge
+	messages chan message
 	changed  chan struct{}
-	// retired is closed once a retiring peer has handed everything over.
-	retired chan struct{}
+	// retired ends once a retiring peer has handed everything over.
+	retired       context.Context
+	endRetirement context.CancelFunc
 
 	mu       sync.Mutex
 	notice   planner.Notice
@@ -76,9 +74,10 @@ type Service struct {
 }
 
 func newService(cfg Config) *Service {
+	retired, endRetirement := context.WithCancel(context.Background())
 	return &Service{
 		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log,
-		nudges: make(chan nudge, maxNudges), changed: make(chan struct{}, 1), retired: make(chan struct{}),
+		messages: make(chan message, maxMessages), changed: make(chan struct{}, 1), retired: retired, endRetirement: endRetirement,
 		notice:  planner.Notice{Spare: cfg.Store.Free(), Accepts: everything},
 		writers: map[item.Shard]int{}, dropping: map[item.Shard]bool{},
 	}
@@ -93,13 +92,23 @@ func (sv *Service) Serve(_ context.Context, req transport.Request) transport.Res
 		return transport.Response{Body: sv.summary(q, req.From).Append(nil), Class: transport.Urgent}
 	}
 	if n, err := holdings.ParseNudge(req.Body); err == nil {
-		select {
-		case sv.nudges <- nudge{transport.Contact{ID: n.From, Addr: req.From}, n.Shards}:
-			return transport.Response{Body: []byte{0}, Class: transport.Urgent}
-		default:
-		}
+		from := transport.Contact{ID: n.From, Addr: req.From}
+		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Nudged(now, from, n.Shards) })
+	}
+	if f, err := holdings.ParseFarewell(req.Body); err == nil {
+		from := transport.Contact{ID: f.From, Addr: req.From}
+		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Leaving(now, from) })
 	}
 	return transport.Response{}
+}
+
+func (sv *Service) pass(m message) transport.Response {
+	select {
+	case sv.messages <- m:
+		return transport.Response{Body: []byte{0}, Class: transport.Urgent}
+	default:
+		return transport.Response{}
+	}
 }
 
 // summary returns this peer's claims. The tallies are the store's own at this
@@ -141,19 +150,12 @@ func (sv *Service) describe(local *planner.Local, clock func(time.Time) planner.
 	return now.Add(time.Hour)
 }
 
-// post publishes a plan, which was made from an inventory.
-func (sv *Service) post(n planner.Notice, in *inventory) {
+// post publishes a plan, which was made with a horizon.
+func (sv *Service) post(n planner.Notice, below uint64) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	sv.plans++
-	sv.notice, sv.below, sv.stats.Counts, sv.status = n, in.below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
-	if n.Counts.Retiring && n.Counts.Shards == 0 && len(sv.writers) == 0 && in.complete && in.version == sv.store.Version() {
-		select {
-		case <-sv.retired:
-		default:
-			close(sv.retired)
-		}
-	}
+	sv.notice, sv.below, sv.stats.Counts, sv.status = n, below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
 }
 
 // Status returns a few bytes for pongs, which change when the summary does.
@@ -256,24 +258,49 @@ func (sv *Service) put(items []item.Verified, byBridge bool) error {
 	return err
 }
 
-var errChanged = errors.New("the shard has changed since it was proved")
+// proofOf returns the store's form of what others have shown, if that is all that this peer has of the shard, read or unread.
+func (sv *Service) proofOf(shown holdings.Claim, doubt store.Doubt) (store.Proof, error) {
+	listed, err := holdings.ContentsOf(sv.store, shown.Shard, everything)
+	if err != nil || doubt.Unknown || !listed.Plus(holdings.Unread(doubt)).Same(shown.Contents) {
+		return store.Proof{}, store.ErrChanged
+	}
+	return store.Proof{Shard: shown.Shard, Bundles: store.Summary(listed[0]), Locators: store.Summary(listed[1]), Shown: doubt.Items}, nil
+}
 
 // drop removes a shard, unless it has changed since others proved that they
 // have it. So an item that was confirmed meanwhile is never lost.
-func (sv *Service) drop(proved holdings.Claim) error {
+func (sv *Service) drop(shown holdings.Claim) error {
 	sv.mu.Lock()
-	idle := sv.writers[proved.Shard] == 0
-	sv.dropping[proved.Shard] = idle
+	idle := sv.writers[shown.Shard] == 0
+	sv.dropping[shown.Shard] = idle
 	sv.mu.Unlock()
 	defer func() {
 		sv.mu.Lock()
 		defer sv.mu.Unlock()
-		delete(sv.dropping, proved.Shard)
+		delete(sv.dropping, shown.Shard)
 	}()
-	if held, err := holdings.ContentsOf(sv.store, proved.Shard, everything); !idle || err != nil || !held.Same(proved.Contents) {
-		return errChanged
+	proof, err := sv.proofOf(shown, doubtOf(sv.store.Doubts(), shown.Shard))
+	if !idle || err != nil {
+		return store.ErrChanged
 	}
-	return sv.store.Drop(proved.Shard)
+	return sv.store.DropProved(proof)
+}
+
+// retire ends a retirement, if the shards that others have shown, which are in order, are all that this peer has.
+func (sv *Service) retire(shown []planner.Proved) error {
+	sv.mu.Lock()
+	writers := len(sv.writers) // no more can begin
+	sv.mu.Unlock()
+	version := sv.store.Version()
+	held, complete := takeStock(sv.store, nil, everything)
+	same := func(h planner.Holding, p planner.Proved) bool {
+		return h.Shard == p.Shard && !h.Unknown && h.All.Plus(h.Unread).Same(p.Contents)
+	}
+	if writers > 0 || !complete || !slices.EqualFunc(held, shown, same) || version != sv.store.Version() {
+		return store.ErrChanged
+	}
+	sv.endRetirement()
+	return nil
 }
 
 // Changed tells repair that the store has changed, as when it finds damage.
@@ -287,7 +314,7 @@ func (sv *Service) Retire(ctx context.Context) error {
 	sv.mu.Unlock()
 	sv.Changed()
 	select {
-	case <-sv.retired:
+	case <-sv.retired.Done():
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("%d shards are not yet handed over: %w", sv.Stats().Shards, context.Cause(ctx))

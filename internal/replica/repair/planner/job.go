@@ -1,12 +1,9 @@
 package planner
 
-import (
-	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/replica/holdings"
-)
+import "github.com/larchain/tracewell/internal/replica/holdings"
 
 // A Job is work that waits on the network or the disk: a *[Ping], *[Poll], *[Nudge],
-// *[Audit], *[Sync], *[Proof] or *[Drop]. Its exported fields never change, so
+// *[Audit], *[Sync], *[Proof], *[Release] or *[Farewell]. Its exported fields never change, so
 // another goroutine may read them.
 type Job interface {
 	// finish takes in the result, and reports whether that calls for a plan.
@@ -29,7 +26,7 @@ const (
 	Late
 	// Failed means that the peer did not deliver what it had claimed.
 	Failed
-	// Lacking means that a holder does not claim or list all that a [Proof] is about.
+	// Lacking means that a holder does not claim or list all that a [Proof] or a [Release] is about.
 	Lacking
 	// Lied means that the peer sent an invalid proof.
 	Lied
@@ -45,8 +42,8 @@ type Result struct {
 	Baselines []holdings.Contents
 	// Items counts those that a [Sync] has stored, whatever its outcome.
 	Items int
-	// Culprit is the holder that failed a [Proof].
-	Culprit transport.ID
+	// Verdicts are of the holders that a [Proof] or a [Release] has asked. Its own outcome is Done only if all of theirs are.
+	Verdicts []Verdict
 }
 
 // Finish tells the planner that a job has ended. It reports whether a new plan is needed.

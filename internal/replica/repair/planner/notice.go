@@ -139,6 +139,10 @@ type Counts struct {
 	Partners, Failing int
 	// Retiring says that the peer is handing its shards over, and CutOff that most of the network is silent.
 	Retiring, CutOff bool
+	// Obstacle is what a retirement waits for.
+	Obstacle Obstacle
+	// Hosts is how many other hosts the network is known to have, up to [MaxHosts]. It is to be kept across restarts.
+	Hosts int
 
 	// AuditsPassed and AuditsFailed count audits of other peers.
 	AuditsPassed, AuditsFailed uint64
@@ -155,6 +159,7 @@ func (p *Planner) announce() {
 	n := Notice{Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
+	c.Obstacle, c.Hosts = p.obstacle(), p.extent.hosts
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.All.Count() > 0 {
@@ -170,9 +175,9 @@ func (p *Planner) announce() {
 			}
 		case s.state == Mirror:
 			c.countMirror(s)
-		case s.held.All.Count() == 0:
-		case p.local.Retiring && !s.proved.Same(s.held.All):
+		case p.local.Retiring && s.left():
 			c.Shards++
+		case s.held.All.Count() == 0:
 		default:
 			if c.Surplus++; p.isFar(s.id) {
 				far++

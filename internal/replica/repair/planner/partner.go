@@ -46,6 +46,8 @@ type partner struct {
 	needed uint64
 	// nudgerUntil is how long it is watched for having nudged this peer.
 	nudgerUntil Time
+	// It counts as retiring until leavingUntil, and was last told that this peer is at farewellAt.
+	leavingUntil, farewellAt Time
 
 	report
 	auditHistory

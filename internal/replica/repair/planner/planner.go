@@ -4,7 +4,7 @@
 // do. It has no goroutine, clock, disk or socket, ranges over no map, and draws
 // from a seed, so the same events always give the same jobs. Its caller loops:
 //
-//  1. Pass on what has happened: [Planner.Nudged], [Planner.Finish].
+//  1. Pass on what has happened: [Planner.Nudged], [Planner.Leaving], [Planner.Finish].
 //  2. Call [Planner.Plan].
 //  3. Publish the [Notice], and only then stop and start the jobs.
 //  4. Wait until something happens, or until [Ready.Wake].
@@ -64,6 +64,8 @@ type Config struct {
 	// Hints, if not nil, lets the peer keep mirrors.
 	Hints Hints
 	Seed  uint64
+	// Hosts is the [Counts.Hosts] of the peer's last run.
+	Hosts int
 }
 
 // Local is how the peer itself stands.
@@ -72,12 +74,13 @@ type Local struct {
 	Addr netip.AddrPort
 	// Below is the horizon: holdings are compared in the blocks under it.
 	Below uint64
-	// Held lists the shards that have any item, in order.
-	Held           []Holding
+	// Held lists the shards that have any item, or may have, in order.
+	Held []Holding
+	// Free is negative while the folder is over its capacity.
 	Capacity, Free int64
 	// Backfill is the peer's [holdings.Arrivals.Backfill].
 	Backfill map[item.Shard]holdings.Contents
-	// Damaged grows whenever the store loses items by itself.
+	// Damaged changes whenever the store loses items by itself.
 	Damaged uint64
 	// Full says that a write has found no room since the last plan, and Faulty
 	// that the disk takes no writes for another reason.
@@ -123,7 +126,16 @@ type Holding struct {
 	All, Settled holdings.Contents
 	// Filling says that a bridge has lately written items under the horizon.
 	Filling bool
+	// Unread sums up the further items that the peer knows itself to have, and cannot serve.
+	// Unknown says that it cannot read some bytes, which may be any items.
+	Unread  holdings.Contents
+	Unknown bool
 }
+
+// owed sums up what others must show before the copy can go.
+func (h *Holding) owed() holdings.Contents { return h.All.Plus(h.Unread) }
+
+func (h *Holding) any() bool { return h.All.Count()+h.Unread.Count() > 0 || h.Unknown }
 
 // Ready is the outcome of a plan. Its slices are good until the next.
 type Ready struct {
@@ -151,11 +163,13 @@ type Planner struct {
 	// polls, audits and proofs count those that are running.
 	polls, audits, proofs int
 
-	size      placement.Size
-	partition partitionTest
-	auditPace auditPace
-	counts    Counts
-	mirrors   mirrors
+	size       placement.Size
+	extent     extent
+	retirement retirement
+	partition  partitionTest
+	auditPace  auditPace
+	counts     Counts
+	mirrors    mirrors
 	// Until settledAt the peer only answers nudges: its table is still growing past
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
@@ -182,6 +196,7 @@ func New(cfg Config) *Planner {
 		Config: cfg,
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self.ID))),
 		host:   cfg.Overlay.Host(cfg.Self),
+		extent: extent{hosts: cfg.Hosts, retired: map[netip.Prefix]bool{}},
 		byID:   map[transport.ID]*partner{},
 	}
 }
@@ -191,6 +206,7 @@ func New(cfg Config) *Planner {
 func (p *Planner) Plan(now Time, local Local) Ready {
 	p.begin(now, local)
 	p.observePartners()
+	p.observeExtent()
 	p.observeShards()
 	p.observeBackfill()
 	p.testForPartition()

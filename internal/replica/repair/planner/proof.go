@@ -6,56 +6,105 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// maxProofs bounds those that run at once. Each reads from eight holders.
+// maxProofs bounds those that run at once, with the releases. Each asks up to eight holders.
 const maxProofs = 4
 
-// A Proof has each holder show, afresh, that it owns a shard, lists all of Held,
-// and serves items that this peer draws from it.
-//
-// This peer has by then published its own copy as surplus. So of two peers that
-// leave a shard together, at least one sees that the other is leaving.
+// A Proof has each holder show that it owns a shard, that it can read and prove
+// every item of Held, and that it serves items which this peer draws from those.
 type Proof struct {
-	Holders []transport.Contact
-	Held    holdings.Claim
-
-	shard *shard
-}
-
-// A Drop removes a shard, unless it has changed since a [Proof] of Held.
-type Drop struct {
+	Holders []Holder
+	// Held is what this peer lists of the shard, with what it cannot read.
 	Held holdings.Claim
 
 	shard *shard
+	began Time
+}
+
+// A Holder is one of those that a [Proof] asks.
+type Holder struct {
+	transport.Contact
+	// Owed are the items that it was last asked to serve, if it did not. It is asked for the same again.
+	Owed []store.Entry
+}
+
+// A Verdict is how one holder has done in a [Proof] or a [Release].
+type Verdict struct {
+	Holder
+	Outcome Outcome
 }
 
 // A handover is how far a shard is on its way out.
 type handover struct {
 	proof *Proof // while the shard is Proving
-	// unproved counts the proofs in a row that have failed.
+	// unproved counts the proofs and releases in a row that have failed.
 	unproved int
-	// proved is what others were last shown to hold, and dropped says that its Drop has started.
-	proved  holdings.Contents
-	dropped bool
+	// provers are the holders whose proofs let this copy go, as of the present plan, or nil.
+	provers []*candidate
+	// provingTime is how long its longest proof has taken.
+	provingTime Time
+}
+
+// A testimony is how a partner has done in the proofs of a shard.
+type testimony struct {
+	// shown is what it has passed with, in a proof that began at shownAt, unless that is zero.
+	shown   holdings.Contents
+	shownAt Time
+	owed    []store.Entry
+	// It has failed every proof since failingSince, or that is zero. For that it has no place until barredUntil.
+	failingSince, barredUntil Time
 }
 
 // redundant reports whether eight places are held by whole, audited copies. A
-// retiring peer makes do with all that there are, but with no fewer than five
-// where the network has as many hosts.
+// retiring peer makes do with all that there are, if those are [Planner.enough].
 func (p *Planner) redundant(s *shard) bool {
-	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
-		return false
-	}
-	if len(s.places) == item.Copies || !p.local.Retiring || s.awaited > 0 || p.partition.cutOff() {
+	return p.enough(s) && !slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() })
+}
+
+func (p *Planner) enough(s *shard) bool {
+	if len(s.places) == item.Copies || !p.local.Retiring {
 		return len(s.places) == item.Copies
 	}
-	var hosts hostSet
-	for _, c := range p.Overlay.Nearest(s.point, s.near.look) {
-		hosts.add(p.Overlay.Host(c))
+	others := 0
+	for _, t := range s.places {
+		others += int(bit(t.host != p.host))
 	}
-	return len(s.places) >= max(min(item.Quorum, hosts.len), 1)
+	return s.awaited == 0 && !p.cutOff() && others >= p.extent.least()
 }
+
+// hasShown reports whether a partner has proved all that this peer has of a shard, and still answers for it.
+func (s *shard) hasShown(t *candidate) bool {
+	return t.shownAt != 0 && t.shown.Same(s.held.owed()) && t.liveness == live && t.owns() && t.record.Sound()
+}
+
+// findProvers returns eight hosts that have shown a shard. With fewer places, it returns those if all have.
+func (p *Planner) findProvers(s *shard) (provers []*candidate) {
+	var hosts hostSet
+	for _, t := range s.candidates {
+		// What it has said since counts for more than its proof.
+		if t.shownAt != 0 && t.polledAt > t.shownAt && t.poll == nil && p.believed(t.partner) && (!t.owns() || t.current && t.claim.Contents.Fewer(s.held.Settled)) {
+			t.shownAt = 0
+		}
+		if s.hasShown(t) && hosts.len < item.Copies && !hosts.has(t.host) && !s.near.crowds.Has(s.distance(t.partner)) {
+			hosts.add(t.host)
+			provers = append(provers, t)
+		}
+	}
+	switch {
+	case s.held.Unknown:
+		return nil
+	case len(provers) == item.Copies:
+		return provers
+	case s.redundant && len(s.unshown()) == 0:
+		return slices.Clone(s.places)
+	}
+	return nil
+}
+
+// unshown returns the places whose holders have yet to show a shard.
+func (s *shard) unshown() []*candidate { return slices.DeleteFunc(slices.Clone(s.places), s.hasShown) }
 
 // planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
 func (p *Planner) planProofs() {
@@ -63,32 +112,41 @@ func (p *Planner) planProofs() {
 	var surplus []*shard
 	for _, s := range p.shards {
 		held := s.held.All
-		switch {
+		switch s.provers = nil; {
 		case s.state == Owned, s.state == Mirror && s.choice != nil:
 			growth += s.size - held.Bytes()
 		case s.state == Mirror:
 		case s.state >= Proving:
-			if growth -= held.Bytes(); s.state == Dropping && !s.dropped {
-				s.dropped = true
-				p.start(&Drop{holdings.Claim{Shard: s.id, Contents: s.proved}, s})
-			}
-		case held.Count() > 0 && s.redundant && (!p.local.Retiring || !s.proved.Same(held)):
+			growth -= held.Bytes()
+		case s.held.any():
 			surplus = append(surplus, s)
 		}
 	}
 	shortBy := p.local.shortBy(growth)
 	for _, s := range p.farthestFirst(surplus) {
-		if (shortBy > 0 || p.local.Retiring) && p.proofs < maxProofs && !p.wakeAt(s.restUntil) {
-			shortBy -= s.held.All.Bytes()
-			p.prove(s)
+		if shortBy <= 0 && !p.local.Retiring {
+			break
 		}
+		s.provers = p.findProvers(s)
+		switch {
+		case p.proofs >= maxProofs, s.held.Unknown, p.wakeAt(s.restUntil):
+			continue
+		case s.provers == nil && s.redundant:
+			p.prove(s)
+		case s.provers != nil && !p.local.Retiring:
+			p.release([]*shard{s})
+		default:
+			continue
+		}
+		shortBy -= s.held.All.Bytes()
 	}
+	p.planRetirement()
 }
 
 func (p *Planner) prove(s *shard) {
-	s.state, s.proof = Proving, &Proof{Held: holdings.Claim{Shard: s.id, Contents: s.held.All}, shard: s}
-	for _, t := range s.places {
-		s.proof.Holders = append(s.proof.Holders, t.Contact)
+	s.state, s.proof = Proving, &Proof{Held: holdings.Claim{Shard: s.id, Contents: s.held.owed()}, shard: s, began: p.now}
+	for _, t := range s.unshown() {
+		s.proof.Holders = append(s.proof.Holders, Holder{t.Contact, t.owed})
 	}
 	p.proofs++
 	p.start(s.proof)
@@ -99,33 +157,59 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	if p.proofs--; s.proof != j { // the shard was taken again meanwhile
 		return true
 	}
-	s.state, s.proof = Surplus, nil
-	if r.Outcome == Done {
-		if s.proved, s.unproved = j.Held.Contents, 0; !p.local.Retiring {
-			s.state, s.dropped = Dropping, false
+	s.state, s.proof, s.provingTime = Surplus, nil, max(s.provingTime, p.now-j.began)
+	var failed []*candidate
+	for _, v := range r.Verdicts {
+		q := p.byID[v.ID]
+		if q == nil {
+			continue
 		}
-		return true
+		if t := s.candidate(q); v.Outcome == Done {
+			t.testimony = testimony{shown: j.Held.Contents, shownAt: j.began}
+		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
+			failed = append(failed, t)
+		}
 	}
-	s.unproved++
-	s.restUntil = p.now.Add(min(backoff(2*step, s.unproved), usualPatience))
-	switch q := p.byID[r.Culprit]; {
-	case q == nil, r.Outcome == Busy, r.Outcome == Paused:
-	case r.Outcome == Lied:
-		p.judge(q, Lied)
-	case r.Outcome == Lacking:
-		q.stale, s.candidate(q).told = true, holdings.Contents{}
+	for _, t := range failed {
+		p.barIfAlone(s, t)
+	}
+	p.pace(s, r.Outcome)
+	return true
+}
+
+// blame has a holder that has failed looked at again, and reports whether it is at fault, and not just behind.
+func (p *Planner) blame(t *candidate, outcome Outcome) bool {
+	switch outcome {
+	case Paused, Unwritten:
+		return false
+	case Lied:
+		p.judge(t.partner, Lied)
+	case Busy:
+	case Lacking:
+		t.stale, t.told = true, holdings.Contents{}
+		return false
 	default:
-		q.stale, q.suspectedAt = true, p.now
+		t.stale, t.told, t.suspectedAt = true, holdings.Contents{}, p.now
 	}
 	return true
 }
 
-func (j *Drop) finish(p *Planner, r Result) bool {
-	s := j.shard
-	if s.state, s.proved = Surplus, (holdings.Contents{}); r.Outcome == Done {
-		p.counts.ShardsDropped++
-	} else {
-		s.restUntil = p.now.Add(urgentPatience)
+// barIfAlone gives a holder's place to another for a time, if it goes on failing where most pass.
+// Where most fail, the fault is this peer's line's, or nobody has the item.
+func (p *Planner) barIfAlone(s *shard, t *candidate) {
+	if t.failingSince == 0 {
+		t.failingSince = p.now
 	}
-	return true
+	if p.now.Sub(t.failingSince) >= usualPatience && 2*len(s.unshown()) < len(s.places) {
+		t.barredUntil = p.now.Add(recordLife / 2)
+	}
+}
+
+// pace holds back a shard's next proof or release, if this one has failed.
+func (p *Planner) pace(s *shard, outcome Outcome) {
+	if s.unproved++; outcome == Done {
+		s.unproved = 0
+	} else {
+		s.restUntil = p.now.Add(min(backoff(2*step, s.unproved), usualPatience))
+	}
 }

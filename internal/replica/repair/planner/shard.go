@@ -26,10 +26,9 @@ const (
 	// this state with a whole copy only for want of room, to retire, or when
 	// eight nearer hosts have whole, audited copies.
 	Owned
-	// Proving means that a [Proof] is running. The shard has not been Owned since it began,
-	// so no other peer's proof has counted this copy since then.
+	// Proving means that a [Proof] is running.
 	Proving
-	// Dropping means that the proof has passed, and a [Drop] follows. The shard cannot be taken meanwhile.
+	// Dropping means that a [Release] is running, to remove the shard. The shard cannot be taken meanwhile.
 	Dropping
 )
 
@@ -111,6 +110,7 @@ type candidate struct {
 
 	nudging
 	source
+	testimony
 	// It is no source for a mirror until rejectedUntil.
 	rejectedUntil Time
 }
@@ -156,7 +156,7 @@ func (p *Planner) observeShards() {
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
-		return s.held.All.Count() == 0 && s.state <= Yielded && !p.wakeAt(s.consideredUntil)
+		return !s.held.any() && s.state <= Yielded && !p.wakeAt(s.consideredUntil)
 	})
 	for _, s := range p.shards {
 		s.candidates = slices.DeleteFunc(s.candidates, func(t *candidate) bool {
@@ -219,7 +219,7 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.has, usual) || t.whole && !t.current
 		t.most = hasMost(t.has, largest) || t.whole && !t.current
-		if t.liveness != live || t.hidden || t.claim.Mirror || s.near.crowds.Has(s.distance(t.partner)) {
+		if t.liveness != live || t.hidden || t.claim.Mirror || t.barredUntil > p.now || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
 		if t.whole && t.record.Sound() {

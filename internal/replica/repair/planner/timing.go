@@ -44,6 +44,8 @@ const (
 	longestPause = 90 * time.Second
 	// recordLife is how long a peer's record outlasts the need for it, and the longest backoff.
 	recordLife = hint.FindingLife
+	// hostMemory is how long a retiring peer takes hosts that have fallen silent to be behind a line that is down.
+	hostMemory = 24 * time.Hour
 )
 
 // backoff returns the wait after so many tries in vain, which doubles from first.

@@ -13,6 +13,8 @@ import (
 const (
 	// repairTime is how long a shard may be short of eight copies after the last fault that touched it.
 	repairTime = 5 * time.Minute
+	// proofAge is how old a proof may be when a copy goes: five minutes, and the time to make a node's proofs again.
+	proofAge = 7 * time.Minute
 	// mostJobs is more than a planner's bounds allow, with a nudge for every peer that it watches.
 	mostJobs = 400
 )
@@ -149,24 +151,25 @@ func (w *world) awaitRepair(shard item.Shard) {
 	}
 }
 
-// checkProved is called when a node lets go of its copy.
-func (w *world) checkProved(n *node, shard item.Shard) {
-	if n.has(shard)&^n.proved[shard] != 0 {
-		w.violate("%v let shard %d go without a proof", n, shard)
+// checkRelease is called when a node lets go of its copy. Others must really have it, apart from
+// damage and lies since their proofs, and from deaths since the last check began.
+func (w *world) checkRelease(n *node, s planner.Proved, began time.Duration, needed int) {
+	r, shard, provedAt := &w.shards[s.Shard], s.Shard, began
+	for _, c := range s.Holders {
+		shown := n.shown[showing{shard, c.ID}]
+		if provedAt = min(provedAt, shown.at); n.has(shard)&^shown.items != 0 || began-shown.at > proofAge {
+			w.violate("%v let shard %d go without a proof", n, shard)
+		}
 	}
-}
-
-// checkCopies sees whether others really have what a node has proved, apart from faults since the proof began.
-func (w *world) checkCopies(n *node, shard item.Shard, needed int) {
-	r, began := &w.shards[shard], n.provedAt[shard]
-	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > repairTime })
-	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < began })
+	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > proofAge })
+	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < provedAt })
 	for _, other := range r.holders {
-		if other != n && (other.counts(shard) || other.apart && other.up || other.failedAt >= began) && other.crowdAt != int(shard) {
+		excused := other.apart && other.up || other.failedAt >= began || other.up && !other.paused && other.failedAt >= provedAt
+		if other != n && (other.counts(shard) || excused) && other.crowdAt != int(shard) {
 			copies = append(copies, damage{host: other.host, items: other.has(shard)})
 		}
 	}
-	if least, none := fewest(n.proved[shard], copies); none != 0 || least < needed {
+	if least, none := fewest(n.has(shard), copies); none != 0 || least < needed {
 		w.violate("%v let shard %d go without %d other copies%s", n, shard, needed, w.describe(shard))
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -76,8 +77,15 @@ func (n *node) begin(started planner.Job) {
 		}
 	case *planner.Proof:
 		j.prove(job)
-	case *planner.Drop:
-		j.after(n.roundTrip(), func() { j.drop(job) })
+	case *planner.Release:
+		j.release(job)
+	case *planner.Farewell:
+		peer = job.Peer
+		j.call(peer, func(other *node) {
+			other.planner.Leaving(w.clock(), n.Contact)
+			other.planSoon(newsPause)
+			j.end(planner.Result{})
+		})
 	}
 	w.digest = bits.RotateLeft64(w.digest, 7)*31 + uint64(w.now) ^ uint64(n.ID)*3 ^ uint64(peer.ID)
 }
@@ -243,45 +251,95 @@ func (j *job) receive(sync *planner.Sync, from *node, batch items) {
 	})
 }
 
-// prove asks each holder at a moment of its own, as real calls do.
-func (j *job) prove(proof *planner.Proof) {
-	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
-	if n.notice.Standing(shard).State == planner.Owned {
-		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
-	}
-	left := len(proof.Holders)
-	n.provedAt[shard] = w.now
-	for _, holder := range proof.Holders {
-		j.call(holder, func(other *node) {
-			claim, ok := other.summary(holdings.SummaryRequest{Limit: 1, Near: shard}, n).Claim(shard)
-			outcome, took := other.read(shard, w.oneOf(ours))
-			if !ok || claim.Surplus || ours&^itemsOf(claim.Contents) != 0 {
-				outcome, took = planner.Lacking, 0
+// ask has some holders answer, each at a moment of its own, as real calls do. It then gives their verdicts to done.
+func (j *job) ask(holders []transport.Contact, answer func(*node) (planner.Outcome, time.Duration), done func(planner.Result)) {
+	n := j.n
+	var result planner.Result
+	for _, holder := range holders {
+		j.after(n.roundTrip(), func() {
+			outcome, took := planner.Unanswered, callTimeout
+			if other := n.w.byID[holder.ID]; n.reaches(other) && n.w.random.Float64() >= n.w.loss {
+				outcome, took = answer(other)
 			}
-			j.after(took+2*n.roundTrip(), func() {
-				if left--; outcome != planner.Done {
-					j.end(planner.Result{Outcome: outcome, Culprit: holder.ID})
-				} else if left == 0 {
-					n.proved[shard] = ours
-					w.checkCopies(n, shard, item.Quorum)
-					j.end(planner.Result{})
+			j.after(took, func() {
+				result.Outcome = cmp.Or(result.Outcome, outcome)
+				if result.Verdicts = append(result.Verdicts, planner.Verdict{Holder: planner.Holder{Contact: holder}, Outcome: outcome}); len(result.Verdicts) == len(holders) {
+					done(result)
 				}
 			})
 		})
 	}
+	if len(holders) == 0 {
+		j.after(0, func() { done(result) })
+	}
 }
 
-func (j *job) drop(drop *planner.Drop) {
-	n, shard := j.n, drop.Held.Shard
-	if n.has(shard) != itemsOf(drop.Held.Contents) {
-		j.end(planner.Result{Outcome: planner.Failed})
+// owned returns what another node says that it answers for, of a shard.
+func (n *node) owned(other *node, shard item.Shard) holdings.Contents {
+	if claim, ok := other.summary(holdings.SummaryRequest{Limit: 1, Near: shard}, n).Claim(shard); ok && !claim.Surplus {
+		return claim.Contents
+	}
+	return holdings.Contents{}
+}
+
+func (j *job) prove(proof *planner.Proof) {
+	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
+	var holders []transport.Contact
+	for _, h := range proof.Holders {
+		holders = append(holders, h.Contact)
+	}
+	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
+		outcome, took := other.read(shard, w.oneOf(ours))
+		switch {
+		case ours&^itemsOf(n.owned(other, shard)) != 0:
+			outcome, took = planner.Lacking, 0
+		case outcome == planner.Done:
+			n.shown[showing{shard, other.ID}] = damage{items: ours, at: w.now}
+		}
+		return outcome, took + 2*n.roundTrip()
+	}, j.end)
+}
+
+func (j *job) release(release *planner.Release) {
+	n, w := j.n, j.n.w
+	var holders []transport.Contact
+	for _, s := range release.Shards {
+		if n.notice.Standing(s.Shard).State == planner.Owned {
+			w.violate("%v began to release shard %d, which it still claims", n, s.Shard)
+		}
+		holders = append(holders, slices.DeleteFunc(slices.Clone(s.Holders), func(c transport.Contact) bool { return slices.Contains(holders, c) })...)
+	}
+	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
+		for _, s := range release.Shards {
+			if slices.Contains(s.Holders, other.Contact) && n.owned(other, s.Shard).Fewer(s.Contents) {
+				return planner.Lacking, 0
+			}
+		}
+		return planner.Done, 0
+	}, func(result planner.Result) {
+		changed := func(s planner.Proved) bool { return n.has(s.Shard) != itemsOf(s.Contents) }
+		if result.Outcome == planner.Done && (slices.ContainsFunc(release.Shards, changed) || release.Retire && len(release.Shards) != len(n.shards)) {
+			result.Outcome = planner.Failed
+		}
+		if j.end(result); result.Outcome == planner.Done {
+			j.letGo(release)
+		}
+	})
+}
+
+func (j *job) letGo(release *planner.Release) {
+	n, w := j.n, j.n.w
+	if release.Retire {
+		for _, s := range release.Shards {
+			w.checkRelease(n, s, j.began, item.Quorum)
+		}
+		w.retired++
+		n.die()
 		return
 	}
-	n.w.trace(shard, "%v drops it", n)
-	n.w.checkProved(n, shard)
-	n.w.checkCopies(n, shard, item.Copies)
-	n.w.dropped++
-	n.set(shard, 0)
-	delete(n.proved, shard)
-	j.end(planner.Result{})
+	s := release.Shards[0]
+	w.trace(s.Shard, "%v drops it", n)
+	w.checkRelease(n, s, j.began, item.Copies)
+	w.dropped++
+	n.set(s.Shard, 0)
 }

@@ -64,9 +64,10 @@ type spec struct {
 type node struct {
 	transport.Contact
 	spec
-	w    *world
-	disk map[item.Shard]items
-	used int64
+	w     *world
+	disk  map[item.Shard]items
+	used  int64
+	hosts int // that it knows the network to have
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused          bool
 	faulty, full, retiring, strained bool
@@ -95,9 +96,13 @@ type life struct {
 	pings    map[transport.ID]*ping
 	watch    []transport.Contact
 	jobs     []*job
-	// proved is what its last good proof of each shard was about, and provedAt when its last began.
-	proved   map[item.Shard]items
-	provedAt map[item.Shard]time.Duration
+	// shown is what each holder has last passed a proof with, and when.
+	shown map[showing]damage
+}
+
+type showing struct {
+	shard  item.Shard
+	holder transport.ID
 }
 
 // A ping is what one peer knows of another's presence.
@@ -135,8 +140,8 @@ func (n *node) String() string { return n.Addr.String()[len(n.host.String()):] }
 
 func (n *node) start() {
 	w := n.w
-	n.life = &life{pings: map[transport.ID]*ping{}, proved: map[item.Shard]items{}, provedAt: map[item.Shard]time.Duration{}, planAt: -1}
-	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Hints: n.hints(), Seed: w.random.Uint64()})
+	n.life = &life{pings: map[transport.ID]*ping{}, shown: map[showing]damage{}, planAt: -1}
+	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Hints: n.hints(), Seed: w.random.Uint64(), Hosts: n.hosts})
 	for shard := range item.Shard(w.shardBits.Count()) {
 		if n.has(shard) != 0 {
 			n.shards = append(n.shards, shard)
@@ -300,7 +305,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
+	local := planner.Local{Addr: n.Addr, Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
 	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
 	if !n.faulty {
 		local.Free = n.capacity - n.used
@@ -328,13 +333,8 @@ func (n *node) plan() {
 		n.begin(started)
 	}
 	n.planSoon(max(ready.Wake.Sub(w.clock()), newsPause))
-	if w.checkPlan(n); n.retiring && n.notice.Counts.Shards == 0 {
-		for _, shard := range n.shards {
-			w.checkProved(n, shard)
-		}
-		w.retired++
-		n.die()
-	}
+	n.hosts = n.notice.Counts.Hosts
+	w.checkPlan(n)
 }
 
 // set changes what the disk has of a shard, if that fits.

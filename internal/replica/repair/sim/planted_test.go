@@ -19,9 +19,9 @@ type plant struct {
 }
 
 var plants = []plant{
-	{"a failed proof passes", "proof.go", "if r.Outcome == Done {\n\t\tif s.proved", "if PLANTED || r.Outcome == Done {\n\t\tif s.proved",
+	{"a failed proof passes", "proof.go", "s.candidate(q); v.Outcome == Done {", "s.candidate(q); PLANTED || v.Outcome == Done {",
 		"NothingIsHandedToTurncoats", "without a proof"},
-	{"too few holders are asked", "proof.go", "range s.places {\n\t\ts.proof", "range s.places[:map[bool]int{true: 1, false: len(s.places)}[PLANTED]] {\n\t\ts.proof",
+	{"too few holders are asked", "proof.go", "case len(provers) == item.Copies:", "case len(provers) == item.Copies, PLANTED && len(provers) > 0:",
 		"NothingIsHandedToTurncoats", "other copies"},
 	{"a crowd has places", "neighbourhood.go", "if !n.crowds.Has(distances[i]) {", "if PLANTED || !n.crowds.Has(distances[i]) {",
 		"ACrowdNeverCounts/20_packed", "other copies"},

@@ -1,0 +1,242 @@
+package holdings
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// A tally or a listing comes from a peer's index, and includes items that it can no longer read or prove.
+// To show an item, it must read all of it and its blobs, prove its header, and hash it with the asker's nonce.
+
+const (
+	// A page ends with the block that brings it to so many items, or bytes. A reply ends at four times either.
+	pageItems, pageBytes = 1024, replySize
+	replyPages           = 4
+	maxMarks             = replyPages*pageItems + maxEntries
+	// pageTime bounds the calls for one page, which a peer could otherwise answer a block at a time.
+	pageTime = 6 * callTimeout
+)
+
+// ErrUnshown means that a peer cannot read or prove an item that it was asked to show, or lacks it.
+var ErrUnshown = errors.New("peer does not show an item")
+
+type nonce [32]byte
+
+// A mark stands for an item in one showing. The name is the low half of its key's digest.
+type mark struct{ name, hash uint32 }
+
+func (n nonce) mark(rec *item.Record) mark {
+	h := sha256.New()
+	head := wire.AppendKey(n[:], rec.Key)
+	for _, part := range rec.Parts {
+		head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(len(part.Data))), uint64(len(part.Blobs)))
+		for _, blob := range part.Blobs {
+			head = append(head, blob.Hash[:]...)
+		}
+		h.Write(head)
+		h.Write(part.Data)
+		head = head[:0]
+	}
+	return mark{uint32(store.Digest(rec.Key)), binary.BigEndian.Uint32(h.Sum(nil))}
+}
+
+// A challenge asks for the marks of a section's items.
+type challenge struct {
+	Section
+	nonce nonce
+}
+
+func (c challenge) append(b []byte) []byte {
+	return append(appendSection(append(b, byte(TypeShow)), c.Section), c.nonce[:]...)
+}
+
+func parseChallenge(body []byte) (challenge, error) {
+	r := wire.OpenRequest(body, TypeShow)
+	c := challenge{readSection(r), r.Hash()}
+	return c, r.Finish()
+}
+
+// A showing has the marks of the items that a peer has just read and proved, in the blocks of a challenge that are under a number.
+type showing struct {
+	below uint64
+	marks []mark
+}
+
+func (s showing) append(b []byte, c challenge) []byte {
+	b = binary.AppendUvarint(b, s.below-c.Blocks.From)
+	for _, m := range s.marks {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.name), m.hash)
+	}
+	return b
+}
+
+func parseShowing(body []byte, c challenge) (showing, error) {
+	r := codec.NewReader(body)
+	s := showing{below: readAfter(r, c.Blocks.From)}
+	if s.below == c.Blocks.From || s.below > c.Blocks.To {
+		r.Fail("a showing covers no block, or too many")
+	}
+	for range r.Len() / 8 {
+		s.marks = append(s.marks, mark{r.Uint32(), r.Uint32()})
+	}
+	return s, r.Finish()
+}
+
+// show answers a challenge. Reading finds damage, and proving finds hashes that are missing, so the peer then mends both.
+func (s *Server) show(c challenge) transport.Response {
+	entries, err := s.store.List(c.Shard, c.Kind, c.Blocks, replyPages*pageItems)
+	if err != nil {
+		return transport.Response{}
+	}
+	shown, read := showing{below: c.Blocks.To}, 0
+	if len(entries) >= replyPages*pageItems {
+		shown.below = entries[len(entries)-1].Block + 1
+	}
+	for i, e := range entries {
+		if read >= replyPages*pageBytes && e.Block != entries[i-1].Block {
+			shown.below = e.Block
+			break
+		}
+		// What cannot be read is left out.
+		_ = s.store.View(e.Key, store.Want{To: item.MaxParts, Sized: item.MaxParts}, func(rec *item.Record, sizes []int) {
+			for _, size := range sizes {
+				read += size
+			}
+			if _, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
+				shown.marks = append(shown.marks, c.nonce.mark(rec))
+			}
+		})
+	}
+	return transport.Response{Body: shown.append(nil, c), Class: transport.Urgent}
+}
+
+// A Page is a run of this peer's items, for others to show.
+type Page struct {
+	challenge
+	// Contents sums them up.
+	Contents Contents
+	items    []wanted // in order of block
+	// unread says that this peer cannot read them, and so knows only their names.
+	unread bool
+}
+
+type wanted struct {
+	block uint64
+	mark
+}
+
+func newPage(shard item.Shard, kind item.Kind, unread bool) *Page {
+	p := &Page{challenge: challenge{Section: Section{Shard: shard, Kind: kind}}, unread: unread}
+	rand.Read(p.nonce[:])
+	return p
+}
+
+func (p *Page) add(block, digest uint64, hash uint32) {
+	p.items, p.Blocks.To = append(p.items, wanted{block, mark{uint32(digest), hash}}), block+1
+	p.Contents = p.Contents.Plus(one(p.Kind, digest))
+}
+
+func one(kind item.Kind, digest uint64) (c Contents) {
+	c[slices.Index(Kinds[:], kind)] = Tally{Count: 1, Digest: digest}
+	return c
+}
+
+// Unread sums up the items that a doubt names. Their sizes are not known.
+func Unread(d store.Doubt) (c Contents) {
+	for _, m := range d.Items {
+		c = c.Plus(one(m.Kind, m.Digest))
+	}
+	return c
+}
+
+// Pages yields all that a store lists of a shard, and all that its doubt names. It stops at the first item that it cannot read.
+func Pages(st *store.Store, shard item.Shard, doubt store.Doubt) iter.Seq2[*Page, error] {
+	return func(yield func(*Page, error) bool) {
+		for _, kind := range Kinds {
+			for rest := store.All; ; {
+				page, err := readPage(st, Section{shard, kind, rest})
+				if page == nil && err == nil {
+					break
+				}
+				if !yield(page, err) || err != nil {
+					return
+				}
+				rest.From = page.Blocks.To
+			}
+			missing := slices.DeleteFunc(slices.Clone(doubt.Items), func(m store.Missing) bool { return m.Kind != kind })
+			slices.SortFunc(missing, func(a, b store.Missing) int { return cmp.Compare(a.Block, b.Block) })
+			for run := range slices.Chunk(missing, pageItems) {
+				page := newPage(shard, kind, true)
+				for _, m := range run {
+					page.add(m.Block, m.Digest, 0)
+				}
+				if !yield(page, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readPage returns the first page of a section, or nil if that is empty.
+func readPage(st *store.Store, s Section) (*Page, error) {
+	entries, err := st.List(s.Shard, s.Kind, s.Blocks, pageItems)
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	page, size := newPage(s.Shard, s.Kind, false), 0
+	for _, e := range entries {
+		if size >= pageBytes && e.Block >= page.Blocks.To {
+			break
+		}
+		size += e.Size
+		want := store.Want{To: item.MaxParts, Skip: func(item.BlobHash) bool { return true }}
+		if err := st.View(e.Key, want, func(rec *item.Record, _ []int) { page.add(e.Block, store.Digest(e.Key), page.nonce.mark(rec).hash) }); err != nil {
+			return nil, fmt.Errorf("reading %v: %w", e.Key, err)
+		}
+	}
+	return page, nil
+}
+
+// Show returns nil if the peer shows every item of a page, and [ErrUnshown] if it leaves one out.
+func (r Remote) Show(ctx context.Context, p *Page) error {
+	ctx, cancel := context.WithTimeout(ctx, pageTime)
+	defer cancel()
+	for c, left := p.challenge, p.items; len(left) > 0; {
+		c.Blocks.From = left[0].block
+		body, err := r.call(ctx, transport.Ask{Body: c.append(nil), Limit: binary.MaxVarintLen64 + 8*maxMarks})
+		if err != nil {
+			return err
+		}
+		s, err := parseShowing(body, c)
+		if err != nil {
+			return err
+		}
+		shown := make(map[mark]bool, len(s.marks))
+		for _, m := range s.marks {
+			if p.unread {
+				m.hash = 0
+			}
+			shown[m] = true
+		}
+		for ; len(left) > 0 && left[0].block < s.below; left = left[1:] {
+			if !shown[left[0].mark] {
+				return fmt.Errorf("%w of block %d", ErrUnshown, left[0].block)
+			}
+		}
+	}
+	return nil
+}

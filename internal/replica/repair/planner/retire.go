@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+// A retirement is how far a peer is with leaving.
+type retirement struct {
+	// since is when it began, or zero.
+	since Time
+	// release is the one that would end it, while that runs. The next waits for restUntil.
+	release   *Release
+	restUntil Time
+}
+
+// A Farewell tells a partner that this peer is retiring, so that its silence will not be taken for a line that is down.
+type Farewell struct{ Peer transport.Contact }
+
+func (*Farewell) finish(*Planner, Result) bool { return false }
+
+// planRetirement ends a retirement when every shard has its provers at once.
+func (p *Planner) planRetirement() {
+	r := &p.retirement
+	if !p.local.Retiring {
+		return
+	}
+	if r.since == 0 {
+		r.since = p.now
+	}
+	for _, q := range p.partners {
+		if q.liveness == live && !p.wakeAt(q.farewellAt.Add(urgentPatience)) {
+			q.farewellAt = p.now
+			p.start(&Farewell{q.Contact})
+		}
+	}
+	switch left := slices.ContainsFunc(p.shards, (*shard).left); {
+	case left && r.release != nil:
+		p.stop(r.release)
+		r.release = nil
+	case !left && r.release == nil && !p.wakeAt(r.restUntil):
+		p.release(slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.held.any() }))
+	}
+}
+
+// left reports whether a retiring peer has yet to hand a shard over.
+func (s *shard) left() bool { return s.held.any() && s.provers == nil }
+
+// An Obstacle is what a retirement waits for. A greater one is less likely to end by itself.
+type Obstacle uint8
+
+// The obstacles. The zero one is none.
+const (
+	Copying Obstacle = iota + 1
+	Unshown
+	TooFewHosts
+	Silence
+	Unread
+)
+
+// String says what is the matter, for the peer's operator.
+func (o Obstacle) String() string {
+	return [...]string{
+		Copying:     "other peers are still copying this one's shards, or showing their copies",
+		Unshown:     "some holders cannot show all that this peer has, and are being asked again",
+		TooFewHosts: "too few other hosts can take this peer's data. More peers with room must join, on other hosts",
+		Silence: "too few of the network's hosts answer, so a line may be down. Check the network, or have more peers join. " +
+			"Hosts that have gone for good are forgotten after a day",
+		Unread: "the folder has data that this peer cannot read, and that others have not shown. Check the disk, and the files' owner and mode",
+	}[o]
+}
+
+// obstacle returns what a retirement waits for, once it has had the time that it usually needs.
+func (p *Planner) obstacle() (worst Obstacle) {
+	if !p.local.Retiring || p.wakeAt(p.retirement.since.Add(urgentPatience)) {
+		return 0
+	}
+	for _, s := range p.shards {
+		o := Copying
+		switch {
+		case !s.left():
+		case s.held.Unknown, s.held.Unread.Count() > 0:
+			o = Unread
+		case !p.enough(s) && (s.awaited > 0 || p.cutOff() || p.extent.present < p.extent.hosts):
+			o = Silence
+		case !p.enough(s):
+			o = TooFewHosts
+		case slices.ContainsFunc(s.places, func(t *candidate) bool { return t.failingSince != 0 }):
+			o = Unshown
+		}
+		worst = max(worst, o)
+	}
+	return worst
+}

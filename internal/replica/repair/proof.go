@@ -1,0 +1,184 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// fewBundles is the number under which a proof makes spot checks, since eight
+// whole bundles would be over half of what it lets go.
+const fewBundles = 2 * item.Copies
+
+// A panel is the holders that a proof or a release asks. One that has failed is asked nothing more.
+type panel struct {
+	verdicts []planner.Verdict
+	errs     []error
+}
+
+func newPanel(holders []planner.Holder) *panel {
+	p := &panel{errs: make([]error, len(holders))}
+	for _, h := range holders {
+		p.verdicts = append(p.verdicts, planner.Verdict{Holder: h})
+	}
+	return p
+}
+
+// ask runs a step for each holder that has not failed, and reports whether any is left.
+func (p *panel) ask(step func(*planner.Holder) error) bool {
+	var steps errgroup.Group
+	steps.SetLimit(item.Copies)
+	for i := range p.verdicts {
+		if p.errs[i] == nil {
+			steps.Go(func() error {
+				p.errs[i] = step(&p.verdicts[i].Holder)
+				p.verdicts[i].Outcome = outcome(p.errs[i])
+				return nil
+			})
+		}
+	}
+	_ = steps.Wait()
+	return slices.Contains(p.errs, nil)
+}
+
+func (p *panel) result() ([]planner.Verdict, error) { return p.verdicts, cmp.Or(p.errs...) }
+
+// prove makes the cheap steps first. It gives no verdicts if this peer's own copy has failed or changed.
+func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict, error) {
+	p, shard := newPanel(j.Holders), j.Held.Shard
+	if !p.ask(func(h *planner.Holder) error { return r.covers(ctx, r.remote(h.Contact), j.Held) }) ||
+		!p.ask(func(h *planner.Holder) error { return r.cfg.Member.CheckReach(ctx, r.cfg.Endpoint, h.Contact) }) {
+		return p.result()
+	}
+	var shown holdings.Contents
+	for page, err := range holdings.Pages(r.cfg.Store, shard, doubtOf(r.cfg.Store.Doubts(), shard)) {
+		if err != nil {
+			r.service.Changed()
+			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
+		}
+		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.remote(h.Contact).Show(ctx, page) }) {
+			return p.result()
+		}
+	}
+	if !shown.Same(j.Held.Contents) {
+		return nil, store.ErrChanged
+	}
+	p.ask(func(h *planner.Holder) error { return r.serves(ctx, h, j.Held) })
+	return p.result()
+}
+
+func doubtOf(doubts []store.Doubt, shard item.Shard) store.Doubt {
+	if i, ok := slices.BinarySearchFunc(doubts, shard, func(d store.Doubt, s item.Shard) int { return cmp.Compare(d.Shard, s) }); ok {
+		return doubts[i]
+	}
+	return store.Doubt{Shard: shard}
+}
+
+// owned returns what a summary claims of a shard, unless its sender does not answer for that or has less than ours.
+func owned(summary *holdings.Summary, ours holdings.Claim) (holdings.Contents, error) {
+	theirs, ok := summary.Claim(ours.Shard)
+	if !ok || theirs.Surplus || theirs.Contents.Fewer(ours.Contents) {
+		return holdings.Contents{}, errLacking
+	}
+	return theirs.Contents, nil
+}
+
+// covers checks that a peer owns a shard, and lists all of ours. One that does not is still copying, and is spared the rest.
+func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
+	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
+	if err != nil {
+		return err
+	}
+	theirs, err := owned(summary, ours)
+	if err != nil {
+		return err
+	}
+	for k, kind := range holdings.Kinds {
+		c := holdings.Comparison{Store: r.cfg.Store, Remote: remote}
+		section := holdings.Section{Shard: ours.Shard, Kind: kind, Blocks: store.Range{To: max(r.cfg.Log.Size(), summary.LogSize)}}
+		if covered, err := c.Covered(ctx, section, theirs[k]); !covered {
+			return cmp.Or(err, errLacking)
+		}
+	}
+	return nil
+}
+
+// serves checks that a holder sends an item of each kind as it would to a client. It
+// leaves those in h.Owed until it has, so that no later draw can be luckier.
+func (r *Repairer) serves(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
+	h.Owed = slices.DeleteFunc(slices.Clone(h.Owed), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) })
+	for _, kind := range holdings.Kinds {
+		if slices.ContainsFunc(h.Owed, func(e store.Entry) bool { return e.Key.Kind == kind }) {
+			continue
+		}
+		entry, err := r.draw(holdings.Section{Shard: ours.Shard, Kind: kind, Blocks: store.All})
+		if err == nil {
+			h.Owed = append(h.Owed, entry)
+		} else if !errors.Is(err, store.ErrNotFound) {
+			return fmt.Errorf("%w: %w", errUnwritten, err)
+		}
+	}
+	for ; len(h.Owed) > 0; h.Owed = h.Owed[1:] {
+		if err := r.sample(ctx, h.Contact, h.Owed[0], ours.Contents[0].Count < fewBundles); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sample reads an item of ours from a peer. If a spot check is enough and this peer can make one, it reads a piece of a bundle.
+func (r *Repairer) sample(ctx context.Context, peer transport.Contact, ours store.Entry, spotCheck bool) error {
+	if spotCheck && ours.Key.Kind == item.Bundle {
+		if spot, err := r.spotOf(ours.Key); err == nil {
+			return spot.Check(ctx, r.cfg.Endpoint, peer)
+		}
+	}
+	return audit.Read(ctx, r.cfg.Fetcher, peer, ours)
+}
+
+// release is the check before any copy goes: see [planner.Release].
+func (r *Repairer) release(ctx context.Context, j *planner.Release) ([]planner.Verdict, error) {
+	var holders []planner.Holder
+	proved := map[transport.Contact][]holdings.Claim{}
+	for _, s := range j.Shards {
+		for _, c := range s.Holders {
+			if proved[c] == nil {
+				holders = append(holders, planner.Holder{Contact: c})
+			}
+			proved[c] = append(proved[c], s.Claim)
+		}
+	}
+	p, q := newPanel(holders), j.Request
+	q.Below = everything
+	p.ask(func(h *planner.Holder) error {
+		summary, err := r.remote(h.Contact).Summary(ctx, q)
+		for _, ours := range proved[h.Contact] {
+			if err == nil {
+				_, err = owned(summary, ours)
+			}
+		}
+		return err
+	})
+	verdicts, err := p.result()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return verdicts, err
+	}
+	if j.Retire {
+		return verdicts, r.service.retire(j.Shards)
+	}
+	if err = r.service.drop(j.Shards[0].Claim); err != nil && !errors.Is(err, store.ErrChanged) {
+		r.cfg.Logger.Warn("cannot drop a shard", "shard", j.Shards[0].Shard, "err", err)
+	}
+	return verdicts, err
+}

@@ -1,0 +1,313 @@
+package repair_test
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// refusing has peers, which keep no mirrors, deny the requests that a function picks.
+func refusing(refuses func(*peertest.Node, transport.Request) bool) func(*peertest.Node, *peer.Config) {
+	return func(node *peertest.Node, cfg *peer.Config) {
+		cfg.NoMirrors = true
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if !refuses(node, req) {
+					return honest.Serve(ctx, req)
+				} else if wire.Type(req.Body[0]) == wire.TypeRead {
+					return transport.Response{Body: wire.Answer{Status: wire.StatusNotHere}.Encode()}
+				}
+				return transport.Response{}
+			})
+		}
+	}
+}
+
+func retire(t *testing.T, node *peertest.Node, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	return node.Peer.Retire(ctx)
+}
+
+// mustWait fails unless a retirement is held up by an obstacle, for so long.
+func mustWait(t *testing.T, node *peertest.Node, span time.Duration, want planner.Obstacle) {
+	t.Helper()
+	if retire(t, node, span) == nil {
+		t.Fatal("it has retired")
+	}
+	if got := node.Peer.Stats().Repair.Obstacle; got != want {
+		t.Fatalf("it waits since %q, want %q", got, want)
+	}
+}
+
+// mustRetire has a node retire and go, and fails unless some items then have so many copies.
+func mustRetire(t *testing.T, n *peertest.Network, node *peertest.Node, limit time.Duration, keys []item.Key, copies int) {
+	t.Helper()
+	if err := retire(t, node, limit); err != nil {
+		t.Fatalf("%v; %v", err, node.Peer.Stats().Repair.Obstacle)
+	}
+	n.Kill(node)
+	holders := n.Sweep()
+	for _, key := range keys {
+		if len(holders[key]) < copies {
+			t.Fatalf("it has retired, and %v has %d copies, want %d", key, len(holders[key]), copies)
+		}
+	}
+}
+
+func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
+	return slices.DeleteFunc(n.Keys(), func(key item.Key) bool { return !node.Peer.Has(key) })
+}
+
+// The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before.
+func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
+	var heldUp atomic.Pointer[item.Shard]
+	o := peertest.Options{Seed: 47, Peers: 26, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+		q, err := holdings.ParseSummaryRequest(req.Body)
+		return err == nil && q.Limit == 1 && heldUp.Load() != nil && q.Near == *heldUp.Load()
+	})}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		leaver := n.Nearest(item.BundleKey(1))[0]
+		keys, holders := keysOf(n, leaver), n.Sweep()
+		shared := func(a, b item.Key) int {
+			return len(slices.DeleteFunc(slices.Clone(holders[a]), func(node *peertest.Node) bool { return !slices.Contains(holders[b], node) }))
+		}
+		late := slices.MinFunc(keys, func(a, b item.Key) int { return shared(a, item.BundleKey(1)) - shared(b, item.BundleKey(1)) })
+		heldUp.Store(new(n.Sharding.Of(late)))
+		mustWait(t, leaver, 30*time.Second, planner.Unshown)
+		if left := leaver.Peer.Stats().Repair.Shards; left != 1 {
+			t.Fatalf("%d shards are left", left)
+		}
+		n.KillHolders(item.BundleKey(1), leaver)
+		heldUp.Store(nil)
+		mustRetire(t, n, leaver, 5*time.Minute, keys, item.Copies)
+	})
+}
+
+func TestANetworkIsNotSmallBecauseALineIsDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers, inside int
+		restart       bool
+	}{
+		"its own host":             {peers: 16, inside: 2},
+		"its own host, restarted":  {peers: 16, inside: 2, restart: true},
+		"two hosts":                {peers: 16, inside: 4},
+		"two hosts, restarted":     {peers: 16, inside: 4, restart: true},
+		"most of a small network":  {peers: 16, inside: 10},
+		"six hosts of a large one": {peers: 64, inside: 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := peertest.Options{Seed: 48, Peers: c.peers, PeersPerHost: 2, Blocks: 32, ShardBits: 4, Configure: peertest.WithoutMirrors}
+			simulate(t, o, func(t *testing.T, n *peertest.Network) {
+				leaver := slices.MaxFunc(n.Nodes[:2], func(a, b *peertest.Node) int { return len(keysOf(n, a)) - len(keysOf(n, b)) })
+				keys := keysOf(n, leaver)
+				n.Partition(n.Nodes[:c.inside])
+				if c.restart {
+					time.Sleep(3 * time.Minute)
+					n.Kill(leaver)
+					n.Start(leaver)
+				}
+				mustWait(t, leaver, 10*time.Minute, planner.Silence)
+				n.Sim.Heal()
+				mustRetire(t, n, leaver, 5*time.Minute, keys, min(c.peers/2-1, item.Quorum))
+			})
+		})
+	}
+}
+
+func TestAHostOfItsOwnIsNotEnoughToRetire(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 49, Peers: 10, PeersPerHost: 2, Blocks: 8, ShardBits: 2})
+		for _, node := range slices.Backward(n.Nodes[2:]) {
+			mustRetire(t, n, node, 3*time.Minute, n.Keys(), 1)
+		}
+		leaver := slices.MaxFunc(n.Nodes[:2], func(a, b *peertest.Node) int { return len(keysOf(n, a)) - len(keysOf(n, b)) })
+		mustWait(t, leaver, 10*time.Minute, planner.TooFewHosts)
+	})
+}
+
+func TestPeersOfASmallNetworkRetireTogether(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 50, Peers: 6, Blocks: 8, ShardBits: 2})
+		var leavers sync.WaitGroup
+		for _, node := range n.Nodes[3:] {
+			leavers.Go(func() {
+				if err := retire(t, node, time.Minute); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		leavers.Wait()
+		n.Kill(n.Nodes[3:]...)
+		n.AwaitCopies(3, 0)
+	})
+}
+
+// Every other holder has the same bad byte, in one bundle of many.
+func TestCopiesThatTheirHoldersCannotReadAreNoProof(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 51, Peers: 8, ShardBits: 1, Blocks: 128}, func(t *testing.T, n *peertest.Network) {
+		time.Sleep(30 * time.Minute) // scrubs have become rare
+		items, _ := n.Chain.Items(t.Context(), 77)
+		for _, node := range n.Nodes[1:] {
+			spoil(t, node.Disk, string(items[0].Parts[0].Data[:64]))
+		}
+		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
+	})
+}
+
+// spoil changes the first byte of some text in a file of bundles.
+func spoil(t *testing.T, d *disktest.Mem, text string) {
+	t.Helper()
+	files, _ := d.List()
+	for name := range files {
+		data, _ := disk.ReadFile(d, name)
+		if at := strings.Index(string(data), text); at >= 0 && strings.HasPrefix(name, "bundles-") && d.WriteAt(name, []byte{^data[at]}, int64(at)) == nil {
+			return
+		}
+	}
+	t.Fatal("the disk does not have the bundle")
+}
+
+// Each holder withholds just the first bundle of each shard that the leaver asks it for.
+func TestASampleThatHasFailedIsNotDrawnAgain(t *testing.T) {
+	type section struct {
+		holder int
+		shard  item.Shard
+	}
+	var leaver atomic.Pointer[netip.AddrPort]
+	var withheld sync.Map
+	o := peertest.Options{Seed: 52, Peers: 9, ShardBits: 1, Blocks: 64, Configure: refusing(func(node *peertest.Node, req transport.Request) bool {
+		q, err := wire.DecodeRead(req.Body)
+		if from := leaver.Load(); err != nil || q.Key.Kind != item.Bundle || from == nil || req.From != *from {
+			return false
+		}
+		first, _ := withheld.LoadOrStore(section{node.Index, item.Sharding(1).Of(q.Key)}, q.Key)
+		return first == q.Key
+	})}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		node := n.Nearest(item.BundleKey(1))[0]
+		keys := keysOf(n, node)
+		leaver.Store(&node.Contact.Addr)
+		if retire(t, node, 5*time.Minute) == nil {
+			t.Fatal("it has retired")
+		}
+		leaver.Store(nil)
+		mustRetire(t, n, node, 10*time.Minute, keys, item.Quorum)
+	})
+}
+
+// One holder of seven passes audits, and never shows anything.
+func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
+	o := peertest.Options{Seed: 53, Peers: 8, Blocks: 16, ShardBits: 2, Configure: refusing(func(node *peertest.Node, req transport.Request) bool {
+		return node.Index == 1 && wire.Type(req.Body[0]) == holdings.TypeShow
+	})}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		mustWait(t, n.Nodes[0], 30*time.Second, planner.Unshown)
+		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
+	})
+}
+
+func failReads(d *disktest.Mem, err error) {
+	d.SetFault(func(op disktest.Op, name string) error {
+		if op == disktest.Read && strings.HasPrefix(name, "bundles-") && strings.HasSuffix(name, ".data") {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		err     error
+		atStart bool
+	}{"errors at the start": {syscall.EIO, true}, "errors while running": {syscall.EIO, false}, "no permission": {syscall.EACCES, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n := peertest.New(t, peertest.Options{Seed: 54, Peers: 6, Blocks: 16, ShardBits: 2})
+				last := n.Nodes[0]
+				n.Kill(n.Nodes...)
+				if c.atStart {
+					failReads(last.Disk, c.err)
+				}
+				n.Start(last)
+				failReads(last.Disk, c.err)
+				time.Sleep(time.Minute)
+				for _, node := range n.Nodes[1:] {
+					node.Disk = disktest.NewMem()
+					n.Start(node)
+				}
+				mustWait(t, last, 5*time.Minute, planner.Unread)
+				last.Disk.SetFault(nil)
+				mustRetire(t, n, last, 5*time.Minute, n.Keys(), item.Quorum)
+			})
+		})
+	}
+}
+
+// A failing disk is a good reason to retire.
+func TestAPeerRetiresOnceOthersHaveShownWhatItCannotRead(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 55, Peers: 9, Blocks: 16, ShardBits: 2}, func(t *testing.T, n *peertest.Network) {
+		node := n.Nearest(item.BundleKey(1))[0]
+		failReads(node.Disk, syscall.EIO)
+		mustRetire(t, n, node, 3*time.Minute, n.Keys(), item.Copies)
+	})
+}
+
+func TestAPeerOverItsCapacityHandsShardsOverBeforeItDropsThem(t *testing.T) {
+	const smaller = 4_500_000
+	var shrunk atomic.Bool
+	o := peertest.Options{Seed: 56, Peers: 5, ShardBits: 5, Blocks: 256, BundleSize: 27_000, Locators: 1, Configure: func(node *peertest.Node, cfg *peer.Config) {
+		if node.Index == 0 && shrunk.Load() {
+			cfg.Capacity = smaller
+		}
+	}}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, o)
+		last := n.Nodes[0]
+		n.Kill(n.Nodes...)
+		shrunk.Store(true)
+		n.Start(last)
+		time.Sleep(2 * time.Minute)
+		if n.AwaitCopies(1, 0); last.Disk.Bytes() <= smaller {
+			t.Fatalf("the folder has only %d bytes", last.Disk.Bytes())
+		}
+		for range item.Copies {
+			n.Join()
+		}
+		for began := time.Now(); last.Disk.Bytes() > smaller; time.Sleep(5 * time.Second) {
+			if time.Since(began) > 10*time.Minute {
+				t.Fatalf("the folder still has %d bytes", last.Disk.Bytes())
+			}
+		}
+		holders := n.Sweep()
+		for _, key := range slices.DeleteFunc(n.Keys(), last.Peer.Has) {
+			if len(holders[key]) < item.Copies {
+				t.Fatalf("%v was dropped, and has %d copies", key, len(holders[key]))
+			}
+		}
+		if len(keysOf(n, last)) < len(n.Keys())/4 {
+			t.Errorf("it has kept only %d items", len(keysOf(n, last)))
+		}
+	})
+}
