@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -24,6 +25,9 @@ const (
 	// maxCleared is room for a crowd's worth of contacts that have been cleared, or have appealed.
 	maxCleared = 1024
 )
+
+// ErrShunned is the [ErrBanned] of a call that was not made only because a liar has had the peer's address. The peer may be honest.
+var ErrShunned = fmt.Errorf("%w for its address", ErrBanned)
 
 // A Scope says how far the proof of a lie reaches.
 type Scope uint8
@@ -193,6 +197,9 @@ func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.
 	if b.bars(to) {
 		if to.ID != 0 {
 			f.startAppeal(to)
+		}
+		if len(b.keys[to.ID]) == 0 {
+			return nil, ErrShunned
 		}
 		return nil, ErrBanned
 	}

@@ -170,11 +170,13 @@ func (p Probe) entry(ctx context.Context, remote holdings.Remote, position int) 
 }
 
 // IsLie reports whether an audit or a pull failed on an invalid proof, now or earlier.
-func IsLie(err error) bool { return errors.Is(err, item.ErrInvalid) || errors.Is(err, fetch.ErrBanned) }
+func IsLie(err error) bool {
+	return errors.Is(err, item.ErrInvalid) || errors.Is(err, fetch.ErrBanned) && !errors.Is(err, fetch.ErrShunned)
+}
 
 // IsExcuse reports whether one failed for a reason that says nothing of the peer's disk.
 func IsExcuse(err error) bool {
-	return errors.Is(err, transport.ErrBusy) || errors.Is(err, history.ErrBehind) || errors.Is(err, item.ErrUnsupported)
+	return errors.Is(err, transport.ErrBusy) || errors.Is(err, history.ErrBehind) || errors.Is(err, item.ErrUnsupported) || errors.Is(err, fetch.ErrShunned)
 }
 
 // IsLate reports whether one ran out of time.

@@ -206,3 +206,30 @@ func TestItemsThatWereNotAskedForFillNoGap(t *testing.T) {
 		n.AwaitCopies(item.Copies, 5*time.Minute)
 	})
 }
+
+func TestAnHonestPeerAtALiarsOldAddressIsNotCondemned(t *testing.T) {
+	c := &cast{behaviour: workload.Junk, picks: func(node *peertest.Node) bool { return node.Index == 8 }}
+	o := c.options(28)
+	o.Peers = 9
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		liar := n.Nodes[8]
+		c.setLying(true)
+		for began := time.Now(); n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.Failing) }) < 8; time.Sleep(5 * time.Second) {
+			if time.Since(began) > 30*time.Minute {
+				t.Fatal("the liar was not found out")
+			}
+		}
+		n.Kill(liar, n.Nodes[7])
+		heir := n.Join()
+		n.Kill(heir)
+		heir.Contact.Addr = liar.Contact.Addr
+		n.Start(heir)
+		n.AwaitCopies(item.Copies, 3*time.Minute)
+		time.Sleep(time.Minute)
+		for _, node := range n.Live() {
+			if s := node.Peer.Stats().Repair; s.FewestCopies < item.Copies {
+				t.Errorf("peer %d counts %d copies", node.Index, s.FewestCopies)
+			}
+		}
+	})
+}
