@@ -156,6 +156,7 @@ func (p *Planner) offerMirrors(owned int64) {
 }
 
 // releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.
+// One that is too far behind to be kept current goes at once: owners compare their copies with surplus, and it may have what they lack.
 func (p *Planner) releaseMirrors() {
 	var growth int64
 	var unwanted []*shard
@@ -171,7 +172,7 @@ func (p *Planner) releaseMirrors() {
 	}
 	shortBy := p.local.shortBy(growth)
 	for _, s := range p.farthestFirst(unwanted) {
-		if held := s.held.All; shortBy > 0 || held.Count() == 0 || p.local.leaving() {
+		if held := s.held.All; shortBy > 0 || !s.mostHere || p.local.leaving() {
 			shortBy -= held.Bytes()
 			s.state, s.releasedAt = Surplus, p.now
 		}
@@ -179,7 +180,7 @@ func (p *Planner) releaseMirrors() {
 	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
 	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
 	for _, s := range p.shards {
-		if s.state == Surplus && (s.choice != nil || roomy && s.redundant && s.whole) && s.mayBeMirror() {
+		if s.state == Surplus && (s.choice != nil || roomy && s.redundant && s.whole && s.mostHere) && s.mayBeMirror() {
 			s.state = Mirror
 		}
 	}

@@ -225,6 +225,25 @@ func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
 	})
 }
 
+// The peer that has the item has fallen so far behind, with a mirror that the rule does not name, that it will not catch up.
+func TestAnItemThatOnlyAStaleMirrorHasIsHandedOn(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		shard := w.anyShard()
+		stale := w.expected(shard)[1]
+		for slices.Contains(w.expected(shard), stale) {
+			stale.moved += 10
+			stale.advertise()
+		}
+		if w.run(3 * time.Minute); !stale.mirrors(shard) {
+			t.Fatal("it keeps no mirror")
+		}
+		stale.set(shard, 1<<9|1<<32)
+		w.shards[shard].published |= 1 << 9
+		w.disturb(shard, 0)
+		w.await(t, item.Copies, 2*time.Minute)
+	})
+}
+
 func TestLostMirrorsCostNoCopyAndComeBack(t *testing.T) {
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
