@@ -162,20 +162,27 @@ func Unread(d store.Doubt) (c Contents) {
 	return c
 }
 
-// Pages yields all that a store lists of a shard, and all that its doubt names. It stops at the first item that it cannot read.
-func Pages(st *store.Store, shard item.Shard, doubt store.Doubt) iter.Seq2[*Page, error] {
+// Pages yields all that a store can read of a shard, and then all that its doubt names. It leaves
+// out an item that proves to be damaged, so the caller must check that they add up to what it expects.
+func Pages(st *store.Store, shard item.Shard) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		for _, kind := range Kinds {
 			for rest := store.All; ; {
-				page, err := readPage(st, Section{shard, kind, rest})
-				if page == nil && err == nil {
+				entries, err := st.List(shard, kind, rest, pageItems)
+				if err != nil {
+					yield(nil, err)
+					return
+				} else if len(entries) == 0 {
 					break
 				}
-				if !yield(page, err) || err != nil {
+				page := readPage(st, shard, entries)
+				if rest.From = page.Blocks.To; !yield(page, nil) {
 					return
 				}
-				rest.From = page.Blocks.To
 			}
+		}
+		doubt := DoubtOf(st.Doubts(), shard)
+		for _, kind := range Kinds {
 			missing := slices.DeleteFunc(slices.Clone(doubt.Items), func(m store.Missing) bool { return m.Kind != kind })
 			slices.SortFunc(missing, func(a, b store.Missing) int { return cmp.Compare(a.Block, b.Block) })
 			for run := range slices.Chunk(missing, pageItems) {
@@ -191,24 +198,27 @@ func Pages(st *store.Store, shard item.Shard, doubt store.Doubt) iter.Seq2[*Page
 	}
 }
 
-// readPage returns the first page of a section, or nil if that is empty.
-func readPage(st *store.Store, s Section) (*Page, error) {
-	entries, err := st.List(s.Shard, s.Kind, s.Blocks, pageItems)
-	if err != nil || len(entries) == 0 {
-		return nil, err
+// DoubtOf returns a shard's among [store.Store.Doubts], or an empty one.
+func DoubtOf(doubts []store.Doubt, shard item.Shard) store.Doubt {
+	if i, ok := slices.BinarySearchFunc(doubts, shard, func(d store.Doubt, s item.Shard) int { return cmp.Compare(d.Shard, s) }); ok {
+		return doubts[i]
 	}
-	page, size := newPage(s.Shard, s.Kind, false), 0
+	return store.Doubt{Shard: shard}
+}
+
+// readPage returns a page of the first of some entries, which are of one kind.
+func readPage(st *store.Store, shard item.Shard, entries []store.Entry) *Page {
+	page, size := newPage(shard, entries[0].Key.Kind, false), 0
+	want := store.Want{To: item.MaxParts, Skip: func(item.BlobHash) bool { return true }}
 	for _, e := range entries {
 		if size >= pageBytes && e.Block >= page.Blocks.To {
 			break
 		}
-		size += e.Size
-		want := store.Want{To: item.MaxParts, Skip: func(item.BlobHash) bool { return true }}
-		if err := st.View(e.Key, want, func(rec *item.Record, _ []int) { page.add(e.Block, store.Digest(e.Key), page.nonce.mark(rec).hash) }); err != nil {
-			return nil, fmt.Errorf("reading %v: %w", e.Key, err)
-		}
+		size, page.Blocks.To = size+e.Size, e.Block+1
+		// The store puts what it cannot read among its doubts.
+		_ = st.View(e.Key, want, func(rec *item.Record, _ []int) { page.add(e.Block, store.Digest(e.Key), page.nonce.mark(rec).hash) })
 	}
-	return page, nil
+	return page
 }
 
 // Show returns nil if the peer shows every item of a page, and [ErrUnshown] if it leaves one out.

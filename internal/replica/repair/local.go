@@ -74,7 +74,7 @@ func takeStock(st *store.Store, held []planner.Holding, below uint64) (_ []plann
 	for _, shard := range slices.Compact(shards) {
 		all, err := holdings.ContentsOf(st, shard, everything)
 		settled, err2 := holdings.ContentsOf(st, shard, below)
-		doubt := doubtOf(doubts, shard)
+		doubt := holdings.DoubtOf(doubts, shard)
 		held = append(held, planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(doubt), Unknown: doubt.Unknown || err != nil})
 		complete = complete && err == nil && err2 == nil
 	}

@@ -56,15 +56,14 @@ func (p *panel) result() ([]planner.Verdict, error) { return p.verdicts, cmp.Or(
 
 // prove makes the cheap steps first. It gives no verdicts if this peer's own copy has failed or changed.
 func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict, error) {
-	p, shard := newPanel(j.Holders), j.Held.Shard
+	p := newPanel(j.Holders)
 	if !p.ask(func(h *planner.Holder) error { return r.covers(ctx, r.remote(h.Contact), j.Held) }) ||
 		!p.ask(func(h *planner.Holder) error { return r.cfg.Member.CheckReach(ctx, r.cfg.Endpoint, h.Contact) }) {
 		return p.result()
 	}
 	var shown holdings.Contents
-	for page, err := range holdings.Pages(r.cfg.Store, shard, doubtOf(r.cfg.Store.Doubts(), shard)) {
+	for page, err := range holdings.Pages(r.cfg.Store, j.Held.Shard) {
 		if err != nil {
-			r.service.Changed()
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}
 		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.remote(h.Contact).Show(ctx, page) }) {
@@ -76,13 +75,6 @@ func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdi
 	}
 	p.ask(func(h *planner.Holder) error { return r.serves(ctx, h, j.Held) })
 	return p.result()
-}
-
-func doubtOf(doubts []store.Doubt, shard item.Shard) store.Doubt {
-	if i, ok := slices.BinarySearchFunc(doubts, shard, func(d store.Doubt, s item.Shard) int { return cmp.Compare(d.Shard, s) }); ok {
-		return doubts[i]
-	}
-	return store.Doubt{Shard: shard}
 }
 
 // owned returns what a summary claims of a shard, unless its sender does not answer for that or has less than ours.

@@ -76,10 +76,13 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 	return slices.DeleteFunc(n.Keys(), func(key item.Key) bool { return !node.Peer.Has(key) })
 }
 
-// The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before.
+// The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before, and nobody can copy that.
 func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
-	var heldUp atomic.Pointer[item.Shard]
+	var heldUp, stranded atomic.Pointer[item.Shard]
 	o := peertest.Options{Seed: 47, Peers: 26, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+		if pull, err := holdings.ParsePull(req.Body); err == nil {
+			return stranded.Load() != nil && pull.Shard == *stranded.Load()
+		}
 		q, err := holdings.ParseSummaryRequest(req.Body)
 		return err == nil && q.Limit == 1 && heldUp.Load() != nil && q.Near == *heldUp.Load()
 	})}
@@ -97,7 +100,12 @@ func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 		}
 		n.KillHolders(item.BundleKey(1), leaver)
 		heldUp.Store(nil)
-		mustRetire(t, n, leaver, 5*time.Minute, keys, item.Copies)
+		stranded.Store(new(n.Sharding.Of(item.BundleKey(1))))
+		if retire(t, leaver, 2*time.Minute) == nil {
+			t.Fatal("it has retired with a last copy")
+		}
+		stranded.Store(nil)
+		mustRetire(t, n, leaver, 5*time.Minute, keys, item.Quorum)
 	})
 }
 
@@ -195,7 +203,7 @@ func TestASampleThatHasFailedIsNotDrawnAgain(t *testing.T) {
 	}
 	var leaver atomic.Pointer[netip.AddrPort]
 	var withheld sync.Map
-	o := peertest.Options{Seed: 52, Peers: 9, ShardBits: 1, Blocks: 64, Configure: refusing(func(node *peertest.Node, req transport.Request) bool {
+	o := peertest.Options{Seed: 52, Peers: 9, ShardBits: 1, Blocks: 96, BundleSize: 20_000, Configure: refusing(func(node *peertest.Node, req transport.Request) bool {
 		q, err := wire.DecodeRead(req.Body)
 		if from := leaver.Load(); err != nil || q.Key.Kind != item.Bundle || from == nil || req.From != *from {
 			return false
@@ -266,7 +274,7 @@ func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
 
 // A failing disk is a good reason to retire.
 func TestAPeerRetiresOnceOthersHaveShownWhatItCannotRead(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 55, Peers: 9, Blocks: 16, ShardBits: 2}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 55, Peers: 9, Blocks: 96, ShardBits: 2}, func(t *testing.T, n *peertest.Network) {
 		node := n.Nearest(item.BundleKey(1))[0]
 		failReads(node.Disk, syscall.EIO)
 		mustRetire(t, n, node, 3*time.Minute, n.Keys(), item.Copies)
@@ -308,6 +316,24 @@ func TestAPeerOverItsCapacityHandsShardsOverBeforeItDropsThem(t *testing.T) {
 		}
 		if len(keysOf(n, last)) < len(n.Keys())/4 {
 			t.Errorf("it has kept only %d items", len(keysOf(n, last)))
+		}
+	})
+}
+
+// Proving them all takes longer than a proof of one shard would stand.
+func TestAPeerWithVeryManyShardsRetires(t *testing.T) {
+	o := peertest.Options{Seed: 57, Peers: 5, ShardBits: 16, Blocks: 8, Locators: 50, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+		if wire.Type(req.Body[0]) == holdings.TypeShow {
+			time.Sleep(4 * time.Second)
+		}
+		return false
+	})}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, o)
+		began := time.Now()
+		if mustRetire(t, n, n.Nodes[0], 15*time.Minute, n.Keys(), 4); time.Since(began) < 6*time.Minute {
+			t.Errorf("it took only %v", time.Since(began))
 		}
 	})
 }

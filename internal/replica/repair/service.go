@@ -279,7 +279,7 @@ func (sv *Service) drop(shown holdings.Claim) error {
 		defer sv.mu.Unlock()
 		delete(sv.dropping, shown.Shard)
 	}()
-	proof, err := sv.proofOf(shown, doubtOf(sv.store.Doubts(), shown.Shard))
+	proof, err := sv.proofOf(shown, holdings.DoubtOf(sv.store.Doubts(), shown.Shard))
 	if !idle || err != nil {
 		return store.ErrChanged
 	}

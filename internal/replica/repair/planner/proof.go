@@ -43,7 +43,7 @@ type handover struct {
 	unproved int
 	// provers are the holders whose proofs let this copy go, as of the present plan, or nil.
 	provers []*candidate
-	// provingTime is how long its longest proof has taken.
+	// provingTime is how long its longest proof has taken, with the wait for the plan that starts the next.
 	provingTime Time
 }
 
@@ -157,7 +157,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	if p.proofs--; s.proof != j { // the shard was taken again meanwhile
 		return true
 	}
-	s.state, s.proof, s.provingTime = Surplus, nil, max(s.provingTime, p.now-j.began)
+	s.state, s.proof, s.provingTime = Surplus, nil, max(s.provingTime, p.now.Add(step/2)-j.began)
 	var failed []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
