@@ -15,28 +15,41 @@ import (
 const (
 	// identityFile holds identityMagic, the key's seed and a checksum of both,
 	// twice over, so that one damaged byte does not change who the peer is.
-	identityFile  = "identity"
-	identityMagic = "twid\x01"
-	identitySize  = len(identityMagic) + ed25519.SeedSize + codec.SealSize
+	// spareFile has the same, in another sector.
+	identityFile, spareFile = "identity", "identity.spare"
+	identityMagic           = "twid\x01"
+	identitySize            = len(identityMagic) + ed25519.SeedSize + codec.SealSize
 )
 
 // Identity returns the key that is kept in a peer's folder. If there is none,
-// or it is damaged past mending, it makes one and saves it: an identity only
-// says which shards belong on the peer, and those that it has are not lost.
+// or it is damaged past mending, it makes one: an identity only says which
+// shards belong on the peer, and those that it has are not lost. A read error may
+// pass, so a file that cannot be read is never replaced, and a key made for that reason only stands in.
 func Identity(folder disk.FS) (ed25519.PrivateKey, error) {
-	saved, err := disk.ReadFile(folder, identityFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading the peer's identity: %w", err)
-	}
+	saved, savedErr := disk.ReadFile(folder, identityFile)
+	spare, spareErr := disk.ReadFile(folder, spareFile)
 	seed, ok := decodeIdentity(saved)
+	known := ok || errors.Is(savedErr, fs.ErrNotExist) // Removing the file asks for a new key.
+	if !known {
+		seed, ok = decodeIdentity(spare)
+		known = disk.IgnoreMissing(spareErr) == nil
+	}
+	if !ok && errors.Is(savedErr, fs.ErrPermission) {
+		return nil, fmt.Errorf("reading the peer's identity: %w", savedErr)
+	}
 	if !ok {
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
 	}
-	if sound := bytes.Repeat(encodeIdentity(seed), 2); !bytes.Equal(saved, sound) {
-		if err := disk.Replace(folder, identityFile, sound); err != nil && !ok {
+	sound := bytes.Repeat(encodeIdentity(seed), 2)
+	if known && disk.IgnoreMissing(savedErr) == nil && !bytes.Equal(saved, sound) {
+		// Only a new peer, which has nothing to serve, needs this to work.
+		if err := disk.Replace(folder, identityFile, sound); err != nil && savedErr != nil {
 			return nil, fmt.Errorf("saving the peer's identity: %w", err)
 		}
+	}
+	if known && !bytes.Equal(spare, sound) {
+		_ = disk.Replace(folder, spareFile, sound) // The next start tries again.
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
 }

@@ -2,7 +2,10 @@ package peer
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -30,18 +33,53 @@ func TestIdentitySurvivesPowerLossAndAnyOneDamagedByte(t *testing.T) {
 }
 
 func TestAnUnreadableIdentityIsNotReplaced(t *testing.T) {
-	folder, broken := disktest.NewMem(), errors.New("input/output error")
-	if _, err := Identity(folder); err != nil {
-		t.Fatal(err)
+	for name, c := range map[string]struct {
+		unreadable []string
+		remove     string
+		same       bool
+	}{
+		"the file":             {unreadable: []string{identityFile}, same: true},
+		"the spare":            {unreadable: []string{spareFile}, same: true},
+		"both":                 {unreadable: []string{identityFile, spareFile}},
+		"in a released folder": {unreadable: []string{identityFile}, remove: spareFile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder := disktest.NewMem()
+			identity := func() ed25519.PrivateKey {
+				t.Helper()
+				key, err := Identity(folder)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return key
+			}
+			first := identity()
+			if c.remove != "" && folder.Remove(c.remove) != nil {
+				t.Fatal("there is no spare")
+			}
+			folder.SetFault(func(op disktest.Op, name string) error {
+				if op == disktest.Read && slices.Contains(c.unreadable, name) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			if during := identity(); c.same && !during.Equal(first) {
+				t.Error("one bad sector changed the identity")
+			}
+			if folder.SetFault(nil); !identity().Equal(first) {
+				t.Error("a passing error changed the identity for good")
+			}
+		})
 	}
-	folder.SetFault(func(op disktest.Op, _ string) error {
-		if op == disktest.Read {
-			return broken
-		}
-		return nil
-	})
-	if _, err := Identity(folder); !errors.Is(err, broken) {
-		t.Errorf("err = %v", err)
+}
+
+func TestRemovingTheIdentityMakesANewOne(t *testing.T) {
+	folder := disktest.NewMem()
+	first, err := Identity(folder)
+	removed := folder.Remove(identityFile)
+	second, again := Identity(folder)
+	if err := errors.Join(err, removed, again); err != nil || second.Equal(first) {
+		t.Errorf("the key is the same, or %v", err)
 	}
 }
 
