@@ -104,8 +104,7 @@ func isURL(source string) bool {
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
-	host.SlackenTimers()
-	host.SetBulk(c.To != nil)
+	host.SlackenTimers(c.To != nil)
 	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
 		return err

@@ -50,7 +50,6 @@ type Peer struct {
 	fetcher  *fetch.Fetcher
 	reads    *serve.Server
 	service  *repair.Service
-	bulk     bulkWatch
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -168,9 +167,8 @@ func (p *Peer) run(cfg Config) {
 		Table: p.table, Fetcher: p.fetcher, Keeper: keeper, Self: p.member.Hint, Load: p.endpoint.Load,
 		Endpoint: p.endpoint, Indexer: indexer,
 	})
-	p.bulk.Service = p.service
 	writes := admit.New(admit.Config{
-		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: &p.bulk,
+		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.service,
 		Table: p.table, Takes: p.service.Takes, Large: p.fetcher.Large(), Logger: p.logger,
 	})
 	writes.Attach(p.endpoint)

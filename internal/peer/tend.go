@@ -41,7 +41,6 @@ func (p *Peer) tend(ctx context.Context) {
 				faulty = p.store.Fault() != nil
 				p.service.Changed()
 			}
-			p.bulk.review()
 			tidy.Reset(beat.Align(tidyEvery))
 			continue
 		case <-timer.C:

@@ -18,7 +18,7 @@ func BeFrugal() {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(tuning{})
 	}
-	SlackenTimers()
+	SlackenTimers(false)
 }
 
 const (
