@@ -46,6 +46,13 @@ func (d Doubt) ShownBy(items []Missing) bool {
 // their own, since a bundle that needs one is either listed or set aside.
 func (s *Store) Doubts() (doubts []Doubt) {
 	shards := map[item.Shard]bool{}
+	strays := s.strays()
+	for shard := range strays.items {
+		shards[shard] = true
+	}
+	if strays.unknown {
+		shards[0] = true
+	}
 	for _, t := range s.troubledTables() {
 		shards[t.id.shard()] = true
 	}
@@ -58,7 +65,9 @@ func (s *Store) Doubts() (doubts []Doubt) {
 }
 
 func (s *Store) doubt(shard item.Shard) Doubt {
-	d := Doubt{Shard: shard}
+	// Unknown strays outlast any drop, so one shard stands for all.
+	strays := s.strays()
+	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard]), Unknown: shard == 0 && strays.unknown}
 	for _, kind := range itemKinds {
 		for _, o := range s.lookIn(tableOf(kind, shard)).omitted {
 			if o.cause < replaced {
@@ -84,6 +93,13 @@ type Omissions struct {
 }
 
 func (s *Store) omissions() (n Omissions) {
+	strays := s.strays()
+	if strays.unknown {
+		n.Unread++
+	}
+	if strays.readErr != nil {
+		n.ReadError = strays.readErr.Error()
+	}
 	for _, t := range s.troubledTables() {
 		for _, o := range t.omitted {
 			switch {

@@ -73,6 +73,8 @@ type journal struct {
 	// salvaged has the names of the files of salvage, and adoptions counts the calls of [Store.adopt] since the last was made.
 	salvaged  []string
 	adoptions uint
+	// strays is nil if there are none. Anyone may read it.
+	strays atomic.Pointer[strays]
 }
 
 // trial finds out whether the disk takes a batch. The journal must be empty, and is left so.

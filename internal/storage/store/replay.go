@@ -229,7 +229,9 @@ func (s *Store) catchUp() error {
 		}
 		delete(s.journal.late, id)
 	}
-	s.journal.late = nil
+	if s.journal.late != nil {
+		s.journal.late, s.journal.adoptions = nil, 0
+	}
 	s.journal.unfinished.Store(nil)
 	return nil
 }

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -63,30 +65,64 @@ func (j *journal) salvageWhole() error {
 	return j.fs.SyncDir()
 }
 
-// adopt stores the salvaged frames that the store lacks. A file that cannot all be
-// read, or stored, is kept. It is tried again after twice as many calls each time.
+// Strays are what a store has only in its salvage, or in a journal that it could not replay.
+type strays struct {
+	items map[item.Shard][]Missing
+	// unreadSince is when some of those files were first found unreadable, if they still are.
+	unreadSince time.Time
+	// unknown says that the unread bytes may be any items, and readErr that a file gives none at all.
+	unknown bool
+	readErr error
+}
+
+func (s *Store) strays() *strays { return cmp.Or(s.journal.strays.Load(), &noStrays) }
+
+var noStrays strays
+
+// adopt stores the strays, or notes those that it cannot. A file of salvage is kept until all
+// of it has been read and stored. It is tried again after twice as many calls each time.
 func (s *Store) adopt() {
 	j := s.journal
-	if len(j.salvaged) == 0 || s.Fault() != nil {
+	names := slices.Clone(j.salvaged)
+	if j.late != nil {
+		names = append(names, j.journalFile)
+	}
+	if len(names) == 0 && j.strays.Load() == nil {
 		return
 	}
 	if j.adoptions++; bits.OnesCount(j.adoptions) > 1 {
 		return
 	}
-	for _, name := range slices.Clone(j.salvaged) {
-		if unread, err := s.adoptFile(name); err == nil && unread == 0 && disk.IgnoreMissing(s.fs.Remove(name)) == nil {
+	left := &strays{items: map[item.Shard][]Missing{}}
+	for _, name := range names {
+		if s.adoptFile(name, left) && name != j.journalFile && disk.IgnoreMissing(s.fs.Remove(name)) == nil {
 			j.salvaged = slices.DeleteFunc(j.salvaged, func(other string) bool { return other == name })
 		}
 	}
+	if len(left.items) == 0 && left.unreadSince.IsZero() {
+		left = nil
+	}
+	if j.strays.Swap(left) != nil || left != nil {
+		s.version.Add(1)
+	}
 }
 
-func (s *Store) adoptFile(name string) (unread int, err error) {
-	size, err := s.sizeOf(name)
-	if err != nil {
-		return 0, err
-	}
-	b := batch{sound: map[frameName]bool{}}
+// adoptFile reports whether the store has all that a file holds. It adds what it has not to left.
+func (s *Store) adoptFile(name string, left *strays) (done bool) {
+	b, stored := batch{sound: map[frameName]bool{}}, true
 	var bundles []frameName
+	flush := func() {
+		frames := b.frames
+		if stored = stored && s.Fault() == nil && s.flush(&b) == nil; stored {
+			return
+		}
+		for _, f := range frames {
+			if kind, shard := f.table.kind(), f.table.shard(); kind != blobKind {
+				left.items[shard] = append(left.items[shard], Missing{kind, f.block, scramble(idOf(f.name))})
+			}
+		}
+		b.frames, b.size = nil, 0
+	}
 	stage := func(h head, body []byte) error {
 		n := frameName{s.homeOf(h, body), h.name}
 		if lacking, err := s.lacks(&b, n); !lacking {
@@ -98,14 +134,35 @@ func (s *Store) adoptFile(name string) (unread int, err error) {
 			bundles = append(bundles, n)
 		}
 		if b.size >= batchSize {
-			return s.flush(&b)
+			flush()
 		}
 		return nil
 	}
-	if unread, err = s.eachWrite(name, size, func(w write) error { return s.eachFrameOf(w, stage) }, stage); err == nil {
-		err = s.flush(&b)
+	size, err := s.sizeOf(name)
+	unread := 0
+	if err == nil {
+		unread, err = s.eachWrite(name, size, func(w write) error { return s.eachFrameOf(w, stage) }, stage)
 	}
-	// A bundle is set aside if its code was in the damage.
+	flush()
+	s.checkAdopted(bundles)
+	if err == nil && unread == 0 {
+		return stored
+	}
+	if left.unreadSince = s.strays().unreadSince; left.unreadSince.IsZero() {
+		left.unreadSince = time.Now()
+	}
+	if err == nil && int64(unread) >= (size-headSize)/sectorSize+1 {
+		err = errUnreadable
+	}
+	if err != nil {
+		left.readErr = fmt.Errorf("%s: %w", name, err)
+	}
+	left.unknown = left.unknown || err != nil || time.Since(left.unreadSince) < badForGood
+	return false
+}
+
+// checkAdopted sets aside the bundles whose code was in the damage.
+func (s *Store) checkAdopted(bundles []frameName) {
 	for _, n := range bundles {
 		_, _ = mending(s, func() (entry, error) {
 			t := s.table(n.table)
@@ -116,7 +173,6 @@ func (s *Store) adoptFile(name string) (unread int, err error) {
 			return e, err
 		})
 	}
-	return unread, err
 }
 
 // homeOf returns the table in which a sound frame belongs.

@@ -141,6 +141,15 @@ func TestAJournalThatCannotBeReplayedAtTheStartIsKept(t *testing.T) {
 			})
 			s, all := open(t, mem, roomy), c.all()
 			servesAll(t, s, c.synced)
+			if doubts := s.Doubts(); !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.Unknown }) {
+				unproved := 0
+				for _, d := range doubts {
+					unproved += len(d.Items)
+				}
+				if unserved := len(all) - len(served(t, s, all)); unproved < unserved {
+					t.Errorf("%d items are not served, and %d are in doubt", unserved, unproved)
+				}
+			}
 			_ = s.Tidy()
 			if more := newMaker(45).blocks(16, 20, 500, 8); s.Put(more) == nil {
 				all = append(all, more...)
@@ -151,6 +160,9 @@ func TestAJournalThatCannotBeReplayedAtTheStartIsKept(t *testing.T) {
 			mem.SetFault(nil)
 			must(t, errors.Join(s.Tidy(), s.Tidy(), s.Fault()))
 			holdsExactly(t, s, all)
+			if doubts := s.Doubts(); len(doubts) > 0 {
+				t.Errorf("doubts are left: %v", doubts)
+			}
 			holdsExactly(t, open(t, mem.PowerLoss(nil), roomy), all)
 		})
 	}

@@ -75,6 +75,9 @@ func (s *Store) usedBlobs() (used [blobTables][]uint64, err error) {
 		}
 		return err
 	}
+	if strays := s.strays(); strays.unknown || len(strays.items) > 0 {
+		return used, errHeldBack
+	}
 	for _, t := range s.troubledTables() {
 		for _, o := range t.omitted {
 			if t.id.kind() == item.Bundle && (o.mayHideItems() || o.cause < replaced && note(t, o.entry) != nil) {
