@@ -14,3 +14,7 @@ The same mistake was next to it: a journal that met passing read errors at a sta
 **Cost.** A torn batch cannot be told from a damaged one, so a part of a batch that was never confirmed may survive a power loss. A journal with sectors that are bad for good keeps its room until it is deleted.
 
 **Not built.** More parity only moves the limit, and a second copy doubles the journal's bytes.
+
+**The whole kind.** `TestDamageToAnyFileCostsOnlyTheItemsThatItTouches` gives each sort of file each of five harms, starts the store, writes, and starts it again. It has 12 seeds of each, and passed 250.
+It found that frames which the journal could not put into a bad sector were adopted only some calls of `Tidy` later. Its other two failures were its own: it forgot that a refused batch may survive, and
+that a direct bundle's body is not in the journal.

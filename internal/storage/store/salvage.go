@@ -112,12 +112,13 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	b, stored := batch{sound: map[frameName]bool{}}, true
 	var bundles []frameName
 	flush := func() {
-		frames := b.frames
-		if stored = stored && s.Fault() == nil && s.flush(&b) == nil; stored {
-			return
+		// The first write to meet a bad sector fails, and the next goes round it.
+		commit := func() bool { return s.journal.late == nil && s.recover() == nil && s.commit(&b) == nil }
+		if len(b.frames) > 0 && stored && !commit() {
+			stored = commit()
 		}
-		for _, f := range frames {
-			if kind, shard := f.table.kind(), f.table.shard(); kind != blobKind {
+		for _, f := range b.frames {
+			if kind, shard := f.table.kind(), f.table.shard(); !stored && kind != blobKind {
 				left.items[shard] = append(left.items[shard], Missing{kind, f.block, scramble(idOf(f.name))})
 			}
 		}

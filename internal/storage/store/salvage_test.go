@@ -44,25 +44,10 @@ func (c crash) all() []item.Verified { return slices.Concat(c.synced, c.journale
 
 // spared returns the items that have no byte in these sectors of the journal, nor has their code.
 func (c crash) spared(t *testing.T, sectors ...int64) []item.Verified {
-	hit := map[[32]byte]bool{}
-	for off := range len(c.journal) - headSize {
-		h, ok := c.folder.salt.parseHead(c.journal[off:])
-		if !ok || h.name == [32]byte{} && parseWrites(c.journal[off+bodyStart:off+h.size]) != nil {
-			continue
-		}
-		from, to := off, off+h.size
-		if _, _, err := c.folder.salt.parseFrame(c.journal[from:min(to, len(c.journal))]); err != nil {
-			from, to = off-writeHeadSize, off+headSize // a bare head
-		}
-		for _, sector := range sectors {
-			hit[h.name] = hit[h.name] || int64(from) < sector+sectorSize && sector < int64(to)
-		}
+	spared := c.all()
+	for _, off := range sectors {
+		spared = untouched(spared, c.folder.salt.framesIn(c.journal, off, off+sectorSize))
 	}
-	spared := slices.DeleteFunc(c.all(), func(v item.Verified) bool {
-		return hit[v.Item().Key.Name] || slices.ContainsFunc(v.Item().Parts, func(p item.Part) bool {
-			return slices.ContainsFunc(p.Blobs, func(b item.Blob) bool { return hit[b.Hash()] })
-		})
-	})
 	if len(spared) < len(c.synced)+len(c.journaled)/2 {
 		t.Fatalf("sectors %v hold most of the journal", sectors)
 	}
