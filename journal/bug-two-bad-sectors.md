@@ -7,8 +7,6 @@
 **Fix.** A replay saves those that are sound in a file of salvage before it empties the journal, and the store adopts what it lacks as an ordinary batch. A frame's name and block give its table, so the
 lost offsets do not matter. The format is unchanged, so this works on the journals of earlier releases. A bundle whose code was in the damage is set aside.
 
-The same mistake was next to it: a journal that met passing read errors at a start was stepped over and emptied. It is now kept whole, and tried again.
-
 **Tests.** `TestTwoBadSectorsOfTheJournalCostOnlyTheirItems` tries every pair, garbled and unreadable. Also `TestCrashAtEveryWriteOfASalvage` and `TestAJournalThatCannotBeReplayedAtTheStartIsKept`.
 
 **Cost.** A torn batch cannot be told from a damaged one, so a part of a batch that was never confirmed may survive a power loss. A journal with sectors that are bad for good keeps its room until it is deleted.

@@ -18,7 +18,8 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 	small, large := newMaker(2), newMaker(3)
 	for name, items := range map[string][]item.Verified{
 		"v2":      small.blocks(1, 8, 600, 2),
-		"v2-laps": large.blocks(1, 4, 17_000, 1), // in the journal's second lap
+		"v2-laps": large.blocks(1, 4, 17_000, 1),       // in the journal's second lap
+		"v3":      newMaker(5).blocks(0, 4, 17_000, 3), // the same, with direct bundles and parity
 	} {
 		t.Run(name, func(t *testing.T) {
 			released := disktest.NewMem()
