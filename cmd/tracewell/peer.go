@@ -22,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/peer/portmap"
 	"github.com/larchain/tracewell/internal/peer/retirement"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -106,7 +107,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	}
 	p, err := peer.Start(config)
 	switch {
-	case errors.Is(err, store.ErrOtherNetwork):
+	case errors.Is(err, store.ErrOtherNetwork), errors.Is(err, history.ErrForeign):
 		return fmt.Errorf("%s: %w: use that network's root file, or another --data", c.Data, err)
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS):
 		return fmt.Errorf("the peer cannot write in its folder %s: %w", c.Data, err)

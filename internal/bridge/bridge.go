@@ -117,8 +117,11 @@ func Open(cfg Config) (*Bridge, error) {
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
 	now := time.Now()
 	b.vitals = &vitals{finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
+	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	var err error
 	switch {
+	case b.log.Fault() != nil:
+		err = fmt.Errorf("%w: use that chain's root file, or another folder", b.log.Fault())
 	case cfg.To != 0 && cfg.To < cfg.From:
 		err = fmt.Errorf("the last block, %d, is before the first, %d", cfg.To, cfg.From)
 	case len(cfg.Partners) > 0 && (cfg.To == 0 || cfg.Self < 0 || cfg.Self >= len(cfg.Partners)):
@@ -132,7 +135,6 @@ func Open(cfg Config) (*Bridge, error) {
 		}
 		return nil, errors.Join(err, cfg.Conn.Close())
 	}
-	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
 	b.dialers = reach.NewDialers(b.table)
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
@@ -279,7 +281,7 @@ func (b *Bridge) meetSource(ctx context.Context) error {
 	giveUp := time.Now().Add(firstContact)
 	return b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
 		err := b.log.Pull(ctx, b.cfg.Source)
-		if err != nil && !errors.Is(err, history.ErrBehind) && b.log.Size() == 0 && time.Now().After(giveUp) {
+		if err != nil && !errors.Is(err, history.ErrBehind) && !b.log.Pinned() && time.Now().After(giveUp) {
 			return fatal{err}
 		}
 		return err

@@ -86,6 +86,10 @@ func (p *Peer) open(cfg *Config) error {
 	if err != nil {
 		return err
 	}
+	p.log = historydisk.Open(cfg.Root, quota)
+	if err := p.log.Fault(); err != nil {
+		return err
+	}
 	sharding := item.Sharding(cfg.Root.ShardBits)
 	p.store, err = store.Open(quota, store.Config{
 		Sharding: sharding,
@@ -97,7 +101,6 @@ func (p *Peer) open(cfg *Config) error {
 	}
 	p.folder, p.checkAt = quota, filteredUntil(quota)
 	cfg.Measured = cmp.Or(cfg.Measured, loadMeasured(quota))
-	p.log = historydisk.Open(cfg.Root, quota)
 	p.log.Beside(heldItems{p.store, cfg.Verifier})
 	p.table = routing.NewTable(id, cfg.Root.Hosts)
 	p.table.MergeEntries(wire.Slice{}, cfg.Known)

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"net/netip"
@@ -15,6 +16,8 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -48,6 +51,25 @@ func TestAFolderOfAnotherNetworkIsRefused(t *testing.T) {
 		}
 		if _, _, err := conn.ReadFromUDPAddrPort(nil); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("the socket is left open: %v", err)
+		}
+	})
+}
+
+func TestAFolderOfAnotherChainWithTheSameAttestersIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 2, Peers: item.Copies, Blocks: 8})
+		n.Kill(n.Nodes[0])
+		n.Nodes[0].Disk.SetFault(func(op disktest.Op, name string) error {
+			if op.Changes() && name != "" {
+				t.Errorf("%s was changed", name)
+			}
+			return nil
+		})
+		other := historytest.NewBuilder(make([][32]byte, n.Chain.Size())...).Root(n.Root.ShardBits)
+		_, key, _ := ed25519.GenerateKey(nil)
+		_, err := peer.Start(peer.Config{Root: other, Conn: n.Socket(), FS: n.Nodes[0].Disk, Capacity: 1 << 30, Verifier: n.Chain, Key: key})
+		if !errors.Is(err, history.ErrForeign) {
+			t.Errorf("Start = %v", err)
 		}
 	})
 }

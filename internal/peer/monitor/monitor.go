@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -79,6 +81,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("the data folder is failing (%s). The peer serves what it can still read, and takes nothing new until that ends.", s.Store.WriteError)
 	case s.Store.ReadError != "":
 		return DiskFailing, fmt.Sprintf("some files cannot be read (%s). Check the disk, and that this user owns the data folder's files.", s.Store.ReadError)
+	case errors.Is(s.LogFault, history.ErrForeign):
+		return DiskFailing, fmt.Sprintf("%v. The peer serves and takes nothing. Start it with that chain's root file, or with another --data.", history.ErrForeign)
 	case s.LogFault != nil:
 		return DiskFailing, fmt.Sprintf("the chain's history cannot be saved (%v), so the peer takes nothing new. Make room on the disk, or raise --capacity.", s.LogFault)
 	case s.Repair.Obstacle != 0:

@@ -24,6 +24,8 @@ var (
 	// ErrConflict means that the attesters signed two histories. The sender
 	// of the second has not lied.
 	ErrConflict = errors.New("conflicting checkpoints")
+	// ErrForeign means that a folder holds another history than the root file's, which the same attesters have signed.
+	ErrForeign = errors.New("the folder holds another chain than the root file's, with the same attesters")
 	// ErrBehind means that one side lacks a part of history that the other
 	// takes for granted. Nobody has lied, and it may work later.
 	ErrBehind = errors.New("history is behind")

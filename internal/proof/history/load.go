@@ -9,6 +9,7 @@ import (
 
 // OpenLog returns the log that files hold, whatever the root file pins. What cannot be read
 // is tried again by [Log.Tend]. What cannot be used is set aside before anything takes its place.
+// It changes no file. If the folder is another history's, [Log.Fault] says so.
 func OpenLog(root *Root, files Files) *Log {
 	l := &Log{pin: root.Anchor(), files: files, syncing: make(chan struct{}, 1)}
 	l.state.Store(&state{anchor: l.pin, replaced: make(chan struct{})})
@@ -47,11 +48,12 @@ func (l *Log) loadTip(roots []string) {
 	if l.stranded = !errors.Is(err, fs.ErrNotExist); l.noteUnread(err) != nil {
 		return
 	}
-	if l.Size() == 0 && l.resume(t, rootsFile) == nil {
-		if s := l.state.Load(); s.anchor.cp == t.cp {
-			l.saved, l.stranded = s, false
-			return
-		}
+	err = l.resume(t, rootsFile)
+	if s := l.state.Load(); s.anchor.cp == t.cp {
+		l.saved, l.stranded = s, false
+		return
+	} else if errors.Is(err, ErrConflict) {
+		l.foreign.Store(true)
 	}
 	l.salvage(t, 0, roots)
 }

@@ -21,6 +21,8 @@ type Log struct {
 	state  atomic.Pointer[state]
 	shelf  shelf
 	fault  atomic.Pointer[error]
+	// foreign is set for good once the log is found to be of another history than the pin.
+	foreign atomic.Bool
 
 	advancing sync.Mutex // held to replace state; never during input or output
 
@@ -113,9 +115,12 @@ func (l *Log) advance(ctx context.Context, feed Feed, c *checkpoint) error {
 		if err == nil {
 			err = l.pin.cp.agrees(v.lookup)
 		}
-		// The pin outranks what the log took before it could compare that with the pin.
-		if reachesPin := old.size() < l.pin.Size() && c.size >= l.pin.Size(); err == nil && !reachesPin {
+		if err == nil {
 			err = old.anchor.cp.agrees(v.lookup)
+			// The log could not be compared with the pin until now.
+			if err != nil && old.size() < l.pin.Size() && c.size >= l.pin.Size() {
+				l.foreign.Store(true)
+			}
 		}
 		if err != nil || l.replace(old, c, v) {
 			return err
@@ -138,7 +143,7 @@ func (l *Log) replace(old *state, c *checkpoint, v view) bool {
 			l.shelf.add(old.roots.leaves-1, old.closed)
 		}
 	}
-	if e, ok := v.recent(old.roots.leaves); len(old.open.headers) > 0 && (!ok || !e.leadsTo(old.anchor.cp)) {
+	if _, ok := v.recent(old.roots.leaves); !ok && len(old.open.headers) > 0 {
 		l.shelf.addRemnant(&remnant{tip: tip{old.anchor.cp, old.open.headers}})
 	}
 	l.state.Store(&state{Anchor{l.pin.policy, c}, v, make(chan struct{})})

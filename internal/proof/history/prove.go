@@ -25,6 +25,9 @@ type placed struct {
 // check is Check at one state. If own is set, the stub is of an item that is
 // held here, so an epoch that would complete it is worth fetching.
 func (l *Log) check(s *state, block uint64, stub Stub, own bool) (placed, error) {
+	if l.foreign.Load() {
+		return placed{}, fmt.Errorf("%w: %w", ErrBehind, ErrForeign)
+	}
 	p, err := stub.parse(block)
 	if err != nil {
 		return placed{}, err
@@ -112,8 +115,8 @@ func (l *Log) Prove(block uint64, stub Stub, known uint64) ([]byte, error) {
 // of size known. It gives [ErrBehind] if the log is smaller than that.
 func (l *Log) ProveNewest(known uint64) ([]byte, error) {
 	s := l.state.Load()
-	if s.size() == 0 {
-		return nil, fmt.Errorf("%w: the log is empty", ErrBehind)
+	if s.size() == 0 || l.foreign.Load() {
+		return nil, fmt.Errorf("%w: the log has nothing of this history", ErrBehind)
 	}
 	return s.place(Proven{number: noBlock}).prove(known)
 }

@@ -1,8 +1,10 @@
 package history_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -123,13 +125,25 @@ func TestARemnantIsTakenOnlyIfItIsSignedAndFits(t *testing.T) {
 	wantErr(t, "another block's stub", err, history.ErrInvalid)
 }
 
-func TestThePinOutranksAnOlderLogOfAnotherHistory(t *testing.T) {
-	files, b := newFolder(), chain(900)
-	pull(t, history.OpenLog(chain(1).Root(8), files), fork(590, 600))
-	log := history.OpenLog(b.Root(8), files)
-	pull(t, log, b)
-	_, err := history.OpenLog(b.Root(8), files).Prove(590, history.Stub(new([32]byte{0xf0})[:]), 0)
-	if wantErr(t, "the other history's block", err, history.ErrInvalid); log.Anchor().Hash() != b.Root(8).Anchor().Hash() {
-		t.Error("the log is not at the pin")
+func TestAFolderOfAnotherHistoryProvesNothingAndStaysAsItWas(t *testing.T) {
+	// The two differ where the start shows it, where the first pull does, and only in an epoch that must be fetched.
+	for _, size := range []uint64{595, 600, 900, 9000} {
+		files, b, other := newFolder(), chain(size), fork(590, 600)
+		pull(t, history.OpenLog(chain(1).Root(8), files), other)
+		before := maps.Clone(files.files)
+		log := history.OpenLog(b.Root(8), files)
+		if size <= 600 {
+			wantErr(t, "at the start", log.Fault(), history.ErrForeign)
+		}
+		_, _, _ = log.Pull(t.Context(), b), log.Fill(t.Context(), b, 1), log.Tend()
+		wantErr(t, "Sync", log.Sync(), history.ErrForeign)
+		_, err := log.Prove(580, shortStub(580), 0)
+		wantErr(t, "Prove", err, history.ErrBehind)
+		if !bytes.Equal(files.files["history.tip"], before["history.tip"]) {
+			t.Errorf("a pin of %d has changed the tip", size)
+		}
+		if _, _, err := ask(history.OpenLog(other.Root(8), files), 580, shortStub(580), anchorAt(1), anchorAt(1)); err != nil {
+			t.Errorf("with its own root file again, after a pin of %d: %v", size, err)
+		}
 	}
 }

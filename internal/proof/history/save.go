@@ -41,8 +41,11 @@ func (l *Log) Sync() error {
 	return err
 }
 
-// Fault returns the error of the last [Log.Sync].
+// Fault returns the error of the last [Log.Sync], or [ErrForeign]. A log with that proves and saves nothing.
 func (l *Log) Fault() error {
+	if l.foreign.Load() {
+		return ErrForeign
+	}
 	if err := l.fault.Load(); err != nil {
 		return *err
 	}
@@ -51,6 +54,9 @@ func (l *Log) Fault() error {
 
 // save writes the tip last, since the old one has hashes that only the other files keep from then on.
 func (l *Log) save(need uint64) error {
+	if l.foreign.Load() {
+		return ErrForeign
+	}
 	s := l.state.Load()
 	if err := l.saveEpochs(); err != nil {
 		return err
@@ -58,7 +64,9 @@ func (l *Log) save(need uint64) error {
 	if err := l.saveRemnants(s); err != nil {
 		return err
 	}
-	if need == 0 || l.saved != nil && need <= l.saved.size() {
+	if l.foreign.Load() {
+		return ErrForeign
+	} else if need == 0 || l.saved != nil && need <= l.saved.size() {
 		return nil
 	}
 	if l.stranded {
@@ -66,7 +74,7 @@ func (l *Log) save(need uint64) error {
 			return err
 		}
 	}
-	if old := l.saved; s.roots.leaves > 0 && (old == nil || old.roots.leaves < s.roots.leaves || old.anchor.cp.agrees(s.lookup) != nil) {
+	if old := l.saved; s.roots.leaves > 0 && (old == nil || old.roots.leaves < s.roots.leaves) {
 		roots, _ := s.epochRoots(0, int(s.roots.leaves))
 		if err := writeFile(l.files, rootsFile, AppendHashes(nil, roots)); err != nil {
 			return err
@@ -115,14 +123,18 @@ func (l *Log) saveRemnants(s *state) error {
 	return nil
 }
 
-// superseded reports whether another file has all of a remnant's hashes, and proves them.
+// superseded reports whether another file has all of a remnant's hashes, and proves them. If its whole epoch
+// has others, the items that were stored with it are of another history.
 func (l *Log) superseded(s *state, r *remnant) bool {
 	if r.cp.agrees(s.lookup) != nil {
 		return false
 	}
 	headers, _ := readHashes(l.files, epochFile(r.index()))
 	if e := (epoch{}).grow(headers); s.hasEpoch(r.index(), e) {
-		return e.leadsTo(r.cp)
+		if !e.leadsTo(r.cp) {
+			l.foreign.Store(true)
+		}
+		return !l.foreign.Load()
 	}
 	longest, e := l.remnant(s, r.index())
 	return longest != nil && longest != r && longest.file != 0 && e.leadsTo(r.cp)
@@ -174,6 +186,9 @@ func (l *Log) Tend() error {
 func (l *Log) Scrub() (passed bool, err error) {
 	l.syncing <- struct{}{}
 	defer func() { <-l.syncing }()
+	if l.foreign.Load() {
+		return true, nil
+	}
 	var errs []error
 	mend := func(name string) error {
 		err := l.files.Mend(name, true)
