@@ -70,7 +70,7 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	// proof is taken to another pin only once the two are shown to be of one history.
 	f := &folder{
 		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
-		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap,
+		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap, pinned: root.Anchor(),
 	}
 	f.loadKey()
 	c := New(Config{Root: joining, Conn: conn, Key: f.key})
@@ -100,6 +100,8 @@ func (c *Client) keep() {
 
 // A folder keeps a fetcher's state.
 type folder struct {
+	pinned history.Anchor // the root file's
+
 	// own is for one root file, pin for all those with its checkpoint, and chain for all those of its network.
 	own, pin, chain dir
 	codeSound       bool // as loaded

@@ -271,6 +271,37 @@ func pinAlone(t *testing.T, root *history.Root) *history.Root {
 	return root
 }
 
+// A proof of a checkpoint that is two epochs on leaves out the last blocks of both pins.
+func TestBansPassOnlyToAPinOfTheSameHistoryHoweverFarTheChainHasGone(t *testing.T) {
+	n := onLoopback(t)
+	older, liar := n.Root, n.Peers[0].Contact
+	config := lighttest.SmallChain
+	config.BlockScale, config.Blocks = config.BlockScale/2, config.Blocks/2
+	fork, err := archive.Open(t.Context(), config)
+	must(t, err)
+	defer fork.Close()
+	wrong := fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap)
+	must(t, n.Archive.Mine(5))
+	right := n.Archive.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap)
+	must(t, errors.Join(n.Archive.Mine(2*history.EpochSize), n.Publish()))
+	for _, from := range []*history.Root{older, wrong} {
+		for _, advances := range []bool{false, true} {
+			dir := t.TempDir()
+			first, err := light.Open(from, dir)
+			if must(t, err); advances {
+				_, err = first.Newest(t.Context())
+			}
+			first.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
+			must(t, errors.Join(err, first.Close()))
+			second, err := light.Open(right, dir)
+			must(t, err)
+			if must(t, second.Close()); second.Fetcher().Banned(liar) != (from == older) {
+				t.Errorf("from the right history %t, after advancing %t: the ban passes %t", from == older, advances, from != older)
+			}
+		}
+	}
+}
+
 func TestWithNoAttestersBansPassToEveryPinOfTheHistoryAndNoOther(t *testing.T) {
 	n := onLoopback(t)
 	older, liar := n.Root, n.Peers[0].Contact

@@ -1,6 +1,8 @@
 package light
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -24,11 +26,14 @@ import (
 // says that the pin has such bans, and holds the checkpoint by which they were judged.
 const pinPrefix = "pin-"
 
+// pinFile, in the folder of a pin that has such bans, holds the pin. That judged them too, and the checkpoint need not extend it.
+const pinFile = "pin"
+
 func (f *folder) savePinnedBans(from *fetch.Fetcher) error {
 	if !from.HasBans(fetch.ThisRoot) {
 		return nil
 	}
-	if err := mergeBans(f.pin, fetch.ThisRoot, from); err != nil {
+	if err := cmp.Or(f.pin.write(pinFile, f.pinned.Marshal()), mergeBans(f.pin, fetch.ThisRoot, from)); err != nil {
 		return err
 	}
 	return f.chain.write(pinPrefix+filepath.Base(string(f.pin)), from.Anchor().Marshal())
@@ -41,7 +46,8 @@ func (f *folder) adoptBans(into *fetch.Fetcher) {
 	defer cancel()
 	for _, name := range f.chain.list(pinPrefix) {
 		pin := dir(filepath.Join(filepath.Dir(string(f.chain)), strings.TrimPrefix(name, pinPrefix)))
-		if pin == f.pin || !oneHistory(ctx, into, f.chain.read(name)) {
+		newest, pinned := f.chain.read(name), pin.read(pinFile)
+		if pin == f.pin || !oneHistory(ctx, into, newest) || len(pinned) > 0 && !bytes.Equal(pinned, newest) && !oneHistory(ctx, into, pinned) {
 			continue
 		}
 		adopted := loadBans(pin, fetch.ThisChain, into)
@@ -59,7 +65,11 @@ func (f *folder) adoptBans(into *fetch.Fetcher) {
 func oneHistory(ctx context.Context, f *fetch.Fetcher, saved []byte) bool {
 	other, err := f.Anchor().Other(saved)
 	if !errors.Is(err, history.ErrBeyondPin) {
-		return err == nil && bothExtended(ctx, f, other)
+		if err != nil {
+			return false
+		}
+		newest, ok := bothExtended(ctx, f, other)
+		return ok && (newest.Spans(other) && newest.Spans(f.Anchor()) || oneStartsTheOther(ctx, f, other))
 	}
 	other, err = f.Anchor().Unsigned(saved) // there are no attesters
 	return err == nil && oneStartsTheOther(ctx, f, other)
@@ -83,29 +93,30 @@ func oneStartsTheOther(ctx context.Context, f *fetch.Fetcher, other history.Anch
 	return errors.Join(err, malformed, unproved) == nil && short.EndsIn(last)
 }
 
-// bothExtended reports whether some peer proves that a signed checkpoint extends both another anchor and the client's.
-func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) bool {
+// bothExtended returns a signed checkpoint to which some peer advances both another anchor and the client's.
+func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) (history.Anchor, bool) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers := f.Peers(ctx, checkpointPeers, true)
-	proved := make(chan bool, len(peers))
+	proved := make(chan *history.Anchor, len(peers))
 	for _, peer := range peers {
 		calls.Go(func() {
 			ours, err := logsync.Newest(ctx, f, peer, f.Anchor())
 			if err != nil {
-				proved <- false
-				return
+				proved <- nil
+			} else if theirs, err := logsync.Newest(ctx, f, peer, other); err != nil || theirs.Hash() != ours.Hash() {
+				proved <- nil
+			} else {
+				proved <- &ours
 			}
-			theirs, err := logsync.Newest(ctx, f, peer, other)
-			proved <- err == nil && theirs.Hash() == ours.Hash()
 		})
 	}
 	for range peers {
-		if <-proved {
-			return true
+		if newest := <-proved; newest != nil {
+			return *newest, true
 		}
 	}
-	return false
+	return history.Anchor{}, false
 }

@@ -53,9 +53,19 @@ func (a Anchor) Fallback(pin Anchor, known uint64) (uint64, bool) {
 // from [Anchor.Fallback]. At the pin's, the proof is checked as a new client would check it.
 // At 0 it is checked as evidence is: by a quorum of signatures. Either must agree with both
 // anchors wherever it meets them. Neither advances a, since it does not show that it extends a.
+//
+// The path of a block below the pin must pass through the pin, whatever a is: an anchor
+// may have advanced without showing that it extends the pin's last epoch. See [Anchor.Spans].
 func (a Anchor) VerifyAt(pin Anchor, known uint64, proof []byte) (Proven, Anchor, error) {
 	if known == a.Size() {
-		return a.Verify(proof)
+		p, next, err := a.Verify(proof)
+		if err == nil {
+			err = pin.cp.agrees(p.lookup)
+		}
+		if err != nil {
+			return Proven{}, a, err
+		}
+		return p, next, nil
 	}
 	if known == pin.Size() && len(proof) > 0 && proof[0] == formPath {
 		p, err := pin.verifyPath(proof[1:])
@@ -163,15 +173,13 @@ func (a Anchor) Unsigned(saved []byte) (Anchor, error) {
 // EndsIn reports whether a's history is the start of another's, given the header of a's last
 // block as that one has proved it. Each of a's peaks is then on that path, or is a peak of both.
 func (a Anchor) EndsIn(last Proven) bool {
-	return last.under != nil && last.number+1 == a.Size() && a.cp.agrees(func(n node) (tlog.Hash, bool) {
-		switch h, shared := last.under.peak(n); {
-		case shared:
-			return h, true
-		case n.covers(last.number):
-			return climb(last.number, last.hash, last.path[:n.height]), true
-		}
-		return last.path[n.height], true
-	}) == nil
+	return last.under != nil && last.number+1 == a.Size() && a.cp.agrees(last.lookup) == nil
+}
+
+// Spans reports whether a proof of a's checkpoint, made for an older anchor, shows all of that one's
+// peaks. If not, the older one's last, partial epoch may be of another history.
+func (a Anchor) Spans(older Anchor) bool {
+	return consistentFrom(older.Size(), a.Size()) == older.Size()
 }
 
 // VerifyPortable checks a proof from [Proven.Portable], made under an older or

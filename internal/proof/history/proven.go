@@ -40,11 +40,23 @@ func (p Proven) Portable() []byte {
 		return nil
 	}
 	return p.under.encode(opening{0, p.number}, p.hash, func(n node) tlog.Hash {
-		if h, ok := p.under.peak(n); ok {
-			return h
-		}
-		return p.path[n.height]
+		h, _ := p.lookup(n)
+		return h
 	})
+}
+
+// lookup returns the nodes that a header from an [Anchor] shows: that one's peaks, and those on and beside the path.
+func (p Proven) lookup(n node) (tlog.Hash, bool) {
+	switch h, ok := p.under.peak(n); {
+	case ok:
+		return h, true
+	case n.height >= len(p.path):
+	case n.covers(p.number):
+		return climb(p.number, p.hash, p.path[:n.height]), true
+	case n == sibling(p.number, n.height):
+		return p.path[n.height], true
+	}
+	return tlog.Hash{}, false
 }
 
 // A Stub is what a holder keeps beside an item: the header's hash, and then its

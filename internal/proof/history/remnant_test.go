@@ -147,3 +147,20 @@ func TestAFolderOfAnotherHistoryProvesNothingAndStaysAsItWas(t *testing.T) {
 		}
 	}
 }
+
+func TestNoBlockThatContradictsThePinPassesUnderANewerCheckpoint(t *testing.T) {
+	for _, size := range []uint64{11, 700} {
+		pin, other := anchorAt(size), fork(size-1, 9000)
+		newest := must(pin.Advance(must(logOf(other).ProveNewest(size))))
+		if newest.Spans(pin) || !anchorAt(size+epoch).Spans(pin) {
+			t.Errorf("Spans is wrong for a pin of %d", size)
+		}
+		_, _, err := newest.VerifyAt(pin, newest.Size(), prove(other, size-1, newest.Size()))
+		wantErr(t, "the block that differs", err, history.ErrConflict)
+		for _, block := range []uint64{0, size - 2, size - 1, size, 8999} {
+			if _, _, err := anchorAt(9000).VerifyAt(pin, 9000, prove(chain(9000), block, 9000)); err != nil {
+				t.Errorf("block %d of the pin's own history: %v", block, err)
+			}
+		}
+	}
+}
