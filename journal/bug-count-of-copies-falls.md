@@ -9,6 +9,9 @@ its share only when its own horizon moves, which is every 20 s. If the watcher's
 
 **Fix.** The reported count keeps a holder for 45 s after its copy was last whole, unless its tallies fall. It decides nothing: repair and dropping go by whole copies. The page's "best of four answers" is gone.
 
+That left a fall in 3 runs of 12, on crowded cores. A returning peer waited 20 s before it fetched what it had missed, and meanwhile stand-ins gave way and became mirrors, which do not count.
+So a restarted peer's horizon jumps to its first new checkpoint, and a holder that has just become a mirror has the same 45 s.
+
 **Tests.** `TestTheCountHoldsUpWhileHoldersLackDifferentNewBlocks`, `TestTheCountFallsAtOnceForALoss`. The browser test demands 8 again, on the page and in `/status`.
 
 **Cost.** A new block that truly has too few copies shows in the count up to 45 s later.

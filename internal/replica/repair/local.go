@@ -30,6 +30,8 @@ type inventory struct {
 	// below is the horizon, which trails the log. It moves to next at the time at.
 	below, next uint64
 	at          time.Time
+	// resuming is set from a restart until the log first grows. The bridge has placed those blocks without this peer, so the horizon jumps.
+	resuming bool
 	// grown, if not nil, is closed when the log grows past next.
 	grown <-chan struct{}
 
@@ -85,7 +87,9 @@ func (r *Repairer) moveHorizon() (moved bool) {
 	in, before := &r.inventory, r.inventory.below
 	grown, size := r.cfg.Log.Grown(), r.cfg.Log.Size()
 	if in.below == 0 {
-		in.next = size
+		in.next, in.resuming = size, len(r.cfg.Store.Shards()) > 0
+	} else if in.resuming && size > in.next {
+		in.next, in.resuming = size, false
 	}
 	if !time.Now().Before(in.at) {
 		if in.below = in.next; size > in.next {

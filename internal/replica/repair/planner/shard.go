@@ -219,16 +219,20 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.has, usual) || t.whole && !t.current
 		t.most = hasMost(t.has, largest) || t.whole && !t.current
-		if t.liveness != live || t.hidden || t.claim.Mirror || t.barredUntil > p.now || s.near.crowds.Has(s.distance(t.partner)) {
+		if t.liveness != live || t.hidden || t.barredUntil > p.now || s.near.crowds.Has(s.distance(t.partner)) {
+			continue
+		}
+		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
+		if p.keepsUp(&t.lastWhole, t.whole && !t.claim.Mirror, t.claim.Contents) && t.record.Sound() {
+			reported.add(t.host)
+		}
+		if t.claim.Mirror {
 			continue
 		}
 		if t.whole && t.record.Sound() {
 			if copies.add(t.host); t.owns() {
 				kept.add(t.host)
 			}
-		}
-		if p.keepsUp(&t.lastWhole, t.whole, t.claim.Contents) && t.record.Sound() {
-			reported.add(t.host)
 		}
 		if !t.record.Faulted() && t.misses == 0 && t.most {
 			likely.add(t.host)
