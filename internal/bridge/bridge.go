@@ -52,8 +52,8 @@ type Config struct {
 	// FS is the folder for receipts, progress, history and addresses.
 	FS     disk.FS
 	Source Source
-	// Verifier checks the source's items before any peer is offered them.
-	Verifier item.Verifier
+	// Verifier checks the source's bundles before any peer is offered them, and makes their locators.
+	Verifier item.LocatorMaker
 	// From and To are the first and last block to publish. From is at least 1.
 	// If To is zero, the bridge follows the chain for as long as it runs.
 	From, To uint64

@@ -85,8 +85,7 @@ func TestLiarsAreNotCountedAndDoNotHoldUpTheLoad(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, 2)
 	simulate(t, layout{peers: 30, blocks: 100, behaviours: liars}, func(_ *testing.T, n *network) {
 		n.load(20 * time.Second)
-		// The two drippers do keep what they sign for, and may be counted.
-		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies-2)
+		n.wantHosts("honest copies", n.copies(), n.all(), item.Copies)
 	})
 }
 

@@ -14,6 +14,13 @@ import (
 	"github.com/larchain/tracewell/internal/replica/audit"
 )
 
+const (
+	// speedBytes is the least that a spot check reads. Any peer sends a few KB within [transport.MaxSilence].
+	speedBytes = 16 << 10
+	// longestTrip bounds the round trips for which a peer is given time, since it can stretch those.
+	longestTrip = time.Second
+)
+
 // deliver makes an offer, records its receipt, and makes the spot check that it calls for.
 func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	if wrong := p.shuffler.vet(ctx, o, false); len(wrong) > 0 {
@@ -101,7 +108,10 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
 		return unreachable
 	}
-	switch err := spot.Check(ctx, b.stranger, from); {
+	if err = spot.Check(ctx, b.stranger, from); err == nil {
+		err = b.checkSpeed(ctx, from, rec)
+	}
+	switch {
 	case err == nil:
 		return passed
 	case errors.Is(err, audit.ErrRefuted):
@@ -113,4 +123,20 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		return unreachable
 	}
 	return withheld
+}
+
+// checkSpeed has a peer send a record over and over, if that is too short for a spot check to show up one that drips.
+func (b *Bridge) checkSpeed(ctx context.Context, from transport.Contact, rec *item.Record) error {
+	size := 0
+	for _, part := range rec.Parts {
+		size += len(part.Data)
+	}
+	if size >= speedBytes {
+		return nil
+	}
+	rtt, _ := b.stranger.RTT(from.Addr)
+	pull := admit.Repeat(rec.Key, size, speedBytes)
+	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(speedBytes)+time.Duration(pull.Rounds)*min(rtt, longestTrip))
+	defer cancel()
+	return pull.Run(ctx, b.stranger, from)
 }

@@ -142,7 +142,7 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 	if !p.signs && pr == backfill {
 		room = firstBatch
 	}
-	for l := range p.queued(pr, pl.opener(p, pr)) {
+	for l := range p.queued(pr) {
 		source, wait := pl.source(l, p, sources)
 		if more = more || wait; wait {
 			continue
@@ -189,22 +189,6 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 	pl.book(o, +1)
 	pl.offers, pl.out.offers = append(pl.offers, o), append(pl.out.offers, o)
 	pl.list(p, pr)
-}
-
-// opener returns a bundle to begin a backfill's offer with, if the peer has yet to give one back, or nil.
-// Locators go first otherwise, and would settle on a peer that drips before its spot checks showed that.
-func (pl *planner) opener(p *peer, pr priority) *lot {
-	if pr == urgent || p.proof == bundleProof {
-		return nil
-	}
-	for _, l := range p.queues[pr] {
-		if proofFor(l.records[0].Key) == bundleProof {
-			if _, wait := pl.source(l, p, nil); !wait {
-				return l
-			}
-		}
-	}
-	return nil
 }
 
 // source picks a holder from which a peer can get a lot. With none, the bridge

@@ -1,8 +1,10 @@
 package bridge
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 
@@ -45,6 +47,25 @@ func TestRangesActAsASet(t *testing.T) {
 	})
 }
 
+func TestNoFlippedBitInProgressCountsABlock(t *testing.T) {
+	p := Progress{Version: progressVersion, Network: "n", Final: 30, Stored: Ranges{{1, 12}, {15, 15}}, Settled: Ranges{{1, 10}}}
+	sealed, _ := p.encode()
+	released, _ := json.Marshal(p)
+	for _, text := range [][]byte{sealed, append(released, '\n')} {
+		if got, err := parseProgress(text); err != nil || !slices.Equal(got.Settled, p.Settled) {
+			t.Fatalf("%s reads as %+v: %v", text, got, err)
+		}
+		for bit := range 8 * len(text) {
+			damaged := slices.Clone(text)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			got, err := parseProgress(damaged)
+			if !p.Stored.covers(got.Stored) || !p.Stored.covers(got.Settled) || got.Final > p.Final || bytes.Equal(text, sealed) && !errors.Is(err, errDamaged) {
+				t.Errorf("%s reads as %+v: %v", damaged, got, err)
+			}
+		}
+	}
+}
+
 // sized is a folder whose files claim a size.
 type sized struct {
 	disk.FS
@@ -80,7 +101,7 @@ func FuzzFolder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := parseProgress(data); err == nil {
 			p.Stored.add(4)
-			text, _ := json.Marshal(p)
+			text, _ := p.encode()
 			if again, err := parseProgress(text); err != nil || !again.equal(p) {
 				t.Fatalf("%s does not read back: %v", text, err)
 			}

@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -128,9 +127,9 @@ func (j *journal) flush(entries []entry) error {
 	if p.equal(*j.durable.Load()) {
 		return nil
 	}
-	text, err := json.Marshal(p)
+	text, err := p.encode()
 	if err == nil {
-		err = disk.Replace(j.cfg.FS, progressFile, append(text, '\n'))
+		err = disk.Replace(j.cfg.FS, progressFile, text)
 	}
 	if err != nil {
 		return err

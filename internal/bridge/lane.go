@@ -159,6 +159,7 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 var errBulky = errors.New("the block is larger than a batch")
 
 // load reads a block from the source, and verifies and packs its wanted items. A shuffler replays bundles later.
+// The locators are made from the verified head, so the source can leave none out.
 func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bool) (records []*item.Record, err error) {
 	var (
 		header history.Proven
@@ -176,36 +177,45 @@ func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bo
 	}); err != nil {
 		return nil, err
 	}
-	if len(items) == 0 || len(items) > 1+item.MaxParts || items[0].Key != item.BundleKey(number) {
-		return nil, fmt.Errorf("the source's block %d is not a bundle and its locators", number)
+	if len(items) == 0 || items[0].Key != item.BundleKey(number) || len(items[0].Parts) == 0 {
+		return nil, fmt.Errorf("the source's block %d is not a bundle", number)
 	}
-	if l.priority == urgent && item.Size(items[0].Parts) > admit.BatchBytes {
+	bundle := items[0]
+	if bundle.Block = number; l.priority == urgent && item.Size(bundle.Parts) > admit.BatchBytes {
 		return nil, errBulky
 	}
+	head, err := l.cfg.Verifier.Open(bundle.Key, header, bundle.Parts[0])
+	if err != nil {
+		return nil, blame(bundle, err)
+	}
+	if wanted(bundle.Key) && !l.shuffles() {
+		if err := l.verify(bundle, header); err != nil {
+			return nil, err
+		}
+	}
 	stub := header.Stub()
-	for _, it := range items {
-		if !wanted(it.Key) {
-			continue
+	for _, it := range append([]item.Item{bundle}, l.cfg.Verifier.Locators(head)...) {
+		if wanted(it.Key) {
+			records = append(records, it.Pack(stub, l.packer.pack))
 		}
-		if it.Block = number; it.Key.Kind != item.Bundle || !l.shuffles() {
-			if err := l.verify(it, header); err != nil {
-				return nil, err
-			}
-		}
-		records = append(records, it.Pack(stub, l.packer.pack))
 	}
 	return records, nil
 }
 
-// verify checks one of the source's items.
-func (b *Bridge) verify(it item.Item, header history.Proven) error {
-	_, err := item.Verify(b.cfg.Verifier, it.Key, header, it.Parts)
-	if errors.Is(err, item.ErrUnsupported) {
-		return fmt.Errorf("block %d needs a newer version of this program: %w", it.Block, err)
-	} else if err != nil {
-		return fmt.Errorf("the source gave a wrong %v: %w", it.Key, err)
+// verify replays one of the source's bundles.
+func (b *Bridge) verify(bundle item.Item, header history.Proven) error {
+	if _, err := item.Verify(b.cfg.Verifier, bundle.Key, header, bundle.Parts); err != nil {
+		return blame(bundle, err)
 	}
 	return nil
+}
+
+// blame says whose fault it is that a bundle has failed its check.
+func blame(bundle item.Item, err error) error {
+	if errors.Is(err, item.ErrUnsupported) {
+		return fmt.Errorf("block %d needs a newer version of this program: %w", bundle.Block, err)
+	}
+	return fmt.Errorf("the source gave a wrong %v: %w", bundle.Key, err)
 }
 
 // A packer compresses each popular blob once.

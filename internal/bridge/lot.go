@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -116,16 +117,16 @@ func (l *lot) sign(p *peer, batch *admit.Cutter) {
 	l.placings[l.find(p)] = placing{p, sound, batch, p.lapses}
 }
 
-// A hostSet is a few distinct hosts.
-type hostSet []*host
+// A hostSet is a few distinct hosts, as [history.HostRule.Of] gives them.
+type hostSet []netip.Prefix
 
-func (s hostSet) has(p *peer) bool { return slices.Contains(s, p.host) }
+func (s hostSet) has(host netip.Prefix) bool { return slices.Contains(s, host) }
 
-func (s hostSet) with(p *peer) hostSet {
-	if s.has(p) {
+func (s hostSet) with(host netip.Prefix) hostSet {
+	if s.has(host) {
 		return s
 	}
-	return append(s, p.host)
+	return append(s, host)
 }
 
 // holders counts the distinct hosts whose receipts count.
@@ -133,7 +134,7 @@ func (l *lot) holders() int {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
 		if l.counts(at) {
-			set = set.with(at.peer)
+			set = set.with(at.peer.host.prefix)
 		}
 	}
 	return len(set)
@@ -144,12 +145,15 @@ func (l *lot) holders() int {
 func (l *lot) receipts(yield func(*admit.Cutter) bool) {
 	set := make(hostSet, 0, item.Quorum+1)
 	for _, at := range l.placings {
-		if l.counts(at) && !at.void() && !set.has(at.peer) && len(set) <= item.Quorum {
-			if set = set.with(at.peer); !yield(at.batch) {
+		if l.counts(at) && !at.void() && !set.has(at.peer.host.prefix) && len(set) <= item.Quorum {
+			if set = set.with(at.peer.host.prefix); !yield(at.batch) {
 				return
 			}
 		}
 	}
 }
 
-func (at placing) void() bool { return at.stage == sound && at.lapses != at.peer.lapses }
+// void reports whether a receipt has lost its worth: its peer has failed a spot check since, or is not at that address.
+func (at placing) void() bool {
+	return at.stage == sound && (at.lapses != at.peer.lapses || at.peer.gone)
+}

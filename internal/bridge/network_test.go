@@ -115,11 +115,15 @@ func start(tb testing.TB, l layout) *network {
 	return n
 }
 
-func (n *network) startPeer(i int) {
+func peerKey(i int) ed25519.PrivateKey {
 	seed := sha256.Sum256(fmt.Append(nil, i))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func (n *network) startPeer(i int) {
 	cfg := peer.Config{
 		Root: n.root, Conn: must(n.sim.Listen(n.addr(i), netsim.Peer)), FS: n.disks[i], Capacity: 1 << 30,
-		Verifier: bundle.Verifier{}, Key: ed25519.NewKeyFromSeed(seed[:]),
+		Verifier: bundle.Verifier{}, Key: peerKey(i),
 	}
 	if n.capacity != nil {
 		cfg.Capacity = n.capacity(i)

@@ -130,13 +130,6 @@ func TestManyPartnersOnUnevenMachines(t *testing.T) {
 		if ended > stored+2*time.Minute {
 			t.Error("the bridges outstayed the load")
 		}
-		// Most of these owners have no bundle for a peer, and a dripper does give a locator back in time.
-		n.behaviours = slices.Clone(n.behaviours)
-		for i, b := range n.behaviours {
-			if b == workload.Drip {
-				n.behaviours[i] = workload.Honest
-			}
-		}
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
 	})
 }

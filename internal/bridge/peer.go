@@ -43,7 +43,7 @@ const (
 )
 
 // A proof is the most that a peer has given back to a stranger since it last
-// failed to. A locator is too small to show up one that drips.
+// failed to. It might keep only the small kind of item.
 type proof uint8
 
 const (
@@ -63,6 +63,8 @@ func proofFor(key item.Key) proof {
 type peer struct {
 	transport.Contact
 	host *host
+	// gone says that the directory does not have this identity at this address.
+	gone bool
 
 	standing standing
 	proof    proof
@@ -96,16 +98,13 @@ func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p
 // signed before is given longer, since standing in for it only adds to a general load.
 func (p *peer) keepsUp() bool { return p.standing == working && !p.overdue && (p.late == 0 || p.signs) }
 
-// queued yields a queue's lots: first, unless that is nil, then those that still lack a quorum, and then the
-// rest. So a slow peer spends its time on the few shards that faster ones cannot store without it.
-func (p *peer) queued(pr priority, first *lot) iter.Seq[*lot] {
+// queued yields a queue's lots: those that still lack a quorum, and then the rest. So a
+// slow peer spends its time on the few shards that faster ones cannot store without it.
+func (p *peer) queued(pr priority) iter.Seq[*lot] {
 	return func(yield func(*lot) bool) {
-		if first != nil && !yield(first) {
-			return
-		}
 		for _, stored := range []bool{false, true} {
 			for _, l := range p.queues[pr] {
-				if l != first && l.stored == stored && !yield(l) {
+				if l.stored == stored && !yield(l) {
 					return
 				}
 			}

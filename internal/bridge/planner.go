@@ -29,7 +29,7 @@ const (
 // of them its owner takes the actions.
 //
 // A lot is stored only with receipts from [item.Quorum] distinct hosts and identities, each
-// of which has given such an item back to a stranger, and has failed no spot check since.
+// of which has given such an item back to a stranger, has failed no spot check since, and is still at its address.
 // Until it is settled it is queued at a working peer, on offer, or parked.
 type planner struct {
 	rule   history.HostRule
@@ -73,6 +73,9 @@ func (pl *planner) meet(d *directory, now time.Time) {
 	before, hostsBefore := pl.peers, pl.hosts
 	pl.directory, pl.listing = d, make([]*peer, len(d.contacts))
 	pl.peers, pl.hosts = maps.Clone(before), map[netip.Prefix]*host{}
+	for c, p := range before {
+		p.gone = !d.has(c)
+	}
 	maps.DeleteFunc(pl.peers, func(_ transport.Contact, p *peer) bool { return p.idle() && now.After(p.restUntil) })
 	for i, c := range d.contacts {
 		p := before[c]
@@ -173,10 +176,10 @@ func (s *prospect) count(l *lot, p *peer) {
 	case l.crowded(p):
 		s.awaited = s.awaited || p.prompt()
 	case p.prompt(), l.priority == backfill && p.keepsUp():
-		s.soon = s.soon.with(p)
+		s.soon = s.soon.with(p.host.prefix)
 		fallthrough
 	case p.standing == working && l.priority == backfill:
-		s.eventually, s.awaited = s.eventually.with(p), true
+		s.eventually, s.awaited = s.eventually.with(p.host.prefix), true
 	default:
 		s.hope = s.hope || p.standing == working || p.mayRecover()
 	}
@@ -190,13 +193,13 @@ func (pl *planner) plan(l *lot) {
 	if l.region.of != pl.directory {
 		l.region = pl.directory.region(l.point, nearShells)
 	}
-	var room [2][2 * item.Copies]*host
+	var room [2][2 * item.Copies]netip.Prefix
 	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
 	l.placings = slices.DeleteFunc(l.placings, placing.void)
 	for i, at := range l.placings {
 		switch {
 		case l.counts(at):
-			s.soon, s.eventually = s.soon.with(at.peer), s.eventually.with(at.peer)
+			s.soon, s.eventually = s.soon.with(at.peer.host.prefix), s.eventually.with(at.peer.host.prefix)
 		case at.stage == offered:
 			s.count(l, at.peer)
 		case at.stage == queued:
@@ -239,7 +242,7 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 			return false
 		}
 		inside := l.region.inner <= distance && distance <= pl.directory.radius || l.resort > crowdsPassed && l.region.crowds.Has(distance)
-		needed := !l.crowded(p) && (place && !s.eventually.has(p) || hurry && !s.soon.has(p) && p.prompt())
+		needed := !l.crowded(p) && (place && !s.eventually.has(p.host.prefix) || hurry && !s.soon.has(p.host.prefix) && p.prompt())
 		if !inside && !needed {
 			continue
 		}

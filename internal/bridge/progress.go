@@ -1,10 +1,12 @@
 package bridge
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,13 +59,39 @@ func ReadProgress(dir string) (Progress, error) {
 
 var errDamaged = errors.New(progressFile + " is damaged")
 
+// checksumField begins the file's last field, which is the CRC-32 of all the text before it.
+const checksumField = `,"checksum":`
+
+// seal ends the text of an object whose closing brace has been left off.
+func seal(fields []byte) []byte {
+	return fmt.Appendf(slices.Clip(fields), "%s\"%08x\"}\n", checksumField, crc32.ChecksumIEEE(fields))
+}
+
+func (p Progress) encode() ([]byte, error) {
+	text, err := json.Marshal(p)
+	return seal(bytes.TrimSuffix(text, []byte("}"))), err
+}
+
 func parseProgress(text []byte) (Progress, error) {
+	fields, _, sealed := bytes.Cut(text, []byte(checksumField))
+	if sealed {
+		if !bytes.Equal(text, seal(fields)) {
+			return Progress{}, errDamaged
+		}
+		text = append(slices.Clip(fields), '}')
+	}
 	var p Progress
-	switch err := json.Unmarshal(text, &p); {
+	strict := json.NewDecoder(bytes.NewReader(text))
+	strict.DisallowUnknownFields() // such as a checksum whose name is damaged
+	switch err := strict.Decode(&p); {
 	case p.Version > progressVersion:
 		return Progress{}, fmt.Errorf("%s has version %d, and this program reads version %d", progressFile, p.Version, progressVersion)
-	case err != nil, p.Version != progressVersion, !p.Stored.valid(), !p.Settled.valid():
+	case err != nil, p.Version != progressVersion, !p.Stored.valid(), !p.Settled.valid(), !p.Stored.covers(p.Settled):
 		return Progress{}, errDamaged
+	}
+	if !sealed {
+		// Without a checksum, only what both lists say is believed. The rest was to be offered again anyway.
+		p.Stored, p.Final = slices.Clone(p.Settled), min(p.Final, p.Settled.last())
 	}
 	return p, nil
 }

@@ -73,6 +73,19 @@ func (r Ranges) lacking(first, last uint64) (gaps Ranges) {
 	return gaps
 }
 
+// covers reports whether the set has all the blocks of another.
+func (r Ranges) covers(other Ranges) bool {
+	return !slices.ContainsFunc(other, func(run [2]uint64) bool { return r.Count(run[0], run[1]) <= run[1]-run[0] })
+}
+
+// last returns the highest block in the set, or zero.
+func (r Ranges) last() uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1][1]
+}
+
 // valid reports whether the runs are in their one form.
 func (r Ranges) valid() bool {
 	for i, run := range r {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -49,14 +50,14 @@ type shuffler struct {
 	wrong            chan error    // has the first fault that is found in the source's bundles
 	tasks            sync.WaitGroup
 	// proofs has the [proof] of each signer that has passed its last spot check.
-	proofs sync.Map
+	proofs   sync.Map
+	checking singleflight.Group
+	checks   chan struct{} // has a value for each signer that is being checked
 }
 
 // A partner is one of the bridges, as an owner.
 type partner struct {
 	failed atomic.Bool // it is handed nothing more
-	// doubted says that a signer whose receipt it brought has failed a spot check.
-	doubted atomic.Bool
 	// parcels counts those that it has yet to answer.
 	parcels sync.WaitGroup
 }
@@ -64,7 +65,7 @@ type partner struct {
 func newShuffler(b *Bridge) *shuffler {
 	return &shuffler{
 		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
-		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), wrong: make(chan error),
+		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), wrong: make(chan error), checks: make(chan struct{}, maxOffers),
 		unsent: newCountdown(b.Progress().Settled, b.cfg.From, b.cfg.To),
 	}
 }

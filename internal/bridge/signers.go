@@ -2,11 +2,12 @@ package bridge
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -19,9 +20,8 @@ const strangerTries = 2
 // signers holds, for each key of a parcel, the peers whose receipts a partner has brought.
 type signers map[item.Key][]transport.Contact
 
-// audit sorts a parcel's lots by whether receipts make them stored. The owner has checked the signers,
-// and this bridge checks the owner: by a quorum of the signers of one item, and by every signer once any has failed.
-// The signers have called the owner and not this bridge, so it needs no dialers.
+// audit sorts a parcel's lots by whether receipts make them stored. Nothing is taken
+// on the owner's word: a signer counts only on the terms on which this bridge's own do.
 func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receipt) (stored, left []*lot) {
 	d, signed := s.placer.directory.Load(), make(signers, p.keys)
 	for _, r := range receipts {
@@ -33,20 +33,10 @@ func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receip
 		}
 	}
 	stored, left = s.cover(d, p.lots, signed)
-	if len(stored) == 0 {
-		return nil, left
-	}
-	drawn := stored[rand.IntN(len(stored))].records
-	sample, doubted := drawn[rand.IntN(len(drawn))], &s.partners[p.owner].doubted
-	if !doubted.Load() && len(s.failing(ctx, signers{sample.Key: s.quorum(signed[sample.Key])}, []*item.Record{sample})) == 0 {
+	failed := s.failing(ctx, signed, stored)
+	if len(failed) == 0 {
 		return stored, left
 	}
-	doubted.Store(true)
-	var records []*item.Record
-	for _, l := range stored {
-		records = append(records, l.records...)
-	}
-	failed := s.failing(ctx, signed, records)
 	for key, holders := range signed {
 		signed[key] = slices.DeleteFunc(holders, func(c transport.Contact) bool { return slices.Contains(failed, c) })
 	}
@@ -55,7 +45,7 @@ func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receip
 
 // cover sorts lots by whether each record has a quorum. It strikes out the signers that this bridge would not have chosen.
 func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, left []*lot) {
-	var hosts []netip.Prefix
+	var hosts hostSet
 	for _, l := range lots {
 		region := d.region(l.point, nearShells)
 		if slices.ContainsFunc(l.records, func(r *item.Record) bool {
@@ -65,9 +55,7 @@ func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, lef
 				if distance > region.horizon || region.crowds.Has(distance) {
 					return true
 				}
-				if host := s.table.Host(c); !slices.Contains(hosts, host) {
-					hosts = append(hosts, host)
-				}
+				hosts = hosts.with(s.table.Host(c))
 				return false
 			})
 			return len(hosts) < item.Quorum
@@ -80,25 +68,15 @@ func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, lef
 	return stored, left
 }
 
-// quorum returns signers on as many distinct hosts as make an item stored, drawn at random.
-func (s *shuffler) quorum(all []transport.Contact) (some []transport.Contact) {
-	for _, i := range rand.Perm(len(all)) {
-		sameHost := func(c transport.Contact) bool { return s.table.Host(c) == s.table.Host(all[i]) }
-		if len(some) < item.Quorum && !slices.ContainsFunc(some, sameHost) {
-			some = append(some, all[i])
-		}
-	}
-	return some
-}
-
-// failing makes a spot check of each signer of some records, and returns those that fail.
-// One that has passed such a check before is checked only now and then.
-func (s *shuffler) failing(ctx context.Context, signed signers, records []*item.Record) (failed []transport.Contact) {
+// failing returns the signers of some lots that fail their checks. Each is checked on an item that it has signed for, a bundle if there is one.
+func (s *shuffler) failing(ctx context.Context, signed signers, lots []*lot) (failed []transport.Contact) {
 	due := map[transport.Contact]*item.Record{}
-	for _, rec := range records {
-		for _, c := range signed[rec.Key] {
-			if due[c] == nil || rec.Key.Kind == item.Bundle {
-				due[c] = rec
+	for _, i := range rand.Perm(len(lots)) {
+		for _, rec := range lots[i].records {
+			for _, c := range signed[rec.Key] {
+				if due[c] == nil || proofFor(rec.Key) > proofFor(due[c].Key) {
+					due[c] = rec
+				}
 			}
 		}
 	}
@@ -107,24 +85,43 @@ func (s *shuffler) failing(ctx context.Context, signed signers, records []*item.
 		mu     sync.Mutex
 	)
 	for c, rec := range due {
-		shown, _ := s.proofs.Load(c)
-		had, _ := shown.(proof)
-		if had >= proofFor(rec.Key) && rand.IntN(checkOneIn) > 0 {
+		if s.proofOf(c) >= proofFor(rec.Key) && rand.IntN(checkOneIn) > 0 {
 			continue
 		}
 		checks.Go(func() {
-			for try, v := 0, unchecked; try < strangerTries && v != refuted; try++ {
-				if v = s.check(ctx, c, rec); v == passed {
-					s.proofs.Store(c, max(had, proofFor(rec.Key)))
-					return
-				}
+			// Parcels come back together, and share most of their signers.
+			sound, _, _ := s.checking.Do(fmt.Sprint(c, proofFor(rec.Key)), func() (any, error) { return s.examine(ctx, c, rec), nil })
+			if sound == false {
+				mu.Lock()
+				defer mu.Unlock()
+				failed = append(failed, c)
 			}
-			s.proofs.Delete(c)
-			mu.Lock()
-			defer mu.Unlock()
-			failed = append(failed, c)
 		})
 	}
 	checks.Wait()
 	return failed
+}
+
+func (s *shuffler) proofOf(c transport.Contact) proof {
+	shown, _ := s.proofs.Load(c)
+	had, _ := shown.(proof)
+	return had
+}
+
+// examine reports whether a signer passes a spot check and is reached by dialers, and remembers that.
+func (s *shuffler) examine(ctx context.Context, c transport.Contact, rec *item.Record) bool {
+	if !beat.Send(ctx, s.checks, struct{}{}) {
+		return false
+	}
+	defer func() { <-s.checks }()
+	v := unchecked
+	for try := 0; try < strangerTries && v != passed && v != refuted; try++ {
+		v = s.check(ctx, c, rec)
+	}
+	if v != passed || s.dialers.Check(ctx, s.endpoint, c) != nil {
+		s.proofs.Delete(c)
+		return false
+	}
+	s.proofs.Store(c, max(s.proofOf(c), proofFor(rec.Key)))
+	return true
 }

@@ -14,7 +14,7 @@ import (
 type Source interface {
 	// Feed gives the blocks that are final. A [history.Builder] is one.
 	history.Feed
-	// Items returns a final block's bundle, and then its locators. A bridge
-	// asks mostly for rising numbers, several at a time, and may ask again.
+	// Items returns a final block's bundle, and then perhaps its locators, which a bridge
+	// makes for itself. It asks mostly for rising numbers, several at a time, and may ask again.
 	Items(ctx context.Context, block uint64) ([]item.Item, error)
 }

@@ -44,6 +44,13 @@ type Indexer interface {
 	PartsAfter(block uint64, locator []byte) int
 }
 
+// A LocatorMaker is a [Verifier] that can also make a block's locators.
+type LocatorMaker interface {
+	Verifier
+	// Locators returns all those of the block whose bundle's head a check has passed.
+	Locators(head Check) []Item
+}
+
 // A Check verifies the parts of one item in order.
 type Check interface {
 	// Parts returns the number of parts in the item, the head included.
