@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -33,13 +34,16 @@ func (c *receiptsCmd) Run() error {
 	defer folder.Close()
 	out := bufio.NewWriter(os.Stdout)
 	found := false
-	err = bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
+	damaged, err := bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
 		found = true
 		for _, key := range r.Keys {
 			fmt.Fprintf(out, "%v\t%x\t%v\n", key, r.Signer[:], r.Holder.Addr)
 		}
 	})
-	if err == nil && !found {
+	for _, name := range damaged {
+		fmt.Fprintf(os.Stderr, "tracewell: warning: left out receipts in %s that are damaged, or of another chain\n", filepath.Join(c.Data, name))
+	}
+	if err == nil && !found && len(damaged) == 0 {
 		fmt.Fprintf(os.Stderr, "tracewell: warning: %s has no receipts; is it a bridge's folder?\n", c.Data)
 	}
 	return errors.Join(err, out.Flush())

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -99,6 +100,7 @@ type Bridge struct {
 	packer   *packer
 	warner   warner
 	vitals   *vitals
+	reads    atomic.Int32 // of blocks from the source, under way
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -183,18 +185,22 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return nil
 		})
 	}
+	rechecked := make(chan struct{}) // is closed once what earlier runs settled is known to be there
 	tasks.Go(func() error { return b.journal.run(running) })
 	tasks.Go(func() error {
 		defer stop()
 		if b.shuffler != nil {
 			b.shuffler.farewell(running)
 		}
-		select {
-		case <-b.journal.complete:
-			if b.depot != nil {
-				b.depot.drain(running)
+		for _, done := range []chan struct{}{b.journal.complete, rechecked} {
+			select {
+			case <-done:
+			case <-running.Done():
+				return nil
 			}
-		case <-running.Done():
+		}
+		if b.depot != nil {
+			b.depot.drain(running)
 		}
 		return nil
 	})
@@ -228,14 +234,30 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		start(b.backfill)
+		if b.cfg.To != 0 {
+			start(func(ctx context.Context) error {
+				err := b.recheck(ctx, settled.within(b.cfg.From, b.cfg.To))
+				if err == nil {
+					close(rechecked)
+				}
+				return err
+			})
+		}
 		if b.depot != nil {
 			start(b.depot.run)
 			start(b.shuffler.run)
 		}
 		return b.followTip(ctx, max(tip, b.cfg.From), settled)
 	})
-	if err := tasks.Wait(); err != nil || b.journal.finished() {
+	if err := tasks.Wait(); err != nil {
 		return err
+	}
+	select {
+	case <-rechecked:
+		if b.journal.finished() {
+			return nil
+		}
+	default:
 	}
 	return ctx.Err()
 }
@@ -264,7 +286,8 @@ func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) err
 
 // backfill publishes the backlog, newest first.
 func (b *Bridge) backfill(ctx context.Context) error {
-	for l := newLane(b, backfill); ; {
+	l := newLane(b, backfill)
+	for l.shuffles = b.shuffler != nil; ; {
 		select {
 		case <-b.backlog.added:
 		case <-ctx.Done():
@@ -280,8 +303,8 @@ func (b *Bridge) backfill(ctx context.Context) error {
 func (b *Bridge) meetSource(ctx context.Context) error {
 	giveUp := time.Now().Add(firstContact)
 	return b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
-		err := b.log.Pull(ctx, b.cfg.Source)
-		if err != nil && !errors.Is(err, history.ErrBehind) && !b.log.Pinned() && time.Now().After(giveUp) {
+		err := b.log.Pull(ctx, promptFeed{b.cfg.Source})
+		if err != nil && !errors.Is(err, history.ErrBehind) && !b.log.Pinned() && !time.Now().Before(giveUp) {
 			return fatal{err}
 		}
 		return err
@@ -294,14 +317,15 @@ func (b *Bridge) followSource(ctx context.Context) error {
 			recorded = final
 			b.journal.record(ctx, entry{final: final})
 		}
-		if b.cfg.To != 0 && recorded >= b.cfg.To {
-			return nil
-		}
 		if err := beat.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
+		// Past the range's end, the checkpoint only tells a source that is slow over a block from one that is silent.
+		if b.cfg.To != 0 && recorded >= b.cfg.To && b.reads.Load() == 0 {
+			continue
+		}
 		if err := b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
-			return b.log.Pull(ctx, b.cfg.Source)
+			return b.log.Pull(ctx, promptFeed{b.cfg.Source})
 		}); err != nil {
 			return err
 		}

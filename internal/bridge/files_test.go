@@ -110,7 +110,7 @@ func FuzzFolder(f *testing.F) {
 		if err := disk.Replace(folder, "receipts.1", data); err != nil {
 			t.Fatal(err)
 		}
-		if err := ReadReceipts(folder, 1, func(r admit.Receipt) { t.Fatalf("a receipt that nobody signed: %+v", r) }); err != nil {
+		if _, err := ReadReceipts(folder, 1, func(r admit.Receipt) { t.Fatalf("a receipt that nobody signed: %+v", r) }); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -26,6 +27,9 @@ const (
 	// lane has room for two.
 	wavePerPeer      = 320 << 10
 	minWave, maxWave = 16 << 20, 640 << 20
+	laneMemory       = 2 * maxWave
+	// slowRead is the longest that a new block may keep the next ones waiting: the time aimed at for storing one.
+	slowRead = 10 * time.Second
 	// maxLot bounds the locators in one lot.
 	maxLot = admit.MaxKeys / 8
 )
@@ -37,9 +41,16 @@ type lane struct {
 	priority priority
 	// memory is taken by the weight of unsettled items.
 	memory *semaphore.Weighted
+	// shuffles says that it shares its lots with the partners.
+	shuffles bool
 }
 
-func newLane(b *Bridge, p priority) *lane { return &lane{b, p, semaphore.NewWeighted(2 * maxWave)} }
+func newLane(b *Bridge, p priority) *lane {
+	return &lane{Bridge: b, priority: p, memory: semaphore.NewWeighted(laneMemory)}
+}
+
+// drain returns once all that the lane has published is settled. The lane can then take no more.
+func (l *lane) drain(ctx context.Context) error { return l.memory.Acquire(ctx, laneMemory) }
 
 // A loaded block is ready to send.
 type loaded struct {
@@ -140,11 +151,9 @@ func (w *wave) inOrder() []*lot {
 	return w.lots
 }
 
-func (l *lane) shuffles() bool { return l.shuffler != nil && l.priority == backfill }
-
 // send hands a wave to the placer, or shares it with the partners.
 func (l *lane) send(ctx context.Context, w *wave) error {
-	if l.shuffles() {
+	if l.shuffles {
 		l.shuffler.deal(ctx, w.lots)
 	} else {
 		beat.Send(ctx, l.placer.arrivals, w.inOrder())
@@ -156,7 +165,7 @@ func (l *lane) send(ctx context.Context, w *wave) error {
 }
 
 // errBulky is for a new block that is left to the backfill, since it would hold up those after it.
-var errBulky = errors.New("the block is larger than a batch")
+var errBulky = errors.New("the block is larger than a batch, or slow to read")
 
 // load reads a block from the source, and verifies and packs its wanted items. A shuffler replays bundles later.
 // The locators are made from the verified head, so the source can leave none out.
@@ -172,7 +181,7 @@ func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bo
 		if header, err = l.log.Header(number); err != nil {
 			return err
 		}
-		items, err = l.cfg.Source.Items(ctx, number)
+		items, err = l.read(ctx, number)
 		return err
 	}); err != nil {
 		return nil, err
@@ -188,7 +197,7 @@ func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bo
 	if err != nil {
 		return nil, blame(bundle, err)
 	}
-	if wanted(bundle.Key) && !l.shuffles() {
+	if wanted(bundle.Key) && !l.shuffles {
 		if err := l.verify(bundle, header); err != nil {
 			return nil, err
 		}
@@ -200,6 +209,22 @@ func (l *lane) load(ctx context.Context, number uint64, wanted func(item.Key) bo
 		}
 	}
 	return records, nil
+}
+
+// read asks the source for a block once.
+func (l *lane) read(ctx context.Context, number uint64) ([]item.Item, error) {
+	l.reads.Add(1)
+	defer l.reads.Add(-1)
+	if l.priority == urgent {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, slowRead, errBulky)
+		defer cancel()
+	}
+	items, err := l.cfg.Source.Items(ctx, number)
+	if err != nil && errors.Is(context.Cause(ctx), errBulky) {
+		return nil, fatal{errBulky}
+	}
+	return items, err
 }
 
 // verify replays one of the source's bundles.

@@ -335,7 +335,7 @@ func (r *run) stored() map[uint64]time.Time {
 // savedReceipts reads a bridge's folder.
 func (n *network) savedReceipts(fsys disk.FS) hostsByKey {
 	found := hostsByKey{}
-	if err := bridge.ReadReceipts(fsys, n.root.ChainID, func(receipt admit.Receipt) {
+	if _, err := bridge.ReadReceipts(fsys, n.root.ChainID, func(receipt admit.Receipt) {
 		for _, key := range receipt.Keys {
 			found.add(key, receipt.Holder.Addr)
 		}

@@ -73,6 +73,9 @@ func (r Ranges) lacking(first, last uint64) (gaps Ranges) {
 	return gaps
 }
 
+// within returns those of the blocks from first to last that are in the set.
+func (r Ranges) within(first, last uint64) Ranges { return r.lacking(first, last).lacking(first, last) }
+
 // covers reports whether the set has all the blocks of another.
 func (r Ranges) covers(other Ranges) bool {
 	return !slices.ContainsFunc(other, func(run [2]uint64) bool { return r.Count(run[0], run[1]) <= run[1]-run[0] })

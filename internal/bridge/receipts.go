@@ -2,6 +2,8 @@ package bridge
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,26 +43,44 @@ func receiptFiles(fsys disk.FS) ([]receiptFile, error) {
 	return files, err
 }
 
-// ReadReceipts visits the receipts in a bridge's folder, oldest first. It leaves
-// out those that are torn, or whose signatures do not hold for the chain.
-func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) error {
+// ReadReceipts visits the receipts in a bridge's folder whose signatures hold for the chain, oldest first. It
+// returns the files that have anything else, but for a torn write at the end. It reads past files that fail.
+func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) (damaged []string, err error) {
 	files, err := receiptFiles(fsys)
-	if err != nil {
-		return err
-	}
 	for _, f := range files {
-		data, err := disk.ReadFile(fsys, f.name())
-		if disk.IgnoreMissing(err) != nil {
-			return err
-		}
-		r := codec.NewReader(data)
-		for form := admit.Form(r.Byte()); r.Len() > 0; {
-			if receipt, err := admit.DecodeReceipt(r.Bytes(), form); err == nil && receipt.Valid(chainID) {
-				visit(receipt)
-			}
+		data, unread := disk.ReadFile(fsys, f.name())
+		if err = errors.Join(err, disk.IgnoreMissing(unread)); len(data) > 0 && !scanReceipts(data[1:], chainID, visit) {
+			damaged = append(damaged, f.name())
 		}
 	}
-	return nil
+	return damaged, err
+}
+
+// scanReceipts reports whether it has left nothing out. It steps only by a length that a signature has
+// borne out, and tries both forms, so a damaged length or version costs no other receipt.
+func scanReceipts(data []byte, chainID uint64, visit func(admit.Receipt)) (sound bool) {
+	sound, end := true, 0 // of the last receipt
+	for at := 0; at < len(data); at++ {
+		if receipt, size := firstReceipt(data[at:], chainID); size > 0 {
+			visit(receipt)
+			sound, end = sound && at == end, at+size
+			at = end - 1
+		}
+	}
+	size, n := binary.Uvarint(data[end:])
+	return sound && (n == 0 || n > 0 && size > uint64(len(data)-end-n))
+}
+
+// firstReceipt returns the receipt with which some bytes begin, and its size there, or zero.
+func firstReceipt(data []byte, chainID uint64) (admit.Receipt, int) {
+	r := codec.NewReader(data)
+	body := r.Bytes()
+	for _, form := range []admit.Form{admit.Flat, admit.Tree} {
+		if receipt, err := admit.DecodeReceipt(body, form); err == nil && receipt.Valid(chainID) {
+			return receipt, len(data) - r.Len()
+		}
+	}
+	return admit.Receipt{}, 0
 }
 
 // A receiptLog appends to the newest file.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 )
@@ -38,43 +40,66 @@ type watch struct {
 	rescanned map[item.Shard]time.Time
 }
 
+func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.Shard]time.Time{}} }
+
 // republish looks now and then for blocks and locator shards with no copy left,
 // and publishes them again. A census is not one moment, and writes and repairs go on
 // during it. So only what two in a row have missed counts as lost.
 func (b *Bridge) republish(ctx context.Context) error {
-	w := watch{Bridge: b, rescanned: map[item.Shard]time.Time{}}
-	for l := newLane(b, backfill); ; {
+	for w, l := newWatch(b), newLane(b, backfill); ; {
 		w.expected = max(w.expected, b.table.Len())
 		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
 			return err
 		}
-		first := w.look(ctx)
+		first, _ := w.look(ctx, b.Progress().Settled)
 		if first.empty() || beat.Sleep(ctx, recountAfter) != nil {
 			continue
 		}
-		second := w.look(ctx)
-		lost := loss{common(first.blocks, second.blocks), common(first.shards, second.shards)}
-		if lost.empty() {
-			continue
-		}
-		b.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost.blocks), "locator_shards", len(lost.shards))
-		b.vitals.update(func(v *vitals) { v.lost += uint64(len(lost.blocks)) })
-		if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil {
-			return err
-		}
-		if len(lost.shards) == 0 {
-			continue
-		}
-		for _, shard := range lost.shards {
-			w.rescanned[shard] = time.Now()
-		}
-		if err := l.publish(ctx, b.Progress().Settled.all, func(key item.Key) bool {
-			_, found := slices.BinarySearch(lost.shards, b.sharding.Of(key))
-			return key.Kind == item.Locator && found
-		}); err != nil {
+		settled := b.Progress().Settled
+		second, _ := w.look(ctx, settled)
+		if err := w.restore(ctx, l, loss{common(first.blocks, second.blocks), common(first.shards, second.shards)}, settled); err != nil {
 			return err
 		}
 	}
+}
+
+// recheck returns once some blocks that earlier runs settled have been found by a census, or are settled again.
+func (b *Bridge) recheck(ctx context.Context, settled Ranges) error {
+	if len(settled) == 0 {
+		return nil
+	}
+	w, l := newWatch(b), newLane(b, backfill)
+	for w.expected = b.table.Len(); ; {
+		if lost, whole := w.look(ctx, settled); whole {
+			if err := w.restore(ctx, l, lost, settled); err != nil {
+				return err
+			}
+			return l.drain(ctx)
+		}
+		if err := beat.Sleep(ctx, recountAfter); err != nil {
+			return err
+		}
+		b.warner.warn("waiting for enough peers to show that they still have the settled blocks")
+	}
+}
+
+// restore publishes what is lost of some settled blocks.
+func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges) error {
+	if lost.empty() {
+		return nil
+	}
+	w.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost.blocks), "locator_shards", len(lost.shards))
+	w.vitals.update(func(v *vitals) { v.lost += uint64(len(lost.blocks)) })
+	if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil || len(lost.shards) == 0 {
+		return err
+	}
+	for _, shard := range lost.shards {
+		w.rescanned[shard] = time.Now()
+	}
+	return l.publish(ctx, settled.all, func(key item.Key) bool {
+		_, found := slices.BinarySearch(lost.shards, w.sharding.Of(key))
+		return key.Kind == item.Locator && found
+	})
 }
 
 // common returns what two rising lists share.
@@ -86,7 +111,8 @@ func common[T cmp.Ordered](a, b []T) []T {
 }
 
 // look takes a census, through peers that the bridge knows as well as the root file's.
-func (w *watch) look(ctx context.Context) (l loss) {
+// It returns what is missing of some settled blocks, and whether it could tell of them all.
+func (w *watch) look(ctx context.Context, settled Ranges) (l loss, whole bool) {
 	root := *w.cfg.Root
 	root.Bootstrap = slices.Clip(root.Bootstrap)
 	for _, c := range w.addresses() {
@@ -94,15 +120,18 @@ func (w *watch) look(ctx context.Context) (l loss) {
 	}
 	taker := census.New(&root, w.stranger, w.cfg.Verifier)
 	defer taker.Close()
-	settled := w.Progress().Settled
 	c, err := taker.Take(ctx)
 	if err != nil || c.Peers < w.expected/2 {
 		// From the small side of a partition nearly everything looks lost.
 		// If the others are really gone, that is believed a few rounds later.
 		w.expected -= w.expected / 4
-		return loss{}
+		return loss{}, false
 	}
 	w.expected = c.Peers
+	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
+	if whole = settled.last() <= c.Newest; !whole {
+		w.announce(ctx)
+	}
 	var gaps Ranges
 	for _, span := range c.Lost {
 		gaps = append(gaps, [2]uint64{span.First, span.Last})
@@ -113,9 +142,9 @@ func (w *watch) look(ctx context.Context) (l loss) {
 		}
 	}
 	// While many blocks are on their way, some shards are far behind others.
-	arriving := settled.lacking(w.cfg.From, c.Newest)
+	arriving := settled.lacking(w.cfg.From, min(c.Newest, cmp.Or(w.cfg.To, c.Newest)))
 	if c.Loading || arriving.Count(1, c.Newest) > tipDepth {
-		return l
+		return l, whole
 	}
 	maps.DeleteFunc(w.rescanned, func(_ item.Shard, at time.Time) bool { return time.Since(at) > rescanAfter })
 	l.shards = slices.DeleteFunc(c.LostLocators, func(shard item.Shard) bool {
@@ -126,5 +155,14 @@ func (w *watch) look(ctx context.Context) (l loss) {
 		}
 		return !w.rescanned[shard].IsZero()
 	})
-	return l
+	return l, whole
+}
+
+// announce tells a few peers of the bridge's checkpoint, which they pass on.
+func (w *watch) announce(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, c := range w.table.Sample(item.Copies) {
+		calls.Go(func() { _ = logsync.Announce(ctx, w.endpoint, c, w.log.Size()) }) // the next census shows whether any has heard
+	}
 }

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// sourceTimeout bounds one call to the source, which may have to run
-	// many blocks to reach the one that is asked for.
-	sourceTimeout = 5 * time.Minute
+	// checkpointPatience is ample for the few hundred bytes that a source has at hand.
+	checkpointPatience = firstContact
 	// maxRetryPause is how late the source's return is noticed, well within the 10 s aimed at for a new block.
 	maxRetryPause = 2 * time.Second
 	// warnEvery keeps a lasting fault in the log's last screen, without filling it.
@@ -32,9 +31,8 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 	var failure *sourceFailure
 	defer b.vitals.update(func(v *vitals) { delete(v.failing, failure) })
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
-		attempt, cancel := context.WithTimeout(ctx, sourceTimeout)
-		err := call(attempt)
-		cancel()
+		began := time.Now()
+		err := call(ctx)
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return ctx.Err()
@@ -44,7 +42,7 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 			return fmt.Errorf("cannot %s: %w", what, err)
 		}
 		if failure == nil {
-			failure = &sourceFailure{time.Now(), err}
+			failure = &sourceFailure{began, err}
 			b.vitals.update(func(v *vitals) { v.failing[failure] = struct{}{} })
 		}
 		b.warner.warn("waiting for the source", "to", what, "err", err)
@@ -52,6 +50,15 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 			return err
 		}
 	}
+}
+
+// A promptFeed gives up on a checkpoint after [checkpointPatience], so that a silent source shows as soon as one that refuses.
+type promptFeed struct{ history.Feed }
+
+func (f promptFeed) Checkpoint(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointPatience)
+	defer cancel()
+	return f.Feed.Checkpoint(ctx)
 }
 
 // A warner logs each message once in a while, however often it applies.

@@ -10,7 +10,7 @@ import (
 )
 
 // A Source is a node that has the chain. A bridge trusts nothing that it says.
-// It is safe for concurrent use.
+// It is safe for concurrent use. A call may take any time while it makes progress, and fails if it makes none.
 type Source interface {
 	// Feed gives the blocks that are final. A [history.Builder] is one.
 	history.Feed

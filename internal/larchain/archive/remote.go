@@ -20,6 +20,11 @@ import (
 // maxAnswer leaves room for the largest bundle, and its block's locators.
 const maxAnswer = 2 * item.MaxSize
 
+// longestSilence ends a call in which nothing comes. One that makes progress may take any time.
+const longestSilence = time.Minute
+
+var errSilent = fmt.Errorf("nothing has come for %v", longestSilence)
+
 // A Remote is an archive at a URL, as a bridge's or an attester's source. It verifies nothing.
 type Remote struct {
 	url    string
@@ -32,7 +37,7 @@ func NewRemote(url string) *Remote {
 		url = "http://" + url
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	return &Remote{url, &http.Client{Transport: transport, Timeout: time.Minute}}
+	return &Remote{url, &http.Client{Transport: transport}}
 }
 
 // Close closes the connections that are not in use.
@@ -94,6 +99,10 @@ func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
 
 // call reads the answer into body.
 func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
+	defer silence.Stop()
 	request, err := http.NewRequestWithContext(ctx, method, r.url+feedPath+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
@@ -104,7 +113,7 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 	}
 	defer response.Body.Close()
 	body.Grow(int(min(max(response.ContentLength, 0), maxAnswer)) + bytes.MinRead)
-	_, err = body.ReadFrom(io.LimitReader(response.Body, maxAnswer+1))
+	_, err = body.ReadFrom(io.LimitReader(watched{response.Body, silence}, maxAnswer+1))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", request.URL.Redacted(), err)
@@ -121,4 +130,15 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 		return nil, fmt.Errorf("%s answered with more than %d bytes", request.URL.Redacted(), maxAnswer)
 	}
 	return body.Bytes(), nil
+}
+
+// A watched reader puts a timer back whenever something comes.
+type watched struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	defer w.silence.Reset(longestSilence)
+	return w.Reader.Read(p)
 }

@@ -18,9 +18,24 @@ const SurveyBits = 4
 // Survey refreshes the whole table of a node that must know every peer and is no peer, such
 // as a bridge. It reports whether anyone answered. The bootstrap entries and the known peers
 // are only asked the way: they enter the table when others name them.
+//
+// If none of those that it knows answers, they may all have moved. It then starts
+// afresh: from the bootstrap entries, and failing that from whoever is at the old addresses.
 func (t *Table) Survey(ctx context.Context, c Caller, bootstrap []string, known []transport.Contact) bool {
+	known = append(t.In(wire.Slice{}), known...)
+	if answered := t.surveyFrom(ctx, c, bootstrap, known); answered || len(known) == 0 {
+		return answered
+	}
+	var addresses []string
+	for _, i := range rand.Perm(len(known))[:min(len(known), maxEntries)] {
+		addresses = append(addresses, known[i].Addr.String())
+	}
+	return t.surveyFrom(ctx, c, bootstrap, nil) || t.surveyFrom(ctx, c, addresses, nil)
+}
+
+func (t *Table) surveyFrom(ctx context.Context, c Caller, bootstrap []string, known []transport.Contact) bool {
 	guides := NewTable(0, t.hosts) // unlike t, it has hearsay
-	guides.Merge(wire.Slice{}, append(t.In(wire.Slice{}), known...))
+	guides.Merge(wire.Slice{}, known)
 	guides.Merge(wire.Slice{}, Lookup(ctx, c, guides, bootstrap, rand.Uint64(), 32))
 	var (
 		copies   sync.WaitGroup

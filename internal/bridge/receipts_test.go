@@ -1,0 +1,41 @@
+package bridge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+func TestADamagedByteCostsAtMostOneReceipt(t *testing.T) {
+	simulate(t, layout{peers: 5, blocks: 1}, func(t *testing.T, n *network) {
+		folder := disktest.NewMem()
+		if err := n.bridge(bridge.Config{FS: folder, To: 1}).wait(time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		read := func(data []byte) (receipts int, warned bool) {
+			if err := disk.Replace(folder, "receipts.1", data); err != nil {
+				t.Fatal(err)
+			}
+			damaged := must(bridge.ReadReceipts(folder, n.root.ChainID, func(admit.Receipt) { receipts++ }))
+			return receipts, len(damaged) > 0
+		}
+		sound := must(disk.ReadFile(folder, "receipts.1"))
+		all, warned := read(sound)
+		if left, torn := read(sound[:len(sound)-1]); all < item.Quorum || warned || left != all-1 || torn {
+			t.Fatalf("%d receipts, and %d after a torn write; warnings: %v and %v", all, left, warned, torn)
+		}
+		for i := range 130 { // the version, and all the kinds of field
+			data := slices.Clone(sound)
+			data[i] ^= 1 << (i % 8)
+			if got, warned := read(data); got < all-1 || got < all && !warned {
+				t.Errorf("byte %d leaves %d receipts of %d; warning: %v", i, got, all, warned)
+			}
+		}
+	})
+}
