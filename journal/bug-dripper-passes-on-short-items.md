@@ -11,6 +11,8 @@ So the cause for bundles is inferred, and shown only in simulation.
 **Fix.** Every spot check moves 16 KiB. For a shorter item, the peer must also answer pulls that name it up to 32 times. Released peers answer those, so the protocol is unchanged.
 The rule that a first offer begins with a bundle is gone. Sending each peer a long bundle as a test was rejected, since it would put one shard on every peer.
 
+**What failed.** At first those round trips counted against the second that a spot check has before others stand in. Honest peers were late, and `TestAGrowingTipIsLeftToTheBridge` found the extra copies. They count with the dialers' time now.
+
 **Tests.** `TestPeersThatDripDoNotCountForShortItems`. `TestLiarsAreNotCountedAndDoNotHoldUpTheLoad` and `TestManyPartnersOnUnevenMachines` had excused drippers, and demand 8 honest copies now.
 
 **Cost.** 16 KiB for each spot check of a short item, in about 2 more round trips, or 16 if it is the locator of a block's hash.

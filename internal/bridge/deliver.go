@@ -50,13 +50,10 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	}
 	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
-		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec), proofFor(rec.Key)
+		readBack := func() { beat.Send(ctx, p.readBack, o) }
+		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec, readBack), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
-			out.verdict = p.check(ctx, o.peer.Contact, rec)
-		}
-		// The peer has called this host, so dialers try it from others.
-		if out.verdict == passed && beat.Send(ctx, p.readBack, o) && p.dialers.Check(ctx, p.endpoint, o.peer.Contact) != nil {
-			out.verdict = unreachable
+			out.verdict = p.check(ctx, o.peer.Contact, rec, readBack)
 		}
 	}
 	if errors.Is(err, admit.ErrRejected) || out.verdict > passed {
@@ -100,18 +97,21 @@ func sample(batch admit.Batch, held []bool) *item.Record {
 	return best[rand.IntN(len(best))]
 }
 
-// check reads some of a record back as a stranger would: from a socket, and
-// under a key, that the peer has never called.
-func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
+// check is all that a signer must pass. It reads some of a record back as a stranger would: from a socket, and
+// under a key, that the peer has never called. It calls onRead once that has come, since the rest takes several round trips.
+func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record, onRead func()) verdict {
 	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
 		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
 		return unreachable
 	}
 	if err = spot.Check(ctx, b.stranger, from); err == nil {
+		onRead()
 		err = b.checkSpeed(ctx, from, rec)
 	}
 	switch {
+	case err == nil && b.dialers.Check(ctx, b.endpoint, from) != nil: // the peer may have called this host, so they try it from others
+		return unreachable
 	case err == nil:
 		return passed
 	case errors.Is(err, audit.ErrRefuted):

@@ -62,7 +62,7 @@ func (pl *planner) answered(o *offer, now time.Time) {
 	pl.taken(o)
 }
 
-// readBack notes a spot check that has passed. Its dialers take longer, and are no fault of the peer's.
+// readBack notes that an item has been given back. The test of speed and the dialers take longer, which is no fault of the peer's.
 func (pl *planner) readBack(o *offer, now time.Time) { pl.now, o.due = now, now.Add(pl.patience()) }
 
 // taken learns from the time that a receipt took.

@@ -25,7 +25,7 @@ type placer struct {
 	surveyed  chan struct{}
 	arrivals  chan []*lot
 	answered  chan *offer // have their receipts, and wait for a spot check
-	readBack  chan *offer // have passed it, and wait for dialers
+	readBack  chan *offer // have been read back, and wait for the rest of it
 	outcomes  chan outcome
 }
 

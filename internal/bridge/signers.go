@@ -108,7 +108,7 @@ func (s *shuffler) proofOf(c transport.Contact) proof {
 	return had
 }
 
-// examine reports whether a signer passes a spot check and is reached by dialers, and remembers that.
+// examine reports whether a signer passes its check, and remembers that.
 func (s *shuffler) examine(ctx context.Context, c transport.Contact, rec *item.Record) bool {
 	if !beat.Send(ctx, s.checks, struct{}{}) {
 		return false
@@ -116,9 +116,9 @@ func (s *shuffler) examine(ctx context.Context, c transport.Contact, rec *item.R
 	defer func() { <-s.checks }()
 	v := unchecked
 	for try := 0; try < strangerTries && v != passed && v != refuted; try++ {
-		v = s.check(ctx, c, rec)
+		v = s.check(ctx, c, rec, func() {})
 	}
-	if v != passed || s.dialers.Check(ctx, s.endpoint, c) != nil {
+	if v != passed {
 		s.proofs.Delete(c)
 		return false
 	}
