@@ -93,7 +93,7 @@ func (c *Chain) Open(key item.Key, proven history.Proven, head item.Part) (item.
 // ParentHash stands for the parent's header in a bundle's head.
 func (*Chain) ParentHash(block uint64, _ []byte) [32]byte { return header(block - 1) }
 
-// Locators makes the chain a repair.Indexer.
+// Locators implements [item.LocatorMaker].
 func (c *Chain) Locators(head item.Check) []item.Item { return c.items(head.(onePart).block)[1:] }
 
 type onePart struct{ block uint64 }

@@ -19,14 +19,6 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// An Indexer is an [item.Verifier] that can also make locators. With one, a
-// peer rebuilds a shard of locators that no peer has any more.
-type Indexer interface {
-	item.Verifier
-	// Locators returns those of the block whose bundle's head a check has passed.
-	Locators(head item.Check) []item.Item
-}
-
 const (
 	// A rebuild reads this many heads each second at most: some 2 Mbit/s.
 	headsAtOnce = 64
@@ -56,7 +48,7 @@ type rebuild struct {
 // holders get the locators as they would any.
 type rebuilder struct {
 	*Repairer
-	indexer Indexer
+	indexer item.LocatorMaker
 	orders  chan rebuild
 	// ordered holds the thin shards that have been ordered.
 	ordered []item.Shard
@@ -75,7 +67,7 @@ func (r *Repairer) startRebuilder(ctx context.Context) *rebuilder {
 		work = rebuild{Version: rebuildVersion}
 	}
 	b.ordered = slices.Clone(work.Shards)
-	if b.indexer, _ = r.cfg.Verifier.(Indexer); b.indexer != nil {
+	if b.indexer, _ = r.cfg.Verifier.(item.LocatorMaker); b.indexer != nil {
 		r.tasks.Go(func() { b.run(ctx, work) })
 	}
 	return b

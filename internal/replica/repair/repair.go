@@ -35,7 +35,7 @@ type Config struct {
 	Table    *routing.Table
 	Member   *membership.Member
 	Endpoint *transport.Endpoint
-	// Verifier may be an [Indexer].
+	// Verifier may be an [item.LocatorMaker]. The peer then rebuilds shards of locators that no peer has any more.
 	Verifier item.Verifier
 	Fetcher  *fetch.Fetcher
 	// HeardOfLog is told the size of each partner's log.
