@@ -18,7 +18,9 @@ type Change struct {
 	// CodeSize is the size of the code deployed here, or 0.
 	CodeSize int
 	Tokens   []TokenChange
-	Storage  []SlotChange
+	// UnknownTokens are those whose events name the account, and do not tell its sum. They are not in Tokens.
+	UnknownTokens []Address
+	Storage       []SlotChange
 }
 
 // A NonceChange is a nonce Before and After.
@@ -43,7 +45,7 @@ func changesOf(shown []view.Change) (changes []Change) {
 		return n
 	}
 	for _, s := range shown {
-		c := Change{Address: s.Address, Balance: number(cmp.Or(s.Balance, "0")), Nonce: s.Nonce, CodeSize: s.CodeSize, Storage: s.Storage}
+		c := Change{Address: s.Address, Balance: number(cmp.Or(s.Balance, "0")), Nonce: s.Nonce, CodeSize: s.CodeSize, UnknownTokens: s.UnknownTokens, Storage: s.Storage}
 		for _, t := range s.Tokens {
 			c.Tokens = append(c.Tokens, TokenChange{t.Token, number(t.ID), number(t.Amount)})
 		}

@@ -34,9 +34,6 @@ func (c *verifyCmd) run(ctx context.Context) (err error) {
 		if claim, err = compare.Load(c.Compare); err != nil {
 			return err
 		}
-		if c.Output.Tracer == "" && c.Output.TracerConfig == "" {
-			c.Output.Tracer, c.Output.TracerConfig = claim.Tracer()
-		}
 	}
 	out, err := c.Output.prepare()
 	if err != nil {
@@ -64,12 +61,20 @@ func (c *verifyCmd) run(ctx context.Context) (err error) {
 	if c.Compare == "" {
 		return out.print(ctx, result, against)
 	}
-	report, err := claim.Compare(ctx, result, out.tracer)
+	var report compare.Report
+	label := out.label
+	if c.namesTracer() {
+		report, err = claim.Compare(ctx, result, out.tracer)
+	} else {
+		label, report, err = claim.CompareByShape(ctx, result)
+	}
 	if err != nil {
 		return err
 	}
-	return c.report(result, against, out.label, report)
+	return c.report(result, against, label, report)
 }
+
+func (c *verifyCmd) namesTracer() bool { return c.Output.Tracer != "" || c.Output.TracerConfig != "" }
 
 func (c *verifyCmd) report(r *query.Result, against, tracer string, report compare.Report) (err error) {
 	d := report.Difference
@@ -86,8 +91,11 @@ func (c *verifyCmd) report(r *query.Result, against, tracer string, report compa
 			_, err = fmt.Println("Result       the traces are equal")
 		}
 	}
-	if err == nil && d != nil {
+	switch {
+	case err != nil || d == nil:
+		return err
+	case c.namesTracer():
 		return errors.New("the other trace differs from the verified one")
 	}
-	return err
+	return fmt.Errorf("the other trace differs from the verified one; if it was not made as %s, give --tracer and --tracer-config", tracer)
 }

@@ -69,10 +69,10 @@ func Parse(text []byte) (Claim, error) {
 		}
 	}
 	switch c.trace.(type) {
-	case object, list:
+	case object, list, json.Number:
 		return c, nil
 	}
-	return Claim{}, errors.New("a trace is a JSON object or list")
+	return Claim{}, errors.New("a trace is a JSON object, list or number")
 }
 
 // A Difference is the first place where two traces differ.
@@ -98,18 +98,47 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 	if err := r.WriteTrace(ctx, &text, t); err != nil {
 		return Report{}, err
 	}
+	compare := traceRule(t)
+	if r.Index == query.WholeBlock {
+		compare = blockRule(compare)
+	}
+	return c.compare(&text, compare, t.Omits(r.Executions()))
+}
+
+// CompareByShape is [Claim.Compare] under the tracer and options that give a trace of the claim's shape, which it names.
+func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label string, _ Report, _ error) {
+	if c.isParity(r) {
+		var text boundedBuffer
+		if err := tracer.WriteParity(ctx, &text, r.Block.Header.Hash(), r.Executions()); err != nil {
+			return "", Report{}, err
+		}
+		report, err := c.compare(&text, flatFrames, nil)
+		if r.Index == query.WholeBlock {
+			return "trace_block", report, err
+		}
+		return "trace_transaction", report, err
+	}
+	traces := c.traces()
+	name := tracerOf(traces)
+	options, err := optionsOf(ctx, r, name, traces)
+	if err != nil {
+		return "", Report{}, err
+	}
+	if label = name; len(options) > 0 {
+		label += " " + string(encode(options))
+	}
+	report, err := c.Compare(ctx, r, mustTracer(name, options))
+	return label, report, err
+}
+
+// compare compares the claim with a verified trace, from which the tracer has left out what omitted names.
+func (c Claim) compare(text *boundedBuffer, compare rule, omitted []string) (Report, error) {
 	var d *Difference
 	w := &walk{map[string]bool{}, map[string]bool{}}
 	if !c.is(text.Buffer.Bytes()) {
-		var verified any
-		dec := json.NewDecoder(&text.Buffer)
-		dec.UseNumber()
-		if err := dec.Decode(&verified); err != nil {
+		verified, err := text.decode()
+		if err != nil {
 			return Report{}, err
-		}
-		compare := traceRule(t)
-		if r.Index == query.WholeBlock {
-			compare = blockRule(compare)
 		}
 		d = compare(w, "", verified, c.trace)
 	}
@@ -119,7 +148,7 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 	if d != nil {
 		return Report{Difference: d}, nil
 	}
-	return Report{NotCompared: append(t.Omits(r.Executions()), w.passedOver()...)}, nil
+	return Report{NotCompared: append(omitted, w.passedOver()...)}, nil
 }
 
 // is reports whether the claim has the very bytes of a trace, as one from geth usually does.
@@ -152,6 +181,13 @@ func (w *walk) passedOver() (notes []string) {
 }
 
 type boundedBuffer struct{ Buffer bytes.Buffer }
+
+func (b *boundedBuffer) decode() (value any, err error) {
+	dec := json.NewDecoder(&b.Buffer)
+	dec.UseNumber()
+	err = dec.Decode(&value)
+	return value, err
+}
 
 func (b *boundedBuffer) Write(p []byte) (int, error) {
 	if b.Buffer.Len()+len(p) > maxSize {

@@ -62,8 +62,7 @@ func report(t testing.TB, r *query.Result, text string) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	name, config := claim.Tracer()
-	d, err := claim.Compare(t.Context(), r, newTracer(t, name, config))
+	_, d, err := claim.CompareByShape(t.Context(), r)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -171,6 +170,14 @@ func TestNothingPassesThatAReaderWouldReadDifferently(t *testing.T) {
 		{calls, `"value":"0x7"`, `"value":"0x7","error":{}`},
 		{calls, `"value":"0x7"`, `"value":"0x7","error":0`},
 		{logger, `"failed":false`, `"failed":"false"`},
+		{logger, `"depth":1`, `"depth":"0x1"`},
+		{diff, `"nonce":1`, `"nonce":"0x1"`},
+		// A key with no value, in a map that is read by its keys.
+		{"erc7562Tracer ", `"usedOpcodes":{`, `"usedOpcodes":{"0xff":null,`},
+		{"erc7562Tracer ", `"writes":{}`, `"writes":{"0x01":null}`},
+		{"unigramTracer ", `{`, `{"SELFDESTRUCT":null,`},
+		// An opcode left out, with no sign of a list of those to ignore.
+		{"erc7562Tracer ", `"0x55":1,`, ``},
 		{logger, `"pc":27,`, `"pc":"1b",`},
 		{logger, `"failed":false`, `"failed":false,"truncated":true`},
 		// Zero is not nothing.
@@ -232,9 +239,12 @@ func TestWhatWasNotComparedIsNamed(t *testing.T) {
 	for claim, want := range map[string]string{
 		withLogs:                      "",
 		trace(t, r, "callTracer", ""): "logs",
-		strings.Replace(withLogs, `,"index":"0x0"`, "", 1):                "fields that the other trace leaves out: index",
-		strings.Replace(withLogs, `{`, `{"time":"1ms","\u001b[2J":1,`, 1): `fields of the provider's own: "\x1b[2J", time`,
-		trace(t, r, "structLogger", `{"disableStack":true}`):              "each step's stack; each step's memory; each step's return data",
+		trace(t, r, "callTracer", `{"onlyTopCall":true}`):                           "inner calls; logs",
+		trace(t, r, "prestateTracer", `{"disableCode":true,"disableStorage":true}`): "code; storage",
+		trace(t, r, "erc7562Tracer", `{"withLog":true,"ignoredOpcodes":["0x55"]}`):  "the counts of SSTORE",
+		strings.Replace(withLogs, `,"index":"0x0"`, "", 1):                          "fields that the other trace leaves out: index",
+		strings.Replace(withLogs, `{`, `{"time":"1ms","\u001b[2J":1,`, 1):           `fields of the provider's own: "\x1b[2J", time`,
+		trace(t, r, "structLogger", `{"disableStack":true}`):                        "each step's stack; each step's memory; each step's return data",
 	} {
 		if got := report(t, r, claim); got.Difference != nil || strings.Join(got.NotCompared, "; ") != want {
 			t.Errorf("got %+v and %q, want %q", got.Difference, got.NotCompared, want)

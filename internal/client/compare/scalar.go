@@ -51,12 +51,9 @@ func word(value any) (string, bool) {
 	return quantity(value)
 }
 
-// integer is a JSON number without a fraction or an exponent, or a quantity.
+// integer is a JSON number without a fraction or an exponent.
 func integer(value any) (string, bool) {
-	number, ok := value.(json.Number)
-	if !ok {
-		return quantity(value)
-	}
+	number, _ := value.(json.Number)
 	n, err := strconv.ParseUint(number.String(), 10, 64)
 	return strings.TrimLeft(strconv.FormatUint(n, 16), "0"), err == nil
 }

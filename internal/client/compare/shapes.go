@@ -17,7 +17,7 @@ func traceRule(t *tracer.Tracer) rule {
 	case "callTracer":
 		return func(w *walk, where string, v, c any) *Difference { return call(where, "0")(w, where, v, c) }
 	case "flatCallTracer":
-		return numbered("frame", flatFrame)
+		return flatFrames
 	case "structLogger":
 		return steps
 	case "4byteTracer":
@@ -35,7 +35,9 @@ func identical(w *walk, where string, verified, claimed any) *Difference {
 		names := slices.AppendSeq(slices.Collect(maps.Keys(v)), maps.Keys(c))
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
-			if d := identical(w, within(where, show(name)), v[name], c[name]); d != nil {
+			if v[name] == nil && c[name] == nil { // no tracer writes null, and a reader of keys sees this one
+				return &Difference{within(where, show(name)), "nothing", "null"}
+			} else if d := identical(w, within(where, show(name)), v[name], c[name]); d != nil {
 				return d
 			}
 		}
@@ -92,7 +94,7 @@ var (
 		optional("index", exact(quantity)), optional("position", exact(quantity)),
 	))
 
-	flatFrame = record(
+	flatFrames = numbered("frame", record(
 		required("type", text), nested("traceAddress", listOf(exact(integer))),
 		nested("action", record(
 			required("callType", text), optional("creationMethod", exact(text)), required("from", data), required("to", data),
@@ -102,7 +104,7 @@ var (
 		nested("result", record(required("address", data), required("code", data), required("output", data), required("gasUsed", quantity))),
 		optional("blockHash", exact(data)), optional("blockNumber", exact(integer)),
 		optional("transactionHash", exact(data)), optional("transactionPosition", exact(integer)),
-	)
+	))
 
 	steps = record(
 		inline("structLogs", numbered("step", record(

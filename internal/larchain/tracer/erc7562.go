@@ -19,10 +19,21 @@ type erc7562Tracer struct {
 	StackTopItemsSize int `json:"stackTopItemsSize"`
 }
 
-func (t *erc7562Tracer) ignores(op vm.Op) bool {
-	if t.IgnoredOpcodes != nil {
-		return slices.Contains(t.IgnoredOpcodes, larchain.Quantity(op))
+// ignored says of each opcode whether it is left out of the counts.
+func (t *erc7562Tracer) ignored() (set [256]bool) {
+	for op := range set {
+		set[op] = t.IgnoredOpcodes == nil && IgnoredByDefault(vm.Op(op))
 	}
+	for _, op := range t.IgnoredOpcodes {
+		if op < larchain.Quantity(len(set)) {
+			set[op] = true
+		}
+	}
+	return set
+}
+
+// IgnoredByDefault reports whether erc7562Tracer counts an opcode only if it is given a list of those to ignore.
+func IgnoredByDefault(op vm.Op) bool {
 	return op >= vm.PUSH0 && op <= vm.SWAP16 || op >= vm.ADD && op <= vm.DIV || op >= vm.LT && op <= vm.OR ||
 		op == vm.NOT || op == vm.SHL || op == vm.SHR || op == vm.POP
 }
@@ -52,6 +63,7 @@ type codeSize struct {
 type surveyor struct {
 	*erc7562Tracer
 	w         *writer
+	ignores   [256]bool
 	all, open []*footprint
 	preimages map[string]bool
 	// sizes has each contract's size now, and deployed those that a failure would undo.
@@ -106,7 +118,7 @@ func (s *surveyor) step(step *vm.Step) error {
 	case readsCode(s.last) && (s.last != vm.EXTCODESIZE || op != vm.ISZERO):
 		f.CodeReads, s.w.kept = append(f.CodeReads, s.lastTop), s.w.kept+entrySize
 	}
-	if op != vm.GAS && !s.ignores(op) {
+	if op != vm.GAS && !s.ignores[op] {
 		f.Opcodes[larchain.Quantity(op)]++
 	}
 	// A step that fails reads nothing, so no witness has what it would have.
@@ -150,7 +162,7 @@ func (s *surveyor) touch(f *footprint, step *vm.Step) {
 }
 
 func (t *erc7562Tracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
-	s := &surveyor{erc7562Tracer: t, w: w, preimages: map[string]bool{}, sizes: map[larchain.Address]int{}}
+	s := &surveyor{erc7562Tracer: t, w: w, ignores: t.ignored(), preimages: map[string]bool{}, sizes: map[larchain.Address]int{}}
 	for _, a := range x.Accounts {
 		if a.CodeBefore != nil {
 			s.sizes[a.Address] = len(a.CodeBefore.Bytes())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/holiman/uint256"
@@ -125,6 +126,11 @@ var parityErrors = [][2]string{
 	{"return data out of bounds", "Out of bounds"},
 	{"stack limit reached", "Out of stack"},
 	{"stack underflow", "Stack underflow"},
+}
+
+// IsParityError reports whether a text is Parity's name for a failure.
+func IsParityError(text string) bool {
+	return slices.ContainsFunc(parityErrors, func(e [2]string) bool { return e[1] == text })
 }
 
 func parityError(text string) string {

@@ -76,38 +76,6 @@ func (t *Tracer) Untimed() *Tracer {
 // Name returns one of [Names].
 func (t *Tracer) Name() string { return t.name }
 
-// Omits says in words what the traces of xs lack that other options would add.
-func (t *Tracer) Omits(xs []*vm.Execution) []string {
-	var omitted []string
-	note := func(is bool, what string) {
-		if is {
-			omitted = append(omitted, what)
-		}
-	}
-	hasLogs := slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 })
-	switch f := t.format.(type) {
-	case *callTracer:
-		note(f.OnlyTopCall, "inner calls")
-		note(!f.WithLog && hasLogs, "logs")
-	case *erc7562Tracer:
-		note(!f.WithLog && hasLogs, "logs")
-	case *muxTracer:
-		for _, inner := range f.tracers {
-			omitted = append(omitted, inner.Omits(xs)...)
-		}
-	case *prestateTracer:
-		note(f.DisableCode, "code")
-		note(f.DisableStorage, "storage")
-	case *structLogger:
-		note(f.Limit != 0, "steps past the limit")
-		note(f.DisableStack, "each step's stack")
-		note(!f.EnableMemory, "each step's memory")
-		note(f.DisableStorage, "each step's storage")
-		note(!f.EnableReturnData, "each step's return data")
-	}
-	return omitted
-}
-
 // A format is a tracer's options, as JSON fills them.
 type format interface {
 	// trace leaves any failure in w.

@@ -4,6 +4,7 @@ import (
 	"math/big"
 
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
@@ -17,7 +18,9 @@ type Change struct {
 	// CodeSize is the size of the code deployed here, or 0.
 	CodeSize int           `json:"codeSize,omitempty"`
 	Tokens   []TokenChange `json:"tokens,omitempty"`
-	Storage  []SlotChange  `json:"storage,omitempty"`
+	// UnknownTokens are those whose events name the account, and do not tell its sum.
+	UnknownTokens []larchain.Address `json:"unknownTokens,omitempty"`
+	Storage       []SlotChange       `json:"storage,omitempty"`
 }
 
 // A NonceChange is a nonce before and after.
@@ -48,7 +51,7 @@ func (l *changeList) of(a larchain.Address) *Change {
 	return &l.changes[i]
 }
 
-func changes(x *vm.Execution) []Change {
+func changes(x *vm.Execution, root *tracer.Frame) []Change {
 	l := changeList{index: map[larchain.Address]int{}}
 	for _, a := range x.Accounts {
 		if a.Before == a.After {
@@ -63,7 +66,7 @@ func changes(x *vm.Execution) []Change {
 			c.CodeSize = len(a.CodeAfter.Bytes())
 		}
 	}
-	l.addTokens(x)
+	l.addTokens(root)
 	for _, s := range x.Slots {
 		if s.Before != s.After {
 			c := l.of(s.Address)

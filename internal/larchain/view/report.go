@@ -63,7 +63,7 @@ type Call struct {
 	Type string           `json:"type"`
 	From larchain.Address `json:"from"`
 	To   larchain.Address `json:"to"`
-	// Value is what moved, in decimal, or empty. Nothing moves in a DELEGATECALL.
+	// Value is what moved, in decimal, or empty. Nothing moves in a DELEGATECALL or a CALLCODE.
 	Value   string `json:"value,omitempty"`
 	Gas     uint64 `json:"gas"`
 	GasUsed uint64 `json:"gasUsed"`
@@ -119,7 +119,7 @@ func Explain(ctx context.Context, x *vm.Execution, names Names) (*Transaction, e
 
 // Describe is [Explain] for a call tree that is at hand.
 func Describe(x *vm.Execution, root *tracer.Frame, names Names) *Transaction {
-	return &Transaction{Summarize(x, names), describe(root, "0", false, names.ABI), changes(x)}
+	return &Transaction{Summarize(x, names), describe(root, "0", false, names.ABI), changes(x, root)}
 }
 
 var panicID = vm.Keccak([]byte("Panic(uint256)"))
@@ -129,7 +129,7 @@ func describe(f *tracer.Frame, path string, rolledBack bool, names *abi.Dictiona
 		Path: path, Type: f.Type.String(), From: f.From, To: f.To, Gas: f.Gas, GasUsed: f.GasUsed, OwnGas: f.GasUsed,
 		Creates: f.Type.Creates(), Input: f.Input, Output: f.Output, Error: f.Error, RolledBack: rolledBack && f.Error == "",
 	}
-	if f.Value != nil && !f.Value.IsZero() && f.Type != vm.DELEGATECALL {
+	if moves(f) {
 		c.Value = f.Value.Dec()
 	}
 	if !c.Creates {
@@ -147,21 +147,32 @@ func describe(f *tracer.Frame, path string, rolledBack bool, names *abi.Dictiona
 		c.Returns = c.Function.Returns(f.Output)
 	}
 
+	inOrder(f, func(l larchain.Log) {
+		c.Entries = append(c.Entries, Entry{Log: &Log{l.Address, l.Topics, l.Data, names.Event(l)}})
+	}, func(i int, next *tracer.Frame) {
+		below := describe(next, path+"."+strconv.Itoa(i), rolledBack || f.Error != "", names)
+		c.Entries = append(c.Entries, Entry{Call: below})
+		// A transfer's free stipend can make a callee use more than its caller paid.
+		c.OwnGas -= min(c.OwnGas, below.GasUsed)
+	})
+	return c
+}
+
+// inOrder visits a frame's own logs and calls as they happened.
+func inOrder(f *tracer.Frame, log func(larchain.Log), call func(i int, below *tracer.Frame)) {
 	logs := f.Logs
 	for i := 0; i <= len(f.Calls); i++ {
 		for ; len(logs) > 0 && logs[0].Position == i; logs = logs[1:] {
-			l := logs[0].Log
-			c.Entries = append(c.Entries, Entry{Log: &Log{l.Address, l.Topics, l.Data, names.Event(l)}})
+			log(logs[0].Log)
 		}
 		if i < len(f.Calls) {
-			below := describe(f.Calls[i], path+"."+strconv.Itoa(i), rolledBack || f.Error != "", names)
-			c.Entries = append(c.Entries, Entry{Call: below})
-			// A transfer's free stipend can make a callee use more than its caller paid.
-			c.OwnGas -= min(c.OwnGas, below.GasUsed)
+			call(i, f.Calls[i])
 		}
 	}
-	return c
 }
+
+// moves reports whether a frame sends coins to its callee.
+func moves(f *tracer.Frame) bool { return f.Value != nil && !f.Value.IsZero() && !borrowsCode(f) }
 
 // passedUp reports whether a frame reverted with just what its last call failed
 // with, as Solidity does when it does not catch a failure.

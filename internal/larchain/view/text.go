@@ -193,6 +193,9 @@ func (p printer) change(c Change) {
 		}
 		p.line("  %s of %s %s", what, p.address(t.Token), p.paint(faint, "(by its events)"))
 	}
+	for _, token := range c.UnknownTokens {
+		p.line("  token    unknown change of %s %s", p.address(token), p.paint(faint, "(its events do not tell)"))
+	}
 	for _, s := range c.Storage {
 		p.line("  storage  %s: %s → %s", p.shorten(word(s.Slot)), word(s.Before), word(s.After))
 	}

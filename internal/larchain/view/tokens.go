@@ -32,13 +32,22 @@ type movement struct {
 	id              string
 	amount          *big.Int
 	wraps           bool // it is a wrapped coin's Deposit or Withdrawal
+	// call is the token's call that emitted it, itself or through borrowed code.
+	call *tracer.Frame
+	// doubtful is set if the events do not tell whether, or how, it counts.
+	doubtful bool
 }
+
+// nobody is the zero address.
+var nobody larchain.Address
 
 func movementOf(l larchain.Log) (movement, bool) {
 	m := movement{token: l.Address, amount: new(big.Int)}
-	holder := func(i int) larchain.Address { return larchain.Address(l.Topics[i][len(l.Topics[i])-len(l.Address):]) }
+	const word = len(larchain.Hash{})
+	address := func(w []byte) larchain.Address { return larchain.Address(w[word-len(nobody) : word]) }
+	holder := func(i int) larchain.Address { return address(l.Topics[i][:]) }
 	is := func(topic larchain.Hash, topics, words int) bool {
-		return len(l.Topics) == topics && l.Topics[0] == topic && len(l.Data) == words*len(topic)
+		return len(l.Topics) == topics && l.Topics[0] == topic && len(l.Data) == words*word
 	}
 	switch {
 	case is(transferTopic, 3, 1):
@@ -47,6 +56,9 @@ func movementOf(l larchain.Log) (movement, bool) {
 		m.from, m.to, m.id = holder(1), holder(2), new(big.Int).SetBytes(l.Topics[3][:]).String()
 		m.amount.SetInt64(1)
 		return m, true
+	case is(transferTopic, 1, 3): // with nothing indexed, an amount and an NFT's number look the same
+		m.from, m.to, m.doubtful = address(l.Data), address(l.Data[word:]), true
+		return m, true
 	case is(depositTopic, 2, 1):
 		m.to, m.wraps = holder(1), true
 	case is(withdrawalTopic, 2, 1):
@@ -54,56 +66,130 @@ func movementOf(l larchain.Log) (movement, bool) {
 	default:
 		return m, false
 	}
-	m.amount.SetBytes(l.Data)
-	return m, true
+	return m, m.amount.SetBytes(l.Data).Sign() != 0
+}
+
+// borrowsCode reports whether a frame runs another's code as its caller.
+func borrowsCode(f *tracer.Frame) bool { return f.Type == vm.DELEGATECALL || f.Type == vm.CALLCODE }
+
+// movementsIn yields the movements of a frame that is part of call, and of those below it, in order.
+func movementsIn(f, call *tracer.Frame, yield func(movement)) {
+	if !borrowsCode(f) {
+		call = f
+	}
+	inOrder(f, func(l larchain.Log) {
+		if m, ok := movementOf(l); ok {
+			m.call = call
+			yield(m)
+		}
+	}, func(_ int, below *tracer.Frame) { movementsIn(below, call, yield) })
+}
+
+// coinsKept returns the coins that a call brought, less those that it paid out.
+func coinsKept(f *tracer.Frame) *big.Int {
+	kept := new(big.Int)
+	if moves(f) {
+		kept = f.Value.ToBig()
+	}
+	for _, below := range f.Calls {
+		switch {
+		case below.Error != "":
+		case borrowsCode(below):
+			kept.Add(kept, coinsKept(below))
+		case moves(below):
+			kept.Sub(kept, below.Value.ToBig())
+		}
+	}
+	return kept
 }
 
 // movements returns what a transaction's events say of tokens.
 //
-// Many contracts that are no token have a Deposit event, and some wrapped coins emit Transfer too. So
-// those two events count only if they add up to the change in the contract's coins, and no Transfer minted or burnt.
-func movements(x *vm.Execution) (all []movement) {
-	unbacked, minted := map[larchain.Address]*big.Int{}, map[larchain.Address]bool{}
-	for _, a := range x.Accounts {
-		unbacked[a.Address] = new(big.Int).Sub(a.Before.Balance.ToBig(), a.After.Balance.ToBig())
+// Many contracts that are no token have a Deposit or a Withdrawal, and some wrapped coins emit a Transfer beside each. So
+// one that a Transfer of the same call repeats is dropped. The others count if they match the coins that their call kept, and
+// no Transfer that mints, or that burns, could stand for them. If not they are doubtful, or no token's if there is no Transfer.
+func movements(root *tracer.Frame) (all []movement) {
+	type supply struct {
+		token larchain.Address
+		mints bool // or else burns
 	}
-	for _, l := range x.Receipt.Logs {
-		m, ok := movementOf(l)
-		switch sum, none := unbacked[m.token], (larchain.Address{}); {
-		case !ok:
-			continue
-		case !m.wraps:
-			minted[m.token] = minted[m.token] || m.from == none || m.to == none
-		case m.from == none:
-			sum.Add(sum, m.amount)
-		default:
-			sum.Sub(sum, m.amount)
+	type event struct {
+		call     *tracer.Frame
+		from, to larchain.Address
+		amount   string
+	}
+	var (
+		isToken   = map[larchain.Address]bool{}
+		supplied  = map[supply]bool{}
+		transfers = map[event]int{}
+		unbacked  = map[*tracer.Frame]*big.Int{}
+	)
+	eventOf := func(m movement) event { return event{m.call, m.from, m.to, m.amount.String()} }
+	movementsIn(root, root, func(m movement) {
+		if all = append(all, m); !m.wraps {
+			isToken[m.token] = true
+			if m.from == nobody || m.to == nobody {
+				supplied[supply{m.token, m.from == nobody}] = true
+				if m.id == "" {
+					transfers[eventOf(m)]++
+				}
+			}
+			return
 		}
-		all = append(all, m)
+		if unbacked[m.call] == nil {
+			unbacked[m.call] = coinsKept(m.call)
+		}
+		if rest := unbacked[m.call]; m.from == nobody {
+			rest.Sub(rest, m.amount)
+		} else {
+			rest.Add(rest, m.amount)
+		}
+	})
+	kept := all[:0]
+	for _, m := range all {
+		if m.wraps {
+			if transfers[eventOf(m)] > 0 {
+				transfers[eventOf(m)]--
+				continue
+			}
+			if m.doubtful = unbacked[m.call].Sign() != 0 || supplied[supply{m.token, m.from == nobody}]; m.doubtful && !isToken[m.token] {
+				continue
+			}
+		}
+		kept = append(kept, m)
 	}
-	return slices.DeleteFunc(all, func(m movement) bool { return m.wraps && (minted[m.token] || unbacked[m.token].Sign() != 0) })
+	return kept
 }
 
-func (l *changeList) addTokens(x *vm.Execution) {
+func (l *changeList) addTokens(root *tracer.Frame) {
+	type account struct{ token, holder larchain.Address }
 	type holding struct {
-		token, holder larchain.Address
-		id            string
+		account
+		id string
 	}
 	var order []holding
-	sums := map[holding]*big.Int{}
-	sum := func(h holding) *big.Int {
-		if sums[h] == nil {
+	sums, unknown := map[holding]*big.Int{}, map[account]bool{}
+	add := func(m movement, holder larchain.Address, amount *big.Int) {
+		h := holding{account{m.token, holder}, m.id}
+		if holder == nobody {
+			return
+		} else if sums[h] == nil {
 			sums[h], order = new(big.Int), append(order, h)
 		}
-		return sums[h]
+		// An NFT cannot be gained twice over, nor lost.
+		sum := sums[h].Add(sums[h], amount)
+		unknown[h.account] = unknown[h.account] || m.doubtful || m.id != "" && sum.BitLen() > 1
 	}
-	for _, m := range movements(x) {
-		from, to := sum(holding{m.token, m.from, m.id}), sum(holding{m.token, m.to, m.id})
-		from.Sub(from, m.amount)
-		to.Add(to, m.amount)
+	for _, m := range movements(root) {
+		add(m, m.from, new(big.Int).Neg(m.amount))
+		add(m, m.to, m.amount)
 	}
 	for _, h := range order {
-		if h.holder != (larchain.Address{}) && sums[h].Sign() != 0 {
+		if unknown[h.account] {
+			if c := l.of(h.holder); !slices.Contains(c.UnknownTokens, h.token) {
+				c.UnknownTokens = append(c.UnknownTokens, h.token)
+			}
+		} else if sums[h].Sign() != 0 {
 			c := l.of(h.holder)
 			c.Tokens = append(c.Tokens, TokenChange{h.token, h.id, signed(sums[h])})
 		}

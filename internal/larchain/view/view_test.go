@@ -148,29 +148,71 @@ Net changes
 `)
 }
 
-func TestWrappedCoinsAreCountedOnce(t *testing.T) {
-	event := func(topic larchain.Hash, amount int) []byte {
-		return asm(amount, 0, vm.MSTORE, user, new(uint256.Int).SetBytes(topic[:]), 32, 0, vm.LOG0+2)
+// tokensOf returns the sums of the user's tokens, with a question mark for each that is unknown.
+func tokensOf(t *testing.T, r *query.Result) (sums string) {
+	t.Helper()
+	tx, err := Explain(t.Context(), r.Executions()[0], names)
+	if err != nil {
+		t.Fatal(err)
 	}
-	// The user sends 5 coins.
+	for _, token := range tx.Changes[0].Tokens {
+		sums += token.Amount
+	}
+	return sums + strings.Repeat("?", len(tx.Changes[0].UnknownTokens))
+}
+
+func TestASumOfTokensIsRightOrUnknown(t *testing.T) {
+	topic := func(h larchain.Hash) *uint256.Int { return new(uint256.Int).SetBytes(h[:]) }
+	event := func(h larchain.Hash, amount int) []byte {
+		return asm(amount, 0, vm.MSTORE, user, topic(h), 32, 0, vm.LOG0+2)
+	}
+	nft := func(from, to larchain.Address) []byte { return asm(77, to, from, topic(transferTopic), 0, 0, vm.LOG4) }
+	deposit, withdraw := event(depositTopic, 5), asm(call(user, 2), event(withdrawalTopic, 2))
+	// The user sends 5 coins to A.
 	for name, c := range map[string]struct {
 		code []byte
 		want string
 	}{
-		"deposit":                    {event(depositTopic, 5), "+5"},
-		"deposit, then withdrawal":   {asm(event(depositTopic, 5), call(user, 2), event(withdrawalTopic, 2)), "+3"},
-		"deposit that also mints":    {asm(event(depositTopic, 5), transferEvent(larchain.Address{}, user, 5)), "+5"},
-		"deposit of something else":  {event(depositTopic, 9), ""},
-		"deposit that is then spent": {asm(event(depositTopic, 5), transferEvent(user, b, 1)), "+4"},
+		"deposit":                     {deposit, "+5"},
+		"deposit, then withdrawal":    {asm(deposit, withdraw), "+3"},
+		"deposit that also mints":     {asm(deposit, transferEvent(nobody, user, 5)), "+5"},
+		"deposit of something else":   {event(depositTopic, 9), ""},
+		"deposit that is then spent":  {asm(deposit, transferEvent(user, b, 1)), "+4"},
+		"deposit, then a burn":        {asm(deposit, transferEvent(user, nobody, 1)), "+4"},
+		"deposit, and another's burn": {asm(deposit, transferEvent(b, nobody, 1)), "+5"},
+		"deposit, and a mint of none": {asm(deposit, transferEvent(nobody, b, 0)), "+5"},
+		"withdrawal that also burns":  {asm(deposit, withdraw, transferEvent(user, nobody, 2)), "+3"},
+		"withdrawal and another burn": {asm(deposit, withdraw, transferEvent(user, nobody, 1)), "?"},
+		"deposit and another mint":    {asm(deposit, transferEvent(nobody, user, 4)), "?"},
+		"a token's unbacked deposit":  {asm(event(depositTopic, 9), transferEvent(user, b, 1)), "?"},
+		"NFT minted and burnt":        {asm(nft(nobody, user), nft(user, nobody)), ""},
+		"NFT gained twice":            {asm(nft(b, user), nft(b, user)), "?"},
+		"NFT minted for a deposit":    {asm(deposit, nft(nobody, user)), "?"},
+		"transfer that indexes none":  {asm(user, 0, vm.MSTORE, topic(transferTopic), 96, 0, vm.LOG0+1), "?"},
 	} {
-		got := ""
-		for _, token := range changes(run(t, c.code).Executions()[0])[0].Tokens {
-			got += token.Amount
-		}
-		if got != c.want {
+		if got := tokensOf(t, run(t, c.code)); got != c.want {
 			t.Errorf("%s: the user's tokens change by %q, want %q", name, got, c.want)
 		}
 	}
+	if got := tokensOf(t, run(t, asm(0, 0, 0, 0, b, vm.GAS, vm.DELEGATECALL), asm(deposit, withdraw))); got != "+3" {
+		t.Errorf("behind a proxy, the user's tokens change by %q", got)
+	}
+}
+
+func TestCallcodeMovesNothing(t *testing.T) {
+	wantText(t, Text{Names: names}, run(t, asm(0, 0, 0, 0, 3, b, vm.GAS, vm.CALLCODE)), `
+Status       succeeded
+
+CALL A value 5
+└─ CALLCODE B
+
+Net changes
+(user)
+  balance  -5
+  nonce    0 → 1
+(A)
+  balance  +5
+`)
 }
 
 func TestAnNFTsNumberIsNoAmount(t *testing.T) {

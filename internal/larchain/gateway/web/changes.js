@@ -16,6 +16,7 @@ function lines(c) {
     c.nonce && ["nonce", arrow(c.nonce.before, c.nonce.after)],
     c.codeSize && ["code", `${plural(c.codeSize, "byte")} deployed`],
     ...(c.tokens ?? []).map((t) => [[t.id ? "NFT " : "token ", address(t.token)], [t.id ? nft(t) : amount(t.amount), el("span.quiet", " by its events")]]),
+    ...(c.unknownTokens ?? []).map((token) => [["token ", address(token)], ["unknown", el("span.quiet", ": its events do not tell")]]),
     ...(c.storage ?? []).map((s) => [el("span", { title: s.slot }, `slot ${short(word(s.slot))}`), arrow(word(s.before), word(s.after))]),
   ].filter(Boolean);
 }

@@ -1,0 +1,51 @@
+package tracer
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// Omits says in words what the traces of xs lack that other options would add.
+func (t *Tracer) Omits(xs []*vm.Execution) []string {
+	var omitted []string
+	note := func(is bool, what string) {
+		if is {
+			omitted = append(omitted, what)
+		}
+	}
+	hasLogs := slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 })
+	switch f := t.format.(type) {
+	case *callTracer:
+		note(f.OnlyTopCall && slices.ContainsFunc(xs, func(x *vm.Execution) bool { return x.Calls > 1 }), "inner calls")
+		note(!f.WithLog && hasLogs, "logs")
+	case *erc7562Tracer:
+		note(!f.WithLog && hasLogs, "logs")
+		var names []string
+		for op, ignored := range f.ignored() {
+			if ignored && !IgnoredByDefault(vm.Op(op)) {
+				names = append(names, vm.Op(op).String())
+			}
+		}
+		note(names != nil, "the counts of "+strings.Join(names, ", "))
+	case *muxTracer:
+		for _, inner := range f.tracers {
+			omitted = append(omitted, inner.Omits(xs)...)
+		}
+	case *prestateTracer:
+		some := func(test func(touched) bool) bool {
+			whole := prestateTracer{DiffMode: f.DiffMode}
+			return slices.ContainsFunc(xs, func(x *vm.Execution) bool { return slices.ContainsFunc(whole.gather(x), test) })
+		}
+		note(f.DisableCode && some(func(a touched) bool { return a.CodeBefore != nil || a.CodeAfter != nil }), "code")
+		note(f.DisableStorage && some(func(a touched) bool { return len(a.slots) > 0 }), "storage")
+	case *structLogger:
+		note(f.Limit != 0, "steps past the limit")
+		note(f.DisableStack, "each step's stack")
+		note(!f.EnableMemory, "each step's memory")
+		note(f.DisableStorage, "each step's storage")
+		note(!f.EnableReturnData, "each step's return data")
+	}
+	return omitted
+}
