@@ -71,7 +71,7 @@ func ask(id uint64, request []byte) []byte {
 // requestTypes are the first bytes of the requests that a peer or a bridge takes.
 var requestTypes = []byte{
 	0x01, 0x02, 0x03, 0x04, 0x05, 0x0d, 0x0e, 0x0f, 0x20, 0x21, 0x22, 0x23, 0x24,
-	0x28, 0x29, 0x2a, 0x2b, 0x2c, 0x2d, 0x30, 0x31, 0x32, 0x33, 0x40, 0x41, 0x42,
+	0x28, 0x29, 0x2a, 0x2b, 0x2c, 0x2d, 0x30, 0x31, 0x32, 0x33, 0x34, 0x35, 0x40, 0x41, 0x42,
 }
 
 // datagrams sends one of the devnet's peers junk, and then asks for more than it may send to a stranger.
@@ -238,12 +238,23 @@ func (t *trial) shrink(ctx context.Context) {
 	if !t.ready(err) {
 		return
 	}
-	var status struct{ ID string }
+	var status struct {
+		ID, Advice string
+		Over       int64 `json:"over_capacity_bytes"`
+	}
 	err = drive.Await(ctx, time.Minute, func() error { return drive.Get(ctx, p.HTTP+"/status", &status) })
 	t.expect("a peer's command starts it again", status.ID == p.ID, status.ID, err)
+	t.expect("a peer starts over a smaller capacity, and says so", status.Over > 0 && strings.Contains(status.Advice, "--capacity"), status)
 	drive.Sleep(ctx, time.Second)
 	free, limited := t.drain(t.honest[0].Addr), t.drain(p.Addr)
 	t.expect("a peer keeps to its upload limit, which one without a limit passes", limited <= 100e3 && free > 100e3, limited, "and", free)
+	// It drops shards only as others prove them.
+	_ = drive.Await(ctx, 5*time.Minute, func() error {
+		if size := machine.FolderSize(p.Dir); size > capacity {
+			return fmt.Errorf("the folder has %d bytes", size)
+		}
+		return nil
+	})
 	t.ready(again.Stop())
 	size := machine.FolderSize(p.Dir)
 	t.expect("a peer keeps to a smaller capacity", size <= capacity, size, "of", capacity)
