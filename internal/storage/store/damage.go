@@ -83,9 +83,9 @@ func (s *Store) mend(d *damage) error {
 		t = t.omitting(omission{entry: d.entry, cause: setAside, missing: new(*d.missing)})
 	} else if d.unreadable {
 		if !t.hasUnread() {
-			t.readErr = t.refusal(d.entry)
+			s.diagnose(t, d.entry)
 		}
-		t = t.omitting(omission{entry: d.entry, cause: unreadable, since: time.Now(), badSector: s.readsAround(t, d.entry)})
+		t = t.omitting(omission{entry: d.entry, cause: unreadable, since: time.Now()})
 		t.reviewAt = time.Time{}
 	}
 	s.publish(t)

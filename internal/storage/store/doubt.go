@@ -106,7 +106,7 @@ func (s *Store) omissions() (n Omissions) {
 			case o.cause == setAside:
 				n.SetAside++
 			case o.unread() && !o.lasting:
-				if n.Unread++; !o.badSector && n.ReadError == "" {
+				if n.Unread++; !t.spotty && n.ReadError == "" {
 					n.ReadError = cmp.Or(t.readErr, errUnreadable).Error()
 				}
 			case o.cause == unreadable && t.id.kind() != blobKind:

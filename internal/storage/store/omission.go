@@ -33,8 +33,8 @@ type omission struct {
 	missing *item.BlobHash
 	// since is when the disk first refused this process the bytes.
 	since time.Time
-	// badSector says that it gives others near them, and lasting that it has done so for [badForGood].
-	badSector, lasting bool
+	// lasting says that it has done so for [badForGood], and gives other parts of the file.
+	lasting bool
 }
 
 // unread reports whether the disk would not give bytes that may be the only copy.

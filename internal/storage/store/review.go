@@ -1,21 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
-)
-
-const (
-	// badForGood is how long a disk that gives other bytes must refuse some, before nothing waits for them.
-	badForGood = time.Hour
-	// What is unread is tried again after an eighth of the time that it has been so, up to longestWait.
-	longestWait = 5 * time.Minute
 )
 
 // review looks again at all that a table does not list, and lists what has become sound.
@@ -24,16 +13,6 @@ func (s *Store) review(id tableID) error {
 		return nil
 	}
 	_, err := mending(s, func() (struct{}, error) { return struct{}{}, s.publishReviewed(s.table(id)) })
-	return err
-}
-
-// reviewDue reviews the tables whose unread bytes are due another try.
-func (s *Store) reviewDue() (err error) {
-	for _, t := range s.troubledTables() {
-		if t.hasUnread() && !time.Now().Before(t.reviewAt) {
-			err = cmp.Or(err, s.review(t.id))
-		}
-	}
 	return err
 }
 
@@ -262,63 +241,4 @@ func uncovered(from, to int64, entries []entry) (holes []entry) {
 		from = max(from, e.end())
 	}
 	return holes
-}
-
-// ageUnread works out which of an unpublished table's unread bytes are bad for good, and when to try them again.
-func (s *Store) ageUnread(t *table) {
-	now, wait := time.Now(), longestWait
-	t.readErr = nil
-	for i := range t.omitted {
-		o := &t.omitted[i]
-		if !o.unread() {
-			continue
-		}
-		if t.readErr == nil {
-			t.readErr = t.refusal(o.entry)
-		}
-		if o.since.IsZero() {
-			o.since = now
-		}
-		age := now.Sub(o.since)
-		o.badSector = s.readsAround(t, o.entry)
-		o.lasting = o.badSector && age >= badForGood
-		wait = min(wait, age/8)
-	}
-	t.reviewAt = now.Add(wait)
-}
-
-// refusal returns the disk's own reason for not giving some bytes.
-func (t *table) refusal(e entry) error {
-	for off := e.off; off < e.end(); off = sectorEnd(off) {
-		if err := t.fs.ReadAt(t.dataFile, make([]byte, 1), off); err != nil {
-			return fmt.Errorf("%s: %w", t.dataFile, err)
-		}
-	}
-	return fmt.Errorf("%s: a read has failed", t.dataFile)
-}
-
-// readsAround reports whether the disk gives other bytes of a file. For a file of one sector, any other file stands in.
-func (s *Store) readsAround(t *table, e entry) bool {
-	gives := func(t *table, off int64) bool {
-		return 0 <= off && off < t.end && t.readAt(t.dataFile, make([]byte, 1), off) == nil
-	}
-	if t.end > sectorSize {
-		return gives(t, 0) || gives(t, t.end-1) || gives(t, e.off-1) || gives(t, e.end())
-	}
-	other := s.untroubledTable(t.id)
-	return other != nil && !errors.Is(t.readErr, fs.ErrPermission) && gives(other, 0)
-}
-
-// untroubledTable returns any table but one that lists something and omits nothing, or nil.
-func (s *Store) untroubledTable(but tableID) *table {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if len(s.troubled) < len(s.tables) {
-		for id, t := range s.tables {
-			if id != but && t.total.Count > 0 && len(t.omitted) == 0 {
-				return t
-			}
-		}
-	}
-	return nil
 }

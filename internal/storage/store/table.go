@@ -35,6 +35,8 @@ type table struct {
 	// readErr is why some of that is unread, and reviewAt is when to try it again.
 	readErr  error
 	reviewAt time.Time
+	// spotty says that the disk gives other parts of the file, so that those are bad sectors.
+	spotty bool
 	// badEnd says that a write has found the file's last sector bad.
 	badEnd bool
 }
