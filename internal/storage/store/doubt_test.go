@@ -235,8 +235,8 @@ func TestABadSectorWhoseItemsAreBackRaisesNoDoubtAfterARestart(t *testing.T) {
 // Each call of a sweep fails in turn, reads too, and so do the next few.
 func TestAFailureAtEveryCallOfASweepLosesNothing(t *testing.T) {
 	items := newMaker(37).blocks(0, 16, 2000, 0)
-	sound := filled(t, items, true)
-	for _, cause := range []error{syscall.EIO, syscall.EMFILE} {
+	for i := range 4 {
+		sound, cause := filled(t, items, i < 2), []error{syscall.EIO, syscall.EMFILE}[i%2]
 		for n, reached := 0, true; reached; n++ {
 			mem := sound.Clone()
 			s, calls, count := open(t, mem, roomy), 0, 1+rand.New(rand.NewPCG(uint64(n), 5)).IntN(12)
