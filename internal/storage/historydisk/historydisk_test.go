@@ -190,7 +190,7 @@ func TestPowerLossAtAnyStepLosesNoProof(t *testing.T) {
 	}
 }
 
-// plainFolder returns one as the releases before version 4 of a peer's folder wrote it, with the hashes of some epochs.
+// plainFolder returns one as earlier releases wrote it, with the hashes of some epochs.
 func plainFolder(t *testing.T, size uint64, epochs ...uint64) *disktest.Mem {
 	mem, b := disktest.NewMem(), chain(size)
 	write := func(name string, head []byte, first, end uint64) {

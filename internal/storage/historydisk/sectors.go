@@ -48,7 +48,7 @@ const (
 	sound condition = iota
 	worn            // one sector was worked out from the rest
 	lost            // more than one is bad
-	plain           // none is good: the file is its contents alone, as in folders of version 3
+	plain           // none is good: the file is its contents alone, as earlier releases wrote it
 )
 
 func decode(raw []byte) ([]byte, condition) {
