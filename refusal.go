@@ -1,6 +1,11 @@
 package tracewell
 
-import "github.com/larchain/tracewell/internal/larchain/query"
+import (
+	"errors"
+
+	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/larchain/query"
+)
 
 // A Refusal is the error given in place of a trace that could not be verified.
 // It has a Reason for programs, which [errors.Is] matches, and a Detail for people.
@@ -29,3 +34,15 @@ const (
 	// ErrConflictingCheckpoints means that the attesters have signed two histories.
 	ErrConflictingCheckpoints Reason = query.ConflictingCheckpoints
 )
+
+// confined calls f, and refuses if that meets a bug, so that the caller's program goes on.
+func confined[T any](f func() (T, error)) (result T, err error) {
+	err = panics.Catch(func() (err error) {
+		result, err = f()
+		return err
+	})
+	if bug, ok := errors.AsType[*panics.Error](err); ok {
+		err = query.Refuse(ErrUnavailable, "%v", bug)
+	}
+	return result, err
+}

@@ -44,6 +44,10 @@ func (t *Trace) Block() Block {
 // any ABIs that it is given, as JSON or as signatures. Apart from a malformed ABI, it
 // fails only with [ErrTooLarge].
 func (t *Trace) Transactions(abis ...[]byte) ([]Transaction, error) {
+	return confined(func() ([]Transaction, error) { return t.transactions(abis) })
+}
+
+func (t *Trace) transactions(abis [][]byte) ([]Transaction, error) {
 	names, err := builtInNames()
 	if len(abis) > 0 {
 		names, err = ledger.Names(abis...)
@@ -84,12 +88,13 @@ func (t *Trace) WriteJSON(ctx context.Context, w io.Writer, with Tracer) error {
 	if err != nil {
 		return err
 	}
-	return t.result.WriteTrace(ctx, w, chosen)
+	_, err = confined(func() (any, error) { return nil, t.result.WriteTrace(ctx, w, chosen) })
+	return err
 }
 
 // Evidence returns a file from which [Verify], or "tracewell verify", gets the
 // same trace offline. It stays valid as the chain grows.
 func (t *Trace) Evidence() ([]byte, error) {
-	file, err := t.result.Block.Evidence(t.result.Index)
+	file, err := confined(func() ([]byte, error) { return t.result.Block.Evidence(t.result.Index) })
 	return bytes.Clone(file), err
 }

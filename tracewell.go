@@ -14,6 +14,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -84,7 +85,7 @@ func (c Config) root() (*history.Root, error) {
 }
 
 // Close saves what the client has learnt, and closes its socket. Its traces stay usable.
-func (c *Client) Close() error { return c.light.Close() }
+func (c *Client) Close() error { return panics.Catch(c.light.Close) }
 
 // Trace fetches, verifies and replays the transaction that has a hash, or the
 // whole block that has it. The error is a [*Refusal], unless ctx was cancelled.
@@ -108,14 +109,14 @@ func (c *Client) TraceBlock(ctx context.Context, block uint64) (*Trace, error) {
 func (c *Client) trace(ctx context.Context, target query.Target) (*Trace, error) {
 	ctx, cancel := limited(ctx)
 	defer cancel()
-	return newTrace(query.Find(ctx, c.backend, target))
+	return confined(func() (*Trace, error) { return newTrace(query.Find(ctx, c.backend, target)) })
 }
 
 // Newest returns the number of the newest block that a checkpoint covers.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
 	ctx, cancel := limited(ctx)
 	defer cancel()
-	return c.light.Newest(ctx)
+	return confined(func() (uint64, error) { return c.light.Newest(ctx) })
 }
 
 func limited(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -138,5 +139,5 @@ func (c Config) Verify(file []byte) (*Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTrace(light.Verify(root, evidence.FromText(bytes.Clone(file))))
+	return confined(func() (*Trace, error) { return newTrace(light.Verify(root, evidence.FromText(bytes.Clone(file)))) })
 }

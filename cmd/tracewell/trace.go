@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/client/batch"
 	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func init() { register("trace", "Trace a transaction or blocks through the peers.", &traceCmd{}) }
@@ -92,14 +93,17 @@ func writeEvidence(path string, r *query.Result) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, file, 0o666)
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, file, 0o666) // a pipe or a device has nothing to lose, and must stay what it is
+	}
+	return disk.Publish(path, file)
 }
 
 func (c *traceCmd) many(ctx context.Context, backend query.Backend, out *output) (err error) {
 	job := batch.Job{Backend: backend, Tracer: out.tracer, Label: out.label, Parallel: c.Parallel, Timeout: c.Timeout}
 	var lines io.WriteCloser = os.Stdout
 	if c.Resume {
-		lines, job.Done, err = batch.Resume(c.Out, job.Label)
+		lines, err = job.Resume(ctx, c.Out)
 	} else if c.Out != "" {
 		lines, err = batch.Create(c.Out)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
 )
 
 // holdBack is how much of one answer waits in memory. Until it is passed, a
@@ -79,7 +80,7 @@ func (r *response) add(o outcome) {
 	mark := len(r.held)
 	if o.err == nil {
 		r.held = append(r.held, `,"result":`...)
-		o.err = Encode(budget.With(r.ctx, o.task), r, o.result)
+		o.err = panics.Catch(func() error { return Encode(budget.With(r.ctx, o.task), r, o.result) })
 	}
 	if o.err != nil {
 		object := &Error{Code: CodeServer, Message: o.err.Error()}

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log"
 	"net/http"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/base/pipeline"
 )
 
@@ -106,6 +108,10 @@ func hostOf(r *http.Request) string {
 }
 
 func (s *Server) describe(err error) error {
+	if bug, ok := errors.AsType[*panics.Error](err); ok {
+		log.Print(bug)
+		return Errorf(CodeInternal, "method handler crashed")
+	}
 	if s.Describe == nil {
 		return err
 	}
@@ -193,7 +199,10 @@ func (s *Server) call(ctx context.Context, c call) outcome {
 	if method := s.Methods[c.Method]; o.err == nil && method == nil {
 		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", c.Method)
 	} else if o.err == nil {
-		o.result, o.err = method(ctx, c.arguments)
+		o.err = panics.Catch(func() (err error) {
+			o.result, err = method(ctx, c.arguments)
+			return err
+		})
 	}
 	return o
 }

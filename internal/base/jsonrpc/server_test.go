@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/pipeline"
 )
 
 func testServer() *Server {
@@ -192,4 +194,28 @@ func FuzzServer(f *testing.F) {
 			t.Errorf("the answer is not JSON: %s", w.Body)
 		}
 	})
+}
+
+func TestPanicFailsOnlyItsOwnCall(t *testing.T) {
+	s := testServer()
+	s.Methods["panic"] = func(context.Context, Params) (any, error) { panic("in a method") }
+	s.Methods["later"] = func(context.Context, Params) (any, error) {
+		return Stream(func(context.Context, io.Writer) error { panic("in a stream") }), nil
+	}
+	s.Methods["beside"] = func(ctx context.Context, _ Params) (any, error) {
+		return slices.Collect(pipeline.Map(ctx, slices.Values([]int{1, 0, 1}), 2, func(_ context.Context, n int) int { return 1 / n })), nil
+	}
+	const crashed = `{"jsonrpc":"2.0","id":1,"error":{"code":-32603,"message":"method handler crashed"}}`
+	for _, method := range []string{"panic", "later", "beside"} {
+		for body, want := range map[string]string{
+			request(method, "[]"): crashed,
+			"[" + request(method, "[]") + "," + request("add", "[1]") + "]": "[" + crashed + `,{"jsonrpc":"2.0","id":1,"result":11}]`,
+		} {
+			w := httptest.NewRecorder()
+			s.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
+			if got := strings.TrimSpace(w.Body.String()); got != want || s.Budget.Load() != (budget.Load{}) {
+				t.Errorf("%s gives %s, and leaves %+v", body, got, s.Budget.Load())
+			}
+		}
+	}
 }

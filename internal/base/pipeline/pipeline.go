@@ -4,15 +4,16 @@ package pipeline
 import (
 	"context"
 	"iter"
-	"sync"
+
+	"github.com/larchain/tracewell/internal/base/panics"
 )
 
 // Map yields f of each input, in the inputs' order. At most window results are
 // in progress or waiting at a time. If the loop ends early, the calls in
-// progress are cancelled and waited for.
+// progress are cancelled and waited for. A call that panics ends the loop with that panic.
 func Map[In, Out any](ctx context.Context, inputs iter.Seq[In], window int, f func(context.Context, In) Out) iter.Seq[Out] {
 	return func(yield func(Out) bool) {
-		var running sync.WaitGroup
+		var running panics.Group
 		defer running.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -21,20 +22,23 @@ func Map[In, Out any](ctx context.Context, inputs iter.Seq[In], window int, f fu
 		for in := range inputs {
 			result := make(chan Out, 1)
 			if ctx.Err() == nil {
-				running.Go(func() { result <- f(ctx, in) })
+				running.Go(func() {
+					defer close(result)
+					result <- f(ctx, in)
+				})
 			} else {
 				result <- f(ctx, in) // it has nothing to wait for, and on a busy machine each hand-over takes milliseconds
 			}
 			if queue = append(queue, result); len(queue) < window {
 				continue
 			}
-			if !yield(<-queue[0]) {
+			if out, returned := <-queue[0]; !returned || !yield(out) {
 				return
 			}
 			queue = queue[1:]
 		}
 		for _, result := range queue {
-			if !yield(<-result) {
+			if out, returned := <-result; !returned || !yield(out) {
 				return
 			}
 		}

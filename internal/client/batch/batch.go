@@ -102,7 +102,7 @@ func lineStart(t query.Target, label string) string {
 const linePrefix = `{"target":"`
 
 func (j Job) writeLine(ctx context.Context, out *bufio.Writer, f fetched) error {
-	start := lineStart(f.target, j.Label) + fmt.Sprintf(`"block":%d,`, f.result.Block.Header.Number)
+	start := lineStart(f.target, j.Label) + fmt.Sprintf(`"block":%d,"blockHash":"%v",`, f.result.Block.Header.Number, f.result.Block.Header.Hash())
 	if f.result.Index != query.WholeBlock {
 		start += fmt.Sprintf(`"index":%d,`, f.result.Index)
 	}

@@ -17,28 +17,41 @@ import (
 const (
 	hashDigits    = 64
 	addressDigits = 40
-	// nearlyAHash is the length from which a word is taken for a damaged hash.
+	// nearlyAHash is the length from which any word is taken for a damaged hash.
 	nearlyAHash = 48
+	// leastInput is the length of a selector and one argument.
+	leastInput = 8 + hashDigits
 )
 
-// hashHeading matches the heading of a column of transaction hashes.
-var hashHeading = regexp.MustCompile(`(?i)^\PL*(tx|txn|transaction)?[ _-]?hash\PL*$`)
+var (
+	// hashHeading matches the heading of a column of transaction hashes.
+	hashHeading = regexp.MustCompile(`(?i)^\PL*(tx|txn|transaction)?[ _-]?hash\PL*$`)
+	// remains matches what may be left of a hash: some of its digits, its two ends, or what a spreadsheet has made of it.
+	remains = regexp.MustCompile(`(?i)\b0x[0-9a-f]|[0-9a-f]{16}|[0-9a-f]{4}(…|\.\.\.)[0-9a-f]{4}|\de\+\d|` + cellError)
+	// fragment matches what is more likely part of a hash than anything else in a row: hex that is
+	// shortened, or that is too long for a 64-bit number and is no address.
+	fragment = regexp.MustCompile(`(?i)\b0x([0-9a-f]+(…|\.\.\.)|([0-9a-f]{17,39}|[0-9a-f]{41,47})\b)`)
+	// markedCell matches the start of a row whose first cell begins with #, as a ticket's number does.
+	markedCell = regexp.MustCompile(`^\s*(` + cellError + `|#([^\s,;|][^,;|\t]*)?[,;|\t])`)
+)
+
+const cellError = `#(N/A|(REF|VALUE|NUM|NULL|DIV/0)!|NAME\?)`
 
 // parseHashes finds the hashes in a text, and drops repeats. No line is skipped
-// silently, but for comments, lines without words, and titles before the first hash.
+// silently, but for comments, lines without words, and titles before the first hash that have nothing like one.
 func parseHashes(text string) ([]query.Target, error) {
 	l := hashList{seen: map[query.Target]bool{}}
 	lines := textfile.Lines(text)
 	for i, line := range lines {
-		if line = withoutComment(line); !strings.ContainsFunc(line, inWord) {
+		if line = withoutEnding(line); isComment(line) || !strings.ContainsFunc(line, inWord) {
 			continue
 		}
 		if len(l.targets) == 0 {
 			if separator, column, ok := headings(line); ok {
-				return l.withColumn(table(strings.Join(lines[i+1:], "\n"), separator), column, i+1)
+				return l.withColumn(table(withoutComments(lines[i+1:]), separator), column, i+1)
 			}
 		}
-		if err := l.add(line, i+1, len(l.targets) > 0); err != nil {
+		if err := l.add(line, i+1, len(l.targets) > 0 || remains.MatchString(line)); err != nil {
 			return nil, err
 		}
 	}
@@ -96,12 +109,37 @@ func (l *hashList) result() ([]query.Target, error) {
 	return l.targets, nil
 }
 
-// withoutComment drops a line that starts with # or //, and such an ending from
-// a line that starts with a hash. Elsewhere they may be part of a link or a cell.
-func withoutComment(line string) string {
+// isComment reports whether a line starts with # or //, and is not a spreadsheet's row or its headings.
+func isComment(line string) bool {
+	if line = strings.TrimSpace(line); !strings.HasPrefix(line, "#") {
+		return strings.HasPrefix(line, "//")
+	}
+	first := markedCell.FindString(line)
+	if found, _ := hashesIn(first); first == "" || len(found) > 0 {
+		return true
+	}
+	_, _, heads := headings(line)
+	return !heads && !remains.MatchString(line)
+}
+
+// withoutComments joins a spreadsheet's lines, with empty ones in place of comments.
+func withoutComments(lines []string) string {
+	var text strings.Builder
+	quotes := 0 // odd within a cell of several lines
+	for _, line := range lines {
+		if quotes%2 == 1 || !isComment(line) {
+			text.WriteString(line)
+			quotes += strings.Count(line, `"`)
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}
+
+// withoutEnding drops a comment that follows a lone hash. Elsewhere # and // may be part of a link or a cell.
+func withoutEnding(line string) string {
 	for _, mark := range []string{"#", "//"} {
-		before, _, found := strings.Cut(line, mark)
-		if found && (strings.TrimSpace(before) == "" || len(words(before)) == 1 && len(before) > hashDigits) {
+		if before, _, found := strings.Cut(line, mark); found && len(words(before)) == 1 && len(before) > hashDigits {
 			line = before
 		}
 	}
@@ -111,14 +149,15 @@ func withoutComment(line string) string {
 // hashesIn returns the hashes in a line or a cell.
 func hashesIn(text string) ([]query.Target, error) {
 	var found []query.Target
-	all := words(text)
+	all, list := words(text), strings.HasPrefix(strings.TrimSpace(text), `["`)
 	for _, word := range all {
 		digits := len(word)
 		if strings.HasPrefix(word, "0x") || strings.HasPrefix(word, "0X") {
 			digits -= 2
 		}
 		// Among others, a longer word may be a transaction's input, and a shorter one an address.
-		if alone := len(all) == 1 && digits < len(word); !alone && (digits < nearlyAHash || digits > hashDigits+2) {
+		input := digits >= leastInput && digits%hashDigits != 0 && !strings.ContainsAny(word[2:], "xX")
+		if alone := (len(all) == 1 || list) && digits < len(word); !alone && (digits < nearlyAHash || input) {
 			continue
 		}
 		if digits == addressDigits {
@@ -134,6 +173,9 @@ func hashesIn(text string) ([]query.Target, error) {
 	}
 	if len(found) > 1 && len(found) < len(all) {
 		return nil, errors.New(`it has several hashes among other things; head the right column "hash", or keep only that one`)
+	}
+	if len(found) > 0 && len(found) < len(all) && fragment.MatchString(text) {
+		return nil, fmt.Errorf(`%s may be part of a hash; if it is not, head the right column "hash"`, fragment.FindString(text))
 	}
 	return found, nil
 }
@@ -158,7 +200,7 @@ func headings(line string) (separator rune, column int, ok bool) {
 
 func table(text string, separator rune) *csv.Reader {
 	r := csv.NewReader(strings.NewReader(text))
-	r.Comma, r.Comment, r.FieldsPerRecord, r.ReuseRecord = separator, '#', -1, true
+	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
 	r.TrimLeadingSpace = separator != '\t'
 	return r
 }

@@ -14,7 +14,7 @@ var hashA, hashB, hashC = larchain.Hash{0xaa, 31: 1}, larchain.Hash{0xbb, 31: 2}
 
 // spell puts hashes in place of <A>, <B> and <C>, and an address in place of <from>.
 var spell = strings.NewReplacer("<A>", hashA.String(), "<B>", hashB.String(), "<C>", hashC.String(),
-	"<from>", larchain.Address{1}.String(), "<short>", hashB.String()[:65]).Replace
+	"<from>", larchain.Address{1}.String(), "<short>", hashB.String()[:65], "<half>", hashB.String()[:34], "<bare>", hashB.String()[2:]).Replace
 
 var lists = []string{
 	"<A>\n<B>\n",
@@ -29,6 +29,11 @@ var lists = []string{
 	"Export of 5 May\n\nTxhash;From;Value\n<A>;<from>;1,5\n;;\n<B>;<from>;2\n",
 	"\"Block Hash\",\"Note\",\"Transaction Hash\"\n\"<C>\",\"one,\ntwo\",\"<A>\"\n\"<C>\",\"\",\"<B>\"\n",
 	"n\tblock_hash\ttx_hash\n\t<C>\t<A>\n2\t<C>\t<B>\n",
+	"Customer,hash\n#N/A,<A>\n# 5\" disks, and <C>\n#<C>,done\n#order 1002,<B>\n",
+	"#,block hash,hash\n#1,<C>,<A>\n#2,<C>,<B>\n",
+	"#1002;<A>\n#note, to self\n#1003;<B>\n",
+	"note,hash\n\"one\n# two\",<A>\n,<B>\n",
+	"<A>,<from>,0x5208,0xa9059cbb<bare>\n<B>\n",
 }
 
 func TestListsAsPeopleSaveThem(t *testing.T) {
@@ -51,6 +56,16 @@ func TestBadListsNameTheLine(t *testing.T) {
 		"<A>\n\n7.69E+76\n":         "line 3 has no hash",
 		"block,tx id\n5,<C>,<A>":    "line 2: it has several hashes",
 		"hash,block\n,<C>\n<A>,<C>": "line 2 has no hash",
+		"0xaf6d12ab…90cdef\n<A>":    "line 1 has no hash",
+		"<half> 00000000000000000000000000000002\n<A>": "line 1 has no hash",
+		"https://explorer.example/tx/<half>\n<A>":      "line 1 has no hash",
+		"7.69E+76\n<A>":              "line 1 has no hash",
+		"hash,note\n<A>,\n#N/A,gone": "line 3 has no hash",
+		"note,hash\n#1,<short>":      "line 2: ",
+		`["<A>","0x1234"]`:           "line 1: 0x1234 is too short",
+		"<A>, <half>":                "may be part of a hash",
+		"<A>, 0xaf6d…90cd":           "may be part of a hash",
+		"<A>, <B><C>":                "line 1: ",
 	} {
 		if _, err := parseHashes(spell(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

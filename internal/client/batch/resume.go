@@ -3,54 +3,114 @@ package batch
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 
+	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
+var errInUse = errors.New("another run is writing to it")
+
+// openLocked opens a file that no other run can open until it is closed, and returns its size.
+// A pipe or a device keeps nothing, so it is not locked and has no size.
+func openLocked(path string, flag int) (f *os.File, size int64, err error) {
+	if f, err = os.OpenFile(path, flag|os.O_CREATE, 0o666); err != nil {
+		return nil, 0, err
+	}
+	info, err := f.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		if err = lock(f); err == nil {
+			size, err = f.Seek(0, io.SeekEnd)
+		}
+	}
+	if err != nil {
+		return nil, 0, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
+	}
+	return f, size, nil
+}
+
 // Create makes the file for a batch's lines. It never overwrites earlier ones.
 func Create(path string) (*os.File, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-		return nil, fmt.Errorf("%s exists; add --resume to carry on with it, or remove it", path)
+	f, size, err := openLocked(path, os.O_WRONLY)
+	if size > 0 {
+		return nil, errors.Join(fmt.Errorf("%s exists; add --resume to carry on with it, or remove it", path), f.Close())
 	}
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	return f, err
 }
 
-// Resume opens the file of an earlier run with the same [Job.Label], to add to it.
-// It returns the targets that have a line, and drops a last line that was cut
-// short. A file with anything else in it is left as it is.
-func Resume(path, label string) (*os.File, map[query.Target]bool, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
+// Resume opens the file of an earlier run with the same label on the same chain, to add
+// to it. It sets [Job.Done] to the targets that have a line, and drops a last line that was
+// cut short. A file with anything else in it is left as it is.
+func (j *Job) Resume(ctx context.Context, path string) (*os.File, error) {
+	f, size, err := openLocked(path, os.O_RDWR)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	done, size, err := scan(f, label)
+	found, err := scan(io.NewSectionReader(f, 0, size), j.Label)
+	if err == nil && found.newest > 0 {
+		err = j.checkChain(ctx, found)
+	}
 	if err == nil {
-		err = f.Truncate(size)
+		err = f.Truncate(found.size)
+	}
+	if err == nil {
+		_, err = f.Seek(found.size, io.SeekStart)
 	}
 	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("cannot resume %s: %w", path, err), f.Close())
+		return nil, errors.Join(fmt.Errorf("cannot resume %s: %w", path, err), f.Close())
 	}
-	return f, done, nil
+	j.Done = found.done
+	return f, nil
 }
 
-// scan returns the targets of the whole lines, and the size of those lines. It
-// holds only the start of each, since one line can be gigabytes.
-func scan(r io.Reader, label string) (done map[query.Target]bool, size int64, err error) {
+// checkChain asks for the newest block of a file, whose hash stands for all those before it.
+func (j *Job) checkChain(ctx context.Context, found contents) error {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	b, err := j.Backend.Replay(ctx, found.newest, 0)
+	if err == nil && b.Header.Hash() != found.hash {
+		return fmt.Errorf("its block %d is of another chain than the root file's", found.newest)
+	}
+	return err
+}
+
+// contents says what the whole lines of a file hold.
+type contents struct {
+	done map[query.Target]bool
+	size int64
+	// newest is the highest block whose hash a line gives, or 0.
+	newest uint64
+	hash   larchain.Hash
+}
+
+// blockMembers matches what follows the start of a line.
+var blockMembers = regexp.MustCompile(`^"block":(\d+),"blockHash":"(\w+)"`)
+
+// scan holds only the start of each line, since one can be gigabytes.
+func scan(r io.Reader, label string) (contents, error) {
 	in := bufio.NewReaderSize(r, 64<<10)
-	done = map[query.Target]bool{}
+	found := contents{done: map[query.Target]bool{}}
 	for number := 1; ; number++ {
 		piece, err := in.ReadSlice('\n')
 		if errors.Is(err, io.EOF) && bytes.HasPrefix([]byte(linePrefix), piece[:min(len(piece), len(linePrefix))]) {
-			return done, size, nil
+			return found, nil
 		}
 		name, _, _ := bytes.Cut(bytes.TrimPrefix(piece, []byte(linePrefix)), []byte(`"`))
 		target, bad := query.ParseTarget(string(name))
-		if bad != nil || !bytes.HasPrefix(piece, []byte(lineStart(target, label))) {
-			return nil, 0, fmt.Errorf("line %d is not a trace by %s", number, label)
+		rest, ours := bytes.CutPrefix(piece, []byte(lineStart(target, label)))
+		var block uint64
+		var hash larchain.Hash
+		if m := blockMembers.FindSubmatch(rest); m != nil && bad == nil {
+			block, bad = query.ParseNumber(string(m[1]))
+			bad = errors.Join(bad, hash.UnmarshalText(m[2]))
+		}
+		if bad != nil || !ours {
+			return contents{}, fmt.Errorf("line %d is not a trace by %s", number, label)
 		}
 		length := len(piece)
 		for errors.Is(err, bufio.ErrBufferFull) {
@@ -58,11 +118,13 @@ func scan(r io.Reader, label string) (done map[query.Target]bool, size int64, er
 			length += len(piece)
 		}
 		if errors.Is(err, io.EOF) {
-			return done, size, nil
+			return found, nil
 		} else if err != nil {
-			return nil, 0, err
+			return contents{}, err
 		}
-		done[target] = true
-		size += int64(length)
+		found.done[target] = true
+		if found.size += int64(length); block > found.newest {
+			found.newest, found.hash = block, hash
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +38,8 @@ func newJob(t testing.TB, name string) (Job, List) {
 
 func resume(t *testing.T, job Job, list List, path string) []byte {
 	t.Helper()
-	f, done, err := Resume(path, job.Label)
+	f, err := job.Resume(t.Context(), path)
 	must(t, err)
-	job.Done = done
 	must(t, job.Run(t.Context(), list, f))
 	must(t, f.Close())
 	lines, err := os.ReadFile(path)
@@ -69,10 +69,57 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "file")
 		must(t, os.WriteFile(path, []byte(content), 0o600))
 		_, createErr := Create(path)
-		_, _, resumeErr := Resume(path, "callTracer")
+		_, resumeErr := (&Job{Label: "callTracer"}).Resume(t.Context(), path)
 		if now, _ := os.ReadFile(path); createErr == nil || resumeErr == nil || string(now) != content {
 			t.Errorf("%q became %q; errors: %v, %v", content, now, createErr, resumeErr)
 		}
+	}
+}
+
+func TestFileHasOneWriter(t *testing.T) {
+	job, list := newJob(t, "callTracer")
+	path := filepath.Join(t.TempDir(), "out.jsonl")
+	first, err := Create(path)
+	must(t, err)
+	if _, err := Create(path); !errors.Is(err, errInUse) {
+		t.Errorf("a second run on the empty file got %v", err)
+	}
+	_, err = first.WriteString(linePrefix)
+	must(t, err)
+	if _, err := job.Resume(t.Context(), path); !errors.Is(err, errInUse) {
+		t.Errorf("resuming beside the first run got %v", err)
+	}
+	if now, _ := os.ReadFile(path); string(now) != linePrefix {
+		t.Errorf("the line in progress became %q", now)
+	}
+	must(t, first.Close())
+	if lines := resume(t, job, list, path); bytes.Count(lines, []byte("\n")) != 6 {
+		t.Errorf("after the first run has ended, resuming gives %.100s", lines)
+	}
+}
+
+func TestFileOfAnotherChainIsNotResumed(t *testing.T) {
+	job, list := newJob(t, "callTracer")
+	path := filepath.Join(t.TempDir(), "out.jsonl")
+	before := resume(t, job, list, path)
+	other, err := archive.Open(t.Context(), archive.Config{Seed: 2, Blocks: 6, BlockScale: 0.05, StateScale: 0.01})
+	must(t, err)
+	defer other.Close()
+	for want, backend := range map[string]query.Backend{"another chain": other, "unavailable": gapped{other, 6, 6}} {
+		job.Backend = backend
+		_, err := job.Resume(t.Context(), path)
+		if now, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), want) || !bytes.Equal(now, before) {
+			t.Errorf("got %v and %d of %d bytes, want %s", err, len(now), len(before), want)
+		}
+	}
+}
+
+func TestLinesWithoutABlockHashAreKept(t *testing.T) {
+	job, list := newJob(t, "callTracer")
+	path, line := filepath.Join(t.TempDir(), "out.jsonl"), []byte(`{"target":"1","tracer":"callTracer","block":1,"result":[]}`+"\n")
+	must(t, os.WriteFile(path, line, 0o600))
+	if added, kept := bytes.CutPrefix(resume(t, job, list, path), line); !kept || bytes.Count(added, []byte("\n")) != 5 {
+		t.Errorf("resuming gave %.100s", added)
 	}
 }
 
@@ -124,8 +171,8 @@ func TestDeadNetworkEndsALongRange(t *testing.T) {
 func FuzzScan(f *testing.F) {
 	f.Add([]byte(`{"target":"1:2","tracer":"callTracer","block":1,"result":{}}` + "\n" + `{"tar`))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if _, size, err := scan(bytes.NewReader(file), "callTracer"); err == nil && int(size) != bytes.LastIndexByte(file, '\n')+1 {
-			t.Errorf("would keep %d bytes of %q", size, file)
+		if found, err := scan(bytes.NewReader(file), "callTracer"); err == nil && int(found.size) != bytes.LastIndexByte(file, '\n')+1 {
+			t.Errorf("would keep %d bytes of %q", found.size, file)
 		}
 	})
 }
@@ -137,7 +184,7 @@ func BenchmarkScan(b *testing.B) {
 	file := bytes.Repeat(lines.Bytes(), 100<<20/lines.Len())
 	b.SetBytes(int64(len(file)))
 	for b.Loop() {
-		_, _, err := scan(bytes.NewReader(file), job.Label)
+		_, err := scan(bytes.NewReader(file), job.Label)
 		must(b, err)
 	}
 }

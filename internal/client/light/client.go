@@ -6,9 +6,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"sync"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/evidence"
@@ -155,7 +155,7 @@ func (c *Client) getCovered(ctx context.Context, want fetch.Want) (fetch.Result,
 // getUncovered fetches a block that may be still to come. Only a checkpoint can tell that
 // from one that is missing, so the newest is asked for meanwhile: the search may take all the time.
 func (c *Client) getUncovered(ctx context.Context, want fetch.Want) (fetch.Result, error) {
-	var asking sync.WaitGroup
+	var asking panics.Group
 	var unknown error
 	askCtx, cancel := context.WithCancel(ctx)
 	defer asking.Wait()

@@ -261,3 +261,22 @@ func TestEarlierTransactionsOfAKeptBlockNeedNoNetwork(t *testing.T) {
 		}
 	})
 }
+
+// What a cached block lacks depends on what it was asked for, so every pair of questions is tried.
+func TestCachedAnswerDoesNotDependOnTheOneBefore(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		b, err := w.Archive.Replay(t.Context(), 3, 0)
+		must(t, err)
+		count := len(b.TxHashes)
+		for _, before := range []int{0, 1, count - 1, count, count + 1, count + 9, query.AllTransactions} {
+			for _, index := range []int{0, count - 2, count - 1, query.WholeBlock} {
+				cached, target := query.Cached(w.client), query.ByPosition(3, index)
+				_, err := cached.Replay(t.Context(), 3, before)
+				must(t, err)
+				if !bytes.Equal(traceOf(t, cached, target, "callTracer"), traceOf(t, w.Archive, target, "callTracer")) {
+					t.Errorf("after %d transactions were asked for, %v differs from the archive's", before, target)
+				}
+			}
+		}
+	})
+}

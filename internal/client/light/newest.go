@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -40,7 +40,7 @@ func (c *Client) Newest(ctx context.Context) (uint64, error) {
 
 // askNewest is one round. It returns errNoAnswer only after [transport.RetryTime], or when ctx ends.
 func (c *Client) askNewest(ctx context.Context, again bool) error {
-	var calls sync.WaitGroup
+	var calls panics.Group
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, transport.RetryTime)
 	defer cancel()

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -95,7 +95,7 @@ func oneStartsTheOther(ctx context.Context, f *fetch.Fetcher, other history.Anch
 
 // bothExtended returns a signed checkpoint to which some peer advances both another anchor and the client's.
 func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) (history.Anchor, bool) {
-	var calls sync.WaitGroup
+	var calls panics.Group
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

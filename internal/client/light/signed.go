@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -18,7 +19,7 @@ const signedPeers = 16
 func (c *Client) Signed(ctx context.Context) (newest history.Anchor, answers int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*transport.RetryTime)
 	defer cancel()
-	var calls sync.WaitGroup
+	var calls panics.Group
 	var mu sync.Mutex
 	pin := c.fetcher.Anchor()
 	newest = pin

@@ -21,9 +21,8 @@ type Backend interface {
 	Newest(ctx context.Context) (uint64, error)
 	// Locate finds the transaction or the block that has a hash.
 	Locate(ctx context.Context, hash larchain.Hash) (Position, error)
-	// Replay returns a block with at least its first txs transactions run, or
-	// all of them if it has no more. Unless txs is [AllTransactions], only the last of
-	// those need have an execution. Block 0 has a header and no transactions; a
+	// Replay returns a block that has the execution of its transaction txs - 1, if there is
+	// one; or for [AllTransactions], of them all. Block 0 has a header and no transactions; a
 	// backend that works from proofs refuses it as [Unsupported].
 	Replay(ctx context.Context, block uint64, txs int) (*Block, error)
 }
@@ -62,9 +61,15 @@ type Block struct {
 	Evidence func(index int) ([]byte, error)
 }
 
-// has reports whether the block has the executions that Replay promises for txs, if it has run that many.
+// has reports whether the block has the executions that Replay promises for txs.
 func (b *Block) has(txs int) bool {
-	return b.Complete == nil || txs == 0 || txs >= len(b.Executions) && txs != AllTransactions
+	switch {
+	case txs == AllTransactions:
+		return len(b.Executions) == len(b.TxHashes) && b.Complete == nil
+	case txs == 0 || txs > len(b.TxHashes):
+		return true // no transaction is asked for, or one that the block lacks
+	}
+	return txs <= len(b.Executions) && b.Executions[txs-1] != nil
 }
 
 // memory returns about the bytes that the block keeps alive.

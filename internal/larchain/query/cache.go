@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
@@ -84,7 +85,8 @@ func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, err
 	for {
 		r, mine := c.join(number, txs, task)
 		if mine {
-			block, err := c.fetch(own, r)
+			var block *Block
+			err := panics.Catch(func() (err error) { block, err = c.fetch(own, r); return err })
 			if c.finish(r, block); err != nil {
 				return nil, trueCause(err, task, awaited)
 			}

@@ -13,7 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// errCollision means that a short hash in the request stood for another blob than the one needed.
+// errCollision means that a short hash in the request stood, or may have stood, for another blob than the one needed.
 var errCollision = errors.New("two blobs have the same short hash")
 
 // An assembly takes the parts of one item in any order and from anyone, and checks them in order.
@@ -132,7 +132,9 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	case d.named:
 		part, err = wire.DecodeNamedPart(d.frame, func(hash item.BlobHash) item.Blob { return a.gathered[hash] })
 	default:
-		part, own, err = wire.DecodePart(d.frame, d.have)
+		if part, own, err = wire.DecodePart(d.frame, d.have); errors.Is(err, wire.ErrOwnBlobs) {
+			return errCollision
+		}
 	}
 	var proof []byte
 	if d.index == 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -68,7 +69,7 @@ func (o offence) recent() bool {
 type bans struct {
 	ctx     context.Context // of the appeals that no search waits for
 	stop    context.CancelFunc
-	appeals sync.WaitGroup
+	appeals panics.Group
 
 	mu sync.Mutex
 	// keys never forgets. Each entry has cost the client a lie to read, so it grows slowly.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -94,7 +94,7 @@ func (f *Fetcher) hasNamesake(ctx context.Context, liar transport.Contact, known
 	}
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 
-	var calls sync.WaitGroup
+	var calls panics.Group
 	var found bool // guarded by f.bans.mu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -39,7 +40,7 @@ type directory struct {
 	f     *Fetcher
 	ctx   context.Context
 	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	tasks panics.Group
 
 	mu       sync.Mutex
 	closing  bool

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -147,7 +148,7 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 	defer end(nil)
 	idle := time.AfterFunc(gatherPatience, func() { end(nil) })
 	defer idle.Stop()
-	var askers sync.WaitGroup
+	var askers panics.Group
 	for _, holder := range slices.Repeat(g.holders, asksEach) {
 		askers.Go(func() {
 			for s, asked := g.take(holder); s != nil && ctx.Err() == nil; s, asked = g.take(holder) {

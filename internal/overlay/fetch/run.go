@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -44,7 +44,7 @@ type run struct {
 	timing  Timing
 
 	events      chan func() error
-	tasks       sync.WaitGroup
+	tasks       panics.Group
 	calls       map[plan.CallID]*openCall
 	repeatEvery atomic.Int64
 
@@ -78,6 +78,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	}
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
 	if want.Key.Kind == item.Bundle {
 		r.have = f.blobs.Best(wire.MaxHave)
 		f.sharers.Add(1)

@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -71,7 +71,7 @@ type demand struct{ copies, samples int }
 
 // Copy returns what a slice holds now.
 func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
-	var calls sync.WaitGroup
+	var calls panics.Group
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

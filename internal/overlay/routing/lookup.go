@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
@@ -38,7 +39,7 @@ func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, po
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &lookup{caller: c, self: t.self, point: point, n: n, asked: map[netip.AddrPort]bool{}}
-	var paths sync.WaitGroup
+	var paths panics.Group
 	// start begins a path at the first of some peers that answers.
 	start := func(peers []transport.Contact) {
 		paths.Go(func() {

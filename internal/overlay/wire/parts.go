@@ -50,6 +50,10 @@ func frameSize(data int, blobs []item.PackedBlob, packed func(item.PackedBlob) i
 	return total
 }
 
+// ErrOwnBlobs says that a part is too large only with the blobs that its reader put in.
+// That is no fault of its sender if the reader named those by their short hashes.
+var ErrOwnBlobs = fmt.Errorf("%w: the blobs that the reader has make the part too large", codec.ErrMalformed)
+
 // DecodePart reads one part's frame. have holds the blobs that the reader said
 // it had, in that order; own tells which of the part's blobs came from there.
 func DecodePart(frame []byte, have []item.Blob) (part item.Part, own []bool, err error) {
@@ -79,7 +83,8 @@ func withNames(p item.PackedPart) item.PackedPart {
 func decodePart(frame []byte, have []item.Blob, unpack func([]byte) (item.Blob, error)) (part item.Part, own []bool, err error) {
 	r := codec.NewReader(frame)
 	part.Data = r.Bytes()
-	for size := 0; r.Len() > 0; {
+	var sent, size int64 // without the bytes of the reader's own blobs, and with them
+	for r.Len() > 0 {
 		var blob item.Blob
 		v := r.Int(2 * transport.MaxReply)
 		switch {
@@ -87,17 +92,22 @@ func decodePart(frame []byte, have []item.Blob, unpack func([]byte) (item.Blob, 
 			if blob, err = unpack(r.Take(v / 2)); err != nil {
 				r.Fail("blob does not unpack")
 			}
+			sent += int64(blobWeight(blob))
 		case v/2 < len(have):
 			blob = have[v/2]
+			sent += int64(blobWeight(item.Blob{}))
 		default:
 			r.Fail("blob that the reader does not have")
 		}
-		if size += blobWeight(blob); size > item.MaxSize {
+		if size += int64(blobWeight(blob)); sent > item.MaxSize {
 			r.Fail("too many blobs")
 		}
 		part.Blobs, own = append(part.Blobs, blob), append(own, v%2 == 1)
 	}
-	return part, own, r.Finish()
+	if err = r.Finish(); err == nil && size > item.MaxSize {
+		err = ErrOwnBlobs
+	}
+	return part, own, err
 }
 
 func (q Read) place(h item.BlobHash) int { return slices.Index(q.Have, Short(h)) }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Publish is [Replace] for a file that others read, in a folder that this process does not own.
@@ -29,6 +30,9 @@ func Publish(path string, data []byte) error {
 	if err != nil {
 		_ = os.Remove(temp)
 		return fmt.Errorf("writing %s: %w", path, err)
+	}
+	if runtime.GOOS == "windows" {
+		return nil // it cannot sync a folder
 	}
 	return syncParent(path)
 }
