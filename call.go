@@ -46,7 +46,7 @@ type Call struct {
 	Function *Decoded
 	Returns  []Arg
 	Reason   *Decoded
-	// Origin marks a failure that was not just passed up from the call below.
+	// Origin marks a failure that began here. One with the same output as its last call failed with has no mark.
 	Origin bool
 	// RolledBack marks a call that succeeded, and that a failure above it then undid.
 	RolledBack bool
@@ -56,6 +56,8 @@ type Call struct {
 type Decoded struct {
 	Name string
 	Args []Arg
+	// Extra has the bytes that are part of no argument, such as a sender that a forwarder has appended.
+	Extra []byte
 }
 
 // An Arg is one decoded value, with its Name, its Solidity Type, and its Value as text that is safe to print.
@@ -65,7 +67,7 @@ func decoded(d *abi.Decoded) *Decoded {
 	if d == nil {
 		return nil
 	}
-	return &Decoded{d.Name, d.Args}
+	return &Decoded{d.Name, d.Args, d.Extra}
 }
 
 // A Log is an event that a call emitted.

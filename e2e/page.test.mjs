@@ -14,7 +14,9 @@ const hostile = `<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1
 const workers = ["0x5aeda56215b167893e80b4fe645ba6d5bab767de", "0x821aea9a577a9b44299b9c15c88cf3087f3b5544"];
 const abiFile = join(scratch, "solc-output.json");
 
-let gateway, partly, failed, huge;
+const longReason = `AccessControl: account ${workers[0]} is missing role 0x${"ab".repeat(32)}`;
+
+let gateway, partly, failed, huge, denied, unlimited, stillborn, caught, deep;
 
 before(async () => {
   const provider = new ethers.JsonRpcProvider(devnet.archive_rpc);
@@ -28,8 +30,17 @@ before(async () => {
   partly = (await payer.payEach(coin, workers, 1000, { gasLimit: 300_000 })).hash;
   failed = (await payer.payThenFail(coin, workers[0], hostile, { gasLimit: 300_000 })).hash;
   huge = (await payer.poll(8000, { gasLimit: 30_000_000 })).hash;
+  denied = (await payer.payThenFail(coin, workers[0], longReason, { gasLimit: 300_000 })).hash;
+  const send = async (tx) => (await signer.sendTransaction({ gasLimit: 300_000, ...tx })).hash;
+  unlimited = await send({ to: workers[0], data: `0x095ea7b3${workers[1].slice(2).padStart(64, "0")}${"f".repeat(64)}feed` });
+  stillborn = await send({ data: "0x5f5ffd" });
+  // It makes a creation that reverts, goes on, and then reverts too.
+  caught = await send({ data: "0x625f5ffd5f526003601d5ff060015f555f5ffd" });
+  // It deploys code that calls itself until the gas is gone.
+  const descent = await provider.getTransactionReceipt(await send({ data: "0x675f5f5f5f5f305af15f5260086018f3" }));
+  deep = await send({ to: descent.contractAddress, gasLimit: 45_000 });
   provider.destroy();
-  await publish(partly, failed, huge);
+  await publish(partly, failed, huge, denied, unlimited, stillborn, caught, deep);
 
   writeFileSync(abiFile, JSON.stringify(output));
   const labels = { Token: coin, TokenLogic: logic, Payroll: payer };
@@ -149,11 +160,52 @@ onEachScreen("the box takes spaces, slashes and pasted links", async (t, viewpor
     await page.waitForURL(`${gateway.url}/#${fragment}`);
     await page.getByText("Verified by this gateway").waitFor();
   }
-  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["what is 50% / this", '"what is 50% / this" is not']]) {
+  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["what is 50% / this", '"what is 50% / this" is not'],
+    ["1 020", '"1 020" could be a block or a position'], ["issue #12", '"issue #12" is not'], ["0xaf6d4e42", "a hash that is cut off"]]) {
     await page.getByRole("textbox").fill(typed);
     await page.keyboard.press("Enter");
     await page.getByText(shown).waitFor();
   }
+});
+
+test("the page shows whole reasons, amounts and extra bytes, and claims only what happened", async (t) => {
+  for (const [target, ...expected] of [
+    [denied, longReason], [unlimited, `${ethers.MaxUint256}) + 2 extra bytes 0xfeed`], [stillborn, "Failed to create"],
+    [caught, "in call 0 or below it", "origin unclear"],
+  ]) {
+    const text = await (await show(t, target)).locator("main").innerText();
+    for (const words of expected) assert(text.includes(words), `no ${words} in ${text}`);
+  }
+});
+
+test("search finds what a row shows, and a link works twice", async (t) => {
+  const page = await show(t, failed);
+  for (const words of ["rolled back", "transfer(", await page.locator(".gas").first().innerText()]) {
+    await page.getByRole("searchbox").fill(words);
+    assert.match(await page.locator("output").innerText(), /^1 of/, words);
+  }
+  await page.goto(`${gateway.url}/#${partly}/0.0`);
+  await page.getByText("Payroll.payEach").waitFor();
+  await page.getByRole("button", { name: "Calls and logs of call 0.0", exact: true }).click();
+  await page.evaluate(() => document.querySelector(".selected").classList.remove("selected"));
+  await page.getByRole("link", { name: "Link to call 0.0", exact: true }).click();
+  await page.locator(".selected").waitFor();
+});
+
+test("a gateway that has gone is named", async (t) => {
+  const page = await show(t, "5");
+  page.removeAllListeners("console"); // the browser logs the failed request
+  await page.route(`${gateway.url}/`, (route) => route.abort());
+  await page.getByRole("link", { name: "5:1", exact: true }).click();
+  await page.getByText("cannot be reached").waitFor();
+});
+
+test("narrow screens cut no slot, and squeeze no deep call", async (t) => {
+  const tablet = await show(t, "10:6", { viewport: { width: 768, height: 800 } });
+  assert(await tablet.locator(".changes .scroll").evaluate((e) => e.scrollWidth <= e.clientWidth));
+  const phone = await show(t, deep, { viewport: screens.phone });
+  const widths = await phone.locator(".what").evaluateAll((all) => all.map((e) => e.clientWidth));
+  assert(widths.length > 60 && Math.min(...widths) >= 160, String(widths));
 });
 
 test("a phone shows whole amounts and reasons", async (t) => {
@@ -177,6 +229,7 @@ onEachScreen("the address names the highlighted call", async (t, viewport) => {
   assert(page.url().endsWith(await page.locator(".selected a.link").getAttribute("href")), page.url());
   await page.goto(`${gateway.url}/#${partly}/0.9`);
   await page.locator(".selected").waitFor({ state: "detached" });
+  await page.getByText("This transaction has no call 0.9").waitFor();
 });
 
 onEachScreen("Back returns to the same place in a block", async (t, viewport) => {

@@ -140,7 +140,7 @@ func wantPay(t *testing.T, name, path string) {
 	t.Helper()
 	d := NewDictionary()
 	err := d.Load(path)
-	if call := d.Call(input("pay(uint256)", "9")); err != nil || text(call) != "pay(wage=9)" || call.Returns(words("1"))[0].Value != "true" {
+	if call := d.Call(input("pay(uint256)", "9")); err != nil || text(call) != "pay(wage=9)" || returned(call, words("1")) != "true" {
 		t.Errorf("%s: decoded %s, error %v", name, text(call), err)
 	}
 }
@@ -160,6 +160,49 @@ func TestFolderOfArtifacts(t *testing.T) {
 	}
 	save(t, filepath.Join(dir, "P.json"), plain)
 	wantPay(t, "folder", dir)
+}
+
+func returned(call *Decoded, output []byte) string {
+	args, _ := call.Returns(output)
+	return args[0].Value
+}
+
+func TestEveryTypeThatCompilersWriteIsRead(t *testing.T) {
+	for _, c := range [][4]string{
+		{"Fees.Tier", "enum Fees.Tier", "1", "f(a=1)"},
+		{"Fees.Tier[1]", "enum Fees.Tier[1]", "1", "f(a=[1])"},
+		{"IERC20", "contract IERC20", "9", "f(a=0x" + strings.Repeat("0", 39) + "9)"},
+		{"IERC20", "", "9", "f(a=0x" + strings.Repeat("0", 63) + "9)"},
+		{"fixed168x10", "", "9", "f(a=0.0000000009)"},
+	} {
+		d := NewDictionary()
+		if err := d.Add([]byte(`[{"type":"function","name":"f","inputs":[{"name":"a","type":"` + c[0] + `","internalType":"` + c[1] + `"}]}]`)); err != nil {
+			t.Errorf("%s: %v", c[0], err)
+		} else if got := text(d.Call(input("f("+c[0]+")", c[2]))); got != c[3] {
+			t.Errorf("got %s, want %s", got, c[3])
+		}
+	}
+}
+
+func TestBytesThatAreNoArgumentAreKept(t *testing.T) {
+	d := NewDictionary()
+	if err := d.Add([]byte("f(bytes a)")); err != nil {
+		t.Fatal(err)
+	}
+	one := "aa" + strings.Repeat("0", 62)
+	for name, c := range map[string]struct {
+		input []byte
+		extra int
+	}{
+		"none":           {input("f(bytes)", "20 1 "+one), 0},
+		"at the end":     {append(input("f(bytes)", "20 1 "+one), 0, 0), 2},
+		"in a gap":       {input("f(bytes)", "40 7 1 "+one), 32},
+		"in the padding": {input("f(bytes)", "20 1 "+one[:63]+"7"), 31},
+	} {
+		if call := d.Call(c.input); text(call) != "f(a=0xaa)" || len(call.Extra) != c.extra {
+			t.Errorf("%s: got %+v", name, call)
+		}
+	}
 }
 
 func TestBadFilesNameTheCause(t *testing.T) {

@@ -24,27 +24,56 @@ type decoder struct {
 	// bytes again and again, and would otherwise make a short input endless.
 	budget int
 	failed bool
+	read   []bool // of each byte of the input
 }
 
-// decode returns the values of a tuple, or false if data is no encoding of it.
-// Bytes past the end are allowed, as Solidity allows them.
-func decode(params []param, data []byte) ([]Arg, bool) {
-	d := decoder{budget: 2 * len(data)}
-	args := make([]Arg, len(params))
+// decode returns the values of a tuple, or false if data is no encoding of it. Bytes that are
+// part of no value are allowed, as Solidity allows them, and are returned as extra.
+func decode(params []param, data []byte) (args []Arg, extra larchain.Bytes, ok bool) {
+	d := decoder{budget: 2 * len(data), read: make([]bool, len(data))}
+	args = make([]Arg, len(params))
 	at := 0
 	for i, p := range params {
 		args[i] = Arg{p.name, p.typ.name, d.member(p.typ, data, at)}
 		at += p.typ.head
 	}
-	return args, !d.failed
+	if d.failed {
+		return nil, nil, false
+	}
+	for i, read := range d.read {
+		if !read {
+			extra = append(extra, data[i])
+		}
+	}
+	return args, extra, true
 }
 
+// take reads from data, which is always an end of the whole input.
 func (d *decoder) take(data []byte, at, n int) []byte {
 	if d.budget -= n; d.failed || d.budget < 0 || at+n > len(data) {
 		d.failed = true
 		return make([]byte, wordSize)
 	}
+	d.markRead(data, at, n)
 	return data[at : at+n]
+}
+
+func (d *decoder) markRead(data []byte, at, n int) {
+	for i := range n {
+		d.read[len(d.read)-len(data)+at+i] = true
+	}
+}
+
+// padded reads a length, that many bytes, and the zeros that fill their last word.
+func (d *decoder) padded(data []byte) []byte {
+	value := d.take(data, wordSize, d.count(data, 0))
+	if end := wordSize + len(value); !d.failed {
+		padding := data[end:min(len(data), end+(-end&(wordSize-1)))]
+		if len(bytes.TrimLeft(padding, "\x00")) == 0 {
+			d.markRead(data, end, len(padding))
+		}
+	}
+	return value
 }
 
 // count reads an offset or a length, which cannot pass the length of data.
@@ -69,9 +98,9 @@ func (d *decoder) member(t *valueType, tuple []byte, at int) string {
 	data := tuple[at:]
 	switch t.kind {
 	case kindBytes:
-		return larchain.Bytes(d.take(data, wordSize, d.count(data, 0))).String()
+		return larchain.Bytes(d.padded(data)).String()
 	case kindString:
-		return strconv.Quote(string(d.take(data, wordSize, d.count(data, 0))))
+		return strconv.Quote(string(d.padded(data)))
 	case kindArray:
 		return d.list(t.elem, t.size, data)
 	case kindSlice:
@@ -119,10 +148,20 @@ func (d *decoder) word(t *valueType, w []byte) string {
 	case kindInt:
 		d.require(new(uint256.Int).ExtendSign(n, uint256.NewInt(uint64(t.size-1))).Eq(n))
 		if n.Sign() < 0 {
-			return "-" + n.Neg(n).Dec()
+			return "-" + decimal(n.Neg(n), t.places)
 		}
-		return n.Dec()
+		return decimal(n, t.places)
 	}
 	d.require(n.ByteLen() <= t.size)
-	return n.Dec()
+	return decimal(n, t.places)
+}
+
+// decimal writes a number with its last digits after a point.
+func decimal(n *uint256.Int, places int) string {
+	digits := n.Dec()
+	if places == 0 {
+		return digits
+	}
+	digits = strings.Repeat("0", max(0, places+1-len(digits))) + digits
+	return digits[:len(digits)-places] + "." + digits[len(digits)-places:]
 }

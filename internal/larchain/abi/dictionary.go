@@ -81,8 +81,10 @@ func (d *Dictionary) addEntry(spec entrySpec) (err error) {
 
 // Decoded is a call, an event or an error with its arguments.
 type Decoded struct {
-	Name    string `json:"name"`
-	Args    []Arg  `json:"args"`
+	Name string `json:"name"`
+	Args []Arg  `json:"args"`
+	// Extra has the bytes that are part of no argument, such as a sender that a forwarder has appended.
+	Extra   larchain.Bytes `json:"extra,omitempty"`
 	outputs []param
 }
 
@@ -97,19 +99,19 @@ func bySelector(entries map[selector][]entry, data []byte) *Decoded {
 		return nil
 	}
 	for _, e := range slices.Backward(entries[selector(data)]) {
-		if args, ok := decode(e.inputs, data[selectorSize:]); ok {
-			return &Decoded{e.name, args, e.outputs}
+		if args, extra, ok := decode(e.inputs, data[selectorSize:]); ok {
+			return &Decoded{e.name, args, extra, e.outputs}
 		}
 	}
 	return nil
 }
 
-// Returns decodes what a call returned. It returns nil if that does not fit.
-func (c *Decoded) Returns(output []byte) []Arg {
-	if args, ok := decode(c.outputs, output); ok && len(args) > 0 {
-		return args
+// Returns decodes what a call returned, and gives the bytes that are part of no value. It returns nil if that does not fit.
+func (c *Decoded) Returns(output []byte) (_ []Arg, extra larchain.Bytes) {
+	if args, extra, ok := decode(c.outputs, output); ok && len(args) > 0 {
+		return args, extra
 	}
-	return nil
+	return nil, nil
 }
 
 // Event decodes a log. It returns nil if no event fits.
@@ -118,18 +120,18 @@ func (d *Dictionary) Event(l larchain.Log) *Decoded {
 		return nil
 	}
 	for _, e := range slices.Backward(d.events[l.Topics[0]]) {
-		if args, ok := decodeEvent(e.inputs, l.Topics[1:], l.Data); ok {
-			return &Decoded{Name: e.name, Args: args}
+		if args, extra, ok := decodeEvent(e.inputs, l.Topics[1:], l.Data); ok {
+			return &Decoded{Name: e.name, Args: args, Extra: extra}
 		}
 	}
 	return nil
 }
 
-func decodeEvent(params []param, topics []larchain.Hash, data []byte) ([]Arg, bool) {
+func decodeEvent(params []param, topics []larchain.Hash, data []byte) (_ []Arg, extra larchain.Bytes, _ bool) {
 	inData := slices.DeleteFunc(slices.Clone(params), func(p param) bool { return p.indexed })
-	args, ok := decode(inData, data)
+	args, extra, ok := decode(inData, data)
 	if !ok || len(params)-len(inData) != len(topics) {
-		return nil, false
+		return nil, nil, false
 	}
 	var d decoder
 	for i, p := range params {
@@ -142,5 +144,5 @@ func decodeEvent(params []param, topics []larchain.Hash, data []byte) ([]Arg, bo
 		}
 		args, topics = slices.Insert(args, i, Arg{p.name, p.typ.name, value}), topics[1:]
 	}
-	return args, !d.failed
+	return args, extra, !d.failed
 }

@@ -182,7 +182,10 @@ func member[T any](object any, key string) T {
 func paramsIn(object any, key string) []paramSpec {
 	var specs []paramSpec
 	for _, p := range member[[]any](object, key) {
-		specs = append(specs, paramSpec{member[string](p, "name"), member[string](p, "type"), member[bool](p, "indexed"), paramsIn(p, "components")})
+		specs = append(specs, paramSpec{
+			member[string](p, "name"), member[string](p, "type"), member[bool](p, "indexed"), paramsIn(p, "components"),
+			member[string](p, "internalType"), true,
+		})
 	}
 	return specs
 }

@@ -38,6 +38,7 @@ type valueType struct {
 	kind    kind
 	name    string     // canonical, as in a signature
 	size    int        // bytes of a number or of fixed bytes; length of an array
+	places  int        // of a number, after its point
 	elem    *valueType // of an array or slice
 	fields  []param    // of a tuple
 	dynamic bool
@@ -56,13 +57,20 @@ type paramSpec struct {
 	Type       string
 	Indexed    bool
 	Components []paramSpec
+	// InternalType is the type in Solidity's terms, if the file has it.
+	InternalType string
+	// compiled is set if it comes from JSON, and not from a signature that someone has typed.
+	compiled bool
 }
 
 var (
 	identifier = regexp.MustCompile(`^[A-Za-z_$][A-Za-z0-9_$]*$`)
 	arrayType  = regexp.MustCompile(`^(.+)\[([0-9]{0,7})\]$`)
 	sizedType  = regexp.MustCompile(`^(uint|int|bytes)([1-9][0-9]{0,2})$`)
-	aliases    = map[string]string{"uint": "uint256", "int": "int256", "byte": "bytes1"}
+	fixedType  = regexp.MustCompile(`^(u?)fixed([1-9][0-9]{0,2})x([1-7]?[0-9]|80)$`)
+	// declaredType matches an enum or a contract, which a library's functions take by its name.
+	declaredType = regexp.MustCompile(`^[A-Za-z_$][A-Za-z0-9_$.]*$`)
+	aliases      = map[string]string{"uint": "uint256", "int": "int256", "byte": "bytes1"}
 )
 
 func parseParams(specs []paramSpec, depth int) ([]param, error) {
@@ -71,7 +79,7 @@ func parseParams(specs []paramSpec, depth int) ([]param, error) {
 		if spec.Name != "" && !identifier.MatchString(spec.Name) {
 			return nil, fmt.Errorf("%.40q is not a parameter's name", spec.Name)
 		}
-		typ, err := parseType(strings.TrimSpace(spec.Type), spec.Components, depth)
+		typ, err := parseType(strings.TrimSpace(spec.Type), spec, depth)
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +88,7 @@ func parseParams(specs []paramSpec, depth int) ([]param, error) {
 	return params, nil
 }
 
-func parseType(name string, components []paramSpec, depth int) (*valueType, error) {
+func parseType(name string, spec paramSpec, depth int) (*valueType, error) {
 	if depth > maxNesting {
 		return nil, fmt.Errorf("types are nested more than %d deep", maxNesting)
 	}
@@ -88,20 +96,34 @@ func parseType(name string, components []paramSpec, depth int) (*valueType, erro
 		name = alias
 	}
 	if m := arrayType.FindStringSubmatch(name); m != nil {
-		elem, err := parseType(m[1], components, depth+1)
+		elem, err := parseType(m[1], spec, depth+1)
 		if err != nil {
 			return nil, err
 		}
 		return arrayOf(elem, m[2])
 	}
-	if name == "tuple" && len(components) > 0 {
-		fields, err := parseParams(components, depth+1)
+	if name == "tuple" && len(spec.Components) > 0 {
+		fields, err := parseParams(spec.Components, depth+1)
 		if err != nil {
 			return nil, err
 		}
 		return tupleOf(fields), nil
 	}
-	return elementary(name)
+	t, err := elementary(name)
+	if err != nil && declaredType.MatchString(name) {
+		switch t = (&valueType{name: name, head: wordSize}); {
+		case strings.HasPrefix(spec.InternalType, "contract "):
+			t.kind = kindAddress
+		case strings.HasPrefix(spec.InternalType, "enum "):
+			t.kind, t.size = kindUint, 1
+		case spec.compiled && name[0] >= 'A' && name[0] <= 'Z': // older compilers do not say which it is
+			t.kind, t.size = kindFixedBytes, wordSize
+		default:
+			return nil, err
+		}
+		return t, nil
+	}
+	return t, err
 }
 
 func elementary(name string) (*valueType, error) {
@@ -110,6 +132,10 @@ func elementary(name string) (*valueType, error) {
 	if m != nil {
 		name = m[1] + "N"
 		t.size, _ = strconv.Atoi(m[2])
+	} else if m = fixedType.FindStringSubmatch(name); m != nil {
+		name = m[1] + "intN"
+		t.size, _ = strconv.Atoi(m[2])
+		t.places, _ = strconv.Atoi(m[3])
 	}
 	switch {
 	case name == "address":

@@ -32,6 +32,8 @@ func TestParseTarget(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                       "not a transaction hash, BLOCK:INDEX or BLOCK",
 		"-1":                     "not a transaction hash, BLOCK:INDEX or BLOCK",
+		"1 000":                  "could be a block or a position",
+		"0xaf6d4e42":             "a hash that is cut off",
 		"17:-1":                  "the index is a number",
 		"17:":                    "the index is a number",
 		hash.String()[:65]:       "64 hex digits, not 63",

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -38,6 +39,12 @@ func (t Target) String() string {
 // longestNumber is the length of 2^64 - 1 in decimal. Longer text is meant as a hash.
 const longestNumber = 20
 
+var (
+	spacedNumber = regexp.MustCompile(`^\d{1,3}(\pZ\d{3})+$`)
+	// startOfHash has more hex digits than the number of any block below 268 million.
+	startOfHash = regexp.MustCompile(`^(?i)0x[1-9a-f][0-9a-f]{7,}$`)
+)
+
 // ParseTarget reads a hash, BLOCK:INDEX or BLOCK.
 func ParseTarget(text string) (Target, error) {
 	text = strings.TrimSpace(text)
@@ -50,7 +57,12 @@ func ParseTarget(text string) (Target, error) {
 		return ByHash(hash), nil
 	}
 	block, err := ParseNumber(blockText)
-	if err != nil {
+	switch {
+	case spacedNumber.MatchString(text):
+		return Target{}, fmt.Errorf("%.80q could be a block or a position: write it with no space, or as BLOCK:INDEX", text)
+	case !hasIndex && startOfHash.MatchString(text):
+		return Target{}, fmt.Errorf("%.80q looks like a hash that is cut off: give all 64 digits, or a block's number in decimal", text)
+	case err != nil:
 		return Target{}, fmt.Errorf("%.80q is not a transaction hash, BLOCK:INDEX or BLOCK", text)
 	}
 	if !hasIndex {

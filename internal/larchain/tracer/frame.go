@@ -28,7 +28,9 @@ type Frame struct {
 	Error string
 	// RevertReason decodes an Output that is Solidity's Error or Panic.
 	RevertReason string
-	Calls        []*Frame
+	// PassedUp is set, by [Calls], if it was seen to revert with the very data that its last call failed with.
+	PassedUp bool
+	Calls    []*Frame
 	// Logs has only those that no failure undid.
 	Logs []Log
 
@@ -72,7 +74,7 @@ func CallsWithin(ctx context.Context, x *vm.Execution) (*Frame, error) {
 			path[f.depth-1].Calls = append(path[f.depth-1].Calls, f)
 		}
 	}
-	return p.frames[0], nil
+	return p.frames[0], markPassedUp(x, p.frames, task.Tick)
 }
 
 // frames yields the frames of a call tree of any size, parents first, in bounded memory.

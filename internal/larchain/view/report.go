@@ -74,12 +74,16 @@ type Call struct {
 	Output   larchain.Bytes `json:"output"`
 	Function *abi.Decoded   `json:"function,omitempty"`
 	Returns  []abi.Arg      `json:"returns,omitempty"`
+	// ReturnsExtra is the output that Returns does not account for.
+	ReturnsExtra larchain.Bytes `json:"returnsExtra,omitempty"`
 
 	Error string `json:"error,omitempty"`
 	// Reason is the output of a revert, decoded.
 	Reason *abi.Decoded `json:"reason,omitempty"`
-	// Origin marks a failure that was not just passed up from the call below.
-	Origin bool `json:"origin,omitempty"`
+	// Origin marks a failure that began here, and PassedUp one that came from the last call below.
+	// A failure has neither if it looks like that call's, and the steps do not show that it is.
+	Origin   bool `json:"origin,omitempty"`
+	PassedUp bool `json:"passedUp,omitempty"`
 	// RolledBack marks a call that succeeded, and that a failure above it then undid.
 	RolledBack bool `json:"rolledBack,omitempty"`
 
@@ -135,16 +139,16 @@ func describe(f *tracer.Frame, path string, rolledBack bool, names *abi.Dictiona
 	if !c.Creates {
 		c.Function = names.Call(f.Input)
 	}
-	if d := c.Function; d != nil && len(d.Args) > 0 && (d.Name == "transferFrom" || d.Name == "approve") && namesAnNFT(f) {
+	if d := c.Function; d != nil && len(d.Args) > 0 && (d.Name == "transferFrom" || d.Name == "approve") && namesAnNFT(f, f.Input[:len(f.Input)-len(d.Extra)]) {
 		d.Args[len(d.Args)-1].Name = "tokenId"
 	}
 	if f.Error != "" {
-		c.Reason, c.Origin = names.Error(f.Output), !passedUp(f)
+		c.Reason, c.Origin, c.PassedUp = names.Error(f.Output), !f.FailsLikeLastCall(), f.PassedUp
 		if c.Reason != nil && len(c.Reason.Args) == 1 && bytes.HasPrefix(f.Output, panicID[:4]) {
 			c.Reason.Args[0].Value += " (" + f.RevertReason + ")"
 		}
 	} else if c.Function != nil {
-		c.Returns = c.Function.Returns(f.Output)
+		c.Returns, c.ReturnsExtra = c.Function.Returns(f.Output)
 	}
 
 	inOrder(f, func(l larchain.Log) {
@@ -174,20 +178,21 @@ func inOrder(f *tracer.Frame, log func(larchain.Log), call func(i int, below *tr
 // moves reports whether a frame sends coins to its callee.
 func moves(f *tracer.Frame) bool { return f.Value != nil && !f.Value.IsZero() && !borrowsCode(f) }
 
-// passedUp reports whether a frame reverted with just what its last call failed
-// with, as Solidity does when it does not catch a failure.
-func passedUp(f *tracer.Frame) bool {
-	if len(f.Calls) == 0 || f.Error != vm.ErrReverted.Error() {
-		return false
-	}
-	last := f.Calls[len(f.Calls)-1]
-	return last.Error != "" && bytes.Equal(last.Output, f.Output)
-}
-
-// origin returns the call in which a failed call's failure began.
+// origin returns the deepest call to which a failed call's failure can be followed.
 func (c *Call) origin() *Call {
-	for !c.Origin {
+	for c.PassedUp {
 		c = c.Entries[len(c.Entries)-1].Call // a failed call has no logs
 	}
 	return c
+}
+
+// countBelow counts the calls and logs below a call, at any depth.
+func (c *Call) countBelow() int {
+	n := len(c.Entries)
+	for _, e := range c.Entries {
+		if e.Call != nil {
+			n += e.Call.countBelow()
+		}
+	}
+	return n
 }

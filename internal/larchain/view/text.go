@@ -75,7 +75,11 @@ func (p printer) transaction(block uint64, tx *Transaction) {
 		p.field("Status", "%s", p.paint(green, "succeeded"))
 	} else {
 		origin := tx.Root.origin()
-		p.field("Status", "%s in call %s: %s", p.paint(red, "failed"), origin.Path, p.failure(origin))
+		place := origin.Path
+		if !origin.Origin {
+			place += " or below it"
+		}
+		p.field("Status", "%s in call %s: %s", p.paint(red, "failed"), place, p.failure(origin))
 	}
 	p.field("From", "%s", p.fullAddress(tx.From))
 	p.field("Gas", "%s of %s", grouped(tx.GasUsed), grouped(tx.GasLimit))
@@ -102,7 +106,7 @@ func (p printer) call(c *Call, lead, indent string, depth int) {
 	entries, ending := c.Entries, p.ending(c)
 	if depth == p.Depth && len(entries) > 0 {
 		entries = nil
-		note := p.paint(faint, "… "+plural(len(c.Entries), "call or log")+" not shown")
+		note := p.paint(faint, "… "+plural(c.countBelow(), "call or log")+" not shown")
 		if ending == "" {
 			ending = note
 		} else {
@@ -142,12 +146,14 @@ func (p printer) ending(c *Call) string {
 	switch {
 	case c.Origin:
 		return p.paint(red, "✗ ") + p.failure(c) + p.paint(red, "  [origin: call "+c.Path+"]")
-	case c.Error != "":
+	case c.PassedUp:
 		return p.paint(red, "✗ ") + "passed the failure up"
+	case c.Error != "":
+		return p.paint(red, "✗ ") + p.failure(c) + p.paint(red, "  [origin unclear]")
 	case c.Creates:
 		return "← " + plural(len(c.Output), "byte") + " of code"
 	case c.Returns != nil:
-		return "← " + p.args(c.Returns)
+		return "← " + p.args(c.Returns) + p.extra(c.ReturnsExtra)
 	case len(c.Output) > 0:
 		return "← " + p.value(c.Output.String())
 	}
@@ -202,7 +208,15 @@ func (p printer) change(c Change) {
 }
 
 func (p printer) decoded(d *abi.Decoded) string {
-	return p.paint(bold, d.Name) + "(" + p.args(d.Args) + ")"
+	return p.paint(bold, d.Name) + "(" + p.args(d.Args) + ")" + p.extra(d.Extra)
+}
+
+// extra shows the bytes that decoded values do not account for.
+func (p printer) extra(data larchain.Bytes) string {
+	if len(data) == 0 {
+		return ""
+	}
+	return " + " + p.paint(yellow, plural(len(data), "extra byte")) + " " + p.value(data.String())
 }
 
 func (p printer) args(args []abi.Arg) string {

@@ -196,13 +196,13 @@ func (l *changeList) addTokens(root *tracer.Frame) {
 	}
 }
 
-// namesAnNFT reports whether a call's last argument is the number in an ERC-721 event that it emitted, itself or
+// namesAnNFT reports whether the last argument in a call's input is the number in an ERC-721 event that it emitted, itself or
 // through its proxy's implementation. The selectors of transferFrom and approve are the same as ERC-20's.
-func namesAnNFT(f *tracer.Frame) bool {
+func namesAnNFT(f *tracer.Frame, input []byte) bool {
 	for _, l := range f.Logs {
-		if len(l.Topics) == 4 && (l.Topics[0] == transferTopic || l.Topics[0] == approvalTopic) && bytes.HasSuffix(f.Input, l.Topics[3][:]) {
+		if len(l.Topics) == 4 && (l.Topics[0] == transferTopic || l.Topics[0] == approvalTopic) && bytes.HasSuffix(input, l.Topics[3][:]) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(f.Calls, func(below *tracer.Frame) bool { return below.Type == vm.DELEGATECALL && namesAnNFT(below) })
+	return slices.ContainsFunc(f.Calls, func(below *tracer.Frame) bool { return below.Type == vm.DELEGATECALL && namesAnNFT(below, input) })
 }

@@ -115,6 +115,51 @@ Net changes
 `)
 }
 
+func TestACaughtFailureIsNotTheOriginOfALaterOne(t *testing.T) {
+	wantText(t, Text{Names: names}, run(t, asm(call(b, 0), 1, 1, vm.SSTORE, 0, 0, vm.REVERT), asm(call(c, 0), passUp), asm(0, 0, vm.REVERT)), `
+Status       failed in call 0 or below it: execution reverted
+
+CALL A value 5
+├─ CALL B
+│  ├─ CALL C
+│  │  └─ ✗ execution reverted  [origin: call 0.0.0]
+│  └─ ✗ passed the failure up
+└─ ✗ execution reverted  [origin unclear]
+
+Net changes
+(user)
+  nonce    0 → 1
+`)
+	// The same message, made anew after the first was read.
+	x := run(t, asm(call(b, 0), vm.RETURNDATASIZE, 0, 512, vm.RETURNDATACOPY, revertText("no")), revertText("no")).Executions()[0]
+	if tx, err := Explain(t.Context(), x, names); err != nil || tx.Root.origin() != tx.Root || tx.Root.Origin {
+		t.Errorf("got %+v, %v", tx.Root, err)
+	}
+}
+
+func TestDepthCountsEveryLevel(t *testing.T) {
+	var out strings.Builder
+	r := run(t, call(b, 0), asm(call(c, 0), call(c, 0)), transferEvent(b, c, 1))
+	if err := (Text{Names: names, Depth: 1}).Write(&out, r, ""); err != nil || !strings.Contains(out.String(), "… 5 calls or logs not shown") {
+		t.Errorf("got %v and\n%s", err, &out)
+	}
+}
+
+func TestBytesAfterDecodedValuesAreShown(t *testing.T) {
+	id := vm.Keccak([]byte("balanceOf(address)"))
+	input := slices.Concat(id[:4], make([]byte, 12), user[:], []byte{0xfe, 0xed})
+	r := run(t, asm(vmtest.Store(input), 0, 0, len(input), 0, 0, b, vm.GAS, vm.CALL, revertWith("Panic(uint256)", vmtest.Word(1), vmtest.Word(0))), asm(33, 0, vm.RETURN))
+	var out strings.Builder
+	if err := (Text{Names: names}).Write(&out, r, ""); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"user) + 2 extra bytes 0xfeed", "← 0 + 1 extra byte 0x00", ")) + 32 extra bytes 0x00"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("no %q in\n%s", want, &out)
+		}
+	}
+}
+
 func TestOnlyWhatSurvivesIsAChange(t *testing.T) {
 	r := run(t,
 		asm(

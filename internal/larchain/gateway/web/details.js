@@ -9,7 +9,7 @@ const code = (text) => text && text !== "0x" && el("code", text);
 const named = (args, prefix) => (args ?? []).map((arg, i) => [`${prefix}${arg.name || i}`, el("code", arg.value)]);
 
 export function details({ call: c, log }, position) {
-  if (log) return el("div.details", fields([["Address", code(fullAddress(log.address))], ...named(logArgs(log), "")]));
+  if (log) return el("div.details", fields([["Address", code(fullAddress(log.address))], ...named(logArgs(log), ""), ["Extra bytes", code(log.event?.extra)]]));
   return el("div.details", fields([
     ["Call", c.path],
     ["From", code(fullAddress(c.from))],

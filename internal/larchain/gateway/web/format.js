@@ -2,22 +2,31 @@
 
 import { address, byteLength, el, grouped, plural } from "./dom.js";
 
-const longestValue = 74;
+const longestValue = 140;
+/** A failure's reason is what a reader has come for, so only an absurd one is cut. */
+const longestReason = 4000;
 
-/** Cuts a long value. A call's details have it whole. */
-const clipped = (text) => (text.length > longestValue ? `${text.slice(0, longestValue - 8)}…` : text);
+/** Cuts a long value, and says by how much. No single number is that long. A call's details have it whole. */
+function clipped(text, longest = longestValue) {
+  if (text.length <= longest) return text;
+  const kept = text.slice(0, longest - 20);
+  return `${kept}… (${plural(text.length - kept.length, "character")} more)`;
+}
 
 const joined = (items) => items.map((item, i) => (i ? [", ", item] : item));
 
-function value({ type, value }) {
+function value({ type, value }, longest) {
   if (type === "address") return address(value);
   if (type === "address[]" && value.length < 300) return ["[", joined((value.match(/0x\w+/g) ?? []).map(address)), "]"];
-  return el(type === "string" ? "span.string" : "span", clipped(value));
+  return el(type === "string" ? "span.string" : "span", clipped(value, longest));
 }
 
-const args = (list) => joined(list.map((arg) => [arg.name && el("span.quiet", `${arg.name}: `), value(arg)]));
+const args = (list, longest) => joined(list.map((arg) => [arg.name && el("span.quiet", `${arg.name}: `), value(arg, longest)]));
 
-const decoded = (d) => [el("b", d.name), "(", args(d.args), ")"];
+/** Shows the bytes that decoded values do not account for. */
+const extra = (hex) => hex && [" + ", el("span.tag.warn", plural(byteLength(hex), "extra byte")), ` ${clipped(hex)}`];
+
+const decoded = (d, longest) => [el("b", d.name), "(", args(d.args, longest), ")", extra(d.extra)];
 
 export function invocation(c) {
   let what = c.input !== "0x" && ` ${clipped(c.input)}`;
@@ -29,15 +38,15 @@ export function invocation(c) {
 export function returned(c) {
   if (c.error || c.output === "0x") return null;
   if (c.creates) return ` → ${plural(byteLength(c.output), "byte")} of code`;
-  return [el("span.quiet", " → "), c.returns ? args(c.returns) : clipped(c.output)];
+  return [el("span.quiet", " → "), c.returns ? [args(c.returns), extra(c.returnsExtra)] : clipped(c.output)];
 }
 
 export function failure(c) {
-  if (c.reason) return ["reverted with ", decoded(c.reason)];
-  return c.output === "0x" ? c.error : `reverted with ${clipped(c.output)}`;
+  if (c.reason) return ["reverted with ", decoded(c.reason, longestReason)];
+  return c.output === "0x" ? c.error : `reverted with ${clipped(c.output, longestReason)}`;
 }
 
 export const logArgs = (log) =>
   log.event?.args ?? [...(log.topics ?? []).map((value, i) => ({ name: `topic${i}`, value })), { name: "data", value: log.data }];
 
-export const event = (log) => [address(log.address), ".", decoded({ name: log.event?.name ?? "log", args: logArgs(log) })];
+export const event = (log) => [address(log.address), ".", decoded({ name: log.event?.name ?? "log", args: logArgs(log), extra: log.event?.extra })];

@@ -101,7 +101,7 @@ function transactionSummary(e, tree) {
       ["Hash", el("code", tx.hash)],
       ["Block", [el("a", { href: `#${e.number}` }, grouped(e.number)), ` · ${time(e)} · ${plural(e.txCount, "transaction")}`]],
       ["From", el("code", fullAddress(tx.from))],
-      [tx.to ? "To" : "Creates", el("code", fullAddress(tx.root.to))],
+      [tx.to ? "To" : tx.error ? "Failed to create" : "Creates", el("code", fullAddress(tx.root.to))],
       ["Gas", `${grouped(tx.gasUsed)} of ${grouped(tx.gasLimit)}`],
       ["Failure", tx.error && tree.cause()],
     ]));
@@ -117,7 +117,7 @@ function transactionList(e) {
     el("td", el("a", { href: `#${tx.hash}` }, `${e.number}:${tx.index}`)),
     el("td", status(tx)),
     el("td", address(tx.from)),
-    el("td", tx.to ? address(tx.to) : "new contract"),
+    el("td", tx.to ? address(tx.to) : tx.error ? "failed creation" : "new contract"),
     el("td", tx.function?.name),
     el("td", grouped(tx.gasUsed))));
   return el("section.card", el("div.heading", el("h2", plural(e.txCount, "transaction"))),

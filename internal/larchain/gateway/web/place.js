@@ -16,10 +16,13 @@ export function currentPlace() {
 
 /** Returns the fragment for what someone has typed or pasted. What is not understood is kept, for the gateway to explain. */
 export function fragmentFor(text) {
-  const own = text.match(/^(?![^#]*(?:[\da-f]{64}|\/blocks?\/))[^#]*#((?:0x)?[\da-f]+(?::\w+)?(?:\/[\d.]+)?)\s*$/i)?.[1];
+  // Only a link to a gateway's page has a fragment that means a target: "issue #12" does not.
+  const link = text.trim().replace(location.origin + location.pathname, "");
+  const own = link.match(/^(?![^#]*(?:[\da-f]{64}|\/blocks?\/))(?:https?:\/\/[^\s#/]+|[^\s#]+\/)?#((?:0x)?[\da-f]+(?::\w+)?(?:\/[\d.]+)?)$/i)?.[1];
   const hash = text.match(/(?<![\da-z])(?:0x)?[\da-f]{64}(?![\da-z])/i)?.[0];
   const block = text.match(/\/blocks?\/(\d+)\b/i)?.[1];
-  const position = text.replaceAll(/(?<=\d)[,_](?=\d{3}\b)/g, "").match(/^\s*(\w+)\s*[:/ ]?\s*(\w*)\s*$/);
+  const spacedNumber = /^\s*\d{1,3}(?:\s\d{3})+\s*$/.test(text); // "1 200" may be block 1200, or 1:200
+  const position = spacedNumber ? null : text.replaceAll(/(?<=\d)[,_](?=\d{3}\b)/g, "").match(/^\s*(\w+)\s*[:/ ]?\s*(\w*)\s*$/);
   const call = text.match(/^\s*(\w+(?::\w+)?\/0(?:\.\d+)+|\w+:\w+\/0)\s*$/)?.[1];
   return `#${own ?? call ?? hash ?? block ?? position?.slice(1).filter(Boolean).join(":") ?? encodeURIComponent(text.trim())}`;
 }

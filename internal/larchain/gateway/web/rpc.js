@@ -20,6 +20,8 @@ export async function call(method, ...params) {
       headers: { "Content-Type": "application/json" },
       body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
       signal: giveUp.signal,
+    }).catch(() => {
+      throw giveUp.signal.reason ?? new Error(`The gateway at ${location.host} cannot be reached. Is it still running?`);
     });
     if (!response.ok) throw new Error(await response.text());
     const { result, error } = await response.json();

@@ -10,6 +10,16 @@ const openRows = 400;
 /** How many of a call's entries are built at once. */
 const stretch = 200;
 
+/** What a call's row says of it. */
+const summary = (c) => [
+  invocation(c), returned(c),
+  c.rolledBack && [" ", el("span.tag.warn", "rolled back")],
+  c.passedUp && [" ", el("span.tag.bad", "passed the failure up")],
+  c.error && !c.passedUp && el("div.failure", c.origin ? el("span.tag.origin", "origin") : el("span.tag.bad", "origin unclear"), " ", failure(c)),
+];
+
+const gasUsed = (c) => `${grouped(c.gasUsed)} gas`;
+
 /** A call or a log, with its place in the tree and, once shown, its elements. */
 class Node {
   constructor({ call, log }, parent, all) {
@@ -18,13 +28,13 @@ class Node {
     this.children = (call?.entries ?? []).map((entry) => new Node(entry, this, all));
   }
 
-  /** All that a search looks at, in lower case. */
+  /** All that a search looks at, in lower case: what its row shows, and the whole values. */
   get text() {
     const { call: c, log } = this;
     const decoded = (d) => d && [d.name, d.args.map((arg) => [arg.name, arg.value])];
     const parts = () => log
-      ? ["emit", log.address, nameOf(log.address), log.topics, log.data, decoded({ name: log.event?.name, args: logArgs(log) })]
-      : [c.type, c.to, nameOf(c.to), c.value, c.input, c.output, c.error, decoded(c.function), decoded(c.reason), decoded({ args: c.returns ?? [] })];
+      ? ["emit", el("span", event(log)).textContent, log.address, nameOf(log.address), log.topics, log.data, decoded({ name: log.event?.name, args: logArgs(log) })]
+      : [c.type, el("span", summary(c)).textContent, gasUsed(c), c.to, nameOf(c.to), c.value, c.input, c.output, c.error, decoded(c.function), decoded(c.reason), decoded({ args: c.returns ?? [] })];
     return (this.searchable ??= parts().flat(Infinity).join(" ").toLowerCase());
   }
 }
@@ -33,14 +43,15 @@ export class CallTree {
   #nodes = [];
   #matches = [];
   #selected;
+  #missing = el("p.problem.notice", { role: "alert", hidden: true });
 
   /** target is what links name, and position is what the gateway is asked for. */
   constructor(root, target, position) {
     this.target = target;
     this.position = position;
     this.root = new Node({ call: root }, null, this.#nodes);
-    this.failures = this.#nodes.filter((node) => node.call?.origin);
-    this.element = el("section.card", this.#toolbar(), el("div.scroll", el("ul.tree", this.#build(this.root))));
+    this.failures = this.#nodes.filter((node) => node.call?.error && !node.call.passedUp);
+    this.element = el("section.card", this.#toolbar(), this.#missing, el("div.scroll", el("ul.tree", this.#build(this.root))));
     const depths = this.#nodes.map((node) => node.depth).sort((a, b) => a - b);
     this.#openTo(Math.max(1, (depths[openRows] ?? Infinity) - 1));
   }
@@ -48,24 +59,33 @@ export class CallTree {
   /** Says where and why the whole transaction failed. */
   cause() {
     const origin = this.#origin();
-    return [el("code", failure(origin.call)), " in ", el("a", { href: this.#link(origin) }, `call ${origin.call.path}`)];
+    return [el("code", failure(origin.call)), " in ", this.#anchor(origin, {}, `call ${origin.call.path}`), !origin.call.origin && " or below it"];
   }
 
   /** Highlights the call that the address names, or none. */
   select(path) {
     const node = this.#nodes.find((n) => n.call && n.call.path === path);
     if (node) this.#reveal(node);
-    else this.#highlight(undefined);
+    else {
+      this.#highlight(undefined);
+      Object.assign(this.#missing, { hidden: !path, textContent: `This transaction has no call ${path}.` });
+    }
   }
 
   #origin() {
     let node = this.root;
-    while (!node.call.origin) node = node.children.at(-1);
+    while (node.call.passedUp) node = node.children.at(-1);
     return node;
   }
 
   #link(node) {
     return `#${this.target}/${node.call.path}`;
+  }
+
+  /** A link to a call, which also works if the address names that call already. */
+  #anchor(node, properties, text) {
+    const href = this.#link(node);
+    return el("a", { href, onclick: () => href === location.hash && this.#reveal(node), ...properties }, text);
   }
 
   #toolbar() {
@@ -120,6 +140,7 @@ export class CallTree {
   }
 
   #highlight(node) {
+    this.#missing.hidden = true;
     this.#selected?.row.classList.remove("selected");
     this.#selected = node;
     node?.row.classList.add("selected");
@@ -163,12 +184,9 @@ export class CallTree {
     return [
       node.toggle,
       el(c.error ? "span.kind.bad" : "span.kind", c.type),
-      el(c.rolledBack ? "span.what.undone" : "span.what", invocation(c), returned(c),
-        c.rolledBack && [" ", el("span.tag.warn", "rolled back")],
-        c.error && !c.origin && [" ", el("span.tag.bad", "passed the failure up")],
-        c.origin && el("div.failure", el("span.tag.origin", "origin"), " ", failure(c))),
-      el("span.gas", { title: `${grouped(c.ownGas)} of it in its own code` }, `${grouped(c.gasUsed)} gas`),
-      el("a.link", { href: this.#link(node), title: `Link to call ${c.path}`, ariaLabel: `Link to call ${c.path}` }, "#"),
+      el(c.rolledBack ? "span.what.undone" : "span.what", summary(c)),
+      el("span.gas", { title: `${grouped(c.ownGas)} of it in its own code` }, gasUsed(c)),
+      this.#anchor(node, { className: "link", title: `Link to call ${c.path}`, ariaLabel: `Link to call ${c.path}` }, "#"),
     ];
   }
 
