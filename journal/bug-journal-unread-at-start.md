@@ -4,7 +4,7 @@
 
 **Cause.** The replay stepped over what it could not read, as over a bad sector, and then emptied the journal.
 
-**Fix.** A journal with more unreadable sectors than the parity makes good is renamed to a file of salvage. That is tried again until all of it has been read, and holds back a retirement and a sweep meanwhile.
+**Fix.** A journal with two unreadable sectors or more is renamed to a file of salvage. That is tried again until all of it has been read, and holds back a retirement and a sweep meanwhile.
 
 **Test.** `TestAJournalThatCannotBeReplayedAtTheStartIsKept`.
 

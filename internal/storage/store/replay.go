@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -83,12 +82,20 @@ func (j *journal) replay() error {
 		case err != nil:
 			return err
 		case again:
-		case unread > 1: // The parity makes good only one sector.
+		case unread > j.surelyMended():
 			return j.salvageWhole()
 		default:
 			return j.salvage(frames)
 		}
 	}
+}
+
+// surelyMended returns how many sectors the journal can do without, whichever program of its version wrote it.
+func (j *journal) surelyMended() int {
+	if j.journalFile == j.journalOf(folderVersion) {
+		return 1
+	}
+	return 0
 }
 
 // rewrite makes the journal's writes again, syncs them, and leaves none in the cache.
@@ -155,15 +162,14 @@ func (f *folder) eachWrite(name string, size int64, visit func(write) error, loo
 		switch {
 		case writes == nil && !isParity:
 			return f.visitLoose(name, off, h, body, loose)
-		case body == nil || h.block < lap || isParity && e.off == sound:
+		case h.block < lap || isParity && e.off == sound:
 			return nil
 		case isParity:
-			lap = h.block
-			restored, err := f.restore(name, e, slices.Clone(body))
+			restored, err := f.restore(name, e, off, h, body)
 			if err != nil {
 				return err
 			}
-			writes = parseWrites(restored)
+			lap, sound, writes = h.block, e.off, parseWrites(restored)
 		default:
 			lap, sound = h.block, off
 		}

@@ -69,14 +69,62 @@ func servesAll(t *testing.T, s *Store, items []item.Verified) {
 	}
 }
 
+// damaged returns disks on which these sectors of the journal are garbled, and unreadable.
+func (c crash) damaged(t *testing.T, sectors ...int64) []disk.FS {
+	var unreadable disk.FS = c.mem.Clone()
+	for _, off := range sectors {
+		unreadable = &badSector{unreadable, c.folder.journalFile, off}
+	}
+	return []disk.FS{c.garbled(t, sectors...), unreadable}
+}
+
 func TestTwoBadSectorsOfTheJournalCostOnlyTheirItems(t *testing.T) {
 	c := newCrash(t)
 	for a := int64(0); a < int64(len(c.journal)); a += sectorSize {
 		for b := int64(0); b < a; b += sectorSize {
-			spared, name := c.spared(t, a, b), c.folder.journalFile
-			for _, fsys := range []disk.FS{c.garbled(t, a, b), &badSector{&badSector{c.mem.Clone(), name, a}, name, b}} {
+			for _, fsys := range c.damaged(t, a, b) {
+				holdsExactly(t, open(t, fsys, roomy), c.all())
+			}
+		}
+	}
+}
+
+func TestAnyTwoSectorsOfAFrameAreRestored(t *testing.T) {
+	m := newMaker(47)
+	for range 300 {
+		f, off := folder{fs: disktest.NewMem(), salt: salt(m.Uint32())}, m.Int64N(2*sectorSize)
+		data := m.data(1 + m.IntN(1<<(6+m.IntN(9))))
+		frame := f.salt.appendFrame(nil, [32]byte{}, 0, func(b []byte) []byte {
+			return appendWrite(b, 0, 0, func(b []byte) []byte { return append(b, data...) })
+		})
+		sound := append(make([]byte, off), f.salt.appendParity(frame, off, 0)...)
+		for a := 0; a < len(sound); a += sectorSize {
+			for b := 0; b <= a; b += sectorSize {
+				file := slices.Clone(sound)
+				copy(file[a:], m.data(sectorSize))
+				copy(file[b:], m.data(sectorSize))
+				must(t, f.fs.WriteAt("journal", file, 0))
+				found := false
+				_, err := f.eachWrite("journal", int64(len(file)), func(w write) error {
+					found = slices.Equal(w.data, data)
+					return nil
+				}, nil)
+				if !found {
+					t.Fatalf("a frame of %d bytes at %d is lost with the sectors at %d and %d: %v", len(frame), off, a, b, err)
+				}
+			}
+		}
+	}
+}
+
+func TestMoreBadSectorsOfTheJournalCostOnlyTheirItems(t *testing.T) {
+	c := newCrash(t)
+	for a := int64(0); a < int64(len(c.journal)); a += sectorSize {
+		for _, step := range []int64{sectorSize, 2 * sectorSize} {
+			sectors := slices.DeleteFunc([]int64{a, a + step, a + 2*step}, func(off int64) bool { return off >= int64(len(c.journal)) })
+			for _, fsys := range c.damaged(t, sectors...) {
 				s := open(t, fsys, roomy)
-				servesAll(t, s, spared)
+				servesAll(t, s, c.spared(t, sectors...))
 				must(t, s.Put(c.all()))
 				holdsExactly(t, s, c.all())
 				holdsExactly(t, open(t, fsys, roomy), c.all())
@@ -87,7 +135,7 @@ func TestTwoBadSectorsOfTheJournalCostOnlyTheirItems(t *testing.T) {
 
 func TestCrashAtEveryWriteOfASalvage(t *testing.T) {
 	c := newCrash(t)
-	damaged, spared := c.garbled(t, 0, 2*sectorSize), c.spared(t, 0, 2*sectorSize)
+	damaged, spared := c.garbled(t, 0, sectorSize, 2*sectorSize), c.spared(t, 0, sectorSize, 2*sectorSize)
 	for n, reached := 0, new(true); *reached; n++ {
 		mem := damaged.Clone()
 		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
