@@ -337,3 +337,39 @@ func TestAPeerWithVeryManyShardsRetires(t *testing.T) {
 		}
 	})
 }
+
+// The last holder of the newest blocks has lost its history, and the others' ends before those blocks.
+func TestAProofCoversItemsPastThePeersHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 58, Peers: 6, Blocks: 16, ShardBits: 2})
+		last, old := n.Nodes[0], map[*peertest.Node]*disktest.Mem{}
+		for _, node := range n.Nodes[1:] {
+			old[node] = node.Disk.Clone()
+		}
+		grow := func(blocks uint64) {
+			from := n.Chain.Size()
+			if n.Chain.Grow(int(blocks)); n.Publish(t.Context(), from, from+blocks-1) != nil {
+				t.Fatal("the blocks were not stored")
+			}
+		}
+		grow(16)
+		n.Kill(n.Nodes...)
+		files, _ := last.Disk.List()
+		for name := range files {
+			if strings.HasPrefix(name, "history.") && last.Disk.Remove(name) != nil {
+				t.Fatal("cannot remove", name)
+			}
+		}
+		for node, d := range old {
+			node.Disk = d
+		}
+		n.Start(n.Nodes...)
+		time.Sleep(time.Minute)
+		if retire(t, last, 5*time.Minute) == nil {
+			t.Fatal("it has retired with the last copies")
+		}
+		grow(1)
+		mustRetire(t, n, last, 5*time.Minute, n.Keys(), item.Quorum)
+	})
+}

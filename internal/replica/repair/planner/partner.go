@@ -80,6 +80,8 @@ type report struct {
 	items  int
 	// filling says that a bridge is filling any shard of its.
 	filling bool
+	// inFlight says that its summary leaves out items that had just been written.
+	inFlight bool
 }
 
 // partner returns the record of a contact. One that is live keeps its address.
@@ -185,6 +187,8 @@ func (p *Planner) planPolls() {
 		case q.filling: // its status does not show that
 			gap = urgentPatience
 		case q.status != q.polledStatus, q.summary.Newer && q.below < p.local.Below:
+		case q.inFlight: // its status does not change when they settle
+			gap = holdings.FreshFor
 		case p.denies(q): // no audit can clear it
 			gap = recordLife / 2
 		default:
@@ -222,9 +226,10 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 		return true
 	}
 	items := 0
-	q.filling = false
+	q.filling, q.inFlight = false, len(r.Summary.Fresh) > 0
 	for _, c := range r.Summary.Claims {
 		items, q.filling = items+c.Contents.Count(), q.filling || c.Filling
+		q.inFlight = q.inFlight || c.InFlight.Count() > 0
 	}
 	if items > q.items {
 		q.grewAt = p.now
