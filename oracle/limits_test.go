@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,6 +45,26 @@ func TestEdges(t *testing.T) {
 				t.Errorf("the trace lacks %q", c.want)
 			}
 		})
+	}
+}
+
+// geth's tracers pass over data that lies more than 1 MiB past memory.
+func TestDataFarPastMemory(t *testing.T) {
+	options := slices.Concat(everyOption[:14], []string{`{"tracer":"erc7562Tracer"}`, `{"tracer":"keccak256PreimageTracer"}`})
+	for _, place := range [][2]int{{1 << 19, 1}, {1<<20 - 1, 1}, {1 << 20, 1}, {2 << 20, 32}, {1 << 20, 0}, {1 << 40, 0}} {
+		offset, size := place[0], place[1]
+		created := vm.Create2Address(vmtest.Address(1), larchain.Hash{}, make([]byte, size))
+		for _, code := range [][]byte{
+			vmtest.Asm(size, offset, vm.KECCAK256),
+			vmtest.Asm(0, size, offset, 0, vm.CREATE2),
+			vmtest.Asm(0, size, offset, 1, vm.CREATE2), // without the coins
+			vmtest.Asm(created, vm.BALANCE, 0, size, offset, 0, vm.CREATE2),
+		} {
+			before, sender, contract := vm.NewMemoryState(), vmtest.Address(0), vmtest.Address(1)
+			vmtest.Put(before, sender, 1, nil)
+			vmtest.Put(before, contract, 0, code)
+			runBoth(t, testEnv, before, []*larchain.Transaction{{From: sender, To: &contract, Gas: 16_000_000}}).compare(t, options)
+		}
 	}
 }
 

@@ -128,6 +128,7 @@ func TestEvidenceThatTheRootDoesNotProveIsRefused(t *testing.T) {
 		"another chain, only pinned":      {grown(other, 8, nil), item.ErrInvalid},
 		"a fork by the same attesters":    {grown(other, 8, attesters), history.ErrConflict},
 		"a pin from before the block":     {grown(chain, 2, nil), history.ErrBeyondPin},
+		"a later pin, with no attesters":  {grown(chain, 600, nil), item.ErrInvalid},
 		"a pin that the path does reach":  {grown(chain, 8, nil), nil},
 		"the same chain, other attesters": {grown(chain, 2, strangers), item.ErrInvalid},
 	} {
@@ -157,6 +158,28 @@ func TestEveryChangedFileIsRefused(t *testing.T) {
 			changed := slices.Clone(body)
 			changed[i] ^= 1 << (i % 8)
 			refuse("changed", i, changed)
+		}
+	}
+}
+
+func TestEvidenceWithoutSignaturesNeedsThePinItself(t *testing.T) {
+	const size = 6
+	header := historytest.Header(grown(chain, size, nil), 1)
+	file, err := Encode(header, replayed(t, header, chain.Blocks[1].Bundle.Parts), WholeBlock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for pin, want := range map[int]error{size: nil, size - 2: item.ErrInvalid, size + 1: item.ErrInvalid} {
+		if _, err := Verify(grown(chain, pin, attesters).Root(4), file); !errors.Is(err, want) {
+			t.Errorf("pin %d: error %v, want %v", pin, err, want)
+		}
+	}
+	body, root := unsealed(file), rootAt(size)
+	for i := len(magic) + 1; i < len(magic)+35+len(header.Portable()); i++ {
+		changed := slices.Clone(body)
+		changed[i] ^= 1
+		if _, err := Verify(root, sealed(changed)); !errors.Is(err, item.ErrInvalid) {
+			t.Errorf("changed at %d: error %v", i, err)
 		}
 	}
 }

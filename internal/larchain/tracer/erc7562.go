@@ -1,9 +1,9 @@
 package tracer
 
 import (
+	"encoding/binary"
 	"encoding/json"
-	"maps"
-	"slices"
+	"iter"
 	"strings"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -50,6 +50,8 @@ type footprint struct {
 	Opcodes   map[larchain.Quantity]int     `json:"usedOpcodes"`
 	Contracts map[larchain.Address]codeSize `json:"contractSize"`
 
+	number   uint64 // of the frames that began before it
+	size     int    // what it counts for
 	creates  *larchain.Address
 	deployed int // the number of contracts deployed when the frame began
 }
@@ -62,10 +64,13 @@ type codeSize struct {
 // A surveyor gathers footprints from the VM's hooks.
 type surveyor struct {
 	*erc7562Tracer
-	w         *writer
-	ignores   [256]bool
-	all, open []*footprint
-	preimages map[string]bool
+	w       *writer
+	ignores [256]bool
+	open    []*footprint
+	begun   uint64
+	// footprints has the JSON of each frame that has ended, after its number.
+	footprints, preimages *sortedSet
+	preimage              []byte // the last, whose memory is used again
 	// sizes has each contract's size now, and deployed those that a failure would undo.
 	sizes    map[larchain.Address]int
 	deployed []larchain.Address
@@ -83,9 +88,12 @@ func (s *surveyor) enter(call *vm.Call) error {
 	if call.Type.Creates() {
 		f.creates = new(call.To)
 	}
-	s.all, s.open, s.w.kept = append(s.all, f), append(s.open, f), s.w.kept+footprintSize
+	f.number, s.begun, s.open = s.begun, s.begun+1, append(s.open, f)
+	s.grow(f, footprintSize)
 	return nil
 }
+
+func (s *surveyor) grow(f *footprint, size int) { f.size, s.w.kept = f.size+size, s.w.kept+size }
 
 func (s *surveyor) exit(r *vm.Result) error {
 	f := s.open[len(s.open)-1]
@@ -97,7 +105,9 @@ func (s *surveyor) exit(r *vm.Result) error {
 	} else if f.creates != nil {
 		s.sizes[*f.creates], s.deployed = len(r.Output), append(s.deployed, *f.creates)
 	}
-	return nil
+	s.w.kept -= f.size
+	text, _ := json.Marshal(f) // every field has a JSON form
+	return s.footprints.add(append(binary.BigEndian.AppendUint64(nil, f.number), text[1:len(text)-1]...))
 }
 
 func readsCode(op vm.Op) bool {
@@ -116,7 +126,8 @@ func (s *surveyor) step(step *vm.Step) error {
 	case s.last == vm.GAS && !isCall(op):
 		f.Opcodes[larchain.Quantity(vm.GAS)]++
 	case readsCode(s.last) && (s.last != vm.EXTCODESIZE || op != vm.ISZERO):
-		f.CodeReads, s.w.kept = append(f.CodeReads, s.lastTop), s.w.kept+entrySize
+		f.CodeReads = append(f.CodeReads, s.lastTop)
+		s.grow(f, entrySize)
 	}
 	if op != vm.GAS && !s.ignores[op] {
 		f.Opcodes[larchain.Quantity(op)]++
@@ -126,6 +137,10 @@ func (s *surveyor) step(step *vm.Step) error {
 		s.last = vm.STOP
 	} else if len(step.Stack) > 0 {
 		s.touch(f, step)
+	}
+	var hashes bool
+	if s.preimage, hashes = appendPreimage(s.preimage[:0], step); hashes {
+		return s.preimages.add(s.preimage)
 	}
 	return nil
 }
@@ -150,19 +165,16 @@ func (s *surveyor) touch(f *footprint, step *vm.Step) {
 		f.Slots.TransientReads[slot]++
 	case op == vm.TSTORE:
 		f.Slots.TransientWrites[slot]++
-	case op == vm.KECCAK256:
-		if data := preimage(step); !s.preimages[string(data)] {
-			s.preimages[string(data)], s.w.kept = true, s.w.kept+entrySize+len(data)
-		}
-		return
 	default:
 		return
 	}
-	s.w.kept += entrySize
+	s.grow(f, entrySize)
 }
 
 func (t *erc7562Tracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
-	s := &surveyor{erc7562Tracer: t, w: w, ignores: t.ignored(), preimages: map[string]bool{}, sizes: map[larchain.Address]int{}}
+	s := &surveyor{erc7562Tracer: t, w: w, ignores: t.ignored(), footprints: newSortedSet(w), preimages: newSortedSet(w), sizes: map[larchain.Address]int{}}
+	defer s.footprints.close()
+	defer s.preimages.close()
 	for _, a := range x.Accounts {
 		if a.CodeBefore != nil {
 			s.sizes[a.Address] = len(a.CodeBefore.Bytes())
@@ -171,11 +183,17 @@ func (t *erc7562Tracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 	if w.fail(x.Rerun(vm.Hooks{Tick: w.tick, Enter: s.enter, Exit: s.exit, Step: s.step})) != nil {
 		return
 	}
-	writeTree(w, x, false, s.writeFrame, func(*Frame) {})
+	next, stop := iter.Pull(s.footprints.all())
+	defer stop()
+	writeTree(w, x, false, func(f *Frame) {
+		if record, ok := next(); ok { // or else w has the failure
+			s.writeFrame(f, record[binary.Size(s.begun):])
+		}
+	}, func(*Frame) {})
 }
 
-// writeFrame writes what comes between the next frame's outcome and its calls.
-func (s *surveyor) writeFrame(f *Frame) {
+// writeFrame writes what comes between a frame's outcome and its calls.
+func (s *surveyor) writeFrame(f *Frame, footprint []byte) {
 	w := s.w
 	if s.WithLog && len(f.Logs) > 0 {
 		writeLogs(w, f.Logs)
@@ -183,21 +201,21 @@ func (s *surveyor) writeFrame(f *Frame) {
 	if f.Value != nil {
 		w.word(`,"value":`, f.Value)
 	}
-	text, _ := json.Marshal(s.all[0]) // every field has a JSON form
-	s.all = s.all[1:]
-	w.raw("," + string(text[1:len(text)-1]))
+	w.raw(",")
+	w.raw(string(footprint))
 	// As in geth, the outermost call is never marked.
 	if f.depth > 0 && strings.Contains(f.Error, "out of gas") {
 		w.raw(`,"outOfGas":true`)
 	} else {
 		w.raw(`,"outOfGas":false`)
 	}
-	if f.depth == 0 && len(s.preimages) > 0 {
+	if f.depth == 0 && !s.preimages.isEmpty() {
 		w.raw(`,"keccak":[`)
-		for _, data := range slices.Sorted(maps.Keys(s.preimages)) {
+		for data := range s.preimages.all() {
 			w.comma()
-			w.hex("", []byte(data))
-			_ = w.spill() // reported after the frame
+			if w.hex("", data); w.spill() != nil {
+				return
+			}
 		}
 		w.raw("]")
 	}

@@ -1,10 +1,6 @@
 package tracer
 
 import (
-	"bytes"
-	"maps"
-	"slices"
-
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -65,38 +61,46 @@ func (t *gramTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
 	w.raw("}")
 }
 
-// preimage returns what a KECCAK256 will hash. The step is paid for, but memory has yet to grow.
-func preimage(s *vm.Step) []byte {
-	data := make([]byte, s.Stack[len(s.Stack)-2].Uint64())
-	if offset := &s.Stack[len(s.Stack)-1]; offset.LtUint64(uint64(len(s.Memory))) {
-		copy(data, s.Memory[offset.Uint64():])
+// appendPreimage appends what a step that is paid for will hash, unless it is no KECCAK256 or its data is far.
+// Memory has yet to grow.
+func appendPreimage(to []byte, s *vm.Step) ([]byte, bool) {
+	if s.Op != vm.KECCAK256 || s.Err != nil {
+		return to, false
 	}
-	return data
+	offset, size := &s.Stack[len(s.Stack)-1], &s.Stack[len(s.Stack)-2]
+	if isFar(s, offset, size) {
+		return to, false
+	}
+	data := s.Memory[min(offset.Uint64(), uint64(len(s.Memory))):]
+	data = data[:min(size.Uint64(), uint64(len(data)))]
+	return append(append(to, data...), make([]byte, int(size.Uint64())-len(data))...), true
 }
 
 // preimageTracer writes what each KECCAK256 hashed, by its hash.
 type preimageTracer struct{}
 
 func (*preimageTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
-	preimages := map[larchain.Hash][]byte{}
+	const hashSize = len(larchain.Hash{})
+	preimages := newSortedSet(w) // each after its hash
+	defer preimages.close()
+	record := make([]byte, hashSize)
 	err := x.Rerun(vm.Hooks{Tick: w.tick, Step: func(s *vm.Step) error {
-		if paid := s.Err == nil; s.Op != vm.KECCAK256 || !paid {
+		var hashes bool
+		if record, hashes = appendPreimage(record[:hashSize], s); !hashes {
 			return nil
 		}
-		data := preimage(s)
-		if hash := vm.Keccak(data); preimages[hash] == nil {
-			preimages[hash], w.kept = data, w.kept+entrySize+len(data)
-		}
-		return nil
+		hash := vm.Keccak(record[hashSize:])
+		copy(record, hash[:])
+		return preimages.add(record)
 	}})
 	if w.fail(err) != nil {
 		return
 	}
 	w.raw("{")
-	for _, hash := range slices.SortedFunc(maps.Keys(preimages), func(a, b larchain.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+	for record := range preimages.all() {
 		w.comma()
-		w.hex("", hash[:])
-		w.hex(":", preimages[hash])
+		w.hex("", record[:hashSize])
+		w.hex(":", record[hashSize:])
 		if w.spill() != nil {
 			return
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // prestateTracer writes what a transaction read, or in diff mode what it
-// changed. An Execution records both, so nothing runs again.
+// changed. An Execution records both, so it seldom runs again.
 type prestateTracer struct {
 	DiffMode       bool `json:"diffMode"`
 	DisableCode    bool `json:"disableCode"`
@@ -24,7 +24,7 @@ type touched struct {
 }
 
 func (t *prestateTracer) trace(w *writer, _ larchain.Hash, x *vm.Execution) {
-	accounts := t.gather(x)
+	accounts := withoutFarCreations(w, x, t.gather(x))
 	if !t.DiffMode {
 		writeSide(w, "", accounts, t.writeBefore)
 		return

@@ -193,7 +193,7 @@ func parseOptions(text json.RawMessage, into any) error {
 }
 
 // Write streams the trace of x to dst as one JSON value, without a newline.
-// It fails, and leaves the JSON unfinished, only if dst fails, ctx ends, ctx's
+// It fails, and leaves the JSON unfinished, only if dst or a temporary file fails, ctx ends, ctx's
 // budget refuses it, or with [ErrTimeout].
 func (t *Tracer) Write(ctx context.Context, dst io.Writer, blockHash larchain.Hash, x *vm.Execution) error {
 	w := newWriter(ctx, dst)

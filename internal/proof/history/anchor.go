@@ -184,24 +184,29 @@ func (a Anchor) Spans(older Anchor) bool {
 
 // VerifyPortable checks a proof from [Proven.Portable], made under an older or
 // a newer checkpoint. It needs a quorum of signatures, and agreement wherever
-// the two checkpoints meet. If either side has no attesters, the header's path
-// must pass through one of a's peaks, or the result is [ErrBeyondPin].
+// the two checkpoints meet. Without signatures, only a's own checkpoint will do. If a has no
+// attesters, the header's path must pass through one of its peaks; a later block is [ErrBeyondPin].
 func (a Anchor) VerifyPortable(proof []byte) (Proven, error) {
 	o, err := decode(proof, formBoth, 0)
 	if err != nil {
 		return Proven{}, err
 	}
-	if len(a.policy.attesters) > 0 && o.signers != 0 {
+	attested := len(a.policy.attesters) > 0
+	switch {
+	case attested && o.signers != 0:
 		if o, err = a.open(proof, formBoth, 0); err != nil {
 			return Proven{}, err
 		}
-		return o.proven(), nil
-	}
-	if a.cp.agrees(o.lookup) != nil {
+	case a.cp.agrees(o.lookup) != nil:
 		return Proven{}, fmt.Errorf("%w: it contradicts the root file's pin", ErrInvalid)
-	}
-	if o.block >= a.Size() || peakOver(o.block, a.Size()).end() > o.size {
+	case attested && o.size != a.Size():
+		return Proven{}, fmt.Errorf("%w: its checkpoint has no signatures, and is not the root file's pin: "+
+			"check it with the root file that it was made with, or make it again with this one", ErrInvalid)
+	case o.block >= a.Size():
 		return Proven{}, ErrBeyondPin
+	case peakOver(o.block, a.Size()).end() > o.size:
+		return Proven{}, fmt.Errorf("%w: it is older than the pin, and the root file has no attesters to vouch for it: "+
+			"make it again with this root file, or check it with one that has attesters", ErrInvalid)
 	}
 	return o.proven(), nil
 }
