@@ -6,6 +6,8 @@
 
 **Fix.** Such a file is [unread](bug-retire-after-read-errors.md). The state is `disk_failing`, with the file and the reason. It is never given up as a bad sector, and is listed again once it opens, with no restart.
 
-**Test.** `TestUnreadFilesAreReportedAndKeptUntilTheyCanBeRead`, for each kind of file.
+A link to a data file on another disk was left out of the folder's list, and so passed for no file. A start refuses it, and names it.
+
+**Tests.** `TestUnreadFilesAreReportedAndKeptUntilTheyCanBeRead`, for each kind of file, and `TestALinkToAnotherDiskDoesNotPassForNoFile`.
 
 **Cost.** The peer cannot retire until the file can be read, or is removed.

@@ -190,7 +190,8 @@ func (d *Dir) Size(name string) (size int64, err error) {
 	return size, err
 }
 
-// List implements [FS]. It leaves out what is not a regular file.
+// List implements [FS]. It leaves out what is neither a regular file nor a link.
+// A link that cannot be followed has the size zero, and must not pass for no file.
 func (d *Dir) List() (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, d.call(func() error {
@@ -200,6 +201,11 @@ func (d *Dir) List() (map[string]int64, error) {
 				return err
 			} else if err == nil && info.Mode().IsRegular() {
 				sizes[e.Name()] = info.Size()
+			} else if e.Type() == fs.ModeSymlink {
+				sizes[e.Name()] = 0
+				if target, err := d.root.Stat(e.Name()); err == nil {
+					sizes[e.Name()] = target.Size()
+				}
 			}
 		}
 		return d.withPath(err)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -96,6 +98,23 @@ func TestUnreadFilesAreReportedAndKeptUntilTheyCanBeRead(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestALinkToAnotherDiskDoesNotPassForNoFile(t *testing.T) {
+	path := t.TempDir()
+	dir, err := disk.Open(path)
+	must(t, err)
+	s := open(t, dir, roomy)
+	must(t, errors.Join(s.Put(newMaker(41).blocks(0, 1, 100, 0)), s.Close(), dir.Close()))
+	name := s.table(tableOf(item.Bundle, 0)).dataFile
+	here, there := filepath.Join(path, name), filepath.Join(t.TempDir(), name)
+	must(t, errors.Join(os.Rename(here, there), os.Symlink(there, here)))
+	dir, err = disk.Open(path)
+	must(t, err)
+	defer dir.Close()
+	if _, err := tryOpen(dir, roomy, testConfig); err == nil || !strings.Contains(err.Error(), name) {
+		t.Errorf("Open = %v", err)
 	}
 }
 
