@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -57,6 +58,12 @@ type testimony struct {
 	failingSince, barredUntil Time
 }
 
+func (t *candidate) hasPass() bool { return t.testimony != nil && t.shownAt != 0 }
+
+func (t *candidate) failsProofs() bool { return t.testimony != nil && t.failingSince != 0 }
+
+func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.wakeAt(t.barredUntil) }
+
 // redundant reports whether eight places are held by whole, audited copies. A
 // retiring peer makes do with all that there are, if those are [Planner.enough].
 func (p *Planner) redundant(s *shard) bool {
@@ -76,7 +83,7 @@ func (p *Planner) enough(s *shard) bool {
 
 // hasShown reports whether a partner has proved all that this peer has of a shard, and still answers for it.
 func (s *shard) hasShown(t *candidate) bool {
-	return t.shownAt != 0 && t.shown.Same(s.held.owed()) && t.liveness == live && t.owns() && t.record.Sound()
+	return t.hasPass() && t.shown.Same(s.held.owed()) && t.liveness == live && t.owns() && t.record.Sound()
 }
 
 // findProvers returns eight hosts that have shown a shard. With fewer places, it returns those if all have.
@@ -84,7 +91,7 @@ func (p *Planner) findProvers(s *shard) (provers []*candidate) {
 	var hosts hostSet
 	for _, t := range s.candidates {
 		// What it has said since counts for more than its proof.
-		if t.shownAt != 0 && t.polledAt > t.shownAt && t.poll == nil && p.believed(t.partner) && (!t.owns() || t.current && t.claim.Contents.Fewer(s.held.Settled)) {
+		if t.hasPass() && t.polledAt > t.shownAt && t.poll == nil && p.believed(t.partner) && (!t.owns() || t.current && t.claim.Contents.Fewer(s.held.Settled)) {
 			t.shownAt = 0
 		}
 		if s.hasShown(t) && hosts.len < item.Copies && !hosts.has(t.host) && !s.near.crowds.Has(s.distance(t.partner)) {
@@ -146,6 +153,7 @@ func (p *Planner) planProofs() {
 func (p *Planner) prove(s *shard) {
 	s.state, s.proof = Proving, &Proof{Held: holdings.Claim{Shard: s.id, Contents: s.held.owed()}, shard: s, began: p.now}
 	for _, t := range s.unshown() {
+		t.testimony = cmp.Or(t.testimony, &testimony{})
 		s.proof.Holders = append(s.proof.Holders, Holder{t.Contact, t.owed})
 	}
 	p.proofs++
@@ -161,11 +169,11 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	var failed []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
-		if q == nil {
+		if q == nil || s.candidate(q).testimony == nil { // it has been forgotten meanwhile
 			continue
 		}
 		if t := s.candidate(q); v.Outcome == Done {
-			t.testimony = testimony{shown: j.Held.Contents, shownAt: j.began}
+			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
 			failed = append(failed, t)
 		}

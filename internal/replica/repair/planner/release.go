@@ -71,7 +71,7 @@ func (j *Release) finish(p *Planner, r Result) bool {
 				continue
 			}
 			// A holder that has not answered keeps its proofs, in case the fault is this peer's line's.
-			if t.stale = true; r.Verdicts[i].Outcome == Lacking {
+			if t.stale = true; r.Verdicts[i].Outcome == Lacking && t.hasPass() {
 				t.shownAt = 0
 			}
 		}

@@ -86,7 +86,7 @@ func (p *Planner) obstacle() (worst Obstacle) {
 			o = Silence
 		case !p.enough(s):
 			o = TooFewHosts
-		case slices.ContainsFunc(s.places, func(t *candidate) bool { return t.failingSince != 0 }):
+		case slices.ContainsFunc(s.places, (*candidate).failsProofs):
 			o = Unshown
 		}
 		worst = max(worst, o)

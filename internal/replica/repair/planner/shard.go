@@ -110,7 +110,8 @@ type candidate struct {
 
 	nudging
 	source
-	testimony
+	// testimony is nil until a proof has asked it, as it is for most.
+	*testimony
 	// It is no source for a mirror until rejectedUntil.
 	rejectedUntil Time
 }
@@ -219,7 +220,7 @@ func (p *Planner) weigh(s *shard) {
 		// A claim from before the horizon moved stands until it has been asked for again.
 		t.whole = isWhole(t.has, usual) || t.whole && !t.current
 		t.most = hasMost(t.has, largest) || t.whole && !t.current
-		if t.liveness != live || t.hidden || t.barredUntil > p.now || s.near.crowds.Has(s.distance(t.partner)) {
+		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
 		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.

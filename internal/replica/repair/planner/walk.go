@@ -152,7 +152,7 @@ func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
 func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 	known := p.believed(t.partner)
 	switch {
-	case t.failing(), p.wakeAt(t.barredUntil), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
+	case t.failing(), p.bars(t), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
 		t.waitingSince = 0
 		return false
 	case t.owns() && t.whole:
