@@ -78,7 +78,7 @@ func (c crash) damaged(t *testing.T, sectors ...int64) []disk.FS {
 	return []disk.FS{c.garbled(t, sectors...), unreadable}
 }
 
-func TestTwoBadSectorsOfTheJournalCostOnlyTheirItems(t *testing.T) {
+func TestTwoBadSectorsOfTheJournalCostNothing(t *testing.T) {
 	c := newCrash(t)
 	for a := int64(0); a < int64(len(c.journal)); a += sectorSize {
 		for b := int64(0); b < a; b += sectorSize {
