@@ -8,6 +8,6 @@ Found by a tester (a model). `keccak256PreimageTracer` and `erc7562Tracer` took 
 
 **Tests.** `TestTracersThatSortStream`, `TestASetOfAnySizeIsSorted`, `TestAFailedTemporaryFileFailsTheTrace`.
 
-**Cost.** A large trace needs temporary disk, up to the size of its output. The slots of one call in progress are still in memory: about 128 bytes each.
+**Cost.** The three cases take 3, 3 and 17 MB; the last is mostly the call tree's page. A large trace needs temporary disk, up to the size of its output. The slots of one call in progress are still in memory: about 128 bytes each.
 
 **Not built.** A run for each page needs no disk, but 148 MB of preimages would be hashed again some 20 times.
