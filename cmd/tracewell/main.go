@@ -28,6 +28,12 @@ func register(name, help string, cmd any) {
 	commands = append(commands, kong.DynamicCommand(name, help, "", cmd))
 }
 
+// services are the commands that outlive the reader of their output.
+var services = []string{"attester run", "bridge", "gateway", "larchain node", "peer", "retire"}
+
+// A finisher is a command with work left once its outcome has been printed.
+type finisher interface{ finish() }
+
 func main() { os.Exit(run()) }
 
 func run() int {
@@ -51,6 +57,13 @@ func run() int {
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "tracewell: %v\nRun \"%s --help\" for usage.\n", err, misused(err))
 		return exitUsage
+	}
+	if slices.Contains(services, command.Selected().Path()) {
+		// With a handler, a line that nobody reads is lost, and does not end the program.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	}
+	if c, ok := command.Selected().Target.Addr().Interface().(finisher); ok {
+		defer c.finish()
 	}
 	if err = command.Run(); err == nil {
 		return 0

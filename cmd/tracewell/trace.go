@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/client/batch"
+	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -31,6 +32,7 @@ type traceCmd struct {
 
 	target query.Target
 	list   batch.List // empty for one target that is printed by itself
+	opened *light.Client
 }
 
 // Validate finds wrong usage before anything is opened.
@@ -71,7 +73,7 @@ func (c *traceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer closeClient(client)
+	c.opened = client
 	if c.list.Len > 0 {
 		return withExitCode(c.many(ctx, query.Cached(client), out))
 	}
@@ -86,6 +88,13 @@ func (c *traceCmd) Run(ctx context.Context) error {
 		err = out.print(ctx, result, against)
 	}
 	return withExitCode(err)
+}
+
+// finish saves the client's state, for which a refusal must not wait.
+func (c *traceCmd) finish() {
+	if c.opened != nil {
+		closeClient(c.opened)
+	}
 }
 
 func writeEvidence(path string, r *query.Result) error {

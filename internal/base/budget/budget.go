@@ -69,14 +69,14 @@ func (b *Budget) Load() Load {
 func (b *Budget) Start(ctx context.Context, host string, deadline time.Time) (context.Context, *Task) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	ctx, t := b.start(ctx, ctx, deadline)
+	t := b.start(ctx, deadline)
 	if b.hosts[host] == nil {
 		b.hosts[host] = &sender{name: host}
 	}
 	t.sender = b.hosts[host]
 	t.round = max(t.sender.nextRound, b.round)
 	t.sender.nextRound, t.sender.tasks = t.round+1, t.sender.tasks+1
-	return ctx, t
+	return With(ctx, t), t
 }
 
 // A sender is a host that has requests in progress. Each of those is in a later round than its last,
@@ -92,10 +92,9 @@ func byArrival(a, b *Task) int {
 	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.serial, b.serial))
 }
 
-func (b *Budget) start(ctx, caller context.Context, deadline time.Time) (context.Context, *Task) {
+func (b *Budget) start(caller context.Context, deadline time.Time) *Task {
 	b.serial++
-	t := &Task{budget: b, caller: caller, deadline: deadline, serial: b.serial, started: time.Now()}
-	return With(ctx, t), t
+	return &Task{budget: b, caller: caller, deadline: deadline, serial: b.serial, started: time.Now()}
 }
 
 // A waiter is a task's wait for a core, or for bytes of memory.

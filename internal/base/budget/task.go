@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -55,13 +56,41 @@ func Fork(ctx context.Context) (context.Context, *Task) {
 	if parent == nil {
 		return ctx, nil
 	}
-	defer parent.lock()()
-	ctx, t := parent.budget.start(ctx, parent.caller, parent.deadline)
-	if t.parent, t.round, t.err = parent, parent.round, parent.err; parent.children == nil {
-		parent.children = map[*Task]bool{}
+	t := parent.Share(parent.caller)
+	return With(ctx, t), t
+}
+
+// Share returns a fork for work that other requests may want too, and that somebody does until wanted ends.
+// Any goroutine may call it.
+func (t *Task) Share(wanted context.Context) *Task {
+	if t == nil {
+		return nil
 	}
-	parent.children[t] = true
-	return ctx, t
+	defer t.lock()()
+	fork := t.budget.start(wanted, t.deadline)
+	fork.round, fork.err = t.round, t.err
+	t.adopt(fork)
+	return fork
+}
+
+// Adopt makes a shared fork this task's, with its deadline, so that it outlasts the request that began it.
+// Any goroutine may call it.
+func (t *Task) Adopt(fork *Task) {
+	if t == nil || fork == nil {
+		return
+	}
+	defer t.lock()()
+	if fork.parent.children[fork] { // it has not ended
+		delete(fork.parent.children, fork)
+		t.adopt(fork)
+	}
+}
+
+func (t *Task) adopt(fork *Task) {
+	if fork.parent, fork.deadline = t, t.deadline; t.children == nil {
+		t.children = map[*Task]bool{}
+	}
+	t.children[fork] = true
 }
 
 func (t *Task) lock() (unlock func()) {
@@ -114,6 +143,15 @@ func (t *Task) Err() error {
 	return t.err
 }
 
+// Size returns the bytes that the task holds or has pinned. Any goroutine may call it.
+func (t *Task) Size() int {
+	if t == nil {
+		return 0
+	}
+	defer t.lock()()
+	return t.budget.share(t)
+}
+
 // Blame says why the task ran out of time, if the budget is why: it was refused, or
 // it spent most of its life working or waiting its turn, or it began late in a request that did, or beside which others had to queue.
 // Any goroutine may call it.
@@ -141,12 +179,8 @@ func (t *Task) Blame() error {
 }
 
 func (t *Task) waiting() bool {
-	for _, w := range t.budget.hungry {
-		if w.task == t {
-			return true
-		}
-	}
-	return false
+	mine := func(w *waiter) bool { return w.task == t }
+	return slices.ContainsFunc(t.budget.hungry, mine) || slices.ContainsFunc(t.budget.runnable, mine)
 }
 
 func (t *Task) lateness() error {

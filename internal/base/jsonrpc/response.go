@@ -34,6 +34,9 @@ type response struct {
 
 func (r *response) size() int { return r.sent + len(r.held) }
 
+// full reports whether a batch gets no more results.
+func (r *response) full() bool { return r.size() > maxBatchResponse }
+
 // Write holds p back, until the answer has passed holdBack.
 func (r *response) Write(p []byte) (int, error) {
 	if size := len(r.held) + len(p); size > holdBack || r.committed && size > sendSize {
@@ -70,6 +73,9 @@ func (r *response) add(o outcome) {
 	defer o.task.End()
 	if o.id == nil {
 		return
+	}
+	if r.full() {
+		o.err = Errorf(CodeResponseTooLarge, "response too large")
 	}
 	if r.batch {
 		r.held = append(r.held, "[,"[min(r.answers, 1)])

@@ -1,6 +1,8 @@
 package jsonrpc
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -29,11 +31,54 @@ var compressors = sync.Pool{New: func() any {
 
 // A sender writes a response's body, compressed if the caller allows it and there is the memory.
 type sender struct {
-	w        http.ResponseWriter
-	request  *budget.Task
-	compress bool // until the first bytes are sent
-	zip      *gzip.Writer
-	task     *budget.Task // that is sending
+	w       http.ResponseWriter
+	request *budget.Task
+	zip     *gzip.Writer
+	task    *budget.Task // that is sending
+
+	mu       sync.Mutex // for the rest, until begun is set
+	begun    bool       // with the answer
+	compress bool       // until the first bytes are sent
+}
+
+// probeEvery is how often a caller that has closed its sending side is tested, while it waits for its answer.
+const probeEvery = 100 * time.Millisecond
+
+// watch calls hungUp if the caller goes before its answer begins; after that a write fails. It returns a function that ends the watch.
+//
+// A request's context also ends if the caller has only closed its sending side, as nc and socat do. Nothing
+// but a write tells the two apart, so such a caller is sent spaces, which JSON allows before a value.
+func (s *sender) watch(r *http.Request, hungUp func()) (stop func()) {
+	over, done := make(chan struct{}), make(chan struct{})
+	unwatch := context.AfterFunc(r.Context(), func() {
+		defer close(done)
+		for onSocket := r.Context().Value(http.ServerContextKey) != nil; onSocket; onSocket = s.probe() == nil {
+			select {
+			case <-over:
+				return
+			case <-time.After(probeEvery):
+			}
+		}
+		hungUp()
+	})
+	return func() {
+		if close(over); !unwatch() {
+			<-done
+		}
+	}
+}
+
+func (s *sender) probe() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.begun {
+		return nil
+	}
+	s.compress = false
+	conn := http.NewResponseController(s.w)
+	_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, err := s.w.Write([]byte(" "))
+	return errors.Join(err, conn.Flush())
 }
 
 // acceptsGzip reads an Accept-Encoding header.
@@ -48,7 +93,9 @@ func acceptsGzip(header string) bool {
 
 // send has a task send some pieces of the body.
 func (s *sender) send(task *budget.Task, pieces ...[]byte) error {
-	s.task = task
+	s.mu.Lock()
+	s.begun, s.task = true, task
+	s.mu.Unlock()
 	size := 0
 	for _, p := range pieces {
 		size += len(p)

@@ -8,12 +8,10 @@ import (
 	"log"
 	"net/http"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
-	"github.com/larchain/tracewell/internal/base/pipeline"
 )
 
 // Limits on one HTTP request. They are go-ethereum's.
@@ -36,7 +34,7 @@ type Server struct {
 	Budget  *budget.Budget
 	// Timeout is how long the methods of one HTTP request have, between them, to begin their answers.
 	Timeout time.Duration
-	// Window is how many entries of a batch run at once.
+	// Window is how many entries of a batch run at once. Above 1, a call may be made twice and a [Stream] written twice, so none may have effects.
 	Window int
 	// Describe, if it is set, gives errors their JSON-RPC form.
 	Describe func(error) error
@@ -67,7 +65,9 @@ type outcome struct {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	deadline := time.Now().Add(s.Timeout)
-	open, task := s.Budget.Start(r.Context(), hostOf(r), deadline)
+	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer hungUp()
+	open, task := s.Budget.Start(wanted, hostOf(r), deadline)
 	defer task.End()
 	ctx, cancel := context.WithDeadline(open, deadline)
 	defer cancel()
@@ -87,15 +87,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ctx: open, batch: batch, describe: s.describe,
 		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
 	}
-	if batch {
-		for o := range pipeline.Map(ctx, slices.Values(calls), s.Window, s.call) {
-			if out.size() > maxBatchResponse {
-				o.err = Errorf(CodeResponseTooLarge, "response too large")
-			}
-			out.add(o)
-		}
+	defer out.out.watch(r, hungUp)()
+	if batch && s.Window > 1 {
+		s.runBatch(ctx, calls, out)
 	} else {
-		out.add(s.call(ctx, calls[0]))
+		for _, c := range calls {
+			out.add(s.call(ctx, c))
+		}
 	}
 	out.close()
 }

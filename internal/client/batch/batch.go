@@ -61,9 +61,10 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			f.result, err = query.FindWithin(ctx, j.Timeout, j.Backend, t)
 			return err
 		}
-		// The batch's own traffic may be why a first try ran out of time.
+		// The batch's own traffic may be why a first try ran out of time, if others that came meanwhile were slow.
 		f.err = slots.do(ctx, place, func() error {
-			if err := find(); !errors.Is(err, query.Unavailable) {
+			before := slots.crowding.Load()
+			if err := find(); !errors.Is(err, query.Unavailable) || slots.crowding.Load() == before {
 				return err
 			}
 			return find()

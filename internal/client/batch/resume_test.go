@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/larchain/archive"
@@ -165,6 +167,42 @@ func TestDeadNetworkEndsALongRange(t *testing.T) {
 	var lines bytes.Buffer
 	if err := job.Run(t.Context(), list, &lines); !errors.Is(err, query.Unavailable) || bytes.Count(lines.Bytes(), []byte("\n")) != 1 {
 		t.Errorf("got %v after %d bytes", err, lines.Len())
+	}
+}
+
+// A timedBackend takes so long for each block, and refuses it if the time runs out first.
+type timedBackend struct {
+	query.Backend
+	takes func(block uint64) time.Duration
+}
+
+func (b timedBackend) Replay(ctx context.Context, block uint64, _ int) (*query.Block, error) {
+	select {
+	case <-time.After(b.takes(block)):
+		return &query.Block{}, nil
+	case <-ctx.Done():
+		return nil, query.Refuse(query.Unavailable, "time ran out")
+	}
+}
+
+func TestOnlyAFullLineEarnsASecondTry(t *testing.T) {
+	for others, want := range map[time.Duration]time.Duration{time.Hour: time.Minute, time.Millisecond: time.Minute, 2 * patience: 2 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			list, _, err := ParseRange("1..3")
+			must(t, err)
+			with, err := tracer.New("noopTracer", nil)
+			must(t, err)
+			job, start := Job{Tracer: with, Parallel: 4, Timeout: time.Minute, Report: func(query.Target, *query.Refusal) {}}, time.Now()
+			job.Backend = timedBackend{takes: func(block uint64) time.Duration {
+				if block == 1 {
+					return time.Hour
+				}
+				return others
+			}}
+			if must(t, job.Run(t.Context(), list, io.Discard)); time.Since(start) != want {
+				t.Errorf("beside blocks that take %v, the refusal took %v", others, time.Since(start))
+			}
+		})
 	}
 }
 

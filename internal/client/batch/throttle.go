@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/larchain/query"
@@ -26,6 +27,8 @@ const (
 // faster: until a few are, each quick one adds a slot.
 type throttle struct {
 	free chan struct{}
+	// crowding counts the fetches that were slow and yet delivered, which shows a full line.
+	crowding atomic.Int64
 
 	mu    sync.Mutex
 	slots int
@@ -78,7 +81,11 @@ func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error
 	close(place.taken)
 	start := time.Now()
 	err := fetch()
-	for range 1 + t.move(time.Since(start) > patience) {
+	slow := time.Since(start) > patience
+	if slow && err == nil {
+		t.crowding.Add(1)
+	}
+	for range 1 + t.move(slow) {
 		t.free <- struct{}{}
 	}
 	return err

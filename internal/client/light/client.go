@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
@@ -39,6 +40,7 @@ type Client struct {
 	endpoint *transport.Endpoint
 	fetcher  *fetch.Fetcher
 	folder   *folder // nil if nothing is kept
+	unsaved  error   // why not, if there should be a folder
 }
 
 // New returns a client that knows only the root file.
@@ -59,10 +61,16 @@ func (c *Client) ServeMany() {
 
 // Close saves the client's state, if it has a folder, and closes its socket.
 func (c *Client) Close() error {
-	c.fetcher.Close()
-	err := c.endpoint.Close()
 	if c.folder != nil {
-		err = errors.Join(err, c.folder.save(c.fetcher))
+		c.folder.stopAdopting()
+	}
+	c.fetcher.Close()
+	err, unsaved := c.endpoint.Close(), c.unsaved
+	if c.folder != nil {
+		unsaved = c.folder.close(c.fetcher)
+	}
+	if unsaved != nil {
+		err = errors.Join(err, fmt.Errorf("the client's state was not saved: %w", unsaved))
 	}
 	return err
 }
@@ -74,7 +82,7 @@ func (c *Client) RoutingSize() int {
 
 // Locate implements [query.Backend].
 func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position, error) {
-	defer c.keep()
+	defer c.serve(ctx)()
 	result, err := c.fetcher.Get(ctx, fetch.Want{Key: item.LocatorKey(hash), Onward: true})
 	if errors.Is(err, fetch.ErrNotFound) && !errors.Is(err, context.Canceled) {
 		return query.Position{}, query.Refuse(query.NotFound,
@@ -96,7 +104,7 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	if number == 0 {
 		return nil, query.Refuse(query.Unsupported, "block 0 has no transactions, and peers do not store it")
 	}
-	defer c.keep()
+	defer c.serve(ctx)()
 	want := fetch.Want{Key: item.BundleKey(number), Parts: 1 + txs, Guess: UsualPartSize}
 	verifier := bundle.Verifier{Task: budget.From(ctx), TraceFrom: txs - 1}
 	if txs == query.AllTransactions {
@@ -160,7 +168,7 @@ func (c *Client) getUncovered(ctx context.Context, want fetch.Want) (fetch.Resul
 	askCtx, cancel := context.WithCancel(ctx)
 	defer asking.Wait()
 	defer cancel()
-	asking.Go(func() { _, unknown = c.Newest(askCtx) })
+	asking.Go(func() { _, unknown = c.newest(askCtx) })
 	result, err := c.fetcher.Get(ctx, want)
 	if err == nil {
 		return result, nil

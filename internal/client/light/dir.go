@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const (
@@ -28,17 +30,18 @@ func subfolder(parent string, key []byte) dir {
 
 func (d dir) path(name string) string { return filepath.Join(string(d), name) }
 
+// list returns the finished files that have a prefix.
 func (d dir) list(prefix string) (names []string) {
 	entries, _ := os.ReadDir(string(d))
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), prefix) {
+		if strings.HasPrefix(e.Name(), prefix) && !isTemporary(e.Name()) {
 			names = append(names, e.Name())
 		}
 	}
 	return names
 }
 
-// read returns nothing for a file that is missing, huge, or would block.
+// read returns nothing for a file that is missing, unreadable, huge, or would block.
 func (d dir) read(name string) []byte {
 	path := d.path(name)
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > maxFileSize {
@@ -48,7 +51,7 @@ func (d dir) read(name string) []byte {
 	return data
 }
 
-// write replaces a file in one step, so that no reader sees half of it.
+// write replaces a file in one step, so that no reader sees half of it. A power loss may leave it empty.
 func (d dir) write(name string, data []byte) error {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return err
@@ -64,11 +67,25 @@ func (d dir) write(name string, data []byte) error {
 	return err
 }
 
+// publish is write for what cannot be learnt again. The file outlasts a power loss, and the folder's owner can read it whoever wrote it.
+func (d dir) publish(name string, data []byte) error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	return disk.Publish(d.path(name), data)
+}
+
+// isTemporary reports whether a file's writer has not finished it.
+func isTemporary(name string) bool {
+	return strings.HasPrefix(name, tempPrefix) || strings.HasSuffix(name, disk.TempSuffix)
+}
+
 // tidy removes what writers that died have left.
 func (d dir) tidy() {
-	for _, name := range d.list(tempPrefix) {
-		if info, err := os.Lstat(d.path(name)); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(d.path(name))
+	entries, _ := os.ReadDir(string(d))
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && isTemporary(e.Name()) && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(d.path(e.Name()))
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -22,7 +21,7 @@ import (
 )
 
 // The files of a state folder. Each carries a checksum or signatures, and one
-// that fails them is as good as absent, so none is synced.
+// that fails them is as good as absent, so only bans are synced.
 const (
 	checkpointFile = "checkpoint"
 	routesFile     = "routes"
@@ -44,7 +43,7 @@ const (
 // Open returns a client on a new UDP socket, which keeps its state below a
 // folder; or below the user's cache folder, if that is empty. Nothing in the
 // folder is trusted, and other processes may use it at the same time. A folder
-// that cannot be written is an error of [Client.Close] alone. That of another kind of program is refused.
+// that cannot be written, or that has stalled, is an error of [Client.Close] alone. That of another kind of program is refused.
 //
 // The client also joins through the peers in bootstrap, given as HOST:PORT.
 func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, error) {
@@ -55,29 +54,42 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	if cache, err := os.UserCacheDir(); stateDir == "" && err == nil {
 		stateDir = filepath.Join(cache, "tracewell")
 	}
-	if err := occupant.Check(stateDir, occupant.Client); errors.Is(err, occupant.ErrTaken) {
-		return nil, err
-	}
-	conn, err := transport.Listen(":0")
-	if err != nil {
-		return nil, err
-	}
-	if stateDir == "" { // A user without a home needs no state.
-		return New(Config{Root: joining, Conn: conn}), nil
-	}
 	// No ban for wrong data is taken to another network: the honest peers of one
 	// would look like liars to a client of the other. A ban for a false history
 	// proof is taken to another pin only once the two are shown to be of one history.
 	f := &folder{
 		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
-		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap, pinned: root.Anchor(),
+		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap, pinned: root.Anchor(), patience: requestPatience,
 	}
-	f.loadKey()
-	c := New(Config{Root: joining, Conn: conn, Key: f.key})
-	c.folder = f
-	c.folder.load(c.fetcher)
-	c.folder.adoptBans(c.fetcher)
-	return c, nil
+	opening, cancel := context.WithTimeout(context.Background(), openPatience)
+	defer cancel()
+	c := Config{Root: joining}
+	var unread error
+	if stateDir != "" { // A user without a home needs no state.
+		unread = inBackground(func() error {
+			f.loadKey()
+			if err := occupant.Check(stateDir, occupant.Client); errors.Is(err, occupant.ErrTaken) {
+				return err
+			}
+			return nil
+		}).await(opening)
+	}
+	if errors.Is(unread, occupant.ErrTaken) {
+		return nil, unread
+	}
+	if c.Conn, err = transport.Listen(":0"); err != nil {
+		return nil, err
+	}
+	if stateDir == "" || unread != nil {
+		client := New(c)
+		client.unsaved = unread
+		return client, nil
+	}
+	c.Key = f.key
+	client := New(c)
+	client.folder = f
+	f.begin(opening, client.fetcher)
+	return client, nil
 }
 
 // Join learns and saves the addresses of some peers, before any request needs
@@ -87,14 +99,7 @@ func (c *Client) Join(ctx context.Context) {
 	if c.folder != nil {
 		table := c.fetcher.Table()
 		table.Merge(wire.Slice{}, routing.Lookup(ctx, c.fetcher, table, c.folder.bootstrap, mathrand.Uint64(), peers))
-		c.keep()
-	}
-}
-
-// keep saves what a request has taught, so that it survives a process that is killed.
-func (c *Client) keep() {
-	if c.folder != nil {
-		c.folder.keep(c.fetcher)
+		_ = c.folder.keep(c.fetcher).await(ctx) // Close meets any failure again.
 	}
 }
 
@@ -104,17 +109,25 @@ type folder struct {
 
 	// own is for one root file, pin for all those with its checkpoint, and chain for all those of its network.
 	own, pin, chain dir
-	codeSound       bool // as loaded
-	bootstrap       []string
-	key             ed25519.PrivateKey
+	// As loaded, the code file was sound, and own had bans.
+	codeSound, unmoved bool
+	bootstrap          []string
+	key                ed25519.PrivateKey
 
-	mu          sync.Mutex // held while saving, and for the rest
+	patience     time.Duration // of a request, for the save that it has set off
+	loading      *job          // which the others follow
+	adopting     *job
+	stopAdopting context.CancelFunc
+
+	mu          sync.Mutex // for the rest. It is never held while the disk is used.
 	bansVersion uint64     // as saved
 	routes      struct {   // as saved
 		version uint64
 		peers   int
 		at      time.Time
 	}
+	saving   *job        // nil unless the news are being saved
+	more     bool        // has been learnt meanwhile
 	settling *time.Timer // nil unless a save is pending
 	closed   bool
 }
@@ -122,42 +135,14 @@ type folder struct {
 // load takes in whatever is sound. The rest is written afresh on saving.
 func (f *folder) load(into *fetch.Fetcher) {
 	f.loadCheckpoint(into)
-	loadBans(f.chain, fetch.ThisChain, into)
+	// Other processes move bans from each of these folders to the next.
+	unmoved := loadBans(f.own, fetch.ThisRoot, into) // where version 1 of the bans was kept
 	loadBans(f.pin, fetch.ThisRoot, into)
-	if len(loadBans(f.own, fetch.ThisRoot, into)) > 0 { // where version 1 of the bans was kept
-		_ = f.savePinnedBans(into)
-	}
+	loadBans(f.chain, fetch.ThisChain, into)
 	_ = into.LoadRoutes(f.own.read(routesFile))
 	f.noteRoutes(into.Table())
 	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
-}
-
-// keep saves what is new, now and once more when the table has settled. It
-// leaves failures for save to meet and report.
-func (f *folder) keep(from *fetch.Fetcher) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.saveNews(from); f.settling == nil && !f.closed {
-		f.settling = time.AfterFunc(settleTime, func() {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.settling = nil
-			f.saveNews(from)
-		})
-	}
-}
-
-// saveNews saves bans at once, and routes if they have grown by half or are no longer fresh.
-func (f *folder) saveNews(from *fetch.Fetcher) {
-	if f.closed {
-		return
-	}
-	_ = f.saveBans(from)
-	t := from.Table()
-	if t.Version() != f.routes.version && (2*t.Len() > 3*f.routes.peers || time.Since(f.routes.at) > routesFresh) {
-		f.noteRoutes(t)
-		_ = f.saveRoutes(from)
-	}
+	f.unmoved = len(unmoved) > 0
 }
 
 const keyVersion = 1
@@ -178,6 +163,8 @@ func (f *folder) saveRoutes(from *fetch.Fetcher) error {
 }
 
 func (f *folder) noteRoutes(t *routing.Table) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.routes.version, f.routes.peers, f.routes.at = t.Version(), t.Len(), time.Now()
 }
 
@@ -187,22 +174,41 @@ func (f *folder) loadCheckpoint(into *fetch.Fetcher) {
 	}
 }
 
-// loadBans returns the files that it has read.
-func loadBans(d dir, scope fetch.Scope, into *fetch.Fetcher) []string {
-	names := d.list(bansPrefix)
-	for _, name := range names {
-		_ = into.LoadBans(scope, d.read(name))
+// loadBans returns the files that it has taken in. One that another process merges
+// meanwhile is gone only once its successor is there, so it looks until nothing is new.
+func loadBans(d dir, scope fetch.Scope, into *fetch.Fetcher) (loaded []string) {
+	tried := map[string]bool{}
+	for again := true; again; {
+		again = false
+		for _, name := range d.list(bansPrefix) {
+			if tried[name] {
+				continue
+			}
+			if tried[name], again = true, true; into.LoadBans(scope, d.read(name)) == nil {
+				loaded = append(loaded, name)
+			}
+		}
 	}
-	return names
+	return loaded
+}
+
+// newBans reports whether there are bans to save, and their version.
+func (f *folder) newBans(from *fetch.Fetcher) (version uint64, unsaved bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	version = from.BansVersion()
+	return version, version != f.bansVersion
 }
 
 func (f *folder) saveBans(from *fetch.Fetcher) error {
-	version := from.BansVersion()
-	if version == f.bansVersion {
+	version, unsaved := f.newBans(from)
+	if !unsaved {
 		return nil
 	}
 	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), f.savePinnedBans(from))
 	if err == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
 		f.bansVersion = version
 	}
 	return err
@@ -215,7 +221,7 @@ func (f *folder) saveCheckpoint(from *fetch.Fetcher) error {
 
 func mergeBans(d dir, scope fetch.Scope, from *fetch.Fetcher) error {
 	merged := loadBans(d, scope, from)
-	if err := d.write(bansPrefix+rand.Text(), from.SaveBans(scope)); err != nil {
+	if err := d.publish(bansPrefix+rand.Text(), from.SaveBans(scope)); err != nil {
 		return err
 	}
 	for _, name := range merged {
@@ -224,26 +230,12 @@ func mergeBans(d dir, scope fetch.Scope, from *fetch.Fetcher) error {
 	return nil
 }
 
-// save saves everything, for the last time.
+// save saves everything.
 func (f *folder) save(from *fetch.Fetcher) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.closed = true; f.settling != nil {
-		f.settling.Stop()
-	}
 	f.own.tidy()
 	f.pin.tidy()
 	f.chain.tidy()
-	err := cmp.Or(
-		f.saveBans(from),
-		f.saveCheckpoint(from),
-		f.saveRoutes(from),
-		f.saveCode(from),
-	)
-	if err != nil {
-		return fmt.Errorf("the client's state was not saved: %w", err)
-	}
-	return nil
+	return cmp.Or(f.saveBans(from), f.saveCheckpoint(from), f.saveRoutes(from), f.saveCode(from))
 }
 
 // saveCode leaves a sound file as it is while it is fresh. It is by far the

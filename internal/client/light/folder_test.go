@@ -30,7 +30,7 @@ func onLoopback(t *testing.T) *lighttest.Network {
 
 func open(t *testing.T, n *lighttest.Network, dir string) *light.Client {
 	t.Helper()
-	c, err := light.Open(n.Root, dir)
+	c, err := light.Unhurried(light.Open(n.Root, dir))
 	must(t, err)
 	return c
 }
@@ -115,7 +115,7 @@ func TestBansForAFalseHistoryProofHoldUnderEveryRootFileWithThatPin(t *testing.T
 
 	fewer := *n.Root
 	fewer.Bootstrap = fewer.Bootstrap[1:]
-	c, err := light.Open(&fewer, dir)
+	c, err := light.Unhurried(light.Open(&fewer, dir))
 	must(t, err)
 	defer c.Close()
 	if !c.Fetcher().Banned(liar) {
@@ -161,7 +161,7 @@ func misleadOnce(t *testing.T, blocks uint64) {
 	fork, err := archive.Open(t.Context(), config)
 	must(t, err)
 	defer fork.Close()
-	misled, err := light.Open(fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), dir)
+	misled, err := light.Unhurried(light.Open(fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), dir))
 	must(t, err)
 	catch(t, n, misled, 0) // whose proof misses the pin, before its data is looked at
 	must(t, misled.Close())
@@ -287,13 +287,13 @@ func TestBansPassOnlyToAPinOfTheSameHistoryHoweverFarTheChainHasGone(t *testing.
 	for _, from := range []*history.Root{older, wrong} {
 		for _, advances := range []bool{false, true} {
 			dir := t.TempDir()
-			first, err := light.Open(from, dir)
+			first, err := light.Unhurried(light.Open(from, dir))
 			if must(t, err); advances {
 				_, err = first.Newest(t.Context())
 			}
 			first.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
 			must(t, errors.Join(err, first.Close()))
-			second, err := light.Open(right, dir)
+			second, err := light.Unhurried(light.Open(right, dir))
 			must(t, err)
 			if must(t, second.Close()); second.Fetcher().Banned(liar) != (from == older) {
 				t.Errorf("from the right history %t, after advancing %t: the ban passes %t", from == older, advances, from != older)
@@ -321,11 +321,11 @@ func TestWithNoAttestersBansPassToEveryPinOfTheHistoryAndNoOther(t *testing.T) {
 		"from a fork":     {fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), newer, false},
 	} {
 		dir := t.TempDir()
-		first, err := light.Open(pinAlone(t, c.from), dir)
+		first, err := light.Unhurried(light.Open(pinAlone(t, c.from), dir))
 		must(t, err)
 		first.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
 		must(t, first.Close())
-		second, err := light.Open(pinAlone(t, c.to), dir)
+		second, err := light.Unhurried(light.Open(pinAlone(t, c.to), dir))
 		must(t, err)
 		if must(t, second.Close()); second.Fetcher().Banned(liar) != c.passes {
 			t.Errorf("a ban passes %s: %t", name, !c.passes)

@@ -25,7 +25,11 @@ var errNoAnswer = errors.New("no peer answered")
 
 // Newest implements [query.Backend]. It asks several peers for their checkpoint.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
-	defer c.keep()
+	defer c.serve(ctx)()
+	return c.newest(ctx)
+}
+
+func (c *Client) newest(ctx context.Context) (uint64, error) {
 	err := c.askNewest(ctx, false)
 	for errors.Is(err, errNoAnswer) && ctx.Err() == nil {
 		err = c.askNewest(ctx, true)

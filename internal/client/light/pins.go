@@ -33,17 +33,21 @@ func (f *folder) savePinnedBans(from *fetch.Fetcher) error {
 	if !from.HasBans(fetch.ThisRoot) {
 		return nil
 	}
-	if err := cmp.Or(f.pin.write(pinFile, f.pinned.Marshal()), mergeBans(f.pin, fetch.ThisRoot, from)); err != nil {
+	if err := cmp.Or(f.pin.publish(pinFile, f.pinned.Marshal()), mergeBans(f.pin, fetch.ThisRoot, from)); err != nil {
 		return err
 	}
-	return f.chain.write(pinPrefix+filepath.Base(string(f.pin)), from.Anchor().Marshal())
+	return f.chain.publish(pinPrefix+filepath.Base(string(f.pin)), from.Anchor().Marshal())
 }
+
+// adoptTime is for two questions, one after the other.
+const adoptTime = 2 * transport.RetryTime
 
 // adoptBans makes the bans of other pins of this history hold for the whole network. It calls
 // peers only if there are such bans. What it cannot settle now is left for the next client.
-func (f *folder) adoptBans(into *fetch.Fetcher) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*transport.RetryTime) // two questions, one after the other
+func (f *folder) adoptBans(ctx context.Context, into *fetch.Fetcher) {
+	ctx, cancel := context.WithTimeout(ctx, adoptTime)
 	defer cancel()
+	defer loadBans(f.chain, fetch.ThisChain, into) // Another process may have adopted them first.
 	for _, name := range f.chain.list(pinPrefix) {
 		pin := dir(filepath.Join(filepath.Dir(string(f.chain)), strings.TrimPrefix(name, pinPrefix)))
 		newest, pinned := f.chain.read(name), pin.read(pinFile)
@@ -57,7 +61,9 @@ func (f *folder) adoptBans(into *fetch.Fetcher) {
 		for _, file := range adopted {
 			_ = os.Remove(pin.path(file)) // Another process may have been first.
 		}
-		_ = os.Remove(f.chain.path(name))
+		if _ = os.Remove(f.chain.path(name)); len(pin.list(bansPrefix)) > 0 { // that could not be read, or are new
+			_ = f.chain.publish(name, newest)
+		}
 	}
 }
 

@@ -79,10 +79,12 @@ func (t BlockTag) String() string {
 	return "latest"
 }
 
+// A fullNode is a backend that has newer blocks than the final ones, which are all that a light client has.
+type fullNode interface{ Final() uint64 }
+
 // Resolve returns the number of the block that the tag names.
 func (t BlockTag) Resolve(ctx context.Context, b query.Backend) (uint64, error) {
-	// A light client has only final blocks. A full node has newer ones too.
-	node, hasNewer := b.(interface{ Final() uint64 })
+	node, hasNewer := b.(fullNode)
 	switch {
 	case t.final && hasNewer:
 		return node.Final(), nil

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
@@ -87,9 +88,11 @@ func (f *logFilter) blocks(ctx context.Context, b query.Backend) ([]uint64, erro
 	if err == nil && to != from {
 		last, err = to.Resolve(ctx, b)
 	}
-	switch {
+	switch _, hasNewer := b.(fullNode); {
 	case err != nil:
 		return nil, err
+	case first > last && to.number == nil && to.hash == nil && !hasNewer:
+		return nil, query.Refuse(query.TooRecent, "the newest checkpoint ends at block %d; block %d can be read once 128 blocks have followed it", last, first)
 	case first > last:
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
 	case last-first >= maxLogBlocks:
@@ -112,54 +115,97 @@ func (a api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	type found struct {
-		block *query.Block
-		task  *budget.Task // that pins it
-		err   error
-	}
-	replay := func(ctx context.Context, number uint64) (f found) {
-		ctx, f.task = budget.Fork(ctx)
-		f.block, f.err = a.backend.Replay(ctx, number, query.AllTransactions)
-		return f
-	}
-	var logs []logShape
-	task := budget.From(ctx)
-	if err := task.Spread(min(len(numbers), batchWindow)); err != nil {
+	if err := budget.From(ctx).Spread(min(len(numbers), batchWindow)); err != nil {
 		return nil, err
 	}
-	for f := range pipeline.Map(ctx, slices.Values(numbers), batchWindow, replay) {
+	s := &logSearch{filter: &filter, backend: a.backend}
+	var blocks []blockLogs
+	for f := range pipeline.Map(ctx, slices.Values(numbers), batchWindow, s.in) {
 		if errors.Is(f.err, query.ErrUnknown) {
 			break // past the end of the chain
-		} else if f.err == nil {
-			f.err = task.Run(0, func() error { return filter.collect(task, f.block, &logs) })
-		}
-		if f.task.End(); f.err != nil {
+		} else if f.err != nil && !errors.Is(f.err, budget.ErrBusy) {
 			return nil, f.err
 		}
+		blocks = append(blocks, f)
+	}
+	var logs []logShape
+	for i, f := range blocks {
+		if f.err != nil && len(blocks) > 1 && ctx.Err() == nil { // its rivals may have been the other blocks of the range
+			f = s.in(ctx, numbers[i])
+		}
+		if f.err != nil && !errors.Is(f.err, query.ErrUnknown) {
+			return nil, f.err
+		}
+		logs = append(logs, f.logs...)
 	}
 	return list(slices.Values(logs)), nil
 }
 
-// collect appends copies of a block's matching logs, which the task pays for.
-func (f *logFilter) collect(task *budget.Task, b *query.Block, logs *[]logShape) error {
-	const logSize, logWork = 512, 16
-	for p := range each(b, func(p place) place { return p }) {
-		if err := task.Tick(logWork*len(p.x.Receipt.Logs), 0); err != nil {
+// logSize is the memory that a log takes, besides its data.
+const logSize = 512
+
+// A logSearch looks through blocks side by side.
+type logSearch struct {
+	filter  *logFilter
+	backend query.Backend
+	matched atomic.Int64
+}
+
+type blockLogs struct {
+	logs []logShape
+	err  error
+}
+
+// in returns copies of a block's matching logs, which ctx's task pays for. The block is let go at once.
+func (s *logSearch) in(ctx context.Context, number uint64) (f blockLogs) {
+	own, task := budget.Fork(ctx)
+	defer task.End()
+	block, err := s.backend.Replay(own, number, query.AllTransactions)
+	if err == nil {
+		err = task.Run(0, func() (err error) {
+			f.logs, err = s.filter.collect(task, block)
 			return err
+		})
+	}
+	if err != nil {
+		return blockLogs{err: err}
+	}
+	if s.matched.Add(int64(len(f.logs))) > maxLogs {
+		return blockLogs{err: errTooManyLogs}
+	}
+	size := 0
+	for _, l := range f.logs {
+		size += logSize + len(l.Data)
+	}
+	if size > 0 {
+		if err := budget.From(ctx).Reserve(size); err != nil {
+			return blockLogs{err: err}
+		}
+	}
+	for i := range f.logs {
+		f.logs[i].Data = bytes.Clone(f.logs[i].Data)
+	}
+	return f
+}
+
+var errTooManyLogs = query.Refuse(query.TooLarge, "more than %d logs match; ask for fewer blocks", maxLogs)
+
+// collect returns a block's matching logs, whose data is still the block's.
+func (f *logFilter) collect(task *budget.Task, b *query.Block) (logs []logShape, err error) {
+	const logWork = 16
+	for p := range each(b, func(p place) place { return p }) {
+		if err := task.Tick(logWork*len(p.x.Receipt.Logs), logSize*len(logs)); err != nil {
+			return nil, err
 		}
 		for l := range logsOf(p) {
 			if !f.matches(l) {
 				continue
 			}
-			if len(*logs) == maxLogs {
-				return query.Refuse(query.TooLarge, "more than %d logs match; ask for fewer blocks", maxLogs)
+			if len(logs) == maxLogs {
+				return nil, errTooManyLogs
 			}
-			if err := task.Take(logSize + len(l.Data)); err != nil {
-				return err
-			}
-			l.Data = bytes.Clone(l.Data)
-			*logs = append(*logs, l)
+			logs = append(logs, l)
 		}
 	}
-	return nil
+	return logs, nil
 }

@@ -1,13 +1,16 @@
 package gateway_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -106,6 +109,36 @@ func TestParitysTracesAreOneListWithNetGas(t *testing.T) {
 		}
 		if len(block) == 0 || fmt.Sprint(block) != fmt.Sprint(each) {
 			t.Errorf("the block has %v, and its transactions %v", block, each)
+		}
+	})
+}
+
+// A hangingBackend searches for one block until the time is up, as a light client does when many peers are silent.
+type hangingBackend struct {
+	query.Backend
+	block uint64
+}
+
+func (h hangingBackend) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	if number == h.block {
+		<-ctx.Done()
+	}
+	if ctx.Err() != nil {
+		return nil, query.Refuse(query.Unavailable, "block %d: no peer delivered it", number)
+	}
+	return h.Backend.Replay(ctx, number, txs)
+}
+
+func TestStateDoesNotWaitForANextBlockThatNeverComes(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		newest, err := p.Archive.Newest(t.Context())
+		must(t, err)
+		for block, within := range map[uint64]time.Duration{newest: time.Second, 5: 4 * time.Second} {
+			h := gateway.New(gateway.Config{Backend: query.Cached(hangingBackend{p.Archive, block + 1})})
+			call, start := fmt.Sprintf(p.reads(t, block)[0], block), time.Now()
+			if got, want := ask(t, h, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() || time.Since(start) > within {
+				t.Errorf("%s: got %v after %v, want %v", call, got, time.Since(start), want)
+			}
 		}
 	})
 }

@@ -65,11 +65,19 @@ type Block struct {
 func (b *Block) has(txs int) bool {
 	switch {
 	case txs == AllTransactions:
-		return len(b.Executions) == len(b.TxHashes) && b.Complete == nil
+		return b.ran() == txs && b.Complete == nil
 	case txs == 0 || txs > len(b.TxHashes):
 		return true // no transaction is asked for, or one that the block lacks
 	}
 	return txs <= len(b.Executions) && b.Executions[txs-1] != nil
+}
+
+// ran returns how many transactions were run, or [AllTransactions].
+func (b *Block) ran() int {
+	if len(b.Executions) == len(b.TxHashes) {
+		return AllTransactions
+	}
+	return len(b.Executions)
 }
 
 // memory returns about the bytes that the block keeps alive.

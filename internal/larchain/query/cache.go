@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
@@ -24,31 +25,31 @@ const (
 // about one block many times over: a transaction, its receipt, its trace, and
 // then the next one. Blocks must be final, as a light client's are.
 //
-// Each fetch is a fork of the [budget.Task] in its context, if there is one, and that task pins the block.
+// Each fetch is a fork of the [budget.Task] of one of its callers, if they have those, and each caller's task pins the block.
 func Cached(b Backend) Backend { return &cache{Backend: b} }
 
 type cache struct {
 	Backend
 
 	mu      sync.Mutex
-	replays []*replay // oldest first, one for each block at most
+	entries []*entry // the one used last is last
 }
 
-// A replay is a call of the backend, which others may wait for.
-type replay struct {
-	number uint64
-	txs    int
-	done   chan struct{}
-	task   *budget.Task
-	from   *Block // to complete, in place of a fetch
-	size   int    // of the block in memory
-	block  *Block // set under the cache's lock before done is closed, unless the call failed
+// An entry is what the cache has of one block, and what is on its way.
+type entry struct {
+	number  uint64
+	block   *Block // the one that has run the most, or nil
+	size    int    // of that in memory
+	flights []*flight
+	changed chan struct{} // closed, and replaced, when a flight lands
+	// long says that the whole block has been too slow for a caller who needed less.
+	long bool
 	// marks has a bit set for each of the block's transactions, so a request by hash looks at few blocks' lists.
 	marks [64]uint64
 }
 
-func (r *replay) mark(hash *larchain.Hash) (word *uint64, bit uint64) {
-	return &r.marks[hash[0]%64], 1 << (hash[1] % 64)
+func (e *entry) mark(hash *larchain.Hash) (word *uint64, bit uint64) {
+	return &e.marks[hash[0]%64], 1 << (hash[1] % 64)
 }
 
 func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error) {
@@ -61,135 +62,209 @@ func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error
 		return Position{}, err
 	}
 	at, err := c.Backend.Locate(ctx, hash)
-	return at, trueCause(err, task)
+	return at, trueCause(err, task.Blame())
 }
 
 func (c *cache) locate(hash larchain.Hash) (Position, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, r := range c.replays {
-		if word, bit := r.mark(&hash); *word&bit == 0 {
+	for _, e := range c.entries {
+		if word, bit := e.mark(&hash); *word&bit == 0 || e.block == nil {
 			continue
 		}
-		if i := slices.Index(r.block.TxHashes, hash); i >= 0 {
-			return Position{r.number, i}, true
+		if i := slices.Index(e.block.TxHashes, hash); i >= 0 {
+			return Position{e.number, i}, true
 		}
 	}
 	return Position{}, false
 }
 
 func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, error) {
-	own, task := budget.Fork(ctx)
+	_, task := budget.Fork(ctx)
 	defer task.End()
-	var awaited *budget.Task // of the last replay that this one waited for in vain, and that its budget held up
+	w := &waiter{ctx: ctx, deadline: deadlineOf(ctx), txs: txs, task: task}
+	overdue := time.NewTimer(Patience(ctx))
+	defer overdue.Stop()
 	for {
-		r, mine := c.join(number, txs, task)
-		if mine {
-			var block *Block
-			err := panics.Catch(func() (err error) { block, err = c.fetch(own, r); return err })
-			if c.finish(r, block); err != nil {
-				return nil, trueCause(err, task, awaited)
-			}
+		block, changed, err := c.step(number, w)
+		if changed == nil {
+			return block, err
 		}
-		if block := r.await(ctx); block != nil && block.has(txs) {
-			budget.From(ctx).Pin(block, r.size)
-			return block, nil
+		select {
+		case <-changed:
+		case <-overdue.C:
+			w.overdue = true
+		case <-ctx.Done():
 		}
-		// The other caller's failure may have been its own, such as hanging up.
-		if r.task.Blame() != nil {
-			awaited = r.task
-		}
-		if ctx.Err() != nil {
-			break
+		if w.err() != nil {
+			c.giveUp(w)
 		}
 	}
-	block, err := c.Backend.Replay(ctx, number, txs) // to fail in its own words
-	return block, trueCause(err, awaited, task)
 }
 
-// await returns the replay's block, or nil if it fails or ctx ends first.
-func (r *replay) await(ctx context.Context) *Block {
-	select {
-	case <-r.done:
-	case <-ctx.Done():
+// giveUp waits for the verdict of w's flight, if nobody else wants that to go on.
+func (c *cache) giveUp(w *waiter) {
+	c.mu.Lock()
+	f := w.flight
+	w.held = cmp.Or(f.task.Blame(), w.held)
+	f.settle(nil)
+	c.mu.Unlock()
+	if f.Err() != nil {
+		<-f.landed
 	}
-	select {
-	case <-r.done:
-		return r.block
+}
+
+// step gives a waiter its block or its error, or else puts it on a flight and returns what to wait for.
+func (c *cache) step(number uint64, w *waiter) (block *Block, changed <-chan struct{}, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.use(number)
+	defer c.trim()
+	f := w.flight
+	switch {
+	case f != nil && f.block != nil && f.block.has(w.txs):
+		block = f.block
+	case e.block != nil && e.block.has(w.txs):
+		block = e.block
+		budget.From(w.ctx).Pin(block, e.size)
+	case w.err() != nil:
+		if f != nil {
+			err = f.err
+		}
+		err = w.late(number, err)
+	case f != nil && f.err != nil && f == w.started && f.txs == w.txs:
+		err = trueCause(f.err, f.task.Blame(), w.held)
 	default:
-		return nil
-	}
-}
-
-func (c *cache) fetch(ctx context.Context, r *replay) (*Block, error) {
-	if r.from != nil {
-		return r.from.Complete(ctx)
-	}
-	task := budget.From(ctx)
-	if err := task.Take(fetchBytes); err != nil {
-		return nil, err
-	}
-	return c.Backend.Replay(ctx, r.number, r.txs)
-}
-
-// trueCause keeps the peers from being blamed for time that a budget took.
-func trueCause(err error, tasks ...*budget.Task) error {
-	for _, task := range tasks {
-		if !errors.Is(err, Unavailable) {
-			break
+		if f != nil && f.err != nil { // The failure may lie in what this caller does not need, or be older than its question.
+			w.held, w.overdue = cmp.Or(f.task.Blame(), w.held), w.overdue || f.txs > w.txs
 		}
-		err = cmp.Or(task.Blame(), err)
+		w.board(c.choose(e, w))
+		return nil, e.changed, nil
 	}
-	return err
+	w.board(nil)
+	return block, nil, err
 }
 
-// join returns a replay that covers txs, and whether the caller must run it.
-func (c *cache) join(number uint64, txs int, task *budget.Task) (r *replay, mine bool) {
+// choose returns the flight for a waiter, which it may have to start.
+//
+// Who asks for a second transaction will ask for a third. So that fetches the whole block, and callers share flights
+// that bring more than they need. One that is overdue gets a flight of its own, once no smaller one of that kind is under way.
+func (c *cache) choose(e *entry, w *waiter) *flight {
+	var least *flight // of those that cover the waiter
+	var others, queued bool
+	for _, f := range e.flights {
+		if !f.open(w) {
+			continue
+		}
+		if f.txs >= w.txs && (least == nil || f.txs < least.txs) {
+			least = f
+		}
+		others, queued = others || f.txs > 0, queued || f.aside && f.txs > 0 && f.txs < w.txs
+	}
+	modest := w.txs == 0 || w.overdue && !queued // a header waits for no transaction
+	ran := 0
+	if e.block != nil {
+		ran = e.block.ran()
+	}
+	switch {
+	case least != nil && (least.txs == w.txs || !modest):
+		return least
+	case ran == w.txs && ran > 0, ran > w.txs && !w.overdue:
+		return c.start(e, w, ran, e.block.Complete)
+	case w.overdue:
+		e.long = true
+	case w.txs > 0 && (others || ran > 0 && !e.long):
+		return c.start(e, w, AllTransactions, c.fetcher(e.number, AllTransactions))
+	}
+	return c.start(e, w, w.txs, c.fetcher(e.number, w.txs))
+}
+
+func (c *cache) fetcher(number uint64, txs int) func(context.Context) (*Block, error) {
+	return func(ctx context.Context) (*Block, error) {
+		if err := budget.From(ctx).Take(fetchBytes); err != nil {
+			return nil, err
+		}
+		return c.Backend.Replay(ctx, number, txs)
+	}
+}
+
+// start runs a flight, in a goroutine that ends with it.
+func (c *cache) start(e *entry, w *waiter, txs int, get func(context.Context) (*Block, error)) *flight {
+	f := newFlight(w, txs)
+	e.flights, w.started = append(e.flights, f), f
+	go func() {
+		var block *Block
+		var size int
+		err := panics.Catch(func() (err error) {
+			if block, err = get(f); err == nil {
+				size = block.memory()
+			}
+			return err
+		})
+		if err != nil {
+			block = nil
+		}
+		c.land(e, f, block, size, err)
+	}()
+	return f
+}
+
+func (c *cache) land(e *entry, f *flight, block *Block, size int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var from *Block
-	if i := slices.IndexFunc(c.replays, func(r *replay) bool { return r.number == number }); i >= 0 {
-		r = c.replays[i]
-		c.replays = slices.Delete(c.replays, i, i+1)
-		switch {
-		case r.txs >= txs && (r.block == nil || r.block.has(txs)):
-			c.replays = append(c.replays, r)
-			return r, false
-		case r.txs >= txs:
-			txs, from = r.txs, r.block
-		case r.txs > 0:
-			txs = AllTransactions // who asks for a second transaction will ask for a third
+	f.block, f.err = block, err
+	for _, w := range f.waiters {
+		if block != nil && block.has(w.txs) {
+			budget.From(w.ctx).Pin(block, size)
 		}
 	}
-	r = &replay{number: number, txs: txs, task: task, from: from, done: make(chan struct{})}
-	c.replays = append(c.replays, r)
-	return r, true
-}
-
-func (c *cache) finish(r *replay, block *Block) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer close(r.done)
-	if r.block, r.from = block, nil; block != nil {
-		r.size = block.memory()
+	f.task.End()
+	f.abandon(context.Canceled)
+	close(f.landed)
+	close(e.changed)
+	e.changed = make(chan struct{})
+	e.flights = slices.DeleteFunc(e.flights, func(other *flight) bool { return other == f })
+	if block != nil && size <= cacheBytes && (e.block == nil || block.ran() > e.block.ran() || block.ran() == e.block.ran() && block.Complete == nil) {
+		e.block, e.size = block, size
 		for i := range block.TxHashes {
-			word, bit := r.mark(&block.TxHashes[i])
+			word, bit := e.mark(&block.TxHashes[i])
 			*word |= bit
 		}
+		c.use(e.number)
 	}
-	if block == nil || r.size > cacheBytes {
-		c.replays = slices.DeleteFunc(c.replays, func(other *replay) bool { return other == r })
-		return
+	c.trim()
+}
+
+// use returns a block's entry, which becomes the last to be forgotten.
+func (c *cache) use(number uint64) (e *entry) {
+	if i := slices.IndexFunc(c.entries, func(e *entry) bool { return e.number == number }); i >= 0 {
+		e = c.entries[i]
+		c.entries = slices.Delete(c.entries, i, i+1)
+	} else {
+		e = &entry{number: number, changed: make(chan struct{})}
 	}
-	if len(block.Executions) == len(block.TxHashes) {
-		r.txs = AllTransactions
-	}
-	size := 0
-	for i, other := range slices.Backward(c.replays) {
-		size += other.size
-		if kept := len(c.replays) - 1 - i; kept > 0 && size > cacheBytes || kept == cacheBlocks {
-			c.replays = slices.Delete(c.replays, 0, i+1)
-			return
+	c.entries = append(c.entries, e)
+	return e
+}
+
+// trim forgets the blocks that do not fit, and the entries that have neither a block nor a flight.
+func (c *cache) trim() {
+	var size, blocks int
+	for _, e := range slices.Backward(c.entries) {
+		if e.block == nil {
+			continue
+		}
+		if size, blocks = size+e.size, blocks+1; size > cacheBytes || blocks > cacheBlocks {
+			e.block = nil
 		}
 	}
+	c.entries = slices.DeleteFunc(c.entries, func(e *entry) bool { return e.block == nil && len(e.flights) == 0 })
+}
+
+// trueCause keeps the peers from being blamed for time that a budget took, given what [budget.Task.Blame] has said.
+func trueCause(err error, blames ...error) error {
+	if errors.Is(err, Unavailable) {
+		return cmp.Or(cmp.Or(blames...), err)
+	}
+	return err
 }

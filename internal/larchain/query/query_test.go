@@ -120,7 +120,7 @@ func TestCacheForgetsWhatWasUsedLeastLately(t *testing.T) {
 }
 
 func TestCallerWhoHangsUpFailsNoOther(t *testing.T) {
-	withCache(t, "7/1 7/1", func(t *testing.T, find func(context.Context, Target)) {
+	withCache(t, "7/1", func(t *testing.T, find func(context.Context, Target)) {
 		hasty, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		go find(hasty, ByPosition(7, 0))

@@ -1,11 +1,14 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -43,31 +46,80 @@ func SlotAfter(ctx context.Context, b Backend, block uint64, address larchain.Ad
 	})
 }
 
+// A sighting is what one block says of a value.
+type sighting[T any] struct {
+	value   T
+	touched bool
+	err     error
+}
+
 func stateAfter[T any](ctx context.Context, b Backend, block uint64, key larchain.Key, find func(*vm.Execution) (before, after T, touched bool)) (zero T, err error) {
-	// The next block comes first, since whoever runs a transaction again reads the state before its block.
-	var missing error
-	if next := block + 1; next > block {
-		replayed, err := b.Replay(ctx, next, AllTransactions)
-		if err == nil {
-			for _, x := range replayed.Executions {
-				if before, _, touched := find(x); touched {
-					return before, nil
-				}
-			}
-		} else if !errors.Is(err, TooRecent) && !errors.Is(err, ErrUnknown) {
-			missing = err
+	look := func(ctx context.Context, number uint64) sighting[T] {
+		if number == 0 { // which has no witness, and is also what follows the greatest number
+			return sighting[T]{}
 		}
-	}
-	if block > 0 {
-		replayed, err := b.Replay(ctx, block, AllTransactions)
+		ctx, task := budget.Fork(ctx) // one block's memory is free for the other
+		defer task.End()
+		replayed, err := b.Replay(ctx, number, AllTransactions)
 		if err != nil {
-			return zero, err
+			return sighting[T]{err: err}
 		}
-		for _, x := range slices.Backward(replayed.Executions) {
-			if _, after, touched := find(x); touched {
-				return after, nil
+		order := slices.All(replayed.Executions)
+		if number == block {
+			order = slices.Backward(replayed.Executions)
+		}
+		for _, x := range order {
+			if before, after, touched := find(x); touched && number == block {
+				return sighting[T]{value: after, touched: true}
+			} else if touched {
+				return sighting[T]{value: before, touched: true}
 			}
 		}
+		return sighting[T]{}
 	}
-	return zero, cmp.Or(missing, Refuse(Unsupported, "no witness proves %v at block %d: neither that block nor the next touched it; ask a full node", key, block))
+	// The next block comes first, since whoever runs a transaction again reads the state before its block.
+	// Its search may take all the time, so the block itself is tried beside it once that is overdue.
+	var beside panics.Group
+	defer beside.Wait()
+	racing, finish := context.WithCancel(ctx)
+	defer finish()
+	early := make(chan T, 1)
+	beside.Go(func() {
+		if !nextIsOverdue(racing, b, block) {
+			return
+		}
+		if own := look(racing, block); own.touched {
+			early <- own.value
+			finish()
+		}
+	})
+	next := look(racing, block+1)
+	var own sighting[T]
+	if !next.touched && len(early) == 0 {
+		own = look(racing, block)
+	}
+	switch {
+	case next.touched:
+		return next.value, nil
+	case len(early) > 0:
+		return <-early, nil
+	case own.touched || own.err != nil:
+		return own.value, own.err
+	case next.err != nil && !errors.Is(next.err, TooRecent) && !errors.Is(next.err, ErrUnknown):
+		return zero, next.err
+	}
+	return zero, Refuse(Unsupported, "no witness proves %v at block %d: neither that block nor the next touched it; ask a full node", key, block)
+}
+
+// nextIsOverdue waits while the block after one may still be on its way, and reports false if ctx ends first.
+// One that exists gets half of the time, in which it has the line to itself.
+func nextIsOverdue(ctx context.Context, b Backend, block uint64) bool {
+	half, cancel := context.WithTimeout(ctx, time.Until(deadlineOf(ctx))/2)
+	defer cancel()
+	if beat.Sleep(half, Patience(half)) == nil {
+		if newest, err := b.Newest(half); err != nil || newest > block {
+			<-half.Done()
+		}
+	}
+	return ctx.Err() == nil
 }

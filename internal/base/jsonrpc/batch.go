@@ -1,0 +1,153 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
+)
+
+// mostKept is the memory that a result may hold while it waits for its turn. A window of such leaves room for the largest request.
+const mostKept = 4 << 20
+
+// A batch runs entries side by side, and answers them in order. No entry fails for another's sake: one that is
+// ready before its turn gives up its place in the window, or else its memory, and one that lacked memory runs again alone.
+type batch struct {
+	*Server
+	// window has a token for each entry that runs, or that waits with its result.
+	window chan struct{}
+	// running is held in part by each entry that runs, and in whole by one that runs alone.
+	running *semaphore.Weighted
+	turn    atomic.Int64 // the entry that is to be answered next
+	encoded atomic.Int64 // bytes that have been encoded before their turn
+}
+
+// An entry is an outcome that waits for its turn.
+type entry struct {
+	outcome
+	inWindow bool
+	// dropped says that its result was too large to keep.
+	dropped bool
+}
+
+func (s *Server) runBatch(ctx context.Context, calls []call, out *response) {
+	b := &batch{Server: s, window: make(chan struct{}, s.Window), running: semaphore.NewWeighted(int64(s.Window))}
+	entries := make([]chan entry, len(calls))
+	for i := range entries {
+		entries[i] = make(chan entry, 1)
+	}
+	var workers panics.Group
+	defer workers.Wait()
+	// Every entry gets an outcome, even past the deadline, for as long as the response is being written.
+	writing, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	encoding, endEncoding := context.WithCancel(out.ctx)
+	defer endEncoding()
+
+	workers.Go(func() {
+		for i, c := range calls {
+			select {
+			case b.window <- struct{}{}:
+			case <-writing.Done():
+				return
+			}
+			if b.running.Acquire(writing, 1) != nil {
+				return
+			}
+			workers.Go(func() {
+				defer b.running.Release(1)
+				defer close(entries[i])
+				entries[i] <- b.park(encoding, i, s.call(ctx, c))
+			})
+		}
+	})
+	crowded := false // by other requests
+	for i, c := range calls {
+		b.turn.Store(int64(i))
+		e, ok := <-entries[i]
+		if !ok {
+			return // Wait has the panic
+		}
+		if !out.full() && (e.dropped || errors.Is(e.err, budget.ErrBusy) && len(calls) > 1 && !crowded && ctx.Err() == nil) {
+			_ = b.running.Acquire(writing, int64(s.Window)) // writing ends only after this loop
+			e.outcome = s.call(ctx, c)
+			crowded = errors.Is(e.err, budget.ErrBusy)
+			out.add(e.outcome)
+			b.running.Release(int64(s.Window))
+		} else {
+			out.add(e.outcome)
+		}
+		if e.inWindow {
+			<-b.window
+		}
+		if out.full() {
+			cancel()
+			endEncoding()
+		}
+	}
+}
+
+// park makes an outcome as small as it can be until its turn.
+func (b *batch) park(ctx context.Context, index int, o outcome) entry {
+	if o.err == nil && o.id != nil && b.turn.Load() == int64(index) {
+		return entry{outcome: o, inWindow: true}
+	}
+	_, keeper := budget.Fork(ctx)
+	text := &earlyText{batch: b, task: keeper}
+	if o.err == nil && o.id != nil {
+		o.err = panics.Catch(func() error { return Encode(budget.With(ctx, o.task), text, o.result) })
+	}
+	if text.overflowed {
+		keeper.End()
+		b.encoded.Add(-int64(len(text.bytes)))
+		if o.err = nil; o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
+			return entry{outcome: o, inWindow: true}
+		}
+		text = &earlyText{overflowed: true}
+	}
+	o.task.End()
+	<-b.window
+	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err}, dropped: text.overflowed}
+}
+
+// An earlyText is a result's JSON, if that is short and there is the memory.
+type earlyText struct {
+	batch      *batch
+	task       *budget.Task
+	bytes      []byte
+	paid       int
+	overflowed bool
+}
+
+var errNotKept = errors.New("the answer has to wait for its turn")
+
+func (t *earlyText) Write(p []byte) (int, error) {
+	size := len(t.bytes) + len(p)
+	t.overflowed = t.overflowed || size > holdBack || t.batch.encoded.Load() > maxBatchResponse
+	if !t.overflowed && size > t.paid {
+		more := max(size, min(2*t.paid, holdBack)) - t.paid
+		if t.overflowed = !t.task.TryTake(more); !t.overflowed {
+			t.paid += more
+			t.bytes = slices.Grow(t.bytes, t.paid-len(t.bytes))
+		}
+	}
+	if t.overflowed {
+		return 0, errNotKept
+	}
+	t.batch.encoded.Add(int64(len(p)))
+	t.bytes = append(t.bytes, p...)
+	return len(p), nil
+}
+
+func (t *earlyText) writeTo(_ context.Context, w io.Writer) error {
+	_, err := w.Write(t.bytes)
+	return err
+}

@@ -1,0 +1,96 @@
+package gateway_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain/gateway"
+	"github.com/larchain/tracewell/internal/larchain/query"
+)
+
+// askAll sends a call for each of the blocks from 1 to last, as one batch.
+func askAll(t *testing.T, h http.Handler, method, options string, last int) (answers []answer) {
+	t.Helper()
+	var calls []string
+	for block := 1; block <= last; block++ {
+		calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":["%#x",%s]}`, method, block, options))
+	}
+	w := httptest.NewRecorder()
+	h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/", strings.NewReader("["+strings.Join(calls, ",")+"]")))
+	must(t, json.Unmarshal(w.Body.Bytes(), &answers))
+	return answers
+}
+
+func TestEntryThatHangsFailsNoOtherOfItsBatch(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		h := gateway.New(gateway.Config{Backend: query.Cached(hangingBackend{p.Archive, 1})})
+		got, want := askAll(t, h, "eth_getBlockByNumber", "true", 100), askAll(t, p.full, "eth_getBlockByNumber", "true", 100)
+		if got[0].String() != "unavailable" {
+			t.Errorf("the first entry is %.100s", got[0])
+		}
+		for i := 1; i < 100; i++ {
+			if got[i].Error != nil || got[i].String() != want[i].String() {
+				t.Errorf("entry %d is %.100s", i, got[i])
+			}
+		}
+	})
+}
+
+// A bulkyBackend gives blocks that take 60 MB each, of which a gateway can hold two.
+type bulkyBackend struct{ query.Backend }
+
+func (b bulkyBackend) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	const pieces, piece = 30, 2 << 20
+	for range pieces {
+		time.Sleep(time.Millisecond)
+		if err := budget.From(ctx).Take(piece); err != nil {
+			return nil, err
+		}
+	}
+	block, err := b.Backend.Replay(ctx, number, txs)
+	if err != nil {
+		return nil, err
+	}
+	bulky := *block
+	bulky.Size = pieces * piece
+	return &bulky, nil
+}
+
+func TestRequestIsNotTooBusyWithItself(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		h := gateway.New(gateway.Config{Backend: query.Cached(bulkyBackend{p.Archive})})
+		const logs = `eth_getLogs {"fromBlock":"0x1","toBlock":"0x14"}`
+		if got, want := ask(t, h, logs), ask(t, p.full, logs); got.Error != nil || got.String() != want.String() {
+			t.Errorf("the logs are %.100s", got)
+		}
+		for _, options := range []string{`{"tracer":"noopTracer"}`, `{"enableMemory":true}`} { // short answers, and long ones
+			want := askAll(t, p.full, "debug_traceBlockByNumber", options, 8)
+			for i, got := range askAll(t, h, "debug_traceBlockByNumber", options, 8) {
+				if got.String() != want[i].String() {
+					t.Errorf("%s: entry %d is %.100s", options, i, got)
+				}
+			}
+		}
+	})
+}
+
+func TestLogsFromABlockThatIsNotFinalAreTooRecent(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		for filter, want := range map[string]string{
+			`{"fromBlock":"0x15","toBlock":"latest"}`: "too_recent",
+			`{"fromBlock":"0x15"}`:                    "too_recent",
+			`{"fromBlock":"0x15","toBlock":"0x14"}`:   "-32602 invalid block range params",
+		} {
+			if got := ask(t, p.light, "eth_getLogs "+filter).String(); got != want {
+				t.Errorf("%s: got %.100s, want %s", filter, got, want)
+			}
+		}
+	})
+}

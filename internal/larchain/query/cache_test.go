@@ -1,0 +1,131 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+const (
+	requestTime = 7500 * time.Millisecond
+	perPart     = 100 * time.Millisecond
+	hugeBlock   = 1000
+)
+
+// A lineBackend has a block of every number, with that many transactions. The head and each of those take perPart.
+type lineBackend struct {
+	Backend
+	calls, running atomic.Int32
+}
+
+func (l *lineBackend) Replay(ctx context.Context, number uint64, txs int) (*Block, error) {
+	l.calls.Add(1)
+	l.running.Add(1)
+	defer l.running.Add(-1)
+	run := min(txs, int(number))
+	for range 1 + run {
+		select {
+		case <-time.After(perPart):
+		case <-ctx.Done():
+			return nil, Refuse(InvalidProof, "the verdict at %v", ctx.Err())
+		}
+		if err := budget.From(ctx).Take(1 << 10); err != nil {
+			return nil, err
+		}
+	}
+	return &Block{TxHashes: make([]larchain.Hash, number), Executions: slices.Repeat([]*vm.Execution{{Tx: new(larchain.Transaction)}}, run)}, nil
+}
+
+// An asker makes a request with a budget, and returns how long that took.
+type asker func(limit time.Duration, number uint64, txs int) (time.Duration, error)
+
+func onLine(t *testing.T, test func(*testing.T, *lineBackend, asker)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		line, shared := &lineBackend{}, budget.New(2, 64<<20)
+		cached := Cached(line)
+		test(t, line, func(limit time.Duration, number uint64, txs int) (time.Duration, error) {
+			start := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			defer cancel()
+			ctx, task := shared.Start(ctx, "", start.Add(limit))
+			defer task.End()
+			b, err := cached.Replay(ctx, number, txs)
+			if err == nil && !b.has(txs) {
+				t.Errorf("block %d lacks transaction %d", number, txs-1)
+			}
+			return time.Since(start), err
+		})
+		if synctest.Wait(); line.running.Load() > 0 || shared.Load() != (budget.Load{}) {
+			t.Errorf("%d fetches outlive their callers, and %+v", line.running.Load(), shared.Load())
+		}
+	})
+}
+
+func TestFetchOutlivesTheCallerWhoBeganIt(t *testing.T) {
+	onLine(t, func(t *testing.T, line *lineBackend, ask asker) {
+		var first sync.WaitGroup
+		first.Go(func() {
+			if took, err := ask(4*time.Second, 46, AllTransactions); !errors.Is(err, Unavailable) || took != 4*time.Second {
+				t.Errorf("the first got %v after %v", err, took)
+			}
+		})
+		time.Sleep(perPart)
+		if took, err := ask(requestTime, 46, AllTransactions); err != nil || line.calls.Load() != 1 {
+			t.Errorf("the second got %v after %v and %d fetches", err, took, line.calls.Load())
+		}
+		first.Wait()
+	})
+}
+
+func TestCallersWhoRunOutOfTimeTogetherAllGetTheVerdict(t *testing.T) {
+	onLine(t, func(t *testing.T, _ *lineBackend, ask asker) {
+		var callers sync.WaitGroup
+		for range 5 {
+			callers.Go(func() {
+				if _, err := ask(requestTime, hugeBlock, AllTransactions); !errors.Is(err, InvalidProof) {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestSmallRequestsDoNotFailWithAWholeBlock(t *testing.T) {
+	onLine(t, func(t *testing.T, _ *lineBackend, ask asker) {
+		var callers sync.WaitGroup
+		callers.Go(func() { _, _ = ask(time.Minute, hugeBlock, AllTransactions) })
+		time.Sleep(perPart)
+		if took, err := ask(requestTime, hugeBlock, 0); err != nil || took != perPart {
+			t.Errorf("the header: %v after %v", err, took)
+		}
+		for txs := 1; txs <= 8; txs++ {
+			callers.Go(func() {
+				if took, err := ask(requestTime, hugeBlock, txs); err != nil {
+					t.Errorf("%d transactions: %v after %v", txs, err, took)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestEachOfALongBlocksFirstTransactionsComesInTurn(t *testing.T) {
+	onLine(t, func(t *testing.T, _ *lineBackend, ask asker) {
+		for txs := 1; txs <= 6; txs++ {
+			if took, err := ask(requestTime, hugeBlock, txs); err != nil || txs != 2 && took != time.Duration(1+txs)*perPart {
+				t.Errorf("%d transactions: %v after %v", txs, err, took)
+			}
+		}
+	})
+}

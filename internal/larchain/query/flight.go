@@ -1,0 +1,152 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+)
+
+// A flight is a call of the backend. It belongs to all who wait for it, and ends when none of them
+// is left. It is that call's context, which has the values of its first caller's. The cache's lock guards it.
+type flight struct {
+	context.Context
+	txs int
+	// aside marks one that was started for a caller who could not wait for a larger one.
+	aside bool
+	// closes is its first caller's deadline. Nobody joins it later, or a hopeless search could be kept up for ever.
+	closes  time.Time
+	task    *budget.Task
+	waiters []*waiter
+
+	abandoned chan struct{} // closed once why is set
+	why       error
+	landed    chan struct{} // closed once block or err is set
+	block     *Block
+	err       error
+}
+
+// A waiter is a call of the cache.
+type waiter struct {
+	ctx      context.Context // with the task that pins the block
+	deadline time.Time
+	txs      int
+	// task pays for a flight while this waiter is the one that will stay longest.
+	task   *budget.Task
+	flight *flight
+	// started is the last flight that it has started.
+	started *flight
+	// overdue says that it has waited long enough for more than it needs.
+	overdue bool
+	// held says how a budget held up a flight that it has waited for in vain.
+	held error
+}
+
+// err is that of the waiter's context, whose timer may be about to fire.
+func (w *waiter) err() error {
+	if err := w.ctx.Err(); err != nil || time.Now().Before(w.deadline) {
+		return err
+	}
+	return context.DeadlineExceeded
+}
+
+// never stands for no deadline.
+var never = time.Unix(1<<40, 0)
+
+// closesKey finds a flight's closes in its context, which has no deadline, since later callers prolong it.
+type closesKey struct{}
+
+func deadlineOf(ctx context.Context) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		return deadline
+	} else if closes, ok := ctx.Value(closesKey{}).(time.Time); ok {
+		return closes
+	}
+	return never
+}
+
+// Patience returns how long a request may wait for what it can do without: a fifth of the time that it has left.
+func Patience(ctx context.Context) time.Duration { return time.Until(deadlineOf(ctx)) / 5 }
+
+func newFlight(w *waiter, txs int) *flight {
+	f := &flight{txs: txs, aside: w.overdue, closes: w.deadline, abandoned: make(chan struct{}), landed: make(chan struct{})}
+	f.task = w.task.Share(f)
+	f.Context = budget.With(context.WithValue(context.WithoutCancel(w.ctx), closesKey{}, f.closes), f.task)
+	return f
+}
+
+func (f *flight) Done() <-chan struct{} { return f.abandoned }
+
+// Err is that of the last waiter, so a backend can tell a deadline, at which it gives its verdict, from a cancellation.
+func (f *flight) Err() error {
+	if isClosed(f.abandoned) {
+		return f.why
+	}
+	return nil
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func (f *flight) abandon(why error) {
+	if f.Err() == nil {
+		f.why = why
+		close(f.abandoned)
+	}
+}
+
+// open reports whether a caller may wait for the flight.
+func (f *flight) open(w *waiter) bool {
+	return f.Err() == nil && (w.flight == f || time.Now().Before(f.closes))
+}
+
+// board makes w wait for f, which may be nil, and for no other flight.
+func (w *waiter) board(f *flight) {
+	old := w.flight
+	if old == f {
+		return
+	}
+	if w.flight = f; f != nil {
+		f.waiters = append(f.waiters, w)
+		f.settle(nil)
+	}
+	if old != nil {
+		old.waiters = slices.DeleteFunc(old.waiters, func(other *waiter) bool { return other == w })
+		old.settle(w.err())
+	}
+}
+
+// settle hands the flight's task to the waiter that will stay longest, and abandons a flight that nobody wants.
+func (f *flight) settle(why error) {
+	if len(f.waiters) > 0 {
+		slices.MaxFunc(f.waiters, func(a, b *waiter) int { return a.deadline.Compare(b.deadline) }).task.Adopt(f.task)
+	}
+	if slices.ContainsFunc(f.waiters, func(w *waiter) bool { return w.err() == nil }) {
+		return
+	}
+	if len(f.waiters) > 0 {
+		why = f.waiters[0].err()
+	} else if why == nil {
+		why = context.Canceled
+	}
+	f.abandon(why)
+}
+
+// late returns the error of a waiter whose context has ended, given the flight's if that has ended too.
+func (w *waiter) late(number uint64, verdict error) error {
+	switch {
+	case errors.Is(w.ctx.Err(), context.Canceled):
+		return context.Canceled
+	case verdict == nil || errors.Is(verdict, context.Canceled) || errors.Is(verdict, context.DeadlineExceeded):
+		verdict = Refuse(Unavailable, "block %d: it did not come in time", number)
+	}
+	return trueCause(verdict, w.held, w.task.Blame())
+}

@@ -1,0 +1,8 @@
+# State at the newest block was refused while peers were dead
+
+- **Found by:** a tester (a model), on the released program.
+- **How it showed:** with 7 of 24 peers dead, a balance at `latest` was refused after 7.5 s, though its block came in 20 ms.
+- **Cause:** the search for the next block, which did not exist, took all the time.
+- **Fix:** the block itself is tried beside that search: after a tenth of the time if it is the newest, and otherwise after half. Cutting the search short was rejected, since it is what finds a block whose checkpoint some peers hold back.
+- **Tests:** `TestStateDoesNotWaitForANextBlockThatNeverComes`.
+- **Cost:** such a read takes 0.75 s.
