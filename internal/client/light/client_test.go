@@ -280,3 +280,24 @@ func TestCachedAnswerDoesNotDependOnTheOneBefore(t *testing.T) {
 		}
 	})
 }
+
+func TestFarClientLearnsTheNewestBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const line = 50 * netsim.Mbit
+		sim := netsim.New(netsim.Uniform{
+			Access: netsim.Access{Up: line, Down: line, Queue: 100 * time.Millisecond},
+			Path:   netsim.Path{Delay: 600 * time.Millisecond},
+		}, 1)
+		n, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(sim, 16))
+		must(t, err)
+		defer n.Close()
+		client, _ := n.NewClient(sim)
+		defer client.Close()
+		must(t, errors.Join(n.Archive.Mine(3), n.Publish()))
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if newest, err := client.Newest(ctx); newest != n.Archive.Final() || err != nil {
+			t.Errorf("Newest = %d, %v; want %d", newest, err, n.Archive.Final())
+		}
+	})
+}

@@ -17,11 +17,9 @@ const (
 	// checkpointPeers is how many near peers, and how many others, are asked for
 	// their checkpoint. None can invent one, but any can hold one back.
 	checkpointPeers = 3
-	// After the first answer, the others get as long again, and this much more.
+	// After the first answer, the others get as long again, and this much more, up to [transport.RetryTime].
 	stragglerWait = 50 * time.Millisecond
 )
-
-var errNoAnswer = errors.New("no peer answered")
 
 // Newest implements [query.Backend]. It asks several peers for their checkpoint.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
@@ -30,49 +28,66 @@ func (c *Client) Newest(ctx context.Context) (uint64, error) {
 }
 
 func (c *Client) newest(ctx context.Context) (uint64, error) {
-	err := c.askNewest(ctx, false)
-	for errors.Is(err, errNoAnswer) && ctx.Err() == nil {
-		err = c.askNewest(ctx, true)
-	}
-	if errors.Is(err, errNoAnswer) {
-		return 0, refusal(fmt.Errorf("%w (%w)", err, ctx.Err()), "the newest checkpoint")
-	} else if err != nil {
+	if err := c.askNewest(ctx); err != nil {
 		return 0, refusal(err, "the newest checkpoint")
 	}
 	return c.fetcher.Anchor().Size() - 1, nil
 }
 
-// askNewest is one round. It returns errNoAnswer only after [transport.RetryTime], or when ctx ends.
-func (c *Client) askNewest(ctx context.Context, again bool) error {
+// askNewest asks more peers after each [transport.RetryTime], until one answers or
+// ctx ends. The earlier calls go on meanwhile, since a far peer's answer takes longer.
+func (c *Client) askNewest(ctx context.Context) error {
 	var calls panics.Group
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, transport.RetryTime)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	start, peers := time.Now(), c.fetcher.Peers(ctx, checkpointPeers, again)
-	answers := make(chan error, len(peers))
-	for _, peer := range peers {
-		calls.Go(func() { answers <- c.learnFrom(ctx, peer) })
+	type answer struct {
+		err  error
+		took time.Duration
 	}
+	answers, chosen := make(chan answer), make(chan []transport.Contact)
+	choose := func(again bool) {
+		calls.Go(func() { send(ctx, chosen, c.fetcher.Peers(ctx, checkpointPeers, again)) })
+	}
+	choose(false)
+	rounds := time.NewTicker(transport.RetryTime)
+	defer rounds.Stop()
 	var enough <-chan time.Time
-	for waiting := len(peers); waiting > 0 || enough == nil; waiting-- {
+	for waiting := 0; waiting > 0 || enough == nil; {
 		select {
-		case err := <-answers:
-			if errors.Is(err, history.ErrConflict) {
-				return err
-			} else if err == nil && enough == nil {
-				enough = time.After(time.Since(start) + stragglerWait)
+		case <-rounds.C:
+			choose(true)
+		case peers := <-chosen:
+			start := time.Now()
+			for _, peer := range peers {
+				waiting++
+				calls.Go(func() { send(ctx, answers, answer{c.learnFrom(ctx, peer), time.Since(start)}) })
+			}
+		case a := <-answers:
+			if waiting--; errors.Is(a.err, history.ErrConflict) {
+				return a.err
+			} else if a.err == nil && enough == nil {
+				rounds.Stop()
+				enough = time.After(min(a.took+stragglerWait, transport.RetryTime))
 			}
 		case <-enough:
 			return nil
 		case <-ctx.Done():
 			if enough == nil {
-				return errNoAnswer
+				return fmt.Errorf("no peer answered (%w)", ctx.Err())
 			}
 			return nil
 		}
 	}
 	return nil
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) {
+	select {
+	case to <- value:
+	case <-ctx.Done():
+	}
 }
 
 // learnFrom takes in one peer's checkpoint. It returns nil if the peer gave an
