@@ -24,9 +24,12 @@ var ErrOtherNetwork = errors.New("the folder holds the data of another network")
 // A folder's version is in the name of its journal. Data files and indexes
 // have in theirs the version in which their own format last changed.
 const (
-	folderVersion = "3"
+	folderVersion = "4"
 	tableVersion  = "2"
 )
+
+// folderVersions are those that open, newest first.
+var folderVersions = []string{folderVersion, "3", tableVersion}
 
 // A tableID is a kind and a shard. Blobs have a kind and shards of their own.
 type tableID uint32
@@ -75,8 +78,8 @@ func findFolder(fsys disk.FS) (folder, error) {
 	for name := range files {
 		switch m := filePattern.FindStringSubmatch(name); {
 		case m == nil:
-		case m[3] != tableVersion && (m[1] != "" || m[3] != folderVersion):
-			return folder{}, fmt.Errorf("%s has format %s, and this program reads formats %s and %s", name, m[3], tableVersion, folderVersion)
+		case m[3] != tableVersion && (m[1] != "" || !slices.Contains(folderVersions, m[3])):
+			return folder{}, fmt.Errorf("%s has format %s, and this program reads formats %s to %s", name, m[3], tableVersion, folderVersion)
 		case f.tag != "" && f.tag != m[4]:
 			return folder{}, fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[4])
 		default:
@@ -84,8 +87,10 @@ func findFolder(fsys disk.FS) (folder, error) {
 		}
 	}
 	f.journalFile = f.journalOf(folderVersion)
-	if _, ok := files[f.journalOf(tableVersion)]; ok && files[f.journalFile] == 0 {
-		f.journalFile = f.journalOf(tableVersion)
+	for _, version := range folderVersions {
+		if _, ok := files[f.journalOf(version)]; ok && files[f.journalFile] == 0 {
+			f.journalFile = f.journalOf(version)
+		}
 	}
 	return f, nil
 }

@@ -261,8 +261,8 @@ func (j *journal) syncAndEmpty() error {
 	j.length.Store(0)
 	err := errors.Join(disk.IgnoreMissing(j.fs.Truncate(j.journalFile, 0)), disk.IgnoreMissing(j.fs.Sync(j.journalFile)))
 	if current := j.journalOf(folderVersion); err == nil && j.journalFile != current {
-		// The next commit makes the new file, and earlier programs then refuse the folder.
-		if err = disk.IgnoreMissing(j.fs.Remove(j.journalFile)); err == nil {
+		// Earlier programs then refuse the folder, whose history they would overwrite.
+		if err = disk.IgnoreMissing(j.fs.Rename(j.journalFile, current)); err == nil {
 			j.journalFile = current
 		}
 	}

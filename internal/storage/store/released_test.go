@@ -43,6 +43,9 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 				l.recovers(t, mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 4))))
 			}
 			s := open(t, released, roomy)
+			if _, err := released.Size(s.journalOf(folderVersion)); err != nil {
+				t.Errorf("nothing keeps a release from opening the folder again: %v", err)
+			}
 			for _, v := range items {
 				must(t, s.View(v.Item().Key, Want{To: 1}, func(got *item.Record, _ []int) {
 					if !bytes.Equal(got.Parts[0].Data, v.Item().Parts[0].Data) {
@@ -56,8 +59,8 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 
 func TestANewerFolderIsRefused(t *testing.T) {
 	mem := disktest.NewMem()
-	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("4"), nil, 0))
-	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 4") {
+	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("5"), nil, 0))
+	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("Open = %v", err)
 	}
 }

@@ -92,7 +92,7 @@ func (j *journal) replay() error {
 
 // surelyMended returns how many sectors the journal can do without, whichever program of its version wrote it.
 func (j *journal) surelyMended() int {
-	if j.journalFile == j.journalOf(folderVersion) {
+	if j.journalFile != j.journalOf(tableVersion) {
 		return 1
 	}
 	return 0
