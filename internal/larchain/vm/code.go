@@ -2,6 +2,7 @@ package vm
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/larchain"
 )
@@ -15,6 +16,7 @@ type Code struct {
 
 	targets  targets
 	walkOnce sync.Once
+	walked   atomic.Bool // targets has them all
 
 	keccakOnce sync.Once
 	keccak     larchain.Hash

@@ -49,23 +49,28 @@ func (t targets) hasAt(pc uint64) bool {
 
 // isTarget reports whether a jump may land at to, and if so adds it to the
 // known targets. It walks there from a place nearby that surely starts an
-// instruction. Code that has none is walked whole, once, so no code makes
-// jumps slow.
+// instruction. Code that has none, or that is jumped into wrongly, is walked
+// whole, once. So no search is made twice, and no code makes jumps slow.
 func (c *Code) isTarget(to *uint256.Int) bool {
 	const nearby = 256
 	if !to.LtUint64(uint64(len(c.bytes))) {
 		return false
 	}
 	target := int(to.Uint64())
-	for pc := target; pc > target-nearby; {
+	for pc := target; pc > target-nearby && !c.walked.Load(); {
 		earlier := firstReaching(c.bytes, pc)
 		if earlier == pc {
-			c.walk(pc, target+1)
-			return c.targets.has(to)
+			if c.walk(pc, target+1); c.targets.has(to) {
+				return true
+			}
+			break
 		}
 		pc = earlier
 	}
-	c.walkOnce.Do(func() { c.walk(0, len(c.bytes)) })
+	c.walkOnce.Do(func() {
+		c.walk(0, len(c.bytes))
+		c.walked.Store(true)
+	})
 	return c.targets.has(to)
 }
 

@@ -3,6 +3,7 @@ package vm
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/holiman/uint256"
@@ -39,6 +40,18 @@ func TestJumpTargets(t *testing.T) {
 			code[r.IntN(len(code))] = byte(PUSH0) + byte(r.IntN(35)) + 128*byte(r.IntN(8)/7)
 		}
 		checkTargets(t, code, seed)
+	}
+}
+
+// The code is changed under the search, so a second one would show.
+func TestAWrongJumpIsLookedIntoOnce(t *testing.T) {
+	for _, run := range []int{101, 421} { // a start of an instruction is nearby, or is not
+		code := slices.Concat(make([]byte, 100), bytes.Repeat([]byte{byte(PUSH1)}, run), []byte{byte(JUMPDEST)})
+		c, to := NewCode(larchain.Hash{}, code), uint256.NewInt(uint64(len(code)-1))
+		first := c.isTarget(to)
+		if clear(code[:len(code)-1]); first || c.isTarget(to) {
+			t.Errorf("after %d bytes of PUSH1 an operand was a target (%v), or was searched for again", run, first)
+		}
 	}
 }
 
