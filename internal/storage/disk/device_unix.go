@@ -24,18 +24,26 @@ func (d *Dir) available() (int64, error) {
 	if err := syscall.Fstatfs(int(d.dir.Fd()), &device); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
+	room, err := roomOn(&device)
+	if err != nil {
+		return 0, &fs.PathError{Op: "write", Path: d.path, Err: err}
+	}
+	return room, nil
+}
+
+func roomOn(device *syscall.Statfs_t) (int64, error) {
 	const readOnly = 1 // ST_RDONLY on Linux, and MNT_RDONLY on the BSDs
 	if device.Flags&readOnly != 0 {
-		return 0, &fs.PathError{Op: "write", Path: d.path, Err: syscall.EROFS}
+		return 0, syscall.EROFS
 	}
 	if device.Blocks == 0 {
 		return Unlimited, nil // as ramfs and some FUSE file systems say
 	}
-	bytes := func(blocks uint64) int64 { return int64(min(float64(blocks)*float64(device.Bsize), Unlimited)) }
+	bytes := func(blocks uint64) int64 { return int64(min(float64(blocks)*blockUnit(device), Unlimited)) }
 	// A store that fills its room stays well above this, so other programs have taken the rest.
 	const least = 128 << 10
 	if bytes(device.Bavail) < least {
-		return 0, &fs.PathError{Op: "write", Path: d.path, Err: syscall.ENOSPC}
+		return 0, syscall.ENOSPC
 	}
 	return max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), nil
 }
