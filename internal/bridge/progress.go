@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const (
@@ -55,6 +57,11 @@ func ReadProgress(dir string) (Progress, error) {
 		return Progress{}, err
 	}
 	return parseProgress(text)
+}
+
+// ForgetProgress has the next bridge in a folder offer every block again. None may be running there.
+func ForgetProgress(dir string) error {
+	return disk.IgnoreMissing(os.Remove(filepath.Join(dir, progressFile)))
 }
 
 var errDamaged = errors.New(progressFile + " is damaged")

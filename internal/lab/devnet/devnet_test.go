@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell"
+	"github.com/larchain/tracewell/internal/lab/devnet"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/peer/monitor"
@@ -135,6 +136,19 @@ func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
 	})
 	d.Kill()
 	eventually(t, "the processes of a killed devnet are gone", func() bool { return !slices.ContainsFunc(pids(second), alive) })
+}
+
+func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
+	const blocks = 20
+	dir, flags := t.TempDir(), []string{"--blocks", fmt.Sprint(blocks), "--block-interval", "0"}
+	run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir, "--peers", "20"}, flags)...)
+	must(t, os.Remove(filepath.Join(dir, devnet.ManifestFile)))
+	_, m := startDevnet(t, dir, append(flags, "--peers", "5")...)
+	for _, p := range m.Peers {
+		if status, err := monitor.Fetch(t.Context(), p.HTTP); err != nil || status.Bundles != blocks {
+			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
+		}
+	}
 }
 
 func TestAHangupRemovesTheTemporaryFolder(t *testing.T) {

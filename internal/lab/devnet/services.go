@@ -56,6 +56,10 @@ const (
 // storeBlocks starts the bridge, and waits for it to store the first blocks.
 func (n *Net) storeBlocks(ctx context.Context) error {
 	archive, dir := n.children[0], n.path("bridge")
+	// The last run's peers may not all be back, so only this run's receipts count.
+	if err := bridge.ForgetProgress(dir); err != nil {
+		return err
+	}
 	b, err := n.spawn("bridge", nil, "bridge", "--root", n.Root, "--data", dir, "--source", n.ArchiveRPC, "--listen", "127.0.0.1:0")
 	if err != nil {
 		return err
