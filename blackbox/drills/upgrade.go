@@ -108,7 +108,7 @@ func (n *network) keepsBans(ctx context.Context, banned []netip.Addr) {
 func (n *network) carryOn(ctx context.Context, blocks uint64, receipts string) error {
 	const more = 10
 	n.chain = strings.Replace(n.chain, "--block-interval 0", "--block-interval 100ms", 1)
-	if err := n.startArchive(ctx, ""); err != nil {
+	if err := n.startArchive(ctx, "--seed-keys"); err != nil {
 		return err
 	}
 	bridge, err := n.startBridge("bridge", "")

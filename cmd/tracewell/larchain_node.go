@@ -30,7 +30,7 @@ type larchainNodeCmd struct {
 	Feed          string        `placeholder:"HOST:PORT" help:"A second address, for bridges and attesters on other machines. It cannot change the chain."`
 	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
 	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
-	SeedKeys      bool          `xor:"keys,seed" help:"Derive a new chain's attester keys from the seed, as the devnet does. Anyone can then sign for it."`
+	SeedKeys      bool          `xor:"keys,seed" help:"Sign with keys that follow from the seed, as the devnet does, unless the chain has secret ones. Anyone can then sign for it."`
 	Restored      bool          `help:"Start on a copy of --data although no peer can say what has been signed. The copy must have every such block."`
 	Root          rootFlags     `embed:""`
 }
@@ -86,8 +86,6 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	switch {
 	case c.Attesters != "":
 		slog.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", cmp.Or(feed, listener).Addr()))
-	case !a.HasSecretKeys() && !c.SeedKeys:
-		fmt.Fprintln(os.Stderr, "tracewell: warning: this chain's attester keys follow from its seed, so anyone can sign for it; see --new-keys")
 	case a.HasSecretKeys() && c.Data == "":
 		fmt.Fprintln(os.Stderr, "tracewell: warning: without --data the attesters' keys end with this process, and the next one needs a new root file")
 	}

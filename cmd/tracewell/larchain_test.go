@@ -95,7 +95,11 @@ func TestNewKeysGetANewRootFile(t *testing.T) {
 	node.SeedKeys = true
 	old, err := startNode(t, node)
 	noError(t, err)
-	node.SeedKeys, node.NewKeys = false, true
+	node.SeedKeys = false
+	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "--seed-keys") {
+		t.Errorf("unasked, a start with keys that anyone can derive gives %v", err)
+	}
+	node.NewKeys = true
 	a, err := startNode(t, node)
 	noError(t, err)
 	root, err := history.LoadRoot(node.Root.RootOut)

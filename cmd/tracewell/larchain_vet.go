@@ -14,6 +14,10 @@ import (
 // vet returns the newest checkpoint that a starting node's chain must extend. Its folder may be an old copy, so
 // that is learnt from outside it: from the published root file, which may be nil, and from the peers there.
 func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, start archive.Start) (*history.Anchor, error) {
+	if !start.Secret && !c.SeedKeys {
+		return nil, fmt.Errorf("the chain in %s has attester keys that follow from its seed, so anyone can sign for it. "+
+			"Add --new-keys to move it to secret ones, which makes a new root file; or, for a test, --seed-keys to keep them", c.Data)
+	}
 	if published == nil {
 		return nil, c.checkDoubt(start.Doubtful, "there is no root file at --root-out to name peers that know")
 	}
