@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
@@ -298,6 +301,36 @@ func TestFarClientLearnsTheNewestBlock(t *testing.T) {
 		defer cancel()
 		if newest, err := client.Newest(ctx); newest != n.Archive.Final() || err != nil {
 			t.Errorf("Newest = %d, %v; want %d", newest, err, n.Archive.Final())
+		}
+	})
+}
+
+func TestCallersWhoGiveUpAtRandomFailNoneWhoStays(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		cached, shared, random := query.Cached(w.client), budget.New(2, 208<<20), rand.New(rand.NewPCG(1, 2))
+		var callers sync.WaitGroup
+		for range 300 {
+			number := 1 + random.Uint64N(w.Archive.Final())
+			hashes, err := w.Archive.TxHashes(number)
+			must(t, err)
+			target, limit := query.ByPosition(number, random.IntN(len(hashes)+1)-1), timeout
+			if random.IntN(2) == 0 {
+				limit = time.Duration(random.IntN(400)) * time.Millisecond
+			}
+			want := traceOf(t, w.Archive, target, "callTracer")
+			callers.Go(func() {
+				ctx, task := shared.Start(t.Context(), "", time.Now().Add(limit))
+				defer task.End()
+				if r, err := query.FindWithin(ctx, limit, cached, target); err == nil && !bytes.Equal(written(t, r, "callTracer"), want) {
+					t.Errorf("%v differs from the archive's", target)
+				} else if err != nil && (limit == timeout || !errors.Is(err, query.Unavailable) && !errors.Is(err, budget.ErrBusy)) {
+					t.Errorf("%v within %v: %v", target, limit, err)
+				}
+			})
+			time.Sleep(time.Duration(random.IntN(10)) * time.Millisecond)
+		}
+		if callers.Wait(); shared.Load() != (budget.Load{}) {
+			t.Errorf("the budget is left with %+v", shared.Load())
 		}
 	})
 }
