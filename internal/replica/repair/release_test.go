@@ -195,21 +195,36 @@ func spoil(t *testing.T, d *disktest.Mem, text string) {
 	t.Fatal("the disk does not have the bundle")
 }
 
-// Each holder withholds just the first bundle of each shard that the leaver asks it for.
+// Each holder withholds, for good, just the bundles that the leaver asks it for in its first proof of each shard.
+// An audit reads bundles too, so a proof is known by the challenge that comes a moment before its sample.
 func TestASampleThatHasFailedIsNotDrawnAgain(t *testing.T) {
 	type section struct {
 		holder int
 		shard  item.Shard
 	}
+	type replica struct {
+		holder int
+		key    item.Key
+	}
 	var leaver atomic.Pointer[netip.AddrPort]
-	var withheld sync.Map
+	var challenged, withheld sync.Map
 	o := peertest.Options{Seed: 52, Peers: 9, ShardBits: 1, Blocks: 96, BundleSize: 20_000, Configure: refusing(func(node *peertest.Node, req transport.Request) bool {
-		q, err := wire.DecodeRead(req.Body)
-		if from := leaver.Load(); err != nil || q.Key.Kind != item.Bundle || from == nil || req.From != *from {
+		if from := leaver.Load(); from == nil || req.From != *from {
 			return false
 		}
-		first, _ := withheld.LoadOrStore(section{node.Index, item.Sharding(1).Of(q.Key)}, q.Key)
-		return first == q.Key
+		if wire.Type(req.Body[0]) == holdings.TypeShow {
+			challenged.LoadOrStore(section{node.Index, item.Shard(req.Body[1])}, time.Now())
+		}
+		q, err := wire.DecodeRead(req.Body)
+		if err != nil || q.Key.Kind != item.Bundle {
+			return false
+		}
+		// The next proof is 4 s away.
+		if at, ok := challenged.Load(section{node.Index, item.Sharding(1).Of(q.Key)}); ok && time.Since(at.(time.Time)) < 3*time.Second {
+			withheld.Store(replica{node.Index, q.Key}, true)
+		}
+		_, refused := withheld.Load(replica{node.Index, q.Key})
+		return refused
 	})}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		node := n.Nearest(item.BundleKey(1))[0]
