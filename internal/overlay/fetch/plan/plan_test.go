@@ -73,6 +73,20 @@ func TestFalseMirrorsCostOneNearRoundTripHoweverManyTheyAre(t *testing.T) {
 	}
 }
 
+func TestHoldersThatAreAllBusyAreNotReadInTurn(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(11, refuses))
+		for _, n := range slices.Concat(w.guides, w.keepers) {
+			n.does = refuses
+		}
+		w.exists = true
+		if w.fetch(); w.reads > 6 {
+			t.Errorf("seed %d: %d of 11 holders were asked for parts", seed, w.reads)
+		}
+	}
+}
+
 func TestNoCrowdHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {

@@ -78,7 +78,14 @@ func (s *silence) heard(sent time.Time) {
 }
 
 // calm reports whether there is no sign of a queue, on the asker's line or in the network.
-func (p *Planner) calm() bool { return p.silence.queue == 0 && p.line.Load == Normal && !p.line.Full }
+func (p *Planner) calm() bool {
+	return p.silence.queue == 0 && p.line.Load == Normal && !p.line.Full && !p.turnedAway()
+}
+
+// turnedAway reports whether a whole window of peers is busy, and no other has answered in time.
+func (p *Planner) turnedAway() bool {
+	return p.silence.clear.IsZero() && p.count(isBusy) >= leastWindow
+}
 
 // mayReadUnseen reports whether one more peer may be asked for parts before it has made an offer. If the
 // delay is the asker's own line, all such reads will be answered in the end, so together they may cover the parts only twice.

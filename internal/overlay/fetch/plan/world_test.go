@@ -71,6 +71,7 @@ type world struct {
 	has     [partCount]bool
 
 	log       []string // of every call
+	reads     int      // the calls that were no probes
 	partsSent int
 }
 
@@ -162,7 +163,9 @@ func (w *world) stop(ids []plan.CallID) {
 
 func (w *world) call(c plan.Call, region func() plan.Region) {
 	n, flow := w.nodes[c.To.Addr], &plan.Flow{}
-	w.open[c.ID] = flow
+	if w.open[c.ID] = flow; c.Mode != plan.Probe {
+		w.reads++
+	}
 	at := func(delay time.Duration, do func()) {
 		w.after(n.rtt+w.delay+delay, func() {
 			if w.open[c.ID] != nil {
