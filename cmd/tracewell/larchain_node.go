@@ -31,7 +31,7 @@ type larchainNodeCmd struct {
 	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
 	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
 	SeedKeys      bool          `xor:"keys,seed" help:"Sign with keys that follow from the seed, as the devnet does, unless the chain has secret ones. Anyone can then sign for it."`
-	Restored      bool          `help:"Start on a copy of --data although no peer can say what has been signed. The copy must have every such block."`
+	Restored      bool          `help:"Start on a copy of --data, although only the peers can say how far its keys have signed."`
 	Root          rootFlags     `embed:""`
 }
 
@@ -118,7 +118,7 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	}
 	a, err := archive.Open(ctx, archive.Config{
 		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
-		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(), Attesters: attesters,
+		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(), Attesters: attesters, Mark: c.markFile(),
 		Vet: func(start archive.Start) (*history.Anchor, error) { return c.vet(ctx, published, start) },
 	})
 	return a, published, c.explain(err)

@@ -60,7 +60,7 @@ func TestANodeReplacesNoOtherNetworksRootFile(t *testing.T) {
 		"no saved chain":  func(n *larchainNodeCmd) { n.Data = "" },
 		"it is empty":     func(n *larchainNodeCmd) { noError(t, os.Truncate(n.Root.RootOut, 0)) },
 		"how far its keys have signed": func(n *larchainNodeCmd) {
-			noError(t, os.Remove(filepath.Join(n.Data, "chain.jsonl")))
+			noError(t, errors.Join(os.Remove(filepath.Join(n.Data, "chain.jsonl")), os.Remove(n.markFile())))
 		},
 	} {
 		node := smallNode(t)
@@ -143,6 +143,7 @@ func restorable(t *testing.T, then func(*archive.Archive) error) (larchainNodeCm
 func TestARestoredNodeCatchesUpWithWhatItHasSigned(t *testing.T) {
 	for _, grown := range []int{60, 200} {
 		node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(grown) })
+		node.Restored = true
 		a, _, err := node.open(t.Context())
 		noError(t, err)
 		noError(t, errors.Join(a.Reorg(archive.Depth-1), a.Mine(300), a.Close()))
@@ -155,19 +156,34 @@ func TestARestoredNodeCatchesUpWithWhatItHasSigned(t *testing.T) {
 }
 
 func TestANodeOnTooOldACopySignsNothing(t *testing.T) {
-	node, n := restorable(t, func(a *archive.Archive) error {
+	node, _ := restorable(t, func(a *archive.Archive) error {
 		return errors.Join(a.Send(&larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}), a.Mine(archive.Depth))
 	})
 	node.Restored = true
 	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
 		t.Errorf("beside its peers, the error is %v", err)
 	}
-	for _, p := range n.Peers {
-		p.Stop()
-	}
 	node.Restored = false
 	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "cannot tell how far") {
-		t.Errorf("with no peer, the error is %v", err)
+		t.Errorf("without its owner's word, the error is %v", err)
+	}
+}
+
+// No peer has heard of what was signed after the copy was made.
+func TestARestoredNodeGoesByItsMark(t *testing.T) {
+	for _, sent := range []bool{false, true} {
+		node, backup := smallNode(t), t.TempDir()
+		a, published, err := node.open(t.Context())
+		noError(t, err)
+		noError(t, errors.Join(node.publish(a, published), os.CopyFS(backup, os.DirFS(node.Data))))
+		if sent {
+			noError(t, a.Send(&larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}))
+		}
+		noError(t, errors.Join(a.Mine(300), a.Close()))
+		node.Data = backup
+		if restored, err := startNode(t, node); sent != errors.Is(err, history.ErrConflict) || !sent && (err != nil || restored.Final() != a.Final()) {
+			t.Errorf("the copy lacks a signed transaction: %v; the start gives %v", sent, err)
+		}
 	}
 }
 

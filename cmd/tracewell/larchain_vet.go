@@ -13,13 +13,20 @@ import (
 
 // vet returns the newest checkpoint that a starting node's chain must extend. Its folder may be an old copy, so
 // that is learnt from outside it: from the published root file, which may be nil, and from the peers there.
+// Those may lag, so they end no doubt. Only the node's mark, or its owner's word, does.
 func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, start archive.Start) (*history.Anchor, error) {
 	if !start.Secret && !c.SeedKeys {
 		return nil, fmt.Errorf("the chain in %s has attester keys that follow from its seed, so anyone can sign for it. "+
 			"Add --new-keys to move it to secret ones, which makes a new root file; or, for a test, --seed-keys to keep them", c.Data)
 	}
+	// Keys in a folder with no chain are either brought for a new one, or are the network's own.
+	lostChain := !start.Saved && start.Secret && c.Attesters == "" && published != nil && published.HasAttesters(start.Attesters)
+	if (start.Doubtful || lostChain) && !start.Marked && !c.Restored {
+		return nil, fmt.Errorf("%s is a copy or has lost its end, so the node cannot tell how far its keys have signed. "+
+			"Start the peers, let every bridge pass its checkpoint on to them, and then add --restored once", c.Data)
+	}
 	if published == nil {
-		return nil, c.checkDoubt(start.Doubtful, "there is no root file at --root-out to name peers that know")
+		return nil, nil //nolint:nilnil // there is no checkpoint to extend
 	}
 	pin := published.Anchor()
 	if !published.HasAttesters(start.Attesters) {
@@ -29,7 +36,7 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		case !c.NewKeys:
 			return nil, c.Root.otherNetwork("it names other attesters, or in another order. To change this chain's, add --new-keys")
 		}
-		return &pin, c.checkDoubt(start.Doubtful, "the root file is of other keys")
+		return &pin, nil
 	}
 	if err := c.Root.checkRules(published); err != nil {
 		return nil, err
@@ -40,34 +47,33 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		}
 		return &pin, nil // anyone can sign for this chain, so peers' checkpoints show nothing
 	}
-	newest, answers, err := c.askPeers(ctx, published)
+	newest, err := c.askPeers(ctx, published)
 	if err != nil {
 		return nil, fmt.Errorf("asking the peers of %s what has been signed: %w", c.Root.RootOut, err)
 	}
-	lostChain := !start.Saved && c.Attesters == "" // and yet it has the network's keys
-	return &newest, c.checkDoubt((start.Doubtful || lostChain) && answers == 0, "no peer of the root file or of --bootstrap has a checkpoint to show")
+	return &newest, nil
 }
 
-func (c *larchainNodeCmd) askPeers(ctx context.Context, root *history.Root) (newest history.Anchor, answers int, err error) {
+func (c *larchainNodeCmd) askPeers(ctx context.Context, root *history.Root) (newest history.Anchor, err error) {
 	asked := *root
 	if len(c.Root.Bootstrap) > 0 {
 		asked.Bootstrap = c.Root.Bootstrap
 	}
 	conn, err := transport.Listen(":0")
 	if err != nil {
-		return newest, 0, err
+		return newest, err
 	}
 	client := light.New(light.Config{Root: &asked, Conn: conn})
-	newest, answers, err = client.Signed(ctx)
-	return newest, answers, errors.Join(err, client.Close(), ctx.Err())
+	newest, err = client.Signed(ctx)
+	return newest, errors.Join(err, client.Close(), ctx.Err())
 }
 
-func (c *larchainNodeCmd) checkDoubt(doubtful bool, why string) error {
-	if !doubtful || c.Restored {
-		return nil
+// markFile is beside the root file, since that is the one other place that the node is given.
+func (c *larchainNodeCmd) markFile() string {
+	if c.Root.RootOut == "" {
+		return ""
 	}
-	return fmt.Errorf("%s is a copy or has lost its end, so the node cannot tell how far its keys have signed, and %s. "+
-		"Start the peers first; or, if the folder has every block that was ever signed, add --restored once", c.Data, why)
+	return c.Root.RootOut + ".signed"
 }
 
 // explain says what to do about a chain that is not the signed one.

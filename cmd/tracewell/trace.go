@@ -102,9 +102,6 @@ func writeEvidence(path string, r *query.Result) error {
 	if err != nil {
 		return err
 	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return os.WriteFile(path, file, 0o666) // a pipe or a device has nothing to lose, and must stay what it is
-	}
 	return disk.Publish(path, file)
 }
 

@@ -14,9 +14,9 @@ import (
 // signedPeers is enough that some are honest and up to date.
 const signedPeers = 16
 
-// Signed returns the newest checkpoint that any of many peers has, and how many gave one.
-// Unlike [Client.Newest] it waits for all of them, and a peer that is behind the root file counts for nothing.
-func (c *Client) Signed(ctx context.Context) (newest history.Anchor, answers int, err error) {
+// Signed returns the newest checkpoint that any of many peers has, or else the root file's.
+// Unlike [Client.Newest] it waits for all of them, and needs no answer.
+func (c *Client) Signed(ctx context.Context) (newest history.Anchor, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*transport.RetryTime)
 	defer cancel()
 	var calls panics.Group
@@ -29,7 +29,6 @@ func (c *Client) Signed(ctx context.Context) (newest history.Anchor, answers int
 			mu.Lock()
 			defer mu.Unlock()
 			if failure == nil {
-				answers++
 				newest, failure = newest.Newer(theirs)
 			}
 			if errors.Is(failure, history.ErrConflict) {
@@ -38,5 +37,5 @@ func (c *Client) Signed(ctx context.Context) (newest history.Anchor, answers int
 		})
 	}
 	calls.Wait()
-	return newest, answers, err
+	return newest, err
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Keys Keys
 	// Attesters, if there are any, keep their own keys and send [history.Vote]s. Keys is then ignored.
 	Attesters []ed25519.PublicKey
+	// Mark, if not empty, is a file outside Dir in which an archive with secret keys notes how far they may have signed.
+	Mark string
 	// Vet, if not nil, is asked before anything is saved or signed. It returns a checkpoint that the chain must
 	// extend, or nil. The chain grows as far as that needs, and one that differs is refused with [history.ErrConflict].
 	Vet func(Start) (*history.Anchor, error)
@@ -58,6 +60,8 @@ type Start struct {
 	Secret bool
 	// Doubtful is set if the archive has secret keys, and cannot tell from its folder how far they have signed.
 	Doubtful bool
+	// Marked is set if [Config.Mark] tells that.
+	Marked bool
 }
 
 func (c Config) ledger() ledger.Config {
@@ -125,6 +129,14 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 			return nil, fmt.Errorf("%s: %w", c.Dir, err)
 		}
 	}
+	if a.mark != nil {
+		if kept, err := a.mark.begin(); err != nil {
+			return nil, err
+		} else if !kept {
+			a.mark = nil
+		}
+	}
+	a.restarted = start.Saved
 	a.opened, a.firstLate = time.Now(), a.Tip()-Depth+1
 	if err := a.settle(event{}); err != nil {
 		return nil, err
@@ -154,7 +166,12 @@ func (a *Archive) openFolder(c Config) (start Start, err error) {
 	if c.Keys == noKeys {
 		a.attested, start.Attesters, a.secret = history.NewTally(larchain.ChainID, c.Attesters), c.Attesters, true
 	}
-	start.Secret = a.secret
+	if start.Secret = a.secret; c.Mark != "" && a.journal != nil && a.journal.keys != nil {
+		if a.mark, err = readMark(c.Mark, start.Attesters[0]); err != nil {
+			return start, err
+		}
+		start.Marked = a.mark.original
+	}
 	return start, nil
 }
 
@@ -170,12 +187,19 @@ func (a *Archive) build(ctx context.Context, blocks uint64, signed *history.Anch
 	if signed != nil {
 		blocks = max(blocks, signed.Size()-1)
 	}
+	marked := a.mark != nil && a.mark.found
+	if marked {
+		blocks = max(blocks, min(a.mark.Final, MaxBlocks))
+	}
 	state := a.ledger.State()
 	a.chain = newChain(ledger.Genesis(state), state)
-	if err := a.catchUp(ctx, state, past, blocks+Depth); err != nil || signed == nil {
+	if err := a.catchUp(ctx, state, past, blocks+Depth); err != nil {
 		return err
 	}
-	if !signed.Commits(a.headerHashes(0, signed.Size())) {
+	if marked && (a.mark.Final > blocks || a.headerHash(a.mark.Final) != a.mark.Hash) {
+		return fmt.Errorf("%w: by %s, blocks up to %d have been signed, and this chain has others", history.ErrConflict, a.mark.path, a.mark.Final)
+	}
+	if signed != nil && !signed.Commits(a.headerHashes(0, signed.Size())) {
 		return fmt.Errorf("%w: blocks up to %d have been signed, and this chain has others", history.ErrConflict, signed.Size()-1)
 	}
 	return nil
@@ -231,6 +255,8 @@ func (a *Archive) attest() {
 	a.clock.Unlock()
 	a.attested.Append(hashes...)
 }
+
+func (a *Archive) headerHash(block uint64) larchain.Hash { return a.headerHashes(block, block+1)[0] }
 
 // Final returns the newest block that is deep enough for a checkpoint.
 func (a *Archive) Final() uint64 { return a.attested.Size() - 1 }

@@ -60,8 +60,9 @@ type journalHead struct {
 	File   string `json:"file,omitempty"`
 }
 
-func (h journalHead) line() []byte {
-	return fmt.Appendf(nil, "%-*s\n", headSize-1, bytes.TrimSpace(appendLine(nil, h)))
+// sectorLine is a line of headSize bytes.
+func sectorLine(v any) []byte {
+	return fmt.Appendf(nil, "%-*s\n", headSize-1, bytes.TrimSpace(appendLine(nil, v)))
 }
 
 // An event says that the chain grew, and then took transactions, or was reorganised, or neither.
@@ -103,17 +104,13 @@ func openJournal(path string, c ledger.Config, keys Keys) (*journal, error) {
 func (j *journal) load(keys Keys) error {
 	text, err := disk.ReadFile(j.dir, journalFile)
 	if j.saved = err == nil; j.saved {
-		err = j.parse(text)
+		var file string
+		if file, err = birth(j.path); err == nil {
+			err = j.parse(text, file)
+		}
 	}
 	if disk.IgnoreMissing(err) != nil {
 		return err
-	}
-	if j.head.File != "" {
-		file, err := birth(j.path)
-		if err != nil {
-			return err
-		}
-		j.doubtful = file != j.head.File
 	}
 	switch has := j.head.Version == versionKeyFiles; {
 	case keys == noKeys:
@@ -128,8 +125,8 @@ func (j *journal) load(keys Keys) error {
 	return nil
 }
 
-// parse reads the journal of the chain that j.head names, in any version.
-func (j *journal) parse(text []byte) error {
+// parse reads the journal of the chain that j.head names, in any version. file is its [birth].
+func (j *journal) parse(text []byte, file string) error {
 	lines := bytes.SplitAfter(text, []byte("\n"))
 	var head journalHead
 	switch err := json.Unmarshal(lines[0], &head); {
@@ -157,10 +154,12 @@ func (j *journal) parse(text []byte) error {
 		tip, read, number = e.Tip, read+int64(len(line)), number+1
 	}
 	// Damage looks the same as such a write, and only the head tells them apart.
-	if read < head.Synced {
+	// A copy of a growing file may have a later head than end, and is in doubt anyway.
+	isCopy := head.File != "" && head.File != file
+	if read < head.Synced && !isCopy {
 		return damaged(number)
 	}
-	j.doubtful = head.Synced == 0 && read < int64(len(text))
+	j.doubtful = isCopy || head.Synced == 0 && read < int64(len(text))
 	return nil
 }
 
@@ -193,7 +192,7 @@ func (j *journal) rewrite() (err error) {
 	if j.doubtful {
 		j.head.File = "unknown" // until the next line says how far the chain has caught up
 	}
-	if err := disk.Replace(j.dir, journalFile, append(j.head.line(), events...)); err != nil {
+	if err := disk.Replace(j.dir, journalFile, append(sectorLine(j.head), events...)); err != nil {
 		return err
 	}
 	j.head.File, err = birth(j.path)
@@ -208,7 +207,7 @@ func (j *journal) append(e event) error {
 		return err
 	}
 	j.head.Synced += int64(len(line))
-	if err := j.write(j.head.line(), 0); err != nil {
+	if err := j.write(sectorLine(j.head), 0); err != nil {
 		return err
 	}
 	_, err := j.dir.Probe()

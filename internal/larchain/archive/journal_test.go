@@ -88,10 +88,12 @@ func TestNoSyncedByteIsLostUnnoticed(t *testing.T) {
 	_, c := saved(t)
 	whole, err := os.ReadFile(filepath.Join(c.Dir, journalFile))
 	check(t, err)
+	file, err := birth(filepath.Join(c.Dir, journalFile))
+	check(t, err)
 	for end := range whole {
 		for _, text := range [][]byte{whole[:end], append(whole[:end:end], make([]byte, len(whole)-end)...)} {
 			j := journal{head: journalHead{chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}}
-			if err := j.parse(text); err == nil || !strings.Contains(err.Error(), "damaged") {
+			if err := j.parse(text, file); err == nil || !strings.Contains(err.Error(), "damaged") {
 				t.Fatalf("with %d bytes of %d, the error is %v", end, len(whole), err)
 			}
 		}
@@ -101,6 +103,19 @@ func TestNoSyncedByteIsLostUnnoticed(t *testing.T) {
 	_, err = Open(t.Context(), c)
 	if after, _ := os.ReadFile(filepath.Join(c.Dir, journalFile)); err == nil || !bytes.Equal(before, after) {
 		t.Errorf("Open gives %v, and must leave the damaged file as it is", err)
+	}
+}
+
+// tar notes a file's length, and reads it later.
+func TestACopyWhoseHeadIsLaterThanItsEndOpens(t *testing.T) {
+	first, c := saved(t)
+	live := c.Dir
+	c.Dir = t.TempDir()
+	check(t, os.CopyFS(c.Dir, os.DirFS(live)))
+	editJournal(t, c, func(text []byte) []byte { return text[:bytes.LastIndexByte(text[:len(text)-1], '\n')+1] })
+	second := open(t, c)
+	if check(t, second.Mine(1)); tipHash(second) != tipHash(first) {
+		t.Errorf("the tip is %d, want %d again", second.Tip(), first.Tip())
 	}
 }
 
@@ -224,7 +239,7 @@ func FuzzParseJournal(f *testing.F) {
 	f.Add(appendLine(appendLine(appendLine(nil, head), event{Tip: 130, Sent: []byte{1}}), event{Tip: 131, Reorg: 2}))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		j := journal{head: head}
-		_ = j.parse(text)
+		_ = j.parse(text, "")
 		tip := uint64(Depth)
 		for _, e := range j.events {
 			if e.start() < tip {

@@ -20,6 +20,9 @@ type miner struct {
 	// pending is the ledger's transactions for the next block, once they are drawn.
 	pending []*larchain.Transaction
 	journal *journal // nil without a folder
+	mark    *mark    // nil unless one is kept
+	// restarted is set if the chain was saved by an earlier archive.
+	restarted bool
 	// unsaved is set while the newest change is not durable. The chain takes no other until it is.
 	unsaved, closed bool
 }
@@ -43,6 +46,9 @@ func (a *Archive) Send(txs ...*larchain.Transaction) error {
 }
 
 func (a *Archive) send(txs []*larchain.Transaction) (e event, err error) {
+	if err := a.mayDiverge(); err != nil {
+		return e, err
+	}
 	for _, tx := range txs {
 		if !slices.Contains(a.funded, tx.From) {
 			return e, fmt.Errorf("unknown account %v: eth_accounts lists those that can send", tx.From)
@@ -56,7 +62,20 @@ func (a *Archive) send(txs []*larchain.Transaction) (e event, err error) {
 // old one's transactions, so nobody's is lost. If there is room, one that the old block
 // lacked goes before them, which changes every hash, state root and position.
 func (a *Archive) Reorg(depth int) error {
-	return a.change(func() (event, error) { return event{Reorg: depth, Keep: true}, a.reorg(depth, true) })
+	return a.change(func() (event, error) {
+		if err := a.mayDiverge(); err != nil {
+			return event{}, err
+		}
+		return event{Reorg: depth, Keep: true}, a.reorg(depth, true)
+	})
+}
+
+// mayDiverge refuses a block that is not the ledger's own, while the attesters may have signed another at its height.
+func (a *Archive) mayDiverge() error {
+	if _, err := a.Checkpoint(context.Background()); err != nil && a.restarted {
+		return errors.New("the node takes no transaction or reorg until a quorum of attesters has signed since its start; if they are ahead of it, let the chain grow")
+	}
+	return nil
 }
 
 // change runs f while no other change can, and then settles what it did.
@@ -88,6 +107,9 @@ func (a *Archive) settle(e event) error {
 	if a.journal != nil {
 		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
 		err := a.journal.append(e)
+		if err == nil && a.mark != nil {
+			err = a.mark.advance(e.Tip-Depth, a.headerHash(e.Tip-Depth))
+		}
 		if a.unsaved = err != nil; a.unsaved {
 			return fmt.Errorf("block %d is not saved yet, and a restart may undo it: %w", e.Tip, err)
 		}
@@ -199,7 +221,7 @@ func (a *Archive) redo(e event) (err error) {
 	if err != nil {
 		return err
 	}
-	if hash := larchain.Hash(a.headerHashes(e.Tip, e.Tip+1)[0]); hash != e.Hash {
+	if hash := a.headerHash(e.Tip); hash != e.Hash {
 		return fmt.Errorf("its hash is now %v, and was %v", hash, e.Hash)
 	}
 	return nil

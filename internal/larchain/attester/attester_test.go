@@ -327,6 +327,23 @@ func TestARestoredNodeGetsCheckpointsOnceItHasGrownBack(t *testing.T) {
 	})
 }
 
+func TestARestartedNodeTakesNoTransactionBeforeItsQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		c := small(2, keys)
+		c.Dir = t.TempDir()
+		check(node(t, c).Close())
+		a := node(t, c)
+		tx := &larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}
+		if a.Send(tx) == nil || a.Reorg(1) == nil || a.Mine(1) != nil {
+			t.Error("before its quorum, it must take the ledger's blocks, and no others")
+		}
+		start(t, disks[0], a)
+		settle()
+		check(errors.Join(a.Send(tx), a.Reorg(1)))
+	})
+}
+
 func TestOneAttesterCannotKeepTheProposalMoving(t *testing.T) {
 	disks, keys := folders(4)
 	a := node(t, small(2, keys))

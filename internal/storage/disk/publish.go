@@ -12,6 +12,9 @@ import (
 // Publish is [Replace] for a file that others read, in a folder that this process does not own.
 // The file keeps its mode, and a link to it stays a link.
 func Publish(path string, data []byte) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, data, 0o644) // a pipe or a device has nothing to lose, and must stay what it is
+	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
