@@ -47,6 +47,11 @@ func (p *Planner) planRetirement() {
 // left reports whether a retiring peer has yet to hand a shard over.
 func (s *shard) left() bool { return s.held.any() && s.provers == nil }
 
+// mayYetCopy reports whether a partner has lost its place only for being slow, as all are behind a slow line.
+func (s *shard) mayYetCopy(t *candidate) bool {
+	return t.liveness == live && t.summary != nil && !t.placed && !t.whole && !t.failing() && (t.owns() || s.fits(t))
+}
+
 // An Obstacle is what a retirement waits for. A greater one is less likely to end by itself.
 type Obstacle uint8
 
@@ -82,9 +87,9 @@ func (p *Planner) obstacle() (worst Obstacle) {
 		case !s.left():
 		case s.held.Unknown, s.held.Unread.Count() > 0:
 			o = Unread
-		case !p.enough(s) && (s.awaited > 0 || p.cutOff() || p.extent.present < p.extent.hosts):
+		case !p.enough(s) && (s.awaited > 0 || p.cutOff() || p.extent.present < min(p.extent.hosts, p.extent.least())):
 			o = Silence
-		case !p.enough(s):
+		case !p.enough(s) && !slices.ContainsFunc(s.candidates, s.mayYetCopy):
 			o = TooFewHosts
 		case slices.ContainsFunc(s.places, (*candidate).failsProofs):
 			o = Unshown
