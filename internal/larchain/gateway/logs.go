@@ -119,21 +119,35 @@ func (a api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	s := &logSearch{filter: &filter, backend: a.backend}
+	// A block that lacks memory may have had the others of the range as its rivals. From then on they go one by one.
+	var crowded bool
+	untilCrowded := func(yield func(uint64) bool) {
+		for _, number := range numbers {
+			if crowded || !yield(number) {
+				return
+			}
+		}
+	}
 	var blocks []blockLogs
-	for f := range pipeline.Map(ctx, slices.Values(numbers), batchWindow, s.in) {
-		if errors.Is(f.err, query.ErrUnknown) {
-			break // past the end of the chain
-		} else if f.err != nil && !errors.Is(f.err, budget.ErrBusy) {
+	for f := range pipeline.Map(ctx, untilCrowded, batchWindow, s.in) {
+		if errors.Is(f.err, budget.ErrBusy) && len(numbers) > 1 && ctx.Err() == nil {
+			crowded = true
+		} else if f.err != nil && !errors.Is(f.err, query.ErrUnknown) {
 			return nil, f.err
 		}
 		blocks = append(blocks, f)
 	}
 	var logs []logShape
-	for i, f := range blocks {
-		if f.err != nil && len(blocks) > 1 && ctx.Err() == nil { // its rivals may have been the other blocks of the range
-			f = s.in(ctx, numbers[i])
+	for i, number := range numbers {
+		var f blockLogs
+		if i < len(blocks) && !errors.Is(blocks[i].err, budget.ErrBusy) {
+			f = blocks[i]
+		} else {
+			f = s.in(ctx, number)
 		}
-		if f.err != nil && !errors.Is(f.err, query.ErrUnknown) {
+		if errors.Is(f.err, query.ErrUnknown) {
+			break // past the end of the chain
+		} else if f.err != nil {
 			return nil, f.err
 		}
 		logs = append(logs, f.logs...)

@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
@@ -19,7 +21,8 @@ type flight struct {
 	// closes is its first caller's deadline. Nobody joins it later, or a hopeless search could be kept up for ever.
 	closes  time.Time
 	task    *budget.Task
-	waiters []*waiter
+	waiters []*waiter // by deadline. Thousands may wait for one block
+	payer   *waiter
 
 	abandoned chan struct{} // closed once why is set
 	why       error
@@ -115,29 +118,32 @@ func (w *waiter) board(f *flight) {
 		return
 	}
 	if w.flight = f; f != nil {
-		f.waiters = append(f.waiters, w)
+		i := sort.Search(len(f.waiters), func(i int) bool { return f.waiters[i].deadline.After(w.deadline) })
+		f.waiters = slices.Insert(f.waiters, i, w)
 		f.settle(nil)
 	}
 	if old != nil {
-		old.waiters = slices.DeleteFunc(old.waiters, func(other *waiter) bool { return other == w })
+		i := slices.Index(old.waiters, w)
+		old.waiters = slices.Delete(old.waiters, i, i+1)
 		old.settle(w.err())
 	}
 }
 
 // settle hands the flight's task to the waiter that will stay longest, and abandons a flight that nobody wants.
 func (f *flight) settle(why error) {
-	if len(f.waiters) > 0 {
-		slices.MaxFunc(f.waiters, func(a, b *waiter) int { return a.deadline.Compare(b.deadline) }).task.Adopt(f.task)
+	if n := len(f.waiters); n > 0 && f.payer != f.waiters[n-1] {
+		f.payer = f.waiters[n-1]
+		f.payer.task.Adopt(f.task)
 	}
-	if slices.ContainsFunc(f.waiters, func(w *waiter) bool { return w.err() == nil }) {
+	if f.Err() != nil {
 		return
 	}
-	if len(f.waiters) > 0 {
-		why = f.waiters[0].err()
-	} else if why == nil {
-		why = context.Canceled
+	for _, w := range slices.Backward(f.waiters) {
+		if why = w.err(); why == nil {
+			return
+		}
 	}
-	f.abandon(why)
+	f.abandon(cmp.Or(why, context.Canceled))
 }
 
 // late returns the error of a waiter whose context has ended, given the flight's if that has ended too.
