@@ -8,6 +8,8 @@
 
 **Fix.** If its folder has settled blocks of the range, such a bridge takes one census, and ends only once what is missing is settled again. One census is enough, since a false alarm costs only offers. Offering the whole range again was rejected: a backfill that is restarted would start over.
 
-**Tests.** `TestABridgeOverSettledBlocksEndsOnlyOnceTheyAreThere`.
+A second tester found locators still lost after that, since a census cannot see their loss in small shards or beside a backfill. So if any block is missing, every locator of the settled range is offered again. Locators that are lost with no block stay unseen there.
+
+**Tests.** `TestABridgeOverALostBlockBringsBackOtherBlocksLocators`, `TestABridgeOverSettledBlocksEndsOnlyOnceTheyAreThere`.
 
 **Cost.** A census for each restart of a backfill, which audits every peer. A finished range no longer exits with 0 while the peers are out of reach.

@@ -29,6 +29,8 @@ const (
 type loss struct {
 	blocks []uint64
 	shards []item.Shard // that lack locators
+	// anyShard says that others may too.
+	anyShard bool
 }
 
 func (l loss) empty() bool { return len(l.blocks)+len(l.shards) == 0 }
@@ -57,7 +59,7 @@ func (b *Bridge) republish(ctx context.Context) error {
 		}
 		settled := b.Progress().Settled
 		second, _ := w.look(ctx, settled)
-		if err := w.restore(ctx, l, loss{common(first.blocks, second.blocks), common(first.shards, second.shards)}, settled); err != nil {
+		if err := w.restore(ctx, l, loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards)}, settled); err != nil {
 			return err
 		}
 	}
@@ -71,6 +73,8 @@ func (b *Bridge) recheck(ctx context.Context, settled Ranges) error {
 	w, l := newWatch(b), newLane(b, backfill)
 	for w.expected = b.table.Len(); ; {
 		if lost, whole := w.look(ctx, settled); whole {
+			// Holders that have lost blocks have lost locators too, and a census sees that only in a large, quiet shard.
+			lost.anyShard = len(lost.blocks) > 0
 			if err := w.restore(ctx, l, lost, settled); err != nil {
 				return err
 			}
@@ -90,7 +94,7 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges)
 	}
 	w.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost.blocks), "locator_shards", len(lost.shards))
 	w.vitals.update(func(v *vitals) { v.lost += uint64(len(lost.blocks)) })
-	if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil || len(lost.shards) == 0 {
+	if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil || len(lost.shards) == 0 && !lost.anyShard {
 		return err
 	}
 	for _, shard := range lost.shards {
@@ -98,7 +102,7 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges)
 	}
 	return l.publish(ctx, settled.all, func(key item.Key) bool {
 		_, found := slices.BinarySearch(lost.shards, w.sharding.Of(key))
-		return key.Kind == item.Locator && found
+		return key.Kind == item.Locator && (found || lost.anyShard)
 	})
 }
 

@@ -3,6 +3,8 @@ package bridge_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,6 +61,31 @@ func TestABridgeOverSettledBlocksEndsOnlyOnceTheyAreThere(t *testing.T) {
 		if r.receipts[item.BundleKey(7)] != nil {
 			t.Error("a block outside the range was offered")
 		}
+	})
+}
+
+// With so many shards, no count shows that one has lost its locators.
+func TestABridgeOverALostBlockBringsBackOtherBlocksLocators(t *testing.T) {
+	const sharding = item.Sharding(16)
+	simulate(t, layout{peers: 8, blocks: 6, shardBits: uint8(sharding)}, func(t *testing.T, n *network) {
+		folder := disktest.NewMem()
+		if err := n.bridge(bridge.Config{FS: folder, To: 6}).wait(time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		n.stopAll()
+		bundles, locators := fmt.Sprintf("bundles-%06x.", sharding.Of(item.BundleKey(2))), fmt.Sprintf("locators-%06x.", sharding.Of(n.keys(5)[1]))
+		for _, d := range n.disks {
+			for name := range must(d.List()) {
+				if strings.HasPrefix(name, bundles) || strings.HasPrefix(name, locators) {
+					must(0, d.Remove(name))
+				}
+			}
+		}
+		n.startAll()
+		if err := n.bridge(bridge.Config{FS: folder, To: 6}).wait(3 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		n.wantHosts("copies", n.copies(), n.all(), item.Quorum)
 	})
 }
 
