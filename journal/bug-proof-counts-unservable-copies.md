@@ -12,7 +12,7 @@ A holder that keeps failing, where most pass, gives its place to another for a t
 
 Downloading every bundle from all 8 would have needed no new request, but 8 times the peer's data over a home line.
 
-**Cost.** Letting a shard go reads it once from the peer's disk and from each holder's, and brings 8 bytes an item from each. Holders of the last release cannot show,
-so an upgraded peer drops nothing and cannot retire until enough of its holders are upgraded too.
+**Cost.** Letting a shard go reads it once from the peer's disk and from each holder's, and brings 8 bytes an item from each. Holders of the last release cannot show.
+At first that kept an upgraded peer from retiring among them, as a second tester found. So a holder that resets the request must send every item, which costs a whole download from each.
 
 **Tests.** `TestCopiesThatTheirHoldersCannotReadAreNoProof`, `TestASampleThatHasFailedIsNotDrawnAgain` and `TestAHolderThatShowsNothingDoesNotHoldUpARetirement`, in `internal/replica/repair`.

@@ -28,6 +28,8 @@ const File = "retire"
 const (
 	obstacleFile = "retire-waits"
 	done         = "done"
+	// A file of doneSize bytes means the same. To lengthen a file takes no room on a full disk.
+	doneSize = 64
 	// idlePoll is how often a peer looks for a request, and busyPoll how often
 	// progress is written and read.
 	idlePoll = 5 * time.Second
@@ -47,6 +49,9 @@ type Progress struct {
 
 func read(dir, name string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(dir, name))
+	if name == File && len(text) == doneSize {
+		return done, err
+	}
 	return strings.TrimSpace(string(text)), err
 }
 
@@ -120,8 +125,18 @@ func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error
 			if err != nil {
 				return err
 			}
-			return disk.Replace(fsys, File, fmt.Appendln(nil, done))
+			return markDone(fsys)
 		case <-time.After(busyPoll):
 		}
 	}
+}
+
+func markDone(fsys disk.FS) error {
+	if disk.Replace(fsys, File, fmt.Appendln(nil, done)) == nil {
+		return nil
+	}
+	if err := fsys.Truncate(File, doneSize); err != nil {
+		return fmt.Errorf("others hold the peer's data, but that cannot be noted in its folder: %w", err)
+	}
+	return fsys.Sync(File)
 }

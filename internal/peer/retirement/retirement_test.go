@@ -80,3 +80,27 @@ func TestRetirementOutlastsARestart(t *testing.T) {
 		}
 	})
 }
+
+// A fullDisk has no block for any write.
+type fullDisk struct{ disk.FS }
+
+func (fullDisk) WriteAt(string, []byte, int64) error { return disk.ErrFull }
+
+func TestRetirementEndsOnAFullDisk(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		dir, err := disk.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p, awaited := &slowPeer{}, make(chan error)
+		p.left.Store(1)
+		go func() {
+			awaited <- errors.Join(retirement.Await(t.Context(), fullDisk{dir}, p.Retire, p.Progress), dir.Close())
+		}()
+		err = errors.Join(retirement.Request(t.Context(), path, func(retirement.Progress) {}), <-awaited)
+		if err != nil || p.ShardsLeft() != 0 || !retirement.Done(path) {
+			t.Errorf("%d shards are left: %v", p.ShardsLeft(), err)
+		}
+	})
+}

@@ -137,6 +137,12 @@ func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours st
 	return err
 }
 
+// ReadListed is [Read] for an entry of the peer's own listing.
+func ReadListed(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, theirs store.Entry) error {
+	_, err := read(ctx, f, peer, theirs, false, 0)
+	return err
+}
+
 func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, own bool, parts int) ([]item.Part, error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {

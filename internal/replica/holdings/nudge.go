@@ -39,7 +39,10 @@ func ParseNudge(body []byte) (Nudge, error) {
 	return n, r.Finish()
 }
 
-// A Farewell says that its sender is retiring. The peer answers with one zero byte.
+// MaxRetired bounds the answer to a [Farewell].
+const MaxRetired = 16
+
+// A Farewell says that its sender is retiring. The peer answers with the contacts of the last who have said so.
 type Farewell struct{ From transport.ID }
 
 // Append appends the request, with its type.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -50,10 +51,14 @@ func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
 	return err
 }
 
-// Farewell tells the peer that this one is retiring.
-func (r Remote) Farewell(ctx context.Context) error {
-	_, err := r.call(ctx, transport.Ask{Body: Farewell{r.Endpoint.ID()}.Append(nil), Limit: 1})
-	return err
+// Farewell tells the peer that this one is retiring, and returns the others who have.
+func (r Remote) Farewell(ctx context.Context) ([]transport.Contact, error) {
+	const contactSize = 32 // at most
+	body, err := r.call(ctx, transport.Ask{Body: Farewell{r.Endpoint.ID()}.Append(nil), Limit: 1 + MaxRetired*contactSize})
+	if err != nil {
+		return nil, err
+	}
+	return wire.DecodeContacts(body)
 }
 
 func (r Remote) list(ctx context.Context, s Section) (listing, error) {

@@ -250,3 +250,28 @@ func (r Remote) Show(ctx context.Context, p *Page) error {
 	}
 	return nil
 }
+
+// Find returns the peer's entries of a page's items, and [ErrUnshown] if it does not list one.
+func (r Remote) Find(ctx context.Context, p *Page) (found []store.Entry, err error) {
+	if len(p.items) == 0 {
+		return nil, nil
+	}
+	section := p.Section
+	section.Blocks.From = p.items[0].block
+	entries, err := r.Entries(ctx, section)
+	if err != nil {
+		return nil, err
+	}
+	listed := make(map[wanted]store.Entry, len(entries))
+	for _, e := range entries {
+		listed[wanted{e.Block, mark{name: uint32(store.Digest(e.Key))}}] = e
+	}
+	for _, w := range p.items {
+		e, ok := listed[wanted{w.block, mark{name: w.name}}]
+		if !ok {
+			return nil, fmt.Errorf("%w of block %d", ErrUnshown, w.block)
+		}
+		found = append(found, e)
+	}
+	return found, nil
+}

@@ -44,7 +44,7 @@ func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (resul
 	case *planner.Release:
 		result.Verdicts, err = r.release(ctx, j)
 	case *planner.Farewell:
-		err = r.remote(j.Peer).Farewell(ctx)
+		result.Retired, err = r.remote(j.Peer).Farewell(ctx)
 	}
 	result.Outcome = outcome(err)
 	return result

@@ -21,6 +21,9 @@ import (
 // whole bundles would be over half of what it lets go.
 const fewBundles = 2 * item.Copies
 
+// locatorsAtOnce keeps the reads of all proofs within what a peer answers for one address.
+const locatorsAtOnce = 8
+
 // A panel is the holders that a proof or a release asks. One that has failed is asked nothing more.
 type panel struct {
 	verdicts []planner.Verdict
@@ -66,7 +69,7 @@ func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdi
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}
-		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.remote(h.Contact).Show(ctx, page) }) {
+		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.shows(ctx, r.remote(h.Contact), page) }) {
 			return p.result()
 		}
 	}
@@ -75,6 +78,27 @@ func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdi
 	}
 	p.ask(func(h *planner.Holder) error { return r.serves(ctx, h, j.Held) })
 	return p.result()
+}
+
+// shows checks that a peer can read and prove a page's items. One that will not show them must send them.
+func (r *Repairer) shows(ctx context.Context, remote holdings.Remote, page *holdings.Page) error {
+	if err := remote.Show(ctx, page); !errors.Is(err, transport.ErrReset) {
+		return err
+	}
+	entries, err := remote.Find(ctx, page)
+	if err != nil {
+		return err
+	}
+	reads, reading := errgroup.WithContext(ctx)
+	if reads.SetLimit(1); page.Kind == item.Locator {
+		reads.SetLimit(locatorsAtOnce)
+	}
+	for _, e := range entries {
+		if reading.Err() == nil {
+			reads.Go(func() error { return audit.ReadListed(reading, r.cfg.Fetcher, remote.Peer, e) })
+		}
+	}
+	return cmp.Or(reads.Wait(), ctx.Err())
 }
 
 // owned returns what a summary claims of a shard, unless its sender does not answer for that or has less than ours.

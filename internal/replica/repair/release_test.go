@@ -170,15 +170,36 @@ func TestPeersOfASmallNetworkRetireTogether(t *testing.T) {
 	})
 }
 
-// Every other holder has the same bad byte, in one bundle of many.
+// Every other holder has the same bad byte, in one bundle of many. Those of the last release know no showing and no farewell.
 func TestCopiesThatTheirHoldersCannotReadAreNoProof(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 51, Peers: 8, ShardBits: 1, Blocks: 128}, func(t *testing.T, n *peertest.Network) {
-		time.Sleep(30 * time.Minute) // scrubs have become rare
-		items, _ := n.Chain.Items(t.Context(), 77)
-		for _, node := range n.Nodes[1:] {
-			spoil(t, node.Disk, string(items[0].Parts[0].Data[:64]))
-		}
-		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
+	for name, released := range map[string]bool{"they show": false, "they must send": true} {
+		t.Run(name, func(t *testing.T) {
+			o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 1, Blocks: 128, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+				return released && slices.Contains([]wire.Type{holdings.TypeShow, holdings.TypeFarewell}, wire.Type(req.Body[0]))
+			})}
+			simulate(t, o, func(t *testing.T, n *peertest.Network) {
+				time.Sleep(30 * time.Minute) // scrubs have become rare
+				items, _ := n.Chain.Items(t.Context(), 77)
+				for _, node := range n.Nodes[1:] {
+					spoil(t, node.Disk, string(items[0].Parts[0].Data[:64]))
+				}
+				mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
+			})
+		})
+	}
+}
+
+func TestAPeerThatHasMissedFarewellsRetires(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 59, Peers: 7, Blocks: 8, ShardBits: 2})
+		time.Sleep(time.Minute)
+		absent := n.Nodes[0]
+		n.Kill(absent)
+		mustRetire(t, n, n.Nodes[6], 3*time.Minute, n.Keys(), 5)
+		n.Start(absent)
+		mustRetire(t, n, n.Nodes[5], 3*time.Minute, n.Keys(), 5)
+		mustRetire(t, n, absent, 3*time.Minute, n.Keys(), 4)
 	})
 }
 
@@ -240,9 +261,16 @@ func TestASampleThatHasFailedIsNotDrawnAgain(t *testing.T) {
 
 // One holder of seven passes audits, and never shows anything.
 func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
-	o := peertest.Options{Seed: 53, Peers: 8, Blocks: 16, ShardBits: 2, Configure: refusing(func(node *peertest.Node, req transport.Request) bool {
-		return node.Index == 1 && wire.Type(req.Body[0]) == holdings.TypeShow
-	})}
+	o := peertest.Options{Seed: 53, Peers: 8, Blocks: 16, ShardBits: 2, Configure: func(node *peertest.Node, cfg *peer.Config) {
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if node.Index == 1 && wire.Type(req.Body[0]) == holdings.TypeShow {
+					return transport.Response{Body: []byte{1}} // one block, and no marks
+				}
+				return honest.Serve(ctx, req)
+			})
+		}
+	}}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		mustWait(t, n.Nodes[0], 30*time.Second, planner.Unshown)
 		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,7 @@ type Config struct {
 	Self     transport.Contact
 	Sharding item.Sharding
 	Store    *store.Store
-	// Folder keeps the progress of a rebuild, and the count of hosts.
+	// Folder keeps the progress of a rebuild, and the list of hosts.
 	Folder   disk.FS
 	Log      *history.Log
 	Table    *routing.Table
@@ -61,7 +62,7 @@ type Repairer struct {
 	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
 	events chan func() bool
 	tasks  sync.WaitGroup
-	// recounted is signalled when the count of hosts has changed.
+	// recounted is signalled when the list of hosts has changed.
 	recounted chan struct{}
 
 	// That goroutine owns the rest.
@@ -141,8 +142,8 @@ func (r *Repairer) plan(ctx context.Context) time.Time {
 	if ready.Notice.Counts.CutOff && !r.service.Stats().CutOff {
 		r.cfg.Logger.Warn("most peers are silent; copying slowly, in case this is a partition")
 	}
-	hosts := r.service.Stats().Hosts
-	if r.service.post(ready.Notice, local.Below); hosts != ready.Notice.Counts.Hosts {
+	hosts := r.service.posted().Hosts
+	if r.service.post(ready.Notice, local.Below); !slices.Equal(hosts, ready.Notice.Hosts) {
 		beat.Signal(r.recounted)
 	}
 	r.cfg.Member.Watch(ready.Watch)

@@ -93,19 +93,25 @@ func (sv *Service) Serve(_ context.Context, req transport.Request) transport.Res
 	}
 	if n, err := holdings.ParseNudge(req.Body); err == nil {
 		from := transport.Contact{ID: n.From, Addr: req.From}
-		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Nudged(now, from, n.Shards) })
+		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Nudged(now, from, n.Shards) }, []byte{0})
 	}
 	if f, err := holdings.ParseFarewell(req.Body); err == nil {
 		from := transport.Contact{ID: f.From, Addr: req.From}
-		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Leaving(now, from) })
+		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Leaving(now, from) }, wire.AppendContacts(nil, sv.posted().Retired))
 	}
 	return transport.Response{}
 }
 
-func (sv *Service) pass(m message) transport.Response {
+func (sv *Service) posted() planner.Notice {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return sv.notice
+}
+
+func (sv *Service) pass(m message, reply []byte) transport.Response {
 	select {
 	case sv.messages <- m:
-		return transport.Response{Body: []byte{0}, Class: transport.Urgent}
+		return transport.Response{Body: reply, Class: transport.Urgent}
 	default:
 		return transport.Response{}
 	}
@@ -114,9 +120,7 @@ func (sv *Service) pass(m message) transport.Response {
 // summary returns this peer's claims. The tallies are the store's own at this
 // moment, so a peer never vouches for what it has lost or not yet fetched.
 func (sv *Service) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
-	sv.mu.Lock()
-	n := sv.notice
-	sv.mu.Unlock()
+	n := sv.posted()
 	s := n.Summary(q, asker, sv.store.Shards(), func(shard item.Shard) planner.Holding {
 		// What cannot be read is not claimed.
 		all, _ := holdings.ContentsOf(sv.store, shard, everything)

@@ -3,34 +3,70 @@ package planner
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // MaxHosts is where an extent stops counting. Once a third of them answer, a shard has all its places.
 const MaxHosts = 3 * item.Copies
 
-// An extent is how many hosts the network has, besides this peer's. It decides how few a retiring peer
+// An extent is the hosts that the network has, besides this peer's. It decides how few a retiring peer
 // makes do with. The table cannot tell, since it drops those behind a line that is down as it does the dead.
 type extent struct {
-	// present counts those that answer and are not retiring. hosts is the most that did, less
-	// those that have retired since, which are in retired. All were last present at wholeAt.
-	present, hosts int
-	retired        map[netip.Prefix]bool
+	// present are those that answer and are not retiring. known are the most that were
+	// at once, less those that have retired since. As many were last present at wholeAt.
+	present, known hostList
 	wholeAt        Time
-	// listed counts those that are not retiring, in this version of the table.
-	listed  int
+	// retired are those whose farewells this peer has heard, oldest first, unless they are back.
+	retired hostList
+	// listed are those that are not retiring, in this version of the table.
+	listed  hostList
 	version uint64
 }
 
+// A hostList has one peer for each of up to MaxHosts hosts.
+type hostList []hostOf
+
+type hostOf struct {
+	transport.Contact
+	host netip.Prefix
+}
+
+func (l hostList) has(host netip.Prefix) bool {
+	return slices.ContainsFunc(l, func(h hostOf) bool { return h.host == host })
+}
+
+func (l *hostList) add(h hostOf) {
+	if len(*l) < MaxHosts && !l.has(h.host) {
+		*l = append(*l, h)
+	}
+}
+
+func (l hostList) contacts() []transport.Contact {
+	contacts := make([]transport.Contact, len(l))
+	for i, h := range l {
+		contacts[i] = h.Contact
+	}
+	return contacts
+}
+
+func (p *Planner) hostsOf(contacts []transport.Contact) (l hostList) {
+	for _, c := range contacts {
+		l.add(hostOf{c, p.Overlay.Host(c)})
+	}
+	return l
+}
+
 // least returns how many other hosts must have shown a shard.
-func (e *extent) least() int { return min(max(e.hosts, e.listed, 1), item.Quorum) }
+func (e *extent) least() int { return min(max(len(e.known), len(e.listed), 1), item.Quorum) }
 
 // cutOff reports whether this peer may be on the small side of a partition, or cannot tell which hosts are others.
 func (p *Planner) cutOff() bool {
-	return !p.local.Addr.IsValid() || p.partition.cutOff() || 3*p.extent.present < p.extent.hosts
+	return !p.local.Addr.IsValid() || p.partition.cutOff() || 3*len(p.extent.present) < len(p.extent.known)
 }
 
 // Leaving tells the planner of a [Farewell] that has come from a proved address. The
@@ -46,45 +82,58 @@ func (p *Planner) observeExtent() {
 	if !p.local.Addr.IsValid() {
 		return
 	}
-	present := make(map[netip.Prefix]bool, MaxHosts)
-	var leaving []netip.Prefix
+	var leaving hostList
+	e.present = e.present[:0]
 	for _, q := range p.partners {
 		switch {
 		case q.liveness != live || q.hidden || q.host == p.host:
 		case q.leavingUntil > p.now:
-			leaving = append(leaving, q.host)
-		case len(present) < MaxHosts:
-			present[q.host] = true
-			delete(e.retired, q.host)
+			leaving.add(hostOf{q.Contact, q.host})
+		default:
+			e.present.add(hostOf{q.Contact, q.host})
 		}
 	}
-	if len(leaving) == 0 && len(e.retired) > MaxHosts {
-		clear(e.retired)
-	}
-	for _, host := range leaving {
-		if !present[host] && !e.retired[host] {
-			e.retired[host] = true
-			e.hosts--
+	e.retired = slices.DeleteFunc(e.retired, func(h hostOf) bool { return e.present.has(h.host) || leaving.has(h.host) })
+	for _, h := range leaving {
+		if !e.present.has(h.host) {
+			e.retired = append(e.retired[max(len(e.retired)+1-holdings.MaxRetired, 0):], h)
 		}
 	}
+	e.known = slices.DeleteFunc(e.known, func(h hostOf) bool { return h.host == p.host || p.hasRetired(h.host) })
 	if e.version != p.version || p.local.Retiring || len(leaving) > 0 {
 		e.version, e.listed = p.version, p.listedHosts()
 	}
 	// The table has hearsay, so it is believed only where that cannot keep a small network's peers from retiring.
-	if e.present = len(present); e.present >= item.Copies {
-		e.present = max(e.present, e.listed)
+	if len(e.present) >= item.Copies {
+		for _, h := range e.listed {
+			e.present.add(h)
+		}
 	}
-	if e.wholeAt = cmp.Or(e.wholeAt, p.now); e.present >= e.hosts || p.now.Sub(e.wholeAt) >= hostMemory {
-		e.hosts, e.wholeAt = e.present, p.now
+	if e.wholeAt = cmp.Or(e.wholeAt, p.now); len(e.present) >= len(e.known) || p.now.Sub(e.wholeAt) >= hostMemory {
+		// Which hosts make a full list does not matter, and each change is written to the disk.
+		if e.wholeAt = p.now; min(len(e.present), len(e.known)) < MaxHosts {
+			e.known = slices.SortedFunc(slices.Values(e.present), func(a, b hostOf) int { return a.host.Addr().Compare(b.host.Addr()) })
+		}
 	}
 }
 
-func (p *Planner) listedHosts() int {
-	listed := make(map[netip.Prefix]bool, MaxHosts)
+// hasRetired reports whether a host has said farewell, to this peer or to half of the hosts that answer it.
+func (p *Planner) hasRetired(host netip.Prefix) bool {
+	e, witnesses := &p.extent, 0
+	if e.retired.has(host) || !p.local.Retiring || e.present.has(host) {
+		return e.retired.has(host)
+	}
+	for _, h := range e.present {
+		witnesses += int(bit(p.byID[h.ID].retired.has(host)))
+	}
+	return witnesses > 0 && 2*witnesses >= len(e.present)
+}
+
+func (p *Planner) listedHosts() (listed hostList) {
 	for _, c := range p.Overlay.Nearest(uint64(p.Self.ID), placement.SmallNetwork) {
-		if q, host := p.byID[c.ID], p.Overlay.Host(c); len(listed) < MaxHosts && host != p.host && (q == nil || !p.wakeAt(q.leavingUntil)) {
-			listed[host] = true
+		if q, host := p.byID[c.ID], p.Overlay.Host(c); host != p.host && (q == nil || !p.wakeAt(q.leavingUntil)) {
+			listed.add(hostOf{c, host})
 		}
 	}
-	return len(listed)
+	return listed
 }

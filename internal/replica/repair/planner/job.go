@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/larchain/tracewell/internal/replica/holdings"
+import (
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
 
 // A Job is work that waits on the network or the disk: a *[Ping], *[Poll], *[Nudge],
 // *[Audit], *[Sync], *[Proof], *[Release] or *[Farewell]. Its exported fields never change, so
@@ -44,6 +47,8 @@ type Result struct {
 	Items int
 	// Verdicts are of the holders that a [Proof] or a [Release] has asked. Its own outcome is Done only if all of theirs are.
 	Verdicts []Verdict
+	// Retired is the answer to a [Farewell].
+	Retired []transport.Contact
 }
 
 // Finish tells the planner that a job has ended. It reports whether a new plan is needed.

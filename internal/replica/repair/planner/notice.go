@@ -25,6 +25,9 @@ type Notice struct {
 	// Suspects have lately begun to fail audits, and Doubts are the addresses of those whose copies do not count.
 	Suspects []transport.ID
 	Doubts   []netip.AddrPort
+	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts]. It is to be kept across restarts.
+	// Retired has one of each host that has lately said farewell.
+	Hosts, Retired []transport.Contact
 	// Sound holds the addresses of the partners that pass audits.
 	Sound  []netip.AddrPort
 	Counts Counts
@@ -141,8 +144,6 @@ type Counts struct {
 	Retiring, CutOff bool
 	// Obstacle is what a retirement waits for.
 	Obstacle Obstacle
-	// Hosts is how many other hosts the network is known to have, up to [MaxHosts]. It is to be kept across restarts.
-	Hosts int
 
 	// AuditsPassed and AuditsFailed count audits of other peers.
 	AuditsPassed, AuditsFailed uint64
@@ -159,7 +160,7 @@ func (p *Planner) announce() {
 	n := Notice{Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
-	c.Obstacle, c.Hosts = p.obstacle(), p.extent.hosts
+	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.All.Count() > 0 {

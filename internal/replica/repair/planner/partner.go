@@ -48,6 +48,8 @@ type partner struct {
 	nudgerUntil Time
 	// It counts as retiring until leavingUntil, and was last told that this peer is at farewellAt.
 	leavingUntil, farewellAt Time
+	// retired are the hosts whose farewells it says that it has heard.
+	retired hostList
 
 	report
 	auditHistory

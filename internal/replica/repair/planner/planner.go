@@ -64,8 +64,8 @@ type Config struct {
 	// Hints, if not nil, lets the peer keep mirrors.
 	Hints Hints
 	Seed  uint64
-	// Hosts is the [Counts.Hosts] of the peer's last run.
-	Hosts int
+	// Hosts is the [Notice.Hosts] of the peer's last run.
+	Hosts []transport.Contact
 }
 
 // Local is how the peer itself stands.
@@ -196,7 +196,6 @@ func New(cfg Config) *Planner {
 		Config: cfg,
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self.ID))),
 		host:   cfg.Overlay.Host(cfg.Self),
-		extent: extent{hosts: cfg.Hosts, retired: map[netip.Prefix]bool{}},
 		byID:   map[transport.ID]*partner{},
 	}
 }
@@ -235,6 +234,7 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 
 func (p *Planner) begin(now Time, local Local) {
 	if p.round++; p.round == 1 {
+		p.extent.known = p.hostsOf(p.Hosts)
 		if p.auditPace.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
 			p.settledAt = now.Add(usualPatience)
 		}

@@ -16,9 +16,21 @@ type retirement struct {
 }
 
 // A Farewell tells a partner that this peer is retiring, so that its silence will not be taken for a line that is down.
-type Farewell struct{ Peer transport.Contact }
+// The answer names those who have said the same to the partner, which this peer may have missed.
+type Farewell struct {
+	Peer transport.Contact
 
-func (*Farewell) finish(*Planner, Result) bool { return false }
+	of *partner
+}
+
+func (j *Farewell) finish(p *Planner, r Result) bool {
+	if r.Outcome != Done {
+		return false
+	}
+	before := j.of.retired
+	j.of.retired = p.hostsOf(r.Retired)
+	return !slices.Equal(before, j.of.retired)
+}
 
 // planRetirement ends a retirement when every shard has its provers at once.
 func (p *Planner) planRetirement() {
@@ -32,7 +44,7 @@ func (p *Planner) planRetirement() {
 	for _, q := range p.partners {
 		if q.liveness == live && !p.wakeAt(q.farewellAt.Add(urgentPatience)) {
 			q.farewellAt = p.now
-			p.start(&Farewell{q.Contact})
+			p.start(&Farewell{q.Contact, q})
 		}
 	}
 	switch left := slices.ContainsFunc(p.shards, (*shard).left); {
@@ -87,7 +99,7 @@ func (p *Planner) obstacle() (worst Obstacle) {
 		case !s.left():
 		case s.held.Unknown, s.held.Unread.Count() > 0:
 			o = Unread
-		case !p.enough(s) && (s.awaited > 0 || p.cutOff() || p.extent.present < min(p.extent.hosts, p.extent.least())):
+		case !p.enough(s) && (s.awaited > 0 || p.cutOff() || len(p.extent.present) < min(len(p.extent.known), p.extent.least())):
 			o = Silence
 		case !p.enough(s) && !slices.ContainsFunc(s.candidates, s.mayYetCopy):
 			o = TooFewHosts

@@ -84,7 +84,7 @@ func (n *node) begin(started planner.Job) {
 		j.call(peer, func(other *node) {
 			other.planner.Leaving(w.clock(), n.Contact)
 			other.planSoon(newsPause)
-			j.end(planner.Result{})
+			j.end(planner.Result{Retired: other.notice.Retired})
 		})
 	}
 	w.digest = bits.RotateLeft64(w.digest, 7)*31 + uint64(w.now) ^ uint64(n.ID)*3 ^ uint64(peer.ID)

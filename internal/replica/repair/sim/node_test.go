@@ -67,7 +67,7 @@ type node struct {
 	w     *world
 	disk  map[item.Shard]items
 	used  int64
-	hosts int // that it knows the network to have
+	hosts []transport.Contact // that it knows the network to have
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused          bool
 	faulty, full, retiring, strained bool
@@ -333,7 +333,7 @@ func (n *node) plan() {
 		n.begin(started)
 	}
 	n.planSoon(max(ready.Wake.Sub(w.clock()), newsPause))
-	n.hosts = n.notice.Counts.Hosts
+	n.hosts = n.notice.Hosts
 	w.checkPlan(n)
 }
 
