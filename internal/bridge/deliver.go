@@ -19,6 +19,8 @@ const (
 	speedBytes = 16 << 10
 	// longestTrip bounds the round trips for which a peer is given time, since it can stretch those.
 	longestTrip = time.Second
+	// lostDials is the time that dialers are given beyond the usual. One lost datagram holds a whole round up for a [routing.ShortWait].
+	lostDials = 2 * routing.ShortWait
 )
 
 // deliver makes an offer, records its receipt, and makes the spot check that it calls for.
@@ -50,7 +52,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	}
 	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
-		readBack := func() { beat.Send(ctx, p.readBack, o) }
+		readBack := func(extra time.Duration) { beat.Send(ctx, p.readBack, step{o, extra}) }
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec, readBack), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec, readBack)
@@ -98,21 +100,21 @@ func sample(batch admit.Batch, held []bool) *item.Record {
 }
 
 // check is all that a signer must pass. It reads some of a record back as a stranger would: from a socket, and
-// under a key, that the peer has never called. It calls onRead once that has come, since the rest takes several round trips.
-func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record, onRead func()) verdict {
+// under a key, that the peer has never called. It calls onStep before each later step, with the time that it may need beyond an offer's.
+func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record, onStep func(extra time.Duration)) verdict {
 	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
 		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
 		return unreachable
 	}
 	if err = spot.Check(ctx, b.stranger, from); err == nil {
-		onRead()
-		err = b.checkSpeed(ctx, from, rec)
+		err = b.checkSpeed(ctx, from, rec, onStep)
 	}
 	switch {
-	case err == nil && b.dialers.Check(ctx, b.endpoint, from) != nil: // the peer may have called this host, so they try it from others
-		return unreachable
 	case err == nil:
+		if onStep(lostDials); b.dialers.Check(ctx, b.endpoint, from) != nil { // the peer may have called this host, so they try it from others
+			return unreachable
+		}
 		return passed
 	case errors.Is(err, audit.ErrRefuted):
 		return refuted
@@ -126,7 +128,7 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 }
 
 // checkSpeed has a peer send a record over and over, if that is too short for a spot check to show up one that drips.
-func (b *Bridge) checkSpeed(ctx context.Context, from transport.Contact, rec *item.Record) error {
+func (b *Bridge) checkSpeed(ctx context.Context, from transport.Contact, rec *item.Record, onStep func(extra time.Duration)) error {
 	size := 0
 	for _, part := range rec.Parts {
 		size += len(part.Data)
@@ -136,7 +138,9 @@ func (b *Bridge) checkSpeed(ctx context.Context, from transport.Contact, rec *it
 	}
 	rtt, _ := b.stranger.RTT(from.Addr)
 	pull := admit.Repeat(rec.Key, size, speedBytes)
-	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(speedBytes)+time.Duration(pull.Rounds)*min(rtt, longestTrip))
+	trips := time.Duration(pull.Rounds) * min(rtt, longestTrip)
+	onStep(trips)
+	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(speedBytes)+trips)
 	defer cancel()
 	return pull.Run(ctx, b.stranger, from)
 }

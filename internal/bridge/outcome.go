@@ -62,8 +62,17 @@ func (pl *planner) answered(o *offer, now time.Time) {
 	pl.taken(o)
 }
 
-// readBack notes that an item has been given back. The test of speed and the dialers take longer, which is no fault of the peer's.
-func (pl *planner) readBack(o *offer, now time.Time) { pl.now, o.due = now, now.Add(pl.patience()) }
+// A step is one that follows the reading back of an offer's item: the test of speed, or the dialers.
+type step struct {
+	*offer
+	// extra is the time that it may need beyond an offer's.
+	extra time.Duration
+}
+
+// readBack gives a step a patience of its own. That it takes longer is no fault of the peer's.
+func (pl *planner) readBack(s step, now time.Time) {
+	pl.now, s.due = now, now.Add(pl.patience()+s.extra)
+}
 
 // taken learns from the time that a receipt took.
 func (pl *planner) taken(o *offer) {

@@ -25,14 +25,14 @@ type placer struct {
 	surveyed  chan struct{}
 	arrivals  chan []*lot
 	answered  chan *offer // have their receipts, and wait for a spot check
-	readBack  chan *offer // have been read back, and wait for the rest of it
+	readBack  chan step   // have been read back, and begin a further step of it
 	outcomes  chan outcome
 }
 
 func newPlacer(b *Bridge) *placer {
 	p := &placer{
 		Bridge: b, surveyed: make(chan struct{}, 1), arrivals: make(chan []*lot),
-		answered: make(chan *offer), readBack: make(chan *offer), outcomes: make(chan outcome, maxOffers),
+		answered: make(chan *offer), readBack: make(chan step), outcomes: make(chan outcome, maxOffers),
 	}
 	p.directory.Store(newDirectory(nil, 0))
 	return p
@@ -65,8 +65,8 @@ func (p *placer) run(ctx context.Context) error {
 			pl.add(lots, time.Now())
 		case o := <-p.answered:
 			pl.answered(o, time.Now())
-		case o := <-p.readBack:
-			pl.readBack(o, time.Now())
+		case s := <-p.readBack:
+			pl.readBack(s, time.Now())
 		case o := <-p.outcomes:
 			pl.conclude(o, time.Now())
 		case <-tick:

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -116,7 +117,7 @@ func (s *shuffler) examine(ctx context.Context, c transport.Contact, rec *item.R
 	defer func() { <-s.checks }()
 	v := unchecked
 	for try := 0; try < strangerTries && v != passed && v != refuted; try++ {
-		v = s.check(ctx, c, rec, func() {})
+		v = s.check(ctx, c, rec, func(time.Duration) {})
 	}
 	if v != passed {
 		s.proofs.Delete(c)
