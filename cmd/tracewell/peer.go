@@ -100,7 +100,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 		return err
 	}
 	if c.PortMapping && !config.Advertise.IsValid() && !bound.Addr().IsLoopback() {
-		config.Forward = &portmap.Mapping{Port: bound.Port(), Router: portmap.DefaultRouter, Logger: logger}
+		config.Forward = &portmap.Mapping{Port: bound.Port(), Addr: bound.Addr().Unmap(), Router: portmap.DefaultRouter, Logger: logger}
 	}
 	if err := adjust(&config); err != nil {
 		return err

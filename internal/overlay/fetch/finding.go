@@ -232,7 +232,7 @@ func (n *finding) claimBootstrap() bool {
 }
 
 func (n *finding) entryGuides(entries []transport.Contact) []plan.Peer {
-	n.met.entries = entries
+	n.met.entries = append(n.met.entries, entries...)
 	guides := n.peers(entries)
 	plan.Rank(guides, 0) // those that have answered before come first
 	for i := range guides {

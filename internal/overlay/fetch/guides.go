@@ -25,11 +25,30 @@ func byPosition(contacts []transport.Contact, n int) (drawn []transport.Contact)
 	return drawn
 }
 
-// entries returns the root file's bootstrap peers, in random order.
-func (f *Fetcher) entries(ctx context.Context) []transport.Contact {
-	entries := routing.Resolve(ctx, f.cfg.Root.Bootstrap)
+func shuffled(entries []transport.Contact) []transport.Contact {
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	return entries
+}
+
+// addEntries hands the planner the root file's peers, in random order, and some spares: at once those
+// whose addresses are known, and the others as their names resolve.
+func (r *run) addEntries(spares []transport.Contact) {
+	add := func(entries []transport.Contact) {
+		r.post(func() error {
+			r.planner.AddEntries(r.finding.entryGuides(entries))
+			return nil
+		})
+	}
+	known := routing.Resolved(r.f.cfg.Root.Bootstrap)
+	if len(known) == 0 && len(spares) == 0 {
+		known = routing.Resolve(r.ctx, r.f.cfg.Root.Bootstrap)
+	}
+	add(slices.Concat(shuffled(known), spares))
+	for more := range routing.Resolving(r.ctx, r.f.cfg.Root.Bootstrap) {
+		if more = slices.DeleteFunc(more, func(c transport.Contact) bool { return slices.Contains(known, c) }); len(more) > 0 {
+			add(shuffled(more))
+		}
+	}
 }
 
 // Peers returns peers for a question that any can answer: up to n that are
@@ -43,8 +62,11 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 		}
 	}
 	if len(peers) < n || again {
-		entries := f.entries(ctx)
-		peers = append(peers, entries[:min(len(entries), maxEntries)]...)
+		entries := routing.Resolved(f.cfg.Root.Bootstrap)
+		if len(entries)+len(peers) == 0 {
+			entries = routing.Resolve(ctx, f.cfg.Root.Bootstrap)
+		}
+		peers = append(peers, shuffled(entries)[:min(len(entries), maxEntries)]...)
 	}
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()

@@ -179,8 +179,7 @@ func (r *run) step() plan.Actions {
 	}
 	if next.Lost && r.finding.claimBootstrap() {
 		spares := r.finding.spares()
-		r.background(func() []transport.Contact { return append(r.f.entries(r.ctx), spares...) },
-			func(entries []transport.Contact) { r.planner.AddEntries(r.finding.entryGuides(entries)) })
+		r.tasks.Go(func() { r.addEntries(spares) })
 	}
 	r.appeal(&next)
 	if next.Beyond {

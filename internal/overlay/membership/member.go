@@ -1,7 +1,7 @@
 // Package membership keeps a peer in the overlay, and its table true.
 //
 // A [Member] pings the peers near it, and so knows at first hand who lives in its
-// home slice (roster.go, upkeep.go). It copies the other slices from their own members
+// home slice (roster.go, upkeep.go, recall.go). It copies the other slices from their own members
 // (explore.go, vet.go), measures where it is (landmarks.go), and keeps the hints
 // that others copy from it (hints.go, inquiry.go). docs/protocol/routing.md has the rules.
 package membership

@@ -23,7 +23,11 @@ func far(t *routing.Table, holder transport.Contact, sharding item.Sharding, sha
 	radius := t.Radius(searched.expected)
 	// Peers whose identities first differ from self at one bit are all nearer than
 	// self to a point that differs from it there too, and all farther from any other.
-	branches := map[int][]netip.Prefix{}
+	type branch struct {
+		peers int
+		hosts []netip.Prefix
+	}
+	branches := map[int]branch{}
 	var nearer []netip.Prefix
 	for _, shard := range shards {
 		distance := sharding.Point(shard) ^ uint64(self)
@@ -31,23 +35,26 @@ func far(t *routing.Table, holder transport.Contact, sharding item.Sharding, sha
 			continue
 		}
 		nearer = nearer[:0]
+		peers := 0
 		for rest := distance; rest != 0 && len(nearer) < searched.hosts; {
 			depth := bits.LeadingZeros64(rest)
 			bit := uint64(1) << (63 - depth)
 			rest ^= bit
-			hosts, known := branches[depth]
+			b, known := branches[depth]
 			if !known {
-				hosts = hostsOf(t, t.In(wire.SliceOf(uint64(self)^bit, depth+1)), searched.hosts)
-				branches[depth] = hosts
+				members := t.In(wire.SliceOf(uint64(self)^bit, depth+1))
+				b = branch{len(members), hostsOf(t, members, searched.hosts)}
+				branches[depth] = b
 			}
+			peers += b.peers
 			earlier := nearer
-			for _, host := range hosts {
+			for _, host := range b.hosts {
 				if !slices.Contains(earlier, host) {
 					nearer = append(nearer, host)
 				}
 			}
 		}
-		if len(nearer) >= searched.hosts {
+		if len(nearer) >= searched.hosts || peers >= searchedPeers {
 			found = append(found, shard)
 		}
 	}

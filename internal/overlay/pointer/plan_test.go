@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -162,5 +163,20 @@ func BenchmarkPlan(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(p)), "keepers")
 		})
+	}
+}
+
+func TestAHolderAmongFewHostsIsInTheSearchOrLeavesPointers(t *testing.T) {
+	const coarse item.Sharding = 8
+	for seed, size := range [][2]int{{198, 18}, {600, 100}, {1500, 100}} {
+		rng := rand.New(rand.NewPCG(uint64(seed), 2))
+		holder := transport.Contact{ID: transport.ID(rng.Uint64()), Addr: address(999, 0)}
+		peers := append(somePeers(rng, size[0], size[1]), holder)
+		client, announced := tableOf(0, peers), far(tableOf(holder.ID, peers), holder, coarse, allShards(coarse))
+		for _, shard := range allShards(coarse) {
+			if !slices.Contains(announced, shard) && !slices.Contains(way.Members(client, coarse.Point(shard), client.Size()), holder) {
+				t.Fatalf("%d peers, %d to a host: nothing leads to its copy of shard %d", size[0], size[1], shard)
+			}
+		}
 	}
 }

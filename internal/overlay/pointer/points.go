@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -41,6 +42,9 @@ var (
 	// searched is where a holder needs no pointer. It is three quarters of a client's search.
 	searched = scope{expected: 12, hosts: 12}
 )
+
+// searchedPeers is three quarters of the nearest peers among whom a client counts those hosts.
+const searchedPeers = 3 * way.MostNearest / 4
 
 // within returns the peers in the narrowest slice around a point that covers the scope.
 func (s scope) within(t *routing.Table, radius, point uint64) []transport.Contact {

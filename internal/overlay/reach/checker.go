@@ -231,8 +231,12 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 	if beat.Sleep(ctx, time.Until(k.cfg.FilteredUntil)) != nil {
 		return
 	}
+	ipv4At, ipv4Gap := time.Time{}, recheckEvery/4
 	for width, pause := 2, time.Duration(0); ; {
-		next, answered := k.round(ctx, c, k.relays(ctx, width, k.recentCallers()))
+		next, answered := k.round(ctx, c, k.relays(width, k.recentCallers()))
+		if next == settle && time.Now().After(ipv4At) && k.tryIPv4(ctx, c) {
+			ipv4At, ipv4Gap = time.Now().Add(ipv4Gap), min(2*ipv4Gap, LongestMemory)
+		}
 		width, pause = min(2*width, widestRound), min(2*pause+RoundGap/2, longestPause)
 		wait := pause
 		if _, reach := k.State(); next == settle {

@@ -1,7 +1,6 @@
 package reach
 
 import (
-	"context"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -19,11 +18,11 @@ type draw struct{ relays, spares []transport.Contact }
 
 // relays draws the relays for a round. A peer that is asked is a stranger no
 // more, so where strangers are few it asks those that it has called anyway, and one other.
-func (k *Checker) relays(ctx context.Context, n int, callers []transport.Contact) draw {
+func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	pool := k.cfg.Table.Sample(poolSize)
 	_, reach := k.State()
 	if reach != wire.Reachable || len(pool) == 0 {
-		pool = slices.Concat(pool, k.cfg.Known, routing.Resolve(ctx, k.cfg.Bootstrap), callers[:min(len(callers), widestRound)])
+		pool = slices.Concat(pool, k.cfg.Known, routing.Resolved(k.cfg.Bootstrap), callers[:min(len(callers), widestRound)])
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -66,16 +65,18 @@ func (k *Checker) isPassedOver(c transport.Contact) bool {
 	return c.ID == k.cfg.Table.Self() || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Since(at) < recheckEvery
 }
 
-// plan takes in what a relay has seen, and picks a dial's address, if one can be
-// trusted yet, and its dialer, if there is a stranger. The caller holds k.mu.
+// plan takes in what a relay has seen. It picks a dial's address, if that has none and one
+// can be trusted yet, and its dialer, if there is a stranger. The caller holds k.mu.
 func (k *Checker) plan(d *dial, relay transport.Contact, seen wire.Observation) {
-	voters := len(k.verdict.votes)
-	if k.verdict.votes = k.verdict.votes.with(vote{hostOf(relay), seen.Addr.Addr()}); len(k.verdict.votes) > voters {
+	if !slices.ContainsFunc(k.verdict.votes, func(v vote) bool { return v.by == hostOf(relay) }) && len(k.verdict.votes) < votesKept {
 		k.stalled = 0
 	}
+	k.verdict.votes = k.verdict.votes.with(vote{by: hostOf(relay), seen: seen.Addr.Addr(), at: time.Now()})
 	// A few from each relay, so that one cannot fill the list.
 	k.heard = append(k.heard[max(0, len(k.heard)-poolSize):], seen.Dialers[:min(len(seen.Dialers), widestRound)]...)
-	d.addr = k.pickAddress(seen)
+	if !d.addr.IsValid() {
+		d.addr = k.pickAddress(seen)
+	}
 	for _, c := range seen.Dialers {
 		inUse := false
 		for _, other := range k.dials {
@@ -99,7 +100,7 @@ func (k *Checker) pickAddress(seen wire.Observation) netip.AddrPort {
 		quorum = 1
 	}
 	var inUse netip.Addr
-	if k.verdict.reach == wire.Reachable || k.verdict.passed > 0 && !k.verdict.doubted() {
+	if k.verdict.reach == wire.Reachable || k.verdict.passed > 0 && !k.verdict.doubted() || k.verdict.opening.rounds > 0 {
 		inUse = k.addr.Addr()
 	}
 	ip := k.verdict.votes.elect(inUse, k.cfg.Local, quorum)
@@ -107,9 +108,15 @@ func (k *Checker) pickAddress(seen wire.Observation) netip.AddrPort {
 	case !ip.IsValid():
 		k.stalled++
 		return netip.AddrPort{}
-	case ip == inUse:
+	case ip == inUse, k.verdict.reach == wire.Reachable && ip.Is4() != inUse.Is4() && !k.verdict.votes.cover(inUse):
 		return k.addr
-	case slices.Contains(k.cfg.Local, ip):
+	}
+	return k.withPort(ip, seen)
+}
+
+// withPort returns the next port to try at one of the peer's IP addresses. The caller holds k.mu.
+func (k *Checker) withPort(ip netip.Addr, seen wire.Observation) netip.AddrPort {
+	if slices.Contains(k.cfg.Local, ip) {
 		return netip.AddrPortFrom(ip, k.cfg.Port)
 	}
 	// A router may forward one port and send from another.

@@ -3,6 +3,7 @@ package reach
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -24,6 +25,9 @@ const (
 	maxRests = 2
 	// votesKept is how many hosts' observations of this peer's address count.
 	votesKept = 16
+	// A vote lapses once it is voteAge old and votesKept later ones have been cast, by whichever
+	// hosts. Otherwise, in a small network, those of hosts that have left would stand for good.
+	voteAge = time.Minute
 	// cellBits divides the space for counting dialers, so that a crowd counts as a few.
 	cellBits = 6
 )
@@ -55,6 +59,24 @@ type verdict struct {
 	visited bool
 	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
 	rests int
+	// shut says that the peer is unreachable, and that even called hosts were kept out.
+	// If those then get through, the router or the address has changed.
+	shut    bool
+	opening opening
+}
+
+// An opening is a run of rounds in which most dials reached a peer that was shut.
+type opening struct {
+	rounds int
+	// admitted are the hosts that got through, and deniers the relays whose strangers did not.
+	admitted, deniers []netip.Prefix
+}
+
+func withHost(hosts []netip.Prefix, c transport.Contact) []netip.Prefix {
+	if slices.Contains(hosts, hostOf(c)) {
+		return hosts
+	}
+	return append(hosts, hostOf(c))
 }
 
 // reached records that the peer is reachable, and forgets the misses.
@@ -84,8 +106,11 @@ func (m *misses) involve(c transport.Contact) bool {
 
 // prove reports whether neither loss nor liars can explain the misses, if no more than a quarter of hosts lie.
 func (m *misses) prove(hosts func() int) bool {
-	return m.count >= missesToFail && len(m.apart) >= min(missesToFail, hosts()/4+1)
+	return m.count >= missesToFail && len(m.apart) >= beyondLiars(hosts())
 }
+
+// beyondLiars returns how many of so many hosts are too many to be liars.
+func beyondLiars(hosts int) int { return min(missesToFail, hosts/4+1) }
 
 func hostOf(c transport.Contact) netip.Prefix { return transport.HostOf(c.Addr.Addr()) }
 
@@ -109,6 +134,9 @@ const (
 
 // worthAsking reports whether a stranger's dial could tell anything new.
 func (v *verdict) worthAsking(dialer transport.Contact) bool {
+	if v.unsorted() {
+		return false
+	}
 	// Until a called host has been tried, the router may filter by port.
 	again := v.doubted() && (v.passed > 0 || v.called.count > 0) || v.reach == wire.Unreachable
 	return !v.strangers.involve(dialer) || again && (v.reach != wire.Reachable || v.strangers.count < missesToFail)
@@ -143,10 +171,53 @@ func (v *verdict) round(results []result, hosts func() int) step {
 	if arrived > 0 {
 		v.passed, v.called = v.passed+1, misses{}
 	}
-	if v.reach == wire.Reachable {
-		return v.recheck(arrived, len(results), hosts)
+	var next step
+	switch {
+	case v.reach == wire.Reachable:
+		next = v.recheck(arrived, len(results), hosts)
+	case v.shut:
+		return v.reopen(results, arrived, hosts)
+	default:
+		next = v.check(arrived > 0)
 	}
-	return v.check(arrived > 0)
+	if v.reach == wire.Unreachable {
+		v.shut = v.called.prove(hosts) || v.passed == 0 && len(v.called.apart) >= beyondLiars(max(hosts(), len(v.votes)))
+	}
+	if v.unsorted() && len(results) > 0 {
+		return goOn
+	}
+	return next
+}
+
+// unsorted reports whether an unreachable peer has yet to learn whether hosts that it has called get through.
+func (v *verdict) unsorted() bool {
+	return v.reach == wire.Unreachable && !v.shut && v.passed == 0 && v.called.count < missesToFail
+}
+
+// reopen decides for a peer that was shut. The strangers that were kept out then say nothing of
+// a router that has changed, and a small network has no new ones: the peer keeps calling its shards' owners.
+func (v *verdict) reopen(results []result, arrived int, hosts func() int) step {
+	o := &v.opening
+	for _, r := range results {
+		if r.arrived {
+			o.admitted = withHost(o.admitted, r.dialer)
+		} else if r.stranger {
+			o.deniers = withHost(o.deniers, r.relay)
+		}
+	}
+	if 2*arrived <= len(results) || len(o.deniers) >= beyondLiars(hosts()) {
+		v.opening, v.passed = opening{}, 0
+		return settle
+	}
+	// A liar can dial from the port that the peer has called, so it takes more hosts than may lie.
+	if o.rounds++; o.rounds >= roundsToFail && len(o.admitted) >= beyondLiars(hosts()) {
+		v.reached()
+		return settle
+	}
+	if o.rounds >= missesToFail {
+		return settle
+	}
+	return goOn
 }
 
 // recheck decides for a peer that is reachable. Only proof changes that.
@@ -188,11 +259,24 @@ type votes []vote
 type vote struct {
 	by   netip.Prefix
 	seen netip.Addr
+	at   time.Time
+	// later counts the votes that have been cast since.
+	later int
 }
 
 func (vs votes) with(v vote) votes {
-	vs = slices.DeleteFunc(vs, func(old vote) bool { return old.by == v.by })
+	for i := range vs {
+		vs[i].later++
+	}
+	vs = slices.DeleteFunc(vs, func(old vote) bool {
+		return old.by == v.by || old.later >= votesKept && v.at.Sub(old.at) > voteAge
+	})
 	return append(vs[max(0, len(vs)+1-votesKept):], v)
+}
+
+// cover reports whether any vote is of an address's family. The others say nothing about it.
+func (vs votes) cover(ip netip.Addr) bool {
+	return slices.ContainsFunc(vs, func(v vote) bool { return v.seen.Is4() == ip.Is4() })
 }
 
 // elect returns the IP address to take for this peer's own, if there is one.

@@ -2,7 +2,9 @@ package reach
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -40,5 +42,26 @@ func TestMissesThroughOneRelayPutAPassOffButNotForEver(t *testing.T) {
 	}
 	if rounds != missesToFail {
 		t.Errorf("it passed after %d rounds", rounds)
+	}
+}
+
+func TestTheVotesOfHostsThatHaveLeftLapse(t *testing.T) {
+	before, after, now := netip.MustParseAddr("20.0.0.1"), netip.MustParseAddr("20.0.0.2"), time.Now()
+	var vs votes
+	for i := range byte(13) {
+		vs = vs.with(vote{by: hostOf(host(i)), seen: before, at: now})
+	}
+	hasty := slices.Clone(vs)
+	for i := range 3 * votesKept {
+		hasty = hasty.with(vote{by: hostOf(host(byte(i % 3))), seen: after, at: now})
+	}
+	if got := hasty.elect(before, nil, addressQuorum); got != before {
+		t.Errorf("three hosts that voted often have elected %v", got)
+	}
+	for i := range votesKept {
+		vs = vs.with(vote{by: hostOf(host(byte(i % 6))), seen: after, at: now.Add(2 * voteAge)})
+	}
+	if got := vs.elect(before, nil, addressQuorum); got != after {
+		t.Errorf("the six hosts that are left have elected %v", got)
 	}
 }

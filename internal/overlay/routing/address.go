@@ -1,11 +1,8 @@
 package routing
 
 import (
-	"context"
-	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
@@ -33,26 +30,4 @@ func MayName(source, addr netip.AddrPort) bool {
 	default:
 		return transport.IsPublic(ip) || !transport.IsPublic(from)
 	}
-}
-
-// Resolve turns a root file's bootstrap entries into contacts of unknown
-// identity. It leaves out the names that do not resolve now.
-func Resolve(ctx context.Context, bootstrap []string) []transport.Contact {
-	var contacts []transport.Contact
-	for _, entry := range bootstrap {
-		if addr, err := netip.ParseAddrPort(entry); err == nil {
-			contacts = append(contacts, transport.Contact{Addr: addr})
-			continue
-		}
-		host, service, _ := net.SplitHostPort(entry)
-		port, err := strconv.ParseUint(service, 10, 16)
-		if err != nil {
-			continue
-		}
-		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		for _, ip := range ips {
-			contacts = append(contacts, transport.Contact{Addr: netip.AddrPortFrom(ip.Unmap(), uint16(port))})
-		}
-	}
-	return contacts
 }

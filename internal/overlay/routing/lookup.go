@@ -34,10 +34,11 @@ func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point u
 // LookupDepth is [Lookup]. It also returns how far it is proved to have come: the most
 // leading bits that point has in common with a peer that answered.
 func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) (heard []transport.Contact, depth int) {
-	entries := Resolve(ctx, bootstrap)
-	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Names are waited for only until somebody has shown the way.
+	unguided, guided := context.WithCancel(ctx)
+	defer guided()
 	l := &lookup{caller: c, self: t.self, point: point, n: n, asked: map[netip.AddrPort]bool{}}
 	var paths panics.Group
 	// start begins a path at the first of some peers that answers.
@@ -50,6 +51,7 @@ func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, po
 				steps, arrived := l.follow(ctx, to)
 				if arrived {
 					l.arrived.Do(func() { l.deadline = time.AfterFunc(ShortWait, cancel) })
+					guided()
 				}
 				if steps > 0 || ctx.Err() != nil {
 					return
@@ -61,9 +63,12 @@ func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, po
 	for i := range known {
 		start(known[i : i+1])
 	}
-	if len(known) == tablePaths {
-		start(entries[:min(len(entries), 1)])
-	} else {
+	for entries := range Resolving(unguided, bootstrap) {
+		rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+		if len(known) == tablePaths {
+			start(entries[:1])
+			continue
+		}
 		entries = entries[:min(len(entries), maxEntries)]
 		start(entries[:len(entries)/2])
 		start(entries[len(entries)/2:])

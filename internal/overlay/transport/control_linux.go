@@ -12,15 +12,19 @@ import (
 	"github.com/larchain/tracewell/internal/base/recent"
 )
 
-// calledAddresses remembers which of the machine's addresses each recent sender used. Left to itself, the
-// kernel may answer from another, which the sender's router would drop. A nil one remembers nothing.
+// calledAddresses remembers which of the machine's addresses each recent caller used. Left to itself, the
+// kernel may answer from another, which the caller's router would drop. A nil one remembers nothing.
+//
+// Only replies are tied to that address. The machine's own calls leave from wherever its
+// routes say at the time, since an address can stay on it and carry nothing any more.
 type calledAddresses struct {
 	mu sync.Mutex
 	by *recent.Map[packedAddr, [16]byte]
 }
 
-func (c *calledAddresses) note(sender netip.AddrPort, called netip.Addr) {
-	if c == nil || !called.IsValid() {
+// note takes in a packet that has arrived at an address.
+func (c *calledAddresses) note(packet []byte, sender netip.AddrPort, called netip.Addr) {
+	if c == nil || !called.IsValid() || typeOf(packet).ofReply() {
 		return
 	}
 	c.mu.Lock()
@@ -28,14 +32,14 @@ func (c *calledAddresses) note(sender netip.AddrPort, called netip.Addr) {
 	c.by.Put(pack(sender), called.As16())
 }
 
-// of returns the zero address if the sender is not known.
-func (c *calledAddresses) of(sender netip.AddrPort) netip.Addr {
-	if c == nil {
+// sourceOf returns the address from which a packet must leave, or the zero one if the kernel is to choose.
+func (c *calledAddresses) sourceOf(packet []byte, to netip.AddrPort) netip.Addr {
+	if c == nil || typeOf(packet).ofCaller() {
 		return netip.Addr{}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if called, ok := c.by.Get(pack(sender)); ok {
+	if called, ok := c.by.Get(pack(to)); ok {
 		return netip.AddrFrom16(called)
 	}
 	return netip.Addr{}
@@ -89,3 +93,14 @@ func parseControl(b []byte) (a arrival) {
 	}
 	return a
 }
+
+// typeOf returns the type of a train's first packet, or zero if it is empty.
+func typeOf(train []byte) packetType {
+	if len(train) == 0 {
+		return 0
+	}
+	return packetType(train[0])
+}
+
+func (t packetType) ofCaller() bool { return typeAsk <= t && t <= typeDone }
+func (t packetType) ofReply() bool  { return typeIntro <= t && t <= typeRetry }

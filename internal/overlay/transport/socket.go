@@ -59,7 +59,11 @@ func Listen(addr string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := net.ListenUDP("udp", local)
+	network := "udp"
+	if local.IP.To4() != nil {
+		network = "udp4" // or 0.0.0.0 would take in IPv6 too
+	}
+	conn, err := net.ListenUDP(network, local)
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 		} else if r.errno != 0 {
 			return 0, netip.AddrPort{}, os.NewSyscallError("recvmsg", r.errno)
 		}
-		s.called.note(r.address(), r.called)
+		s.called.note(r.unread, r.address(), r.called)
 	}
 	datagram := r.unread[:min(r.size, len(r.unread))]
 	r.unread = r.unread[len(datagram):]
@@ -107,7 +107,7 @@ func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	if s.WriteTrain(b, len(b), to) {
 		return len(b), nil
 	}
-	if source := s.called.of(to); source.IsValid() {
+	if source := s.called.sourceOf(b, to); source.IsValid() {
 		if n, _, err := s.conn.WriteMsgUDPAddrPort(b, appendSource(nil, s.family, source), to); err == nil {
 			return n, nil
 		} // the machine may have lost that address
@@ -124,7 +124,7 @@ func (s *Socket) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 		return false
 	}
 	w.setBytes(train)
-	control := appendSource(w.control[:0], s.family, s.called.of(to))
+	control := appendSource(w.control[:0], s.family, s.called.sourceOf(train, to))
 	if len(train) > size {
 		var segment [2]byte
 		binary.NativeEndian.PutUint16(segment[:], uint16(size))

@@ -117,3 +117,31 @@ func TestRepliesComeFromTheAddressThatWasCalled(t *testing.T) {
 		}
 	}
 }
+
+// The address that was called may stay on the machine after its route has gone.
+func TestCallsLeaveFromWhereTheRoutesSay(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has all of 127.0.0.0/8, and says where a datagram was sent")
+	}
+	other, otherAddr := listen(t, "127.0.0.1:0")
+	socket, routed := listen(t, ":0")
+	endpoint := transport.New(socket, transport.Config{})
+	defer endpoint.Close()
+	must(other.WriteToUDPAddrPort([]byte{1}, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), routed.Port())))
+	for endpoint.Stats().Received == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	go func() {
+		_, _ = endpoint.Do(t.Context(), transport.Contact{Addr: otherAddr}, transport.Ask{Body: []byte{1}})
+	}()
+	if _, from, err := other.ReadFromUDPAddrPort(make([]byte, transport.MaxDatagram)); err != nil || from != routed {
+		t.Errorf("the call came from %v, not %v; error %v", from, routed, err)
+	}
+}
+
+func TestASocketOnAllOfIPv4HasNoIPv6(t *testing.T) {
+	socket, _ := listen(t, "0.0.0.0:0")
+	if bound := socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr(); bound != netip.IPv4Unspecified() {
+		t.Errorf("it is bound to %v", bound)
+	}
+}

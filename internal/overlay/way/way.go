@@ -22,8 +22,9 @@ const (
 	// searched is how many peers are expected in a region. A holder that lies
 	// beyond three quarters of that leaves pointers.
 	searched = 16
-	// mostNearest peers cover that many hosts, since a table takes 8 of a host in one place.
-	mostNearest = 8 * searched
+	// MostNearest bounds the peers among whom that many hosts are counted. A holder
+	// behind three quarters of them leaves pointers too, however few their hosts are.
+	MostNearest = 8 * searched
 )
 
 // LongestShortlist bounds what [Shortlist] returns. It has room for the mirrors of a dozen sites.
@@ -57,7 +58,7 @@ func Shortlist(t *routing.Table, point uint64) []hint.Entry {
 // Identities that are ground to lie near the point add to it, and displace nobody.
 func Members(t *routing.Table, point uint64, size int) []transport.Contact {
 	radius, hosts := routing.Radius(size, searched), map[netip.Prefix]bool{}
-	for _, c := range t.Nearest(point, mostNearest) {
+	for _, c := range t.Nearest(point, MostNearest) {
 		if hosts[t.Host(c)] = true; len(hosts) > searched {
 			break
 		}

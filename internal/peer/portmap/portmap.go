@@ -52,6 +52,8 @@ func DefaultRouter() (Router, error) {
 type Mapping struct {
 	// Port is the one on this machine.
 	Port uint16
+	// Addr is the address on which the peer listens. If it is zero or unspecified, the router's [Router.Local] is taken.
+	Addr netip.Addr
 	// Router finds the router, anew each time, since a machine may move.
 	Router func() (Router, error)
 	Logger *slog.Logger
@@ -103,6 +105,9 @@ func (m *Mapping) ask(ctx context.Context, nonce [12]byte) (grant, error) {
 	r, err := m.Router()
 	if err != nil {
 		return grant{}, fmt.Errorf("finding the router: %w", err)
+	}
+	if m.Addr.Is4() && !m.Addr.IsUnspecified() {
+		r.Local = m.Addr
 	}
 	wanted := cmp.Or(m.Outside(), m.Port)
 	g, pcpErr := mapByPCP(r, nonce, m.Port, wanted)

@@ -1,6 +1,7 @@
 package portmap_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/xml"
@@ -29,6 +30,9 @@ type mock struct {
 	fetched  bool
 	requests atomic.Int32 // by PCP
 	nonce    string       // of the first of those
+	// moreServices, if not empty, are listed after the first, which then refuses everything.
+	moreServices string
+	client       string // of the last UPnP request that named one
 }
 
 // newMock starts a router that speaks one protocol. By UPnP it answers a search with a host's address.
@@ -119,14 +123,21 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		m.fetched = true
 		fmt.Fprint(w, `<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList><service>
 			<serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType><controlURL>/control</controlURL>
-			</service></serviceList></device></root>`)
+			</service>`, m.moreServices, `</serviceList></device></root>`)
+		return
+	}
+	m.mu.Lock()
+	down := m.moreServices != "" && r.URL.Path == "/control"
+	m.mu.Unlock()
+	if down {
+		http.Error(w, "this line is down", http.StatusInternalServerError)
 		return
 	}
 	var request struct {
 		Body struct {
 			Action struct {
-				NewExternalPort, NewLeaseDuration uint16
-				NewInternalPort                   string
+				NewExternalPort, NewLeaseDuration  uint16
+				NewInternalPort, NewInternalClient string
 			} `xml:",any"`
 		}
 	}
@@ -135,6 +146,9 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	action, fault, body := request.Body.Action, 0, ""
+	m.mu.Lock()
+	m.client = cmp.Or(action.NewInternalClient, m.client)
+	m.mu.Unlock()
 	switch {
 	case action.NewExternalPort == 7847:
 		fault = 718
@@ -159,8 +173,12 @@ func (l lines) Write(line []byte) (int, error) {
 
 // keep runs a mapping against a mock until it has logged a line, which it returns with a way to stop it.
 func keep(t *testing.T, m *mock) (mapping *portmap.Mapping, logged string, stop func()) {
+	return keepAt(t, m, netip.IPv6Unspecified())
+}
+
+func keepAt(t *testing.T, m *mock, listening netip.Addr) (mapping *portmap.Mapping, logged string, stop func()) {
 	log := make(lines, 8)
-	mapping = &portmap.Mapping{Port: 7847, Router: func() (portmap.Router, error) { return m.Router, nil }, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	mapping = &portmap.Mapping{Port: 7847, Addr: listening, Router: func() (portmap.Router, error) { return m.Router, nil }, Logger: slog.New(slog.NewTextHandler(log, nil))}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { mapping.Keep(ctx) })
@@ -221,5 +239,27 @@ func TestAnAnswerThatNamesAnotherHostIsIgnored(t *testing.T) {
 	defer m.mu.Unlock()
 	if m.fetched || mapping.Outside() != 0 || !strings.Contains(logged, "does not forward") {
 		t.Errorf("fetched %v, and the log says %q", m.fetched, logged)
+	}
+}
+
+func TestThePortIsForwardedToWhereThePeerListens(t *testing.T) {
+	t.Parallel()
+	m, second := newMock(t, "UPnP", netip.Addr.String), netip.MustParseAddr("127.78.0.1")
+	keepAt(t, m, second)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.client != second.String() {
+		t.Errorf("the router was asked to forward to %q", m.client)
+	}
+}
+
+func TestEachOfARoutersServicesIsAsked(t *testing.T) {
+	t.Parallel()
+	m := newMock(t, "UPnP", netip.Addr.String)
+	m.mu.Lock()
+	m.moreServices = `<service><serviceType>urn:schemas-upnp-org:service:WANPPPConnection:1</serviceType><controlURL>/ppp</controlURL></service>`
+	m.mu.Unlock()
+	if mapping, logged, _ := keep(t, m); mapping.Outside() == 0 {
+		t.Errorf("no port is forwarded, and the log says %q", logged)
 	}
 }

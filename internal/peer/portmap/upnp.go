@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/huin/goupnp"
@@ -24,17 +25,27 @@ const (
 func mapByUPnP(ctx context.Context, r Router, inside, wanted uint16) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
 	defer cancel()
-	service, err := findService(ctx, r)
-	if err != nil {
-		return grant{}, err
+	services, err := findServices(ctx, r)
+	// A router may list a connection for each kind of line that it could have, and use one.
+	for _, s := range services {
+		g, refusal := s.forward(ctx, r, inside, wanted)
+		if refusal == nil {
+			return g, nil
+		}
+		err = errors.Join(err, refusal)
 	}
+	return grant{}, err
+}
+
+// forward is [mapByUPnP] for one service.
+func (s service) forward(ctx context.Context, r Router, inside, wanted uint16) (_ grant, err error) {
 	seconds := uint32(lease.Seconds())
 	for range 4 {
-		err = service.add(ctx, inside, wanted, r, seconds)
+		err = s.add(ctx, inside, wanted, r, seconds)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
-			return grant{outside: wanted, release: func() error { return service.remove(wanted) }}, nil
+			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
 		case refused && fault.Detail.UPnPError.Errorcode == portIsTaken:
 			wanted = 1<<15 + rand.N[uint16](1<<15)
 		case refused && fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
@@ -58,6 +69,14 @@ func (s service) add(ctx context.Context, inside, outside uint16, r Router, seco
 	}{"", text(outside), "UDP", text(inside), r.Local.String(), "1", "Tracewell", text(seconds)}, nil)
 }
 
+// connected reports whether the service says that its line is up. One that is down may take a mapping all the same.
+func (s service) connected(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	var status struct{ NewConnectionStatus string }
+	return s.soap.PerformActionCtx(ctx, s.kind, "GetStatusInfo", nil, &status) == nil && status.NewConnectionStatus == "Connected"
+}
+
 func (s service) remove(outside uint16) error {
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 	defer cancel()
@@ -66,12 +85,12 @@ func (s service) remove(outside uint16) error {
 
 func text[N uint16 | uint32](n N) string { return strconv.FormatUint(uint64(n), 10) }
 
-// findService searches for the router's service. Any device on the network may
+// findServices searches for the router's services, and puts those that are connected first. Any device on the network may
 // answer a search, so it follows only addresses that are the router's own.
-func findService(ctx context.Context, r Router) (service, error) {
+func findServices(ctx context.Context, r Router) ([]service, error) {
 	client, err := httpu.NewHTTPUClientAddr(r.Local.String())
 	if err != nil {
-		return service{}, err
+		return nil, err
 	}
 	defer client.Close()
 	searching, cancel := context.WithTimeout(ctx, 2*answerTime)
@@ -82,7 +101,7 @@ func findService(ctx context.Context, r Router) (service, error) {
 	}}
 	answers, err := client.DoWithContext(search.WithContext(searching), 2) //nolint:bodyclose // they are datagrams
 	if err != nil {
-		return service{}, err
+		return nil, err
 	}
 	for _, answer := range answers {
 		location, err := answer.Location()
@@ -91,15 +110,23 @@ func findService(ctx context.Context, r Router) (service, error) {
 		}
 		device, err := goupnp.DeviceByURLCtx(ctx, location)
 		if err != nil {
-			return service{}, err
+			return nil, err
 		}
+		var connected, others []service
 		for _, kind := range []string{internetgateway2.URN_WANIPConnection_2, internetgateway2.URN_WANIPConnection_1, internetgateway2.URN_WANPPPConnection_1} {
 			for _, found := range device.Device.FindService(kind) {
-				if found.ControlURL.URL.Hostname() == r.Addr.String() {
-					return service{found.NewSOAPClient(), kind}, nil
+				switch s := (service{found.NewSOAPClient(), kind}); {
+				case found.ControlURL.URL.Hostname() != r.Addr.String():
+				case s.connected(ctx):
+					connected = append(connected, s)
+				default:
+					others = append(others, s)
 				}
 			}
 		}
+		if all := slices.Concat(connected, others); len(all) > 0 {
+			return all, nil
+		}
 	}
-	return service{}, errors.New("the router did not answer a search")
+	return nil, errors.New("the router did not answer a search")
 }

@@ -206,12 +206,21 @@ func (t *Taker) audit(ctx context.Context, remote holdings.Remote, claims []hold
 // disowns reports whether a peer says that strangers cannot reach it at the address
 // where it has just answered. Its router may know this machine, if a peer runs here too.
 func (t *Taker) disowns(ctx context.Context, c transport.Contact) bool {
+	reach := t.reachAt(ctx, c)
+	return reach == wire.Unreachable || reach == wire.Elsewhere
+}
+
+// reachAt returns a peer's word on an address, or [wire.Unchecked] if it gives none.
+func (t *Taker) reachAt(ctx context.Context, c transport.Contact) wire.Reach {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: wire.Ping{To: c.Addr}.Encode(), Class: transport.Urgent, Limit: 1})
 	if err != nil {
-		return false // the audit will tell
+		return wire.Unchecked // the audit will tell
 	}
 	pong, err := wire.DecodePong(reply.Body)
-	return err == nil && (pong.Reach == wire.Unreachable || pong.Reach == wire.Elsewhere)
+	if err != nil {
+		return wire.Unchecked
+	}
+	return pong.Reach
 }

@@ -25,16 +25,31 @@ const (
 // orient fills the table, starting from the bootstrap entries and from some
 // peers that the Taker has found before. It reports whether any peer answered.
 func (t *Taker) orient(ctx context.Context) bool {
-	entries := append(routing.Resolve(ctx, t.root.Bootstrap), t.table.Nearest(0, askedNearest)...)
-	var answered, more atomic.Bool
-	each(len(entries), func(i int) {
-		if _, others, ok := t.hello(ctx, entries[i], wire.MaxNearest); ok {
-			t.table.Merge(wire.Slice{}, others)
-			answered.Store(true)
-			// A list that is nearly full has probably left peers out.
-			more.CompareAndSwap(false, len(others) > wire.MaxNearest/2)
-		}
-	})
+	var (
+		answered, more atomic.Bool
+		hellos         sync.WaitGroup
+	)
+	// Once somebody has answered, names are waited for only briefly.
+	unguided, guided := context.WithCancel(ctx)
+	defer guided()
+	greet := func(entries []transport.Contact) {
+		hellos.Go(func() {
+			each(len(entries), func(i int) {
+				if _, others, ok := t.hello(ctx, entries[i], wire.MaxNearest); ok {
+					t.table.Merge(wire.Slice{}, others)
+					answered.Store(true)
+					time.AfterFunc(routing.ShortWait, guided)
+					// A list that is nearly full has probably left peers out.
+					more.CompareAndSwap(false, len(others) > wire.MaxNearest/2)
+				}
+			})
+		})
+	}
+	greet(t.table.Nearest(0, askedNearest))
+	for entries := range routing.Resolving(unguided, t.root.Bootstrap) {
+		greet(entries)
+	}
+	hellos.Wait()
 	if more.Load() {
 		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap, nil)
 	}
@@ -49,6 +64,11 @@ func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from tr
 	if err != nil {
 		t.table.Remove(to)
 		return from, nil, false
+	}
+	// A bootstrap entry may be a peer's second address. It is listed at the one that it vouches for.
+	if to.ID == 0 && t.reachAt(ctx, from) == wire.Elsewhere {
+		named, _ := routing.AskSlice(call, t.endpoint, from, wire.SliceOf(uint64(from.ID), 64))
+		return from, append(others, routing.Contacts(named)...), true
 	}
 	t.table.Add(from)
 	return from, others, true

@@ -1,0 +1,132 @@
+package membership_test
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/membership"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// It watches every other peer, as a holder in a small network does, so none becomes a stranger.
+func TestAPeerThatCallsEveryoneNoticesItsOpenedPort(t *testing.T) {
+	t.Parallel()
+	for _, liars := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n, r := netsim.New(netsim.WAN{Seed: 2}, 2), newRouter(byPort)
+			openNetwork(t, n, 11, liars)
+			time.Sleep(3 * time.Minute)
+			p := joinBehind(t, n, 20, r, workload.Honest)
+			await(t, 5*time.Minute, wire.Unreachable, p)
+			var everyone []transport.Contact
+			for i := range 11 {
+				everyone = append(everyone, contactOf(i))
+			}
+			p.member.Watch(everyone)
+			during(t, 8*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == wire.Unreachable })
+			r.set(open)
+			t.Log("reachable after", await(t, 8*time.Minute, wire.Reachable, p))
+		})
+	}
+}
+
+// bothFamilies is a socket with an address in each family.
+type bothFamilies struct {
+	transport.Conn // IPv4
+	v6             transport.Conn
+	in             chan datagram
+	closed         chan struct{}
+}
+
+type datagram struct {
+	body []byte
+	from netip.AddrPort
+}
+
+func newBothFamilies(v4, v6 transport.Conn) bothFamilies {
+	c := bothFamilies{v4, v6, make(chan datagram), make(chan struct{})}
+	for _, conn := range []transport.Conn{v4, v6} {
+		go func() {
+			for {
+				b := make([]byte, transport.MaxDatagram)
+				n, from, err := conn.ReadFromUDPAddrPort(b)
+				if err != nil {
+					return
+				}
+				select {
+				case c.in <- datagram{b[:n], from}:
+				case <-c.closed:
+				}
+			}
+		}()
+	}
+	return c
+}
+
+func (c bothFamilies) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	select {
+	case d := <-c.in:
+		return copy(b, d.body), d.from, nil
+	case <-c.closed:
+		return 0, netip.AddrPort{}, net.ErrClosed
+	}
+}
+
+func (c bothFamilies) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	if to.Addr().Is4() {
+		return c.Conn.WriteToUDPAddrPort(b, to)
+	}
+	return c.v6.WriteToUDPAddrPort(b, to)
+}
+
+func (c bothFamilies) Close() error {
+	close(c.closed)
+	return errors.Join(c.Conn.Close(), c.v6.Close())
+}
+
+func TestAPeerWithBothFamiliesTakesIPv4IfItIsReachableThere(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size, filtered = 9, 8
+		at4 := func(i int, port uint16) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), port)
+		}
+		at6 := func(i int, port uint16) netip.AddrPort {
+			return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0xfd, 7: byte(i), 15: 1}), port)
+		}
+		n := netsim.New(netsim.LAN(), 1)
+		var nodes []*node
+		for i := range size {
+			r := newRouter(open)
+			if i == filtered {
+				r.set(byPort)
+			}
+			var ports atomic.Uint32
+			socket := func() (transport.Conn, error) {
+				port := uint16(6999 + ports.Add(1))
+				return newBothFamilies(routed{listen(t, n, at4(i, port)), r}, listen(t, n, at6(i, port))), nil
+			}
+			conn, _ := socket()
+			nodes = append(nodes, start(t, conn, i, workload.Honest, func(cfg *membership.Config) {
+				cfg.Local, cfg.NewSocket, cfg.Bootstrap = []netip.Addr{at4(i, 0).Addr(), at6(i, 0).Addr()}, socket, nil
+				for j := range filtered {
+					if cfg.Bootstrap = append(cfg.Bootstrap, at6(j, 7000).String()); i != filtered {
+						cfg.Bootstrap = append(cfg.Bootstrap, at4(j, 7000).String())
+					}
+				}
+			}))
+		}
+		time.Sleep(2 * time.Minute)
+		during(t, 8*time.Minute, nodes, "reachable in the right family", func(p *node) bool {
+			return p.member.Reach() == wire.Reachable && p.member.Addr().Addr().Is4() == (p != nodes[filtered])
+		})
+	})
+}
