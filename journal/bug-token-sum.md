@@ -11,3 +11,5 @@ read in two ways, the account's sum is shown as unknown. The same goes for an NF
 **Test.** `TestASumOfTokensIsRightOrUnknown`.
 
 **Cost.** A vault that emits a `Deposit` of coins and mints another number of shares gets "unknown", where its `Transfer` events were right.
+
+**Second try.** Another model tester got -10 for +980 again: a `Deposit` with a fee was dropped as no token's, while the same contract's `Withdrawal` counted. A contract of which anything counts is a token, so that sum is unknown.

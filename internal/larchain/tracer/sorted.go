@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"os"
 	"slices"
 )
@@ -59,7 +60,7 @@ func (s *sortedSet) add(record []byte) error {
 		s.held[string(record)] = struct{}{}
 		s.size, s.w.kept = s.size+entrySize+len(record), s.w.kept+entrySize+len(record)
 	}
-	if s.size > s.limit {
+	if s.size > s.limit && s.hasFile() {
 		s.check(s.writeRun())
 	}
 	return s.w.err
@@ -71,14 +72,22 @@ func (s *sortedSet) check(err error) {
 	}
 }
 
-// writeRun moves what is in memory to the file.
-func (s *sortedSet) writeRun() (err error) {
+// hasFile makes the file if need be. Where that cannot be done, as in a read-only container, the set stays in memory.
+func (s *sortedSet) hasFile() bool {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "tracewell-trace-"); err != nil {
-			return err
+		file, err := os.CreateTemp("", "tracewell-trace-")
+		if err != nil {
+			s.limit = math.MaxInt
+			return false
 		}
-		_ = os.Remove(s.file.Name()) // so that not even a kill leaves it behind
+		s.file = file
+		_ = os.Remove(file.Name()) // so that not even a kill leaves it behind
 	}
+	return true
+}
+
+// writeRun moves what is in memory to the file.
+func (s *sortedSet) writeRun() error {
 	out, start := bufio.NewWriterSize(s.file, chunk), s.end
 	for _, record := range slices.Sorted(maps.Keys(s.held)) {
 		// Flush reports a failure.

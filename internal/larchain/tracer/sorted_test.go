@@ -2,12 +2,12 @@ package tracer
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +19,10 @@ import (
 func TestASetOfAnySizeIsSorted(t *testing.T) {
 	dir := t.TempDir()
 	t.Setenv("TMPDIR", dir)
-	for seed, limit := range []int{1, 2000, 200_000, 1 << 30} {
+	for seed, limit := range []int{1, 2000, 200_000, 1 << 30, 1} {
+		if seed == 4 {
+			t.Setenv("TMPDIR", filepath.Join(dir, "missing"))
+		}
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		w := newWriter(t.Context(), io.Discard)
 		set := newSortedSet(w)
@@ -72,12 +75,20 @@ func TestTracersThatSortStream(t *testing.T) {
 	}
 }
 
-func TestAFailedTemporaryFileFailsTheTrace(t *testing.T) {
-	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+func TestATraceIsTheSameWithNoTemporaryFolder(t *testing.T) {
+	dir := t.TempDir()
 	for _, name := range []string{"keccak256PreimageTracer", "erc7562Tracer"} {
-		var out strings.Builder
-		if err := write(t.Context(), &out, `{"tracer":"`+name+`"}`, hashesMuch(t)); err == nil || out.Len() > 0 {
-			t.Errorf("%s wrote %d bytes: %v", name, out.Len(), err)
+		var sums []string
+		for _, temp := range []string{dir, filepath.Join(dir, "missing")} {
+			t.Setenv("TMPDIR", temp)
+			hash := sha256.New()
+			if err := write(t.Context(), hash, `{"tracer":"`+name+`"}`, hashesMuch(t)); err != nil {
+				t.Fatalf("%s in %s: %v", name, temp, err)
+			}
+			sums = append(sums, string(hash.Sum(nil)))
+		}
+		if sums[0] != sums[1] {
+			t.Errorf("%s gives another trace", name)
 		}
 	}
 }

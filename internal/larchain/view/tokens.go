@@ -107,7 +107,7 @@ func coinsKept(f *tracer.Frame) *big.Int {
 //
 // Many contracts that are no token have a Deposit or a Withdrawal, and some wrapped coins emit a Transfer beside each. So
 // one that a Transfer of the same call repeats is dropped. The others count if they match the coins that their call kept, and
-// no Transfer that mints, or that burns, could stand for them. If not they are doubtful, or no token's if there is no Transfer.
+// no Transfer that mints, or that burns, could stand for them. If not they are doubtful, or no token's if nothing of that contract counts.
 func movements(root *tracer.Frame) (all []movement) {
 	type supply struct {
 		token larchain.Address
@@ -152,13 +152,12 @@ func movements(root *tracer.Frame) (all []movement) {
 				transfers[eventOf(m)]--
 				continue
 			}
-			if m.doubtful = unbacked[m.call].Sign() != 0 || supplied[supply{m.token, m.from == nobody}]; m.doubtful && !isToken[m.token] {
-				continue
-			}
+			m.doubtful = unbacked[m.call].Sign() != 0 || supplied[supply{m.token, m.from == nobody}]
+			isToken[m.token] = isToken[m.token] || !m.doubtful
 		}
 		kept = append(kept, m)
 	}
-	return kept
+	return slices.DeleteFunc(kept, func(m movement) bool { return !isToken[m.token] })
 }
 
 func (l *changeList) addTokens(root *tracer.Frame) {

@@ -242,6 +242,12 @@ func TestASumOfTokensIsRightOrUnknown(t *testing.T) {
 	if got := tokensOf(t, run(t, asm(0, 0, 0, 0, b, vm.GAS, vm.DELEGATECALL), asm(deposit, withdraw))); got != "+3" {
 		t.Errorf("behind a proxy, the user's tokens change by %q", got)
 	}
+	// A keeps a fee of the coins that it takes, and then calls itself, with an input, to pay some out.
+	take := asm(event(depositTopic, 4), 0, 0, 1, 0, 0, vm.ADDRESS, vm.GAS, vm.CALL, vm.STOP)
+	withFee := asm(vm.CALLDATASIZE, 4+len(take), vm.JUMPI, take, vm.JUMPDEST, withdraw)
+	if got := tokensOf(t, run(t, withFee)); got != "?" {
+		t.Errorf("after a deposit with a fee and a withdrawal, the user's tokens change by %q", got)
+	}
 }
 
 func TestCallcodeMovesNothing(t *testing.T) {
