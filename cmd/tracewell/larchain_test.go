@@ -187,6 +187,20 @@ func TestARestoredNodeGoesByItsMark(t *testing.T) {
 	}
 }
 
+func TestAMarkThatWasLeftBehindClearsNoCopy(t *testing.T) {
+	node, backup := smallNode(t), t.TempDir()
+	_, err := startNode(t, node)
+	noError(t, errors.Join(err, os.CopyFS(backup, os.DirFS(node.Data))))
+	rootless := node
+	rootless.Root.RootOut, rootless.Ledger.Blocks = "", 300
+	_, err = startNode(t, rootless)
+	noError(t, err)
+	node.Data = backup
+	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "cannot tell how far") {
+		t.Errorf("the restore gives %v", err)
+	}
+}
+
 func TestACopyStartsAloneOnItsOwnersWord(t *testing.T) {
 	node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(60) })
 	for _, p := range n.Peers {

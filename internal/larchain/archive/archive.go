@@ -129,6 +129,11 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 			return nil, fmt.Errorf("%s: %w", c.Dir, err)
 		}
 	}
+	if a.journal != nil && a.journal.keys != nil {
+		if err := moveMark(a.journal.dir, c.Mark); err != nil {
+			return nil, err
+		}
+	}
 	if a.mark != nil {
 		if kept, err := a.mark.begin(); err != nil {
 			return nil, err
@@ -136,7 +141,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 			a.mark = nil
 		}
 	}
-	a.restarted = start.Saved
+	a.restarted = start.Saved || signed != nil
 	a.opened, a.firstLate = time.Now(), a.Tip()-Depth+1
 	if err := a.settle(event{}); err != nil {
 		return nil, err

@@ -67,3 +67,20 @@ func (m *mark) advance(final uint64, hash larchain.Hash) error {
 	_, err = file.Write(sectorLine(m))
 	return errors.Join(err, file.Sync(), file.Close())
 }
+
+// markPathFile, in the node's folder, says where its mark is.
+const markPathFile = "mark.path"
+
+// moveMark notes the path of a folder's mark, which may be empty. It first empties one that is left behind, which would go stale.
+func moveMark(dir disk.FS, path string) error {
+	old, err := disk.ReadFile(dir, markPathFile)
+	if disk.IgnoreMissing(err) != nil || string(old) == path {
+		return disk.IgnoreMissing(err)
+	}
+	if info, err := os.Stat(string(old)); err == nil && info.Size() == headSize {
+		if err := disk.Publish(string(old), nil); err != nil {
+			return err
+		}
+	}
+	return disk.Replace(dir, markPathFile, []byte(path))
+}

@@ -21,7 +21,7 @@ type miner struct {
 	pending []*larchain.Transaction
 	journal *journal // nil without a folder
 	mark    *mark    // nil unless one is kept
-	// restarted is set if the chain was saved by an earlier archive.
+	// restarted is set if an earlier archive has saved the chain, or had it signed.
 	restarted bool
 	// unsaved is set while the newest change is not durable. The chain takes no other until it is.
 	unsaved, closed bool
