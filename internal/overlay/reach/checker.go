@@ -35,6 +35,9 @@ const (
 	// the change within a minute. An unsettled one is checked by rounds that double up to widestRound dials.
 	recheckEvery = 45 * time.Second
 	widestRound  = 8
+	// A reachable peer that has missed strangers checks doubtFactor times as often. In a small network, a
+	// host is a stranger only from the end of a router's memory until the peer next pings it.
+	doubtFactor = 4
 	// RoundGap is the least time between rounds: two long round trips. While nobody answers, they pause for up to longestPause more.
 	RoundGap     = 500 * time.Millisecond
 	longestPause = 20 * RoundGap
@@ -240,7 +243,7 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 		width, pause = min(2*width, widestRound), min(2*pause+RoundGap/2, longestPause)
 		wait := pause
 		if _, reach := k.State(); next == settle {
-			width, pause, wait = 1, 0, recheckEvery/2+rand.N(recheckEvery)
+			width, pause, wait = 1, 0, k.recheckIn()
 		} else if answered && reach == wire.Unchecked {
 			pause, wait = 0, 0
 		}
@@ -260,6 +263,17 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 	}
 }
 
+// recheckIn returns when to check a settled verdict.
+func (k *Checker) recheckIn() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	wait := recheckEvery/2 + rand.N(recheckEvery)
+	if k.verdict.reach == wire.Reachable && k.verdict.doubted() {
+		return wait / doubtFactor
+	}
+	return wait
+}
+
 // round has each relay arrange a dial, and returns what to do next,
 // and whether any relay answered.
 func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next step, answered bool) {
@@ -273,6 +287,7 @@ func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next
 		// These are guarded by k.mu.
 		results   []result
 		reachedAt netip.AddrPort
+		unheard   bool
 	)
 	someone := make(chan struct{})
 	heard := sync.OnceFunc(func() {
@@ -292,6 +307,9 @@ func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next
 			}
 			relay, seen, ok := k.observe(observing, c, relay)
 			if !ok {
+				k.mu.Lock()
+				defer k.mu.Unlock()
+				unheard = true
 				return
 			}
 			heard()
@@ -313,6 +331,9 @@ func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next
 	k.change(func() {
 		if reachedAt.IsValid() {
 			k.addr = reachedAt
+		}
+		if answered && unheard && k.verdict.reach == wire.Unchecked {
+			k.verdict.unheard++
 		}
 		next = k.verdict.round(results, func() int { return otherHosts(k.cfg.Table) })
 	})

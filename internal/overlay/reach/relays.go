@@ -36,7 +36,20 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	}
 	rand.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
 	called := slices.DeleteFunc(slices.Clone(pool), func(c transport.Contact) bool { return k.cfg.Sent.QuietFor(c.Addr.Addr(), RouterMemory) })
-	// Some are always drawn from all, in case those that it has called are liars.
+	if missed := &k.verdict.strangers; reach == wire.Reachable && missed.count > 0 {
+		// Strangers are scarce in a small network, so a host that was called long ago is left to become one.
+		// Liars can choose to be called last, but there they are too few to make a proof.
+		if otherHosts(k.cfg.Table) < 4*missesToFail {
+			slices.SortStableFunc(called, func(a, b transport.Contact) int { return k.cfg.Sent.compare(b.Addr.Addr(), a.Addr.Addr()) })
+			if rand.N(doubtFactor) > 0 { // so it draws from all no more often than it does without a doubt
+				pool = slices.Concat(called, slices.DeleteFunc(pool, func(c transport.Contact) bool { return slices.Contains(called, c) }))
+			}
+		}
+		// A miss counts only through a relay that has arranged no other.
+		called, pool = putOff(called, missed.involve), putOff(pool, missed.involve)
+		slices.Reverse(pool)
+	}
+	// Some are drawn from all, in case those that it has called are liars.
 	relays := called[:min(n-1, len(called))]
 	distinct := len(relays) + 1
 	if len(pool)-len(called) >= missesToFail {
@@ -59,6 +72,19 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	return draw{relays, spares}
 }
 
+// putOff returns contacts in their order, but with those that a function picks last.
+func putOff(contacts []transport.Contact, picks func(transport.Contact) bool) []transport.Contact {
+	var first, last []transport.Contact
+	for _, c := range contacts {
+		if picks(c) {
+			last = append(last, c)
+		} else {
+			first = append(first, c)
+		}
+	}
+	return append(first, last...)
+}
+
 // isPassedOver runs with k.mu held.
 func (k *Checker) isPassedOver(c transport.Contact) bool {
 	at, _ := k.passedOver.Get(c.Addr)
@@ -77,7 +103,7 @@ func (k *Checker) plan(d *dial, relay transport.Contact, seen wire.Observation) 
 	if !d.addr.IsValid() {
 		d.addr = k.pickAddress(seen)
 	}
-	for _, c := range seen.Dialers {
+	for _, c := range putOff(seen.Dialers, k.verdict.strangers.coverDialer) {
 		inUse := false
 		for _, other := range k.dials {
 			inUse = inUse || hostOf(other.dialer) == hostOf(c)

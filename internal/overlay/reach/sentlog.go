@@ -30,6 +30,9 @@ func (l *SentLog) QuietFor(to netip.Addr, d time.Duration) bool {
 	return last == 0 || time.Duration(l.now()-last)*time.Second > d
 }
 
+// compare orders addresses by when something last went to them.
+func (l *SentLog) compare(a, b netip.Addr) int { return int(l.entry(a).Load() - l.entry(b).Load()) }
+
 func (l *SentLog) now() int32 { return int32(time.Since(l.start)/time.Second) + 1 }
 
 func (l *SentLog) entry(to netip.Addr) *atomic.Int32 {

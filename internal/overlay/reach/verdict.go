@@ -57,6 +57,8 @@ type verdict struct {
 	// nothing, since it may be a partner from before a restart. But it explains a lack of
 	// strangers: a bootstrap peer has answered everyone, so none is left to dial it.
 	visited bool
+	// unheard counts the rounds before the first verdict in which one relay answered, and another did not.
+	unheard int
 	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
 	rests int
 	// shut says that the peer is unreachable, and that even called hosts were kept out.
@@ -94,10 +96,14 @@ type misses struct {
 func (m *misses) add(r result) {
 	m.count++
 	m.dialers = append(m.dialers[max(0, len(m.dialers)+1-missesToFail):], hostOf(r.dialer))
-	sameCell := func(old result) bool { return (old.dialer.ID^r.dialer.ID)>>(64-cellBits) == 0 }
-	if len(m.apart) < missesToFail && !m.involve(r.relay) && !m.involve(r.dialer) && !slices.ContainsFunc(m.apart, sameCell) {
+	if len(m.apart) < missesToFail && !m.involve(r.relay) && !m.coverDialer(r.dialer) {
 		m.apart = append(m.apart, r)
 	}
+}
+
+// coverDialer reports whether a miss from a dialer would take no further liar to explain.
+func (m *misses) coverDialer(c transport.Contact) bool {
+	return m.involve(c) || slices.ContainsFunc(m.apart, func(r result) bool { return (r.dialer.ID^c.ID)>>(64-cellBits) == 0 })
 }
 
 func (m *misses) involve(c transport.Contact) bool {
@@ -144,11 +150,12 @@ func (v *verdict) worthAsking(dialer transport.Contact) bool {
 
 // roundsToPass is how often called hosts must get through. Each round hears of more peers, and so may find a stranger.
 // It waits longer for each that was kept out: one relay may have arranged every miss, and it takes a second to show that the first is no liar.
+// A round whose new relay was silent has heard of nobody, and is made up for.
 func (v *verdict) roundsToPass() int {
 	if v.visited {
 		return min(2+v.strangers.count, roundsToFail)
 	}
-	return min(roundsToFail+2*v.strangers.count, missesToFail)
+	return min(roundsToFail+2*v.strangers.count+v.unheard, missesToFail)
 }
 
 // round takes in dials of which none came through from a stranger. hosts counts

@@ -65,3 +65,16 @@ func TestTheVotesOfHostsThatHaveLeftLapse(t *testing.T) {
 		t.Errorf("the six hosts that are left have elected %v", got)
 	}
 }
+
+// The one relay that answers is as hidden as this peer, and knows no stranger.
+func TestSilentRelaysPutAPassOffButNotForEver(t *testing.T) {
+	var v verdict
+	rounds := 0
+	for ; v.reach != wire.Reachable && rounds <= missesToFail; rounds++ {
+		v.unheard++
+		v.round([]result{{relay: host(1), dialer: host(1), arrived: true}}, func() int { return 1 })
+	}
+	if rounds != missesToFail {
+		t.Errorf("it passed after %d rounds", rounds)
+	}
+}

@@ -1,0 +1,43 @@
+package reach
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+// Hosts 1 to 4 have had a part in misses, and 5 to 8 are nearly strangers.
+func TestRelaysAfterAMissWasteNoStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewChecker(Config{Table: routing.NewTable(0, history.ByAddress), Sent: NewSentLog()}, Owner{})
+		for i := byte(1); i <= 15; i++ {
+			k.cfg.Table.Add(host(i))
+		}
+		called := func(from, to byte) {
+			for i := from; i <= to; i++ {
+				k.cfg.Sent.Record(host(i).Addr.Addr())
+			}
+		}
+		called(5, 8)
+		time.Sleep(RouterMemory - 10*time.Second)
+		called(1, 4)
+		called(9, 15)
+		k.verdict.reach = wire.Reachable
+		k.verdict.strangers.add(result{relay: host(1), dialer: host(2)})
+		k.verdict.strangers.add(result{relay: host(3), dialer: host(4)})
+		for range 20 {
+			relays := k.relays(4, nil).relays
+			old := slices.DeleteFunc(slices.Clone(relays), func(c transport.Contact) bool { return c.ID > host(8).ID })
+			// One is drawn from all, and another may share its entry in the log with a later host.
+			if len(relays) != 4 || len(old) > 2 || slices.ContainsFunc(relays, k.verdict.strangers.involve) {
+				t.Fatalf("the relays are %v", relays)
+			}
+		}
+	})
+}
