@@ -52,6 +52,9 @@ func (s *Store) Doubts() (doubts []Doubt) {
 	}
 	if strays.unknown {
 		shards[0] = true
+		for _, t := range s.allTables() {
+			shards[t.id.shard()] = true
+		}
 	}
 	for _, t := range s.troubledTables() {
 		shards[t.id.shard()] = true
@@ -65,9 +68,10 @@ func (s *Store) Doubts() (doubts []Doubt) {
 }
 
 func (s *Store) doubt(shard item.Shard) Doubt {
-	// Unknown strays outlast any drop, so one shard stands for all.
+	// Unknown strays outlast any drop, so one shard stands for all. But they may be the heads of bodies that a file does not list.
 	strays := s.strays()
-	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard]), Unknown: shard == 0 && strays.unknown}
+	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard])}
+	d.Unknown = strays.unknown && (shard == 0 || !s.lookIn(tableOf(item.Bundle, shard)).whole())
 	for _, kind := range itemKinds {
 		for _, o := range s.lookIn(tableOf(kind, shard)).omitted {
 			if o.cause < replaced {
@@ -76,6 +80,11 @@ func (s *Store) doubt(shard item.Shard) Doubt {
 			d.Unknown = d.Unknown || o.mayHideItems()
 		}
 	}
+	// An item that was stored again has several frames.
+	slices.SortFunc(d.Items, func(a, b Missing) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Block, b.Block), cmp.Compare(a.Digest, b.Digest))
+	})
+	d.Items = slices.Compact(d.Items)
 	return d
 }
 
@@ -100,11 +109,12 @@ func (s *Store) omissions() (n Omissions) {
 	if strays.readErr != nil {
 		n.ReadError = strays.readErr.Error()
 	}
+	aside := map[uint64]bool{} // by block
 	for _, t := range s.troubledTables() {
 		for _, o := range t.omitted {
 			switch {
 			case o.cause == setAside:
-				n.SetAside++
+				aside[o.block] = true
 			case o.unread() && !o.lasting:
 				if n.Unread++; !t.spotty && n.ReadError == "" {
 					n.ReadError = cmp.Or(t.readErr, errUnreadable).Error()
@@ -114,5 +124,6 @@ func (s *Store) omissions() (n Omissions) {
 			}
 		}
 	}
+	n.SetAside = len(aside)
 	return n
 }

@@ -64,9 +64,15 @@ func (j *journal) replay() error {
 			return err
 		}
 		var frames []byte
-		save := func(h head, body []byte) error {
-			frames = j.salt.appendFrame(frames, h.name, h.block, func(b []byte) []byte { return append(b, body...) })
-			return nil
+		save := &finder{
+			frame: func(h head, body []byte) error {
+				frames = j.salt.appendFrame(frames, h.name, h.block, func(b []byte) []byte { return append(b, body...) })
+				return nil
+			},
+			unread: func(w write, _ head) error {
+				frames = appendWrite(frames, w.table, w.off, func(b []byte) []byte { return append(b, w.data...) })
+				return nil
+			},
 		}
 		again := false
 		unread, err := j.eachWrite(j.journalFile, j.size, func(w write) error {
@@ -144,13 +150,13 @@ func (j *journal) reapply(w write) error {
 }
 
 // eachWrite calls visit for the writes in the first size bytes of a journal. It
-// calls loose, unless that is nil, for each sound frame of an item or a blob that
-// lies in no sound frame of writes. Their bytes are good until those return.
+// tells loose, unless that is nil, of each frame of an item or a blob that
+// lies in no sound frame of writes. Their bytes are good until the calls return.
 // The count is that of [folder.scan].
 //
 // Frames of writes have no name, and their lap in place of a block. After the last
 // lap come what is left of earlier ones, and of the frames inside those.
-func (f *folder) eachWrite(name string, size int64, visit func(write) error, loose func(head, []byte) error) (unread int, err error) {
+func (f *folder) eachWrite(name string, size int64, visit func(write) error, loose *finder) (unread int, err error) {
 	var lap uint64
 	sound := int64(-1) // the offset of the last frame of writes that was
 	return f.scan(name, 0, size, func(off int64, h head, body []byte) error {
@@ -183,12 +189,12 @@ func (f *folder) eachWrite(name string, size int64, visit func(write) error, loo
 }
 
 // visitLoose passes on what a scan has found in a journal, if that is a sound frame or the bare head of one.
-func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose func(head, []byte) error) error {
+func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose *finder) error {
 	if loose == nil {
 		return nil
 	}
 	if body != nil {
-		return loose(h, body)
+		return loose.frame(h, body)
 	}
 	if off < writeHeadSize {
 		return nil
@@ -198,7 +204,7 @@ func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose f
 	if writes := parseWrites(b); err == nil && len(writes) == 1 {
 		return f.eachFrameOf(writes[0], loose)
 	}
-	return ignoreCorrupt(err)
+	return err // The scan counts it, if the bytes are unread.
 }
 
 func parseWrites(body []byte) []write {

@@ -15,8 +15,9 @@ import (
 )
 
 // Before a journal is emptied, the frames of items and blobs that a replay could
-// not put in place are saved in a file of salvage. A journal that could not be
-// read becomes such a file itself. The store then adopts those that it lacks.
+// not put in place are saved in a file of salvage. So is the write of a head whose
+// body could not be read. A journal that could not be read becomes such a file
+// itself. The store then adopts the frames that it lacks.
 // So damage to the journal costs only the frames that it touches.
 
 const salvagePrefix = "salvage-"
@@ -75,6 +76,13 @@ type strays struct {
 	readErr error
 }
 
+// add notes a frame, unless it is a blob's.
+func (s *strays) add(n frameName, block uint64) {
+	if kind, shard := n.table.kind(), n.table.shard(); kind != blobKind {
+		s.items[shard] = append(s.items[shard], Missing{kind, block, scramble(idOf(n.name))})
+	}
+}
+
 func (s *Store) strays() *strays { return cmp.Or(s.journal.strays.Load(), &noStrays) }
 
 var noStrays strays
@@ -118,36 +126,46 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 			stored = commit()
 		}
 		for _, f := range b.frames {
-			if kind, shard := f.table.kind(), f.table.shard(); !stored && kind != blobKind {
-				left.items[shard] = append(left.items[shard], Missing{kind, f.block, scramble(idOf(f.name))})
+			if !stored {
+				left.add(f.frameName, f.block)
 			}
 		}
 		b.frames, b.size = nil, 0
 	}
 	stage := func(h head, body []byte) error {
 		n := frameName{s.homeOf(h, body), h.name}
+		if n.table.kind() == item.Bundle {
+			bundles = append(bundles, n)
+		}
 		if lacking, err := s.lacks(&b, n); !lacking {
 			return err
 		}
 		body = slices.Clone(body)
 		b.add(n, h.block, len(body), func(frame []byte) []byte { return append(frame, body...) })
-		if n.table.kind() == item.Bundle {
-			bundles = append(bundles, n)
-		}
 		if b.size >= batchSize {
 			flush()
 		}
 		return nil
 	}
+	bodiless := false
+	adopter := &finder{frame: stage, unread: func(w write, h head) error {
+		n := frameName{w.table, h.name}
+		lacking, err := s.lacks(&b, n)
+		if lacking {
+			bodiless = true
+			left.add(n, h.block)
+		}
+		return err
+	}}
 	size, err := s.sizeOf(name)
 	unread := 0
 	if err == nil {
-		unread, err = s.eachWrite(name, size, func(w write) error { return s.eachFrameOf(w, stage) }, stage)
+		unread, err = s.eachWrite(name, size, func(w write) error { return s.eachFrameOf(w, adopter) }, adopter)
 	}
 	flush()
 	s.checkAdopted(bundles)
 	if err == nil && unread == 0 {
-		return stored
+		return stored && !bodiless
 	}
 	if left.unreadSince = s.strays().unreadSince; left.unreadSince.IsZero() {
 		left.unreadSince = time.Now()
@@ -162,7 +180,7 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	return false
 }
 
-// checkAdopted sets aside the bundles whose code was in the damage.
+// checkAdopted sets aside the bundles whose code was in the damage, or is not yet in place.
 func (s *Store) checkAdopted(bundles []frameName) {
 	for _, n := range bundles {
 		_, _ = mending(s, func() (entry, error) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -80,19 +81,29 @@ func (f *folder) eachFrame(id tableID, journaled []write, visit func(head, []byt
 	})
 	for _, w := range journaled {
 		if err == nil {
-			err = f.eachFrameOf(w, visit)
+			err = f.eachFrameOf(w, &finder{frame: visit, unread: func(write, head) error { return nil }})
 		}
 	}
 	return err
 }
 
-// eachFrameOf calls visit for the sound frames that a write of the journal makes.
-func (f *folder) eachFrameOf(w write, visit func(head, []byte) error) error {
+// A finder is told of the frames of items and blobs that a journal has.
+type finder struct {
+	// frame takes the head and body of a sound one.
+	frame func(head, []byte) error
+	// unread takes the write of a head whose body the disk would not give.
+	unread func(write, head) error
+}
+
+// eachFrameOf reports the frames that a write of the journal makes.
+func (f *folder) eachFrameOf(w write, to *finder) error {
 	for rest := w.data; len(rest) >= headSize; {
 		h, ok := f.salt.parseHead(rest)
 		if ok && w.isHead() {
 			body, err := f.read(f.file(w.table, "data"), w.off+headSize, h.size-headSize)
-			if err != nil {
+			if errors.Is(err, errUnreadable) {
+				return to.unread(w, h)
+			} else if err != nil {
 				return ignoreCorrupt(err)
 			}
 			rest = slices.Concat(rest, body)
@@ -101,7 +112,7 @@ func (f *folder) eachFrameOf(w write, visit func(head, []byte) error) error {
 			break
 		}
 		if _, body, err := f.salt.parseFrame(rest[:h.size]); err == nil {
-			if err := visit(h, body); err != nil {
+			if err := to.frame(h, body); err != nil {
 				return err
 			}
 		}
