@@ -36,6 +36,13 @@ test("the dashboard follows the peer into trouble, and keeps its words as text",
   assert.equal(await page.locator("#copies .figure").innerText(), "At least 3 of 8 copies");
   assert.equal(await page.locator("#repair .figure").innerText(), "Catching up on 1 shard");
 
+  const tone = () => page.locator("#state").evaluate((badge) => getComputedStyle(badge).color);
+  const red = await tone();
+  body = JSON.stringify({ ...JSON.parse(body), state: "joining", neighbours: 0, bundles: 3 });
+  await page.getByRole("status").getByText("data at risk").waitFor();
+  assert.equal(await tone(), red, "a last copy is not red");
+  assert.equal(await page.locator("#repair .figure").innerText(), "No other peer answers");
+
   body = "";
   await page.getByRole("status").getByText("Not answering").waitFor();
 });

@@ -5,6 +5,7 @@ const states = {
   checking: "Serving, counting copies",
   at_risk: "Serving, data at risk",
   joining: "Joining",
+  alone: "Joining, data at risk",
   unreachable: "Not reachable",
   disk_failing: "Disk failing",
   retiring: "Retiring",
@@ -85,14 +86,23 @@ function drawCopies(s) {
 // Until a peer has heard from the other holders, it knows neither their copies nor what it has missed.
 const isChecking = (s) => s.unchecked_shards > 0 || s.state === "joining";
 
+// A peer that holds data and hears nobody may have the last copy.
+const isAlone = (s) => s.state === "joining" && s.neighbours === 0 && s.bundles + s.locators > 0;
+
+function shownState(s) {
+  if (s.state !== "serving") return isAlone(s) ? "alone" : s.state;
+  return s.advice ? "at_risk" : isChecking(s) ? "checking" : "serving";
+}
+
 function repairState(s) {
+  if (isAlone(s)) return "No other peer answers";
   if (s.behind_shards) return `Catching up on ${plural(s.behind_shards, "shard", "shards")}`;
   if (isChecking(s)) return "Comparing with other peers";
   return s.state === "serving" ? "Up to date" : "Taking nothing new";
 }
 
 function draw(s) {
-  drawState(s.state !== "serving" ? s.state : s.advice ? "at_risk" : isChecking(s) ? "checking" : "serving", s.advice);
+  drawState(shownState(s), s.advice);
   const values = {
     ...s,
     ...drawDisk(s),
