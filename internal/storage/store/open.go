@@ -31,6 +31,9 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 		return nil, err
 	}
 	s.journal.clearAway(litter)
+	if len(ids) > 0 {
+		s.journal.create()
+	}
 	var loads errgroup.Group
 	loads.SetLimit(parallelCalls)
 	for _, id := range ids {

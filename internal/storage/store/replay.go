@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -42,6 +43,14 @@ func openJournal(f *folder) (*journal, error) {
 		j.unfinished.Store(new(fmt.Errorf("replaying the journal: %w", err)))
 	}
 	return j, nil
+}
+
+// create makes an empty journal if there is none, since its name tells earlier programs to
+// refuse the folder. If the disk will not have it, the first commit makes it.
+func (j *journal) create() {
+	if _, err := j.fs.Size(j.journalFile); errors.Is(err, fs.ErrNotExist) && j.fs.WriteAt(j.journalFile, nil, 0) == nil {
+		_ = j.fs.SyncDir()
+	}
 }
 
 // clearAway removes files that a crash left behind. Until that has worked, the start is unfinished.

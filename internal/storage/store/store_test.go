@@ -253,6 +253,15 @@ func TestAStartOverTheCapacityDeletesNothing(t *testing.T) {
 	})
 }
 
+func TestAFolderWithoutAJournalIsGivenItsVersion(t *testing.T) {
+	mem := filled(t, newMaker(49).blocks(0, 2, 100, 1), false)
+	f, err := findFolder(mem)
+	must(t, errors.Join(err, mem.Remove(f.journalFile), mem.SyncDir()))
+	open(t, mem, roomy)
+	_, err = mem.PowerLoss(nil).Size(f.journalOf(folderVersion))
+	must(t, err)
+}
+
 func TestOpenRefusesWithoutHarm(t *testing.T) {
 	mem := disktest.NewMem()
 	items := newMaker(8).blocks(0, 8, 1000, 1)
