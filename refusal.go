@@ -24,7 +24,7 @@ const (
 	ErrTooRecent Reason = query.TooRecent
 	// ErrUnavailable means that no holder delivered in time. Trying again may work.
 	ErrUnavailable Reason = query.Unavailable
-	// ErrInvalidProof means that all that was offered failed verification.
+	// ErrInvalidProof means that failed proofs have left nobody who could deliver.
 	ErrInvalidProof Reason = query.InvalidProof
 	// ErrTooLarge means that a call tree would take too much memory.
 	ErrTooLarge Reason = query.TooLarge

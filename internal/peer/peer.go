@@ -168,7 +168,7 @@ func (p *Peer) run(cfg Config) {
 	p.reads = serve.New(serve.Config{
 		Root: cfg.Root, Log: p.log, View: p.store.View, Outline: p.store.Outline,
 		Table: p.table, Fetcher: p.fetcher, Keeper: keeper, Self: p.member.Hint, Load: p.endpoint.Load,
-		Endpoint: p.endpoint, Indexer: indexer,
+		Endpoint: p.endpoint, Indexer: indexer, CaughtUp: p.caughtUp,
 	})
 	writes := admit.New(admit.Config{
 		Root: cfg.Root, Key: cfg.Key, Log: p.log, Verifier: cfg.Verifier, Store: p.service,
@@ -207,6 +207,11 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { vitals.Run(ctx) })
 	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Service: p.service}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
+}
+
+// caughtUp reports whether the peer can deny an item that it has failed to serve.
+func (p *Peer) caughtUp(key item.Key) bool {
+	return p.member.CaughtUp() && p.service.CaughtUp(key) && !p.store.Has(key)
 }
 
 // reachableAddr returns where strangers can call the peer, or the zero address.

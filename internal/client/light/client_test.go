@@ -108,6 +108,11 @@ func TestRefusalsThatNeedNoWaiting(t *testing.T) {
 		wantRefusal(t, w.client, query.ByBlock(w.Archive.Final()+1), query.TooRecent, promptly)
 		wantRefusal(t, w.client, query.ByBlock(1<<64-1), query.TooRecent, promptly)
 		wantRefusal(t, w.client, query.ByBlock(0), query.Unsupported, 0)
+		first, err := w.Archive.Replay(t.Context(), 1, 0)
+		must(t, err)
+		wantRefusal(t, w.client, query.ByHash(first.Header.ParentHash), query.Unsupported, promptly)
+		w.Lose(item.BundleKey(1))
+		wantRefusal(t, w.client, query.ByHash(larchain.Hash{1}), query.NotFound, promptly)
 	})
 }
 

@@ -93,13 +93,7 @@ func (t BlockTag) Resolve(ctx context.Context, b query.Backend) (uint64, error) 
 	case t.hash == nil:
 		return b.Newest(ctx)
 	}
-	at, err := b.Locate(ctx, *t.hash)
-	if errors.Is(err, query.NotFound) {
-		// Peers have no locator for block 0.
-		if first, err := b.Replay(ctx, 1, 0); err == nil && first.Header.ParentHash == *t.hash {
-			return 0, nil
-		}
-	}
+	at, err := query.Locate(ctx, b, *t.hash)
 	if err == nil && at.Index != query.WholeBlock {
 		err = query.Refuse(query.NotFound, "%v is the hash of a transaction, not of a block", t.hash)
 	}

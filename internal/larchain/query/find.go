@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -29,11 +30,27 @@ func Find(ctx context.Context, b Backend, t Target) (*Result, error) {
 	at := t.position
 	if t.byHash {
 		var err error
-		if at, err = b.Locate(ctx, t.hash); err != nil {
+		if at, err = Locate(ctx, b, t.hash); err != nil {
 			return nil, err
 		}
 	}
 	return At(ctx, b, at)
+}
+
+// genesisWait bounds what block 1 adds to the refusal of an unknown hash, on a network that lacks that block.
+const genesisWait = 2 * time.Second
+
+// Locate is [Backend.Locate], but it also knows block 0, for which peers have no locator.
+func Locate(ctx context.Context, b Backend, hash larchain.Hash) (Position, error) {
+	at, err := b.Locate(ctx, hash)
+	if errors.Is(err, NotFound) {
+		ctx, cancel := context.WithTimeout(ctx, genesisWait)
+		defer cancel()
+		if first, err := b.Replay(ctx, 1, 0); err == nil && first.Header.ParentHash == hash {
+			return Position{0, WholeBlock}, nil
+		}
+	}
+	return at, err
 }
 
 // FindWithin is [Find] with a time limit.

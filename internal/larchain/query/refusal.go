@@ -16,7 +16,7 @@ const (
 	TooRecent Reason = "too_recent"
 	// Unavailable means that no holder delivered in time.
 	Unavailable Reason = "unavailable"
-	// InvalidProof means that all that was offered failed verification.
+	// InvalidProof means that failed proofs have left nobody who could deliver.
 	InvalidProof Reason = "invalid_proof"
 	// TooLarge means that the answer would pass a limit.
 	TooLarge Reason = "too_large"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -48,6 +49,8 @@ type directory struct {
 	deadline time.Time             // of the latest fetch, or zero. Closing never waits past it
 	copied   [sliceCount]time.Time // zero if never
 	tried    [sliceCount]time.Time
+	// seconded has the peers of each slice that are in its latest copy, and that two sources of that or an earlier one have named.
+	seconded [sliceCount]map[transport.ID]bool
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
 	heardOf []transport.Contact
 }
@@ -67,6 +70,16 @@ func (d *directory) covers(point uint64) bool {
 	copied := !d.copied[sliceOf(point)].IsZero()
 	d.mu.Unlock()
 	return copied && (d.complete() || len(d.f.table.In(wire.SliceOf(point, routing.SurveyBits))) >= 2*item.Copies)
+}
+
+// vouch marks those of the table's peers that two sources have lately named. One source alone may have invented any.
+func (d *directory) vouch(peers []plan.Peer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, p := range peers {
+		slice := sliceOf(uint64(p.ID))
+		peers[i].Vouched = d.seconded[slice][p.ID] && time.Since(d.copied[slice]) < staleAfter
+	}
 }
 
 // complete reports whether every slice has been copied.
@@ -167,6 +180,12 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 	if d.copied[i].IsZero() {
 		copier.Standard = routing.ForClient
 	}
+	namings := map[transport.Contact]int{}
+	copier.Heard = func(named []hint.Entry) {
+		for c := range setOf(routing.Contacts(named)) {
+			namings[c]++
+		}
+	}
 	copier.Sources = func(round int) []transport.Contact {
 		if round > 0 { // the first sources may all be one liar's word, and other slices have come by now
 			sources = slices.Concat(d.soundPeers(2), sources)
@@ -185,10 +204,23 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 		d.f.experience.hintsChanged()
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		seconded := map[transport.ID]bool{}
+		for _, e := range entries {
+			seconded[e.ID] = namings[e.Contact] > 1 || d.seconded[i][e.ID]
+		}
+		d.seconded[i] = seconded
 		if d.copied[i] = time.Now(); proof == routing.Disputed {
 			d.copied[i] = d.copied[i].Add(-staleAfter)
 		}
 	})
+}
+
+func setOf(contacts []transport.Contact) map[transport.Contact]bool {
+	set := make(map[transport.Contact]bool, len(contacts))
+	for _, c := range contacts {
+		set[c] = true
+	}
+	return set
 }
 
 // soundPeers draws up to n peers from the table whose hints say that they serve.

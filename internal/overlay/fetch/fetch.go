@@ -27,11 +27,12 @@ var (
 	// ErrNotFound means that the peers who should hold the item say that they do not.
 	ErrNotFound = errors.New("no peer has it")
 	// ErrUnavailable means that nobody delivered the item in time. It also
-	// matches item.ErrInvalid if all who offered to do so lied.
+	// matches item.ErrInvalid if lies have left nobody who could.
 	ErrUnavailable = errors.New("no peer delivered it")
 	// ErrBanned means that a call was not made, or its reply not used, because the peer has lied.
 	ErrBanned = plan.ErrBanned
 
+	errForeign = errors.New("the peer is of another network")
 	errSwamped = fmt.Errorf("%w: the network is overloaded", ErrUnavailable)
 )
 
@@ -55,6 +56,7 @@ type Config struct {
 // A Fetcher is safe for concurrent use. It sends nothing while no call is made.
 type Fetcher struct {
 	cfg        Config
+	network    history.Mark
 	table      *routing.Table
 	directory  *directory // nil if the table is not the Fetcher's own
 	blobs      *BlobCache
@@ -82,7 +84,7 @@ func New(cfg Config) *Fetcher {
 	if cfg.Observer == nil {
 		cfg.Observer = Unobserved{}
 	}
-	f := &Fetcher{cfg: cfg, table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
+	f := &Fetcher{cfg: cfg, network: cfg.Root.Mark(), table: cfg.Table, anchor: cfg.Root.Anchor(), bans: newBans(), blobs: NewBlobCache(0)}
 	f.onward = recent.New[item.Key, advice](onwardKept)
 	f.leads = recent.New[lead, *warrant](bulkFetches)
 	f.puller = NewPuller(cfg.Log, cfg.Verifier, f.blobs)

@@ -148,6 +148,10 @@ func (n *finding) region() (r plan.Region) {
 	if n.f.directory == nil || n.f.directory.complete() {
 		r.Members, r.Keepers = n.peers(way.Members(t, n.point, t.Size())), n.peers(pointer.Keepers(t, n.f.sharding(), n.shard))
 	}
+	if n.f.directory != nil {
+		n.f.directory.vouch(r.Members)
+		n.f.directory.vouch(r.Keepers)
+	}
 	return r
 }
 
@@ -262,7 +266,7 @@ func (n *finding) heard(from transport.Contact, a wire.Answer) plan.Answer {
 	shortlist := slices.DeleteFunc(a.Shortlist[:min(len(a.Shortlist), way.LongestShortlist)], func(e hint.Entry) bool {
 		return !routing.MayBelieve(from.Addr, e.Contact)
 	})
-	out := plan.Answer{From: from, RTT: rtt, Status: a.Status, Offer: a.Offer, Named: n.peers(credible(a.Contacts))}
+	out := plan.Answer{From: from, RTT: rtt, Status: a.Status, Unsure: a.Unsure, Offer: a.Offer, Named: n.peers(credible(a.Contacts))}
 	onward := advice{pusher: a.Pusher}
 	if len(a.Members) > 0 {
 		out.Shortlist, out.Region = n.shortlist(shortlist), plan.Region{Members: n.peers(credible(a.Members)), Keepers: n.peers(credible(a.Keepers))}

@@ -95,6 +95,9 @@ func (r *reply) answer(f *Fetcher) (wire.Answer, error) {
 	if r.from.Contact, r.from.key = r.stream.Peer(); f.ShunIfBanned(r.from.key, r.from.Addr) {
 		return a, ErrBanned
 	}
+	if err == nil && a.Network.Differs(f.network) {
+		return a, errForeign
+	}
 	return a, err
 }
 

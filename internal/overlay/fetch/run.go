@@ -49,6 +49,7 @@ type run struct {
 	repeatEvery atomic.Int64
 
 	naming  naming
+	foreign bool  // a peer of another network has answered
 	appeals int   // under way
 	pastPin error // of a proof that rested on a checkpoint that cannot be checked
 }
@@ -318,6 +319,7 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 	r.add(n.parts...)
 	if n.ended {
 		r.stop(id)
+		r.foreign = r.foreign || errors.Is(n.err, errForeign)
 		switch _, own := errors.AsType[roomError](n.err); {
 		case own:
 			return n.err
@@ -379,7 +381,6 @@ func (r *run) caught(liar sender) {
 
 func (r *run) verdict() error {
 	r.planner.Shun(r.f.Banned) // a fetch beside this one may have caught a holder
-	asked, answered := r.planner.Tally()
 	switch r.planner.Verdict() {
 	case plan.NotFound:
 		return ErrNotFound
@@ -388,5 +389,16 @@ func (r *run) verdict() error {
 	case plan.Invalid:
 		return fmt.Errorf("%w: the peers that could have it have sent an %w", ErrUnavailable, item.ErrInvalid)
 	}
-	return fmt.Errorf("%w: %d of the %d peers asked have answered", ErrUnavailable, answered, asked)
+	asked, answered := r.planner.Tally()
+	why := fmt.Sprintf("%d of the %d peers asked have answered", answered, asked)
+	if unsure := r.planner.Unsure(); unsure > 0 {
+		why += fmt.Sprintf(", and %d of those are still catching up", unsure)
+	}
+	if bans := r.planner.Bans(); bans > answered/2 {
+		why += fmt.Sprintf("; %d are banned for proofs that do not fit the root file", bans)
+	}
+	if r.foreign {
+		why += "; some are of another network than the root file's"
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, why)
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -190,9 +192,10 @@ func TestAClientDoesNotWaitForItsTablePastItsDeadline(t *testing.T) {
 	})
 }
 
-// With a wrong root file every peer that answers seems to lie. Once they are banned, only the dead are left to ask.
+// With a wrong root file every peer that answers seems to lie. Once they are banned, nothing
+// shows whether the network is alive. So later refusals claim no lie, but still name the root file.
 func TestTheDeadDoNotHideThatEveryoneElseIsBanned(t *testing.T) {
-	for _, dead := range []int{1, 0} {
+	for _, dead := range []int{2, 1, 0} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, delayed(10*time.Millisecond), 8, listItem(0, 0))
 			w.root.Bootstrap = nil
@@ -204,7 +207,9 @@ func TestTheDeadDoNotHideThatEveryoneElseIsBanned(t *testing.T) {
 			}
 			c := w.client()
 			for i, key := range []item.Key{item.BundleKey(0), item.BundleKey(0), unknownHash, item.BundleKey(0)} {
-				if err := refusalAfter(t, c, key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) || !fetch.IsLie(err) {
+				if err := refusalAfter(t, c, key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) || fetch.IsLie(err) != (i == 0) {
+					t.Errorf("%d dead, request %d: %v", dead, i+1, err)
+				} else if i > 0 && !strings.Contains(err.Error(), fmt.Sprint(8-dead, " are banned for proofs that do not fit the root file")) {
 					t.Errorf("%d dead, request %d: %v", dead, i+1, err)
 				}
 			}

@@ -50,6 +50,7 @@ type Neighbour struct {
 // [Types] to it, and call Run. It is safe for concurrent use.
 type Member struct {
 	cfg     Config
+	started time.Time
 	checker *reach.Checker
 	dialers *reach.Dialers
 	// size is the network's, once the table is full enough to tell.
@@ -80,7 +81,7 @@ func New(cfg Config) *Member {
 		cfg: cfg, dialers: reach.NewDialers(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
 		alarms: rate.NewLimiter(rate.Every(alarmEvery), 2),
 		flows:  rate.NewLimiter(newFlows, newFlows),
-		hints:  newHints(cfg),
+		hints:  newHints(cfg), started: time.Now(),
 	}
 	m.roster = roster{
 		table: cfg.Table, peers: map[transport.Contact]*peer{},

@@ -31,6 +31,8 @@ type Copier struct {
 	Sources func(round int) []transport.Contact
 	// Vet, if not nil, sees each copy first. One that it refuses counts as no answer.
 	Vet func(copied []hint.Entry) bool
+	// Heard, if not nil, is told whom each source has named, in a copy or in a sample.
+	Heard func(named []hint.Entry)
 }
 
 // A Proof says how far the result of [Copier.Copy] can be believed.
@@ -134,6 +136,9 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			due = true
 		case a := <-answers:
 			open, due, lagging = open-1, false, time.After(lagFactor*time.Since(began))
+			if a.err == nil && k.Heard != nil {
+				k.Heard(a.entries)
+			}
 			if a.err == nil && a.sample {
 				e.samples = append(e.samples, a.opinion)
 			} else if a.err == nil && (k.Vet == nil || k.Vet(a.entries)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A Status is the first byte of the reply to a [Read].
@@ -54,6 +55,29 @@ type Answer struct {
 	BlockCaches []transport.Contact
 	// Pusher, unless it is zero, is the peer to which the read's warrant has been passed.
 	Pusher transport.ID
+	// Unsure, with StatusNotHere, says that the peer has not caught up, so the item may be stored all the same.
+	Unsure bool
+	// Network, with StatusNotHere, is the one that the peer speaks for, or zero. Its lowest bit is not sent.
+	Network history.Mark
+}
+
+// word returns the last field, whose meaning depends on the status.
+func (a *Answer) word() uint64 {
+	switch {
+	case a.Status != StatusNotHere:
+		return uint64(a.Pusher)
+	case a.Unsure:
+		return uint64(a.Network) | 1
+	}
+	return uint64(a.Network) &^ 1
+}
+
+func (a *Answer) setWord(word uint64) {
+	if a.Status == StatusNotHere {
+		a.Network, a.Unsure = history.Mark(word&^1), word&1 != 0
+	} else {
+		a.Pusher = transport.ID(word)
+	}
 }
 
 // An answer's first byte has a bit for each field that follows.
@@ -61,7 +85,7 @@ const (
 	hasOffer = 1 << iota
 	hasShortlist
 	hasFirstList
-	hasPusher = hasFirstList << 4
+	hasWord = hasFirstList << 4
 )
 
 func (a *Answer) lists() []*[]transport.Contact {
@@ -85,9 +109,9 @@ func (a Answer) Encode() []byte {
 			b = AppendContacts(b, (*list)[:min(len(*list), MaxListed)])
 		}
 	}
-	if a.Pusher != 0 {
-		b[0] |= hasPusher
-		b = binary.BigEndian.AppendUint64(b, uint64(a.Pusher))
+	if word := a.word(); word != 0 {
+		b[0] |= hasWord
+		b = binary.BigEndian.AppendUint64(b, word)
 	}
 	return codec.AppendBytes([]byte{byte(a.Status)}, b)
 }
@@ -108,7 +132,7 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 		r.Fail("unknown status")
 	}
 	lists := a.lists()
-	bits := r.Int(2*hasPusher - 1)
+	bits := r.Int(2*hasWord - 1)
 	if bits&hasOffer != 0 {
 		a.Offer = readOffer(r)
 	}
@@ -122,9 +146,9 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 			}
 		}
 	}
-	if bits&hasPusher != 0 {
-		if a.Pusher = transport.ID(r.Uint64()); a.Pusher == 0 {
-			r.Fail("no pusher")
+	if bits&hasWord != 0 {
+		if a.setWord(r.Uint64()); a.word() == 0 {
+			r.Fail("no pusher or network")
 		}
 	}
 	return a, r.Finish()

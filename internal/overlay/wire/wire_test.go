@@ -182,6 +182,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(pass)
 	f.Add(withWarrant.Encode())
 	f.Add(wire.Answer{Pusher: 1, BlockCaches: contacts}.Encode())
+	f.Add(wire.Answer{Status: wire.StatusNotHere, Network: 2, Unsure: true}.Encode())
 	f.Add(wire.Keep{Key: item.BundleKey(300), Parts: 5}.Encode())
 	for _, seed := range [][]byte{read.Encode(), answer.Encode(), wire.Ping{From: contacts[0]}.Encode(), wire.DialBack{Addr: contacts[0].Addr}.Encode(), wire.Nearest{}.Encode(), wire.Slice{}.Encode(), batch()} {
 		f.Add(seed)

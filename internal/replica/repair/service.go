@@ -214,6 +214,14 @@ func (sv *Service) Takes(shard item.Shard) bool {
 		state != planner.Yielded && state != planner.Mirror && sv.notice.Spare > 0 && sv.sharding.Point(shard)^uint64(sv.self) <= sv.notice.Accepts)
 }
 
+// CaughtUp reports whether this peer would serve an item, if it were stored and belonged here.
+func (sv *Service) CaughtUp(key item.Key) bool {
+	sv.mu.Lock()
+	n := sv.notice
+	sv.mu.Unlock()
+	return n.CaughtUp(sv.sharding.Of(key))
+}
+
 // View shows an item that a bridge has sent or asks about, as [store.Store.View] does.
 func (sv *Service) View(key item.Key, want store.Want, use func(*item.Record, []int)) error {
 	return sv.store.View(key, want, use)

@@ -39,6 +39,8 @@ type Config struct {
 	// Without an Endpoint and an Indexer, the peer passes on and redeems no warrants.
 	Endpoint *transport.Endpoint
 	Indexer  item.Indexer
+	// CaughtUp, if not nil, reports whether the peer's lack of an item says anything about the network.
+	CaughtUp func(item.Key) bool
 	// Self returns the peer's own hint.
 	Self func() hint.Hint
 	// Load is the endpoint's method of that name.
@@ -63,6 +65,7 @@ var Types = []wire.Type{wire.TypeRead, wire.TypePass, wire.TypeKeep}
 type Server struct {
 	cfg      Config
 	sharding item.Sharding
+	network  history.Mark
 	cache    *cache
 	demand   *demand
 	reading  chan struct{} // has a value for each bundle in hand
@@ -78,7 +81,7 @@ type Server struct {
 
 // New returns a server. Close it after the endpoint.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), cache: newCache(), demand: newDemand()}
+	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), network: cfg.Root.Mark(), cache: newCache(), demand: newDemand()}
 	s.reading, s.rings = make(chan struct{}, parallelReads), recent.New[item.Key, []*recruit](mostSpread)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -161,16 +164,26 @@ func (s *Server) answer(q wire.Read, req transport.Request, from source) (resp t
 		}
 	})
 	if resp.Body == nil {
-		a := s.directions(q, nil)
-		a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q)
-		// Peers that have nothing to do with a key are how a client tells real overload from a crowd that feigns it.
-		// So it is told the wait of usual clients, and not that behind its own bulk reads.
-		if speed, wait := s.cfg.Load(); wait > loadedWait && !q.Upkeep {
-			a.Offer = wire.Offer{Speed: speed, Wait: wait}
-		}
-		resp.Body = a.Encode()
+		resp.Body = s.notHere(q).Encode()
 	}
 	return resp
+}
+
+// notHere returns the answer to a read of an item that the peer cannot serve.
+func (s *Server) notHere(q wire.Read) wire.Answer {
+	// This comes before the lists are drawn, or ones from a table that was still filling might pass for whole.
+	unsure := !q.Upkeep && s.cfg.CaughtUp != nil && !s.cfg.CaughtUp(q.Key)
+	a := s.directions(q, nil)
+	if a.Status, a.Contacts = wire.StatusNotHere, s.pointers(q); q.Upkeep {
+		return a
+	}
+	a.Network, a.Unsure = s.network, unsure
+	// Peers that have nothing to do with a key are how a client tells real overload from a crowd that feigns it.
+	// So it is told the wait of usual clients, and not that behind its own bulk reads.
+	if speed, wait := s.cfg.Load(); wait > loadedWait {
+		a.Offer = wire.Offer{Speed: speed, Wait: wait}
+	}
+	return a
 }
 
 // reply encodes an answer, with about size bytes of proof and parts if its status says so. A usual reply is built in

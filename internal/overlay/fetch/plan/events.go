@@ -17,6 +17,8 @@ type Answer struct {
 	// RTT is the measured round trip, or zero.
 	RTT    time.Duration
 	Status wire.Status
+	// Unsure, with wire.StatusNotHere, says that the peer has not caught up.
+	Unsure bool
 	// Offer comes with wire.StatusOffer and wire.StatusParts.
 	Offer wire.Offer
 	// Named are caches of the item; or, with wire.StatusNotHere, the holders that the peer has pointers to.
@@ -48,12 +50,12 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	p.timed(now.Sub(c.sent), !prompt && !q.rttGuessed)
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
-	q.answered, q.denied = true, a.Status == wire.StatusNotHere
+	q.answered, q.denied, q.unsure = true, a.Status == wire.StatusNotHere && !a.Unsure, a.Unsure
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
 	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
 	prompt = prompt && a.Offer.Wait < strainedWait
 	// A guide that has the item may be loaded by that alone.
-	if strained := a.Offer.Wait >= strainedWait && q.denied; strained || prompt && a.Status != wire.StatusBusy {
+	if strained := a.Offer.Wait >= strainedWait && a.Status == wire.StatusNotHere; strained || prompt && a.Status != wire.StatusBusy {
 		p.noteStrain(c, strained)
 	}
 	if a.Status != wire.StatusParts {
@@ -94,7 +96,9 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	if prompt {
 		p.silence.heard(c.sent)
 	}
-	if c.Way && len(a.Region.Members) > 0 {
+	// A peer's second list counts only if it may be better, or a liar could outvote the others alone.
+	if c.Way && len(a.Region.Members) > 0 && (!q.gaveUnsureWay || !a.Unsure || p.thin()) {
+		q.gaveUnsureWay = a.Unsure
 		known := len(p.peers)
 		if q.standing == holds { // no table lists its own peer
 			a.Shortlist.Peers = append(a.Shortlist.Peers, q.Peer)
@@ -103,7 +107,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		for _, q := range p.peers[known:] { // the asker's own table outranks a guide's word
 			q.Doubtful = q.Doubtful || !p.goal.Shortlist.Hearsay
 		}
-		p.addRegion(a.Region)
+		p.addRegion(a.Region, !a.Unsure)
 		p.search.ways++
 	}
 }
@@ -179,8 +183,8 @@ func (p *Planner) Lied(addr netip.AddrPort) []CallID {
 // Shun marks the peers that have been banned since the fetch learnt of them.
 func (p *Planner) Shun(isBanned func(transport.Contact) bool) {
 	for _, q := range p.peers {
-		if q.claimed && q.standing != banned && isBanned(q.Contact) {
-			q.standing, q.lied = banned, true
+		if q.standing != banned && isBanned(q.Contact) {
+			q.standing, q.lied = banned, q.claimed
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Peer struct {
 	Cache bool
 	// Banned is set if the peer has lied before. It is never asked, and only sways the verdict.
 	Banned bool
+	// Vouched is set if two peers have lately agreed that it exists. No guide's word then makes its silence count for less.
+	Vouched bool
 	// Canary marks a guide that was drawn at random from the other half of the space than the key.
 	// Nobody near the key controls it, so its queue is evidence that the whole network is overloaded.
 	Canary bool
@@ -177,11 +179,12 @@ const (
 type peer struct {
 	Peer
 	standing standing
-	// denied is set while its latest answer is "not here". Asking again does not take that back.
-	denied   bool
-	answered bool // ever
-	claimed  bool // it has said that it holds the item
-	lied     bool // in this fetch
+	// denied is set while its latest answer is "not here", and unsure in its place if the peer
+	// had not caught up then. Asking again takes neither back.
+	denied, unsure bool
+	answered       bool // ever
+	claimed        bool // it has said that it holds the item
+	lied           bool // in this fetch
 
 	firstAsked time.Time
 	tries      int
@@ -196,6 +199,8 @@ type peer struct {
 	entry      bool // the root file names it
 	rttGuessed bool // only the root file names it, so its round trip is a guess
 	askedWay   bool // it has been asked the way
+	// gaveUnsureWay is set while the last way that it gave is from before it had caught up.
+	gaveUnsureWay bool
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
 
@@ -321,6 +326,7 @@ func (p *Planner) learn(known Peer) *peer {
 	} else if q.standing == banned && !q.lied && !known.Banned {
 		q.Peer, q.standing = known, unasked // only the other identity is banned
 	}
+	q.Vouched = q.Vouched || known.Vouched
 	return q
 }
 
@@ -345,8 +351,10 @@ func (p *Planner) forget(c *call) {
 	p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
 }
 
-func (p *Planner) count(match func(*peer) bool) (n int) {
-	for _, q := range p.peers {
+func (p *Planner) count(match func(*peer) bool) int { return count(p.peers, match) }
+
+func count(peers []*peer, match func(*peer) bool) (n int) {
+	for _, q := range peers {
 		if match(q) {
 			n++
 		}

@@ -141,6 +141,62 @@ func TestAnItemIsAbsentOnlyOnceMostHaveDeniedIt(t *testing.T) {
 }
 
 // Guides that have just started, or are on the same side of a partition, name only the peers that they can reach.
+func TestGuidesCannotStrikeTheSilentFromAFreshTable(t *testing.T) {
+	for fresh, want := range map[bool]plan.Verdict{true: plan.Unavailable, false: plan.NotFound} {
+		for seed := range uint64(seeds) {
+			w := newWorld(seed)
+			w.region(w.add(11, dead), w.add(12, denies))
+			w.forgotten, w.fresh = true, fresh
+			if _, took := w.fetch(); w.planner.Verdict() != want {
+				t.Errorf("fresh %t, seed %d: verdict %d after %v", fresh, seed, w.planner.Verdict(), took)
+			}
+		}
+	}
+}
+
+func TestOnlyPeersThatHaveCaughtUpCanDeny(t *testing.T) {
+	for unsure, want := range map[time.Duration]plan.Verdict{deadline: plan.Unavailable, 2 * time.Second: plan.NotFound} {
+		for seed := range uint64(seeds) {
+			w := newWorld(seed)
+			w.region(w.add(16, denies))
+			w.unsure = unsure
+			if _, took := w.fetch(); w.planner.Verdict() != want || took < unsure || took > unsure+4*time.Second {
+				t.Errorf("unsure for %v, seed %d: verdict %d after %v", unsure, seed, w.planner.Verdict(), took)
+			}
+		}
+	}
+}
+
+func TestLiesAreBlamedOnlyIfTheyLeaveNobody(t *testing.T) {
+	const point uint64 = 32
+	for _, c := range []struct {
+		liars, oldBans, silent int
+		blamed                 bool
+	}{
+		{liars: 8, blamed: true},
+		{liars: 1, blamed: true},
+		{oldBans: 8, blamed: true},
+		{liars: 6, silent: 2, blamed: true},
+		{liars: 1, silent: 1},
+		{liars: 4, silent: 4},
+		{oldBans: 6, silent: 2},
+	} {
+		for seed := range uint64(seeds) {
+			w := newWorld(seed)
+			w.add(int(point)-1-len(w.nodes), denies) // so that the members are nearer than the guides
+			banned := w.add(c.oldBans, dead)
+			for _, n := range banned {
+				n.Banned = true
+			}
+			w.region(banned, w.add(c.liars, lies), w.add(c.silent, dead), w.add(16-c.oldBans-c.liars-c.silent, denies))
+			w.point, w.exists = point, true
+			if w.fetch(); (w.planner.Verdict() == plan.Invalid) != c.blamed {
+				t.Errorf("%+v, seed %d: verdict %d", c, seed, w.planner.Verdict())
+			}
+		}
+	}
+}
+
 // A peer that has never answered may be a liar's invention, though the asker's own table has it.
 func TestGuidesCannotStrikeASilentPeerThatHasAnsweredBefore(t *testing.T) {
 	for met, want := range map[bool]plan.Verdict{true: plan.Unavailable, false: plan.NotFound} {

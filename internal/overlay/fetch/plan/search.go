@@ -20,6 +20,8 @@ const (
 	// A search with no table of its own asks lastWays before it gives up. With a fifth of the peers
 	// lying, all of them do in one search of 400,000.
 	lastWays = 8
+	// After so many tests of a line that has brought nothing, the table is given up for the root file's peers.
+	hopelessTrials = 6
 	// cachesTaken bounds the caches that one answer may add.
 	cachesTaken = 2
 	// A peer that is busy or silent is asked again after retryPause, about a usual trace. One that lacks
@@ -45,6 +47,7 @@ type search struct {
 	guides     []*peer
 	canaries   []*peer // the guides that are canaries, in the random order of their drawing
 	regions    int     // how many have been added, the asker's own included
+	sure       int     // how many of those are from peers that have caught up
 	ways       int     // how many came from guides
 	pointers   []heardPointers
 	hasEntries bool
@@ -113,7 +116,8 @@ func (p *Planner) addShortlist(list Shortlist) {
 }
 
 // addRegion takes the members in random order, since a crowd can choose to be nearest.
-func (p *Planner) addRegion(r Region) {
+// A region that is not sure may lack anyone, so it only adds to the others.
+func (p *Planner) addRegion(r Region, sure bool) {
 	s := &p.search
 	members, keepers := p.learnAll(r.Members), p.learnAll(r.Keepers)
 	if len(members) == 0 {
@@ -128,7 +132,9 @@ func (p *Planner) addRegion(r Region) {
 	p.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	s.wide.add(members)
 	s.wide.add(keepers)
-	s.regions++
+	if s.regions++; sure {
+		s.sure++
+	}
 	s.pointers = slices.DeleteFunc(s.pointers, func(heard heardPointers) bool {
 		if heard.from.asKeeper > 0 {
 			p.addPointers(heard.holders)
@@ -243,7 +249,7 @@ func (p *Planner) ask() bool {
 		if q == nil {
 			break
 		}
-		p.probe(q).Way = q.tries > 1 && p.thin()
+		p.probe(q).Way = q.tries > 1 && (p.thin() || q.gaveUnsureWay && !p.goal.Exists)
 	}
 	p.askGuides()
 	return p.lastID != before
@@ -283,7 +289,7 @@ func (p *Planner) next() *peer {
 	}
 	if !s.wentWide {
 		s.wentWide = true
-		p.addRegion(p.goal.Region())
+		p.addRegion(p.goal.Region(), true)
 	}
 	if q := s.wide.next(); q != nil {
 		return q
@@ -302,7 +308,7 @@ func (p *Planner) next() *peer {
 // by now, if there is reason to think that the item exists.
 func (p *Planner) again(deniers bool) (best *peer) {
 	for _, q := range p.peers {
-		if q.standing == busy || q.standing == silent || q.standing == lacks && deniers {
+		if q.standing == busy || q.standing == silent || q.standing == lacks && (deniers || q.unsure) {
 			p.wake(q.retry)
 			if !q.retry.After(p.now) && (best == nil || q.standing == busy && best.standing != busy) {
 				best = q
@@ -357,7 +363,7 @@ func (p *Planner) askGuides() {
 	// Every list so far may have come from one crowd. So once a listed holder has failed, or before giving up, ask the root file's peers.
 	misled := len(s.told) > 0 && p.letDowns > 0
 	p.out.Lost = p.out.Lost || misled
-	s.lost = s.lost || p.out.Lost
+	s.lost = s.lost || p.out.Lost || p.silence.trials >= hopelessTrials && !p.silence.heardAny
 	p.out.Lost = p.out.Lost || p.silence.trials > 2 && !p.silence.heardAny // for lastResort
 	for _, q := range s.guides {
 		if (s.wentFar || misled) && q.entry && q.mayAskWay() && p.count(func(q *peer) bool { return q.entry && q.askedWay && !q.trouble.writtenOff }) < entries {

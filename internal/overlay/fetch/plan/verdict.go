@@ -13,8 +13,8 @@ import (
 const (
 	// A peer has had its chance after [transport.RetryTime], or after patientHops times the slowest answer.
 	patientHops = 4
-	// A fetch that hears nobody blames the proofs only if this many peers are banned for each that is not.
-	bansPerSilent = 3
+	// A fetch blames the proofs while a holder is silent only if it has seen more than this many lie for each such holder.
+	liesPerSilent = 2
 )
 
 // A Verdict says why a fetch has not got its item.
@@ -35,34 +35,55 @@ const (
 func (p *Planner) Verdict() Verdict {
 	if !p.search.wentWide {
 		p.search.wentWide = true
-		p.addRegion(p.goal.Region())
+		p.addRegion(p.goal.Region(), true)
 	}
-	isBanned := func(q *peer) bool { return q.standing == banned }
-	bans, liars := p.count(isBanned), p.count(func(q *peer) bool { return q.lied })
-	holders := p.nearest(item.Copies, func(q *peer) bool { return q.answered || isBanned(q) || p.believed(q, q.asMember) })
-	holdersBanned := len(holders) > 0 && 2*len(slices.DeleteFunc(slices.Clone(holders), isBanned)) <= len(holders)
-	switch _, answered := p.Tally(); {
-	case answered == 0 && bans > 0 && bans >= bansPerSilent*(len(p.peers)-bans):
-		return Invalid
-	case answered == 0:
-		return Unavailable
-	case p.goal.Exists && holdersBanned: // whatever a staller may have offered
+	switch {
+	case p.goal.Exists && p.onlyLiesLeft(): // whatever a staller may have offered
 		return Invalid
 	case p.count(claims) > 0, p.count(isBusy) > 1: // one that is always busy must not hide every unknown hash
 		return Unavailable
 	case p.pastPin:
 		return PastPin
-	case p.denied() && (liars == 0 || !p.goal.Exists):
+	case p.denied() && (p.count(hasLied) == 0 || !p.goal.Exists):
 		return NotFound // a liar's offer is no sign that there is anything to offer
-	case liars > 0 && (p.denied() || holdersBanned): // and not where the honest ones may just be out of reach
+	case p.count(isCaught) > 0 && p.onlyLiesLeft():
 		return Invalid
 	}
 	return Unavailable
 }
 
+// onlyLiesLeft reports whether lies have left nobody who could deliver: each likely holder is banned or has denied the
+// item. A few may be silent only if this fetch has seen far more lie. Bans alone show nothing while nobody is heard.
+func (p *Planner) onlyLiesLeft() bool {
+	holders := p.nearest(item.Copies, func(q *peer) bool { return q.answered || isBanned(q) || p.believed(q, q.asMember) })
+	bans, open := count(holders, isBanned), count(holders, mayDeliver)
+	if len(holders) < item.Copies || p.thin() { // then anyone may be one
+		open = p.count(mayDeliver)
+	}
+	_, answered := p.Tally()
+	caught := p.count(isCaught)
+	if answered+caught == 0 || open > 0 && caught <= liesPerSilent*open {
+		return false
+	}
+	return bans > 0 && 2*bans >= len(holders) || p.count(hasLied) > 0 && p.denied()
+}
+
+func isBanned(q *peer) bool   { return q.standing == banned }
+func hasLied(q *peer) bool    { return q.lied }
+func mayDeliver(q *peer) bool { return q.standing != banned && !q.denied }
+
+// isCaught reports whether a peer has been banned while this fetch ran, by it or by another.
+func isCaught(q *peer) bool { return q.standing == banned && !q.Banned }
+
+// Bans returns how many of the peers that the fetch has come across are banned.
+func (p *Planner) Bans() int { return p.count(isBanned) }
+
+// Unsure returns how many peers have said that they have not caught up.
+func (p *Planner) Unsure() int { return p.count(func(q *peer) bool { return q.unsure }) }
+
 func claims(q *peer) bool { return q.claimed && q.standing != banned && !q.denied }
 func isBusy(q *peer) bool {
-	return q.standing == busy || q.standing == asked && q.answered && !q.denied
+	return q.standing == busy || q.standing == asked && q.answered && !q.denied && !q.unsure
 }
 
 // Tally returns how many peers were asked, and how many have answered.
@@ -95,9 +116,10 @@ func (p *Planner) absent() bool {
 }
 
 // believed reports whether a peer is known to exist. It is if it has answered, in this fetch or with a token that is
-// still held. Any other may be invented, so most regions must name it. Where there are only two, either will do.
+// still held, or if it is vouched for. Any other may be invented, so it must be named as often as by most of the
+// sure regions. Where there are only two, either will do.
 func (p *Planner) believed(q *peer, named int) bool {
-	return named > 0 && (q.answered || q.Proved || 2*named > p.search.regions || p.search.regions == 2)
+	return named > 0 && (q.answered || q.Proved || q.Vouched || 2*named > p.search.sure || p.search.sure == 2)
 }
 
 func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {
@@ -118,13 +140,11 @@ func (p *Planner) thin() bool {
 // of the nearest peers, of the region and of the keepers each say that they lack the item.
 func (p *Planner) denied() bool {
 	s := &p.search
-	if p.thin() || s.near.next() != nil || s.wide.next() != nil {
+	if s.sure == 0 || p.thin() || s.near.next() != nil || s.wide.next() != nil {
 		return false
 	}
 	members := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asMember) })
 	keepers := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asKeeper) })
-	mostDeny := func(peers []*peer) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(peers), func(q *peer) bool { return !q.denied })) > len(peers)
-	}
+	mostDeny := func(peers []*peer) bool { return 2*count(peers, func(q *peer) bool { return q.denied }) > len(peers) }
 	return mostDeny(members[:min(way.LikelyHosts, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
 }

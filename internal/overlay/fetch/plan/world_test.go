@@ -55,12 +55,15 @@ type world struct {
 	// shortlist, members, keepers and guides are what the asker's table has.
 	shortlist, members, keepers, guides []*node
 	exists                              bool
+	point                               uint64
 	// delay is added to every round trip.
 	delay time.Duration
 	// restarting is how long peers know hardly anyone. The asker then has no table either.
 	restarting time.Duration
-	// forgotten has guides leave the dead out of their regions.
-	forgotten bool
+	// forgotten has guides leave the dead out of their regions, and fresh makes the asker's own table up to date.
+	forgotten, fresh bool
+	// unsure is how long peers say that they have not caught up.
+	unsure time.Duration
 	// breaks is the share of replies that stop part of the way.
 	breaks float64
 
@@ -121,10 +124,16 @@ func sizes() []int { return slices.Repeat([]int{partSize}, partCount) }
 // fetch runs until the item has come, the planner gives up, or the deadline.
 func (w *world) fetch() (got bool, took time.Duration) {
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
-	goal := plan.Goal{Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
+	goal := plan.Goal{Point: w.point, Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
 	if w.restarting == 0 {
-		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, region
+		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, func() plan.Region {
+			own := region()
+			for i := range own.Members {
+				own.Members[i].Vouched = w.fresh
+			}
+			return own
+		}
 	}
 	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
 	entered := false
@@ -186,7 +195,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	case n.does == dead, n.does == stalls && c.Mode != plan.Probe:
 		return
 	case n.does == denies:
-		a.Status, a.Named = wire.StatusNotHere, known(n.pointers)
+		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), w.now.Before(epoch.Add(w.unsure))
 	case n.does == refuses, n.does == reneges && c.Mode != plan.Probe:
 		a.Status = wire.StatusBusy
 	case c.Mode == plan.Probe:

@@ -34,6 +34,8 @@ type Notice struct {
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
+	// Placed says that it has some items, or has had the time to be given any that belong on it.
+	Placed bool
 	// Mirrors says that it offers them.
 	Mirrors bool
 	// Status changes whenever the peer's summary does.
@@ -119,6 +121,8 @@ type Standing struct {
 	Likely int
 	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
 	Followed bool
+	// Lagging says that it may have stored items that belong on this peer, and that the peer cannot serve.
+	Lagging bool
 }
 
 // Counts describes repair at one moment. Totals run from the peer's start.
@@ -161,10 +165,11 @@ func (p *Planner) announce() {
 	c, far, whole := &n.Counts, 0, 0
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
+	n.Placed = len(p.local.Held) > 0 || !p.starting()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
-		if s.state != Surplus || s.held.All.Count() > 0 {
-			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil})
+		if s.state != Surplus || s.held.any() {
+			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil, p.lagging(s)})
 		}
 		switch {
 		case s.state == Owned:

@@ -1,0 +1,79 @@
+package peer_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// askAsNewClient returns how a client that knows only the root file fares.
+func askAsNewClient(t *testing.T, n *peertest.Network, key item.Key, limit time.Duration) error {
+	endpoint := transport.New(n.Socket(), transport.Config{})
+	defer endpoint.Close()
+	f := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: n.Chain})
+	defer f.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err := f.Get(ctx, fetch.Want{Key: key})
+	return err
+}
+
+func TestAStoredHashIsNotDeniedWhileTheNetworkRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 32})
+		time.Sleep(time.Minute)
+		key, unknown := n.Chain.Keys(5)[1], item.LocatorKey([32]byte{1})
+		var holders, others []*peertest.Node
+		for _, node := range n.Nodes {
+			if node.Peer.Has(key) {
+				holders = append(holders, node)
+			} else {
+				others = append(others, node)
+			}
+		}
+		n.Kill(n.Live()...)
+		n.Start(others[:len(others)-4]...)
+		for range 4 {
+			if err := askAsNewClient(t, n, key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
+				t.Errorf("while its holders are down: %v", err)
+			}
+		}
+		n.Start(append(holders, others[len(others)-4:]...)...)
+		time.Sleep(15 * time.Second)
+		start := time.Now()
+		if err := askAsNewClient(t, n, unknown, 8*time.Second); !errors.Is(err, fetch.ErrNotFound) || time.Since(start) > 3*time.Second {
+			t.Errorf("an unknown hash, after %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestAnOwnerWithAnEmptyDiskDeniesNothingUntilItHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 2})
+		time.Sleep(time.Minute)
+		key := n.Chain.Keys(5)[1]
+		owner := n.Nearest(key)[0]
+		n.Kill(owner)
+		owner.Disk = disktest.NewMem()
+		n.Start(owner)
+		endpoint := transport.New(n.Socket(), transport.Config{})
+		defer endpoint.Close()
+		for start := time.Now(); !owner.Peer.Has(key); time.Sleep(50 * time.Millisecond) {
+			reply, err := endpoint.Do(t.Context(), owner.Contact, transport.Ask{Body: wire.Read{Key: key, To: 1}.Encode(), Limit: 1 << 16})
+			if a, _, _ := wire.CutAnswer(reply.Body); err == nil && a.Status == wire.StatusNotHere && !a.Unsure {
+				t.Fatalf("it denied the item after %v", time.Since(start))
+			} else if time.Since(start) > 5*time.Minute {
+				t.Fatal("it never got the item")
+			}
+		}
+	})
+}

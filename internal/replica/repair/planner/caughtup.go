@@ -1,0 +1,30 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// CaughtUp reports whether the peer has all of a shard that it should, as far as it can find out.
+func (n *Notice) CaughtUp(id item.Shard) bool { return n.Placed && !n.Standing(id).Lagging }
+
+// starting reports whether partners may have yet to tell this peer what it lacks.
+func (p *Planner) starting() bool { return p.wakeAt(p.startedAt.Add(usualPatience)) }
+
+// lagging reports whether a shard may have stored items that belong on this peer, and that it cannot serve.
+func (p *Planner) lagging(s *shard) bool {
+	if s.held.Unknown || s.held.Unread.Count() > 0 {
+		return true
+	}
+	if s.state != Owned || s.leftToBridge {
+		return false
+	}
+	heard := 0
+	for _, t := range s.places {
+		heard += int(bit(p.believed(t.partner)))
+	}
+	// An old disk looks whole until it has been compared with others.
+	return 2*heard < len(s.places) && p.starting() ||
+		s.behind && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return !t.discredited() && p.offers(s, t) })
+}
