@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -74,19 +75,28 @@ func TestAnotherNetworksPeersDenyNothing(t *testing.T) {
 // The client has called few of the peers that it has copied, and those that answer have forgotten the others.
 func TestPeersThatTwoSourcesHaveNamedAreNotStruck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, delayed(10*time.Millisecond), 100, listItem(0, 0))
+		w := newWorld(t, delayed(10*time.Millisecond), 200, listItem(0, 0))
 		w.place(0, w.ranked(0)[:8])
 		c := w.client()
 		w.mustGet(c, 0, 0)
 		time.Sleep(5 * time.Second) // the client fills its table
 
-		for _, gone := range w.rankedFor(unknownHash)[:8] {
+		// The hash is the one whose nearest peers the client has met least.
+		key, fewest := unknownHash, len(w.peers)
+		for first := range 256 {
+			k := item.LocatorKey([32]byte{byte(first)})
+			met := slices.DeleteFunc(w.rankedFor(k)[:8], func(p *testPeer) bool { return !c.ep.HasToken(p.Addr) })
+			if len(met) < fewest {
+				key, fewest = k, len(met)
+			}
+		}
+		for _, gone := range w.rankedFor(key)[:8] {
 			gone.ep.Close()
 			for _, p := range w.peers {
 				p.table.Remove(gone.Contact)
 			}
 		}
-		if err := refusalAfter(t, c, unknownHash, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
+		if err := refusalAfter(t, c, key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
 			t.Errorf("error = %v", err)
 		}
 	})

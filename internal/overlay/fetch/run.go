@@ -394,7 +394,7 @@ func (r *run) verdict() error {
 	if unsure := r.planner.Unsure(); unsure > 0 {
 		why += fmt.Sprintf(", and %d of those are still catching up", unsure)
 	}
-	if bans := r.planner.Bans(); bans > answered/2 {
+	if bans := r.planner.Bans(); 2*bans > asked {
 		why += fmt.Sprintf("; %d are banned for proofs that do not fit the root file", bans)
 	}
 	if r.foreign {
