@@ -310,11 +310,9 @@ func (r *run) take(id plan.CallID, from sender, n news) error {
 	}
 	if n.answer != nil {
 		r.noteTimes(*n.answer, n.at)
-		// The planner asks such a holder again only when nobody else is left to ask.
-		if n.answer.Status == wire.StatusBehind {
-			r.fallBack(from.Addr, r.calls[id].reply.q.Known)
-		}
-		r.planner.Answered(id, r.finding.heard(from.Contact, *n.answer), n.at)
+		answer := r.finding.heard(from.Contact, *n.answer)
+		answer.Fallback = answer.Status == wire.StatusBehind && r.fallBack(from.Addr, r.calls[id].reply.q.Known)
+		r.planner.Answered(id, answer, n.at)
 	}
 	r.add(n.parts...)
 	if n.ended {

@@ -19,6 +19,8 @@ type Answer struct {
 	Status wire.Status
 	// Unsure, with wire.StatusNotHere, says that the peer has not caught up.
 	Unsure bool
+	// Fallback, with wire.StatusBehind, says that the next call will ask the peer for a proof that it may be able to give.
+	Fallback bool
 	// Offer comes with wire.StatusOffer and wire.StatusParts.
 	Offer wire.Offer
 	// Named are caches of the item; or, with wire.StatusNotHere, the holders that the peer has pointers to.
@@ -52,6 +54,9 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied, q.unsure = true, a.Status == wire.StatusNotHere && !a.Unsure, a.Unsure
 	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
+	if q.fallbackAt = (time.Time{}); a.Fallback {
+		q.fallbackAt = now.Add(fallbackPause)
+	}
 	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
 	prompt = prompt && a.Offer.Wait < strainedWait
 	// A guide that has the item may be loaded by that alone.

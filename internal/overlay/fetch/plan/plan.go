@@ -189,6 +189,8 @@ type peer struct {
 	firstAsked time.Time
 	tries      int
 	retry      time.Time // when it may be asked again, if it is silent, lacks or is busy
+	// fallbackAt, unless it is zero, is when a holder that is behind stops waiting for the others to fail.
+	fallbackAt time.Time
 
 	trouble trouble
 

@@ -215,6 +215,32 @@ func TestGuidesCannotStrikeASilentPeerThatHasAnsweredBefore(t *testing.T) {
 	}
 }
 
+func TestAHolderThatIsBehindDoesNotWaitForTheDead(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		for _, n := range w.nodes {
+			n.does = dead
+		}
+		w.region(w.add(5, behind), w.add(20, dead))
+		w.shortlist, w.exists = w.members[:11], true
+		if got, took := w.fetch(); !got || took > 4*time.Second {
+			t.Errorf("seed %d: got %t after %v", seed, got, took)
+		}
+	}
+}
+
+func TestAHolderThatIsBehindGivesWayToOneThatIsNot(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		old := w.add(3, behind)
+		w.region(old, w.add(8, serves))
+		w.exists = true
+		if got, _ := w.fetch(); !got || slices.ContainsFunc(old, func(n *node) bool { return n.does == serves }) {
+			t.Errorf("seed %d: got %t in calls %v", seed, got, w.log)
+		}
+	}
+}
+
 func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
 	for _, does := range []behaviour{dead, refuses} {
 		w := newWorld(1)

@@ -28,6 +28,8 @@ const (
 	// the item is asked again after denialPause, about the time in which a bridge brings it. Each pause is then twice the last, up to 8 times the first.
 	retryPause  = 150 * time.Millisecond
 	denialPause = time.Second
+	// A holder that is behind waits for a better one for about the round trips that finding it takes, and not for the dead.
+	fallbackPause = time.Second
 )
 
 // A search is the peers that are still to be asked.
@@ -244,6 +246,7 @@ func (p *Planner) ask() bool {
 		}
 	}
 	s.urgent, s.anyone = nil, nil
+	p.askBehind()
 	for free := window - p.count(p.inPlay); free > 0; free-- {
 		q := p.next()
 		if q == nil {
@@ -255,11 +258,27 @@ func (p *Planner) ask() bool {
 	return p.lastID != before
 }
 
+// askBehind asks the holders that are behind again, whatever the window, unless a better one has the item in hand.
+func (p *Planner) askBehind() {
+	if p.count(delivers) > 0 {
+		return
+	}
+	for _, q := range p.peers {
+		if q.standing == busy && !q.fallbackAt.IsZero() {
+			if p.wake(q.fallbackAt); !q.fallbackAt.After(p.now) {
+				p.probe(q)
+			}
+		}
+	}
+}
+
+func delivers(q *peer) bool { return q.standing == holds && !q.trouble.writtenOff }
+
 func (p *Planner) probe(q *peer) *call {
 	if q.tries++; q.tries == 1 {
 		q.firstAsked = p.now
 	}
-	if q.standing != holds {
+	if q.fallbackAt = (time.Time{}); q.standing != holds {
 		q.standing, q.trouble = asked, trouble{}
 	}
 	return p.open(q)
@@ -294,7 +313,7 @@ func (p *Planner) next() *peer {
 	if q := s.wide.next(); q != nil {
 		return q
 	}
-	promised := p.count(func(q *peer) bool { return isBusy(q) || q.standing == holds && !q.trouble.writtenOff }) > 0
+	promised := p.count(func(q *peer) bool { return isBusy(q) || delivers(q) }) > 0
 	if !s.wentFar && !promised && s.regions > 0 {
 		s.wentFar, p.out.Beyond, p.out.Lost = true, p.goal.Exists, true
 	}

@@ -25,10 +25,11 @@ const (
 	refuses
 	reneges // offers, and then says that it is busy
 	lies
+	behind // serves once it is asked a third time
 )
 
 func (b behaviour) String() string {
-	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies"}[b]
+	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies", "behind"}[b]
 }
 
 const (
@@ -46,6 +47,7 @@ type node struct {
 	rtt      time.Duration
 	speed    int
 	pointers []*node
+	asked    int
 }
 
 // A world drives a planner against modelled peers, on a clock of its own.
@@ -191,7 +193,12 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 			a.Region = plan.Region{Members: known(w.guides[:2])}
 		}
 	}
+	if n.asked++; n.does == behind && n.asked > 2 {
+		n.does = serves
+	}
 	switch {
+	case n.does == behind:
+		a.Status, a.Fallback = wire.StatusBehind, true
 	case n.does == dead, n.does == stalls && c.Mode != plan.Probe:
 		return
 	case n.does == denies:
