@@ -74,6 +74,10 @@ func (p *Peer) open(cfg *Config) error {
 	if err != nil {
 		return fmt.Errorf("the socket's address: %w", err)
 	}
+	kept := store.Config{Sharding: item.Sharding(cfg.Root.ShardBits), Network: cfg.Root.Network()}
+	if err := store.CheckFolder(cfg.FS, kept); err != nil {
+		return err
+	}
 	if cfg.Key == nil {
 		if cfg.Key, err = Identity(cfg.FS); err != nil {
 			return err
@@ -90,13 +94,8 @@ func (p *Peer) open(cfg *Config) error {
 	if err := p.log.Fault(); err != nil {
 		return err
 	}
-	sharding := item.Sharding(cfg.Root.ShardBits)
-	p.store, err = store.Open(quota, store.Config{
-		Sharding: sharding,
-		Network:  cfg.Root.Network(),
-		Reserve:  reserve(cfg.Root, quota.Usable()),
-	})
-	if err != nil {
+	kept.Reserve = reserve(cfg.Root, quota.Usable())
+	if p.store, err = store.Open(quota, kept); err != nil {
 		return err
 	}
 	p.folder, p.checkAt = quota, filteredUntil(quota)

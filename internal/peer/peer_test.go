@@ -45,7 +45,11 @@ func TestAFolderOfAnotherNetworkIsRefused(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 2, Peers: item.Copies, Blocks: 8})
 		n.Kill(n.Nodes[0])
 		conn := n.Socket()
+		_ = n.Nodes[0].Disk.Remove("identity") // if it has one
 		_, err := peer.Start(peer.Config{Root: n.Chain.Root(9), Conn: conn, FS: n.Nodes[0].Disk, Capacity: 1 << 30, Verifier: n.Chain})
+		if _, err := n.Nodes[0].Disk.Size("identity"); err == nil {
+			t.Error("the refused folder is given an identity")
+		}
 		if !errors.Is(err, store.ErrOtherNetwork) {
 			t.Errorf("Start = %v", err)
 		}

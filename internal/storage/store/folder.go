@@ -95,6 +95,12 @@ func findFolder(fsys disk.FS) (folder, error) {
 	return f, nil
 }
 
+// CheckFolder returns the error with which [Open] would refuse a folder as another network's or another version's. It writes nothing.
+func CheckFolder(fsys disk.FS, config Config) error {
+	_, err := openFolder(fsys, config)
+	return err
+}
+
 // openFolder checks that the files in fsys are of this network, or draws a new tag.
 func openFolder(fsys disk.FS, config Config) (folder, error) {
 	f, err := findFolder(fsys)
