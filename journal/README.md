@@ -127,3 +127,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upkeep-at-weight](upkeep-at-weight.md) | 102 real peers of 1.4 GB under churn, and how upkeep was told from the first fill of mirrors | |
 | [first-release-at-scale](first-release-at-scale.md) | Its runs on many machines | |
 | [first-release](first-release.md) | The figures of the first release | |
+
+## Bugs
+
+Each `bug-*.md` beside this page is one bug: who found it, how it showed, its cause, its fix, its test, and what that cost. The testers were models.
+[costs-of-correctness](costs-of-correctness.md) times the fixes together, and [open-finds](open-finds.md) has the causes of faults that are still open.

@@ -77,3 +77,23 @@ func TestTheArchitectureNamesCodeThatExists(t *testing.T) {
 		}
 	}
 }
+
+func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
+	names := func(pattern, text string) (all []string) {
+		for _, m := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+			all = append(all, m[1])
+		}
+		slices.Sort(all)
+		return slices.Compact(all)
+	}
+	cases := read(t, repository+"/blackbox/cases/open.txt")
+	issues, tested := names("(?m)^\\| `([a-z-]+)` \\|", read(t, repository+"/README.md")), names(`(?m)^([a-z-]+)\t`, cases)
+	if !slices.Equal(issues, tested) {
+		t.Errorf("the README has %v, and open.txt %v", issues, tested)
+	}
+	for _, script := range names(`(blackbox/\S+\.py)`, cases) {
+		if _, err := os.Stat(filepath.Join(repository, script)); err != nil {
+			t.Error(err)
+		}
+	}
+}

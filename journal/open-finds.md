@@ -1,0 +1,35 @@
+# Faults that testers found, and that are still open
+
+The testers were models, and ran the second release as separate processes. Each fault repeated, and its control passed. The causes are from reading the code. No fix has been tried, unless that is said.
+The scripts are in `blackbox/cases`.
+
+| script | how it showed | cause |
+| --- | --- | --- |
+| `lines/slow_line_holder.py` | A last holder on 200 kbit/s sent 56 MB for 1.2 MB, and took 540 s where 236 are allowed | `uplink.cut` and `uplink.report` never pace under 1 Mbit/s. A build with a lower floor took 195 s, in one run |
+| `lines/slow_holder_much_code.py` | With `--upload-limit 100kbit/s`, 1 MB of code took 285 to 345 s where 213 are allowed | Requests for code bypass the booking in `holdings.Uplink`, so it goes to three peers at once |
+| `lines/bridge_slow_uplink.py` | On 1 to 3 Mbit/s a block of 4 MB took 601 s, or was not stored in 18 minutes, while `/health` said "all is well" | Each late offer opens another. Every peer then falls under the floor of 64 KiB/s, and drops what it has fetched |
+| `lines/slow_client_large_block.py` | On 1 Mbit/s, a transaction with 3.2 MB of code was refused after 150 s. The line needs 26 | The client asks holder after holder for the same part, and they share its line |
+| `gateway/slow_line_many_holders.py` | On 7 Mbit/s, a block of 2.8 MB was refused after 6.6 MB had come from 8 holders. From one it comes in 3.5 s | `Line.share` overrates the line, so `relieve` keeps giving the same parts to more holders |
+| `operator/old_backup_not_noticed.py` | A node started on a backup that the release had written, with no peer up, and signed a second history | Such a journal does not name its file, so it is the same in every bit as one that is being upgraded. No fix is possible without refusing the upgrade |
+
+## Leads that were not followed
+
+- At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
+- An auditor's own `ErrNoTurn` counts as the audited peer being busy, so many large blocks may earn honest peers strikes.
+- `status` from a line of 256 kbit/s called 5 of 20 sound peers failing, once.
+- A holder that passes audits and fails only proofs may keep a retirement waiting in a large network.
+- Behind a router that filters by address alone, a holder in a small network may not notice that its port has been opened.
+- A panic in one of the transport's own goroutines, or in a timer, still ends a gateway.
+- `--new-keys` that is left on, with the folder of another saved chain that agrees with the pin, may replace a live root file. `larchain index --root-out` replaces that of another history.
+- Neither a bridge nor an attester checks that its folder is still at its path. `attester init` overwrites a damaged `history.json` if the key is missing.
+- A root file with no attesters shares no bans with the full one, and cannot tell another network's denials from its own.
+- Peers that lie with remnants or gleanings of an epoch have not been tried on real processes.
+
+## Tests that fail now and then
+
+| test | how often | what is known |
+| --- | --- | --- |
+| `TestARestartOfEveryPeerCopiesNothing` | 1 run in 50 to 100 | too many new mirrors |
+| `TestManyCallsFillTheDownlinkAndNoMore/5_Mbit` | 1 in 1,000 | in one trace the pace grew to 2.5 times the line's speed with no cut |
+| `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
+| `TestMachines` | whenever it gets under half a core | [traced](bug-machines-test-under-load.md) |
