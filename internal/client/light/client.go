@@ -40,7 +40,6 @@ type Client struct {
 	endpoint *transport.Endpoint
 	fetcher  *fetch.Fetcher
 	folder   *folder // nil if nothing is kept
-	unsaved  error   // why not, if there should be a folder
 }
 
 // New returns a client that knows only the root file.
@@ -65,7 +64,8 @@ func (c *Client) Close() error {
 		c.folder.stopAdopting()
 	}
 	c.fetcher.Close()
-	err, unsaved := c.endpoint.Close(), c.unsaved
+	err := c.endpoint.Close()
+	var unsaved error
 	if c.folder != nil {
 		unsaved = c.folder.close(c.fetcher)
 	}
@@ -110,6 +110,11 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 	if txs == query.AllTransactions {
 		want.Parts, verifier.TraceFrom = 0, 0
 	}
+	if report := query.Reporter(ctx); report != nil {
+		verifier.Passed = func(header history.Proven, b bundle.Block) {
+			report(query.Progress{Ran: len(b.Executions()), Of: len(b.TxHashes()), Block: func() *query.Block { return proved(header, b) }})
+		}
+	}
 	want.Verifier, want.Room = verifier, verifier.Task.Reserve
 	get := c.getCovered
 	if number >= c.fetcher.Anchor().Size() {
@@ -125,6 +130,10 @@ func (c *Client) Replay(ctx context.Context, number uint64, txs int) (*query.Blo
 // checked returns the block that a bundle's check has verified.
 func checked(header history.Proven, check item.Check) *query.Block {
 	b, _ := bundle.Replayed(check)
+	return proved(header, b)
+}
+
+func proved(header history.Proven, b bundle.Block) *query.Block {
 	block := blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(header, b, index) })
 	if len(block.Executions) > 0 && block.Executions[0] == nil {
 		block.Complete = func(ctx context.Context) (*query.Block, error) {

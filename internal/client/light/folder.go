@@ -64,31 +64,35 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	opening, cancel := context.WithTimeout(context.Background(), openPatience)
 	defer cancel()
 	c := Config{Root: joining}
-	var unread error
+	var checking *job
 	if stateDir != "" { // A user without a home needs no state.
-		unread = inBackground(func() error {
-			f.loadKey()
+		saved := make(chan ed25519.PrivateKey, 1)
+		checking = inBackground(func() error {
+			saved <- f.loadKey()
 			if err := occupant.Check(stateDir, occupant.Client); errors.Is(err, occupant.ErrTaken) {
 				return err
 			}
 			return nil
-		}).await(opening)
-	}
-	if errors.Is(unread, occupant.ErrTaken) {
-		return nil, unread
+		})
+		if err := checking.await(opening); errors.Is(err, occupant.ErrTaken) {
+			return nil, err
+		}
+		select {
+		case f.key = <-saved:
+		default:
+			f.key = newKey()
+		}
 	}
 	if c.Conn, err = transport.Listen(":0"); err != nil {
 		return nil, err
 	}
-	if stateDir == "" || unread != nil {
-		client := New(c)
-		client.unsaved = unread
-		return client, nil
+	if stateDir == "" {
+		return New(c), nil
 	}
 	c.Key = f.key
 	client := New(c)
 	client.folder = f
-	f.begin(opening, client.fetcher)
+	f.begin(opening, checking, client.fetcher)
 	return client, nil
 }
 
@@ -149,13 +153,17 @@ const keyVersion = 1
 
 // loadKey takes the key under which peers keep the client's tokens, or else makes one.
 // Once those have expired, the old key would only let peers recognise the client.
-func (f *folder) loadKey() {
+func (f *folder) loadKey() ed25519.PrivateKey {
 	saved := f.own.read(keyFile)
 	if info, err := os.Stat(f.own.path(keyFile)); err == nil && time.Since(info.ModTime()) < transport.TokenLife && len(saved) == 1+ed25519.SeedSize && saved[0] == keyVersion {
-		f.key = ed25519.NewKeyFromSeed(saved[1:])
-	} else {
-		_, f.key, _ = ed25519.GenerateKey(nil) // the system's source of randomness never fails
+		return ed25519.NewKeyFromSeed(saved[1:])
 	}
+	return newKey()
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's source of randomness never fails
+	return key
 }
 
 func (f *folder) saveRoutes(from *fetch.Fetcher) error {

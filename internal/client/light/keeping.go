@@ -59,15 +59,21 @@ func (j *job) await(ctx context.Context) error {
 }
 
 // begin loads the folder, for which it waits until ctx ends, and then adopts other pins' bans, for which it does not.
-func (f *folder) begin(ctx context.Context, into *fetch.Fetcher) {
+// A folder that fails its check, however late, is neither read nor written.
+func (f *folder) begin(ctx context.Context, checking *job, into *fetch.Fetcher) {
 	f.loading = inBackground(func() error {
+		if <-checking.done; checking.err != nil {
+			return checking.err
+		}
 		f.load(into)
 		return nil
 	})
 	var adopting context.Context
 	adopting, f.stopAdopting = context.WithCancel(context.Background())
 	f.adopting = inBackground(func() error {
-		<-f.loading.done
+		if <-f.loading.done; f.loading.err != nil {
+			return f.loading.err
+		}
 		f.adoptBans(adopting, into)
 		if f.unmoved {
 			_ = f.savePinnedBans(into)
@@ -115,6 +121,9 @@ func (f *folder) startSaving(from *fetch.Fetcher) *job {
 		f.saving = inBackground(func() error {
 			<-f.loading.done
 			for f.takeMore() {
+				if f.loading.err != nil {
+					continue
+				}
 				if _ = f.saveBans(from); f.newRoutes(from) {
 					f.noteRoutes(from.Table())
 					_ = f.saveRoutes(from)

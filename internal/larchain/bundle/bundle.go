@@ -38,6 +38,8 @@ type Verifier struct {
 	// Task, if not nil, pays for the cores and the memory of the checks. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
+	// Passed, if not nil, is given all that is verified after each transaction.
+	Passed func(history.Proven, Block)
 }
 
 // ForHolder returns the verifier of a peer or a bridge. It proves every byte of an item, as

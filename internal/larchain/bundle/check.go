@@ -56,7 +56,8 @@ func Replayed(check item.Check) (Block, bool) {
 }
 
 type bundleCheck struct {
-	head *head
+	head   *head
+	proven history.Proven
 	Verifier
 	verified Block
 	// replay has run exactly the verified parts. It is nil before the first,
@@ -75,7 +76,7 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 			return nil, err
 		}
 	}
-	return &bundleCheck{head: h, Verifier: v, verified: Block{
+	return &bundleCheck{head: h, proven: header, Verifier: v, verified: Block{
 		header:   h.header,
 		parent:   h.parent,
 		txHashes: h.txHashes,
@@ -108,6 +109,9 @@ func (c *bundleCheck) Feed(part item.Part) error {
 		c.verified.executions = append(c.verified.executions, x)
 	}
 	c.verified.parts = append(c.verified.parts, part)
+	if c.Passed != nil {
+		c.Passed(c.proven, c.verified)
+	}
 	return nil
 }
 

@@ -184,7 +184,7 @@ func (s *logSearch) in(ctx context.Context, number uint64) (f blockLogs) {
 	if err != nil {
 		return blockLogs{err: err}
 	}
-	if s.matched.Add(int64(len(f.logs))) > maxLogs {
+	if s.matched.Load()+int64(len(f.logs)) > maxLogs {
 		return blockLogs{err: errTooManyLogs}
 	}
 	size := 0
@@ -195,6 +195,10 @@ func (s *logSearch) in(ctx context.Context, number uint64) (f blockLogs) {
 		if err := budget.From(ctx).Reserve(size); err != nil {
 			return blockLogs{err: err}
 		}
+	}
+	// A block that has lacked memory is tried again, so it counts only from here.
+	if s.matched.Add(int64(len(f.logs))) > maxLogs {
+		return blockLogs{err: errTooManyLogs}
 	}
 	for i := range f.logs {
 		f.logs[i].Data = bytes.Clone(f.logs[i].Data)

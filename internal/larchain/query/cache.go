@@ -41,7 +41,7 @@ type entry struct {
 	block   *Block // the one that has run the most, or nil
 	size    int    // of that in memory
 	flights []*flight
-	changed chan struct{} // closed, and replaced, when a flight lands
+	changed chan struct{} // closed, and replaced, when a flight lands or has enough for a waiter
 	// long says that the whole block has been too slow for a caller who needed less.
 	long bool
 	// marks has a bit set for each of the block's transactions, so a request by hash looks at few blocks' lists.
@@ -50,6 +50,11 @@ type entry struct {
 
 func (e *entry) mark(hash *larchain.Hash) (word *uint64, bit uint64) {
 	return &e.marks[hash[0]%64], 1 << (hash[1] % 64)
+}
+
+func (e *entry) wake() {
+	close(e.changed)
+	e.changed = make(chan struct{})
 }
 
 func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error) {
@@ -93,7 +98,9 @@ func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, err
 		select {
 		case <-changed:
 		case <-overdue.C:
+			c.mu.Lock()
 			w.overdue = true
+			c.mu.Unlock()
 		case <-ctx.Done():
 		}
 		if w.err() != nil {
@@ -148,7 +155,8 @@ func (c *cache) step(number uint64, w *waiter) (block *Block, changed <-chan str
 // choose returns the flight for a waiter, which it may have to start.
 //
 // Who asks for a second transaction will ask for a third. So that fetches the whole block, and callers share flights
-// that bring more than they need. One that is overdue gets a flight of its own, once no smaller one of that kind is under way.
+// that bring more than they need. One that is overdue takes the start of such a flight as soon as that has come. If it
+// is not worth waiting for, the waiter gets a flight of its own, once no smaller one of that kind is under way.
 func (c *cache) choose(e *entry, w *waiter) *flight {
 	var least *flight // of those that cover the waiter
 	var others, queued bool
@@ -167,7 +175,10 @@ func (c *cache) choose(e *entry, w *waiter) *flight {
 		ran = e.block.ran()
 	}
 	switch {
-	case least != nil && (least.txs == w.txs || !modest):
+	case least != nil && least.txs > w.txs && least.progress.serves(w):
+		e.long = true
+		return c.start(e, w, w.txs, completer(least.progress))
+	case least != nil && (least.txs == w.txs || !modest || w.txs > 0 && least.progress.worthAwaiting(w)):
 		return least
 	case ran == w.txs && ran > 0, ran > w.txs && !w.overdue:
 		return c.start(e, w, ran, e.block.Complete)
@@ -188,9 +199,21 @@ func (c *cache) fetcher(number uint64, txs int) func(context.Context) (*Block, e
 	}
 }
 
+// completer returns what gives the start of a block, with all its executions and without the network.
+func completer(p Progress) func(context.Context) (*Block, error) {
+	return func(ctx context.Context) (*Block, error) {
+		block := p.Block()
+		if block.Complete != nil {
+			return block.Complete(ctx)
+		}
+		return block, nil
+	}
+}
+
 // start runs a flight, in a goroutine that ends with it.
 func (c *cache) start(e *entry, w *waiter, txs int, get func(context.Context) (*Block, error)) *flight {
 	f := newFlight(w, txs)
+	f.Context = context.WithValue(f.Context, reporterKey{}, func(p Progress) { c.advanced(e, f, p) })
 	e.flights, w.started = append(e.flights, f), f
 	go func() {
 		var block *Block
@@ -221,8 +244,7 @@ func (c *cache) land(e *entry, f *flight, block *Block, size int, err error) {
 	f.task.End()
 	f.abandon(context.Canceled)
 	close(f.landed)
-	close(e.changed)
-	e.changed = make(chan struct{})
+	e.wake()
 	e.flights = slices.DeleteFunc(e.flights, func(other *flight) bool { return other == f })
 	if block != nil && size <= cacheBytes && (e.block == nil || block.ran() > e.block.ran() || block.ran() == e.block.ran() && block.Complete == nil) {
 		e.block, e.size = block, size

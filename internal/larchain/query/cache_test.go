@@ -25,6 +25,7 @@ const (
 type lineBackend struct {
 	Backend
 	calls, running atomic.Int32
+	reports        bool
 }
 
 func (l *lineBackend) Replay(ctx context.Context, number uint64, txs int) (*Block, error) {
@@ -32,7 +33,7 @@ func (l *lineBackend) Replay(ctx context.Context, number uint64, txs int) (*Bloc
 	l.running.Add(1)
 	defer l.running.Add(-1)
 	run := min(txs, int(number))
-	for range 1 + run {
+	for ran := range 1 + run {
 		select {
 		case <-time.After(perPart):
 		case <-ctx.Done():
@@ -41,8 +42,17 @@ func (l *lineBackend) Replay(ctx context.Context, number uint64, txs int) (*Bloc
 		if err := budget.From(ctx).Take(1 << 10); err != nil {
 			return nil, err
 		}
+		if l.reports {
+			Reporter(ctx)(Progress{ran, int(number), func() *Block { return startOf(number, ran) }})
+		}
 	}
-	return &Block{TxHashes: make([]larchain.Hash, number), Executions: slices.Repeat([]*vm.Execution{{Tx: new(larchain.Transaction)}}, run)}, nil
+	return startOf(number, run), nil
+}
+
+func (*lineBackend) Newest(context.Context) (uint64, error) { return hugeBlock, nil }
+
+func startOf(number uint64, ran int) *Block {
+	return &Block{TxHashes: make([]larchain.Hash, number), Executions: slices.Repeat([]*vm.Execution{{Tx: new(larchain.Transaction)}}, ran)}
 }
 
 // An asker makes a request with a budget, and returns how long that took.
@@ -126,6 +136,30 @@ func TestEachOfALongBlocksFirstTransactionsComesInTurn(t *testing.T) {
 			if took, err := ask(requestTime, hugeBlock, txs); err != nil || txs != 2 && took != time.Duration(1+txs)*perPart {
 				t.Errorf("%d transactions: %v after %v", txs, err, took)
 			}
+		}
+	})
+}
+
+func TestOverdueCallerIsServedByTheFetchUnderWay(t *testing.T) {
+	for _, c := range []struct{ number, txs int }{{70, 68}, {70, 3}, {hugeBlock, 65}} {
+		onLine(t, func(t *testing.T, line *lineBackend, ask asker) {
+			line.reports = true
+			_, _ = ask(requestTime, uint64(c.number), 1)
+			if took, err := ask(requestTime, uint64(c.number), c.txs); err != nil || line.calls.Load() != 2 {
+				t.Errorf("%+v: %v after %v and %d fetches", c, err, took, line.calls.Load())
+			}
+		})
+	}
+}
+
+func TestStateLeavesTheLineToANextBlockThatIsComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := &lineBackend{reports: true}
+		ctx, cancel := context.WithTimeout(t.Context(), requestTime)
+		defer cancel()
+		_, err := stateAfter(ctx, Cached(line), 63, larchain.AccountKey(larchain.Address{}), func(*vm.Execution) (before, after int, touched bool) { return 0, 0, true })
+		if err != nil || line.calls.Load() != 1 {
+			t.Errorf("got %v after %d fetches", err, line.calls.Load())
 		}
 	})
 }

@@ -23,6 +23,8 @@ type flight struct {
 	task    *budget.Task
 	waiters []*waiter // by deadline. Thousands may wait for one block
 	payer   *waiter
+	// progress stays zero if the backend reports none.
+	progress Progress
 
 	abandoned chan struct{} // closed once why is set
 	why       error
@@ -70,8 +72,10 @@ func deadlineOf(ctx context.Context) time.Time {
 	return never
 }
 
+const patienceShare = 5
+
 // Patience returns how long a request may wait for what it can do without: a fifth of the time that it has left.
-func Patience(ctx context.Context) time.Duration { return time.Until(deadlineOf(ctx)) / 5 }
+func Patience(ctx context.Context) time.Duration { return time.Until(deadlineOf(ctx)) / patienceShare }
 
 func newFlight(w *waiter, txs int) *flight {
 	f := &flight{txs: txs, aside: w.overdue, closes: w.deadline, abandoned: make(chan struct{}), landed: make(chan struct{})}

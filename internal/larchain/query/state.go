@@ -112,7 +112,7 @@ func stateAfter[T any](ctx context.Context, b Backend, block uint64, key larchai
 }
 
 // nextIsOverdue waits while the block after one may still be on its way, and reports false if ctx ends first.
-// One that exists gets half of the time, in which it has the line to itself.
+// One that exists gets half of the time, in which it has the line to itself, and all of it if it is well under way by then.
 func nextIsOverdue(ctx context.Context, b Backend, block uint64) bool {
 	half, cancel := context.WithTimeout(ctx, time.Until(deadlineOf(ctx))/2)
 	defer cancel()
@@ -121,5 +121,5 @@ func nextIsOverdue(ctx context.Context, b Backend, block uint64) bool {
 			<-half.Done()
 		}
 	}
-	return ctx.Err() == nil
+	return ctx.Err() == nil && !wellUnderWay(b, block+1)
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -27,6 +28,8 @@ type assembly struct {
 	result  Result
 	end     int          // the number of parts wanted; exact once the head is checked
 	waiting [][]delivery // by index
+	// doubted has the parts that were set aside for a collision, until the true ones show whether they were lies.
+	doubted []delivery
 	// gathered has the blobs that parts have named, as far as they have come.
 	gathered map[item.BlobHash]item.Blob
 }
@@ -103,6 +106,47 @@ func (a *assembly) discard(match func(delivery) bool) {
 	for i, ds := range a.waiting {
 		a.waiting[i] = slices.DeleteFunc(ds, match)
 	}
+}
+
+// setAside doubts a part that has met a collision, and all the unchecked ones that may rest on the reader's own blobs.
+func (a *assembly) setAside(collided delivery) {
+	a.doubted = append(a.doubted, collided)
+	a.discard(func(d delivery) bool {
+		if len(d.have) > 0 {
+			a.doubted = append(a.doubted, d)
+		}
+		return len(d.have) > 0
+	})
+}
+
+// convict bans, and returns, the senders of doubted parts that differ from the true ones.
+func (a *assembly) convict(ctx context.Context) (liars []sender) {
+	a.doubted = slices.DeleteFunc(a.doubted, func(d delivery) bool {
+		if d.index >= a.Next() {
+			return false
+		}
+		if !slices.Contains(liars, d.from) && !d.couldBe(a.result.Parts[d.index]) {
+			a.f.cfg.Observer.Consumed(ctx, Consumption{From: d.from.Contact, Key: a.want.Key, Broken: true})
+			_ = a.blame(ctx, d.from, fmt.Errorf("part %d of %v is not the true one", d.index, a.want.Key))
+			liars = append(liars, d.from)
+		}
+		return true
+	})
+	return liars
+}
+
+// couldBe reports whether an honest holder of a part would have sent d. A part has only one encoding.
+func (d delivery) couldBe(truth item.Part) bool {
+	part, own, err := wire.DecodePart(d.frame, d.have)
+	if d.broken != nil || err != nil && !errors.Is(err, wire.ErrOwnBlobs) || !bytes.Equal(part.Data, truth.Data) || len(part.Blobs) != len(truth.Blobs) {
+		return false
+	}
+	for i, blob := range part.Blobs {
+		if got, want := blob.Hash(), truth.Blobs[i].Hash(); got != want && (!own[i] || wire.Short(got) != wire.Short(want)) {
+			return false
+		}
+	}
+	return true
 }
 
 // advance checks all that can now be checked. It stops at a part that fails, which it drops and returns.

@@ -80,3 +80,26 @@ func TestPanicWhileAReplyIsReadReachesTheCaller(t *testing.T) {
 		}
 	})
 }
+
+func TestJunkBehindTheClientsOwnBlobsIsALie(t *testing.T) {
+	large, _ := collidingBlobs()
+	second := listItem(1, 10, large)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 20, listItem(0, 10, large), second)
+		c := w.client()
+		w.place(0, w.ranked(0)[:8])
+		w.mustGet(c, 0, 0)
+		for _, p := range w.place(1, w.ranked(1)[:8]) {
+			p.behave(func(_ context.Context, q wire.Read, honest []byte) []byte {
+				if len(q.Have) == 0 {
+					return honest
+				}
+				junk := item.PackedPart{Data: []byte("junk"), Blobs: slices.Repeat([]item.PackedBlob{{Hash: large.Hash()}}, item.MaxSize/item.MaxBlobSize+1)}
+				return q.EncodeParts(nil, []item.PackedPart{junk})
+			})
+		}
+		if w.mustGet(c, 1, 0); len(c.banned) == 0 {
+			t.Error("nobody is banned")
+		}
+	})
+}

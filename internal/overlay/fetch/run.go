@@ -353,10 +353,13 @@ func (r *run) verify() error {
 	for {
 		switch d, err := r.advance(r.ctx); {
 		case err == nil:
+			for _, liar := range r.convict(r.ctx) {
+				r.caught(liar)
+			}
 			return nil
 		case errors.Is(err, errCollision): // the rest is sent with all of its blobs
 			r.have = nil
-			r.discard(func(d delivery) bool { return len(d.have) > 0 })
+			r.setAside(d)
 			r.stop(r.planner.Restart()...)
 		case IsLie(err):
 			_ = r.blame(r.ctx, d.from, err) // others may yet deliver
