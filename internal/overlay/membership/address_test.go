@@ -92,16 +92,47 @@ func (c bothFamilies) Close() error {
 	return errors.Join(c.Conn.Close(), c.v6.Close())
 }
 
+func at4(i int, port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), port)
+}
+
+func at6(i int, port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0xfd, 7: byte(i), 15: 1}), port)
+}
+
+func TestOnePeerOnIPv4MovesNoNetworkOfIPv6(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size, volunteer = 9, 8
+		n := netsim.New(netsim.LAN(), 1)
+		var nodes []*node
+		for i := range size {
+			if i == volunteer {
+				time.Sleep(time.Minute)
+			}
+			var ports atomic.Uint32
+			socket := func() (transport.Conn, error) {
+				port := uint16(6999 + ports.Add(1))
+				return newBothFamilies(listen(t, n, at4(i, port)), listen(t, n, at6(i, port))), nil
+			}
+			conn, _ := socket()
+			nodes = append(nodes, start(t, conn, i, workload.Honest, func(cfg *membership.Config) {
+				cfg.Local, cfg.NewSocket, cfg.Bootstrap = []netip.Addr{at4(i, 0).Addr(), at6(i, 0).Addr()}, socket, nil
+				for j := range volunteer {
+					if cfg.Bootstrap = append(cfg.Bootstrap, at6(j, 7000).String()); i == volunteer {
+						cfg.Bootstrap[j] = at4(j, 7000).String()
+					}
+				}
+			}))
+		}
+		during(t, 10*time.Minute, nodes[:volunteer], "on IPv6", func(p *node) bool { return p.member.Addr().Addr().Is6() })
+	})
+}
+
 func TestAPeerWithBothFamiliesTakesIPv4IfItIsReachableThere(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const size, filtered = 9, 8
-		at4 := func(i int, port uint16) netip.AddrPort {
-			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), port)
-		}
-		at6 := func(i int, port uint16) netip.AddrPort {
-			return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0xfd, 7: byte(i), 15: 1}), port)
-		}
 		n := netsim.New(netsim.LAN(), 1)
 		var nodes []*node
 		for i := range size {
@@ -117,6 +148,9 @@ func TestAPeerWithBothFamiliesTakesIPv4IfItIsReachableThere(t *testing.T) {
 			conn, _ := socket()
 			nodes = append(nodes, start(t, conn, i, workload.Honest, func(cfg *membership.Config) {
 				cfg.Local, cfg.NewSocket, cfg.Bootstrap = []netip.Addr{at4(i, 0).Addr(), at6(i, 0).Addr()}, socket, nil
+				if i == filtered {
+					cfg.Bootstrap = []string{at4(size, 7000).String()} // nobody is there, but it has the peer try IPv4
+				}
 				for j := range filtered {
 					if cfg.Bootstrap = append(cfg.Bootstrap, at6(j, 7000).String()); i != filtered {
 						cfg.Bootstrap = append(cfg.Bootstrap, at4(j, 7000).String())

@@ -66,7 +66,12 @@ func (k *Checker) ipv4Relays() (relays []transport.Contact) {
 	if !slices.ContainsFunc(k.cfg.Local, netip.Addr.Is4) && len(k.cfg.Local) > 0 {
 		return nil
 	}
-	others := slices.Concat(k.cfg.Known, routing.Resolved(k.cfg.Bootstrap))
+	// Where the way in is IPv6 alone, that is the family that every caller has.
+	entries := routing.Resolved(k.cfg.Bootstrap)
+	if len(k.cfg.Bootstrap) > 0 && !slices.ContainsFunc(entries, func(c transport.Contact) bool { return c.Addr.Addr().Is4() }) {
+		return nil
+	}
+	others := slices.Concat(k.cfg.Known, entries)
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	pool := append(k.cfg.Table.Sample(poolSize), others...)
 	k.mu.Lock()
