@@ -15,3 +15,5 @@ A client's fresh table again outweighs its guides. [That was taken back once](de
 **Cost.** 8 bytes in each denial. If most peers restart and a quarter stay away, an unknown hash can be `unavailable` for 90 s.
 
 **What is left.** Released peers send no mark, and released clients ignore it. A root file with no attesters cannot tell apart two networks with the same chain ID and shard bits. Who named a peer is not saved between runs.
+
+**Second try.** `TestAnOwnerWithAnEmptyDiskDeniesNothingUntilItHasCaughtUp` failed in CI, and then 1 run in 6: a peer denied for every shard once it had copied its first. A starting peer that has had to copy a shard is unsure of the others within its radius. It then passed 560 runs.

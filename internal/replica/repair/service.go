@@ -219,7 +219,8 @@ func (sv *Service) CaughtUp(key item.Key) bool {
 	sv.mu.Lock()
 	n := sv.notice
 	sv.mu.Unlock()
-	return n.CaughtUp(sv.sharding.Of(key))
+	shard := sv.sharding.Of(key)
+	return n.CaughtUp(shard, sv.sharding.Point(shard)^uint64(sv.self))
 }
 
 // View shows an item that a bridge has sent or asks about, as [store.Store.View] does.

@@ -6,8 +6,20 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// CaughtUp reports whether the peer has all of a shard that it should, as far as it can find out.
-func (n *Notice) CaughtUp(id item.Shard) bool { return n.Placed && !n.Standing(id).Lagging }
+// CaughtUp reports whether the peer has all of a shard that it should, as far as it can find out. The shard is at a distance from it.
+func (n *Notice) CaughtUp(id item.Shard, distance uint64) bool {
+	s := n.Standing(id)
+	return n.Placed && !s.Lagging && (s.State == Owned || distance >= n.Unheard)
+}
+
+// unheard returns the distance within which shards may belong on this peer before it has been nudged about them.
+// A starting peer that has had to copy one shard is likely to lack others.
+func (p *Planner) unheard() uint64 {
+	if p.refilled = p.refilled || slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror }); p.refilled && p.starting() {
+		return p.radius
+	}
+	return 0
+}
 
 // starting reports whether partners may have yet to tell this peer what it lacks.
 func (p *Planner) starting() bool { return p.wakeAt(p.startedAt.Add(usualPatience)) }

@@ -174,6 +174,8 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
+	// refilled says that it has begun to copy a shard since its start.
+	refilled bool
 	// These are the times of the last plans in which a shard that it owns was filling, in
 	// which that was so here or at most of its fellow owners, and in which it was strained.
 	filledAt, loadedAt, strainedAt Time
