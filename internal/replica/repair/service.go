@@ -60,7 +60,8 @@ type Service struct {
 
 	mu       sync.Mutex
 	notice   planner.Notice
-	plans    uint64 // counts the notices
+	plans    uint64    // counts the notices
+	postedAt time.Time // of the last
 	status   []byte
 	stats    Stats
 	below    uint64
@@ -158,7 +159,7 @@ func (sv *Service) describe(local *planner.Local, clock func(time.Time) planner.
 func (sv *Service) post(n planner.Notice, below uint64) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	sv.plans++
+	sv.plans, sv.postedAt = sv.plans+1, time.Now()
 	sv.notice, sv.below, sv.stats.Counts, sv.status = n, below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
 }
 
@@ -217,10 +218,10 @@ func (sv *Service) Takes(shard item.Shard) bool {
 // CaughtUp reports whether this peer would serve an item, if it were stored and belonged here.
 func (sv *Service) CaughtUp(key item.Key) bool {
 	sv.mu.Lock()
-	n := sv.notice
+	n, age := sv.notice, time.Since(sv.postedAt)
 	sv.mu.Unlock()
 	shard := sv.sharding.Of(key)
-	return n.CaughtUp(shard, sv.sharding.Point(shard)^uint64(sv.self))
+	return n.CaughtUp(shard, sv.sharding.Point(shard)^uint64(sv.self), age)
 }
 
 // View shows an item that a bridge has sent or asks about, as [store.Store.View] does.

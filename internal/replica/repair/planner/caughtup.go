@@ -2,23 +2,24 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// CaughtUp reports whether the peer has all of a shard that it should, as far as it can find out. The shard is at a distance from it.
-func (n *Notice) CaughtUp(id item.Shard, distance uint64) bool {
+// CaughtUp reports whether the peer has all of a shard that it should, as far as it can find out. The shard is at a distance from it, and the notice has an age.
+func (n *Notice) CaughtUp(id item.Shard, distance uint64, age time.Duration) bool {
 	s := n.Standing(id)
-	return n.Placed && !s.Lagging && (s.State == Owned || distance >= n.Unheard)
+	return n.Placed && !s.Lagging && (s.State == Owned || distance >= n.Unheard || age >= n.UnheardFor)
 }
 
-// unheard returns the distance within which shards may belong on this peer before it has been nudged about them.
+// unheard returns the distance within which shards may belong on this peer before it has been nudged about them, and for how long.
 // A starting peer that has had to copy one shard is likely to lack others.
-func (p *Planner) unheard() uint64 {
-	if p.refilled = p.refilled || slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror }); p.refilled && p.starting() {
-		return p.radius
+func (p *Planner) unheard() (uint64, time.Duration) {
+	if p.refilled = p.refilled || slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror }); p.refilled {
+		return p.radius, p.startedAt.Add(usualPatience).Sub(p.now)
 	}
-	return 0
+	return 0, 0
 }
 
 // starting reports whether partners may have yet to tell this peer what it lacks.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -36,8 +37,9 @@ type Notice struct {
 	Settled bool
 	// Placed says that it has some items, or has had the time to be given any that belong on it.
 	Placed bool
-	// Unheard is the distance within which it may lack shards that it has not yet heard of.
-	Unheard uint64
+	// Unheard is the distance within which it may lack shards that it has not yet heard of, for UnheardFor after the plan.
+	Unheard    uint64
+	UnheardFor time.Duration
 	// Mirrors says that it offers them.
 	Mirrors bool
 	// Status changes whenever the peer's summary does.
@@ -167,7 +169,8 @@ func (p *Planner) announce() {
 	c, far, whole := &n.Counts, 0, 0
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
-	n.Placed, n.Unheard = len(p.local.Held) > 0 || !p.starting(), p.unheard()
+	n.Placed = len(p.local.Held) > 0 || !p.starting()
+	n.Unheard, n.UnheardFor = p.unheard()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.any() {
