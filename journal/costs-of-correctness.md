@@ -14,3 +14,7 @@ Each benchmark ran the second release (`6f055cd`) and the fixed code in turns, t
 | the worst peer's memory, MB | 52, 53, 53 | 53, 55, 55 |
 
 The medians are 20% and 7% higher. Both lie inside the release's range, whose first run was its slowest. The likely causes are the second parity, the timers' slack that no longer changes, and the spot checks of every signer.
+
+## Reading
+
+Not timed. Six runs of a shortened reference workload were each cut off at 130 s, before their reports, on both builds.
