@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -42,7 +41,7 @@ type Notice struct {
 	UnheardFor time.Duration
 	// Mirrors says that it offers them.
 	Mirrors bool
-	// Status changes whenever the peer's summary does.
+	// Status changes whenever the peer's summary does, and never to an earlier value.
 	Status uint64
 }
 
@@ -79,35 +78,6 @@ func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held [
 		s.Newer = s.Newer || !h.All.Same(h.Settled)
 	}
 	return s
-}
-
-// status digests all that a summary is made from, but for the tallies while any shard is filling.
-func (p *Planner) status(n *Notice) (digest uint64) {
-	mix := func(words ...uint64) {
-		for _, w := range words {
-			digest = bits.RotateLeft64((digest^w)*0x9e3779b97f4a7c15, 29)
-		}
-	}
-	newer, filling := false, slices.ContainsFunc(p.local.Held, func(h Holding) bool { return h.Filling })
-	for _, s := range p.shards {
-		if h := s.held; s.state == Owned || h.All.Count() > 0 {
-			mix(uint64(s.id), bit(s.state == Owned), bit(s.state == Mirror))
-			if !filling { // or every pong would have its hearer plan and poll
-				mix(h.Settled[0].Digest, h.Settled[1].Digest)
-			}
-			newer = newer || !h.All.Same(h.Settled)
-		}
-	}
-	for _, id := range n.Suspects {
-		mix(uint64(id))
-	}
-	for _, q := range p.partners {
-		if q.watched == p.round && p.doubts(q) {
-			mix(^uint64(q.ID))
-		}
-	}
-	mix(uint64(n.Spare), bit(newer), bit(filling))
-	return digest
 }
 
 func bit(set bool) uint64 {
@@ -226,6 +196,6 @@ func (p *Planner) announce() {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)
 		}
 	}
-	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status(&n)
+	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status.follow(p.digest(&n))
 	p.ready.Notice = n
 }

@@ -170,6 +170,7 @@ type Planner struct {
 	auditPace  auditPace
 	counts     Counts
 	mirrors    mirrors
+	status     status
 	// Until settledAt the peer only answers nudges: its table is still growing past
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
@@ -199,6 +200,7 @@ func New(cfg Config) *Planner {
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self.ID))),
 		host:   cfg.Overlay.Host(cfg.Self),
 		byID:   map[transport.ID]*partner{},
+		status: status{value: cfg.Seed},
 	}
 }
 
