@@ -163,7 +163,7 @@ func (r *run) step() plan.Actions {
 	r.gather()
 	for id, c := range r.calls {
 		p := c.stream.Progress()
-		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load()})
+		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load(), Lossy: p.Lossy})
 	}
 	line := r.f.line()
 	if r.want.class() == transport.Client { // no other is turned away in overload

@@ -28,8 +28,8 @@ import (
 	"github.com/larchain/tracewell/internal/replica/serve"
 )
 
-// In this toy chain, a head lists the hash of each part's data and of its one
-// blob, and is itself the header. That the overlay can carry it shows that the
+// In this toy chain, a head lists the hash of each part's data and of its
+// blobs, and is itself the header. That the overlay can carry it shows that the
 // overlay knows nothing of Larchain.
 type listVerifier struct{}
 
@@ -50,14 +50,30 @@ func (c *listCheck) Parts() int { return 1 + len(c.head)/64 }
 
 func (c *listCheck) Feed(p item.Part) error {
 	want, sum := c.head[64*c.next:], sha256.Sum256(p.Data)
-	if !bytes.Equal(want[:32], sum[:]) || len(p.Blobs) != 1 {
+	if !bytes.Equal(want[:32], sum[:]) || len(p.Blobs) == 0 {
 		return item.ErrInvalid
 	}
-	if blob := item.BlobHash(want[32:64]); p.Blobs[0].Hash() != blob {
+	if blob := item.BlobHash(want[32:64]); hashOf(p.Blobs) != blob {
+		if len(p.Blobs) > 1 {
+			return item.ErrInvalid
+		}
 		return &item.WrongBlobError{Want: blob}
 	}
 	c.next++
 	return nil
+}
+
+// hashOf returns the hash of one blob, or else that of the hashes of all.
+func hashOf(blobs []item.Blob) item.BlobHash {
+	if len(blobs) == 1 {
+		return blobs[0].Hash()
+	}
+	all := sha256.New()
+	for _, blob := range blobs {
+		hash := blob.Hash()
+		all.Write(hash[:])
+	}
+	return item.BlobHash(all.Sum(nil))
 }
 
 func listItem(block uint64, partSize int, blobs ...item.Blob) item.Item {

@@ -39,6 +39,8 @@ type Flow struct {
 	First, Last time.Time
 	// Held is set while the asker's own line or memory keeps them back.
 	Held bool
+	// Lossy is set once enough of them have been lost to slow the reply.
+	Lossy bool
 }
 
 // Answered takes the start of a reply. Only one with wire.StatusParts leaves its call open.
@@ -120,7 +122,8 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 // Flowed takes the progress of an open call. The driver reports it before each step.
 func (p *Planner) Flowed(id CallID, flow Flow) {
 	if c := p.call(id); c != nil {
-		c.flow = flow
+		p.bottleneck.bytes += flow.Received - c.flow.Received
+		c.flow, c.peer.overflowed = flow, c.peer.overflowed || flow.Lossy
 	}
 }
 

@@ -4,7 +4,7 @@
 // each call, and then carries out what [Planner.Step] returns. The same events
 // and the same seed give the same actions.
 //
-// It has three parts.
+// It has four parts.
 //
 //   - The search keeps a window of peers in play: at first the few that are
 //     likely to be near and to hold the item, and one more for each that fails.
@@ -13,6 +13,7 @@
 //     while an overloaded network or a dead line meets a client that backs off.
 //   - The schedule gives each missing part to the holder that would deliver it
 //     soonest, and moves parts whenever that would finish sooner.
+//   - Once the fetch fills the asker's own line, each part is left to one sender.
 package plan
 
 import (
@@ -206,9 +207,10 @@ type peer struct {
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
 
-	offer     wire.Offer
-	shown     int  // the speed at which it was sending when others had to take over, or zero
-	delivered bool // it has completed a transfer
+	offer      wire.Offer
+	shown      int  // the speed at which it was sending when others had to take over, or zero
+	delivered  bool // it has completed a transfer
+	overflowed bool // a reply of its has lost many pieces
 }
 
 type call struct {
@@ -227,6 +229,8 @@ type call struct {
 	spare  bool
 	// overdue is when, by its holder's account, the wanted parts had all come; or zero.
 	overdue time.Time
+	// gauged is the bytes that had come when the spell began, and peak the best speed of a spell since the line filled.
+	gauged, peak int
 }
 
 // A Planner plans one fetch. It is not safe for concurrent use.
@@ -239,11 +243,12 @@ type Planner struct {
 	lastID CallID
 	pusher *peer // until it is asked
 
-	search   search
-	silence  silence
-	strain   int // the canaries' net count, which [Strain.Add] has yet to take
-	debt     int // the debt that it has yet to take
-	refusals int // of calls that were no hedges
+	search     search
+	silence    silence
+	bottleneck bottleneck
+	strain     int // the canaries' net count, which [Strain.Add] has yet to take
+	debt       int // the debt that it has yet to take
+	refusals   int // of calls that were no hedges
 	// Whether any hedge has been turned away unread, and any answered.
 	hedgeShed, hedgeAnswered bool
 	letDowns                 int  // offers that were taken up, and not kept
@@ -275,6 +280,7 @@ func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.now, p.parts, p.line = now, parts, line.share()
 	p.out = Actions{Wake: now.Add(never)}
 	p.trim()
+	p.gaugeLine(line.Down)
 	p.judgeSilence()
 	if p.pusher != nil {
 		c := p.probe(p.pusher)

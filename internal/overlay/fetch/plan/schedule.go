@@ -58,13 +58,16 @@ func (p *Planner) schedule() bool {
 		}
 		gap = p.gap(gap.From)
 	}
+	if p.bottleneck.full {
+		p.tryAnother()
+	}
 	last, finish, left := p.slowest()
 	for last != nil && p.mayRelieve(last) && p.relieve(last, finish, left) {
 		last, finish, left = p.slowest()
 	}
 	confirmed := true
 	switch s := &p.search; {
-	case slices.ContainsFunc(p.peers, p.flowing):
+	case p.bottleneck.full, slices.ContainsFunc(p.peers, p.flowing):
 	case len(s.told) > 0:
 		p.race(s.told...)
 		confirmed = p.letDowns == 0 // or it needs more lists
@@ -171,7 +174,9 @@ func (p *Planner) fill(gap Span) bool {
 		return cmp.Compare(a.finish(size), b.finish(size))
 	})
 	best := bids[0]
-	p.read(best, gap)
+	if p.read(best, gap); p.bottleneck.full {
+		return true
+	}
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
 	copies := p.letDowns
 	if len(bids) > 1 && p.worthRacing(best.peer, bids[1].peer, size) {
@@ -256,7 +261,7 @@ func (p *Planner) slowest() (last *call, finish time.Duration, left int) {
 
 // mayRelieve reports whether a call can be judged by its progress. On a full line, one that waits for its turns looks stalled.
 func (p *Planner) mayRelieve(c *call) bool {
-	return !p.line.Full || p.now.Sub(c.sent)-c.held > crawl
+	return !p.bottleneck.full && (!p.line.Full || p.now.Sub(c.sent)-c.held > crawl)
 }
 
 // relieve gives all or the tail of a call's parts to another peer, if that would finish sooner.

@@ -130,6 +130,7 @@ func (p *Planner) judgeSilence() {
 			c.sent = p.now
 		}
 		switch {
+		case p.excused(c):
 		case !c.begun && p.flowing(c.peer): // it waits its turn behind another reply
 		case !c.begun && !p.now.Before(p.due(c)), c.begun && p.drips(c):
 			c.peer.trouble.begin(c.sent)

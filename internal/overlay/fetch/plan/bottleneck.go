@@ -1,0 +1,107 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A spell is the time over which a fetch's speed is taken: longer than any usual round trip.
+	spell = 500 * time.Millisecond
+	// leastLine, in bytes a second, is the slowest line that is told from a drip.
+	leastLine = 64_000 / 8
+	// A trial lasts trialSpells. The pause before the next one doubles, up to mostRest spells.
+	trialSpells, mostRest = 2, 32
+)
+
+// A bottleneck notices when a fetch fills the asker's own line. Every reply is then slow, and pauses, through
+// no fault of its sender, and a second read of the same parts only takes bytes from the first. So while the line is
+// full no read is judged, and each part has one sender. One that stalls costs nothing until the line has room.
+//
+// Senders can feign all the signs. So another holder gets a trial now and then, and keeps the parts if it would be sooner.
+type bottleneck struct {
+	full bool
+
+	began time.Time // the present spell; zero until bytes flow
+	bytes int       // that have come in it
+	best  int       // the speed of the best spell. It fades
+	// The next trial is due in untilTrial spells, and the present one ends in trialLeft.
+	untilTrial, trialLeft, rest int
+}
+
+// gaugeLine ends a spell if it is time, and then stops the reads that a full line has no room for.
+func (p *Planner) gaugeLine(shown int) {
+	b := &p.bottleneck
+	if b.began.IsZero() {
+		if b.bytes > 0 {
+			b.began, b.bytes = p.now, 0
+		}
+		return
+	}
+	took := p.now.Sub(b.began)
+	if took < spell {
+		return
+	}
+	speedOf := func(bytes int) int { return int(float64(bytes*p.line.Sharers) / took.Seconds()) }
+	speed := speedOf(b.bytes)
+	level := speed >= max(b.best/2, shown/4, leastLine) && speed <= b.best*3/2
+	b.full = level && p.count(func(q *peer) bool { return q.overflowed }) >= 2
+	b.began, b.bytes, b.best = p.now, 0, max(speed, b.best-b.best/16)
+	for _, c := range p.calls {
+		if !b.full {
+			c.peak = 0
+		}
+		c.peak, c.gauged = max(c.peak, speedOf(c.flow.Received-c.gauged)), c.flow.Received
+	}
+	if b.trialLeft = max(b.trialLeft-1, 0); b.full && b.trialLeft == 0 {
+		b.untilTrial--
+		p.endRaces()
+	}
+}
+
+// excused reports whether a call is a read that a full line keeps from being judged.
+func (p *Planner) excused(c *call) bool {
+	return p.bottleneck.full && !c.wanted.empty() && c.peer.standing == holds
+}
+
+// tryAnother gives the parts of the slowest read to another holder as well, if a trial is due.
+func (p *Planner) tryAnother() {
+	b := &p.bottleneck
+	if last, finish, left := p.slowest(); b.untilTrial < -trialSpells && last != nil && p.relieve(last, finish, left) {
+		b.rest = min(2*b.rest+trialSpells, mostRest)
+		b.trialLeft, b.untilTrial = trialSpells+1, b.rest
+	}
+}
+
+// endRaces leaves each part to one read: the one that would bring it first if it had the line to itself.
+func (p *Planner) endRaces() {
+	reads := slices.DeleteFunc(slices.Clone(p.calls), func(c *call) bool { return !p.excused(c) })
+	slices.SortStableFunc(reads, func(a, b *call) int { return a.wanted.From - b.wanted.From })
+	var kept []*call
+	for _, c := range reads {
+		last := len(kept) - 1
+		if last < 0 || kept[last].wanted.From < c.wanted.From {
+			kept = append(kept, c)
+			continue
+		}
+		if end := min(c.wanted.To, kept[last].wanted.To); p.alone(c, end) < p.alone(kept[last], end) {
+			c, kept[last] = kept[last], c
+		}
+		c.peer.shown = max(c.peak/p.line.Sharers, 1)
+		p.forget(c)
+		p.out.Stop = append(p.out.Stop, c.ID)
+	}
+	for i, c := range kept {
+		if c.spare, c.peer.trouble = false, (trouble{}); i+1 < len(kept) {
+			c.wanted.To = min(c.wanted.To, kept[i+1].wanted.From)
+		}
+	}
+}
+
+// alone returns when a read would have brought the parts before end, at the best speed that it has shown.
+func (p *Planner) alone(c *call, end int) time.Duration {
+	o := p.outlook(c)
+	// If they should have come already, only the reply's end is sure to bring them.
+	return timeFor(cmp.Or(o.left(p.share(c, end)), o.left(1)), c.peak)
+}

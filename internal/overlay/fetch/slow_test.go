@@ -1,0 +1,126 @@
+package fetch_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A lastMile gives clients a line of their own.
+type lastMile struct {
+	netsim.Uniform
+	client netsim.Access
+}
+
+func (m lastMile) AccessOf(_ netip.AddrPort, role netsim.Role) netsim.Access {
+	if role == netsim.Client {
+		return m.client
+	}
+	return m.Access
+}
+
+func clientLine(down netsim.Rate, queue, roundTrip time.Duration) lastMile {
+	peers := netsim.Access{Up: 100 * netsim.Mbit, Down: 100 * netsim.Mbit, Queue: 100 * time.Millisecond}
+	return lastMile{netsim.Uniform{Access: peers, Path: netsim.Path{Delay: roundTrip / 2}}, netsim.Access{Up: 10 * netsim.Mbit, Down: down, Queue: queue}}
+}
+
+func noiseBlobs(count, size int) []item.Blob {
+	blobs := make([]item.Blob, count)
+	for i := range blobs {
+		raw := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8), byte(size)}).Read(raw)
+		blobs[i] = item.NewBlob(raw)
+	}
+	return blobs
+}
+
+// codeItem returns an item with all the blobs in one part.
+func codeItem(blobs []item.Blob) item.Item {
+	it, hash := listItem(0, 100, blobs[0]), hashOf(blobs)
+	copy(it.Parts[0].Data[32:], hash[:])
+	it.Parts[1].Blobs = blobs
+	return it
+}
+
+// blobsOf answers requests for an item's blobs.
+func blobsOf(it item.Item) func(context.Context, wire.Blobs) []byte {
+	packed := map[item.BlobHash]item.PackedBlob{}
+	for _, part := range it.Parts {
+		for _, blob := range part.Blobs {
+			packed[blob.Hash()] = blob.Pack()
+		}
+	}
+	return func(_ context.Context, q wire.Blobs) []byte {
+		return q.Reply(func(hash item.BlobHash) (item.PackedBlob, error) {
+			if blob, ok := packed[hash]; ok {
+				return blob, nil
+			}
+			return item.PackedBlob{}, fs.ErrNotExist
+		})
+	}
+}
+
+// heldBy starts eight peers, of which so many hold an item.
+func heldBy(t *testing.T, model netsim.Model, holders int, it item.Item) *world {
+	w, blobs := newWorld(t, model, 8, it), blobsOf(it)
+	for _, p := range w.place(0, w.peers[:holders]) {
+		p.blobs = blobs
+	}
+	return w
+}
+
+func fetchWithin(c *client, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
+	return err
+}
+
+func TestASlowLineCarriesALargeItemAboutOnce(t *testing.T) {
+	for shape, it := range map[string]item.Item{
+		"many parts":    listItem(0, 7000, someBlobs(400)...),
+		"much code":     codeItem(noiseBlobs(130, 24<<10)),
+		"some code":     codeItem(noiseBlobs(60, 24<<10)),
+		"a long part":   listItem(0, 3<<20, someBlobs(1)...),
+		"a usual block": listItem(0, 2500, someBlobs(150)...),
+	} {
+		for _, down := range []netsim.Rate{netsim.Mbit / 4, netsim.Mbit, 7 * netsim.Mbit} {
+			for _, queue := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+				t.Run(fmt.Sprintf("%s/%d kbit/%v", shape, down/1000, queue), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						c := heldBy(t, clientLine(down, queue, 40*time.Millisecond), 8, it).client()
+						once := time.Duration(item.Size(it.Parts)) * 8 * time.Second / time.Duration(down)
+						err := fetchWithin(c, 6*once)
+						t.Logf("RES %s %.2f, bytes %.2f, %d transfers %v", t.Name(), c.last.Done.Seconds()/once.Seconds(), float64(c.ep.Stats().Received)/float64(item.Size(it.Parts)), c.last.Transfers, err != nil)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAFarClientGathersThousandsOfSmallBlobs(t *testing.T) {
+	small, large := noiseBlobs(6400, 5), noiseBlobs(100, 24<<10)
+	for order, blobs := range map[string][]item.Blob{"small first": slices.Concat(small, large), "large first": slices.Concat(large, small)} {
+		for _, holders := range []int{1, 8} {
+			t.Run(fmt.Sprint(order, " from ", holders), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := heldBy(t, clientLine(100*netsim.Mbit, 100*time.Millisecond, 200*time.Millisecond), holders, codeItem(blobs)).client()
+					err := fetchWithin(c, time.Minute)
+					t.Log("RES", t.Name(), c.last.Done, err)
+				})
+			})
+		}
+	}
+}
