@@ -3,230 +3,287 @@ package fetch
 import (
 	"context"
 	"errors"
-	"maps"
-	"net/netip"
+	"math/bits"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// One part can have 12 MB of blobs, and a part has one sender. So once a reply proves very long,
-// a run has parts name their blobs, and gathers those from all holders at once. A blob is checked
-// by its hash, and the names by checking their part, so each lie still has one author.
-
 const (
-	// A reply is very long if it has more than veryLong bytes to go, as no ordinary block has. One of its parts
-	// must first bring earnest bytes, more than most whole fetches take, so that a mere claim delays nobody.
-	veryLong, provenLong = 2 << 20, 256 << 10
-	// blobsAsked of the largest contracts fill one reply, and asksEach at once keep a holder's line busy.
-	blobsAsked, asksEach = 6, 2
-	// gatherPatience without a new blob ends a gathering. It lets a reply come at under 1 Mbit/s.
+	// A gathering ends after gatherPatience with no new blob, unless bytes are coming as on a slow line. Up to mostUnproven of those count.
 	gatherPatience = 2 * time.Second
-	// After the names of mostPlain senders have failed, it is likelier that nobody serves the blobs than that all have lied.
-	mostPlain = 3
+	mostUnproven   = 4 * wire.MaxBlobReply
+	// It looks at its line so many times in that.
+	ticks = 20
+	// mostHolders are as many as a holderSet has room for.
+	mostHolders = 63
 )
 
-// naming is a run's state in that.
-type naming struct {
-	on, gathering bool
-	// plain are the peers whose names could not be gathered. They must send the blobs themselves.
-	plain []netip.AddrPort
-}
-
-func (n *naming) asks(c transport.Contact) bool {
-	return n.on && len(n.plain) < mostPlain && !slices.Contains(n.plain, c.Addr)
-}
-
-// lacking returns the blobs that a delivery names, and that have not come. A malformed one waits for none.
-func (a *assembly) lacking(d delivery) (names []item.BlobHash) {
-	if !d.named {
-		return nil
-	}
-	if _, err := wire.DecodeNamedPart(d.frame, func(hash item.BlobHash) item.Blob {
-		if _, ok := a.gathered[hash]; !ok {
-			names = append(names, hash)
-		}
-		return item.Blob{}
-	}); err != nil {
-		return nil
-	}
-	return names
-}
-
-// gather turns naming on if a reply is very long, and then has the blobs fetched that parts wait for.
-func (r *run) gather() {
-	if !r.naming.on {
-		r.considerNaming()
-	}
-	if !r.naming.on || r.naming.gathering {
-		return
-	}
-	var names []item.BlobHash
-	var namers []delivery
-	for _, ds := range r.waiting {
-		if len(ds) > 0 && ds[0].named {
-			names, namers = append(names, r.lacking(ds[0])...), append(namers, ds[0])
-		}
-	}
-	if len(names) == 0 {
-		return
-	}
-	g := &gathering{run: r, holders: r.planner.Sources(item.Copies), blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
-	for _, blob := range r.gathered {
-		g.room -= len(blob.Bytes())
-	}
-	r.naming.gathering = true
-	r.tasks.Go(func() {
-		err := g.fetch(names)
-		r.post(func() error {
-			if r.naming.gathering = false; err != nil {
-				return err
-			}
-			r.settleNames(g, namers)
-			return r.verify()
-		})
-	})
-}
-
-func (r *run) considerNaming() {
-	for _, c := range r.calls {
-		if p := c.stream.Progress(); c.reply.partial.Load() > provenLong && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
-			r.naming.on, r.gathered = true, map[item.BlobHash]item.Blob{}
-			for _, blob := range r.have {
-				r.gathered[blob.Hash()] = blob
-			}
-			r.stop(r.planner.Restart()...)
-			return
-		}
-	}
-}
-
-// settleNames takes what a gathering has brought, and gives up on the sender of a name that nobody knows,
-// or else on the first whose blobs have not come.
-func (r *run) settleNames(g *gathering, namers []delivery) {
-	maps.Copy(r.gathered, g.blobs)
-	if i := slices.IndexFunc(namers, func(d delivery) bool {
-		return slices.ContainsFunc(r.lacking(d), func(name item.BlobHash) bool { return g.unknown == nil || name == *g.unknown })
-	}); i >= 0 {
-		namer := namers[i].from.Addr
-		r.naming.plain = append(r.naming.plain, namer)
-		r.discard(func(d delivery) bool { return d.named && d.from.Addr == namer })
-	}
-}
-
-// A gathering shares some blobs out among holders. Each takes the share that the fewest others are at,
-// so the last shares are asked of several, and one that stalls needs no timer.
+// A gathering shares some blobs out among holders, and asks for about as many at a time as the line carries in a second.
+// Only while the line has room is more asked for, and at last a blob that others are at. So a holder that stalls
+// costs a few ticks, and a slow line carries each blob once. One goroutine owns it.
 type gathering struct {
-	holders []transport.Contact
 	run     *run // of which it reads only what never changes
+	holders []transport.Contact
 
-	mu      sync.Mutex
-	shares  []*share
 	blobs   map[item.BlobHash]item.Blob
 	room    int            // for unpacked bytes
 	unknown *item.BlobHash // a name that every holder has failed
+
+	lacking  []*wanted
+	asks     []*blobAsk
+	appetite appetite
+	ended    int // bytes that came for the asks that are over
+	turn     int // of the holder that is asked next
+	progress progress
+	line     struct { // at the last tick
+		at    time.Time
+		bytes uint64
+		spare int
+	}
 }
 
-type share struct {
-	names  []item.BlobHash // that have not come
-	asking []transport.Contact
-	failed []transport.Contact
+// progress is when a gathering last made any, and the bytes that had come then and by its last blob.
+type progress struct {
+	at            time.Time
+	bytes, proven int
+}
+
+// A holderSet has a bit for each index into a gathering's holders.
+type holderSet uint64
+
+type wanted struct {
+	name           item.BlobHash
+	asking, failed holderSet
+	come           bool
+}
+
+// A blobAsk is one request for blobs.
+type blobAsk struct {
+	holder int
+	wanted []*wanted
+	expect int
+	stream *transport.Stream // nil if the holder is banned
+
+	// These are set when it is over.
+	blobs []item.Blob
+	size  int
+	err   error
 }
 
 // fetch ends when all blobs have come, or no more will. Its error is that of the asker's own memory.
 func (g *gathering) fetch(names []item.BlobHash) error {
-	for some := range slices.Chunk(names, blobsAsked) {
-		g.shares = append(g.shares, &share{names: some})
+	seen := map[item.BlobHash]bool{}
+	for _, name := range names {
+		if !seen[name] {
+			seen[name], g.lacking = true, append(g.lacking, &wanted{name: name})
+		}
 	}
-	ctx, end := context.WithCancelCause(g.run.ctx)
-	defer end(nil)
-	idle := time.AfterFunc(gatherPatience, func() { end(nil) })
-	defer idle.Stop()
-	var askers panics.Group
-	for _, holder := range slices.Repeat(g.holders, asksEach) {
-		askers.Go(func() {
-			for s, asked := g.take(holder); s != nil && ctx.Err() == nil; s, asked = g.take(holder) {
-				blobs, err := g.ask(ctx, holder, asked)
-				if len(blobs) > 0 {
-					idle.Reset(gatherPatience)
-				}
-				if _, own := errors.AsType[roomError](err); own {
-					end(err)
-				} else if ctx.Err() == nil && g.finish(s, holder, blobs) {
-					end(nil)
-				}
+	var readers panics.Group
+	defer readers.Wait()
+	ctx, end := context.WithCancel(g.run.ctx)
+	defer end()
+	over := make(chan *blobAsk)
+	begin := func(a *blobAsk) {
+		g.open(ctx, a)
+		readers.Go(func() {
+			g.read(ctx, a)
+			select {
+			case over <- a:
+			case <-ctx.Done():
 			}
 		})
 	}
-	askers.Wait()
-	if own, ok := errors.AsType[roomError](context.Cause(ctx)); ok {
-		return own
+	tick := time.NewTicker(g.patience() / ticks)
+	defer tick.Stop()
+	g.progress = progress{at: time.Now()}
+	for g.idle(); len(g.lacking) > 0 && g.unknown == nil && g.room >= 0; {
+		for a := g.next(false); a != nil; a = g.next(false) {
+			begin(a)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case a := <-over:
+			if _, own := errors.AsType[roomError](a.err); own {
+				return a.err
+			}
+			g.finish(a)
+		case <-tick.C:
+			if g.stalled() {
+				return nil
+			}
+			for range g.idle() {
+				if a := g.next(true); a != nil {
+					begin(a)
+				}
+			}
+		}
 	}
 	return nil
 }
 
-// take returns the share that a holder should be asked for, or nil, and the names in it.
-func (g *gathering) take(holder transport.Contact) (best *share, names wire.Blobs) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, s := range g.shares {
-		open := len(s.names) > 0 && !slices.Contains(s.asking, holder) && !slices.Contains(s.failed, holder)
-		if open && (best == nil || len(s.asking) < len(best.asking)) {
-			best = s
-		}
+// stalled reports whether neither a blob, nor the bytes that a slow line would bring, have come for too long.
+func (g *gathering) stalled() bool {
+	p, received := &g.progress, g.received()
+	if received-p.bytes >= plan.LeastLine*int(gatherPatience/time.Second) && received-p.proven <= mostUnproven {
+		p.at, p.bytes = time.Now(), received
 	}
-	if best == nil {
-		return nil, nil
-	}
-	best.asking = append(best.asking, holder)
-	return best, slices.Clone(best.names)
+	return time.Since(p.at) >= g.patience()
 }
 
-// finish takes what a holder has sent of a share, and reports whether the gathering is over.
-func (g *gathering) finish(s *share, holder transport.Contact, blobs []item.Blob) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if s.asking = slices.DeleteFunc(s.asking, func(c transport.Contact) bool { return c == holder }); len(blobs) == 0 {
-		s.failed = append(s.failed, holder)
+// idle ends a tick, and returns how many more asks the line has room for. That doubles while it carries under half of what it can.
+func (g *gathering) idle() int {
+	l, line := &g.line, g.run.f.cfg.Endpoint
+	bytes := line.Stats().Received
+	if l.spare = min(2*l.spare+1, mostAsks); float64(bytes-l.bytes) > time.Since(l.at).Seconds()*float64(line.Downlink())/2 {
+		l.spare = 0
 	}
-	for _, blob := range blobs {
-		if i := slices.Index(s.names, blob.Hash()); i >= 0 {
-			s.names, g.blobs[blob.Hash()], g.room = slices.Delete(s.names, i, i+1), blob, g.room-len(blob.Bytes())
-		}
-	}
-	if len(s.failed) == len(g.holders) && len(s.names) > 0 && g.unknown == nil {
-		g.unknown = new(s.names[0])
-	}
-	return g.unknown != nil || g.room < 0 || !slices.ContainsFunc(g.shares, func(s *share) bool { return len(s.names) > 0 })
+	l.at, l.bytes = time.Now(), bytes
+	return l.spare / 2 // one tick may be a round trip, or the repair of a loss
 }
 
-// ask returns the first of some blobs. It bans a holder that sends others.
-func (g *gathering) ask(ctx context.Context, holder transport.Contact, q wire.Blobs) ([]item.Blob, error) {
-	r := g.run
+// speed returns the gathering's share of what the line has shown, in bytes a second.
+func (g *gathering) speed() int {
+	return g.run.f.cfg.Endpoint.Downlink() / max(int(g.run.f.sharers.Load()), 1)
+}
+
+// patience allows for the queue of a slow line, which may be full of the replies that the gathering replaces.
+func (g *gathering) patience() time.Duration {
+	return max(gatherPatience, 2*askedBytes*time.Second/time.Duration(max(g.speed(), plan.LeastLine)))
+}
+
+func (g *gathering) received() int {
+	bytes := g.ended
+	for _, a := range g.asks {
+		if a.stream != nil {
+			bytes += a.stream.Progress().Received
+		}
+	}
+	return bytes
+}
+
+// next returns another ask, or nil. Unless the line has room to spare, asks come to a second's worth, and repeat others only within a quarter of that.
+func (g *gathering) next(spare bool) *blobAsk {
+	open, expected := make([]int, len(g.holders)), 0
+	for _, a := range g.asks {
+		open[a.holder]++
+		expected += a.expect
+	}
+	if !spare && expected >= max(g.speed(), 2*askedBytes) {
+		return nil
+	}
+	repeat := spare || expected+askedBytes <= g.speed()/4
+	for range g.holders {
+		holder := g.turn
+		if g.turn = (g.turn + 1) % len(g.holders); open[holder] > g.appetite.atOnce() { // one more than that keeps its line busy
+			continue
+		}
+		if some := g.pick(1<<holder, repeat); len(some) > 0 {
+			return &blobAsk{holder: holder, wanted: some}
+		}
+	}
+	return nil
+}
+
+// pick returns blobs for one reply, of those that the fewest others are at.
+func (g *gathering) pick(holder holderSet, repeat bool) (some []*wanted) {
+	fewest := 0
+	if repeat {
+		fewest = len(g.holders)
+	}
+	for _, w := range g.lacking {
+		others := bits.OnesCount64(uint64(w.asking))
+		if (w.asking|w.failed)&holder != 0 || others > fewest {
+			continue
+		} else if others < fewest {
+			some, fewest = nil, others
+		}
+		if len(some) < g.appetite.perAsk() {
+			some = append(some, w)
+		} else if fewest == 0 {
+			break
+		}
+	}
+	return some
+}
+
+func (a *blobAsk) request() (q wire.Blobs) {
+	for _, w := range a.wanted {
+		q = append(q, w.name)
+	}
+	return q
+}
+
+func (g *gathering) open(ctx context.Context, a *blobAsk) {
+	for _, w := range a.wanted {
+		w.asking |= 1 << a.holder
+	}
+	if a.expect, g.asks = askedBytes, append(g.asks, a); g.appetite.each > 0 {
+		a.expect = min(len(a.wanted)*g.appetite.each, askedBytes)
+	}
 	// A long read gives way to those of other clients.
-	ask := transport.Ask{Body: q.Encode(), Class: transport.Urgent, Limit: wire.MaxBlobReply}
-	reply, err := r.f.Do(ctx, holder, ask)
-	for errors.Is(err, transport.ErrBusy) && beat.Sleep(ctx, busyPause) == nil {
-		reply, err = r.f.Do(ctx, holder, ask)
+	ask := transport.Ask{Body: a.request().Encode(), Class: transport.Urgent, Limit: wire.MaxBlobReply}
+	a.stream, a.err = g.run.f.open(ctx, g.holders[a.holder], ask)
+}
+
+// read waits for the reply to an ask, and bans a holder that sends other blobs. Any goroutine may call it.
+func (g *gathering) read(ctx context.Context, a *blobAsk) {
+	r := g.run
+	if a.err != nil {
+		return
+	}
+	reply, err := r.f.finish(a.stream)
+	if a.err = err; errors.Is(err, transport.ErrBusy) {
+		_ = beat.Sleep(ctx, busyPause) // the gathering is over if this fails
 	}
 	if err != nil {
-		return nil, err
+		return
 	}
-	blobs, err := q.DecodeReply(reply.Body)
+	blobs, err := a.request().DecodeReply(reply.Body)
 	if err != nil {
-		return nil, r.blameAnswer(ctx, sender{reply.From, reply.Key}, err)
+		a.err = r.blameAnswer(ctx, sender{reply.From, reply.Key}, err)
+		return
 	}
-	if r.want.Room != nil {
-		size := len(reply.Body) + item.Size([]item.Part{{Blobs: blobs}})
-		if err := r.want.Room(size); err != nil {
-			return nil, roomError{err}
+	if a.blobs, a.size = blobs, len(reply.Body); r.want.Room != nil {
+		if err := r.want.Room(a.size + item.Size([]item.Part{{Blobs: blobs}})); err != nil {
+			a.err = roomError{err}
 		}
 	}
-	return blobs, nil
+}
+
+// finish takes what an ask has brought.
+func (g *gathering) finish(a *blobAsk) {
+	if g.asks = slices.DeleteFunc(g.asks, func(other *blobAsk) bool { return other == a }); a.stream != nil {
+		g.ended += a.stream.Progress().Received
+	}
+	g.appetite.note(a.blobs, a.size)
+	for i, w := range a.wanted {
+		switch w.asking &^= 1 << a.holder; {
+		case w.come:
+		case i < len(a.blobs):
+			w.come = true
+			g.blobs[w.name], g.room = a.blobs[i], g.room-len(a.blobs[i].Bytes())
+		case len(a.blobs) == 0 && !errors.Is(a.err, transport.ErrBusy):
+			if w.failed |= 1 << a.holder; w.failed == 1<<len(g.holders)-1 && g.unknown == nil {
+				g.unknown = &w.name
+			}
+		}
+	}
+	lacked := len(g.lacking)
+	if g.lacking = slices.DeleteFunc(g.lacking, func(w *wanted) bool { return w.come }); len(g.lacking) < lacked {
+		received := g.received()
+		g.progress = progress{time.Now(), received, received}
+	}
+	for _, other := range g.asks {
+		if other.stream != nil && !slices.ContainsFunc(other.wanted, func(w *wanted) bool { return !w.come }) {
+			other.stream.Close()
+		}
+	}
 }

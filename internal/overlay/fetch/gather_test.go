@@ -3,8 +3,6 @@ package fetch_test
 import (
 	"bytes"
 	"context"
-	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -25,25 +23,12 @@ func (p *testPeer) serveBlobs(ctx context.Context, req transport.Request) transp
 }
 
 func TestBlobsAreGatheredPastLiars(t *testing.T) {
-	blobs, packed := make([]item.Blob, 200), map[item.BlobHash]item.PackedBlob{}
-	for i := range blobs {
-		raw := make([]byte, 40<<10)
-		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(raw)
-		blobs[i] = item.NewBlob(raw)
-		packed[blobs[i].Hash()] = blobs[i].Pack()
-	}
-	// A part of the toy chain has one blob, so it is the data that makes the first one long.
+	blobs := noiseBlobs(200, 40<<10)
+	// Each part has one blob, so it is the data that makes the first one long.
 	it, rest := listItem(0, 600<<10, blobs[0]), listItem(0, 100, blobs[1:]...)
 	it.Parts = append(it.Parts, rest.Parts[1:]...)
 	it.Parts[0].Data = append(it.Parts[0].Data, rest.Parts[0].Data...)
-	honest := func(_ context.Context, q wire.Blobs) []byte {
-		return q.Reply(func(hash item.BlobHash) (item.PackedBlob, error) {
-			if blob, ok := packed[hash]; ok {
-				return blob, nil
-			}
-			return item.PackedBlob{}, fs.ErrNotExist
-		})
-	}
+	honest := blobsOf(it)
 	// rename gives the last blob another name.
 	rename := func(to item.BlobHash) func(context.Context, wire.Read, []byte) []byte {
 		return func(_ context.Context, q wire.Read, reply []byte) []byte {

@@ -73,36 +73,41 @@ func blobsOf(it item.Item) func(context.Context, wire.Blobs) []byte {
 
 // heldBy starts eight peers, of which so many hold an item.
 func heldBy(t *testing.T, model netsim.Model, holders int, it item.Item) *world {
-	w, blobs := newWorld(t, model, 8, it), blobsOf(it)
+	w, blobs := newWorld(t, model, max(holders, 8), it), blobsOf(it)
 	for _, p := range w.place(0, w.peers[:holders]) {
 		p.blobs = blobs
 	}
 	return w
 }
 
-func fetchWithin(c *client, limit time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+func mustGetWithin(t *testing.T, c *client, limit time.Duration) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
-	_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
-	return err
+	if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err != nil {
+		t.Errorf("after %v: %v", limit, err)
+	}
+	t.Logf("it took %v of %v", c.last.Done, limit)
+}
+
+// largeItems returns three of about 3 MB.
+func largeItems() map[string]item.Item {
+	return map[string]item.Item{
+		"many parts":  listItem(0, 7000, someBlobs(400)...),
+		"a long part": listItem(0, 3<<20, someBlobs(1)...),
+		"much code":   codeItem(noiseBlobs(130, 24<<10)),
+	}
 }
 
 func TestASlowLineCarriesALargeItemAboutOnce(t *testing.T) {
-	for shape, it := range map[string]item.Item{
-		"many parts":    listItem(0, 7000, someBlobs(400)...),
-		"much code":     codeItem(noiseBlobs(130, 24<<10)),
-		"some code":     codeItem(noiseBlobs(60, 24<<10)),
-		"a long part":   listItem(0, 3<<20, someBlobs(1)...),
-		"a usual block": listItem(0, 2500, someBlobs(150)...),
-	} {
+	for shape, it := range largeItems() {
 		for _, down := range []netsim.Rate{netsim.Mbit / 4, netsim.Mbit, 7 * netsim.Mbit} {
-			for _, queue := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+			for _, queue := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
 				t.Run(fmt.Sprintf("%s/%d kbit/%v", shape, down/1000, queue), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						c := heldBy(t, clientLine(down, queue, 40*time.Millisecond), 8, it).client()
 						once := time.Duration(item.Size(it.Parts)) * 8 * time.Second / time.Duration(down)
-						err := fetchWithin(c, 6*once)
-						t.Logf("RES %s %.2f, bytes %.2f, %d transfers %v", t.Name(), c.last.Done.Seconds()/once.Seconds(), float64(c.ep.Stats().Received)/float64(item.Size(it.Parts)), c.last.Transfers, err != nil)
+						mustGetWithin(t, c, 2*once+time.Second)
 					})
 				})
 			}
@@ -110,15 +115,43 @@ func TestASlowLineCarriesALargeItemAboutOnce(t *testing.T) {
 	}
 }
 
+// A slowSenders gives all peers but one a slow uplink.
+type slowSenders struct {
+	lastMile
+	up   netsim.Rate
+	fast netip.Addr
+}
+
+func (m slowSenders) AccessOf(addr netip.AddrPort, role netsim.Role) netsim.Access {
+	access := m.lastMile.AccessOf(addr, role)
+	if role == netsim.Peer && addr.Addr() != m.fast {
+		access.Up = m.up
+	}
+	return access
+}
+
+// Their replies lose pieces, as on a full line, and one of them takes a minute.
+func TestSlowHoldersDoNotPassForASlowLine(t *testing.T) {
+	const holders = 40
+	for shape, it := range largeItems() {
+		t.Run(shape, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fast := netip.AddrFrom4([4]byte{127, 1, 0, holders - 1})
+				model := slowSenders{clientLine(100*netsim.Mbit, 100*time.Millisecond, 40*time.Millisecond), netsim.Mbit / 2, fast}
+				mustGetWithin(t, heldBy(t, model, holders, it).client(), 10*time.Second)
+			})
+		})
+	}
+}
+
 func TestAFarClientGathersThousandsOfSmallBlobs(t *testing.T) {
 	small, large := noiseBlobs(6400, 5), noiseBlobs(100, 24<<10)
 	for order, blobs := range map[string][]item.Blob{"small first": slices.Concat(small, large), "large first": slices.Concat(large, small)} {
-		for _, holders := range []int{1, 8} {
+		for holders, limit := range map[int]time.Duration{1: 7 * time.Second, 8: 4 * time.Second} {
 			t.Run(fmt.Sprint(order, " from ", holders), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					c := heldBy(t, clientLine(100*netsim.Mbit, 100*time.Millisecond, 200*time.Millisecond), holders, codeItem(blobs)).client()
-					err := fetchWithin(c, time.Minute)
-					t.Log("RES", t.Name(), c.last.Done, err)
+					model := clientLine(100*netsim.Mbit, 100*time.Millisecond, 200*time.Millisecond)
+					mustGetWithin(t, heldBy(t, model, holders, codeItem(blobs)).client(), limit)
 				})
 			})
 		}

@@ -9,8 +9,8 @@ import (
 const (
 	// A spell is the time over which a fetch's speed is taken: longer than any usual round trip.
 	spell = 500 * time.Millisecond
-	// leastLine, in bytes a second, is the slowest line that is told from a drip.
-	leastLine = 64_000 / 8
+	// LeastLine, in bytes a second, is the slowest line that is told from a drip.
+	LeastLine = 64_000 / 8
 	// A trial lasts trialSpells. The pause before the next one doubles, up to mostRest spells.
 	trialSpells, mostRest = 2, 32
 )
@@ -45,8 +45,8 @@ func (p *Planner) gaugeLine(shown int) {
 	}
 	speedOf := func(bytes int) int { return int(float64(bytes*p.line.Sharers) / took.Seconds()) }
 	speed := speedOf(b.bytes)
-	level := speed >= max(b.best/2, shown/4, leastLine) && speed <= b.best*3/2
-	b.full = level && p.count(func(q *peer) bool { return q.overflowed }) >= 2
+	level := speed >= max(b.best/2, shown/4, LeastLine) && speed <= b.best*3/2
+	b.full = level && p.count(func(q *peer) bool { return q.squeezed }) >= 2
 	b.began, b.bytes, b.best = p.now, 0, max(speed, b.best-b.best/16)
 	for _, c := range p.calls {
 		if !b.full {

@@ -51,6 +51,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	}
 	q, prompt := c.peer, !now.After(p.due(c))
 	c.begun, p.hedgeAnswered = true, p.hedgeAnswered || c.Hedge
+	q.squeezed = q.squeezed || !p.bottleneck.began.IsZero() && now.Sub(p.due(c)) > strainedWait
 	p.timed(now.Sub(c.sent), !prompt && !q.rttGuessed)
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
@@ -123,7 +124,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 func (p *Planner) Flowed(id CallID, flow Flow) {
 	if c := p.call(id); c != nil {
 		p.bottleneck.bytes += flow.Received - c.flow.Received
-		c.flow, c.peer.overflowed = flow, c.peer.overflowed || flow.Lossy
+		c.flow, c.peer.squeezed = flow, c.peer.squeezed || flow.Lossy
 	}
 }
 
@@ -210,7 +211,13 @@ func (p *Planner) PastPin(addr netip.AddrPort, now time.Time) []CallID {
 // Restart gives up every transfer, so that the parts are asked for anew. It returns the calls to stop.
 func (p *Planner) Restart() []CallID {
 	// A peer that is sending may since have said "busy" to another call, or have yet to answer.
-	return p.drop(func(c *call) bool { return c.peer.standing == holds || c.Mode != Probe })
+	ids := p.drop(func(c *call) bool { return c.peer.standing == holds || c.Mode != Probe })
+	for _, q := range p.peers {
+		if q.standing == asked && !slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q }) {
+			q.standing, q.retry = silent, p.now // or its answer would be awaited for good
+		}
+	}
+	return ids
 }
 
 func (p *Planner) drop(match func(*call) bool) (ids []CallID) {

@@ -207,10 +207,10 @@ type peer struct {
 	// How many regions name it, as a member and as a keeper.
 	asMember, asKeeper int
 
-	offer      wire.Offer
-	shown      int  // the speed at which it was sending when others had to take over, or zero
-	delivered  bool // it has completed a transfer
-	overflowed bool // a reply of its has lost many pieces
+	offer     wire.Offer
+	shown     int  // the speed at which it was sending when others had to take over, or zero
+	delivered bool // it has completed a transfer
+	squeezed  bool // a reply of its has lost many pieces, or come late behind others
 }
 
 type call struct {
