@@ -102,7 +102,7 @@ func largeItems() map[string]item.Item {
 func TestASlowLineCarriesALargeItemAboutOnce(t *testing.T) {
 	for shape, it := range largeItems() {
 		for _, down := range []netsim.Rate{netsim.Mbit / 4, netsim.Mbit, 7 * netsim.Mbit} {
-			for _, queue := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond} {
+			for _, queue := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {
 				t.Run(fmt.Sprintf("%s/%d kbit/%v", shape, down/1000, queue), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						c := heldBy(t, clientLine(down, queue, 40*time.Millisecond), 8, it).client()

@@ -9,7 +9,7 @@ import (
 const (
 	// A spell is the time over which a fetch's speed is taken: longer than any usual round trip.
 	spell = 500 * time.Millisecond
-	// LeastLine, in bytes a second, is the slowest line that is told from a drip.
+	// LeastLine is the slowest that is told from a drip, in bytes a second.
 	LeastLine = 64_000 / 8
 	// A trial lasts trialSpells. The pause before the next one doubles, up to mostRest spells.
 	trialSpells, mostRest = 2, 32
