@@ -8,8 +8,6 @@ The scripts are in `blackbox/cases`.
 | `lines/slow_line_holder.py` | A last holder on 200 kbit/s sent 56 MB for 1.2 MB, and took 540 s where 236 are allowed | `uplink.cut` and `uplink.report` never pace under 1 Mbit/s. A build with a lower floor took 195 s, in one run |
 | `lines/slow_holder_much_code.py` | With `--upload-limit 100kbit/s`, 1 MB of code took 285 to 345 s where 213 are allowed | Requests for code bypass the booking in `holdings.Uplink`, so it goes to three peers at once |
 | `lines/bridge_slow_uplink.py` | On 1 to 3 Mbit/s a block of 4 MB took 601 s, or was not stored in 18 minutes, while `/health` said "all is well" | Each late offer opens another. Every peer then falls under the floor of 64 KiB/s, and drops what it has fetched |
-| `lines/slow_client_large_block.py` | On 1 Mbit/s, a transaction with 3.2 MB of code was refused after 150 s. The line needs 26 | The client asks holder after holder for the same part, and they share its line |
-| `gateway/slow_line_many_holders.py` | On 7 Mbit/s, a block of 2.8 MB was refused after 6.6 MB had come from 8 holders. From one it comes in 3.5 s | `Line.share` overrates the line, so `relieve` keeps giving the same parts to more holders |
 | `writes/farewell_forgotten.py` | Of 7 peers two retired, one while a third was stopped, and the others restarted. The third then waited for the host that had gone. The release retires, since it [takes a network for small](bug-retire-while-cut-off.md) | Witnesses keep the farewells that they have heard only in memory |
 | `writes/released_peer_retires_first.py` | The same wait, after a peer of the release had retired | It says no farewell |
 | `writes/retire_on_full_xfs.py` | `retire` exits with "no space left on device" | XFS reserves blocks for even an empty file |

@@ -252,7 +252,7 @@ That found nothing: each idle liar's code did run, but too late or to no effect.
 | `gateway.TestLongBodiesShareBoundedRoom` | Bytes read are counted at 0.4 s, not 1 s | would count refused bodies, which are now read to their end |
 | `disk.TestAFileStaysOpenUntilItIsSynced` | 1,100 open files, not 512, and more while they are not synced | not run: closing such a file could lose its error |
 | `vm`, `checkRerun` | An output is compared between two reruns | the first run no longer keeps it |
-| `fetch.TestADripIsTakenOverWholeAndASlowLineInPart` | Removed. The planner's tests have drippers, but none asserts that a slow line keeps a part | not rebuilt |
+| `fetch.TestADripIsTakenOverWholeAndASlowLineInPart` | Removed. The planner's tests have drippers, but none asserts that a slow line keeps a part | restored, in `fetch/plan` |
 | every test on `peertest` | Peers keep no mirrors there, though by default they do | see below |
 
 With mirrors on, 7 of `repair`'s 44 tests fail. Four count mirrors as needless copies. Given four minutes to fill them, three of those pass, and a restart of all
