@@ -30,6 +30,7 @@ The scripts are in `blackbox/cases`.
 - A data file that is moved away for a while counts as lost, so a sweep may free its code.
 - On a slow line, a batch of three receipts of one large block was refused in 1 run of 2, as on the release.
 - A root file with no attesters shares no bans with the full one, and cannot tell another network's denials from its own.
+- An audit of a long part can overflow a line that has just become slower, for about a second, and [slow a client's read](bug-late-pieces-lower-the-uplink.md).
 - Peers that lie with remnants or gleanings of an epoch have not been tried on real processes.
 
 ## Tests that fail now and then
@@ -37,7 +38,6 @@ The scripts are in `blackbox/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | 1 run in 50 to 100 | too many new mirrors |
-| `TestOtherHostsCannotKeepAHolderFromAClient`, with 150 hosts | 19 runs of 674, and 4 of 436 on the second release | a usual read takes 0.5 to 2 s. Not traced. It was 2 of 273 before the bridge's stricter spot checks, and 7 of 274 after |
 | `TestEveryScarceShardIsRescuedInTime/heavy_shards` | never for one build, since its seeds fix it | rescue is late on 2 or 3 seeds of 40, so a change in when the planner wakes can bring one of those into the test's |
 | `TestManyCallsFillTheDownlinkAndNoMore/5_Mbit` | 1 in 1,000 | in one trace the pace grew to 2.5 times the line's speed with no cut |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |

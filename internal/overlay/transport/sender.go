@@ -243,7 +243,7 @@ func (s *server) pull(id transferID, r *codec.Reader, now time.Time) []byte {
 		return nil
 	}
 	t := c.transfer
-	waiting, repeated := t.wanted() > 0, t.repeated
+	waiting, repeated, last := t.wanted() > 0, t.repeated, t.limit-1
 	// A caller that loses so much has no use for the rest, and one that takes nothing must not hold the memory for ever.
 	if t.sent > 3*t.total+maxFirstWindow || !waiting && now.Sub(t.served) > maxHandling {
 		s.drop(c)
@@ -255,8 +255,10 @@ func (s *server) pull(id transferID, r *codec.Reader, now time.Time) []byte {
 		for seq := first; seq < min(first+count, t.fresh); seq++ {
 			if i, queued := slices.BinarySearch(t.repeats, seq); !queued {
 				t.repeats = slices.Insert(t.repeats, i, seq)
-				t.repeated++
-				s.sender.link.repeated(c.asker.host.Addr(), t.repeated)
+				if seq != last || f.latest != noPiece { // after silence a caller asks for its last piece, which may be only late
+					t.repeated++
+					s.sender.link.repeated(c.asker.host.Addr(), t.repeated)
+				}
 			}
 		}
 		budget -= count

@@ -33,6 +33,7 @@ func TestOtherHostsCannotKeepAHolderFromAClient(t *testing.T) {
 				if err := n.Publish(t.Context(), 2, 3); err != nil {
 					t.Fatal(err)
 				}
+				n.Kill(n.Nodes[1:]...) // or now and then an audit of the long block would overflow the new line
 				n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: 20 * netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
 				open := func(ctx context.Context, from *transport.Endpoint, block uint64) *transport.Stream {
 					q := wire.Read{Key: item.BundleKey(block), Known: n.Chain.Size(), To: 1}
@@ -66,6 +67,8 @@ func TestOtherHostsCannotKeepAHolderFromAClient(t *testing.T) {
 					}
 					if took := time.Since(began); block == 2 && took > 500*time.Millisecond {
 						t.Errorf("a usual read took %v of simulated time", took)
+					} else if c.calls == 1 && took > 3*time.Second { // the others wait for each other, and ask again for what is only late
+						t.Errorf("the long read took %v, on a line that needs 1.3 s", took)
 					}
 					time.Sleep(time.Second)
 				}
