@@ -89,13 +89,13 @@ type misses struct {
 	count int
 	// apart holds those that have no host in common, nor a dialer's cell. Each takes a liar of its own to explain.
 	apart []result
-	// dialers are the hosts that were to send the latest of them.
-	dialers []netip.Prefix
+	// latest holds the last [missesToFail].
+	latest []result
 }
 
 func (m *misses) add(r result) {
 	m.count++
-	m.dialers = append(m.dialers[max(0, len(m.dialers)+1-missesToFail):], hostOf(r.dialer))
+	m.latest = append(m.latest[max(0, len(m.latest)+1-missesToFail):], r)
 	if len(m.apart) < missesToFail && !m.involve(r.relay) && !m.coverDialer(r.dialer) {
 		m.apart = append(m.apart, r)
 	}
@@ -103,11 +103,30 @@ func (m *misses) add(r result) {
 
 // coverDialer reports whether a miss from a dialer would take no further liar to explain.
 func (m *misses) coverDialer(c transport.Contact) bool {
-	return m.involve(c) || slices.ContainsFunc(m.apart, func(r result) bool { return (r.dialer.ID^c.ID)>>(64-cellBits) == 0 })
+	return m.involve(c) || slices.ContainsFunc(m.apart, func(r result) bool { return r.dialedNear(c) })
 }
 
 func (m *misses) involve(c transport.Contact) bool {
-	return slices.ContainsFunc(m.apart, func(r result) bool { return hostOf(r.relay) == hostOf(c) || hostOf(r.dialer) == hostOf(c) })
+	return slices.ContainsFunc(m.apart, func(r result) bool { return r.involves(c) })
+}
+
+func (r result) involves(c transport.Contact) bool {
+	return hostOf(r.relay) == hostOf(c) || hostOf(r.dialer) == hostOf(c)
+}
+
+func (r result) dialedNear(c transport.Contact) bool { return (r.dialer.ID^c.ID)>>(64-cellBits) == 0 }
+
+// explains reports whether so many liars could be behind some misses. One of them must be behind the first.
+func explains(liars int, missed []result) bool {
+	if len(missed) == 0 || liars == 0 {
+		return len(missed) == 0
+	}
+	blaming := func(blamed func(result) bool) bool {
+		return explains(liars-1, slices.DeleteFunc(slices.Clone(missed), blamed))
+	}
+	relay, dialer := missed[0].relay, missed[0].dialer
+	return blaming(func(r result) bool { return r.involves(relay) }) ||
+		blaming(func(r result) bool { return r.involves(dialer) || r.dialedNear(dialer) })
 }
 
 // prove reports whether neither loss nor liars can explain the misses, if no more than a quarter of hosts lie.
@@ -125,7 +144,9 @@ func (v *verdict) doubted() bool { return len(v.strangers.apart) > 1 && !v.visit
 
 // suspected reports whether a host that is known to exist was kept out as a stranger. That takes only one liar.
 func (v *verdict) suspected() bool {
-	return !v.visited && slices.ContainsFunc(v.votes, func(vote vote) bool { return slices.Contains(v.strangers.dialers, vote.by) })
+	return !v.visited && slices.ContainsFunc(v.votes, func(vote vote) bool {
+		return slices.ContainsFunc(v.strangers.latest, func(r result) bool { return hostOf(r.dialer) == vote.by })
+	})
 }
 
 // A step is what a check does next.
@@ -252,7 +273,7 @@ func (v *verdict) check(passed bool) step {
 	case v.passed > 0 && unblamed:
 		return goOn
 	// Called hosts get through, and strangers do not or there are none left. Two liars could do that.
-	case v.passed > 0 && len(v.strangers.apart) <= 2 && v.rests < maxRests && (v.rests == 0 || v.strangers.count == 0):
+	case v.passed > 0 && explains(2, slices.Concat(v.strangers.apart, v.strangers.latest)) && v.rests < maxRests && (v.rests == 0 || v.strangers.count == 0):
 		*v = verdict{votes: v.votes, rests: v.rests + 1}
 		return rest
 	}

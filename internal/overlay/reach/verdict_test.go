@@ -78,3 +78,20 @@ func TestSilentRelaysPutAPassOffButNotForEver(t *testing.T) {
 		t.Errorf("it passed after %d rounds", rounds)
 	}
 }
+
+// The first two misses that have no host in common involve all the others, which still take three liars.
+func TestMissesThatTakeThreeLiarsNeedNoRest(t *testing.T) {
+	missed := func(relay, dialer byte) result {
+		return result{relay: host(relay), dialer: host(dialer), stranger: true}
+	}
+	for want, last := range map[step]result{settle: missed(4, 8), rest: missed(5, 8)} {
+		var v verdict
+		var got step
+		for range roundsToFail {
+			got = v.round([]result{{relay: host(7), dialer: host(7), arrived: true}, missed(3, 8), missed(5, 1), missed(3, 2), last}, func() int { return 10 })
+		}
+		if got != want {
+			t.Errorf("with a miss of %v, the next step is %d, want %d", last, got, want)
+		}
+	}
+}
