@@ -24,6 +24,8 @@ const (
 	probesASecond = 16
 	// callersKept is how many of the peers that have asked for a check are remembered.
 	callersKept = 512
+	// mostSpent is how many strangers a peer dials before its own verdict. When a network starts, somebody must.
+	mostSpent = 1
 )
 
 // Types lists the requests that a [Checker] serves.
@@ -92,7 +94,7 @@ func (k *Checker) dialBack(ctx context.Context, req transport.Request, q wire.Di
 	tried := false
 	switch {
 	case q.Relay != 0:
-		tried = k.knowsRelay(q.Relay, req.From.Addr()) && k.dial(ctx, *c, q)
+		tried = k.knowsRelay(q.Relay, req.From.Addr()) && k.spares(q.Addr.Addr()) && k.dial(ctx, *c, q)
 	case q.Dialer.ID != 0 && !k.knowsDialer(q.Dialer):
 	case q.Addr != req.From && !k.consents(ctx, *c, q.Addr):
 		tried = true // and even a host that it has called cannot reach it there
@@ -118,6 +120,18 @@ func (k *Checker) knowsDialer(c transport.Contact) bool {
 func (k *Checker) knowsRelay(id transport.ID, ip netip.Addr) bool {
 	known, _ := k.cfg.Table.Get(id)
 	return known.Addr.Addr() == ip || k.hasAsked(ip)
+}
+
+// spares reports whether this peer can afford to dial a host, which is then a stranger no more.
+// A small network has few, and a peer with no verdict needs them for its own check.
+func (k *Checker) spares(ip netip.Addr) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.verdict.reach != wire.Unchecked || !k.cfg.Sent.QuietFor(ip, RouterMemory) {
+		return true
+	}
+	k.verdict.spent++
+	return k.verdict.spent <= mostSpent
 }
 
 // once lets an ask go out as one datagram, with no padding.

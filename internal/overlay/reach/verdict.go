@@ -59,6 +59,8 @@ type verdict struct {
 	visited bool
 	// unheard counts the rounds before the first verdict in which one relay answered, and another did not.
 	unheard int
+	// spent counts the strangers that it has been asked to dial for others.
+	spent int
 	// rests counts the times that the peer has kept quiet for a router's memory, to get strangers back.
 	rests int
 	// shut says that the peer is unreachable, and that even called hosts were kept out.
