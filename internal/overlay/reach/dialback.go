@@ -24,7 +24,7 @@ const (
 	probesASecond = 16
 	// callersKept is how many of the peers that have asked for a check are remembered.
 	callersKept = 512
-	// mostSpent is how many strangers a peer dials before its own verdict. When a network starts, somebody must.
+	// mostSpent is how many of a small network's strangers a peer dials before its own verdict. At its start, somebody must.
 	mostSpent = 1
 )
 
@@ -130,8 +130,12 @@ func (k *Checker) spares(ip netip.Addr) bool {
 	if k.verdict.reach != wire.Unchecked || !k.cfg.Sent.QuietFor(ip, RouterMemory) {
 		return true
 	}
+	var hosts []netip.Prefix
+	for _, c := range k.heard {
+		hosts = withHost(hosts, c)
+	}
 	k.verdict.spent++
-	return k.verdict.spent <= mostSpent
+	return k.verdict.spent <= mostSpent || len(hosts) >= missesToFail
 }
 
 // once lets an ask go out as one datagram, with no padding.
