@@ -3,6 +3,7 @@ package holdings
 import (
 	"context"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,9 @@ type Server struct {
 	line         *transport.Endpoint
 	planner      Planner
 	lists, shows chan struct{}
-	// turn is held by the pull that is being read, and guards uplink.
-	turn   chan struct{}
+	turn         chan struct{} // is held by the pull that is being read
+
+	mu     sync.Mutex // guards uplink
 	uplink Uplink
 	// rescueUntil is when the line will have sent the last copies that it is booked for, in Unix nanoseconds.
 	rescueUntil atomic.Int64
@@ -65,11 +67,21 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	}
 	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
 		// The asker can check nothing of its batch without them, so they must not wait behind it.
-		return inTurn(ctx, s.lists, func() transport.Response {
-			return transport.Response{Body: blobs.Reply(s.store.Blob), Class: s.topClass()}
-		})
+		return inTurn(ctx, s.lists, func() transport.Response { return s.code(blobs, req) })
 	}
 	return transport.Response{}
+}
+
+func (s *Server) code(q wire.Blobs, req transport.Request) transport.Response {
+	read := 0
+	reply := q.Reply(func(hash item.BlobHash) (item.PackedBlob, error) {
+		read++
+		return s.store.Blob(hash)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uplink.SendCode(time.Now(), req.Speed, req.From, len(reply), read < len(q) || len(q) == wire.MaxBlobsAsked)
+	return transport.Response{Body: reply, Class: s.topClass()}
 }
 
 // topClass returns that of the small replies on which pulls wait. It is the highest that a pull is being sent in.
@@ -102,7 +114,10 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	speed, _ := s.line.Load()
 	demand := s.planner.Demand(p, from)
 	queued, clients := s.line.Queued()
-	if !s.uplink.Admit(time.Now(), speed, queued, demand) {
+	s.mu.Lock()
+	admitted := s.uplink.Admit(time.Now(), speed, queued, demand)
+	s.mu.Unlock()
+	if !admitted {
 		return transport.Response{}
 	}
 	reply, blobBytes := s.items(p)
@@ -117,7 +132,10 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	case demand.Copies < item.Quorum:
 		resp.Class = transport.Urgent
 	}
-	if s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes); resp.Class == transport.LastCopy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes)
+	if s.uplink.NameCode(blobBytes); resp.Class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
 	}
 	s.planner.Rescuing(s.uplink.Rescues())

@@ -59,6 +59,10 @@ type sending struct {
 	Demand
 	// The line has sent it at ends. If it is scarce, the line waits until keptUntil for more that is.
 	ends, keptUntil time.Time
+	// code is the bytes of its blobs that have yet to be asked for. They take the line as the reply does, if the puller
+	// asks for more by asking. At owing even a third of the line's speed would have sent them all.
+	code          int
+	asking, owing time.Time
 }
 
 // counts reports whether its items still pass for one more copy.
@@ -98,6 +102,7 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	speed = min(speed, backlogSpeed)
 	u.owed, u.owedAt = min(max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed)/3, 0), float64(queued)), now
+	u.owed = max(u.owed, u.unasked(now, speed))
 	u.recount(now, d)
 	rank, begun := u.rankOf(now, d)
 	if rank > u.rank && now.Before(u.rankUntil) {
@@ -119,7 +124,11 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 }
 
 func (u *Uplink) drained(speed int) time.Time {
-	return u.owedAt.Add(time.Duration(u.owed / float64(max(speed, 1)) * float64(time.Second)))
+	return u.owedAt.Add(timeFor(u.owed, speed))
+}
+
+func timeFor(bytes float64, speed int) time.Duration {
+	return time.Duration(bytes / float64(max(speed, 1)) * float64(time.Second))
 }
 
 // Book notes the reply to a pull that has just been admitted.
@@ -129,8 +138,35 @@ func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
 	ends := u.drained(speed)
 	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool { return !s.counts(now) })
 	// It waits a moment, and a slow line longer.
-	u.sent = append(u.sent, sending{d, ends, ends.Add(max(backlog/2, ends.Sub(now)/4))})
+	u.sent = append(u.sent, sending{
+		Demand: d, ends: ends, keptUntil: ends.Add(max(backlog/2, ends.Sub(now)/4)), owing: now.Add(3 * ends.Sub(now)),
+	})
 	u.keep(rank, d.Copies)
+}
+
+// NameCode notes how many of the bytes that have just been booked are code, which the reply only names.
+func (u *Uplink) NameCode(bytes int) { u.sent[len(u.sent)-1].code = bytes }
+
+// SendCode notes a reply with blobs, and whether its puller is likely to ask for more.
+func (u *Uplink) SendCode(now time.Time, speed int, to netip.AddrPort, bytes int, more bool) {
+	for i := len(u.sent) - 1; i >= 0; i-- {
+		if s := &u.sent[i]; s.From == to && s.code > 0 {
+			if s.code, s.asking = s.code-bytes, now; more {
+				s.asking = now.Add(3*timeFor(float64(bytes), speed) + backlog)
+			}
+			return
+		}
+	}
+}
+
+// unasked returns the bytes of code that pullers are about to ask for, which no queue shows.
+func (u *Uplink) unasked(now time.Time, speed int) (bytes float64) {
+	for _, s := range u.sent {
+		if now.Before(s.asking) {
+			bytes += max(min(float64(s.code), s.owing.Sub(now).Seconds()*float64(speed)/3), 0)
+		}
+	}
+	return bytes
 }
 
 // keep holds the line for the last pull that was booked, at a rank. Its shard has so many copies.

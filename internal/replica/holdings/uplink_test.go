@@ -109,3 +109,38 @@ func TestABatchIsNotSentTwiceForHavingBeenRankedBeforeALoss(t *testing.T) {
 		}
 	}
 }
+
+func TestCodeThatIsStillToBeAskedForTakesTheLine(t *testing.T) {
+	const speed, reply, replies = 100_000 / 8, 128 << 10, 8
+	pull := func(port uint16, kind item.Kind) Demand {
+		return Demand{Pull{Kind: kind, Blocks: Blocks{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), 1, true}
+	}
+	for name, c := range map[string]struct {
+		asks, bytes int
+		held        time.Duration // at least, and at most three times as long
+	}{
+		"a puller that lacks it all": {replies, reply, replies * reply * time.Second / speed * 3 / 4},
+		"one that has it":            {0, 0, 0},
+		"one that stops":             {1, reply, reply * time.Second / speed * 5 / 4},
+		"one that asks for ever":     {1 << 20, 100, replies * reply * time.Second / speed},
+	} {
+		var u Uplink
+		began, first := time.Unix(1e9, 0), pull(1, item.Bundle)
+		u.Admit(began, speed, 0, first)
+		u.Book(began, speed, first, replies*reply)
+		u.NameCode(replies * reply)
+		now, next := began, began
+		for ; ; now = now.Add(100 * time.Millisecond) {
+			if c.asks > 0 && !now.Before(next) {
+				u.SendCode(now, speed, first.From, c.bytes, true)
+				c.asks, next = c.asks-1, now.Add(timeFor(float64(c.bytes), speed))
+			}
+			if u.Admit(now, speed, 0, pull(2, item.Locator)) {
+				break
+			}
+		}
+		if held := now.Sub(began); held < c.held || held > 3*c.held {
+			t.Errorf("%s held the line for %v", name, held)
+		}
+	}
+}
