@@ -17,6 +17,8 @@ import (
 const (
 	// speedBytes is the least that a spot check reads. Any peer sends a few KB within [transport.MaxSilence].
 	speedBytes = 16 << 10
+	// slowestLine, in bytes a second, is a third of the lowest download limit, which several offers may share.
+	slowestLine = 4 << 10
 	// longestTrip bounds the round trips for which a peer is given time, since it can stretch those.
 	longestTrip = time.Second
 	// lostDials is the time that dialers are given beyond the usual. One lost datagram holds a whole round up for a [routing.ShortWait].
@@ -28,10 +30,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	if wrong := p.shuffler.vet(ctx, o, false); len(wrong) > 0 {
 		return outcome{offer: o, answer: withdrawn, wrong: wrong}
 	}
-	offering, cancel := context.WithTimeout(ctx, o.timeout)
-	defer cancel()
-	o.batch.Form = p.cfg.form()
-	result, err := p.sender.Offer(offering, p.endpoint, o.peer.Contact, o.batch)
+	result, err := p.offer(ctx, o)
 	out := outcome{offer: o, held: result.Held, poor: result.Poor}
 	switch {
 	case err == nil:
@@ -39,7 +38,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		out.answer = tooBusy
 	case errors.Is(err, admit.ErrFull):
 		out.answer = noRoom
-	case offering.Err() != nil:
+	case errors.Is(err, errStalled):
 		out.answer = stalled
 	case errors.Is(err, transport.ErrTimeout), errors.Is(err, admit.ErrUnreachable):
 		out.answer = silent
@@ -64,6 +63,22 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		}
 	}
 	return out
+}
+
+var errStalled = errors.New("the peer makes no headway")
+
+// offer waits for a peer's answer for as long as the peer is heard from, and could be on the slowest of lines.
+func (p *placer) offer(ctx context.Context, o *offer) (admit.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestRest+time.Duration(o.size)*time.Second/slowestLine)
+	defer cancel()
+	quiet := time.AfterFunc(o.timeout, cancel)
+	defer quiet.Stop()
+	o.batch.Form, o.batch.Heard = p.cfg.form(), func() { quiet.Reset(o.timeout) }
+	result, err := p.sender.Offer(ctx, p.endpoint, o.peer.Contact, o.batch)
+	if err != nil && ctx.Err() != nil {
+		err = errStalled
+	}
+	return result, err
 }
 
 // keep records a receipt, without the items that partners answer for.

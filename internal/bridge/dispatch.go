@@ -14,7 +14,8 @@ const (
 	offersPerPeer = 2
 	// An offer should take under minPatience, in which a peer can give up on a source and
 	// fall back. It is late after that or, if all are slow, up to maxPatience. Others then
-	// stand in, but its receipt still counts. It is given up after stallFactor times as long.
+	// stand in, but its receipt still counts. After stallFactor times as long its peer is
+	// no longer counted on, and it is given up once the peer has made no headway for so long.
 	minPatience, maxPatience = 4 * time.Second, 30 * time.Second
 	stallFactor              = 5
 	// slowLine, in bytes a second, is about the slowest that volunteers are expected to have.
@@ -39,11 +40,14 @@ type offer struct {
 	check proof
 
 	began time.Time
-	// sending is how long its bytes would take on a slow line.
+	size  int
+	// sending is how long its bytes would take on a slow line, and have waited for the bridge's own.
 	sending time.Duration
 	due     time.Time
 	timeout time.Duration
 	late    bool
+	// overruns is when its peer ceases to be counted on, or zero once that has signed.
+	overruns time.Time
 	// load is zero once the offer no longer keeps others from being opened.
 	load load
 }
@@ -83,14 +87,14 @@ func (pl *planner) list(p *peer, pr priority) {
 }
 
 // take returns the actions that are due. It opens offers to the peers that have
-// waited longest, while the backfill has under so many bytes to send itself.
+// waited longest, while their priority has under so many bytes to send itself.
 // Lots pile up at a peer meanwhile, so the busier it is, the larger its batches are.
-func (pl *planner) take(uplink int) actions {
+func (pl *planner) take(budget [priorities]int) actions {
 	for pr := range priorities {
 		for load := &pl.loads[pr]; load.offers < maxOffers; {
-			line, uplinkFree := &pl.ready[pr], pr == urgent || load.direct < uplink
-			if pr == backfill && uplinkFree && len(pl.awaitingUplink) > 0 {
-				line = &pl.awaitingUplink
+			line, uplinkFree := &pl.ready[pr], load.direct < budget[pr]
+			if uplinkFree && len(pl.awaitingUplink[pr]) > 0 {
+				line = &pl.awaitingUplink[pr]
 			} else if len(*line) == 0 {
 				break
 			}
@@ -167,7 +171,7 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 		return
 	}
 	if o.load.direct > 0 && !uplinkFree {
-		p.listed[pr], pl.awaitingUplink = true, append(pl.awaitingUplink, p)
+		p.listed[pr], pl.awaitingUplink[pr] = true, append(pl.awaitingUplink[pr], p)
 		return
 	}
 	for _, l := range o.lots {
@@ -182,6 +186,7 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 	}
 	patience := pl.patience() + o.sending
 	o.due, o.timeout, o.batch.Patience = pl.now.Add(patience), stallFactor*patience, pl.patience()/2
+	o.size, o.overruns = size, pl.now.Add(o.timeout)
 	if o.load.offers = 1; pr == backfill {
 		o.load.slots = 1
 	}

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	noRoom
 	// silent gave no answer, or could not fetch the batch.
 	silent
-	// stalled kept the offer open for as long as it was let.
+	// stalled kept the offer open, with no headway, for as long as it was let.
 	stalled
 	// failed is any other refusal, or a false receipt.
 	failed
@@ -77,6 +78,7 @@ func (pl *planner) readBack(s step, now time.Time) {
 // taken learns from the time that a receipt took.
 func (pl *planner) taken(o *offer) {
 	took := pl.now.Sub(o.began)
+	o.overruns = time.Time{}
 	if o.peer.signs = true; o.priority == backfill {
 		o.peer.host.window.observe(took < minPatience+o.sending, took, pl.now)
 	}
@@ -189,8 +191,21 @@ func (pl *planner) fallBehind(p *peer) {
 	}
 }
 
+// excuse gives one more tick to the offers whose peers are waiting for the bridge's own line. To have others stand in would only slow that further.
+func (pl *planner) excuse(waiting map[netip.AddrPort]bool) {
+	for _, o := range pl.offers {
+		if waiting[o.peer.Addr] && o.load.direct > 0 {
+			o.sending, o.due, o.overruns = o.sending+firstRest, o.due.Add(firstRest), o.overruns.Add(firstRest)
+		}
+	}
+}
+
 func (pl *planner) markLate() {
 	for _, o := range pl.offers {
+		if p := o.peer; p.standing == working && !o.overruns.IsZero() && pl.now.After(o.overruns) {
+			p.standing = down // so one that drips holds up no more than one that stalls
+			pl.replan(p)
+		}
 		if o.late || pl.now.Before(o.due) {
 			continue
 		}

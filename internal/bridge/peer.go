@@ -94,6 +94,9 @@ type peer struct {
 // prompt reports whether the peer is likely to sign soon.
 func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p.overdue }
 
+// toils reports whether the peer is late with an offer, and has not failed one since its last receipt.
+func (p *peer) toils() bool { return p.late > 0 && p.strikes == 0 }
+
 // keepsUp reports whether a backfill can count on the peer for a quorum. One that has
 // signed before is given longer, since standing in for it only adds to a general load.
 func (p *peer) keepsUp() bool { return p.standing == working && !p.overdue && (p.late == 0 || p.signs) }

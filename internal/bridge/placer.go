@@ -9,13 +9,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/wire"
-	"github.com/larchain/tracewell/internal/replica/admit"
-)
-
-const (
-	// uplinkQueue is how much of its own line's time a backfill promises to peers
-	// at once: enough to cover their round trips and writes, and well within their patience.
-	uplinkQueue = 2 * time.Second
 )
 
 // A placer runs a [planner]: it feeds it events, and carries out its actions.
@@ -47,6 +40,7 @@ func (p *placer) meet() {
 func (p *placer) run(ctx context.Context) error {
 	var (
 		deliveries sync.WaitGroup
+		line       uplink
 		tick       <-chan time.Time
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
@@ -71,13 +65,16 @@ func (p *placer) run(ctx context.Context) error {
 			pl.conclude(o, time.Now())
 		case <-tick:
 			tick = nil
+			waiting := p.endpoint.Waiting()
+			line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
+			pl.excuse(waiting)
 			pl.tick(time.Now())
 			p.report(pl.shortage())
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		speed, _ := p.endpoint.Load()
-		do := pl.take(min(max(int(float64(speed)*uplinkQueue.Seconds()), offersPerPeer*admit.BatchBytes), 2*minWave))
+		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, time.Now()))
 		for _, o := range do.offers {
 			deliveries.Go(func() { beat.Send(ctx, p.outcomes, p.deliver(ctx, o)) })
 		}
@@ -107,6 +104,6 @@ func (p *placer) run(ctx context.Context) error {
 func (p *placer) report(stuck shortage) {
 	p.vitals.update(func(v *vitals) { v.stuck = stuck })
 	if stuck.state != "" {
-		p.warner.warn("waiting for more peers to take an item", "why", stuck.advice)
+		p.warner.warn("waiting for peers to take an item", "why", stuck.advice)
 	}
 }

@@ -19,13 +19,15 @@ const (
 	// grace is how long a lot that has run out of peers waits for one that may
 	// recover, which is two trials or more, and how soon it goes back to those that declined it.
 	grace = 10 * time.Second
+	// slowAfter is the longest that a bridge is healthy while it stores none of the items that wait.
+	slowAfter = time.Minute
 	// retrySteps bounds the peers that one tick looks at for such lots: a few milliseconds' work.
 	retrySteps = 1 << 16
 )
 
 // A planner decides which peers are offered which lots, and counts their
 // receipts. It does no I/O and reads no clock: the same events give the same
-// actions. Its events are meet, add, answered, readBack, conclude and tick, and after any
+// actions. Its events are meet, add, answered, readBack, conclude, excuse and tick, and after any
 // of them its owner takes the actions.
 //
 // A lot is stored only with receipts from [item.Quorum] distinct hosts and identities, each
@@ -42,7 +44,7 @@ type planner struct {
 	hosts     map[netip.Prefix]*host
 
 	ready          [priorities][]*peer // may have lots to offer
-	awaitingUplink []*peer             // wait for the bridge's uplink
+	awaitingUplink [priorities][]*peer // wait for the bridge's uplink
 	behind         []*peer
 	offers         []*offer // that are open
 	loads          [priorities]load
@@ -50,6 +52,9 @@ type planner struct {
 	// starved are the lots that grace has not been enough for. Those that are stored are dropped in time.
 	starved []*lot
 	parked  []*lot
+	// unstored counts each priority's lots that lack a quorum, and storedAt is when one last got it, or the first of them came.
+	unstored [priorities]int
+	storedAt [priorities]time.Time
 
 	out actions
 }
@@ -98,6 +103,9 @@ func (pl *planner) add(lots []*lot, now time.Time) {
 	pl.now = now
 	before := len(pl.ready[backfill])
 	for _, l := range lots {
+		if pl.unstored[l.priority]++; pl.unstored[l.priority] == 1 {
+			pl.storedAt[l.priority] = now
+		}
 		pl.plan(l)
 	}
 	pl.shuffle(pl.ready[backfill][before:])
@@ -109,7 +117,7 @@ func (pl *planner) shuffle(peers []*peer) {
 
 // busy reports whether the planner needs ticks.
 func (pl *planner) busy() bool {
-	return len(pl.offers)+len(pl.behind)+len(pl.parked)+len(pl.starved) > 0
+	return len(pl.awaitingUplink[backfill])+len(pl.offers)+len(pl.behind)+len(pl.parked)+len(pl.starved) > 0
 }
 
 // tick notes the passing of time.
@@ -144,8 +152,8 @@ type shortage struct {
 // shortage looks at the lots that have long been out of peers. One is enough to tell why.
 func (pl *planner) shortage() shortage {
 	pl.starved = slices.DeleteFunc(pl.starved, func(l *lot) bool { return l.stored })
-	if len(pl.starved) == 0 {
-		return shortage{}
+	if len(pl.starved) == 0 || pl.starved[0].coming() >= item.Quorum {
+		return pl.slowness()
 	}
 	var peers [suspect + 1]int
 	for _, p := range pl.listing {
@@ -159,6 +167,17 @@ func (pl *planner) shortage() shortage {
 		return shortage{NoRoom, advice}
 	}
 	return shortage{NoPeers, advice}
+}
+
+// slowness tells of lots that peers are found for, but that do not get there.
+func (pl *planner) slowness() shortage {
+	for pr, waiting := range pl.unstored {
+		if waited := pl.now.Sub(pl.storedAt[pr]); waiting > 0 && waited >= slowAfter {
+			return shortage{Slow, fmt.Sprintf("items wait, and none of them has reached %d hosts in %v; this bridge's uplink is slow, or the peers are slow or busy",
+				item.Quorum, waited.Round(time.Second))}
+		}
+	}
+	return shortage{}
 }
 
 // A prospect is the hosts that a lot has or is promised.
@@ -261,8 +280,12 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 	return true
 }
 
-// worthOffering reports whether a peer is counted on, or due a trial.
+// worthOffering reports whether a peer is counted on, or due a trial. A new block that has run out
+// of others also goes to those that are slow over an offer, so that a long item holds it up nowhere.
 func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
+	if l.priority == urgent && !l.stored && !l.short.IsZero() && p.toils() {
+		return true
+	}
 	if p.standing == working {
 		return p.prompt() || l.priority == backfill
 	}
@@ -294,6 +317,7 @@ func (pl *planner) handleShortage(l *lot, s *prospect) {
 func (pl *planner) store(l *lot) {
 	if !l.stored {
 		l.stored, pl.out.stored = true, append(pl.out.stored, l)
+		pl.unstored[l.priority], pl.storedAt[l.priority] = pl.unstored[l.priority]-1, pl.now
 	}
 }
 

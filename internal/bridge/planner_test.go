@@ -82,7 +82,7 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 	pl.meet(newDirectory(m.contacts, size), now)
 	pl.add(m.lots, now)
 	for left := len(m.lots); left > 0; {
-		do := pl.take(4 << 20)
+		do := pl.take(wideBudget(4 << 20))
 		for _, o := range do.offers {
 			c := m.conducts[o.peer.ID]
 			e := ending{now.Add(c.takes + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))), outcome{offer: o, answer: c.answer}}
@@ -208,6 +208,22 @@ func TestARunOfDeadPeersIsNotTriedOneByOne(t *testing.T) {
 	m.lots[0].size = 1 << 20
 	if r := m.run(t, peers); r.stored > item.Copies*5*time.Second { // one silence for each, where each gets two
 		t.Errorf("%+v", r)
+	}
+}
+
+func TestAPeerThatDripsHoldsUpNoMoreThanOneThatStalls(t *testing.T) {
+	settled := func(c conduct) time.Duration {
+		m := newModel(1)
+		for i := range uint64(20) {
+			m.addPeer(i<<59+1, int(i), c)
+			c = honestly
+		}
+		m.addLot(0, backfill)
+		m.lots[0].direct = true
+		return m.run(t, 20).settled
+	}
+	if stall, drip := settled(conduct{answer: stalled}), settled(conduct{signed, passed, 10 * time.Minute}); drip > stall+time.Second {
+		t.Errorf("the lot was settled after %v, and with a staller after %v", drip, stall)
 	}
 }
 

@@ -32,11 +32,13 @@ const (
 	NoRoom State = "no_room"
 	// NoPeers has found too few hosts that answer.
 	NoPeers State = "no_peers"
+	// Slow has peers for its items, but has stored none of them for a minute.
+	Slow State = "slow"
 	// Stale has seen no new block, or has stored none of those that wait, for half an hour.
 	Stale State = "stale"
 )
 
-var states = []State{UpToDate, Storing, NoSource, NoRoom, NoPeers, Stale}
+var states = []State{UpToDate, Storing, NoSource, NoRoom, NoPeers, Slow, Stale}
 
 // Status is how a bridge stands.
 type Status struct {

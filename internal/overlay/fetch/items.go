@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
@@ -26,12 +24,6 @@ const parallelChecks = 2
 // A BlobSource returns a blob from a node's disk. Any error counts as not having it.
 type BlobSource func(item.BlobHash) (item.PackedBlob, error)
 
-// A Pace is the least that a source must send in each spell, of whole seconds, that it is waited for. The zero Pace is none.
-type Pace struct {
-	Bytes int64
-	Spell time.Duration
-}
-
 // A Batch is a request whose reply comes from a [wire.ItemWriter].
 type Batch struct {
 	// Ask has the request, and perhaps its class and limit.
@@ -41,8 +33,10 @@ type Batch struct {
 	Received *atomic.Int64
 	// Stored has the blobs that need not be asked for.
 	Stored BlobSource
-	// Swell, if not nil, is called before the blobs take more memory than a usual batch's. It may wait, and returns the pace for the rest.
-	Swell func(context.Context) (Pace, error)
+	// Swell, if not nil, is called before the blobs take more memory than a usual batch's. It may wait.
+	Swell func(context.Context) error
+	// Large keeps the blobs of a batch that breaks off, and shares those of a large one. It may be nil.
+	Large *Large
 	// Wanted, if not nil, chooses the items that are worth checking.
 	Wanted func(item.Key) bool
 	// Memory, if not nil, is where the data of bundles goes. When Each is called, it holds none of a later item.
@@ -84,17 +78,37 @@ type Source func(context.Context, transport.Ask) (*transport.Stream, error)
 // Items reads a batch, and checks each item as it arrives. Items that the log cannot judge
 // yet are passed over, and then the error is history.ErrBehind. A source may send fewer
 // items than it was asked for.
-func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (p *Puller) Items(ctx context.Context, source Source, b Batch) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	b.Ask.Buffer = transport.MaxReply // it goes on arriving while the blobs are asked for
 	stream, err := source(ctx, b.Ask)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	pull := &pull{Batch: b, source: source, stream: stream, cache: p.blobs}
-	defer pull.watch(cancel)()
+	pull := &pull{Batch: b, source: source, cache: p.blobs}
+	if pull.Large == nil {
+		pull.Large = NewLarge()
+	}
+	defer pull.Large.overlap.leave(pull)
+	pull.follow(stream)
+	pull.start(b.Pace, b.Received, cancel)
+	defer pull.stop()
+	if err = p.read(ctx, pull, stream); err == nil || IsLie(err) {
+		return err
+	}
+	if !errors.Is(err, ErrSwollen) && !errors.Is(err, history.ErrBehind) {
+		pull.Large.leftovers.keep(pull.blobs)
+	}
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), ErrGaveWay) {
+		return ErrGaveWay
+	}
+	return err
+}
+
+func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
+	b := &pull.Batch
 	reply := bufio.NewReaderSize(stream, 0) // so that frames are read straight into their places
 	names, err := wire.ReadNames(reply)
 	if errors.Is(err, io.EOF) {
@@ -103,13 +117,13 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 		return err
 	}
 	// If some blobs do not come, the items before them are still taken, so the next pull needs fewer.
-	blobs, short := pull.named(ctx, names)
+	short := pull.named(ctx, names)
 	if IsLie(short) {
 		return short
 	}
 	var behind error
 	filled := map[uint64]error{}
-	items := wire.NewItemReader(reply, blobs)
+	items := wire.NewItemReader(reply, pull.blobs)
 	for items.Memory = b.Memory; ; {
 		pull.working.Store(false)
 		it, stub, err := items.Next()
@@ -149,62 +163,17 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) error {
 // A pull is a batch that is being read.
 type pull struct {
 	Batch
+	watch
 	source Source
-	stream *transport.Stream
 	cache  *BlobCache
-	// blobBytes counts the replies with blobs that have ended, and asking is the one that has not, or nil.
-	blobBytes atomic.Int64
-	asking    atomic.Pointer[transport.Stream]
-	// working says that the reader is not waiting for the source, so that time does not count against its pace.
-	working atomic.Bool
-
-	mu sync.Mutex // guards Pace, and the watch
-}
-
-// watch passes on what has been received each second, and calls giveUp after a spell that was too slow.
-func (p *pull) watch(giveUp func()) (stop func()) {
-	var (
-		timer        *time.Timer // nil once stopped
-		waited       time.Duration
-		last, before int64 // the bytes at the last second, and at the start of the spell
-	)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	timer = time.AfterFunc(time.Second, func() {
-
-		now := int64(p.stream.Progress().Received) + p.blobBytes.Load()
-		if asking := p.asking.Load(); asking != nil {
-			now += int64(asking.Progress().Received)
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if timer == nil {
-			return
-		}
-		timer.Reset(time.Second)
-		if now = max(now, last); p.Received != nil {
-			p.Received.Add(now - last)
-		}
-		if last = now; !p.working.Load() {
-			waited += time.Second
-		}
-		if waited >= p.Pace.Spell {
-			if now-before < p.Pace.Bytes {
-				giveUp()
-			}
-			waited, before = 0, now
-		}
-	})
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		timer.Stop()
-		timer = nil
-	}
+	// blobs are those that it names, of which some may be zero, size is their bytes, and sent those that the source has sent.
+	blobs      []item.Blob
+	size, sent int
 }
 
 // Items is [Puller.Items] from a peer that is not banned. A lie ends the batch with item.ErrInvalid and bans the peer.
 func (f *Fetcher) Items(ctx context.Context, from transport.Contact, b Batch) error {
+	b.Large = f.cfg.Large
 	b.fill = func(epoch uint64) error {
 		if err := logsync.Fill(ctx, f, from, f.cfg.Log, epoch); err != nil {
 			return err

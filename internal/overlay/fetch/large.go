@@ -4,13 +4,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
-
-// leastLargeSpeed, in bytes a second, is what a source must send while others wait for it. The largest item then takes four minutes.
-const leastLargeSpeed = 64 << 10
 
 // ErrNoTurn ends a read that would put a second large item in memory. It is no fault of the source's.
 var ErrNoTurn = fmt.Errorf("%w: this node has another large item in hand", transport.ErrBusy)
@@ -23,10 +20,15 @@ type Large struct {
 	// yield, if not nil, ends the read of the first of them.
 	yield context.CancelCauseFunc
 	freed chan struct{} // is closed, and replaced, when there are none
+
+	leftovers leftovers
+	overlap   overlap
 }
 
 // NewLarge returns a Large with no item in hand.
-func NewLarge() *Large { return &Large{freed: make(chan struct{})} }
+func NewLarge() *Large {
+	return &Large{freed: make(chan struct{}), overlap: overlap{held: map[*pull]map[item.BlobHash]item.Blob{}}}
+}
 
 // A Turn is one reader's claim on a [Large]. It must be ended.
 type Turn struct {
@@ -36,16 +38,16 @@ type Turn struct {
 	held  bool
 }
 
-// Await returns once it is the reader's turn. Its source must then keep to the pace, in spells of the given length.
-func (t *Turn) Await(ctx context.Context, spell time.Duration) (Pace, error) {
+// Await returns once it is the reader's turn.
+func (t *Turn) Await(ctx context.Context) error {
 	for freed := t.take(); freed != nil; freed = t.take() {
 		select {
 		case <-freed:
 		case <-ctx.Done():
-			return Pace{}, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return Pace{Bytes: int64(spell.Seconds() * leastLargeSpeed), Spell: spell}, nil
+	return nil
 }
 
 // Try takes the turn if it is free, and reports whether the reader has it.

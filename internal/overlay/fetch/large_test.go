@@ -60,7 +60,7 @@ func TestARescueEndsTheReadThatHasTheTurnAndKeepsOthersOut(t *testing.T) {
 		audit.End()
 		began := time.Now()
 		time.AfterFunc(time.Minute, rescue.End)
-		if _, err := mirror.Await(t.Context(), time.Second); err != nil || time.Since(began) != time.Minute {
+		if err := mirror.Await(t.Context()); err != nil || time.Since(began) != time.Minute {
 			t.Errorf("the mirror's pull began after %v: %v", time.Since(began), err)
 		}
 	})

@@ -26,55 +26,64 @@ const (
 	usualBlobs = 2 << 20
 )
 
-// named returns the blobs with the given hashes: from the cache or the node's disk, or
-// else from the source that named them. Each is checked against its whole hash, so a fault
-// of this node's cannot make the source's items look wrong. With an error, some are zero.
-func (p *pull) named(ctx context.Context, names []item.BlobHash) ([]item.Blob, error) {
+// named gets the blobs with the given hashes: from this node's memory or disk, or else from the source that named
+// them. Each is checked against its whole hash, so a fault of this node's cannot make the source's items look wrong.
+func (p *pull) named(ctx context.Context, names []item.BlobHash) error {
 	var (
-		blobs   = make([]item.Blob, len(names))
+		left    = p.Large.leftovers.among(names)
 		lacking []int
-		size    int
+		hunger  appetite
 	)
-	take := func(i int, blob item.Blob) error {
-		if size += len(blob.Bytes()); size > usualBlobs { // so much is not held twice over
-			blob = blob.Bare()
-		}
-		if blobs[i] = blob; size <= usualBlobs || p.Swell == nil {
-			return nil
-		}
-		pace, err := p.Swell(ctx)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.Pace, p.Swell = pace, nil
-		return err
-	}
+	p.blobs = make([]item.Blob, len(names))
 	for i := 0; i < len(names) || len(lacking) > 0; {
-		p.working.Store(true)
-		if i < len(names) && len(lacking) < wire.MaxBlobsAsked && size <= item.MaxSize {
-			if blob, ok := p.held(names[i]); !ok {
+		var err error
+		switch p.working.Store(true); {
+		case i < len(names) && len(lacking) < hunger.atOnce()*wire.MaxBlobsAsked && p.size <= item.MaxSize:
+			blob, ok := left[names[i]]
+			if !ok {
+				blob, ok = p.held(names[i])
+			}
+			if ok {
+				err = p.take(ctx, i, blob)
+			} else {
 				lacking = append(lacking, i)
-			} else if err := take(i, blob); err != nil {
-				return blobs, err
 			}
 			i++
-			continue
-		}
-		if len(lacking) == 0 {
-			return blobs, ErrSwollen
-		}
-		var q wire.Blobs
-		for _, i := range lacking {
-			q = append(q, names[i])
-		}
-		sent, err := p.askBlobs(ctx, q)
-		for ; err == nil && len(sent) > 0; sent, lacking = sent[1:], lacking[1:] {
-			err = take(lacking[0], sent[0])
+		case len(lacking) == 0, p.sent > item.MaxSize:
+			return ErrSwollen
+		default:
+			if blob, ok := p.Large.overlap.find(names[lacking[0]]); ok {
+				lacking, err = lacking[1:], p.take(ctx, lacking[0], blob)
+			} else {
+				lacking, err = p.askRound(ctx, names, lacking, &hunger)
+			}
 		}
 		if err != nil {
-			return blobs, err
+			return err
 		}
 	}
-	return blobs, nil
+	return nil
+}
+
+// take puts a blob in its place.
+func (p *pull) take(ctx context.Context, i int, blob item.Blob) error {
+	before := p.size
+	if p.size += len(blob.Bytes()); p.size > usualBlobs { // so much is not held twice over
+		blob = blob.Bare()
+	}
+	switch p.blobs[i] = blob; {
+	case before > usualBlobs:
+		p.Large.overlap.add(p, blob)
+	case p.size > usualBlobs:
+		if p.Swell != nil {
+			if err := p.Swell(ctx); err != nil {
+				return err
+			}
+		}
+		p.Large.leftovers.drop() // it has those that it needs, and the memory is now its own
+		p.Large.overlap.add(p, p.blobs...)
+	}
+	return nil
 }
 
 func (p *pull) held(hash item.BlobHash) (item.Blob, bool) {
@@ -94,31 +103,61 @@ func lacksBlob(p item.Part) bool {
 	return slices.ContainsFunc(p.Blobs, func(b item.Blob) bool { return b.Hash() == item.BlobHash{} })
 }
 
-// askBlobs returns the first blobs of q, at least one. It outwaits a busy peer:
-// the batch itself may take up all the memory that the peer allows one asker.
-func (p *pull) askBlobs(ctx context.Context, q wire.Blobs) ([]item.Blob, error) {
-	p.working.Store(false)
-	defer p.working.Store(true)
-	for {
-		stream, err := p.source(ctx, transport.Ask{Body: q.Encode(), Class: p.Ask.Class, Limit: wire.MaxBlobReply})
+// askRound asks for the first of the lacking blobs, in as many calls at once as their size calls for, and returns those that still
+// lack. It outwaits a busy peer: the batch itself may take up all the memory that the peer allows one asker.
+func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []int, hunger *appetite) ([]int, error) {
+	type call struct {
+		*transport.Stream
+		q wire.Blobs
+	}
+	var calls []call
+	defer func() {
+		for _, c := range calls {
+			p.close(c.Stream)
+		}
+	}()
+	limit, atOnce := wire.MaxBlobReply, hunger.atOnce()
+	for places := range slices.Chunk(lacking[:min(len(lacking), atOnce*wire.MaxBlobsAsked)], wire.MaxBlobsAsked) {
+		var q wire.Blobs
+		for _, i := range places {
+			q = append(q, names[i])
+		}
+		stream, err := p.source(ctx, transport.Ask{Body: q.Encode(), Class: p.Ask.Class, Limit: limit})
 		if err != nil {
 			return nil, err
 		}
-		p.asking.Store(stream)
-		reply, err := stream.Finish()
-		if p.asking.Store(nil); err == nil {
-			p.blobBytes.Add(int64(len(reply.Body)))
-			blobs, err := q.DecodeReply(reply.Body)
-			if err == nil && len(blobs) == 0 {
-				return nil, ErrWithheld
+		p.follow(stream)
+		calls, limit = append(calls, call{stream, q}), wire.MaxBlobReply/atOnce // the others may bring no more than that together
+	}
+	for n, c := range calls {
+		p.working.Store(false)
+		reply, err := c.Finish()
+		if err != nil {
+			if *hunger = (appetite{}); n > 0 { // it will be asked for alone
+				return lacking, nil
+			} else if errors.Is(err, transport.ErrBusy) {
+				err = beat.Sleep(ctx, busyPause)
 			}
-			return blobs, err
+			return lacking, err
 		}
-		if !errors.Is(err, transport.ErrBusy) {
+		p.working.Store(true)
+		blobs, err := c.q.DecodeReply(reply.Body)
+		if err != nil {
 			return nil, err
+		} else if len(blobs) == 0 {
+			return nil, ErrWithheld
 		}
-		if err := beat.Sleep(ctx, busyPause); err != nil {
-			return nil, err
+		p.credit(len(blobs) * len(item.BlobHash{})) // a tiny blob takes as long to ask for as any
+		hunger.note(blobs, len(reply.Body))
+		for _, blob := range blobs {
+			if err := p.take(ctx, lacking[0], blob); err != nil {
+				return nil, err
+			}
+			lacking, p.sent = lacking[1:], p.sent+len(blob.Bytes())
+		}
+		if len(blobs) < len(c.q) || p.sent > item.MaxSize {
+			break
 		}
 	}
+	return lacking, nil
 }

@@ -130,6 +130,13 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 	return s
 }
 
+// Heard tells a call that its peer has shown by other means that it is at work on it. On a full uplink, every repeat of an ask may be lost for seconds.
+func (s *Stream) Heard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heard = time.Now()
+}
+
 // forget ends the endpoint's part in a call.
 func (e *Endpoint) forget(s *Stream) {
 	e.line.close(&s.booking, s.window)

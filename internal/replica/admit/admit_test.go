@@ -50,6 +50,7 @@ type world struct {
 	bundles []*item.Record
 	all     []*item.Record
 	nodes   byte
+	limits  transport.Config // of the next node
 }
 
 func simulate(t *testing.T, test func(*world)) {
@@ -79,7 +80,7 @@ func (w *world) listen(key ed25519.PrivateKey, h transport.Handler, wrap wrapper
 	w.nodes++
 	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, w.nodes, 1}), 7000)
 	e := transport.New(must(w.sim.Listen(addr, netsim.Peer)), transport.Config{
-		Key: key,
+		Key: key, UploadLimit: w.limits.UploadLimit, DownloadLimit: w.limits.DownloadLimit,
 		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			resp := h.Serve(ctx, req)
 			if wrap != nil && resp.Body != nil && slices.Contains([]wire.Type{TypePull, TypeCollect}, wire.Type(req.Body[0])) {

@@ -44,6 +44,8 @@ const (
 	leastProgress  = 16 << 10
 	peerPatience   = 3 * time.Second
 	senderPatience = 10 * time.Second
+	// reassureEvery lets a sender hear twice from a peer that is making headway, before it would take that for silent.
+	reassureEvery = transport.MaxSilence * 2 / 5
 )
 
 var errWithheld = errors.New("the items were not sent")
@@ -59,14 +61,17 @@ type puller struct {
 	// large is held from pulling a long item, or much code, until that is stored. So is shared, but
 	// that is not waited for: the source of a peer's repair must not be able to hold up its writes.
 	large, shared *fetch.Large
+	rivals        *rivals
 	spare         chan struct{} // has a value for each pull beyond its batch's first
 	running       atomic.Int32  // intakes
+	// headway grows with each byte that comes, and each item that is verified.
+	headway atomic.Int64
 }
 
 func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, shared *fetch.Large, knows func(transport.Contact) bool) *puller {
 	return &puller{
 		Puller: fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log: log, stored: stored, knows: knows,
-		large: fetch.NewLarge(), shared: shared, spare: make(chan struct{}, sparePulls),
+		large: fetch.NewLarge(), shared: shared, rivals: newRivals(), spare: make(chan struct{}, sparePulls),
 	}
 }
 
@@ -192,10 +197,33 @@ func (in *intake) run(ctx context.Context, lacking []entry) error {
 			return in.fetch(ctx, chunk)
 		})
 	}
-	if err := pulls.Wait(); err != nil {
-		return err
+	err := pulls.Wait()
+	if err == nil || errors.Is(err, ErrUnreachable) && len(in.gathered.items) > 0 { // the next offer goes on from there
+		err = cmp.Or(in.put(in.gathered.items, &in.gathered.memory), err)
 	}
-	return in.put(in.gathered.items, &in.gathered.memory)
+	return err
+}
+
+// reassure tells the sender that its batch is still wanted, for as long as this node makes headway. It
+// cannot see that of a pull from a source, of a long reply, or of a replay. The result stops it.
+func (in *intake) reassure(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		for seen := in.headway.Load(); beat.Sleep(ctx, reassureEvery) == nil; {
+			if now := in.headway.Load(); now != seen {
+				seen = now
+				ask := transport.Ask{Body: append(in.ticket.request(TypeCollect), byte(TypePull)), Class: transport.Urgent, Limit: 1}
+				if _, err := in.endpoint.Do(ctx, in.sources[0], ask); errors.Is(err, transport.ErrReset) {
+					return
+				}
+			}
+		}
+	})
+	return func() {
+		cancel()
+		calls.Wait()
+	}
 }
 
 // fetch gets items from a named peer for as long as that goes well, and the
@@ -224,6 +252,9 @@ func (in *intake) fetch(ctx context.Context, entries []entry) error {
 			return refusal
 		case len(entries) < before && (err == nil || errors.Is(err, fetch.ErrSwollen)):
 		case source == 0:
+			if errors.Is(err, fetch.ErrGaveWay) {
+				in.rivals.lagged(in.sources[0].Addr)
+			}
 			return blame(cmp.Or(err, errWithheld))
 		default:
 			in.mu.Lock()
@@ -241,21 +272,27 @@ func (in *intake) usable(source int) bool {
 }
 
 // read makes one pull, and gives each item that passes to keep.
-func (in *intake) read(ctx context.Context, source int, entries []entry, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) (err error) {
+func (in *intake) read(ctx context.Context, source int, entries []entry, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) error {
 	turn, shared := fetch.Turn{Of: in.large}, fetch.Turn{Of: in.shared}
 	defer turn.End()
 	defer shared.End()
-	var memory slab.Bytes
+	var (
+		memory  slab.Bytes
+		sender  = in.sources[0].Addr
+		hasTurn atomic.Bool
+	)
 	b := fetch.Batch{
-		Ask: transport.Ask{Class: in.class, Limit: pullBytes}, Stored: in.stored,
-		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) },
-		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience},
-		Swell: func(ctx context.Context) (fetch.Pace, error) {
-			pace, err := turn.Await(ctx, patience)
-			if err == nil {
-				shared.Seize()
+		Ask: transport.Ask{Class: in.class, Limit: pullBytes}, Stored: in.stored, Large: cmp.Or(in.shared, in.large),
+		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) }, Received: &in.headway,
+		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience, Pressed: func() bool { return hasTurn.Load() && in.rivals.press(sender) }},
+		Swell: func(ctx context.Context) error {
+			defer in.rivals.wait(sender)()
+			if err := turn.Await(ctx); err != nil {
+				return err
 			}
-			return pace, err
+			shared.Seize()
+			hasTurn.Store(true)
+			return nil
 		},
 	}
 	if source == 0 {
@@ -265,7 +302,7 @@ func (in *intake) read(ctx context.Context, source int, entries []entry, patienc
 	}
 	if entries[0].long {
 		b.Ask.Limit = transport.MaxReply
-		if b.Pace, err = b.Swell(ctx); err != nil {
+		if err := b.Swell(ctx); err != nil {
 			return err
 		}
 	}
@@ -280,6 +317,7 @@ func (in *intake) read(ctx context.Context, source int, entries []entry, patienc
 // keep gathers an item, and stores all that are gathered if they grow too large.
 func (in *intake) keep(v item.Verified, memory *slab.Bytes) error {
 	var flush heap
+	in.headway.Add(1)
 	in.mu.Lock()
 	h := &in.gathered
 	h.memory.Adopt(memory)

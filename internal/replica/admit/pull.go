@@ -1,8 +1,6 @@
 package admit
 
 import (
-	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -26,9 +24,4 @@ func Size(rec *item.Record) int {
 		}
 	}
 	return size
-}
-
-// reply answers a pull, in memory that the transport uses again if it can.
-func reply(req transport.Request, w *wire.ItemWriter, class transport.Class) transport.Response {
-	return transport.Response{Body: w.Append(req.Claim(w.Size(), class)), Class: class}
 }

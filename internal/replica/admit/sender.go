@@ -34,6 +34,8 @@ type Batch struct {
 	Urgent bool
 	// Patience is how long the peer should wait for a source that is silent. The peer keeps it within its own bounds.
 	Patience time.Duration
+	// Heard, if not nil, is called whenever the peer fetches some of the batch, or says that it is making headway. It must not block.
+	Heard func()
 	// Form is that of the receipt to ask for. Zero means [Flat].
 	Form Form
 }
@@ -87,6 +89,8 @@ type openBatch struct {
 	preface  []byte   // the manifest, and the items that come with it
 	records  []listed // of its entries
 	class    transport.Class
+	heard    atomic.Pointer[func()] // once it is on offer
+	long     longSlot
 	// These are signalled by a recall, and once as many records as the batch has have been asked for.
 	recalled, fetched chan struct{}
 	enclosed          int
@@ -126,6 +130,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.batches, o.ticket)
+		b.long.close()
 	}
 }
 
@@ -170,7 +175,13 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
 	o, b, done := s.open(e, to.Addr, batch)
 	defer done()
-	reply, err := e.Do(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Class: batch.class(), Limit: maxAnswer, Slow: true})
+	call := e.Open(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Class: batch.class(), Limit: maxAnswer, Slow: true})
+	b.heard.Store(new(func() {
+		if call.Heard(); batch.Heard != nil {
+			batch.Heard()
+		}
+	}))
+	reply, err := call.Finish()
 	if err != nil {
 		return Result{}, err
 	}
@@ -239,25 +250,32 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	if b.prepare(); b.credit.Load() <= 0 {
 		return transport.Response{}
 	}
-	resp := transport.Response{Body: b.preface, Class: b.class}
-	if kind == TypeCollect {
-		resp = s.collect(req, b, r.Take(r.Len()))
-	} else {
-		b.serve(b.enclosed)
+	if heard := b.heard.Load(); heard != nil {
+		(*heard)()
 	}
-	b.credit.Add(-int64(len(resp.Body)))
-	return resp
+	if kind == TypeCollect {
+		return s.collect(req, b, r.Take(r.Len()))
+	}
+	b.serve(b.enclosed)
+	b.credit.Add(-int64(len(b.preface)))
+	return transport.Response{Body: b.preface, Class: b.class}
 }
 
 // collect answers a request for some of a batch's items or blobs.
 func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) transport.Response {
 	if blobs, err := wire.DecodeBlobs(body); err == nil {
-		return transport.Response{Body: blobs.Reply(b.blob), Class: b.class}
+		reply := blobs.Reply(b.blob)
+		if buffer := b.claim(req, len(reply)); buffer != nil {
+			reply = append(buffer, reply...)
+		}
+		return transport.Response{Body: reply, Class: b.class}
 	}
 	r := wire.OpenRequest(body, TypePull)
 	picked := bitmap(r.Take(r.Len()))
 	if r.Err() != nil {
 		return transport.Response{}
+	} else if len(picked) == 0 {
+		return transport.Response{Body: []byte{}}
 	}
 	w := wire.NewItemWriter()
 	for i, rec := range b.records[:min(len(b.records), 8*len(picked))] {
@@ -269,7 +287,21 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 		w.Add(rec.Record, s.stub(rec.Record))
 		b.serve(1)
 	}
-	return reply(req, w, b.class)
+	if w.Size() > pullBytes {
+		b.credit.Add(-int64(w.Size()))
+		return transport.Response{Body: []byte{}, Rest: b.long.hold(w.Bytes()), Class: b.class}
+	}
+	return transport.Response{Body: w.Append(b.claim(req, w.Size())), Class: b.class}
+}
+
+// claim returns the memory for a reply, and charges the batch for it. If there is none, the peer
+// will be told "busy" and ask again, which must not use its servings up.
+func (b *openBatch) claim(req transport.Request, size int) []byte {
+	buffer := req.Claim(size, b.class)
+	if buffer != nil {
+		b.credit.Add(-int64(size))
+	}
+	return buffer
 }
 
 func (b *openBatch) serve(records int) {

@@ -28,10 +28,6 @@ import (
 )
 
 const (
-	// A peer has one batch in hand from each of up to maxHosts hosts, and
-	// maxFurther more from all of them together. So fewer hosts cannot keep another out.
-	maxHosts   = 8
-	maxFurther = 3
 	// parallelReplies is how many pulls are answered from the disk at once. The
 	// rest wait their turn, and hold nothing meanwhile.
 	parallelReplies = 3
@@ -81,9 +77,9 @@ type Server struct {
 	puller   *puller
 	replying chan struct{} // has a value for each reply to a pull that is being made
 
+	places places
+
 	mu        sync.Mutex
-	inHand    map[netip.Prefix]int // batches, by the sender's host
-	batches   int                  // their sum
 	shunned   *recent.Map[netip.AddrPort, time.Time]
 	fullUntil time.Time
 }
@@ -93,7 +89,7 @@ func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
 		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Store.Blob, cfg.Large, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
-		inHand: map[netip.Prefix]int{}, shunned: recent.New[netip.AddrPort, time.Time](64),
+		shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
 
@@ -142,7 +138,7 @@ func (s *Server) handOn(ctx context.Context, req transport.Request, keys []item.
 			break
 		}
 	}
-	return reply(req, w, classOf(req))
+	return transport.Response{Body: w.Append(req.Claim(w.Size(), classOf(req))), Class: classOf(req)}
 }
 
 // fits reports whether an item would take no more than some room in a reply. It reads only its list of parts.
@@ -183,48 +179,32 @@ func (s *Server) has(key item.Key) bool {
 }
 
 func (s *Server) answer(ctx context.Context, req transport.Request, o offer) []byte {
-	var a answer
-	from, err := req.From, ErrBusy
-	if s.enter(from) {
-		a, err = s.take(ctx, req, o)
-		s.leave(from, err)
+	if s.endpoint.Load() == nil || s.shuns(req.From) {
+		return encodeRefusal(ErrBusy)
 	}
+	ctx, leave := s.places.take(ctx, s.cfg.Root.Hosts.Of(req.From.Addr()))
+	if leave == nil {
+		return encodeRefusal(ErrBusy)
+	}
+	defer leave()
+	a, err := s.take(ctx, req, o)
 	switch {
 	case err == nil:
 		return a.encode()
 	case errors.Is(err, ErrRejected):
-		s.cfg.Logger.Warn("refused a batch", "from", from, "err", err)
+		s.cfg.Logger.Warn("refused a batch", "from", req.From, "err", err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.shunned.Put(req.From, time.Now().Add(shunFor))
 	}
 	return encodeRefusal(err)
 }
 
-func (s *Server) enter(from netip.AddrPort) bool {
+func (s *Server) shuns(from netip.AddrPort) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	host := s.cfg.Root.Hosts.Of(from.Addr())
-	room := len(s.inHand) < maxHosts
-	if s.inHand[host] > 0 {
-		room = s.batches-len(s.inHand) < maxFurther
-	}
-	if until, _ := s.shunned.Get(from); s.endpoint.Load() == nil || !room || time.Now().Before(until) {
-		return false
-	}
-	s.inHand[host]++
-	s.batches++
-	return true
-}
-
-func (s *Server) leave(from netip.AddrPort, outcome error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	host := s.cfg.Root.Hosts.Of(from.Addr())
-	s.batches--
-	if s.inHand[host]--; s.inHand[host] == 0 {
-		delete(s.inHand, host)
-	}
-	if errors.Is(outcome, ErrRejected) {
-		s.shunned.Put(from, time.Now().Add(shunFor))
-	}
+	until, _ := s.shunned.Get(from)
+	return time.Now().Before(until)
 }
 
 // noteFull returns err, and remembers if it is for lack of room.
@@ -252,6 +232,7 @@ func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answ
 	if err != nil {
 		return answer{}, err
 	}
+	defer in.reassure(ctx)()
 	var (
 		lacking  = make([]entry, 0, len(entries))
 		held     = make(map[item.Key]bool, len(entries))

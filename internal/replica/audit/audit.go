@@ -30,6 +30,10 @@ const HeadAndOnePart = 2
 // maxSpares bounds the further bundles that an audit reads while all are too small to show speed.
 const maxSpares = 6
 
+// turnPatience is how long a read of a large item waits while this peer has another in hand. That is no fault of the audited peer's.
+// But it must count as an excuse in the end, of which a peer has few, or one that kept this peer's turn taken could never fail.
+const turnPatience = time.Minute
+
 // Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
 	return transport.MaxSilence + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
@@ -76,6 +80,11 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 
 // Run returns nil if the peer delivers a valid item for each probe, in time.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
+	if remote.Endpoint.DownlinkFull() { // perhaps with a large item, from which audits would take most of the line, and then be late
+		waiting, cancel := context.WithTimeout(ctx, turnPatience)
+		outwaitLarge(waiting, f)
+		cancel()
+	}
 	for _, p := range a.Probes {
 		if p.Claim.Count == 0 {
 			continue
@@ -151,8 +160,21 @@ func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry s
 		}
 		return Allowance(min(int64(entry.Size), checked+Credit))
 	}
-	result, err := f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: true, Allowance: allowance})
-	return result.Parts, err
+	waiting, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	for {
+		result, err := f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: true, Allowance: allowance})
+		if !errors.Is(err, fetch.ErrNoTurn) || !outwaitLarge(waiting, f) {
+			return result.Parts, err
+		}
+	}
+}
+
+// outwaitLarge reports whether this peer has come to have no large item in hand, before ctx has ended.
+func outwaitLarge(ctx context.Context, f *fetch.Fetcher) bool {
+	turn := fetch.Turn{Of: f.Large()}
+	defer turn.End()
+	return turn.Await(ctx) == nil && ctx.Err() == nil
 }
 
 // showsSpeed reports whether reading some parts has tested a peer's speed. Any peer sends

@@ -155,16 +155,18 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 	seen := map[item.Key]bool{}
 	ctx, yield := context.WithCancelCause(ctx)
 	defer yield(nil)
-	pace, turn := fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute}, fetch.Turn{Of: t.cfg.Fetcher.Large(), Yield: yield}
+	turn := fetch.Turn{Of: t.cfg.Fetcher.Large(), Yield: yield}
 	defer turn.End()
+	var awaited atomic.Bool // audits need the turn too, and do not queue for it
 	err := t.cfg.Fetcher.Items(ctx, t.job.Peer, fetch.Batch{
-		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: pace,
-		Swell: func(ctx context.Context) (fetch.Pace, error) {
+		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute, Pressed: awaited.Load},
+		Swell: func(ctx context.Context) error {
 			if t.job.Salvage || !t.job.Mirror && t.job.Copies < item.Quorum {
 				turn.Seize()
-				return pace, nil
+				return nil
 			}
-			return turn.Await(ctx, pace.Spell)
+			defer awaited.Store(true)
+			return turn.Await(ctx)
 		},
 		Received: &t.run.received, Stored: t.cfg.Store.Blob,
 		Wanted: func(key item.Key) bool { return !seen[key] && !t.cfg.Store.Has(key) },

@@ -1,0 +1,106 @@
+package bridge_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/peer"
+)
+
+// mineLong makes a block of about so many bytes final, and returns its number.
+func (n *network) mineLong(size int) uint64 {
+	var txs []map[string]string
+	for data, random := make([]byte, 100_000), rand.NewChaCha8([32]byte{}); size > 0; size -= len(data) {
+		_, _ = random.Read(data)
+		txs = append(txs, map[string]string{"from": n.archive.Funded()[0].String(), "to": "0x" + strings.Repeat("77", 20), "data": fmt.Sprintf("%#x", data), "gas": "0x1a0000"})
+	}
+	call := must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": "larchain_sendBlock", "params": []any{txs}}))
+	req, reply := httptest.NewRequest(http.MethodPost, "http://localhost/", strings.NewReader(string(call))), httptest.NewRecorder()
+	req.Header.Set("Content-Type", "application/json")
+	if n.archive.Handler().ServeHTTP(reply, req); !strings.Contains(reply.Body.String(), `"result"`) {
+		n.tb.Fatal(reply.Body)
+	}
+	must(0, n.archive.Mine(archive.Depth))
+	return n.archive.Final()
+}
+
+// mineEvery has a block become final every so often, and returns the longest that one has waited to be stored.
+func (n *network) mineEvery(r *run, every time.Duration, until func() bool) (longest time.Duration) {
+	mined := map[uint64]time.Time{}
+	for !until() {
+		must(0, n.archive.Mine(1))
+		mined[n.archive.Final()] = time.Now()
+		time.Sleep(every)
+	}
+	stored := r.stored()
+	for block, at := range mined {
+		if stored[block].IsZero() {
+			stored[block] = time.Now()
+		}
+		longest = max(longest, stored[block].Sub(at))
+	}
+	return longest
+}
+
+// A thinUplink is a network in which only the first bridge's line is slow.
+type thinUplink struct {
+	netsim.Uniform
+	up netsim.Rate
+}
+
+func (m thinUplink) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
+	if addr == bridgeAddr(1) {
+		return netsim.Access{Up: m.up, Queue: 100 * time.Millisecond}
+	}
+	return m.Access
+}
+
+func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
+	const size = 2_300_000
+	for _, up := range []netsim.Rate{3 * netsim.Mbit / 2, 3 * netsim.Mbit} {
+		t.Run(fmt.Sprint(up), func(t *testing.T) {
+			model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, up}
+			simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
+				block, fiveCopies := n.mineLong(size), 5*8*size*time.Second/time.Duration(up)
+				r, began := n.bridge(bridge.Config{From: block}), time.Now()
+				others := n.mineEvery(r, 12*time.Second, func() bool {
+					return r.Progress().Stored.Has(block) || time.Since(began) > 3*fiveCopies
+				})
+				took := r.stored()[block].Sub(began)
+				if took < 0 || took > 2*fiveCopies || others > 30*time.Second {
+					t.Errorf("it took %v, where five copies need %v, and later blocks up to %v", took, fiveCopies, others)
+				}
+			})
+		})
+	}
+}
+
+func TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile(t *testing.T) {
+	const size, limit = 2_300_000, 100_000 / 8
+	simulate(t, layout{peers: 6, blocks: 1, blockScale: 0.02, configure: func(_ int, cfg *peer.Config) { cfg.DownloadLimit = limit }}, func(t *testing.T, n *network) {
+		block, oneCopy := n.mineLong(size), size*time.Second/limit
+		r, began := n.bridge(bridge.Config{From: block}), time.Now()
+		others := n.mineEvery(r, 30*time.Second, func() bool {
+			s := r.Status()
+			if waited := time.Since(began); waited > 80*time.Second && waited < oneCopy && s.State != bridge.Slow {
+				t.Errorf("after %v the bridge says %s: %s", waited, s.State, s.Advice)
+			}
+			return r.Progress().Stored.Has(block) || time.Since(began) > 3*oneCopy
+		})
+		took := r.stored()[block].Sub(began)
+		// Once one peer has it, the others' repair fetches it too, over the same lines.
+		if took < 0 || took > 3*oneCopy || others > time.Minute {
+			t.Errorf("it took %v, where a peer's line needs %v, and later blocks up to %v", took, oneCopy, others)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package bridge
+
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/replica/admit"
+)
+
+const (
+	// uplinkQueue is how much of its own line's time a bridge promises to peers at once:
+	// enough to cover their round trips and writes, and well within their patience.
+	uplinkQueue = 2 * time.Second
+	// slowFor is how long a line that has proved slow is taken to be so. It proves it again while it is kept full.
+	slowFor = time.Minute
+)
+
+// An uplink finds out whether the bridge's own line is slower than [slowLine], by what it
+// carries while peers wait for it. Neither a slow peer nor an idle time can make it seem so.
+type uplink struct {
+	// These are of the time for which it has been full, or zero.
+	since time.Time
+	sent  uint64
+
+	speed      int // in bytes a second
+	measuredAt time.Time
+}
+
+// observe takes whether peers are waiting for the line, and all the bytes that it has sent.
+func (u *uplink) observe(full bool, sent uint64, now time.Time) {
+	switch took := now.Sub(u.since); {
+	case !full:
+		u.since = time.Time{}
+	case u.since.IsZero():
+		u.since, u.sent = now, sent
+	case took >= uplinkQueue:
+		*u = uplink{now, sent, int(float64(sent-u.sent) / took.Seconds()), now}
+	}
+}
+
+// budget returns how many bytes each priority's open offers may have the bridge send. It takes the
+// transport's guess at the line's speed, which is worth nothing until some have been sent.
+func (u *uplink) budget(guess int, sent uint64, now time.Time) [priorities]int {
+	const least = offersPerPeer * admit.BatchBytes
+	if now.Sub(u.measuredAt) >= slowFor || u.speed >= slowLine {
+		if sent < least/2 {
+			return wideBudget(least)
+		}
+		return wideBudget(min(max(int(float64(guess)*uplinkQueue.Seconds()), least), 2*minWave))
+	}
+	most := max(int(float64(u.speed)*uplinkQueue.Seconds()), 1)
+	if !u.since.IsZero() { // offers that are late take it up too
+		return [priorities]int{urgent: most}
+	}
+	return [priorities]int{urgent: most, backfill: most}
+}
+
+// wideBudget is that of a line on which new blocks need wait for nothing.
+func wideBudget(old int) [priorities]int { return [priorities]int{urgent: laneMemory, backfill: old} }
