@@ -2,7 +2,7 @@
 
 **Found by** a tester, which is a model, on real processes.
 
-**How it showed.** With `--upload-limit 100kbit/s`, a block with 1 MB of code had a second copy after 285 to 345 s, where 213 are allowed.
+**How it showed.** With `--upload-limit 100kbit/s`, a block with 1 MB of code was rescued after 285 to 345 s, where 213 are allowed.
 
 **Cause.** A holder books its line for a reply and the code that it names, but believes the booking only as far as its queue bears it out. Code is asked for 128 KiB at a time, so most of it was in no queue, and the line seemed free.
 
