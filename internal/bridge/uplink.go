@@ -20,6 +20,7 @@ type uplink struct {
 	// These are of the time for which it has been full, or zero.
 	since time.Time
 	sent  uint64
+	seen  time.Time // when it was last observed
 
 	speed      int // in bytes a second
 	measuredAt time.Time
@@ -30,11 +31,12 @@ func (u *uplink) observe(full bool, sent uint64, now time.Time) {
 	switch took := now.Sub(u.since); {
 	case !full:
 		u.since = time.Time{}
-	case u.since.IsZero():
+	case u.since.IsZero(), now.Sub(u.seen) > uplinkQueue/2: // nothing is known of the time between
 		u.since, u.sent = now, sent
 	case took >= uplinkQueue:
-		*u = uplink{now, sent, int(float64(sent-u.sent) / took.Seconds()), now}
+		*u = uplink{since: now, sent: sent, speed: int(float64(sent-u.sent) / took.Seconds()), measuredAt: now}
 	}
+	u.seen = now
 }
 
 // budget returns how many bytes each priority's open offers may have the bridge send. It takes the
