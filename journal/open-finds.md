@@ -6,8 +6,7 @@ The scripts are in `blackbox/cases`.
 | script | how it showed | cause |
 | --- | --- | --- |
 | `lines/slow_line_holder.py` | A last holder on 200 kbit/s sent 56 MB for 1.2 MB, and took 540 s where 236 are allowed | `uplink.cut` and `uplink.report` never pace under 1 Mbit/s. A build with a lower floor took 195 s, in one run |
-| `lines/slow_holder_much_code.py` | With `--upload-limit 100kbit/s`, 1 MB of code took 285 to 345 s where 213 are allowed | Requests for code bypass the booking in `holdings.Uplink`, so it goes to three peers at once |
-| `lines/bridge_slow_uplink.py` | On 1 to 3 Mbit/s a block of 4 MB took 601 s, or was not stored in 18 minutes, while `/health` said "all is well" | Each late offer opens another. Every peer then falls under the floor of 64 KiB/s, and drops what it has fetched |
+| `lines/bridge_slow_uplink.py` | With `MBIT=1`, a block of 4 MB is not stored. [Faster lines are fixed](bug-bridge-slow-uplink.md) | The transport never paces under 1 Mbit/s, so it sends up to twice what the line carries |
 | `writes/farewell_forgotten.py` | Of 7 peers two retired, one while a third was stopped, and the others restarted. The third then waited for the host that had gone. The release retires, since it [takes a network for small](bug-retire-while-cut-off.md) | Witnesses keep the farewells that they have heard only in memory |
 | `writes/released_peer_retires_first.py` | The same wait, after a peer of the release had retired | It says no farewell |
 | `writes/retire_on_full_xfs.py` | `retire` exits with "no space left on device" | XFS reserves blocks for even an empty file |
@@ -17,7 +16,6 @@ The scripts are in `blackbox/cases`.
 ## Leads that were not followed
 
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
-- An auditor's own `ErrNoTurn` counts as the audited peer being busy, so many large blocks may earn honest peers strikes.
 - `status` from a line of 256 kbit/s called 5 of 20 sound peers failing, once.
 - A holder that passes audits and fails only proofs may keep a retirement waiting in a large network.
 - Behind a router that filters by address alone, a holder in a small network may not notice that its port has been opened.
