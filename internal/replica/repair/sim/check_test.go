@@ -151,25 +151,29 @@ func (w *world) awaitRepair(shard item.Shard) {
 	}
 }
 
-// checkRelease is called when a node lets go of its copy. Others must really have it, apart from
-// damage and lies since their proofs, and from deaths since the last check began.
+// checkRelease is called when a node lets go of its copy.
 func (w *world) checkRelease(n *node, s planner.Proved, began time.Duration, needed int) {
-	r, shard, provedAt := &w.shards[s.Shard], s.Shard, began
 	for _, c := range s.Holders {
-		shown := n.shown[showing{shard, c.ID}]
-		if provedAt = min(provedAt, shown.at); n.has(shard)&^shown.items != 0 || began-shown.at > proofAge {
-			w.violate("%v let shard %d go without a proof", n, shard)
+		if shown := n.shown[showing{s.Shard, c.ID}]; n.has(s.Shard)&^shown.items != 0 || began-shown.at > proofAge {
+			w.violate("%v let shard %d go without a proof", n, s.Shard)
 		}
 	}
-	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > proofAge })
-	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < provedAt })
+	w.checkCopies(n, s, began, needed)
+}
+
+// checkCopies sees whether others really have what has been proved. It excuses the faults since
+// the check began, and a holder that has begun to lie since its own proof, which no summary shows.
+func (w *world) checkCopies(n *node, s planner.Proved, began time.Duration, needed int) {
+	r, shard := &w.shards[s.Shard], s.Shard
+	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > repairTime })
+	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < began })
 	for _, other := range r.holders {
-		excused := other.apart && other.up || other.failedAt >= began || other.up && !other.paused && other.failedAt >= provedAt
+		excused := other.apart && other.up || other.failedAt >= began || other.up && !other.paused && slices.Contains(s.Holders, other.Contact)
 		if other != n && (other.counts(shard) || excused) && other.crowdAt != int(shard) {
 			copies = append(copies, damage{host: other.host, items: other.has(shard)})
 		}
 	}
-	if least, none := fewest(n.has(shard), copies); none != 0 || least < needed {
+	if least, none := fewest(itemsOf(s.Contents), copies); none != 0 || least < needed {
 		w.violate("%v let shard %d go without %d other copies%s", n, shard, needed, w.describe(shard))
 	}
 }

@@ -284,6 +284,9 @@ func (n *node) owned(other *node, shard item.Shard) holdings.Contents {
 
 func (j *job) prove(proof *planner.Proof) {
 	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
+	if n.notice.Standing(shard).State == planner.Owned {
+		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
+	}
 	var holders []transport.Contact
 	for _, h := range proof.Holders {
 		holders = append(holders, h.Contact)
@@ -297,7 +300,12 @@ func (j *job) prove(proof *planner.Proof) {
 			n.shown[showing{shard, other.ID}] = damage{items: ours, at: w.now}
 		}
 		return outcome, took + 2*n.roundTrip()
-	}, j.end)
+	}, func(result planner.Result) {
+		if result.Outcome == planner.Done { // it may have asked only those that had yet to pass
+			w.checkCopies(n, planner.Proved{Claim: proof.Held}, j.began, min(len(holders), item.Quorum))
+		}
+		j.end(result)
+	})
 }
 
 func (j *job) release(release *planner.Release) {
