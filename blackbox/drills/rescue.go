@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/folder"
-	"github.com/larchain/tracewell/blackbox/plan"
 	"github.com/larchain/tracewell/blackbox/record"
 )
 
@@ -20,8 +19,9 @@ import (
 // on the disks of the peers that serve. The running bridge has none of the watched blocks, so only repair can copy them.
 func Rescue(ctx context.Context, c drive.Setup) error {
 	const backfill, blocks, peers = 6000, 256, 60
-	n, err := create(ctx, c, backfill+blocks, peers, slices.Repeat([]plan.Behaviour{plan.Junk, plan.Misroute, "deny", "forget", "stall", "drip"}, 2)...)
-	if err != nil {
+	n := design(c, backfill+blocks, peers, fifthOf(peers)...)
+	n.keepNoMirrors()
+	if err := n.launch(ctx); err != nil {
 		return err
 	}
 	if err := n.load(ctx, backfill+1, backfill+blocks); err != nil {
@@ -53,6 +53,13 @@ func Rescue(ctx context.Context, c drive.Setup) error {
 	progress, err := folder.ReadProgress("backfill")
 	n.expect("the backfill outlasted the rescue", err == nil && len(progress.Stored) < backfill, err)
 	return ctx.Err()
+}
+
+// keepNoMirrors makes every copy in a folder a durable one. A mirror would look the same there.
+func (n *network) keepNoMirrors() {
+	for _, p := range n.designed {
+		p.flags += " --no-mirrors"
+	}
 }
 
 // kill ends peers for good.

@@ -30,6 +30,7 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 	for _, p := range honest[len(honest)-full:] {
 		p.flags = leastCapacity // They are dialers, and fit only a few items.
 	}
+	n.keepNoMirrors()
 	remove, err := l.interpose()
 	if err != nil {
 		return err
