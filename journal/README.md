@@ -49,6 +49,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
 | [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | its rule for overload, by [backfill-and-repair](backfill-and-repair.md) |
 | [partitions-and-floods](partitions-and-floods.md) | Fresh pings tell deaths from a partition, and a scarce shard goes ahead of a flood | |
+| [late-rescues](late-rescues.md) | A test of heavy shards gives their lines time, and why rescues are late in a flood | |
 | [rescue-on-new-seeds](rescue-on-new-seeds.md) | A line is ranked by what is known now, no one peer is trusted to rebuild locators, and `status` reports only plain crowds | |
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |

@@ -36,7 +36,6 @@ The scripts are in `blackbox/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | 1 run in 50 to 100 | too many new mirrors |
-| `TestEveryScarceShardIsRescuedInTime/heavy_shards` | never for one build, since its seeds fix it | rescue is late on 2 or 3 seeds of 40, so a change in when the planner wakes can bring one of those into the test's |
 | `TestManyCallsFillTheDownlinkAndNoMore/5_Mbit` | 1 in 1,000 | in one trace the pace grew to 2.5 times the line's speed with no cut |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
 | `TestMachines` | whenever it gets under half a core | [traced](bug-machines-test-under-load.md) |

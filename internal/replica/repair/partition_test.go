@@ -43,11 +43,15 @@ func TestTheSmallSideOfAPartitionCopiesLittle(t *testing.T) {
 		}
 		before := held()
 		n.Partition(small)
-		time.Sleep(75 * time.Second)
+		time.Sleep(30 * time.Second)
+		if after := held(); after > 2*before {
+			t.Errorf("in a short partition, the small side went from %d items to %d", before, after)
+		}
+		// The rest may be dead, so it goes on to five copies. Full repair would store six times as much.
+		time.Sleep(45 * time.Second)
 		after := held()
-		t.Logf("the small side went from %d items to %d", before, after)
-		if after > 2*before { // full repair would store over four times as much
-			t.Errorf("the small side went from %d items to %d", before, after)
+		if t.Logf("the small side went from %d items to %d", before, after); after > 9*before/2 {
+			t.Fail()
 		}
 		n.Sim.Heal()
 		time.Sleep(time.Minute)

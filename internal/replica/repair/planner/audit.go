@@ -167,7 +167,8 @@ func (p *Planner) excuses(q *partner, outcome Outcome) bool {
 	case outcome == Unanswered && q.excuses == 0: // it may just have died, or been cut off
 		return true
 	case outcome == Unanswered, outcome == Late:
-		return p.local.Strained || q.filling
+		// That it is filling is its own word, on which a rescue cannot wait.
+		return p.local.Strained || q.filling && (q.record.Sound() || q.needed != p.round)
 	}
 	return outcome == Busy
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
@@ -67,8 +68,8 @@ func (p *Planner) weighBackfill(s *shard) {
 	var lost hostSet
 	for _, t := range s.candidates {
 		s.filling = s.filling || t.claim != nil && t.claim.Filling && t.record.Sound()
-		// A peer that never gave a summary may be a liar's invention.
-		if loading && t.liveness == silent && t.summary != nil && p.wakeAt(t.since.Add(placement.BridgeWait)) {
+		// A peer that never gave a summary may be a liar's invention. But a recruit meets the holders only once they are dead.
+		if loading && t.liveness == silent && (t.summary != nil || s.invitedUntil > p.now) && p.wakeAt(t.since.Add(placement.BridgeWait)) {
 			if lost.add(t.host); s.firstLossAt == 0 || t.since < s.firstLossAt {
 				s.firstLossAt = t.since
 			}
@@ -76,7 +77,7 @@ func (p *Planner) weighBackfill(s *shard) {
 	}
 	s.leftToBridge = loading && lost.len < dangerousLosses
 	s.bridgePlaces = s.leftToBridge || loading && s.awaited == 0
-	if loading && !s.leftToBridge {
+	if !s.leftToBridge && (loading || s.copies < item.Quorum) {
 		for _, t := range s.candidates {
 			t.needed = p.round
 		}

@@ -42,7 +42,7 @@ type partner struct {
 	// watched is the last round in which it was, at watchedAt.
 	watched   uint64
 	watchedAt Time
-	// needed is the last round in which a shard that is filling had need of it, for having lost holders.
+	// needed is the last round in which a shard had need of it that is short of holders, and not left to a bridge.
 	needed uint64
 	// nudgerUntil is how long it is watched for having nudged this peer.
 	nudgerUntil Time
@@ -72,6 +72,7 @@ type report struct {
 	below        uint64
 	polledAt     Time
 	polledStatus uint64
+	window
 	// stale asks for another although the status is the same. lapsed says that
 	// the partner has gone unwatched, and may have changed meanwhile.
 	stale, lapsed bool
@@ -198,6 +199,7 @@ func (p *Planner) planPolls() {
 		}
 		if !p.wakeAt(q.polledAt.Add(gap)) {
 			q.poll = &Poll{q.Contact, p.summaryRequest(), q, q.summary == nil || q.stale}
+			q.poll.Request.Limit = max(q.poll.Request.Limit, q.limit)
 			q.stale, q.polledAt, q.polledStatus = false, p.now, q.status
 			p.polls++
 			p.start(q.poll)
@@ -233,7 +235,7 @@ func (j *Poll) finish(p *Planner, r Result) bool {
 		items, q.filling = items+c.Contents.Count(), q.filling || c.Filling
 		q.inFlight = q.inFlight || c.InFlight.Count() > 0
 	}
-	if items > q.items {
+	if r = p.frame(j, r); items > q.items {
 		q.grewAt = p.now
 	}
 	if len(r.Summary.Claims) > 0 {

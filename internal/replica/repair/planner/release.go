@@ -40,6 +40,7 @@ func (p *Planner) release(shards []*shard) {
 	for _, s := range shards {
 		proved := Proved{Claim: holdings.Claim{Shard: s.id, Contents: s.held.owed()}}
 		for _, t := range s.provers {
+			j.Request.Limit = max(j.Request.Limit, t.limit)
 			if proved.Holders = append(proved.Holders, t.Contact); t.shownAt < oldest {
 				t.shownAt, recent = 0, false
 			}

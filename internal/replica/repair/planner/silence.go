@@ -21,6 +21,8 @@ type partitionTest struct {
 	sample  []transport.Contact
 	drawnAt Time // zero while there is no sample
 	last    *pingRound
+	// silentSince is when the first fell silent, of the partners that did so together.
+	silentSince Time
 	// missing is how many of the sample do not answer now, and worst the most that a whole round of pings has missed.
 	missing, worst int
 	// needed says that a shard has gone by it since the last plan began.
@@ -46,8 +48,11 @@ func (r *partitionTest) certain() bool { return max(r.missing, r.worst) <= len(r
 func (r *partitionTest) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
 func (r *partitionTest) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
 
+// healing says that most of those that were missing have answered again.
+func (r *partitionTest) healing() bool { return 2*r.missing < r.worst }
+
 // longestCutOff is when a peer that is cut off has come to want all eight copies.
-const longestCutOff = (item.Copies - 1) * lease
+const longestCutOff = (item.Copies - item.Quorum) * lease
 
 func (p *Planner) testForPartition() {
 	r := &p.partition
@@ -72,7 +77,12 @@ func (p *Planner) drawSample(s *shard) {
 			}
 		}
 	}
-	r.drawnAt, r.missing = p.now, len(r.sample)
+	r.drawnAt, r.missing, r.silentSince = p.now, len(r.sample), s.lostAt
+	for _, q := range p.partners {
+		if q.liveness == silent && s.lostAt.Sub(q.since) <= noticeTime {
+			r.silentSince = min(r.silentSince, q.since)
+		}
+	}
 	p.pingSample()
 }
 
@@ -99,6 +109,17 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 	return true
 }
 
+// outlastsPartition reports whether the silence around a shard has lasted longer than a short partition.
+// The sample is pinged just before that is decided, since the holders' next pings may be ten seconds off.
+func (p *Planner) outlastsPartition(s *shard) bool {
+	r := &p.partition
+	ends := min(s.lostAt, r.silentSince).Add(partitionWait)
+	if lastLook := ends.Add(-step / 2); !p.wakeAt(lastLook) && r.last.at < lastLook {
+		p.pingSample()
+	}
+	return !p.wakeAt(ends) && !r.healing()
+}
+
 // await keeps a silent peer's place, for a time. One that was never seen with
 // the shard has that from when this peer came to it, so inventions delay nothing twice.
 func (p *Planner) await(s *shard, t *candidate) {
@@ -115,8 +136,8 @@ func (p *Planner) await(s *shard, t *candidate) {
 }
 
 // want returns how many live hosts should have a shard now. A last copy waits
-// for nothing. A peer that is cut off makes few copies, since the small side of a
-// partition would multiply all that it holds; but the others may be dead, so it goes on slowly.
+// for nothing. A peer that is cut off cannot tell that from the death of the rest, so it is as quick
+// with five copies. It is slow with more, since the small side of a partition would multiply all that it holds.
 func (p *Planner) want(s *shard) int {
 	const lastResort = 2
 	r, want := &p.partition, item.Copies-s.awaited
@@ -127,14 +148,14 @@ func (p *Planner) want(s *shard) int {
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
 		if r.certain() {
 			want = item.Copies
-		} else if r.clear() || !p.wakeAt(s.lostAt.Add(partitionWait)) {
+		} else if r.clear() || p.outlastsPartition(s) {
 			want = item.Quorum
 		}
 	}
 	if r.cutOff() {
 		terms := p.now.Sub(r.drawnAt) / lease
 		p.wakeAt(r.drawnAt.Add((terms + 1) * lease))
-		want = min(want, 1+int(terms))
+		want = min(want, item.Quorum+int(terms))
 	}
 	return max(want, lastResort)
 }

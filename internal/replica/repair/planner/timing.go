@@ -25,6 +25,8 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 const (
 	// step is the least gap between two polls or nudges of one peer, and the first step of a backoff.
 	step = routing.ShortWait
+	// noticeTime is how far apart the silences of peers that fail together can be noticed: a round of pings.
+	noticeTime = 10 * time.Second
 	// checkTime lets a nudged peer ping, poll and audit those nearer than itself.
 	checkTime = 3 * time.Second
 	// urgentPatience is how long a peer has to show progress with a scarce shard. One
@@ -34,8 +36,8 @@ const (
 	// It outlasts a restart or a short partition, and four rounds fit five minutes.
 	usualPatience = 45 * time.Second
 	// partitionWait replaces it for the third to fifth copy when the silence may be a
-	// partition. It is what the 45 s leave after finding the deaths, and before copying.
-	partitionWait = 30 * time.Second
+	// partition. With the pings that have failed before it begins, it outlasts one of 30 s.
+	partitionWait = 27 * time.Second
 	// lease is how long a nudge holds a peer's attention, and a salvage its slot.
 	// While a peer is cut off it also makes one more copy in each.
 	lease = time.Minute

@@ -62,6 +62,9 @@ func (p *Planner) walk(s *shard) {
 			t.placed, t.waitingSince = false, 0
 		}
 	}
+	if s.invitedUntil > p.now {
+		p.widen(s, s.inviter)
+	}
 	p.watchDisplaced(s)
 	p.judgeDuty(s, placed)
 }
@@ -111,6 +114,7 @@ func (p *Planner) passesFromMemory(s *shard, q *partner, w *walker) bool {
 // visit gives a peer a place, or passes over it.
 func (p *Planner) visit(s *shard, t *candidate, w *walker, want int) {
 	p.watch(t.partner)
+	p.widen(s, t.partner)
 	first := t.met == 0
 	if t.met = p.round; t.liveness == silent {
 		t.placed, t.waitingSince = t.placed || first, 0
@@ -162,7 +166,7 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 		t.waitingSince = p.now
 	}
 	// If one after another gets nowhere, the fault is probably not theirs.
-	if p.progresses(s, t, w.laggards/(item.Copies/2)) {
+	if p.progresses(s, t, w.laggards/item.Copies) {
 		return true
 	}
 	w.laggards++

@@ -208,3 +208,17 @@ func TestADeadHolderIsReplacedDuringAnOverloadedBackfill(t *testing.T) {
 		}
 	})
 }
+
+// The first recruits take the shard, and stall whoever reads it. A bridge is writing to them, which makes honest peers slow too.
+func TestFillingRecruitsThatServeNothingDoNotHoldUpARescue(t *testing.T) {
+	each(t, 8, options{peers: 60, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		shard := w.anyShard()
+		survivor, _ := w.strand(shard)
+		for i := range item.Quorum - 1 {
+			s := w.draw()
+			s.id, s.behaviour = survivor.ID^transport.ID(1+i), stall
+			w.backfill(shard^item.Shard(len(w.shards)/2), []*node{w.join(s)}, laterBlocks, 5*time.Second, time.Second)
+		}
+		w.await(t, item.Quorum, rescueTime+w.lineTime())
+	})
+}

@@ -15,10 +15,15 @@ import (
 // rescueTime is the longest that a last copy may wait for four more, beyond the time that its holder's line needs.
 const rescueTime = 45 * time.Second
 
-// each runs a case on several seeds.
-func each(t *testing.T, seeds uint64, o options, test func(*testing.T, *world)) {
+// each runs a case on several seeds, and on those that have once failed.
+func each(t *testing.T, count uint64, o options, test func(*testing.T, *world), onceFailed ...uint64) {
 	t.Helper()
-	for o.seed = *firstFlag; o.seed < *firstFlag+seeds*(*repeatFlag); o.seed++ {
+	seeds := slices.Clone(onceFailed)
+	for i := range count * *repeatFlag {
+		seeds = append(seeds, *firstFlag+i)
+	}
+	slices.Sort(seeds)
+	for _, o.seed = range slices.Compact(seeds) {
 		o := o
 		t.Run(fmt.Sprint(o.seed), func(t *testing.T) {
 			t.Parallel()
@@ -60,19 +65,55 @@ func (w *world) lineTime() (longest time.Duration) {
 	return longest
 }
 
+// sharedLineTime returns how long the busiest holders need to send every scarce shard once, if they share each by their speeds.
+func (w *world) sharedLineTime() (longest time.Duration) {
+	w.check()
+	needs := map[*node]time.Duration{}
+	for shard, r := range w.shards {
+		if r.copies >= item.Quorum {
+			continue
+		}
+		holders, speed := slices.DeleteFunc(slices.Clone(r.holders), func(n *node) bool { return !n.counts(item.Shard(shard)) }), 0
+		for _, n := range holders {
+			speed += n.speed
+		}
+		for _, n := range holders {
+			needs[n] += time.Duration(w.bytes(r.published)) * time.Second / time.Duration(speed)
+			longest = max(longest, needs[n])
+		}
+	}
+	return longest
+}
+
+// The lines get time only for last copies, unless all scarce shards need over a third of the 45 s: two slow
+// survivors can be left with a minute's worth. Last copies must then go first, until they are no scarcer than the rest.
 func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
-	for name, o := range map[string]options{
-		"among liars":  {peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2},
-		"heavy shards": {peers: 48, shardBits: 7, bundleSize: 500_000},
+	for name, c := range map[string]struct {
+		options
+		onceFailed []uint64
+	}{
+		"among liars":  {options{peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2}, nil},
+		"heavy shards": {options{peers: 48, shardBits: 7, bundleSize: 500_000}, []uint64{25, 39, 100, 105}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			each(t, 4, o, func(t *testing.T, w *world) {
+			each(t, 4, c.options, func(t *testing.T, w *world) {
 				survivor, _ := w.strand(w.anyShard())
 				survivor.speed = 10e6 / 8
+				began, limit, shared := w.now, rescueTime+w.lineTime(), w.sharedLineTime()
 				w.excuseAll(w.lineTime())
-				w.await(t, item.Quorum, rescueTime+w.lineTime())
+				if shared > rescueTime/3 {
+					before := slices.Clone(w.shards)
+					w.run(limit)
+					for shard, r := range w.shards {
+						if before[shard].copies == 1 && r.copies < 3 {
+							t.Errorf("after %v, the last copy of shard %d has become %d%s", w.now-began, shard, r.copies, w.describe(item.Shard(shard)))
+						}
+					}
+					limit = max(limit, rescueTime+shared)
+				}
+				w.await(t, item.Quorum, began+limit-w.now)
 				w.await(t, item.Copies, repairTime)
-			})
+			}, c.onceFailed...)
 		})
 	}
 }
@@ -146,6 +187,25 @@ func TestFullPeersUseUpNoPlace(t *testing.T) {
 			n.die()
 		}
 		w.await(t, item.Quorum, rescueTime)
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+// The first holders have more shards than a summary gives, and all who have room are far from half of them.
+func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
+	each(t, 1, options{peers: item.Copies, shardBits: 10, bundleSize: 1000}, func(t *testing.T, w *world) {
+		first := slices.Clone(w.nodes)
+		for i := range 104 {
+			s := w.draw()
+			if s.id >>= 1; i%2 == 1 {
+				s.id, s.capacity = s.id|1<<63, 1
+			}
+			w.join(s)
+		}
+		w.run(5 * time.Second)
+		for _, n := range first[item.Quorum:] {
+			n.die()
+		}
 		w.await(t, item.Copies, repairTime)
 	})
 }
@@ -242,20 +302,25 @@ func TestNothingIsHandedToTurncoats(t *testing.T) {
 	})
 }
 
-func TestTheSmallSideOfAPartitionMakesTwoCopiesAndThenAll(t *testing.T) {
+func TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll(t *testing.T) {
 	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
-		w.run(100 * time.Second)
-		copies := 0
-		for _, r := range w.shards {
-			if r.copies < item.Copies { // which is what a shard with none in reach counts as
-				copies += r.copies
+		for _, stage := range []struct {
+			lasts time.Duration
+			most  int
+		}{{30 * time.Second, 3}, {30 * time.Second, item.Quorum + 1}} {
+			w.run(stage.lasts)
+			copies, inReach := 0, 0
+			for _, r := range w.shards {
+				if r.unreachable == 0 {
+					copies, inReach = copies+r.copies, inReach+1
+				}
+			}
+			if copies > stage.most*inReach {
+				t.Errorf("at %v, %d copies of %d shards", w.now, copies, inReach)
 			}
 		}
-		if copies > 3*len(w.shards) {
-			t.Errorf("%d copies of %d shards", copies, len(w.shards))
-		}
-		w.await(t, item.Copies, 8*time.Minute)
+		w.await(t, item.Copies, repairTime)
 	})
 }
 
@@ -342,7 +407,7 @@ func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
 				}
 				w.excuseAll(auditTime)
 				w.await(t, item.Quorum, rescueTime+w.lineTime())
-			})
+			}, 20, 91, 152)
 		})
 	}
 }
@@ -359,6 +424,19 @@ func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
 		}
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
 	})
+}
+
+// The survivors cannot tell this from being cut off.
+func TestAMassDeathHoldsBackNoRescue(t *testing.T) {
+	each(t, 4, options{peers: 100, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		survivor, _ := w.strand(w.anyShard())
+		for i, n := range w.nodes {
+			if n.up && n != survivor && i%4 != 0 {
+				n.die()
+			}
+		}
+		w.await(t, item.Quorum, rescueTime+w.lineTime())
+	}, 40)
 }
 
 // The last honest holder fails audits for its speed, so it is a last resort like the others.

@@ -117,8 +117,8 @@ func (w *world) partition(share float64, span time.Duration) {
 		}
 	}
 	set(true)
-	// A peer that is cut off makes its eighth copy only after seven minutes.
-	w.excuseAll(min(span, 7*time.Minute))
+	// A peer that is cut off makes its eighth copy only after three minutes.
+	w.excuseAll(min(span, 3*time.Minute))
 	w.after(span, func() { set(false) })
 }
 

@@ -1,0 +1,33 @@
+# The rescues that are still late
+
+## Heavy shards: the test's limit was wrong
+
+`TestEveryScarceShardIsRescuedInTime/heavy_shards` failed on 7 seeds of 120. Its limit gave the lines time only for shards with one copy.
+In the two that were traced, three slow survivors were left with 32 shards of 4 MB between them.
+
+| seed | their lines need, to send each once | old limit | five copies of all |
+| --- | --- | --- | --- |
+| 25 | 26 s | 48 s | 62 s |
+| 39 | 28 s | 51 s | 58 s |
+| 41 | 61 s | 71 s | 79 s |
+| 100 | 54 s | 64 s | 78 s |
+
+Deaths take 5 to 15 s to show, so the last two leave next to no time for anything else. The first two lose time to shards that are sent twice.
+Ranking every repeated sending behind all first ones gained 3 s on some seeds and lost 2 on others, and was not kept.
+
+The test keeps its limit where the lines need 15 s or less. Otherwise it allows the 45 s and the lines' time, as the guarantee does, and each last copy must have become three by the old limit.
+To ask for five of those by the old limit failed on seed 105, with four: a shard then ranks behind those with two or three.
+
+## On real processes
+
+Both drills were traced once, on 4 cores of a busy machine.
+
+- **`largest`:** the last holder sent the block of 12 MB to ten pullers at once. Its line forgot the code that a reply had only named, as soon as another shard's pull was booked.
+- **`crush`:** two survivors at 4 Mbit/s had 16 shards of about 1.2 MB. Recruits that were refused listed the shard again each time, and their audits of the flooded holders ran late. Those holders then counted for nothing,
+  so empty recruits passed for whole copies. One sync of 1.2 MB took 22 s, and the slowest shard 67 s. No fix was tried.
+
+## Items that the simulated days lose
+
+About the first 250 days from seed 30001 were run again, and five shards lost items, on seeds 30003, 30186, 30216 and 30249. Each had been left on one holder at 100 kbit/s, whose line needed 108 to 408 s.
+On seed 30249 that holder died after 125 s, with 122 s of sending to do, which no repair could meet.
+In the other four, the items had been out of reach before their last disk went. The likely cause is that the slow holder had sent them only to a liar. That was not confirmed, and nothing was changed.
