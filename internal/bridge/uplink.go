@@ -10,11 +10,14 @@ const (
 	// uplinkQueue is how much of its own line's time a bridge promises to peers at once:
 	// enough to cover their round trips and writes, and well within their patience.
 	uplinkQueue = 2 * time.Second
+	// Under thinLine, in bytes a second, the least that a backfill otherwise has on offer would outlast a peer's patience.
+	// Above it, fewer offers would only leave the line idle between them.
+	thinLine = slowLine / 2
 	// slowFor is how long a line that has proved slow is taken to be so. It proves it again while it is kept full.
 	slowFor = time.Minute
 )
 
-// An uplink finds out whether the bridge's own line is slower than [slowLine], by what it
+// An uplink finds out whether the bridge's own line is slower than [thinLine], by what it
 // carries while peers wait for it. Neither a slow peer nor an idle time can make it seem so.
 type uplink struct {
 	// These are of the time for which it has been full, or zero.
@@ -43,7 +46,7 @@ func (u *uplink) observe(full bool, sent uint64, now time.Time) {
 // transport's guess at the line's speed, which is worth nothing until some have been sent.
 func (u *uplink) budget(guess int, sent uint64, now time.Time) [priorities]int {
 	const least = offersPerPeer * admit.BatchBytes
-	if now.Sub(u.measuredAt) >= slowFor || u.speed >= slowLine {
+	if now.Sub(u.measuredAt) >= slowFor || u.speed >= thinLine {
 		if sent < least/2 {
 			return wideBudget(least)
 		}
