@@ -61,7 +61,7 @@ func (s *Stream) pull(now time.Time, always bool, again ...int) {
 
 // patience is how long an answer to an ask or pull may take.
 func (s *Stream) patience() time.Duration {
-	slack := timerSlack + 2*s.e.Lateness()
+	slack := timerSlack + 2*s.e.Lateness() + s.lag
 	if s.session.rtt == 0 {
 		return AssumedRTT*3/2 + slack
 	}

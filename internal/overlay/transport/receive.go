@@ -60,6 +60,9 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 		s.addSpare(p.seq-firstSpare, o.payload)
 	} else if w.wants(p.seq) && len(o.payload) == pieceLength(p.seq, p.length) {
 		s.add(p.seq, o.payload, now)
+	} else if w.needless(p.seq) {
+		s.lag = min(s.lag+s.patience(), maxPullGap)
+		s.backoff = s.patience()
 	}
 	s.rebuild(now)
 	if w.losses > losses {

@@ -44,6 +44,7 @@ type Stream struct {
 	timer   *time.Timer
 	alarm   time.Time     // when that is set for
 	backoff time.Duration // the present wait for an answer
+	lag     time.Duration // added to it since pieces were pulled again that were only waiting in a queue
 	began   time.Time     // zero once a reply has
 	asked   time.Time     // zero once an answer could be to either of two asks
 	pulled  time.Time     // the last ask or pull

@@ -25,6 +25,7 @@ const (
 // The peer sends new pieces in order, so judged <= front <= limit.
 type window struct {
 	have    []bool
+	hurried bool // silence has had pieces pulled again
 	missing int
 	limit   int    // pieces below it have been asked for
 	front   int    // pieces below it have been sent
@@ -128,6 +129,9 @@ func (w *window) lostAgain(h *hole) {
 	}
 }
 
+// needless reports whether a piece that it does not want shows that silence was taken for loss too soon.
+func (w *window) needless(seq int) bool { return w.hurried && seq < w.limit && w.have[seq] }
+
 // idle reports whether all that has been asked for has come.
 func (w *window) idle() bool { return w.limit == len(w.have)-w.missing }
 
@@ -142,7 +146,7 @@ func (w *window) silence() []int {
 	for i := range w.holes {
 		w.lostAgain(&w.holes[i])
 	}
-	if w.front < w.limit {
+	if w.hurried = true; w.front < w.limit {
 		return []int{w.limit - 1}
 	}
 	return nil
