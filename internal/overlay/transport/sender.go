@@ -47,6 +47,8 @@ type transfer struct {
 	sample   sample
 	// sentAt has the time of each piece of a background reply that has been sent just once.
 	sentAt []time.Duration // since the sender began; else zero
+	// eras has the slow lane's era in which each piece last went by it, or is nil if none has.
+	eras []uint8
 	// sentBefore is what all transfers had sent before its first piece.
 	sentBefore int
 }
@@ -74,7 +76,7 @@ func (t *transfer) wanted() int {
 type sample struct {
 	start, end time.Time
 	pieces     int
-	heldBack   bool // by scavenger, so that its speed is not the link's
+	heldBack   bool // by the scavenger or the slow lane, so that its speed is not the link's
 }
 
 // A sender paces all long replies together. Classes share the link by their weights. Within one, the
@@ -91,6 +93,7 @@ type sender struct {
 	shares    shares
 	link      uplink
 	scavenger scavenger
+	lane      slowLane
 	sent      int // pieces of all transfers
 	// free is when the link will have sent all that it was given, and
 	// backgroundFree is when a background reply may next be given to it.
@@ -105,6 +108,7 @@ func newSender(cfg Config) sender {
 		usage:     recent.New[netip.Prefix, usage](defaultMaxTransfers),
 		link:      newUplink(cfg.UploadLimit, cfg.LineSpeed),
 		scavenger: newScavenger(),
+		lane:      newSlowLane(),
 	}
 }
 
@@ -132,7 +136,7 @@ func (s *sender) report(caller netip.Addr, t *transfer, f feedback, now time.Tim
 		return
 	}
 	t.sample = sample{}
-	if !m.heldBack {
+	if s.lane.arrived(f.speed, now); !m.heldBack {
 		// Repeats stretch a sample, and pieces that overflowed a queue did not keep up.
 		s.link.report(f.speed, t.repeated*8 < t.sent && timeFor(m.pieces*dataPayload, f.speed)*7/8 < m.end.Sub(m.start))
 	}
@@ -148,7 +152,7 @@ func (e *Endpoint) Load() (speed int, wait time.Duration) {
 	s := e.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.sender.link.expected(), s.linkWait(Client)
+	return s.sender.lane.limit(s.sender.link.expected()), s.linkWait(Client)
 }
 
 // LineSpeed returns the speed at which the endpoint can send, in bytes a second, or zero while that is only a guess.
@@ -258,6 +262,7 @@ func (s *server) pull(id transferID, r *codec.Reader, now time.Time) []byte {
 				if seq != last || f.latest != noPiece { // after silence a caller asks for its last piece, which may be only late
 					t.repeated++
 					s.sender.link.repeated(c.asker.host.Addr(), t.repeated)
+					s.sender.lane.repeated(c.asker.host, t, seq, &s.sender.link, now)
 				}
 			}
 		}

@@ -30,6 +30,9 @@ func (s *server) next(seqs []int) (*call, []int) {
 		if t.class <= Background {
 			ahead = max(ahead, out.backgroundFree.Sub(now))
 		}
+		if out.lane.holds(c.asker.host) {
+			ahead = max(ahead, out.lane.free.Sub(now))
+		}
 		switch {
 		case t.hello == helloDue, ready == 0 && t.owesHello(c.ask.flags):
 			t.hello = helloSaid
@@ -75,7 +78,11 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 	if t.class <= Background {
 		pace = out.scavenger.limit(pace)
 	}
-	perBurst := int(int64(pace) * int64(burst) / int64(time.Second) / MaxDatagram)
+	inLane, trainPace := out.lane.holds(c.asker.host), pace
+	if inLane {
+		trainPace = out.lane.limit(pace)
+	}
+	perBurst := int(int64(trainPace) * int64(burst) / int64(time.Second) / MaxDatagram)
 	turn := t.fresh / turnPieces
 	for range min(s.ready(c), max(perBurst, 1), MaxTrain) {
 		seqs = append(seqs, t.pop(now.Sub(out.began)))
@@ -102,12 +109,16 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 		out.backgroundFree = later(out.backgroundFree, now).Add(timeFor(bytes, pace))
 		out.scavenger.sent += bytes
 	}
-	out.link.sending(now, len(seqs))
+	if inLane {
+		out.lane.sending(t, seqs, now)
+	} else {
+		out.link.sending(now, len(seqs))
+	}
 	m := &t.sample
 	if m.pieces == 0 {
 		m.start = now
 	}
-	m.pieces, m.end, m.heldBack = m.pieces+len(seqs), out.free.Add(-slack), m.heldBack || pace < linkPace
+	m.pieces, m.end, m.heldBack = m.pieces+len(seqs), out.free.Add(-slack), m.heldBack || trainPace < linkPace
 	if t.fresh <= len(seqs) {
 		t.sentBefore = out.sent
 	}

@@ -92,6 +92,9 @@ func (u *uplink) report(arrived int, keptUp bool) {
 // expected returns the speed at which replies will go. A passing cut is not the link's speed.
 func (u *uplink) expected() int { return min(u.speed, max(u.pace(), u.arriving)) }
 
+// floored reports whether losses have taken the pace as low as it goes.
+func (u *uplink) floored() bool { return u.ceiling > 0 && u.ceiling <= leastCeiling }
+
 // pace runs above the estimate, or a faster link would never show.
 func (u *uplink) pace() int {
 	pace := max(u.speed+min(u.speed/4, u.limit-u.speed), u.probe)

@@ -68,3 +68,18 @@ func TestASlowUplinkIsNotFlooded(t *testing.T) {
 		}
 	}
 }
+
+func TestNoiseIsNotTakenForASlowUplink(t *testing.T) {
+	for _, loss := range []float64{0.05, 0.1, 0.2, 0.3} {
+		run(t, fmt.Sprint(loss), func(t *testing.T) {
+			n := netsim.New(link(20, netsim.Path{Delay: 20 * time.Millisecond, Loss: loss}), 1)
+			start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
+			var callers []*transport.Endpoint
+			for i := range 3 {
+				callers = append(callers, start(t, n, callerAddr(i), transport.Config{}, nil))
+			}
+			came, failed := keepReading(t, callers, 300_000, 2*time.Minute)
+			t.Log("RES", t.Name(), came, failed)
+		})
+	}
+}
