@@ -326,15 +326,17 @@ func (l lossByHost) lost(host netip.Addr) {
 	l[host] = n
 }
 
-// mostLose reports whether most pieces have come from hosts that lose some.
+// mostLose reports whether most pieces have come from hosts that lose some, or a third of many hosts do.
+// A full line drops whole trains, so among many hosts those that lose pieces have had few come.
 func (l lossByHost) mostLose() bool {
-	balance := 0
+	const manyLosers = 4
+	balance, losers := 0, 0
 	for _, n := range l {
 		if n.lost > 0 {
-			balance += n.came
+			balance, losers = balance+n.came, losers+1
 		} else {
 			balance -= n.came
 		}
 	}
-	return balance >= 0
+	return balance >= 0 || losers >= max(len(l)/3, manyLosers)
 }
