@@ -25,61 +25,77 @@ func (l ownLines) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
 	return l.Access
 }
 
-// keepReading has callers read replies of a size from the server, one after another. It returns how many have come, and failed.
-func keepReading(t *testing.T, callers []*transport.Endpoint, size int, span time.Duration) (came, failed int) {
-	var good, bad atomic.Int64
+// withCallers starts a server and its callers, on lines of 100 Mbit/s but for those that are given.
+func withCallers(t *testing.T, count int, own map[netip.AddrPort]netsim.Access) (server *transport.Endpoint, callers []*transport.Endpoint) {
+	n := netsim.New(ownLines{link(100, netsim.Path{Delay: 20 * time.Millisecond}), own}, 1)
+	for i := range count {
+		callers = append(callers, start(t, n, callerAddr(i), transport.Config{}, nil))
+	}
+	return start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil), callers
+}
+
+func uplinkOf(kbit netsim.Rate, queue time.Duration) map[netip.AddrPort]netsim.Access {
+	return map[netip.AddrPort]netsim.Access{serverAddr: {Up: kbit * 1000, Down: 20 * netsim.Mbit, Queue: queue}}
+}
+
+// keepReading has callers begin replies of a size for a span, one after another. It returns the bytes of those that came whole, and the kbit/s that this makes.
+func keepReading(t *testing.T, callers []*transport.Endpoint, size int, span time.Duration) (bytes, kbit float64) {
+	var came atomic.Int64
 	var tasks sync.WaitGroup
+	began := time.Now()
 	for _, caller := range callers {
 		tasks.Go(func() {
-			for began := time.Now(); time.Since(began) < span; {
-				if _, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size)}); err != nil {
-					bad.Add(1)
+			for time.Since(began) < span {
+				if reply, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size)}); err != nil {
 					time.Sleep(time.Second)
 				} else {
-					good.Add(1)
+					came.Add(int64(len(reply.Body)))
 				}
 			}
 		})
 	}
 	tasks.Wait()
-	return int(good.Load()), int(bad.Load())
+	return float64(came.Load()), float64(came.Load()) * 8 / 1000 / time.Since(began).Seconds()
 }
 
 func TestASlowUplinkIsNotFlooded(t *testing.T) {
-	for _, kbit := range []netsim.Rate{100, 200, 500, 1000, 3000} {
-		for _, queue := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond} {
-			for _, count := range []int{1, 3, 12} {
-				for _, size := range []int{30_000, 300_000} {
-					run(t, fmt.Sprintf("%04d kbit/%v/%02d callers/%06d", kbit, queue, count, size), func(t *testing.T) {
-						line := netsim.Access{Up: kbit * 1000, Down: 20 * netsim.Mbit, Queue: max(queue, time.Second*30/time.Duration(kbit))}
-						n := netsim.New(ownLines{link(100, netsim.Path{Delay: 20 * time.Millisecond}), map[netip.AddrPort]netsim.Access{serverAddr: line}}, 1)
-						server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
-						var callers []*transport.Endpoint
-						for i := range count {
-							callers = append(callers, start(t, n, callerAddr(i), transport.Config{}, nil))
-						}
-						began := time.Now()
-						came, failed := keepReading(t, callers, size, 3e6*8*time.Second/time.Duration(line.Up))
-						speed, _ := server.Load()
-						t.Logf("RES %s use %.2f sent %.2f failed %d/%d speed %.2f", t.Name(), float64(came*size*8)/time.Since(began).Seconds()/float64(line.Up), float64(server.Stats().Sent)/float64(came*size), failed, came, float64(speed*8)/float64(line.Up))
-					})
-				}
+	for _, line := range []netsim.Rate{100, 200} {
+		run(t, fmt.Sprint(line, " kbit"), func(t *testing.T) {
+			server, callers := withCallers(t, 12, uplinkOf(line, 500*time.Millisecond))
+			keepReading(t, callers, 30_000, 30*time.Second)
+			before := server.Stats().Sent
+			bytes, kbit := keepReading(t, callers, 30_000, 3*time.Minute)
+			share, overhead := kbit/float64(line), float64(server.Stats().Sent-before)/bytes
+			if t.Logf("%.2f of the line was used, and %.2f times the replies were sent", share, overhead); share < 0.75 || overhead > 1.6 {
+				t.Fail()
 			}
-		}
+		})
 	}
 }
 
-func TestNoiseIsNotTakenForASlowUplink(t *testing.T) {
-	for _, loss := range []float64{0.05, 0.1, 0.2, 0.3} {
-		run(t, fmt.Sprint(loss), func(t *testing.T) {
-			n := netsim.New(link(20, netsim.Path{Delay: 20 * time.Millisecond, Loss: loss}), 1)
-			start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
-			var callers []*transport.Endpoint
-			for i := range 3 {
-				callers = append(callers, start(t, n, callerAddr(i), transport.Config{}, nil))
-			}
-			came, failed := keepReading(t, callers, 300_000, 2*time.Minute)
-			t.Log("RES", t.Name(), came, failed)
-		})
-	}
+func TestPiecesThatWaitInARouterAreNotPulledOverAndOver(t *testing.T) {
+	run(t, "1 Mbit", func(t *testing.T) {
+		_, callers := withCallers(t, 3, uplinkOf(1000, 500*time.Millisecond))
+		_, kbit := keepReading(t, callers, 300_000, time.Minute)
+		if t.Logf("replies came at %.0f kbit/s", kbit); kbit < 800 {
+			t.Fail()
+		}
+	})
+}
+
+func TestSlowCallersDoNotSlowAPeerUnderItsLeastPace(t *testing.T) {
+	run(t, "100 kbit", func(t *testing.T) {
+		slow := netsim.Access{Up: netsim.Mbit, Down: 100_000, Queue: 300 * time.Millisecond}
+		server, callers := withCallers(t, 4, map[netip.AddrPort]netsim.Access{callerAddr(0): slow, callerAddr(1): slow, callerAddr(2): slow})
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		tasks.Go(func() { keepReading(t, callers[:3], 30_000, 2*time.Minute) })
+		time.Sleep(time.Minute)
+		before, _ := server.Load()
+		_, kbit := keepReading(t, callers[3:], 100_000, 5*time.Second)
+		after, _ := server.Load()
+		if t.Logf("a fast caller got %.0f kbit/s, and the peer's estimate went from %d to %d", kbit, before/125, after/125); kbit < 500 || after < 1_000_000/8 {
+			t.Fail()
+		}
+	})
 }
