@@ -81,19 +81,24 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 		mu.Unlock()
 		for _, c := range due {
 			calls.Go(func() {
-				err := h.tell(ctx, caller, c, addr.Port())
+				result := h.tell(ctx, caller, c, addr.Port())
 				mu.Lock()
 				defer mu.Unlock()
-				s.ended(c, err == nil, time.Now())
+				s.ended(c, result, time.Now())
 			})
 		}
 	}
 }
 
-func (h Holder) tell(ctx context.Context, caller routing.Caller, c call, port uint16) error {
+func (h Holder) tell(ctx context.Context, caller routing.Caller, c call, port uint16) outcome {
 	ctx, cancel := context.WithTimeout(ctx, transport.MaxSilence)
 	defer cancel()
 	a := Announcement{Holder: h.ID, Port: port, Lifetime: c.lifetime, Shards: c.shards}
-	_, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Class: transport.Urgent, Limit: 1})
-	return err
+	switch reply, err := caller.Do(ctx, c.to, transport.Ask{Body: a.Encode(), Class: transport.Urgent, Limit: 1}); {
+	case err != nil:
+		return notKept
+	case slices.Equal(reply.Body, []byte{replyNew}):
+		return keptAnew
+	}
+	return renewed
 }

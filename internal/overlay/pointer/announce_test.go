@@ -136,3 +136,29 @@ func TestAHolderOfEveryShardMakesFewCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestPointersAreSoonBackAfterTheirKeepersRestart(t *testing.T) {
+	for _, age := range []time.Duration{10 * time.Second, 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, 1000, nil)
+			shard := s.opposite()
+			if s.change(age, func() { s.shards = []item.Shard{shard} }); !s.known(shard) {
+				t.Fatal("the holder was never known")
+			}
+			if s.change(4*time.Minute, func() { clear(s.keepers) }); !s.known(shard) {
+				t.Errorf("four minutes after a restart at the age of %v, not every keeper knows the only holder", age)
+			}
+		})
+	}
+}
+
+// A renewal of them all takes nearly 7 minutes.
+func TestThousandsOfKeepersThatRestartAreToldAtFullSpeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, 4000, allShards(sharding))
+		time.Sleep(5 * time.Minute)
+		if s.change(3*time.Minute, func() { clear(s.keepers) }); !s.known(s.opposite()) {
+			t.Error("three minutes after the restart, not every keeper knows the only holder")
+		}
+	})
+}

@@ -70,6 +70,11 @@ func (b *book) put(from netip.AddrPort, a Announcement, now time.Time) bool {
 	return true
 }
 
+// has reports whether an address has a pointer that is still good.
+func (b *book) has(from netip.AddrPort, now time.Time) bool {
+	return slices.ContainsFunc(b.hosts[b.rule.Of(from.Addr())], func(p pointer) bool { return p.from == from && now.Before(p.expires) })
+}
+
 // A claim is how much room something takes, and its lot. The greatest is the first to give way.
 type claim struct {
 	pointers int

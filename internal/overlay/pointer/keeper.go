@@ -21,6 +21,9 @@ type Keeper struct {
 	book book
 }
 
+// replyNew answers an announcement that replaces none.
+const replyNew = 1
+
 // NewKeeper returns a keeper with no pointers.
 func NewKeeper(sharding item.Sharding, hosts history.HostRule) *Keeper {
 	return &Keeper{sharding: sharding, book: book{rule: hosts, seed: maphash.MakeSeed(), hosts: map[netip.Prefix][]pointer{}}}
@@ -43,10 +46,14 @@ func (k *Keeper) Serve(_ context.Context, req transport.Request) transport.Respo
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !k.book.put(req.From, a, time.Now()) {
+	now, reply := time.Now(), []byte{}
+	if !k.book.has(req.From, now) {
+		reply = []byte{replyNew}
+	}
+	if !k.book.put(req.From, a, now) {
 		return transport.Response{}
 	}
-	return transport.Response{Body: []byte{}, Class: transport.Urgent}
+	return transport.Response{Body: reply, Class: transport.Urgent}
 }
 
 // Lookup returns the holders that have announced a shard, the best first.

@@ -8,12 +8,15 @@ import (
 )
 
 const (
-	// renewal is how soon a keeper that has restarted learns of a pointer again. Few of a shard's 13 restart in that time.
+	// renewal is how soon a keeper that has restarted learns of a pointer again, at the latest.
 	renewal = 5 * time.Minute
 	// renewalSpacing stretches that for a holder with thousands of keepers, to about 11 calls a second.
 	renewalSpacing = 100 * time.Millisecond
 	// A pointer lasts for so many renewals, so that it survives an outage of two.
 	renewalsToLive = 3
+	// Keepers restart together. So each that has forgotten brings forward the renewals of so many others, but to no less than leastRenewal after their last.
+	hastened     = 4
+	leastRenewal = time.Minute
 )
 
 // A schedule decides when each keeper is told. It reads no clock, sends
@@ -29,8 +32,10 @@ type duty struct {
 	// sent is what the latest call said, whether or not that has ended.
 	sent    Runs
 	calling bool
-	// due is when to call next.
-	due time.Time
+	// due is when to call next, and kept when a call last succeeded.
+	due, kept time.Time
+	// forgot is set if that call found the pointer gone.
+	forgot bool
 	// backoff is the wait that followed the latest call, if that failed. It starts at what a call may take, and doubles.
 	backoff time.Duration
 }
@@ -94,19 +99,48 @@ func (s *schedule) next(now time.Time, limit int) []call {
 	return calls
 }
 
+// An outcome is what became of a call.
+type outcome uint8
+
+const (
+	notKept outcome = iota
+	renewed
+	keptAnew // the keeper had no pointer of the holder's
+)
+
 // ended records whether a keeper has taken what it was told.
-func (s *schedule) ended(c call, kept bool, now time.Time) {
+func (s *schedule) ended(c call, result outcome, now time.Time) {
 	d := s.keepers[c.to]
 	if d == nil {
 		return
 	}
 	d.calling = false
 	period := c.lifetime / renewalsToLive
-	if kept {
-		// The jitter spreads out renewals that began together.
-		d.backoff, d.due = 0, now.Add(period-time.Duration(s.rand.Int64N(int64(period/4))))
-	} else {
+	if result == notKept {
 		d.backoff = min(max(2*d.backoff, transport.MaxSilence), period)
 		d.due = now.Add(d.backoff)
+		return
+	}
+	// Renewals that began together are spread out, so that one soon follows any restart.
+	first, early := d.kept.IsZero(), period/4
+	if first {
+		early = period
+	}
+	d.backoff, d.kept, d.due = 0, now, now.Add(period-time.Duration(s.rand.Int64N(int64(early))))
+	if d.forgot = result == keptAnew && !first; d.forgot {
+		s.hasten(now)
+	}
+}
+
+// hasten brings forward the renewals of a few keepers that may have forgotten too.
+func (s *schedule) hasten(now time.Time) {
+	left := hastened
+	for _, d := range s.keepers {
+		soonest := d.kept.Add(max(leastRenewal, now.Sub(d.kept)))
+		if !d.calling && !d.forgot && d.backoff == 0 && d.due.After(soonest) {
+			if d.due, left = soonest, left-1; left == 0 {
+				return
+			}
+		}
 	}
 }
