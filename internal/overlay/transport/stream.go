@@ -199,7 +199,10 @@ func (s *Stream) end(err error) {
 	// A packet costs the peer a waking, so it is told only if it is likely to have work to drop.
 	working := s.window == nil && !s.request.hedge && (s.aead != nil || s.trusted || s.request.flags&flagLong != 0)
 	if (working || !s.short()) && !errors.Is(err, ErrBusy) && !errors.Is(err, ErrReset) {
-		s.e.send(feedback{s.salt, max(s.speed, s.runSpeed()), s.latest}.encode(typeDone, s.id), s.to.Addr, Background)
+		done := feedback{s.salt, max(s.speed, s.runSpeed()), s.latest}.encode(typeDone, s.id)
+		if s.e.send(done, s.to.Addr, Background); len(s.pieces) > maxFirstWindow {
+			s.e.send(done, s.to.Addr, Background) // while the peer keeps so long a reply, it may have no room for the next
+		}
 	}
 }
 
