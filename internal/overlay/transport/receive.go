@@ -56,11 +56,12 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	}
 	w := s.window
 	losses, missing := w.losses, w.missing
-	if p.seq >= firstSpare {
+	switch {
+	case p.seq >= firstSpare:
 		s.addSpare(p.seq-firstSpare, o.payload)
-	} else if w.wants(p.seq) && len(o.payload) == pieceLength(p.seq, p.length) {
+	case w.wants(p.seq) && len(o.payload) == pieceLength(p.seq, p.length):
 		s.add(p.seq, o.payload, now)
-	} else if w.needless(p.seq) {
+	case w.needless(p.seq):
 		s.lag = min(s.lag+s.patience(), maxPullGap)
 		s.backoff = s.patience()
 	}
