@@ -14,9 +14,12 @@ Senders can feign the signs, so other holders still get trials. A gathering asks
 Losses alone were the first sign tried. A router that queues 2 s drops nothing for long, so late answers count too.
 The first gathering that never gave up was five times slower among 8 slow holders than the one that did, since that went on to a fast one. It now asks every holder that is known.
 
+A fetch that ran out of time also kept nothing, so a gateway's callers could never get a block that its line needs over 8 s for. A client now goes on from what the last try has left.
+That is in memory, so `trace` still starts afresh. A part that is all data, and too long for one try, still needs a longer timeout.
+
 Reading the code showed one more fault: a restart of the transfers dropped an unanswered read, and then waited for that holder's answer for good.
 
 **Cost.** The signs take a second or more, so a slow line still carries a short item two or three times. In simulation, 3 MB take 1.2 to 1.7 times what the line needs, and up to 2.4 behind a queue of 2 s. They took 2 to over 6.
-The two cases now take 3.8 to 5.3 s, and 33 s. A fetch that ends within a second is planned as before.
+The two cases now take 3.8 to 5.3 s, and 33 s. A fetch that ends within a second is planned as before. What is left of failed fetches takes up to 15 MiB.
 
-**Tests.** `TestASlowLineCarriesALargeItemAboutOnce` and `TestSlowHoldersDoNotPassForASlowLine`, in `internal/overlay/fetch`; `TestAHolderWhoseReadARestartEndsIsAskedAgain`, in its `plan`.
+**Tests.** `TestASlowLineCarriesALargeItemAboutOnce`, `TestTriesThatRunOutOfTimeAddUp` and `TestSlowHoldersDoNotPassForASlowLine`, in `internal/overlay/fetch`; `TestAHolderWhoseReadARestartEndsIsAskedAgain`, in its `plan`.

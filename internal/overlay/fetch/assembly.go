@@ -26,6 +26,7 @@ type assembly struct {
 	older map[netip.AddrPort]uint64
 
 	result  Result
+	senders []sender     // of the result's parts
 	end     int          // the number of parts wanted; exact once the head is checked
 	waiting [][]delivery // by index
 	// doubted has the parts that were set aside for a collision, until the true ones show whether they were lies.
@@ -199,7 +200,7 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	if err != nil {
 		return fmt.Errorf("part %d of %v: %w", d.index, a.want.Key, err)
 	}
-	a.result.Parts = append(a.result.Parts, part)
+	a.result.Parts, a.senders = append(a.result.Parts, part), append(a.senders, d.from)
 	return nil
 }
 

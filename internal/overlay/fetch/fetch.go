@@ -65,6 +65,7 @@ type Fetcher struct {
 	enlistment enlistment
 	sharers    atomic.Int32 // searches for bundles, which share the line
 	puller     *Puller
+	remnants   remnants // a light client's
 
 	mu     sync.Mutex
 	anchor history.Anchor

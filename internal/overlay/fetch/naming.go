@@ -24,7 +24,8 @@ const (
 
 // naming is a run's state in that.
 type naming struct {
-	on, gathering bool
+	on        bool
+	gathering *gathering // nil unless one is under way
 	// plain are the peers whose names could not be gathered. They must send the blobs themselves.
 	plain []netip.AddrPort
 }
@@ -54,7 +55,7 @@ func (r *run) gather() {
 	if !r.naming.on {
 		r.considerNaming()
 	}
-	if !r.naming.on || r.naming.gathering {
+	if !r.naming.on || r.naming.gathering != nil || r.Next() == 0 { // until the head has come, no holder may be known
 		return
 	}
 	var names []item.BlobHash
@@ -71,11 +72,11 @@ func (r *run) gather() {
 	for _, blob := range r.gathered {
 		g.room -= len(blob.Bytes())
 	}
-	r.naming.gathering = true
+	r.naming.gathering = g
 	r.tasks.Go(func() {
 		err := g.fetch(names)
 		r.post(func() error {
-			if r.naming.gathering = false; err != nil {
+			if r.naming.gathering = nil; err != nil {
 				return err
 			}
 			r.settleNames(g, namers)

@@ -85,9 +85,15 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		f.sharers.Add(1)
 		defer f.sharers.Add(-1)
 	}
+	left, resumed := f.remnants.take(want.Key)
+	if resumed {
+		if err := r.resume(left); err != nil {
+			return Result{}, err
+		}
+	}
 	r.finding = f.find(want.Key)
 	r.planner = plan.New(r.finding.goal(want, r.end, r.exists()), rand.Uint64())
-	if r.warrant = r.takeWarrant(); r.warrant != nil {
+	if r.warrant = r.takeWarrant(); r.warrant != nil && !resumed {
 		r.planner.Pushed(r.warrant.pusher)
 	} else if want.Onward {
 		if place, ok := f.pushable(); ok {
@@ -105,6 +111,9 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		r.stop(id)
 	}
 	r.tasks.Wait()
+	if errors.Is(err, ErrUnavailable) && f.directory != nil {
+		f.remnants.put(r.remnant())
+	}
 	r.finding.end(r.result, r.planner.WrittenOff(), err)
 	f.ended(r.planner, err == nil)
 	r.timing.Done = time.Since(r.start)

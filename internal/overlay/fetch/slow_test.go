@@ -157,3 +157,23 @@ func TestAFarClientGathersThousandsOfSmallBlobs(t *testing.T) {
 		}
 	}
 }
+
+func TestTriesThatRunOutOfTimeAddUp(t *testing.T) {
+	items := largeItems()
+	delete(items, "a long part") // of which nothing can be checked until all has come
+	for shape, it := range items {
+		t.Run(shape, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const needed, most = 3, 7 // tries of 10 s
+				w := heldBy(t, clientLine(netsim.Mbit, 300*time.Millisecond, 40*time.Millisecond), 8, it)
+				c, tries := w.client(), 1
+				for w.get(c, 0, 0) != nil && tries <= most {
+					tries++
+				}
+				if t.Logf("it took %d tries, and %d peers are banned", tries, len(c.banned)); tries < needed || tries > most || len(c.banned) > 0 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}

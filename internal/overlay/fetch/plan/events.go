@@ -182,7 +182,7 @@ var ErrBanned = errors.New("peer is banned")
 
 // Lied drops a peer that was caught in a lie. It returns the calls to stop.
 func (p *Planner) Lied(addr netip.AddrPort) []CallID {
-	q := p.byAddr[addr]
+	q := p.learn(Peer{Contact: transport.Contact{Addr: addr}}) // its part may be from an earlier fetch
 	q.standing, q.lied, q.answered, q.denied = banned, true, true, false
 	p.search.widen()
 	p.letDowns++

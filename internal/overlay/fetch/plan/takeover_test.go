@@ -72,3 +72,16 @@ func TestAHolderWhoseReadARestartEndsIsAskedAgain(t *testing.T) {
 		t.Error("its answer is still awaited")
 	}
 }
+
+// Its part was kept from an earlier fetch.
+func TestALiarThatWasNeverAskedIsNotAsked(t *testing.T) {
+	holders := newWorld(1).add(2, serves)
+	p := planFor(holders[:1], sizes())
+	p.Lied(holders[1].Addr)
+	p.AddBeyond(known(holders[1:]))
+	for _, c := range p.Step(epoch, nothingYet(partCount), plan.Line{Down: lineSpeed}).Start {
+		if c.To.Addr == holders[1].Addr {
+			t.Errorf("it is sent %+v", c)
+		}
+	}
+}
