@@ -80,6 +80,10 @@ func (p *Planner) endRaces() {
 	slices.SortStableFunc(reads, func(a, b *call) int { return a.wanted.From - b.wanted.From })
 	var kept []*call
 	for _, c := range reads {
+		if p.lags(c) {
+			p.cancel(c)
+			continue
+		}
 		last := len(kept) - 1
 		if last < 0 || kept[last].wanted.From < c.wanted.From {
 			kept = append(kept, c)
@@ -89,14 +93,23 @@ func (p *Planner) endRaces() {
 			c, kept[last] = kept[last], c
 		}
 		c.peer.shown = max(c.peak/p.line.Sharers, 1)
-		p.forget(c)
-		p.out.Stop = append(p.out.Stop, c.ID)
+		p.cancel(c)
 	}
 	for i, c := range kept {
 		if c.spare, c.peer.trouble = false, (trouble{}); i+1 < len(kept) {
 			c.wanted.To = min(c.wanted.To, kept[i+1].wanted.From)
 		}
 	}
+}
+
+func (p *Planner) cancel(c *call) {
+	p.forget(c)
+	p.out.Stop = append(p.out.Stop, c.ID)
+}
+
+// lags reports whether a read would fill the line for over a spell with parts that have come already.
+func (p *Planner) lags(c *call) bool {
+	return c.wanted.From > c.Parts.From && timeFor(p.outlook(c).left(p.share(c, c.wanted.From)), p.bottleneck.best/p.line.Sharers) > spell
 }
 
 // alone returns when a read would have brought the parts before end, at the best speed that it has shown.
