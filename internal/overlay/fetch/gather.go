@@ -69,6 +69,9 @@ type blobAsk struct {
 	holder int
 	wanted []*wanted
 	expect int
+	// quiet is set while it takes none of the line: its reply is overdue, and has not begun.
+	quiet  bool
+	began  time.Time
 	stream *transport.Stream // nil if the holder is banned
 
 	// These are set when it is over.
@@ -118,6 +121,9 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 		case <-tick.C:
 			if g.stalled() {
 				return nil
+			}
+			for _, a := range g.asks {
+				a.quiet = a.stream != nil && time.Since(a.began) > g.patience()/10 && a.stream.Progress().Received == 0
 			}
 			for range g.idle() {
 				if a := g.next(true); a != nil {
@@ -173,8 +179,9 @@ func (g *gathering) received() int {
 func (g *gathering) next(spare bool) *blobAsk {
 	open, expected := make([]int, len(g.holders)), 0
 	for _, a := range g.asks {
-		open[a.holder]++
-		expected += a.expect
+		if open[a.holder]++; !a.quiet {
+			expected += a.expect
+		}
 	}
 	if !spare && expected >= max(g.speed(), 2*askedBytes) {
 		return nil
@@ -230,6 +237,7 @@ func (g *gathering) open(ctx context.Context, a *blobAsk) {
 	}
 	// A long read gives way to those of other clients.
 	ask := transport.Ask{Body: a.request().Encode(), Class: transport.Urgent, Limit: wire.MaxBlobReply}
+	a.began = time.Now()
 	a.stream, a.err = g.run.f.open(ctx, g.holders[a.holder], ask)
 }
 
