@@ -13,6 +13,7 @@ Senders can feign the signs, so other holders still get trials. A gathering asks
 
 Losses alone were the first sign tried. A router that queues 2 s drops nothing for long, so late answers count too.
 The first gathering that never gave up was five times slower among 8 slow holders than the one that did, since that went on to a fast one. It now asks every holder that is known.
+Stallers also used up its second's worth, and cost a second more than before, until unanswered requests were left out of that.
 
 A fetch that ran out of time also kept nothing, so a gateway's callers could never get a block that its line needs over 8 s for. A client now goes on from what the last try has left.
 That is in memory, so `trace` still starts afresh. A part that is all data, and too long for one try, still needs a longer timeout.
