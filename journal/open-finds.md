@@ -5,7 +5,6 @@ The scripts are in `blackbox/cases`.
 
 | script | how it showed | cause |
 | --- | --- | --- |
-| `lines/slow_line_holder.py` | A last holder on 200 kbit/s sent 56 MB for 1.2 MB, and took 540 s where 236 are allowed | `uplink.cut` and `uplink.report` never pace under 1 Mbit/s. A build with a lower floor took 195 s, in one run |
 | `lines/bridge_slow_uplink.py` | With `MBIT=1`, a block of 4 MB is not stored. [Faster lines are fixed](bug-bridge-slow-uplink.md) | The transport never paces under 1 Mbit/s, so it sends up to twice what the line carries |
 | `writes/farewell_forgotten.py` | Of 7 peers two retired, one while a third was stopped, and the others restarted. The third then waited for the host that had gone. The release retires, since it [takes a network for small](bug-retire-while-cut-off.md) | Witnesses keep the farewells that they have heard only in memory |
 | `writes/released_peer_retires_first.py` | The same wait, after a peer of the release had retired | It says no farewell |
@@ -36,6 +35,5 @@ The scripts are in `blackbox/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | 1 run in 50 to 100 | too many new mirrors |
-| `TestManyCallsFillTheDownlinkAndNoMore/5_Mbit` | 1 in 1,000 | in one trace the pace grew to 2.5 times the line's speed with no cut |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
 | `TestMachines` | whenever it gets under half a core | [traced](bug-machines-test-under-load.md) |
