@@ -61,7 +61,7 @@ func Locators(ctx context.Context, c drive.Setup) error {
 	r := n.run(ctx, "status --root root.json --check --grace 0s --max-age 0")
 	n.expect("status reports the loss", r.Code == 4 && strings.Contains(r.Stdout+r.Stderr, "lost"), r)
 
-	// The docs give no limit, but say that a loss is believed at the second of checks that are about two minutes apart.
+	// The docs give no limit, but say that a loss is believed two minutes after it is seen.
 	var rebuilder int
 	n.within(ctx, "a rebuild begins", from, func() error {
 		if rebuilder = slices.IndexFunc(n.peers, rebuilds); rebuilder < 0 {

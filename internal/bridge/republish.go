@@ -29,17 +29,19 @@ const (
 type loss struct {
 	blocks []uint64
 	shards []item.Shard // that lack locators
-	// anyShard says that others may too.
-	anyShard bool
+	// incomplete are blocks of which a census has missed a locator. Its sample cannot tell which other shards lack some.
+	incomplete []uint64
 }
 
-func (l loss) empty() bool { return len(l.blocks)+len(l.shards) == 0 }
+func (l loss) empty() bool { return len(l.blocks)+len(l.shards)+len(l.incomplete) == 0 }
 
 // A watch takes a bridge's censuses.
 type watch struct {
 	*Bridge
 	expected  int // peers
 	rescanned map[item.Shard]time.Time
+	// rescannedAll is when it last offered every locator.
+	rescannedAll time.Time
 }
 
 func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.Shard]time.Time{}} }
@@ -58,8 +60,9 @@ func (b *Bridge) republish(ctx context.Context) error {
 			continue
 		}
 		settled := b.Progress().Settled
-		second, _ := w.look(ctx, settled)
-		if err := w.restore(ctx, l, loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards)}, settled); err != nil {
+		second, _ := w.look(ctx, settled, first.incomplete...)
+		lost := loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards), incomplete: common(first.incomplete, second.incomplete)}
+		if err := w.restore(ctx, l, lost, settled); err != nil {
 			return err
 		}
 	}
@@ -73,8 +76,6 @@ func (b *Bridge) recheck(ctx context.Context, settled Ranges) error {
 	w, l := newWatch(b), newLane(b, backfill)
 	for w.expected = b.table.Len(); ; {
 		if lost, whole := w.look(ctx, settled); whole {
-			// Holders that have lost blocks have lost locators too, and a census sees that only in a large, quiet shard.
-			lost.anyShard = len(lost.blocks) > 0
 			if err := w.restore(ctx, l, lost, settled); err != nil {
 				return err
 			}
@@ -92,9 +93,14 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges)
 	if lost.empty() {
 		return nil
 	}
+	// Holders that have lost blocks have lost locators too, and a census may not see which.
+	anyShard := len(lost.blocks)+len(lost.incomplete) > 0 && time.Since(w.rescannedAll) > rescanAfter
+	if anyShard {
+		w.rescannedAll = time.Now()
+	}
 	w.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost.blocks), "locator_shards", len(lost.shards))
 	w.vitals.update(func(v *vitals) { v.lost += uint64(len(lost.blocks)) })
-	if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil || len(lost.shards) == 0 && !lost.anyShard {
+	if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil || len(lost.shards) == 0 && !anyShard {
 		return err
 	}
 	for _, shard := range lost.shards {
@@ -102,7 +108,7 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges)
 	}
 	return l.publish(ctx, settled.all, func(key item.Key) bool {
 		_, found := slices.BinarySearch(lost.shards, w.sharding.Of(key))
-		return key.Kind == item.Locator && (found || lost.anyShard)
+		return key.Kind == item.Locator && (found || anyShard)
 	})
 }
 
@@ -116,7 +122,7 @@ func common[T cmp.Ordered](a, b []T) []T {
 
 // look takes a census, through peers that the bridge knows as well as the root file's.
 // It returns what is missing of some settled blocks, and whether it could tell of them all.
-func (w *watch) look(ctx context.Context, settled Ranges) (l loss, whole bool) {
+func (w *watch) look(ctx context.Context, settled Ranges, again ...uint64) (l loss, whole bool) {
 	root := *w.cfg.Root
 	root.Bootstrap = slices.Clip(root.Bootstrap)
 	for _, c := range w.addresses() {
@@ -124,7 +130,7 @@ func (w *watch) look(ctx context.Context, settled Ranges) (l loss, whole bool) {
 	}
 	taker := census.New(&root, w.stranger, w.cfg.Verifier)
 	defer taker.Close()
-	c, err := taker.Take(ctx)
+	c, err := taker.Take(ctx, again...)
 	if err != nil || c.Peers < w.expected/2 {
 		// From the small side of a partition nearly everything looks lost.
 		// If the others are really gone, that is believed a few rounds later.
@@ -144,6 +150,9 @@ func (w *watch) look(ctx context.Context, settled Ranges) (l loss, whole bool) {
 		if block <= c.Newest && (c.Stored == nil || block < c.Stored.First || block > c.Stored.Last || gaps.Has(block)) {
 			l.blocks = append(l.blocks, block)
 		}
+	}
+	if time.Since(w.rescannedAll) > rescanAfter {
+		l.incomplete = slices.DeleteFunc(c.Incomplete, func(block uint64) bool { return !settled.Has(block) })
 	}
 	// While many blocks are on their way, some shards are far behind others.
 	arriving := settled.lacking(w.cfg.From, min(c.Newest, cmp.Or(w.cfg.To, c.Newest)))

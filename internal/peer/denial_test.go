@@ -1,7 +1,6 @@
 package peer_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -14,18 +13,6 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
-
-// askAsNewClient returns how a client that knows only the root file fares.
-func askAsNewClient(t *testing.T, n *peertest.Network, key item.Key, limit time.Duration) error {
-	endpoint := transport.New(n.Socket(), transport.Config{})
-	defer endpoint.Close()
-	f := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: n.Chain})
-	defer f.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), limit)
-	defer cancel()
-	_, err := f.Get(ctx, fetch.Want{Key: key})
-	return err
-}
 
 func TestAStoredHashIsNotDeniedWhileTheNetworkRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -43,14 +30,14 @@ func TestAStoredHashIsNotDeniedWhileTheNetworkRestarts(t *testing.T) {
 		n.Kill(n.Live()...)
 		n.Start(others[:len(others)-4]...)
 		for range 4 {
-			if err := askAsNewClient(t, n, key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
+			if err := n.AskAsNewClient(key, 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
 				t.Errorf("while its holders are down: %v", err)
 			}
 		}
 		n.Start(append(holders, others[len(others)-4:]...)...)
 		time.Sleep(15 * time.Second)
 		start := time.Now()
-		if err := askAsNewClient(t, n, unknown, 8*time.Second); !errors.Is(err, fetch.ErrNotFound) || time.Since(start) > 3*time.Second {
+		if err := n.AskAsNewClient(unknown, 8*time.Second); !errors.Is(err, fetch.ErrNotFound) || time.Since(start) > 3*time.Second {
 			t.Errorf("an unknown hash, after %v: %v", time.Since(start), err)
 		}
 	})

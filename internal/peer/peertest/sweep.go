@@ -2,11 +2,17 @@ package peertest
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"math"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -97,4 +103,44 @@ func (n *Network) Total(figure func(peer.Stats) uint64) (sum uint64) {
 		sum += figure(node.Peer.Stats())
 	}
 	return sum
+}
+
+// LoseLocators restarts every live node without its locators of the keys that begin with four bits, and returns those keys.
+func (n *Network) LoseLocators(nibble byte) []item.Key {
+	lost := slices.DeleteFunc(n.Keys(), func(key item.Key) bool { return key.Kind != item.Locator || key.Name[0]>>4 != nibble })
+	doomed := map[string]bool{"journal": true}
+	for _, key := range lost {
+		doomed[fmt.Sprintf("locators-%06x", n.Sharding.Of(key))] = true
+	}
+	nodes := n.Live()
+	for _, node := range nodes {
+		err := node.Peer.Close()
+		node.Peer = nil
+		files, listErr := node.Disk.List()
+		for name := range files {
+			if stem, _, _ := strings.Cut(name, "."); doomed[stem] {
+				err = errors.Join(err, node.Disk.Remove(name))
+			}
+		}
+		if err := errors.Join(err, listErr); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	n.Start(nodes...)
+	if holders := n.Sweep(); len(lost) == 0 || slices.ContainsFunc(lost, func(key item.Key) bool { return len(holders[key]) > 0 }) {
+		n.t.Fatalf("not all of %d locators are lost", len(lost))
+	}
+	return lost
+}
+
+// AskAsNewClient returns how a client that knows only the root file fares.
+func (n *Network) AskAsNewClient(key item.Key, limit time.Duration) error {
+	endpoint := transport.New(n.Socket(), transport.Config{})
+	defer endpoint.Close()
+	f := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: n.Chain})
+	defer f.Close()
+	ctx, cancel := context.WithTimeout(n.t.Context(), limit)
+	defer cancel()
+	_, err := f.Get(ctx, fetch.Want{Key: key})
+	return err
 }

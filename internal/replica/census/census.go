@@ -33,13 +33,16 @@ type Taker struct {
 	endpoint *transport.Endpoint
 	fetcher  *fetch.Fetcher
 	table    *routing.Table
+	// maker is nil unless the verifier makes locators.
+	maker item.LocatorMaker
 }
 
 // New returns a Taker that calls through an endpoint. Close it before the endpoint.
 func New(root *history.Root, endpoint *transport.Endpoint, verifier item.Verifier) *Taker {
 	table := routing.NewTable(0, root.Hosts)
+	maker, _ := verifier.(item.LocatorMaker)
 	return &Taker{
-		root: root, sharding: item.Sharding(root.ShardBits), endpoint: endpoint, table: table,
+		root: root, sharding: item.Sharding(root.ShardBits), endpoint: endpoint, table: table, maker: maker,
 		fetcher: fetch.New(fetch.Config{Root: root, Endpoint: endpoint, Verifier: verifier, Table: table}),
 	}
 }
@@ -91,8 +94,10 @@ type Census struct {
 	Loading bool `json:"loading"`
 	// Lost lists the blocks within Stored of which no copy was found.
 	Lost []Span `json:"lost_blocks"`
-	// LostLocators lists the shards that have far fewer locators than chance
-	// allows, or have lost blocks and so very likely locators.
+	// Incomplete lists, in order, the blocks of a sample whose heads name a locator of which no copy was found.
+	Incomplete []uint64 `json:"-"`
+	// LostLocators lists the shards of those locators. On a long chain the sample misses most shards, so it also lists
+	// those that have far fewer than chance allows, or have lost blocks and so very likely locators.
 	LostLocators []item.Shard `json:"lost_locator_shards"`
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
@@ -106,8 +111,8 @@ type member struct {
 	vitals *Vitals // nil if it gave none
 }
 
-// Take questions and audits every peer that it can find.
-func (t *Taker) Take(ctx context.Context) (*Census, error) {
+// Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
+func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
 	live := t.everyone(ctx)
 	if len(live) == 0 {
 		return nil, errors.Join(ErrNoPeers, ctx.Err())
@@ -118,7 +123,7 @@ func (t *Taker) Take(ctx context.Context) (*Census, error) {
 	}
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = t.question(ctx, live[i], size) })
-	c := t.count(ctx, members, size)
+	c := t.count(ctx, members, size, again)
 	return c, ctx.Err()
 }
 

@@ -203,3 +203,21 @@ func TestHoldersAreFoundBehindACrowdOfAnySize(t *testing.T) {
 		}
 	})
 }
+
+func TestLostLocatorsAreSeenThoughMostShardsAreEmpty(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 16, Blocks: 16, Locators: 8})
+		time.Sleep(time.Minute)
+		expectProblems(t, newTaker(t, n), "with nothing lost")
+		var want []item.Shard
+		for _, key := range n.LoseLocators(5) {
+			want = append(want, n.Sharding.Of(key))
+		}
+		time.Sleep(15 * time.Second)
+		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.LostLocators, slices.Compact(slices.Sorted(slices.Values(want)))) {
+			t.Errorf("shards %v are lost: %s", want, text)
+		}
+		expectProblems(t, newTaker(t, n), "after the loss", "lost")
+	})
+}

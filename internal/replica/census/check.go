@@ -38,7 +38,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
 		return nil, err
 	}
-	second, err := t.Take(ctx)
+	second, err := t.Take(ctx, first.Incomplete...)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ type copyOf struct {
 }
 
 // count works out a census from what the members have proved.
-func (t *Taker) count(ctx context.Context, members []member, size uint64) *Census {
+func (t *Taker) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
 	c := &Census{
 		Peers: len(members), Newest: size - 1, Lost: []Span{}, Copies: []int{},
 		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
@@ -50,9 +50,14 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64) *Censu
 		}
 	}
 	c.Hosts = len(hosts)
-	c.Stored, c.Lost = spans(t.blocksFound(ctx, shards, size))
+	found := t.blocksFound(ctx, shards, size)
+	c.Stored, c.Lost = spans(found)
 
 	holed := map[item.Shard]bool{}
+	for _, lost := range t.lostLocators(ctx, shards, found, again) {
+		holed[t.sharding.Of(lost.Key)], c.Incomplete = true, append(c.Incomplete, lost.Block)
+	}
+	c.Incomplete = slices.Compact(slices.Sorted(slices.Values(c.Incomplete)))
 	for _, span := range c.Lost {
 		for i := range min(span.Len(), uint64(t.sharding.Count())) {
 			holed[t.sharding.Of(item.BundleKey(span.First+i))] = true

@@ -1,17 +1,24 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func TestALostShardIsReportedAndItsLocatorsRebuilt(t *testing.T) {
@@ -105,87 +112,221 @@ func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
 	}
 }
 
-// A dawdler takes a minute over the locators of each old block, while slow is set.
-type dawdler struct {
+// A skipper makes no locators for the blocks that a function picks.
+type skipper struct {
 	*peertest.Chain
-	slow *atomic.Bool
+	skips func(block uint64) bool
 }
 
-func (d dawdler) Locators(head item.Check) []item.Item {
-	locators := d.Chain.Locators(head)
-	if locators[0].Block <= 16 && d.slow.Load() {
-		time.Sleep(time.Minute)
+func (s skipper) Locators(head item.Check) []item.Item {
+	if locators := s.Chain.Locators(head); !s.skips(locators[0].Block) {
+		return locators
 	}
-	return locators
+	return nil
 }
 
-// The rebuilding peer has read four fifths of the blocks, which would pass for all by their count of locators.
+// The first rebuilding peer hangs before the oldest fifth of the blocks, and dies.
 func TestARebuildOfLocatorsOutlastsItsPeer(t *testing.T) {
-	var slow atomic.Bool
-	var rebuilder atomic.Pointer[peertest.Node]
+	var first atomic.Pointer[peertest.Node]
+	var killed atomic.Bool
 	o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 80, Locators: 12}
 	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
-		cfg.Verifier = dawdler{cfg.Verifier.(*peertest.Chain), &slow}
-		cfg.Logger = onRebuild(func() { rebuilder.Store(node) })
+		cfg.Logger = onRebuild(func() { first.CompareAndSwap(nil, node) })
+		cfg.Verifier = skipper{cfg.Verifier.(*peertest.Chain), func(block uint64) bool {
+			if block <= 16 && first.Load() != nil && !killed.Load() {
+				time.Sleep(time.Minute)
+			}
+			return false
+		}}
 	}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		slow.Store(true)
 		n.KillHolders(item.BundleKey(30))
-		for began := time.Now(); rebuilder.Load() == nil; time.Sleep(time.Second) {
+		for began := time.Now(); first.Load() == nil; time.Sleep(time.Second) {
 			if time.Since(began) > 7*time.Minute {
 				t.Fatal("no rebuild began")
 			}
 		}
 		time.Sleep(50 * time.Second)
-		slow.Store(false)
-		n.Kill(rebuilder.Load())
+		killed.Store(true)
+		n.Kill(first.Load())
 		time.Sleep(8 * time.Minute)
 		checkLocators(t, n)
 	})
 }
 
-// A reader tells of each block whose locators are made.
-type reader struct {
-	*peertest.Chain
-	read func(block uint64)
-}
-
-func (r reader) Locators(head item.Check) []item.Item {
-	locators := r.Chain.Locators(head)
-	r.read(locators[0].Block)
-	return locators
-}
-
-// A long chain takes longer to read than most peers stay, so one that started again would never reach the old blocks.
+// A long chain takes longer to read than most peers stay, so passes that all began at one end would never reach the other.
+// Here each makes nothing once it has read three quarters of the blocks.
 func TestARebuildOfLocatorsGoesOnWhereADeadPeerLeftOff(t *testing.T) {
-	const blocks = 640
-	var first atomic.Pointer[peertest.Node]
-	var halfway atomic.Bool
-	var resumedAt atomic.Uint64
-	o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: blocks, BundleSize: 400, Locators: 4}
-	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
-		cfg.Verifier = reader{cfg.Verifier.(*peertest.Chain), func(block uint64) {
-			if first.CompareAndSwap(nil, node); node != first.Load() {
-				resumedAt.CompareAndSwap(0, block)
-			} else if block < blocks/2 { // it hangs, while others copy what it has made
-				halfway.Store(true)
-				time.Sleep(time.Minute)
-			}
+	const blocks = 320
+	o := peertest.Options{Seed: 51, Peers: 16, ShardBits: 4, Blocks: blocks, BundleSize: 400, Locators: 4}
+	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
+		var unread atomic.Int64
+		cfg.Logger = onRebuild(func() { unread.Store(blocks) })
+		cfg.Verifier = skipper{cfg.Verifier.(*peertest.Chain), func(uint64) bool {
+			left := unread.Add(-1)
+			return left >= 0 && left < blocks/4
 		}}
 	}
+	simulate(t, o, func(_ *testing.T, n *peertest.Network) {
+		n.LoseLocators(5)
+		n.AwaitCopies(item.Copies, 40*time.Minute)
+	})
+}
+
+// One locator of sixty is left out, which no count could tell.
+func TestAPartialRebuildDoesNotPassForWhole(t *testing.T) {
+	var skipped atomic.Uint64
+	o := peertest.Options{Seed: 51, Peers: 16, ShardBits: 4, Blocks: 80, Locators: 12}
+	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Verifier = skipper{cfg.Verifier.(*peertest.Chain), func(block uint64) bool { return block == skipped.Load() }}
+	}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		n.KillHolders(item.BundleKey(30))
-		for began := time.Now(); !halfway.Load(); time.Sleep(time.Second) {
-			if time.Since(began) > 7*time.Minute {
-				t.Fatal("no rebuild began")
+		lost := n.LoseLocators(5)
+		for block := uint64(1); skipped.Load() == 0; block++ {
+			if slices.Contains(n.Chain.Keys(block), lost[0]) {
+				skipped.Store(block)
 			}
 		}
-		time.Sleep(50 * time.Second)
-		n.Kill(first.Load())
 		time.Sleep(8 * time.Minute)
-		if checkLocators(t, n); resumedAt.Load() > 3*blocks/4 {
-			t.Errorf("the next peer began at block %d", resumedAt.Load())
+		if holders := n.Sweep(); len(holders[lost[0]]) > 0 || len(holders[lost[len(lost)-1]]) == 0 {
+			t.Fatal("there was no partial rebuild")
 		}
+		skipped.Store(0)
+		n.AwaitCopies(item.Copies, 12*time.Minute)
+	})
+}
+
+func TestLocatorsAreRebuiltThoughMostShardsAreEmpty(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 51, Peers: 10, ShardBits: 11, Blocks: 16, Locators: 8}, func(_ *testing.T, n *peertest.Network) {
+		n.LoseLocators(5)
+		n.AwaitCopies(item.Copies, 7*time.Minute)
+	})
+}
+
+// An unreadable verifier cannot open one block.
+type unreadable struct {
+	*peertest.Chain
+	block *atomic.Uint64
+}
+
+func (u unreadable) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
+	if key == item.BundleKey(u.block.Load()) {
+		return nil, item.ErrUnsupported
+	}
+	return u.Chain.Open(key, header, head)
+}
+
+func TestAPeerThatOwesLocatorsDeniesNoHash(t *testing.T) {
+	var hidden atomic.Uint64
+	o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 4, Blocks: 80, Locators: 12}
+	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Verifier = unreadable{cfg.Verifier.(*peertest.Chain), &hidden}
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		expect := func(when string, key item.Key, want error) {
+			t.Helper()
+			if err := n.AskAsNewClient(key, 8*time.Second); !errors.Is(err, want) {
+				t.Fatalf("%s: %v, want %v", when, err, want)
+			}
+		}
+		restart := func(change func(*peertest.Node)) {
+			n.Kill(n.Nodes...)
+			for _, node := range n.Nodes {
+				change(node)
+			}
+			n.Start(n.Nodes...)
+			time.Sleep(2 * time.Minute)
+		}
+		unknown, owed := item.LocatorKey([32]byte{0x50}), n.LoseLocators(5)[0]
+		for block := uint64(1); hidden.Load() == 0; block++ {
+			if slices.Contains(n.Chain.Keys(block), owed) {
+				hidden.Store(block)
+			}
+		}
+		time.Sleep(6 * time.Minute)
+		expect("while its block cannot be read", owed, fetch.ErrUnavailable)
+		restart(func(*peertest.Node) {})
+		expect("after a restart", owed, fetch.ErrUnavailable)
+		restart(func(node *peertest.Node) {
+			if err := disk.Replace(node.Disk, "rebuild", []byte("{")); err != nil {
+				t.Fatal(err)
+			}
+		})
+		expect("after damage to the record", owed, fetch.ErrUnavailable)
+		hidden.Store(0)
+		time.Sleep(5 * time.Minute)
+		expect("once it can be read", owed, nil)
+		expect("an unknown hash, once nothing is owed", unknown, fetch.ErrNotFound)
+	})
+}
+
+// No peer sends another a head alone.
+func TestARebuildReadsItsOwnDisk(t *testing.T) {
+	var closed atomic.Bool
+	o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 4, Blocks: 32, Locators: 12}
+	o.Configure = refusing(func(_ *peertest.Node, req transport.Request) bool {
+		read, err := wire.DecodeRead(req.Body)
+		return err == nil && read.Key.Kind == item.Bundle && read.To == 1 && closed.Load()
+	})
+	simulate(t, o, func(_ *testing.T, n *peertest.Network) {
+		closed.Store(true)
+		n.LoseLocators(5)
+		n.AwaitCopies(item.Copies, 7*time.Minute)
+	})
+}
+
+func TestASoundNetworkRebuildsNothing(t *testing.T) {
+	var heads atomic.Int64
+	o := peertest.Options{Seed: 52, Peers: 20, ShardBits: 6, Blocks: 40, Locators: 8}
+	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Logger = onRebuild(func() { t.Error("a rebuild began") })
+		cfg.Verifier = skipper{cfg.Verifier.(*peertest.Chain), func(uint64) bool { return heads.Add(1) < 0 }}
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		const minutes = 6
+		heads.Store(0)
+		for range minutes {
+			n.Kill(n.Live()[len(n.Live())/2])
+			n.Join()
+			time.Sleep(time.Minute)
+		}
+		if got := heads.Load() / minutes / int64(o.Peers); got > 12 {
+			t.Errorf("a peer reads %d heads a minute", got)
+		}
+		if err := n.AskAsNewClient(item.LocatorKey([32]byte{1}), 8*time.Second); !errors.Is(err, fetch.ErrNotFound) {
+			t.Errorf("an unknown hash: %v", err)
+		}
+	})
+}
+
+// One shard's holders are lost for good, and another's are away while its locators are rebuilt.
+func TestLocatorsOfBlocksThatWereAwayOutlastTheirRebuilders(t *testing.T) {
+	var rebuilders sync.Map
+	o := peertest.Options{Seed: 51, Peers: 48, ShardBits: 4, Blocks: 80, Locators: 12}
+	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
+		cfg.Logger = onRebuild(func() { rebuilders.Store(node, true) })
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		holders := n.Sweep()
+		lost := holders[item.BundleKey(30)]
+		var away []*peertest.Node
+		for block := uint64(1); away == nil; block++ {
+			if of := holders[item.BundleKey(block)]; !slices.ContainsFunc(of, func(node *peertest.Node) bool { return slices.Contains(lost, node) }) {
+				away = of
+			}
+		}
+		n.Kill(slices.Concat(lost, away)...)
+		time.Sleep(10 * time.Minute)
+		rebuilders.Range(func(node, _ any) bool {
+			n.Kill(node.(*peertest.Node))
+			time.Sleep(3 * time.Minute)
+			return true
+		})
+		for _, node := range away {
+			n.Start(node)
+		}
+		time.Sleep(15 * time.Minute)
+		checkLocators(t, n)
 	})
 }
 

@@ -36,7 +36,7 @@ type Config struct {
 	Table    *routing.Table
 	Member   *membership.Member
 	Endpoint *transport.Endpoint
-	// Verifier may be an [item.LocatorMaker]. The peer then rebuilds shards of locators that no peer has any more.
+	// Verifier may be an [item.LocatorMaker]. The peer then rebuilds locators that no peer has any more.
 	Verifier item.Verifier
 	Fetcher  *fetch.Fetcher
 	// HeardOfLog is told the size of each partner's log.
@@ -59,6 +59,8 @@ const (
 type Repairer struct {
 	cfg     Config
 	service *Service
+	// rebuilder is nil unless the verifier makes locators.
+	rebuilder *rebuilder
 	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
 	events chan func() bool
 	tasks  sync.WaitGroup
@@ -88,6 +90,9 @@ func New(cfg Config) *Repairer {
 	r.planner = planner.New(planner.Config{
 		Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64(), Hosts: loadHosts(cfg.Folder),
 	})
+	if maker, ok := cfg.Verifier.(item.LocatorMaker); ok {
+		r.rebuilder = newRebuilder(r, maker)
+	}
 	return r
 }
 
@@ -98,6 +103,9 @@ func (r *Repairer) Service() *Service { return r.service }
 func (r *Repairer) Run(ctx context.Context) {
 	defer r.tasks.Wait()
 	r.tasks.Go(func() { r.watchForLosses(ctx) })
+	if r.rebuilder != nil {
+		r.tasks.Go(func() { r.rebuilder.run(ctx) })
+	}
 	r.tasks.Go(func() { r.keepHosts(ctx, r.planner.Hosts) })
 	timer, wake := time.NewTimer(0), time.Now()
 	defer timer.Stop()

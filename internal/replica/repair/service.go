@@ -31,10 +31,11 @@ const maxMessages = 128
 // Stats is what repair knows at one moment. Totals run from the peer's start.
 type Stats struct {
 	planner.Counts
-	// LostBlocks counts the blocks that no peer in reach has, and
-	// LostLocatorShards the shards with too few locators, among the shards that
-	// this peer looks after. They are looked for every few minutes.
-	LostBlocks, LostLocatorShards int
+	// LostBlocks counts the blocks that no peer in reach has, among the shards
+	// that this peer looks after. They are looked for every few minutes.
+	LostBlocks int
+	// OwesLocators says that it has found a locator that no peer delivers, and has yet to make all that may be lost with it.
+	OwesLocators bool
 	// Listings counts the requests for a partner's keys.
 	Listings uint64
 	// ItemsPulled and BytesPulled count what was copied from other peers, and ItemsMirrored the part of that for mirrors.
@@ -218,10 +219,10 @@ func (sv *Service) Takes(shard item.Shard) bool {
 // CaughtUp reports whether this peer would serve an item, if it were stored and belonged here.
 func (sv *Service) CaughtUp(key item.Key) bool {
 	sv.mu.Lock()
-	n, age := sv.notice, time.Since(sv.postedAt)
+	n, age, owed := sv.notice, time.Since(sv.postedAt), sv.stats.OwesLocators && key.Kind == item.Locator
 	sv.mu.Unlock()
 	shard := sv.sharding.Of(key)
-	return n.CaughtUp(shard, sv.sharding.Point(shard)^uint64(sv.self), age)
+	return !owed && n.CaughtUp(shard, sv.sharding.Point(shard)^uint64(sv.self), age)
 }
 
 // View shows an item that a bridge has sent or asks about, as [store.Store.View] does.

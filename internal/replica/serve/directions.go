@@ -26,8 +26,5 @@ func (s *Server) directions(q wire.Read, rec *item.Record) (a wire.Answer) {
 
 // pointers returns the far holders that have told this peer of an item's shard.
 func (s *Server) pointers(q wire.Read) []transport.Contact {
-	if q.Upkeep {
-		return nil
-	}
 	return s.cfg.Keeper.Lookup(pointer.Lookup{Shard: s.sharding.Of(q.Key), All: true}).Holders
 }
