@@ -196,6 +196,7 @@ func TestAPullGoesOnInsideABlock(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 10, Peers: 5, ShardBits: 1, Blocks: 1, Locators: 1200, LocatorSize: 5500})
+		time.Sleep(2 * time.Minute) // so long a load may pass for a backfill, and holders leave newcomers to the bridge while one may be under way
 		newcomer := n.Join()
 		time.Sleep(time.Minute)
 		if lacking := slices.DeleteFunc(n.Keys(), newcomer.Peer.Has); len(lacking) > 0 {
