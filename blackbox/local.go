@@ -31,9 +31,10 @@ func (o *options) isolated(ctx context.Context, command func(context.Context) er
 		return command(ctx)
 	}
 	return o.withFolders(ctx, func(ctx context.Context) error {
-		fmt.Printf("blackbox %s -mode %s -seed %d; records and logs are in %s\n", os.Args[1], o.mode, o.seed, o.out)
+		fmt.Printf("blackbox %s -mode %s -public=%t -seed %d; records and logs are in %s\n", os.Args[1], o.mode, o.settings.Public, o.seed, o.out)
 		cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1],
-			"-tracewell", o.program, "-older", o.older, "-mode", o.mode, "-seed", fmt.Sprint(o.seed), "-out", o.out, "-work", o.work)
+			"-tracewell", o.program, "-older", o.older, "-mode", o.mode, "-seed", fmt.Sprint(o.seed), "-out", o.out, "-work", o.work,
+			fmt.Sprint("-public=", o.settings.Public))
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
 		err := cmd.Run()
@@ -53,7 +54,7 @@ func (o *options) faults(ctx context.Context) error {
 	var addrs []netip.Addr
 	var records []string
 	for i := range mode.Peers + 1 {
-		addrs, records = append(addrs, netip.AddrFrom4([4]byte{127, 78, 47, byte(i + 1)})), append(records, record.Path(o.out, i))
+		addrs, records = append(addrs, o.settings.Loopback(47, i)), append(records, record.Path(o.out, i))
 		if err := machine.UserOf(i).SendFrom(addrs[i]); err != nil {
 			return err
 		}
@@ -130,7 +131,7 @@ func (o *options) recorded(ctx context.Context, part func(context.Context, drive
 	if err != nil {
 		return nil, err
 	}
-	err = part(ctx, drive.Setup{Program: drive.Program{Path: o.program}, Seed: o.seed, Work: o.work, Out: o.out, Log: log})
+	err = part(ctx, drive.Setup{Program: drive.Program{Path: o.program}, Settings: o.settings, Seed: o.seed, Work: o.work, Out: o.out, Log: log})
 	if err := errors.Join(err, log.Close()); err != nil {
 		return nil, err
 	}

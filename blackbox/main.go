@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -47,12 +48,16 @@ const usage = `usage:
   blackbox judge RECORD...                         judge the records of all hosts
 `
 
+// publicParts are those that can run with the settings of a public network.
+var publicParts = []string{"faults", "rescue", "locators"}
+
 var errBroken = errors.New("a promise was broken")
 
 // options are the flags of every command.
 type options struct {
 	program, older, mode, out, work, addresses string
 	seed                                       uint64
+	settings                                   plan.Settings
 	index                                      int
 }
 
@@ -62,6 +67,7 @@ func main() {
 	flags.StringVar(&o.program, "tracewell", "tracewell", "the `program` to check")
 	flags.StringVar(&o.older, "older", "", "the `program` to upgrade from")
 	flags.StringVar(&o.mode, "mode", "full", "short, full, half (of the peers are dishonest), backfill (faults strike during one), or tight (all disks are)")
+	flags.BoolVar(&o.settings.Public, "public", false, "use the defaults of a public network, in "+strings.Join(publicParts, ", "))
 	flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the chain, the liars and the faults")
 	flags.StringVar(&o.out, "out", "", "the `folder` for records and logs (default: a new temporary one)")
 	flags.StringVar(&o.work, "work", os.TempDir(), "the `folder` in which to keep disks for the length of the run")
@@ -76,6 +82,10 @@ func main() {
 		flags.Usage()
 	}
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
+	if o.settings.Public && !slices.Contains(publicParts, os.Args[1]) {
+		fmt.Println("-public leaves this part out")
+		return
+	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
@@ -181,7 +191,7 @@ func (o *options) host(ctx context.Context) error {
 
 func (o *options) play(ctx context.Context, p plan.Plan, addrs []netip.Addr, index int) error {
 	return scenario.Run(ctx, scenario.Config{
-		Plan: p, Addrs: addrs, Index: index, Program: drive.Program{Path: o.program}, Work: o.work, Out: o.out,
+		Plan: p, Settings: o.settings, Addrs: addrs, Index: index, Program: drive.Program{Path: o.program}, Work: o.work, Out: o.out,
 	})
 }
 

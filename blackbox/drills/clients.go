@@ -48,10 +48,10 @@ func (n *network) learn(ctx context.Context, from, to uint64) error {
 
 // clientHost gives a view of the network whose clients send from an address of their own.
 func (n *network) clientHost(i int) (*network, error) {
-	return n.as(machine.UserOf(i)), machine.UserOf(i).SendFrom(clientAddr(i))
+	return n.as(machine.UserOf(i)), machine.UserOf(i).SendFrom(n.clientAddr(i))
 }
 
-func clientAddr(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, 78, 50, byte(i + 1)}) }
+func (n *network) clientAddr(i int) netip.Addr { return n.Settings.Loopback(50, i) }
 
 // A client puts a question, and records what came of it.
 type client func(context.Context, question)

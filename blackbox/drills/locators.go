@@ -39,7 +39,9 @@ func Locators(ctx context.Context, c drive.Setup) error {
 	var lost []folder.Item
 	all := slices.Clone(n.stored)
 	for _, shard := range n.random.Perm(1 << shardBits)[:shards] {
-		pattern := fmt.Sprintf("locators-%06x", shard)
+		// Of finer shards it takes all that begin with the same bits.
+		finer := n.Settings.ShardBits(shardBits) - shardBits
+		pattern := fmt.Sprintf("locators-%0*x%s", 6-finer/4, shard, strings.Repeat("?", finer/4))
 		for item := range n.holders(pattern) {
 			lost = append(lost, item)
 		}

@@ -70,7 +70,7 @@ func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network 
 	for i, rank := range n.random.Perm(peers) {
 		p := &peer{
 			name: fmt.Sprint("peer-", i), http: fmt.Sprint("127.0.0.1:", 9000+i), behaviour: plan.Honest,
-			addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 78, 49, byte(i + 1)}), machine.PeerPort),
+			addr: netip.AddrPortFrom(c.Settings.Loopback(49, i), c.Settings.PeerPort(i)),
 		}
 		if rank < len(liars) {
 			p.behaviour = liars[rank]
@@ -78,14 +78,25 @@ func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network 
 		n.peers, bootstrap = append(n.peers, p), append(bootstrap, p.addr.String())
 	}
 	n.designed = slices.Clone(n.peers)
-	n.chain = fmt.Sprintf("larchain node --data chain --seed %d --blocks %d --block-interval 0 --shard-bits %d --hosts address --bootstrap %s",
-		c.Seed, blocks, shardBits, strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
+	n.chain = fmt.Sprintf("larchain node --data chain --seed %d --blocks %d --block-interval 0 %s --bootstrap %s",
+		c.Seed, blocks, strings.Join(c.Settings.ArchiveFlags(shardBits), " "), strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
 	return n
 }
 
 func (n *network) launch(ctx context.Context) error {
 	if err := os.Chdir(n.Work); err != nil {
 		return err
+	}
+	for i, p := range n.peers {
+		if !n.Settings.Public {
+			break
+		}
+		// A peer that listens on every address needs a route to send from its own.
+		const firstHost = 1000 // past the clients'
+		p.user = machine.UserOf(firstHost + i)
+		if err := p.user.SendFrom(p.addr.Addr()); err != nil {
+			return err
+		}
 	}
 	if err := n.startArchive(ctx, "--root-out root.json"); err != nil {
 		return err
@@ -131,7 +142,7 @@ func (n *network) startPeer(p *peer) (err error) {
 	if p.behaviour != plan.Honest {
 		command = "lab dishonest-peer --accomplices devnet.json --as " + string(p.behaviour)
 	}
-	p.process, err = n.as(p.user).start(p.name, "%s --root root.json --data %s --listen %s --http %s %s", command, p.name, p.addr, p.http, p.flags)
+	p.process, err = n.as(p.user).start(p.name, "%s --root root.json --data %s --listen %s --http %s %s", command, p.name, n.Settings.Listen(p.addr, p.behaviour), p.http, p.flags)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -76,12 +77,19 @@ const everyShard = "*[er]s-*"
 
 // holders finds the live peers that serve and have each item of the shards that match a pattern.
 func (n *network) holders(shards string) map[folder.Item][]*peer {
+	return n.holdersWhere(func(shard string) bool {
+		matches, _ := filepath.Match(shards, shard)
+		return matches
+	})
+}
+
+func (n *network) holdersWhere(wanted func(shard string) bool) map[folder.Item][]*peer {
 	holders := map[folder.Item][]*peer{}
 	for _, p := range n.peers {
 		if !p.serves() {
 			continue
 		}
-		for _, item := range folder.Items(p.name, shards) {
+		for _, item := range folder.ItemsWhere(p.name, wanted) {
 			if !slices.Contains(holders[item], p) {
 				holders[item] = append(holders[item], p)
 			}
@@ -138,8 +146,9 @@ func (n *network) watch(ctx context.Context, from time.Time, before map[folder.I
 	}
 	maps.DeleteFunc(items, func(shard string, _ []folder.Item) bool { return fewest(shard, before) == enough })
 	for len(items) > 0 && drive.Sleep(ctx, time.Second) {
+		holders := n.holdersWhere(func(shard string) bool { return items[shard] != nil })
 		for shard := range items {
-			if copies := fewest(shard, n.holders(shard)); copies == enough || time.Since(from) > wait {
+			if copies := fewest(shard, holders); copies == enough || time.Since(from) > wait {
 				n.Log.Add(record.Event{From: from, Rescue: &record.Rescue{Shard: shard, Before: fewest(shard, before), After: copies}})
 				delete(items, shard)
 			}

@@ -26,7 +26,7 @@ func OneWay(ctx context.Context, c drive.Setup) error { return split(ctx, c, int
 func split(ctx context.Context, c drive.Setup, mute ...int) error {
 	const more, calm = 64, 15 * time.Second
 	n := design(c, largeBlocks+more, large, fifthOf(large)...)
-	addrs := [2][]netip.Addr{{clientAddr(0)}, {clientAddr(1)}}
+	addrs := [2][]netip.Addr{{n.clientAddr(0)}, {n.clientAddr(1)}}
 	for i, p := range n.peers {
 		side := min(i%10/3, 1)
 		p.user, addrs[side] = machine.UserOf(side), append(addrs[side], p.addr.Addr())

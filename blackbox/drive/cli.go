@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/machine"
+	"github.com/larchain/tracewell/blackbox/plan"
 	"github.com/larchain/tracewell/blackbox/record"
 )
 
@@ -22,6 +23,7 @@ type Program struct {
 // A Setup says what a part of the check is to try, and where.
 type Setup struct {
 	Program   Program
+	Settings  plan.Settings
 	Seed      uint64
 	Work, Out string
 	Log       *record.Writer

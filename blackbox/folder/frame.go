@@ -85,6 +85,17 @@ func Items(dir, shards string) []Item {
 	return items
 }
 
+// ItemsWhere is [Items] for the shards that pass a test, in one listing of the folder.
+func ItemsWhere(dir string, wanted func(shard string) bool) (items []Item) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if shard, _, _ := strings.Cut(file.Name(), "."); wanted(shard) && strings.HasSuffix(file.Name(), ".data") {
+			items = appendItems(items, filepath.Join(dir, file.Name()))
+		}
+	}
+	return items
+}
+
 // appendItems skips the bodies of long frames, since a drill reads hundreds of folders again and again.
 func appendItems(items []Item, path string) []Item {
 	salt, _ := saltOf(path)

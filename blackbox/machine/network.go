@@ -14,18 +14,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The UDP ports of a run. Those of clients are higher.
+// The UDP ports of a run. Those of clients are higher, and those of peers that cannot share one are lower.
 const (
 	PeerPort   = 7847
 	BridgePort = 7846
 )
+
+func isPeerPort(port uint16) bool { return port <= PeerPort && port != BridgePort }
 
 // A User is the user ID under which one host's processes run, and the number of its routing table. Rules
 // match it, so they touch nobody else's packets. Root is the zero User.
 type User uint32
 
 // UserOf gives the user of a host.
-func UserOf(host int) User { return User(784700 + host) }
+func UserOf(host int) User { return User(784700 + 2*host) }
+
+// Peer gives the user under which the host's peer runs, so that rules can tell it from the clients.
+func (u User) Peer() User { return u + 1 }
 
 // Attributes start a process as the user, but with root's access to files. The process dies with its parent.
 func (u User) Attributes() *syscall.SysProcAttr {
@@ -51,27 +56,29 @@ func PrepareLoopback() error {
 	)
 }
 
-// SendFrom gives the user's clients a loopback address of their own, in a prepared namespace.
+// SendFrom gives the user's processes a loopback address of their own, in a prepared namespace.
 func (u User) SendFrom(addr netip.Addr) error {
 	table := u + 10000
 	return errors.Join(
 		ip("address add %s dev lo", addr),
 		ip("route add local 127.0.0.0/8 dev lo src %s table %d", addr, table),
-		ip("rule add priority 500 uidrange %d-%[1]d ipproto udp table %d", u, table),
+		ip("rule add priority 500 uidrange %d-%d ipproto udp table %d", u, u.Peer(), table),
 	)
 }
 
 // Cut loses the user's datagrams to the others, until heal.
-func (u User) Cut(others []netip.Addr) (heal func() error, err error) { return u.lose(others, "") }
+func (u User) Cut(others []netip.Addr) (heal func() error, err error) {
+	return u.lose(others, u.Peer())
+}
 
-// CutClients is like Cut, but lets the user's peer through. Its sockets are bound to an address, and clients' are not.
+// CutClients is like Cut, but lets the user's peer through.
 func (u User) CutClients(others []netip.Addr) (heal func() error, err error) {
-	return u.lose(others, "from 0.0.0.0/32")
+	return u.lose(others, u)
 }
 
 // lose routes datagrams to a device where they vanish. Unlike a blackhole route, that gives the sender no error.
-func (u User) lose(others []netip.Addr, selector string) (heal func() error, err error) {
-	rule := fmt.Sprintf("priority 100 uidrange %d-%[1]d ipproto udp %s table %[1]d", u, selector)
+func (u User) lose(others []netip.Addr, last User) (heal func() error, err error) {
+	rule := fmt.Sprintf("priority 100 uidrange %d-%d ipproto udp table %[1]d", u, last)
 	heal = func() error { return errors.Join(ip("rule delete %s", rule), ip("route flush table %d", u)) }
 	for _, other := range others {
 		device := "lo"
@@ -137,7 +144,7 @@ func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (sent Sent, 
 		size, sender, _ := unix.Recvfrom(fd, head, 0)
 		if link, ok := sender.(*unix.SockaddrLinklayer); ok && link.Pkttype == unix.PACKET_OUTGOING &&
 			(from.Port() == 0 || binary.BigEndian.Uint16(head[20:]) == from.Port()) &&
-			binary.BigEndian.Uint16(head[22:]) == PeerPort && slices.Contains(to, netip.AddrFrom4([4]byte(head[16:]))) {
+			isPeerPort(binary.BigEndian.Uint16(head[22:])) && slices.Contains(to, netip.AddrFrom4([4]byte(head[16:]))) {
 			call := binary.BigEndian.Uint64(head[callAt:])
 			if size > requestAt && head[typeAt] == ask && head[requestAt] == ping {
 				pings[call] = true

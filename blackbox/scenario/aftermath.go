@@ -74,7 +74,7 @@ func (v *volunteer) refillLiar(ctx context.Context) error {
 
 // examinePeer cuts this host's clients off from all peers but its own, which must then speak for itself.
 func (v *volunteer) examinePeer(ctx context.Context) error {
-	root := drive.BootstrapFrom(v.board.read().Root, v.addr(v.Index, machine.PeerPort))
+	root := drive.BootstrapFrom(v.board.read().Root, v.peerAddr(v.Index).String())
 	if err := os.WriteFile(v.root(), root, 0o644); err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (v *volunteer) examinePeer(ctx context.Context) error {
 // candidates lists the stored blocks whose shards have a file in the peer's folder.
 func (v *volunteer) candidates() []uint64 {
 	return slices.DeleteFunc(slices.Clone(v.board.read().Stored), func(block uint64) bool {
-		shard := bits.Reverse64(block) >> (64 - shardBits)
+		shard := bits.Reverse64(block) >> (64 - v.Settings.ShardBits(fewBits))
 		files, _ := filepath.Glob(filepath.Join(v.data(), fmt.Sprintf("bundles-%06x.*.data", shard)))
 		return len(files) == 0
 	})

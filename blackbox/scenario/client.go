@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/folder"
-	"github.com/larchain/tracewell/blackbox/machine"
 	"github.com/larchain/tracewell/blackbox/record"
 )
 
@@ -149,8 +147,8 @@ func (h *host) recordReferences(ctx context.Context) error {
 // banned lists the hosts whose addresses are in the ban files of the state folders that match a pattern.
 func (h *host) banned(states string) []int {
 	var hosts []int
-	for i, addr := range h.Addrs {
-		if folder.Bans(h.state(states), netip.AddrPortFrom(addr, machine.PeerPort)) {
+	for i := range h.Addrs {
+		if folder.Bans(h.state(states), h.peerAddr(i)) {
 			hosts = append(hosts, i)
 		}
 	}

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	shardBits   = 6
+	fewBits     = 6
 	boardPort   = 7845
 	archivePort = 8546
 	// patience bounds the waits that no promise bounds.
@@ -36,12 +36,13 @@ const (
 
 // Config is the same on every host of a machine, but for Index.
 type Config struct {
-	Plan    plan.Plan
-	Addrs   []netip.Addr // by host
-	Index   int
-	Program drive.Program
-	Work    string // for disks and state, in a folder for each host
-	Out     string // for the record and logs
+	Plan     plan.Plan
+	Settings plan.Settings
+	Addrs    []netip.Addr // by host
+	Index    int
+	Program  drive.Program
+	Work     string // for disks and state, in a folder for each host
+	Out      string // for the record and logs
 }
 
 // A host is what the source and the peers' hosts have in common.
@@ -110,13 +111,21 @@ func (h *host) addr(index int, port uint16) string {
 	return netip.AddrPortFrom(h.Addrs[index], port).String()
 }
 
+func (h *host) peerAddr(index int) netip.AddrPort {
+	return netip.AddrPortFrom(h.Addrs[index], h.Settings.PeerPort(index))
+}
+
 // rand gives a new stream of the seed's numbers.
 func (h *host) rand() *rand.Rand {
 	return rand.New(rand.NewPCG(h.Plan.Seed, uint64(h.Index)<<32|h.draws.Add(1)))
 }
 
 func (h *host) start(name string, args ...string) (*machine.Process, error) {
-	return h.Program.Start(filepath.Join(h.Out, fmt.Sprintf("%s-%d.log", name, h.Index)), args...)
+	program := h.Program
+	if name == "peer" {
+		program.User = program.User.Peer()
+	}
+	return program.Start(filepath.Join(h.Out, fmt.Sprintf("%s-%d.log", name, h.Index)), args...)
 }
 
 // watchStalls records when the machine was too busy to run this process, so that it isn't blamed on the product.

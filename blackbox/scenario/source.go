@@ -63,11 +63,11 @@ func (s *source) run(ctx context.Context) error {
 func (s *source) startArchive(ctx context.Context) (err error) {
 	var bootstrap []string
 	for i := 1; i < len(s.Addrs); i++ {
-		bootstrap = append(bootstrap, s.addr(i, machine.PeerPort))
+		bootstrap = append(bootstrap, s.peerAddr(i).String())
 	}
-	s.node, err = s.start("archive", "larchain", "node", "--seed", fmt.Sprint(s.Plan.Seed), "--blocks", fmt.Sprint(s.Plan.Mode.Blocks),
+	s.node, err = s.start("archive", append([]string{"larchain", "node", "--seed", fmt.Sprint(s.Plan.Seed), "--blocks", fmt.Sprint(s.Plan.Mode.Blocks),
 		"--listen", s.addr(s.Index, archivePort), "--data", s.path("archive"), "--root-out", s.root(),
-		"--shard-bits", fmt.Sprint(shardBits), "--hosts", "address", "--bootstrap", strings.Join(bootstrap, ","))
+		"--bootstrap", strings.Join(bootstrap, ",")}, s.Settings.ArchiveFlags(fewBits)...)...)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (s *source) load(ctx context.Context) error {
 	s.board.update(func(n *notice) {
 		for i, peer := range s.Plan.Peers {
 			if peer.Behaviour != plan.Honest {
-				n.Liars = append(n.Liars, contact{s.board.reports[i].ID, s.addr(i, machine.PeerPort), peer.Behaviour})
+				n.Liars = append(n.Liars, contact{s.board.reports[i].ID, s.peerAddr(i).String(), peer.Behaviour})
 			}
 		}
 	})

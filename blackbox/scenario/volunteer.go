@@ -83,7 +83,7 @@ func (v *volunteer) startPeer() (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.peer, err = v.start("peer", append(args, "--root", v.root(), "--data", v.data(), "--capacity", fmt.Sprint(v.role.Capacity),
-		"--listen", v.addr(v.Index, machine.PeerPort), "--http", v.dashboard())...)
+		"--listen", v.Settings.Listen(v.peerAddr(v.Index), v.role.Behaviour), "--http", v.dashboard())...)
 	return err
 }
 

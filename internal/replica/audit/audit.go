@@ -45,7 +45,7 @@ type Probe struct {
 	Claim   holdings.Tally
 	// Own, if not nil, is a store with only such items as the peer claims, from
 	// which one is drawn. Otherwise the peer must list it.
-	Own *store.Store
+	Own holdings.Stock
 }
 
 // An Audit is a probe for each kind of item, since a peer might keep the small

@@ -43,7 +43,8 @@ type Arrival struct {
 type Arrivals struct {
 	writes []write // oldest first
 	count  int
-	// backfill sums up what bridges have written under the horizon. They last did so to a shard at filledAt.
+	// backfill sums up what bridges have written under the horizon, by groups of grain. They last did so to one at filledAt.
+	grain    item.Grain
 	backfill map[item.Shard]Contents
 	filledAt map[item.Shard]time.Time
 	// The latest backfill has lasted from began to backfilledAt.
@@ -79,8 +80,8 @@ func newWrite(now time.Time, items []Arrival) write {
 	return w
 }
 
-// tally adds the write's items in some blocks to sums.
-func (w write) tally(sums map[item.Shard]Contents, blocks Blocks) {
+// tally adds the write's items in some blocks to the sums of their groups.
+func (w write) tally(sums map[item.Shard]Contents, grain item.Grain, blocks Blocks) {
 	var room [64]Contents
 	parts := slices.Grow(room[:0], len(w.shards))[:len(w.shards)]
 	for _, it := range w.items {
@@ -93,8 +94,8 @@ func (w write) tally(sums map[item.Shard]Contents, blocks Blocks) {
 		}
 	}
 	for i, part := range parts {
-		if part != (Contents{}) {
-			sums[w.shards[i]] = sums[w.shards[i]].Plus(part)
+		if group := grain.Group(w.shards[i]); part != (Contents{}) {
+			sums[group] = sums[group].Plus(part)
 		}
 	}
 }
@@ -108,7 +109,7 @@ func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 		a.backfill, a.filledAt = map[item.Shard]Contents{}, map[item.Shard]time.Time{}
 	}
 	w, old := newWrite(now, items), map[item.Shard]Contents{}
-	w.tally(old, Blocks{{To: horizon}})
+	w.tally(old, a.grain, Blocks{{To: horizon}})
 	if a.backfill = maps.Clone(a.backfill); len(old) > 0 && now.Sub(a.backfilledAt) > longestWritePause {
 		a.began = now
 	}
@@ -131,12 +132,37 @@ func (a *Arrivals) add(w write) {
 	}
 }
 
+// Regroup sets the grain of [Arrivals.Backfill], which then begins afresh, and of [Arrivals.Filling].
+func (a *Arrivals) Regroup(grain item.Grain) {
+	if grain == a.grain {
+		return
+	}
+	filledAt := map[item.Shard]time.Time{}
+	for was, at := range a.filledAt {
+		for group := range a.grain.Overlaps(was, grain) {
+			if at.After(filledAt[group]) {
+				filledAt[group] = at
+			}
+		}
+	}
+	a.grain, a.backfill, a.filledAt = grain, map[item.Shard]Contents{}, filledAt
+}
+
 // Backfill sums up all that bridges have written under the horizon, by shard. The map never changes.
 func (a *Arrivals) Backfill() map[item.Shard]Contents { return a.backfill }
 
 // Filling reports whether a backfill is under way, and has lately written to a shard.
 func (a *Arrivals) Filling(now time.Time, shard item.Shard) bool {
 	return now.Sub(a.filledAt[shard]) < longestWritePause && now.Before(a.BackfillEnds())
+}
+
+func (a *Arrivals) fillingAt(now time.Time, grain item.Grain, group item.Shard) bool {
+	for own := range grain.Overlaps(group, a.grain) {
+		if a.Filling(now, own) {
+			return true
+		}
+	}
+	return false
 }
 
 // BackfillEnds returns when the latest backfill is taken to be over, unless more is written.
@@ -161,14 +187,14 @@ func (a *Arrivals) Fresh(now time.Time, below uint64) Blocks {
 }
 
 // within sums up the arrivals in some blocks, by shard.
-func (a *Arrivals) within(now time.Time, blocks Blocks) map[item.Shard]Contents {
+func (a *Arrivals) within(now time.Time, grain item.Grain, blocks Blocks) map[item.Shard]Contents {
 	if len(blocks) == 0 {
 		return nil
 	}
 	sums := map[item.Shard]Contents{}
 	for _, w := range a.writes {
 		if now.Sub(w.at) < rememberFor {
-			w.tally(sums, blocks)
+			w.tally(sums, grain, blocks)
 		}
 	}
 	return sums
@@ -178,9 +204,9 @@ func (a *Arrivals) within(now time.Time, blocks Blocks) map[item.Shard]Contents 
 // are filling, and which part of each claim is in flight.
 func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 	s.Fresh = a.Fresh(now, q.Below)
-	inFlight := a.within(now, union(nil, q.Fresh, s.Fresh))
+	inFlight := a.within(now, q.Grain, union(nil, q.Fresh, s.Fresh))
 	for i, c := range s.Claims {
-		s.Claims[i].Filling = a.Filling(now, c.Shard)
+		s.Claims[i].Filling = a.fillingAt(now, q.Grain, c.Shard)
 		if part := inFlight[c.Shard]; !c.Contents.Fewer(part) { // unless it has been lost or dropped since
 			s.Claims[i].InFlight = part
 		}
@@ -193,7 +219,7 @@ func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 // peer would hold if it had just the same items in flight as this one. Call it on a copy
 // of the arrivals from when the request was made, which later writes do not change.
 func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Contents {
-	ours, baselines := a.within(now, union(nil, q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
+	ours, baselines := a.within(now, q.Grain, union(nil, q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
 	for i, c := range s.Claims {
 		baselines[i] = c.Contents.Minus(c.InFlight).Plus(ours[c.Shard]).Minus(a.backfill[c.Shard])
 	}

@@ -17,8 +17,8 @@ var (
 		{Shard: 200, Filling: true},
 	}}
 	samplePull = Pull{
-		Mirror: true,
-		Shard:  5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
+		Mirror: true, Grain: 8,
+		Shard: 5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
 	}
 )
 
@@ -83,10 +83,10 @@ func FuzzRequests(f *testing.F) {
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
 	f.Add(Farewell{From: 1}.Append(nil))
-	f.Add(challenge{Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}, nonce{7}}.append(nil))
+	f.Add(challenge{Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}, nonce{7}, 3}.append(nil))
 	f.Add(showing{9, []mark{{1, 2}}}.append(nil, challenge{}))
 	f.Add(Pull{Kind: item.Locator, Blocks: samplePull.Blocks[:1], Skip: 1300}.Append(nil))
-	f.Add(appendList(nil, Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}))
+	f.Add(appendList(nil, Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}, 8))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		q, err := ParseSummaryRequest(in)
 		sameAgain(t, in, err, q.Append)
@@ -100,8 +100,8 @@ func FuzzRequests(f *testing.F) {
 		sameAgain(t, in, err, c.append)
 		shown, err := parseShowing(in, challenge{Section: Section{Blocks: store.All}})
 		sameAgain(t, in, err, func(b []byte) []byte { return shown.append(b, challenge{}) })
-		section, err := parseList(in)
-		sameAgain(t, in, err, func(b []byte) []byte { return appendList(b, section) })
+		section, grain, err := parseList(in)
+		sameAgain(t, in, err, func(b []byte) []byte { return appendList(b, section, grain) })
 	})
 }
 

@@ -33,7 +33,7 @@ type Piece struct {
 
 // A Comparison sets a store beside what another peer lists. One goroutine uses it.
 type Comparison struct {
-	Store  *store.Store
+	Store  Stock
 	Remote Remote
 	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing.
 	Slack int64

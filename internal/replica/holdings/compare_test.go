@@ -145,7 +145,10 @@ func TestInventedListingsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		huge := Tally{Count: 1, Bytes: 1 << 30}
 		remote := connect(t, transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
-			section := must(parseList(req.Body))
+			section, _, err := parseList(req.Body)
+			if err != nil {
+				t.Error(err)
+			}
 			l := listing{entries: []store.Entry{{Block: section.Blocks.From}}}
 			if section.Blocks.To-section.Blocks.From > 1 {
 				l = listing{parts: slices.Repeat([]Tally{huge}, len(split(section.Blocks)))}

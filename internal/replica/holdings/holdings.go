@@ -68,7 +68,7 @@ func (c Contents) Count() int { return c[0].Count + c[1].Count }
 func (c Contents) Bytes() int64 { return c[0].Bytes + c[1].Bytes }
 
 // ContentsOf sums up the items of a shard whose blocks are below a number.
-func ContentsOf(s *store.Store, shard item.Shard, below uint64) (Contents, error) {
+func ContentsOf(s Stock, shard item.Shard, below uint64) (Contents, error) {
 	var c Contents
 	for i, kind := range Kinds {
 		sum, err := s.Summary(shard, kind, store.Range{To: below})

@@ -39,14 +39,15 @@ func split(blocks store.Range) []store.Range {
 }
 
 // appendList appends the request for a section's listing, with its type.
-func appendList(b []byte, s Section) []byte {
-	return appendSection(append(b, byte(TypeList)), s)
+func appendList(b []byte, s Section, grain item.Grain) []byte {
+	return appendGrain(appendSection(append(b, byte(TypeList)), s), grain)
 }
 
-func parseList(body []byte) (Section, error) {
+func parseList(body []byte) (Section, item.Grain, error) {
 	r := wire.OpenRequest(body, TypeList)
 	s := readSection(r)
-	return s, r.Finish()
+	grain := readGrain(r, s.Shard)
+	return s, grain, r.Finish()
 }
 
 // A listing says what a section holds: its entries if they are few, and else a
@@ -65,7 +66,7 @@ func (l listing) count() int {
 }
 
 // list returns the listing of a section of the store.
-func list(st *store.Store, s Section) (listing, error) {
+func list(st Stock, s Section) (listing, error) {
 	whole, err := st.Summary(s.Shard, s.Kind, s.Blocks)
 	if err != nil || whole.Count == 0 {
 		return listing{}, err

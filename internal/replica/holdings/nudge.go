@@ -17,6 +17,7 @@ const MaxNudged = 256
 type Nudge struct {
 	From   transport.ID
 	Shards []item.Shard
+	Grain  item.Grain
 }
 
 // Append appends the request, with its type.
@@ -26,7 +27,7 @@ func (n Nudge) Append(b []byte) []byte {
 	for _, shard := range n.Shards {
 		b = binary.AppendUvarint(b, uint64(shard))
 	}
-	return b
+	return appendGrain(b, n.Grain)
 }
 
 // ParseNudge reads what [Nudge.Append] wrote.
@@ -36,6 +37,7 @@ func ParseNudge(body []byte) (Nudge, error) {
 	for range r.Int(MaxNudged) {
 		n.Shards = append(n.Shards, readShard(r))
 	}
+	n.Grain = readGrain(r, n.Shards...)
 	return n, r.Finish()
 }
 

@@ -22,6 +22,7 @@ const (
 // A peer whose line is booked resets the call: see [Uplink].
 type Pull struct {
 	Shard  item.Shard
+	Grain  item.Grain
 	Kind   item.Kind
 	Blocks Blocks
 	// Mirror asks for only the capacity that nothing else needs.
@@ -33,7 +34,13 @@ type Pull struct {
 
 // Asks reports whether an item is among those that the pull asks for.
 func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
-	return it.Key.Kind == p.Kind && sharding.Of(it.Key) == p.Shard && p.Blocks.has(it.Block)
+	return it.Key.Kind == p.Kind && p.Grain.Group(sharding.Of(it.Key)) == p.Shard && p.Blocks.has(it.Block)
+}
+
+// overlaps reports whether two pulls have a shard in common.
+func (p Pull) overlaps(q Pull) bool {
+	first, last := p.Grain.Bounds(p.Shard, q.Grain)
+	return first <= q.Shard && q.Shard <= last
 }
 
 // repeats reports whether two pulls of a shard ask for any of the same items.
@@ -48,7 +55,7 @@ func (p Pull) Append(b []byte) []byte {
 	if b = p.Blocks.append(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0))); p.Skip > 0 {
 		b = binary.AppendUvarint(b, uint64(p.Skip))
 	}
-	return b
+	return appendGrain(b, p.Grain)
 }
 
 // ParsePull reads what [Pull.Append] wrote.
@@ -62,6 +69,7 @@ func ParsePull(body []byte) (Pull, error) {
 			r.Fail("a pull skips nothing, or other than the locators of one range")
 		}
 	}
+	p.Grain = readGrain(r, p.Shard)
 	return p, r.Finish()
 }
 

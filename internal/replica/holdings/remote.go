@@ -24,6 +24,8 @@ type Remote struct {
 	Endpoint *transport.Endpoint
 	Sharding item.Sharding
 	Peer     transport.Contact
+	// Grain is that of every shard in its questions and answers.
+	Grain item.Grain
 }
 
 func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
@@ -38,16 +40,17 @@ func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
 
 // Summary returns what the peer claims to hold.
 func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error) {
+	q.Grain = r.Grain
 	body, err := r.call(ctx, transport.Ask{Body: q.Append(nil), Limit: q.replySize()})
 	if err != nil {
 		return nil, err
 	}
-	return ParseSummary(body, r.Sharding)
+	return ParseSummary(body, r.Sharding.At(r.Grain))
 }
 
 // Nudge asks the peer to look at this one's claims to some shards.
 func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
-	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards}.Append(nil), Limit: 1})
+	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards, r.Grain}.Append(nil), Limit: 1})
 	return err
 }
 
@@ -62,11 +65,11 @@ func (r Remote) Farewell(ctx context.Context) ([]transport.Contact, error) {
 }
 
 func (r Remote) list(ctx context.Context, s Section) (listing, error) {
-	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s), Limit: maxListing})
+	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s, r.Grain), Limit: maxListing})
 	if err != nil {
 		return listing{}, err
 	}
-	return parseListing(body, s, r.Sharding)
+	return parseListing(body, s, r.Sharding.At(r.Grain))
 }
 
 // Sample returns the item at a position among those that the peer claimed in a

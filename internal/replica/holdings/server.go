@@ -56,8 +56,8 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	if !req.Proved {
 		return transport.Response{NeedProof: true} // a forged source must not cost reads of the disk
 	}
-	if section, err := parseList(req.Body); err == nil {
-		return inTurn(ctx, s.lists, func() transport.Response { return s.list(section) })
+	if section, grain, err := parseList(req.Body); err == nil {
+		return inTurn(ctx, s.lists, func() transport.Response { return s.list(section, grain) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
@@ -102,8 +102,12 @@ func inTurn(ctx context.Context, slots chan struct{}, answer func() transport.Re
 	}
 }
 
-func (s *Server) list(section Section) transport.Response {
-	l, err := list(s.store, section)
+func (s *Server) list(section Section, grain item.Grain) transport.Response {
+	groups, ok := s.groups(grain)
+	if !ok {
+		return transport.Response{}
+	}
+	l, err := list(groups, section)
 	if err != nil {
 		return transport.Response{}
 	}
@@ -111,6 +115,10 @@ func (s *Server) list(section Section) transport.Response {
 }
 
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
+	groups, ok := s.groups(p.Grain)
+	if !ok {
+		return transport.Response{}
+	}
 	speed, _ := s.line.Load()
 	demand := s.planner.Demand(p, from)
 	queued, clients := s.line.Queued()
@@ -120,7 +128,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	if !admitted {
 		return transport.Response{}
 	}
-	reply, blobBytes := s.items(p)
+	reply, blobBytes := s.items(groups, p)
 	resp := transport.Response{Body: reply, Class: transport.Background}
 	switch {
 	case p.Mirror:
@@ -144,12 +152,12 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 
 // items returns the reply to a pull, and the size of the blobs that its puller may ask for next.
 // It leaves out what it cannot read or prove, so a bad disk makes a reply short and never wrong.
-func (s *Server) items(p Pull) (reply []byte, blobBytes int) {
+func (s *Server) items(groups store.Groups, p Pull) (reply []byte, blobBytes int) {
 	const leastItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	size := 0
 	for _, blocks := range p.Blocks {
-		entries, err := s.store.List(p.Shard, p.Kind, blocks, (replySize-size)/leastItem)
+		entries, err := groups.List(p.Shard, p.Kind, blocks, (replySize-size)/leastItem)
 		if err != nil {
 			break
 		}

@@ -57,15 +57,17 @@ func (n nonce) mark(rec *item.Record) mark {
 type challenge struct {
 	Section
 	nonce nonce
+	grain item.Grain
 }
 
 func (c challenge) append(b []byte) []byte {
-	return append(appendSection(append(b, byte(TypeShow)), c.Section), c.nonce[:]...)
+	return appendGrain(append(appendSection(append(b, byte(TypeShow)), c.Section), c.nonce[:]...), c.grain)
 }
 
 func parseChallenge(body []byte) (challenge, error) {
 	r := wire.OpenRequest(body, TypeShow)
-	c := challenge{readSection(r), r.Hash()}
+	c := challenge{Section: readSection(r), nonce: r.Hash()}
+	c.grain = readGrain(r, c.Shard)
 	return c, r.Finish()
 }
 
@@ -97,7 +99,11 @@ func parseShowing(body []byte, c challenge) (showing, error) {
 
 // show answers a challenge. Reading finds damage, and proving finds hashes that are missing, so the peer then mends both.
 func (s *Server) show(c challenge) transport.Response {
-	entries, err := s.store.List(c.Shard, c.Kind, c.Blocks, replyPages*pageItems)
+	groups, ok := s.groups(c.grain)
+	if !ok {
+		return transport.Response{}
+	}
+	entries, err := groups.List(c.Shard, c.Kind, c.Blocks, replyPages*pageItems)
 	if err != nil {
 		return transport.Response{}
 	}
@@ -164,7 +170,7 @@ func Unread(d store.Doubt) (c Contents) {
 
 // Pages yields all that a store can read of a shard, and then all that its doubt names. It leaves
 // out an item that proves to be damaged, so the caller must check that they add up to what it expects.
-func Pages(st *store.Store, shard item.Shard) iter.Seq2[*Page, error] {
+func Pages(st Stock, shard item.Shard) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		for _, kind := range Kinds {
 			for rest := store.All; ; {
@@ -207,7 +213,7 @@ func DoubtOf(doubts []store.Doubt, shard item.Shard) store.Doubt {
 }
 
 // readPage returns a page of the first of some entries, which are of one kind.
-func readPage(st *store.Store, shard item.Shard, entries []store.Entry) *Page {
+func readPage(st Stock, shard item.Shard, entries []store.Entry) *Page {
 	page, size := newPage(shard, entries[0].Key.Kind, false), 0
 	want := store.Want{To: item.MaxParts, Skip: func(item.BlobHash) bool { return true }}
 	for _, e := range entries {
@@ -226,7 +232,7 @@ func (r Remote) Show(ctx context.Context, p *Page) error {
 	ctx, cancel := context.WithTimeout(ctx, pageTime)
 	defer cancel()
 	for c, left := p.challenge, p.items; len(left) > 0; {
-		c.Blocks.From = left[0].block
+		c.Blocks.From, c.grain = left[0].block, r.Grain
 		body, err := r.call(ctx, transport.Ask{Body: c.append(nil), Limit: binary.MaxVarintLen64 + 8*maxMarks})
 		if err != nil {
 			return err

@@ -31,6 +31,7 @@ type SummaryRequest struct {
 	Near  item.Shard
 	// Fresh holds the blocks that are fresh at the asker: see [Arrivals].
 	Fresh Blocks
+	Grain item.Grain
 }
 
 func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
@@ -54,13 +55,14 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
-	return q.Fresh.append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)))
+	return appendGrain(q.Fresh.append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near))), q.Grain)
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
 	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r), Fresh: readBlocks(r, maxFresh)}
+	q.Grain = readGrain(r, q.Near)
 	return q, r.Finish()
 }
 
@@ -108,6 +110,21 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 		return Claim{}, false
 	}
 	return s.Claims[i], true
+}
+
+// Group joins claims to single shards into those of their groups. A group is surplus if any of its items are.
+func (s *Summary) Group(grain item.Grain) {
+	var groups []Claim
+	for _, c := range s.Claims {
+		if c.Shard = grain.Group(c.Shard); len(groups) == 0 || groups[len(groups)-1].Shard != c.Shard {
+			groups = append(groups, c)
+			continue
+		}
+		g := &groups[len(groups)-1]
+		g.Surplus, g.Mirror, g.Filling = g.Surplus || c.Surplus, g.Mirror && c.Mirror, g.Filling || c.Filling
+		g.Contents, g.InFlight = g.Contents.Plus(c.Contents), g.InFlight.Plus(c.InFlight)
+	}
+	s.Claims = groups
 }
 
 // Mirrors returns the claims of mirrors.

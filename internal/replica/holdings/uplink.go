@@ -72,7 +72,7 @@ func (s *sending) counts(now time.Time) bool { return now.Sub(s.ends) < sentFor 
 func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 	copies, sendings := d.Copies, 0
 	for _, s := range u.sent {
-		if s.Shard != d.Shard || !s.counts(now) {
+		if !s.overlaps(d.Pull) || !s.counts(now) {
 			continue
 		}
 		begun = begun || s.From == d.From
@@ -187,10 +187,10 @@ func (u *Uplink) recount(now time.Time, d Demand) {
 		return
 	}
 	last := &u.sent[len(u.sent)-1]
-	if last.Shard != d.Shard || d.Copies >= last.Copies || !now.Before(last.keptUntil) {
+	if !last.overlaps(d.Pull) || d.Copies >= last.Copies || !now.Before(last.keptUntil) {
 		return
 	}
-	rest := Demand{Pull{Shard: d.Shard}, last.From, d.Copies, last.Sound}
+	rest := Demand{Pull{Shard: d.Shard, Grain: d.Grain}, last.From, d.Copies, last.Sound}
 	if rank, _ := u.rankOf(now, rest); rank < u.rank {
 		u.keep(rank, d.Copies)
 	}

@@ -24,7 +24,18 @@ var (
 	errTurnOver  = errors.New("the sync has had its turn")
 )
 
-func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (result planner.Result) {
+// A worker does one job.
+type worker struct {
+	*Repairer
+	run *running
+	// grain is that of the shards that the job names.
+	grain item.Grain
+}
+
+// stock returns the store, in the groups that the job names.
+func (r worker) stock() store.Groups { return r.cfg.Store.At(r.grain) }
+
+func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result) {
 	var err error
 	switch j := job.(type) {
 	case *planner.Ping:
@@ -32,13 +43,13 @@ func (r *Repairer) do(ctx context.Context, job planner.Job, run *running) (resul
 	case *planner.Poll:
 		result, err = r.poll(ctx, j)
 	case *planner.Nudge:
-		err = r.remote(j.Peer).Nudge(ctx, j.Shards)
+		err = r.nudge(ctx, j)
 	case *planner.Audit:
 		if err = r.audit(ctx, j); err == nil && !j.Mirrors {
 			r.cfg.Member.Count(j.Peer)
 		}
 	case *planner.Sync:
-		result.Items, err = r.sync(ctx, j, run)
+		result.Items, err = r.sync(ctx, j)
 	case *planner.Proof:
 		result.Verdicts, err = r.prove(ctx, j)
 	case *planner.Release:
@@ -72,32 +83,42 @@ func outcome(err error) planner.Outcome {
 	return planner.Failed
 }
 
-func (r *Repairer) remote(peer transport.Contact) holdings.Remote {
-	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: peer}
+func (r worker) remote(peer transport.Contact) holdings.Remote {
+	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: peer, Grain: r.grain}
 }
 
-func (r *Repairer) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {
+func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {
 	var arrivals holdings.Arrivals
 	r.service.withArrivals(func(a *holdings.Arrivals) { arrivals = *a })
 	q, now := j.Request, time.Now()
 	q.Fresh = arrivals.Fresh(now, q.Below)
-	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
+	if result.Summary, err = r.summary(ctx, j.Peer, q); err == nil {
 		result.Baselines = arrivals.Baselines(now, q, result.Summary)
 		r.cfg.HeardOfLog(j.Peer, result.Summary.LogSize)
 	}
 	return result, err
 }
 
+func (r worker) nudge(ctx context.Context, j *planner.Nudge) error {
+	if single, needed := r.byShard(j.Peer); needed {
+		return single.remote(j.Peer).Nudge(ctx, r.someShardsOf(j.Shards))
+	}
+	return r.remote(j.Peer).Nudge(ctx, j.Shards)
+}
+
 // audit draws from this peer's own disk where the tallies match, which saves a listing.
-func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
+func (r worker) audit(ctx context.Context, j *planner.Audit) error {
+	if single, needed := r.byShard(j.Peer); needed {
+		return r.auditByShard(ctx, single, j)
+	}
 	a := audit.Draw(j.Claims, j.Below)
 	if j.Mirrors {
 		a.Parts = audit.HeadAndOnePart
 	}
 	for k, probe := range a.Probes {
-		ours, err := r.cfg.Store.Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)
+		ours, err := r.stock().Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)
 		if err == nil && probe.Claim.Same(holdings.Tally(ours)) {
-			a.Probes[k].Own = r.cfg.Store
+			a.Probes[k].Own = r.stock()
 		}
 	}
 	for k, probe := range a.Probes {
@@ -115,7 +136,7 @@ func (r *Repairer) audit(ctx context.Context, j *planner.Audit) error {
 	return a.Run(ctx, r.cfg.Fetcher, r.remote(j.Peer))
 }
 
-func (r *Repairer) drawSpot(ours holdings.Section) (audit.Spot, error) {
+func (r worker) drawSpot(ours holdings.Section) (audit.Spot, error) {
 	entry, err := r.draw(ours)
 	if err != nil {
 		return audit.Spot{}, err
@@ -123,11 +144,11 @@ func (r *Repairer) drawSpot(ours holdings.Section) (audit.Spot, error) {
 	return r.spotOf(entry.Key)
 }
 
-func (r *Repairer) draw(ours holdings.Section) (store.Entry, error) {
-	return r.cfg.Store.Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
+func (r worker) draw(ours holdings.Section) (store.Entry, error) {
+	return r.stock().Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
 }
 
-func (r *Repairer) spotOf(key item.Key) (audit.Spot, error) {
+func (r worker) spotOf(key item.Key) (audit.Spot, error) {
 	rec, err := r.cfg.Store.Get(key)
 	if err != nil {
 		return audit.Spot{}, err

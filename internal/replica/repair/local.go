@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -35,7 +36,8 @@ type inventory struct {
 	// grown, if not nil, is closed when the log grows past next.
 	grown <-chan struct{}
 
-	held []planner.Holding
+	grain item.Grain
+	held  []planner.Holding
 	// version is the store's when held was read, and complete says that all of it could be.
 	version  uint64
 	complete bool
@@ -44,13 +46,14 @@ type inventory struct {
 // local returns how this peer stands, and when that will change by itself.
 func (r *Repairer) local() (planner.Local, time.Time) {
 	in, st := &r.inventory, r.cfg.Store
-	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() {
-		in.version = st.Version()
-		in.held, in.complete = takeStock(st, in.held[:0], in.below)
+	grain := r.planner.Grain(r.cfg.Log.Size())
+	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() || in.grain != grain {
+		in.version, in.grain = st.Version(), grain
+		in.held, in.complete = takeStock(st.At(grain), in.held[:0], in.below)
 	}
 	stats := st.Stats()
 	local := planner.Local{
-		Addr: r.cfg.Member.Addr(), Below: in.below, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
+		Addr: r.cfg.Member.Addr(), Below: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
 		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
 		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
@@ -63,7 +66,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 }
 
 // takeStock appends what a store has or may have, in order of shard, and reports whether all its tallies could be read.
-func takeStock(st *store.Store, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
+func takeStock(st store.Groups, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
 	shards, doubts := st.Shards(), st.Doubts()
 	_, err := holdings.ContentsOf(st, 0, 0)
 	if complete = err == nil; !complete { // a folder that cannot be read lists no shards, and may have any

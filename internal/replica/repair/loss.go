@@ -37,19 +37,19 @@ func (r *Repairer) watchForLosses(ctx context.Context) {
 
 // search counts the lost blocks of the shards to which this peer is nearest.
 func (r *Repairer) search(ctx context.Context, n norm) (lost int) {
-	short := slices.DeleteFunc(r.nearestShards(), func(id item.Shard) bool {
-		has, _ := holdings.ContentsOf(r.cfg.Store, id, n.below)
+	short := slices.DeleteFunc(r.nearestShards(n.sharding), func(id item.Shard) bool {
+		has, _ := holdings.ContentsOf(r.cfg.Store.At(n.grain), id, n.below)
 		return n.shortfall(id, has) == 0
 	})
 	if len(short) == 0 {
 		return 0
 	}
-	r.tell(ctx, func() bool { r.planner.Consider(r.now(), short); return true })
+	r.tell(ctx, func() bool { r.planner.Consider(r.now(), n.grain, short); return true })
 	counted := make(chan struct{})
 	count := func() bool {
 		defer close(counted)
 		for _, id := range short {
-			if best, filling := r.planner.Best(id); !filling {
+			if best, known := r.planner.Best(n.grain, id); known {
 				lost += n.shortfall(id, best)
 			}
 		}
@@ -63,7 +63,9 @@ func (r *Repairer) search(ctx context.Context, n norm) (lost int) {
 
 // A norm says which bundles a shard should hold, going by the shards that this peer has.
 type norm struct {
+	// sharding is the network's at grain.
 	sharding item.Sharding
+	grain    item.Grain
 	below    uint64
 	// blocks is the range that the network is known to have stored.
 	blocks store.Range
@@ -80,12 +82,12 @@ func (n norm) shortfall(shard item.Shard, has holdings.Contents) int {
 // of the chain, and the lowest and highest block here say which.
 func (r *Repairer) norm() norm {
 	r.service.mu.Lock()
-	shards, below := r.service.notice.Shards, r.service.below
+	shards, grain, below := r.service.notice.Shards, r.service.notice.Grain, r.service.below
 	r.service.mu.Unlock()
-	n := norm{sharding: r.cfg.Sharding, below: below, blocks: store.Range{From: 1, To: max(below, 1)}}
+	n := norm{sharding: r.cfg.Sharding.At(grain), grain: grain, below: below, blocks: store.Range{From: 1, To: max(below, 1)}}
 	complete, bundles := true, 0
 	for _, s := range shards {
-		if has, _ := holdings.ContentsOf(r.cfg.Store, s.Shard, below); s.State == planner.Owned {
+		if has, _ := holdings.ContentsOf(r.cfg.Store.At(grain), s.Shard, below); s.State == planner.Owned {
 			complete, bundles = complete && n.shortfall(s.Shard, has) == 0, bundles+has[0].Count
 		}
 	}
@@ -94,7 +96,7 @@ func (r *Repairer) norm() norm {
 	}
 	var seen store.Range
 	for _, s := range shards {
-		if entries, _ := r.cfg.Store.List(s.Shard, item.Bundle, n.blocks, int(below>>n.sharding)+1); len(entries) > 0 {
+		if entries, _ := r.cfg.Store.At(grain).List(s.Shard, item.Bundle, n.blocks, int(below>>n.sharding)+1); len(entries) > 0 {
 			if first := entries[0].Block; seen.To == 0 || first < seen.From {
 				seen.From = first
 			}
@@ -106,8 +108,8 @@ func (r *Repairer) norm() norm {
 }
 
 // nearestShards returns those to which no other peer is nearer.
-func (r *Repairer) nearestShards() (shards []item.Shard) {
-	self, width := uint64(r.cfg.Self.ID), int(r.cfg.Sharding)
+func (r *Repairer) nearestShards(sharding item.Sharding) (shards []item.Shard) {
+	self, width := uint64(r.cfg.Self.ID), int(sharding)
 	near := r.cfg.Table.Nearest(self, item.Copies)
 	if len(near) == 0 {
 		return nil
@@ -116,16 +118,15 @@ func (r *Repairer) nearestShards() (shards []item.Shard) {
 	free := max(width-bits.LeadingZeros64(self^uint64(near[len(near)-1].ID))+1, 0)
 	for i := range item.Shard(min(1<<min(free, width), maxSearched)) {
 		id := item.Shard(self>>(64-width)) ^ i
-		if r.nearer(id, 1) == 0 {
+		if r.nearer(sharding.Point(id), 1) == 0 {
 			shards = append(shards, id)
 		}
 	}
 	return shards
 }
 
-// nearer counts the peers that are nearer to a shard than this one, up to a limit.
-func (r *Repairer) nearer(id item.Shard, limit int) int {
-	point := r.cfg.Sharding.Point(id)
+// nearer counts the peers that are nearer to a point than this one, up to a limit.
+func (r *Repairer) nearer(point uint64, limit int) int {
 	farther := func(c transport.Contact) bool { return point^uint64(c.ID) > point^uint64(r.cfg.Self.ID) }
 	return len(slices.DeleteFunc(r.cfg.Table.Nearest(point, limit), farther))
 }

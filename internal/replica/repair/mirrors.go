@@ -24,7 +24,7 @@ func (sv *Service) Mirrors() (shards []item.Shard) {
 	defer sv.mu.Unlock()
 	for _, s := range sv.notice.Shards {
 		if s.State == planner.Mirror {
-			shards = append(shards, s.Shard)
+			shards = slices.AppendSeq(shards, sv.notice.Grain.Shards(s.Shard))
 		}
 	}
 	return shards
@@ -39,7 +39,7 @@ func (f Findable) Shards() []item.Shard {
 	f.mu.Lock()
 	notice := f.notice
 	f.mu.Unlock()
-	return slices.DeleteFunc(f.store.Shards(), func(s item.Shard) bool { return notice.Standing(s).Followed })
+	return slices.DeleteFunc(f.store.Shards(), func(s item.Shard) bool { return notice.StandingAt(0, s).Followed })
 }
 
 // Version changes whenever they may have.

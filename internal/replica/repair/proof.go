@@ -58,14 +58,14 @@ func (p *panel) ask(step func(*planner.Holder) error) bool {
 func (p *panel) result() ([]planner.Verdict, error) { return p.verdicts, cmp.Or(p.errs...) }
 
 // prove makes the cheap steps first. It gives no verdicts if this peer's own copy has failed or changed.
-func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict, error) {
+func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict, error) {
 	p := newPanel(j.Holders)
 	if !p.ask(func(h *planner.Holder) error { return r.covers(ctx, r.remote(h.Contact), j.Held) }) ||
 		!p.ask(func(h *planner.Holder) error { return r.cfg.Member.CheckReach(ctx, r.cfg.Endpoint, h.Contact) }) {
 		return p.result()
 	}
 	var shown holdings.Contents
-	for page, err := range holdings.Pages(r.cfg.Store, j.Held.Shard) {
+	for page, err := range holdings.Pages(r.stock(), j.Held.Shard) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}
@@ -81,7 +81,7 @@ func (r *Repairer) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdi
 }
 
 // shows checks that a peer can read and prove a page's items. One that will not show them must send them.
-func (r *Repairer) shows(ctx context.Context, remote holdings.Remote, page *holdings.Page) error {
+func (r worker) shows(ctx context.Context, remote holdings.Remote, page *holdings.Page) error {
 	if err := remote.Show(ctx, page); !errors.Is(err, transport.ErrReset) {
 		return err
 	}
@@ -111,7 +111,7 @@ func owned(summary *holdings.Summary, ours holdings.Claim) (holdings.Contents, e
 }
 
 // covers checks that a peer owns a shard, and lists all of ours. One that does not is still copying, and is spared the rest.
-func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
+func (r worker) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
 	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours hold
 		return err
 	}
 	for k, kind := range holdings.Kinds {
-		c := holdings.Comparison{Store: r.cfg.Store, Remote: remote}
+		c := holdings.Comparison{Store: r.stock(), Remote: remote}
 		section := holdings.Section{Shard: ours.Shard, Kind: kind, Blocks: store.Range{To: max(r.cfg.Log.Size(), summary.LogSize)}}
 		if covered, err := c.Covered(ctx, section, theirs[k]); !covered {
 			return cmp.Or(err, errLacking)
@@ -132,7 +132,7 @@ func (r *Repairer) covers(ctx context.Context, remote holdings.Remote, ours hold
 
 // serves checks that a holder sends an item of each kind as it would to a client. It
 // leaves those in h.Owed until it has, so that no later draw can be luckier.
-func (r *Repairer) serves(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
+func (r worker) serves(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
 	h.Owed = slices.DeleteFunc(slices.Clone(h.Owed), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) })
 	for _, kind := range holdings.Kinds {
 		if slices.ContainsFunc(h.Owed, func(e store.Entry) bool { return e.Key.Kind == kind }) {
@@ -154,7 +154,7 @@ func (r *Repairer) serves(ctx context.Context, h *planner.Holder, ours holdings.
 }
 
 // sample reads an item of ours from a peer. If a spot check is enough and this peer can make one, it reads a piece of a bundle.
-func (r *Repairer) sample(ctx context.Context, peer transport.Contact, ours store.Entry, spotCheck bool) error {
+func (r worker) sample(ctx context.Context, peer transport.Contact, ours store.Entry, spotCheck bool) error {
 	if spotCheck && ours.Key.Kind == item.Bundle {
 		if spot, err := r.spotOf(ours.Key); err == nil {
 			return spot.Check(ctx, r.cfg.Endpoint, peer)
@@ -164,7 +164,7 @@ func (r *Repairer) sample(ctx context.Context, peer transport.Contact, ours stor
 }
 
 // release is the check before any copy goes: see [planner.Release].
-func (r *Repairer) release(ctx context.Context, j *planner.Release) ([]planner.Verdict, error) {
+func (r worker) release(ctx context.Context, j *planner.Release) ([]planner.Verdict, error) {
 	var holders []planner.Holder
 	proved := map[transport.Contact][]holdings.Claim{}
 	for _, s := range j.Shards {
@@ -191,9 +191,9 @@ func (r *Repairer) release(ctx context.Context, j *planner.Release) ([]planner.V
 		return verdicts, err
 	}
 	if j.Retire {
-		return verdicts, r.service.retire(j.Shards)
+		return verdicts, r.service.retire(r.grain, j.Shards)
 	}
-	if err = r.service.drop(j.Shards[0].Claim); err != nil && !errors.Is(err, store.ErrChanged) {
+	if err = r.service.drop(r.grain, j.Shards[0].Claim); err != nil && !errors.Is(err, store.ErrChanged) {
 		r.cfg.Logger.Warn("cannot drop a shard", "shard", j.Shards[0].Shard, "err", err)
 	}
 	return verdicts, err

@@ -162,8 +162,8 @@ func (b *rebuilder) lacking(head fetch.Result) []item.Item {
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
 		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the radius.
-		concern := notice.Standing(id).State == planner.Owned || slices.Contains(b.debt.Shards, id) ||
-			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= radius || b.nearer(id, item.Copies) < item.Copies
+		concern := notice.StandingAt(0, id).State == planner.Owned || slices.Contains(b.debt.Shards, id) ||
+			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= radius || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
 		return !concern || b.cfg.Store.Has(it.Key)
 	})
 }

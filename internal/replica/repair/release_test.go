@@ -365,9 +365,9 @@ func TestAPeerOverItsCapacityHandsShardsOverBeforeItDropsThem(t *testing.T) {
 
 // Proving them all takes longer than a proof of one shard would stand.
 func TestAPeerWithVeryManyShardsRetires(t *testing.T) {
-	o := peertest.Options{Seed: 57, Peers: 5, ShardBits: 16, Blocks: 8, Locators: 50, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+	o := peertest.Options{Seed: 57, Peers: 5, ShardBits: 7, Blocks: 128, Locators: 4, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
 		if wire.Type(req.Body[0]) == holdings.TypeShow {
-			time.Sleep(4 * time.Second)
+			time.Sleep(6 * time.Second)
 		}
 		return false
 	})}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -66,6 +67,7 @@ type Repairer struct {
 	tasks  sync.WaitGroup
 	// recounted is signalled when the list of hosts has changed.
 	recounted chan struct{}
+	ungrouped ungrouped
 
 	// That goroutine owns the rest.
 	planner   *planner.Planner
@@ -86,6 +88,7 @@ func New(cfg Config) *Repairer {
 	r := &Repairer{
 		cfg: cfg, service: newService(cfg), events: make(chan func() bool), recounted: make(chan struct{}, 1),
 		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
+		ungrouped: ungrouped{peers: recent.New[transport.Contact, bool](membership.MaxWatched)},
 	}
 	r.planner = planner.New(planner.Config{
 		Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64(), Hosts: loadHosts(cfg.Folder),
@@ -166,20 +169,20 @@ func (r *Repairer) plan(ctx context.Context) time.Time {
 		r.running[job].stop()
 	}
 	for _, job := range ready.Start {
-		r.start(ctx, job)
+		r.start(ctx, job, local.Grain)
 	}
 	return time.Now().Add(min(time.Until(stale), ready.Wake.Sub(r.now())))
 }
 
 func (r *Repairer) now() planner.Time { return r.overlay.clock(time.Now()) }
 
-func (r *Repairer) start(ctx context.Context, job planner.Job) {
+func (r *Repairer) start(ctx context.Context, job planner.Job, grain item.Grain) {
 	jobCtx, stop := context.WithCancel(ctx)
 	run := &running{stop: stop}
 	r.running[job] = run
 	r.tasks.Go(func() {
 		defer stop()
-		result := r.do(jobCtx, job, run)
+		result := worker{r, run, grain}.do(jobCtx, job)
 		if jobCtx.Err() != nil && result.Outcome != planner.Lied {
 			result.Outcome = planner.Paused
 		}

@@ -95,7 +95,7 @@ func (sv *Service) Serve(_ context.Context, req transport.Request) transport.Res
 	}
 	if n, err := holdings.ParseNudge(req.Body); err == nil {
 		from := transport.Contact{ID: n.From, Addr: req.From}
-		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Nudged(now, from, n.Shards) }, []byte{0})
+		return sv.pass(func(p *planner.Planner, now planner.Time) { p.Nudged(now, from, p.Regroup(now, n)) }, []byte{0})
 	}
 	if f, err := holdings.ParseFarewell(req.Body); err == nil {
 		from := transport.Contact{ID: f.From, Addr: req.From}
@@ -122,11 +122,11 @@ func (sv *Service) pass(m message, reply []byte) transport.Response {
 // summary returns this peer's claims. The tallies are the store's own at this
 // moment, so a peer never vouches for what it has lost or not yet fetched.
 func (sv *Service) summary(q holdings.SummaryRequest, asker netip.AddrPort) *holdings.Summary {
-	n := sv.posted()
-	s := n.Summary(q, asker, sv.store.Shards(), func(shard item.Shard) planner.Holding {
+	n, groups := sv.posted(), sv.store.At(q.Grain)
+	s := n.Summary(q, asker, groups.Shards(), func(shard item.Shard) planner.Holding {
 		// What cannot be read is not claimed.
-		all, _ := holdings.ContentsOf(sv.store, shard, everything)
-		settled, _ := holdings.ContentsOf(sv.store, shard, q.Below)
+		all, _ := holdings.ContentsOf(groups, shard, everything)
+		settled, _ := holdings.ContentsOf(groups, shard, q.Below)
 		return planner.Holding{All: all, Settled: settled}
 	})
 	s.LogSize = sv.log.Size()
@@ -145,6 +145,7 @@ func (sv *Service) describe(local *planner.Local, clock func(time.Time) planner.
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	now := time.Now()
+	sv.arrivals.Regroup(local.Grain)
 	for i, h := range local.Held {
 		local.Held[i].Filling = sv.arrivals.Filling(now, h.Shard)
 	}
@@ -211,7 +212,7 @@ func (sv *Service) count(change func(*Stats)) {
 func (sv *Service) Takes(shard item.Shard) bool {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	state := sv.notice.Standing(shard).State
+	state := sv.notice.StandingAt(0, shard).State
 	return !sv.retiring && sv.store.Fault() == nil && (state == planner.Owned ||
 		state != planner.Yielded && state != planner.Mirror && sv.notice.Spare > 0 && sv.sharding.Point(shard)^uint64(sv.self) <= sv.notice.Accepts)
 }
@@ -274,27 +275,34 @@ func (sv *Service) put(items []item.Verified, byBridge bool) error {
 }
 
 // proofOf returns the store's form of what others have shown, if that is all that this peer has of the shard, read or unread.
-func (sv *Service) proofOf(shown holdings.Claim, doubt store.Doubt) (store.Proof, error) {
-	listed, err := holdings.ContentsOf(sv.store, shown.Shard, everything)
+func (sv *Service) proofOf(grain item.Grain, shown holdings.Claim) (store.Proof, error) {
+	groups := sv.store.At(grain)
+	doubt := holdings.DoubtOf(groups.Doubts(), shown.Shard)
+	listed, err := holdings.ContentsOf(groups, shown.Shard, everything)
 	if err != nil || doubt.Unknown || !listed.Plus(holdings.Unread(doubt)).Same(shown.Contents) {
 		return store.Proof{}, store.ErrChanged
 	}
-	return store.Proof{Shard: shown.Shard, Bundles: store.Summary(listed[0]), Locators: store.Summary(listed[1]), Shown: doubt.Items}, nil
+	return store.Proof{Shard: shown.Shard, Grain: grain, Bundles: store.Summary(listed[0]), Locators: store.Summary(listed[1]), Shown: doubt.Items}, nil
 }
 
 // drop removes a shard, unless it has changed since others proved that they
 // have it. So an item that was confirmed meanwhile is never lost.
-func (sv *Service) drop(shown holdings.Claim) error {
+func (sv *Service) drop(grain item.Grain, shown holdings.Claim) error {
 	sv.mu.Lock()
-	idle := sv.writers[shown.Shard] == 0
-	sv.dropping[shown.Shard] = idle
+	shards := slices.Collect(grain.Shards(shown.Shard))
+	idle := !slices.ContainsFunc(shards, func(shard item.Shard) bool { return sv.writers[shard] > 0 })
+	for _, shard := range shards {
+		sv.dropping[shard] = idle
+	}
 	sv.mu.Unlock()
 	defer func() {
 		sv.mu.Lock()
 		defer sv.mu.Unlock()
-		delete(sv.dropping, shown.Shard)
+		for _, shard := range shards {
+			delete(sv.dropping, shard)
+		}
 	}()
-	proof, err := sv.proofOf(shown, holdings.DoubtOf(sv.store.Doubts(), shown.Shard))
+	proof, err := sv.proofOf(grain, shown)
 	if !idle || err != nil {
 		return store.ErrChanged
 	}
@@ -302,12 +310,12 @@ func (sv *Service) drop(shown holdings.Claim) error {
 }
 
 // retire ends a retirement, if the shards that others have shown, which are in order, are all that this peer has.
-func (sv *Service) retire(shown []planner.Proved) error {
+func (sv *Service) retire(grain item.Grain, shown []planner.Proved) error {
 	sv.mu.Lock()
 	writers := len(sv.writers) // no more can begin
 	sv.mu.Unlock()
 	version := sv.store.Version()
-	held, complete := takeStock(sv.store, nil, everything)
+	held, complete := takeStock(sv.store.At(grain), nil, everything)
 	same := func(h planner.Holding, p planner.Proved) bool {
 		return h.Shard == p.Shard && !h.Unknown && h.All.Plus(h.Unread).Same(p.Contents)
 	}

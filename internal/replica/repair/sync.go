@@ -43,9 +43,8 @@ var errUnasked = errors.New("holder sent an item that was not asked for")
 
 // A transfer does a [planner.Sync]. What has come stays, so the next goes on from there.
 type transfer struct {
-	*Repairer
+	worker
 	job   *planner.Sync
-	run   *running
 	began time.Time
 	items atomic.Int64
 	// pulling counts the pulls in flight, and short says that one has left items out.
@@ -54,12 +53,15 @@ type transfer struct {
 }
 
 // sync returns how many items it has stored, and nil if this peer now has all that the source lists.
-func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int, error) {
+func (r worker) sync(ctx context.Context, j *planner.Sync) (int, error) {
+	if single, needed := r.byShard(j.Peer); needed {
+		return r.syncByShard(ctx, single, j)
+	}
 	// After a power loss, an item is of use only with the history that proves it.
 	if err := r.cfg.Log.Sync(); err != nil {
 		return 0, fmt.Errorf("%w: %w", errUnwritten, err)
 	}
-	t := &transfer{Repairer: r, job: j, run: run, began: time.Now()}
+	t := &transfer{worker: r, job: j, began: time.Now()}
 	// Bundles go first, since locators can be made from them and not the other way round.
 	err := t.copyKind(ctx, 0)
 	if err == nil {
@@ -74,12 +76,12 @@ func (r *Repairer) sync(ctx context.Context, j *planner.Sync, run *running) (int
 func (t *transfer) copyKind(ctx context.Context, k int) error {
 	section := holdings.Section{Shard: t.job.Claim.Shard, Kind: holdings.Kinds[k], Blocks: store.Range{To: t.job.Below}}
 	// A source with fewer of a kind is only behind in it, as another mirror is in the middle of its own sync.
-	if ours, _ := t.cfg.Store.Summary(section.Shard, section.Kind, section.Blocks); t.job.Mirror && t.job.Claim.Contents[k].Count < ours.Count {
+	if ours, _ := t.stock().Summary(section.Shard, section.Kind, section.Blocks); t.job.Mirror && t.job.Claim.Contents[k].Count < ours.Count {
 		return nil
 	}
 	listing, cancel := context.WithTimeout(ctx, turn)
 	defer cancel()
-	c := holdings.Comparison{Store: t.cfg.Store, Remote: t.remote(t.job.Peer), Slack: listingWorth, Listed: func() {
+	c := holdings.Comparison{Store: t.stock(), Remote: t.remote(t.job.Peer), Slack: listingWorth, Listed: func() {
 		t.run.received.Add(listingCredit)
 		t.run.checked.Add(listingCredit)
 		t.service.count(func(s *Stats) { s.Listings++ })
@@ -139,7 +141,7 @@ func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
 		return len(batch.Keys) - len(slices.DeleteFunc(slices.Clone(batch.Keys), t.cfg.Store.Has))
 	}
 	for _, blocks := range batch.Blocks {
-		sum, _ := t.cfg.Store.Summary(t.job.Claim.Shard, kind, blocks) // what cannot be read is lacking
+		sum, _ := t.stock().Summary(t.job.Claim.Shard, kind, blocks) // what cannot be read is lacking
 		count += sum.Count
 	}
 	return count
@@ -149,7 +151,7 @@ func (t *transfer) held(kind item.Kind, batch holdings.Batch) (count int) {
 // itself, but a source must not choose what fills this disk. It keeps what a source
 // that breaks off did send, since that may be the only copy.
 func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batch) error {
-	pull := holdings.Pull{Shard: t.job.Claim.Shard, Kind: kind, Blocks: batch.Blocks, Mirror: t.job.Mirror, Skip: batch.Skip}
+	pull := holdings.Pull{Shard: t.job.Claim.Shard, Grain: t.grain, Kind: kind, Blocks: batch.Blocks, Mirror: t.job.Mirror, Skip: batch.Skip}
 	var items []item.Verified
 	var bytes uint64
 	seen := map[item.Key]bool{}

@@ -45,7 +45,17 @@ func roomOn(device *syscall.Statfs_t) (int64, error) {
 	if bytes(device.Bavail) < least {
 		return 0, syscall.ENOSPC
 	}
-	return max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), nil
+	return min(max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), roomInInodes(float64(device.Files), float64(device.Ffree))), nil
+}
+
+// roomInInodes returns room that cannot use up a device's last inodes, since a [Quota]
+// charges a block for each file. Many free ones are no limit, nor is a device that does not count them.
+func roomInInodes(all, free float64) int64 {
+	const plenty, kept = 1 << 15, 1 << 10
+	if all == 0 || free >= plenty {
+		return Unlimited
+	}
+	return int64(free-min(free, all/50, kept)) * blockSize
 }
 
 // fileLimit returns how many files the process may have open.

@@ -195,21 +195,41 @@ func (d *Dir) Size(name string) (size int64, err error) {
 func (d *Dir) List() (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, d.call(func() error {
-		entries, err := fs.ReadDir(d.root.FS(), ".")
-		for _, e := range entries {
-			if info, err := e.Info(); IgnoreMissing(err) != nil {
-				return err
-			} else if err == nil && info.Mode().IsRegular() {
-				sizes[e.Name()] = info.Size()
-			} else if e.Type() == fs.ModeSymlink {
-				sizes[e.Name()] = 0
-				if target, err := d.root.Stat(e.Name()); err == nil {
-					sizes[e.Name()] = target.Size()
+		dir, err := d.root.Open(".")
+		if err != nil {
+			return d.withPath(err)
+		}
+		defer dir.Close()
+		for {
+			// An entry takes ten times the memory of its name, and a folder may have 100,000.
+			const atOnce = 256
+			entries, err := dir.ReadDir(atOnce)
+			for _, e := range entries {
+				if err := d.addSize(sizes, e); err != nil {
+					return err
 				}
 			}
+			if errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return d.withPath(err)
+			}
 		}
-		return d.withPath(err)
 	})
+}
+
+func (d *Dir) addSize(sizes map[string]int64, e fs.DirEntry) error {
+	if info, err := e.Info(); IgnoreMissing(err) != nil {
+		return err
+	} else if err == nil && info.Mode().IsRegular() {
+		sizes[e.Name()] = info.Size()
+	} else if e.Type() == fs.ModeSymlink {
+		sizes[e.Name()] = 0
+		if target, err := d.root.Stat(e.Name()); err == nil {
+			sizes[e.Name()] = target.Size()
+		}
+	}
+	return nil
 }
 
 // Probe implements [FS].

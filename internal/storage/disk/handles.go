@@ -15,6 +15,8 @@ const (
 	// maxOpenFiles bounds the descriptors that a Dir keeps for files with
 	// nothing unsynced. It covers the data and indexes of 250 shards.
 	maxOpenFiles = 1100
+	// maxHandles bounds them with the others, which each take most of a KB.
+	maxHandles = 2 * maxOpenFiles
 	// A Dir that runs short of descriptors syncs up to earlySyncs files, so
 	// that it can close them. parallelSyncs of those share a flush.
 	earlySyncs, parallelSyncs = 256, 16
@@ -67,7 +69,7 @@ func (d *Dir) acquire(name string, need access) (*handle, error) {
 		}
 		d.mu.Unlock()
 		limit := fileLimit()
-		if need != reading && count >= limit/2 {
+		if need != reading && count >= min(limit/2, maxHandles) {
 			d.syncEarly()
 		}
 		d.closeIdle(min(maxOpenFiles, limit/4) - 1)

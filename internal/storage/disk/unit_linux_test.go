@@ -11,3 +11,12 @@ func TestRoomIsCountedInTheDevicesOwnUnit(t *testing.T) {
 		t.Errorf("the room is %d, %v", room, err)
 	}
 }
+
+func TestRoomCannotUseUpTheInodes(t *testing.T) {
+	for free, want := range map[uint64]int64{10: 0, 1124: 100 * blockSize, 60_000: 196_000 * blockSize} {
+		device := syscall.Statfs_t{Frsize: 4096, Blocks: 200_000, Bavail: 200_000, Files: 65_536, Ffree: free}
+		if room, err := roomOn(&device); err != nil || room != want {
+			t.Errorf("with %d free inodes the room is %d, %v; want %d", free, room, err, want)
+		}
+	}
+}

@@ -176,9 +176,9 @@ func TestBundlesThatAreSetAsideOutliveRestartsAndDrops(t *testing.T) {
 		"a power loss": func(t *testing.T, _ *Store, mem *disktest.Mem) *Store { return open(t, mem.PowerLoss(nil), roomy) },
 		"damaged indexes": func(t *testing.T, s *Store, mem *disktest.Mem) *Store {
 			for _, table := range s.troubledTables() {
-				size, err := mem.Size(table.indexFile)
+				size, err := mem.Size(table.indexFile())
 				must(t, err)
-				flip(t, mem, table.indexFile, size-1)
+				flip(t, mem, table.indexFile(), size-1)
 			}
 			return open(t, mem, roomy)
 		},

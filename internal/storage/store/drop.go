@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -13,7 +14,9 @@ var ErrChanged = errors.New("the shard has changed since it was proved")
 
 // A Proof says what of a shard others have shown that they hold.
 type Proof struct {
+	// Shard is a group of the grain.
 	Shard item.Shard
+	Grain item.Grain
 	// Bundles and Locators describe the items that the store listed. Their sizes do not matter.
 	Bundles, Locators Summary
 	// Shown holds further items, for a shard that has a [Doubt].
@@ -24,16 +27,21 @@ type Proof struct {
 // proof covers. Otherwise the error is [ErrChanged] or [ErrUnproved].
 func (s *Store) DropProved(p Proof) error {
 	return s.change(func() error {
+		shards := slices.Collect(p.Grain.Shards(p.Shard))
 		for i, proved := range [len(itemKinds)]Summary{p.Bundles, p.Locators} {
-			id := tableOf(itemKinds[i], p.Shard)
-			if err := s.review(id); err != nil {
-				return err
+			var listed Summary
+			for _, shard := range shards {
+				id := tableOf(itemKinds[i], shard)
+				if err := s.review(id); err != nil {
+					return err
+				}
+				listed.merge(s.lookIn(id).total)
 			}
-			if listed := s.table(id).total; listed.Count != proved.Count || listed.Digest != proved.Digest {
+			if listed.Count != proved.Count || listed.Digest != proved.Digest {
 				return ErrChanged
 			}
 		}
-		return s.drop([]item.Shard{p.Shard}, p.Shown)
+		return s.drop(shards, p.Shown)
 	})
 }
 
@@ -92,7 +100,7 @@ func (s *Store) remove(tables ...*table) error {
 // removeIndexes makes sure that no index outlives the data that it describes.
 func (s *Store) removeIndexes(tables ...*table) error {
 	for _, t := range tables {
-		if err := disk.IgnoreMissing(s.fs.Remove(t.indexFile)); err != nil {
+		if err := disk.IgnoreMissing(s.fs.Remove(t.indexFile())); err != nil {
 			return err
 		}
 	}

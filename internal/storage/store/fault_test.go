@@ -295,7 +295,7 @@ func FuzzFiles(f *testing.F) {
 		frame := tab.salt.appendFrame(nil, v.Item().Key.Name, 0, func(b []byte) []byte { return append(b, data...) })
 		must(t, errors.Join(
 			mem.WriteAt(tab.dataFile, slices.Concat(data, frame), 0),
-			mem.WriteAt(tab.indexFile, data, 0),
+			mem.WriteAt(tab.indexFile(), data, 0),
 			mem.WriteAt(tab.journalFile, tab.salt.appendParity(slices.Clone(data), 0, 0), 0)))
 		s := open(t, mem, roomy)
 		_ = s.eachBundle(func(t *table, e entry) error { // as a sweep does; it must not panic

@@ -15,7 +15,7 @@ func (s *Store) tableFor(key item.Key) *table {
 	return s.lookIn(tableOf(key.Kind, s.config.Sharding.Of(key)))
 }
 
-var noTable = &table{}
+var noTable = &table{index: noIndex}
 
 // A Want says which of an item's bytes a reader needs.
 type Want struct {

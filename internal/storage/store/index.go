@@ -41,6 +41,7 @@ const (
 // file. Memory holds the first id of each page, so a lookup reads one page.
 // The zero index is empty.
 type index struct {
+	file    string // a name
 	covered int64
 	total   Summary
 	blocks  Range // spans every entry
@@ -50,12 +51,14 @@ type index struct {
 	salt salt
 }
 
+var noIndex = &index{}
+
 // writeIndex replaces an index file, a few pages at a time. x describes the
 // entries, which each gives in order; the result has its firsts and salt too.
 func (f *folder) writeIndex(name string, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
 	head := appendSealed(nil, f.salt,
 		uint64(x.covered), uint64(x.total.Count), uint64(x.total.Bytes), x.total.Digest, x.blocks.From, x.blocks.To, uint64(len(omitted)))
-	x.salt, x.firsts = salt(binary.BigEndian.Uint32(head)), make([]uint64, 0, x.pages())
+	x.file, x.salt, x.firsts = name, salt(binary.BigEndian.Uint32(head)), make([]uint64, 0, x.pages())
 	err := disk.ReplaceWith(f.fs, name, func(file *disk.Writer) error {
 		w := bufio.NewWriterSize(file, 16*pageSize)
 		// A bufio.Writer keeps its first error for Flush.
@@ -120,13 +123,14 @@ func (f *folder) readSealed(name string, s salt, b []byte, off int64) ([]byte, e
 }
 
 // openIndex reads all of an index file but its pages.
-func (f *folder) openIndex(name string) (index, []omission, error) {
+func (f *folder) openIndex(name string) (*index, []omission, error) {
 	b, err := f.readSealed(name, f.salt, make([]byte, indexHeadSize), 0)
 	if err != nil {
-		return index{}, nil, err
+		return noIndex, nil, err
 	}
 	r := codec.NewReader(b)
-	x := index{
+	x := &index{
+		file:    name,
 		covered: int64(r.Uint64()),
 		total:   Summary{Count: int(r.Uint64()), Bytes: int64(r.Uint64()), Digest: r.Uint64()},
 		blocks:  Range{r.Uint64(), r.Uint64()},
@@ -134,7 +138,7 @@ func (f *folder) openIndex(name string) (index, []omission, error) {
 	}
 	pagesEnd := int64(indexHeadSize + x.pages()*sumSize + x.total.Count*entrySize)
 	if b, err = f.readSealed(name, x.salt, make([]byte, sumSize+8*x.pages()), pagesEnd); err != nil {
-		return index{}, nil, err
+		return noIndex, nil, err
 	}
 	x.firsts = make([]uint64, x.pages())
 	for i := range x.firsts {
@@ -161,14 +165,14 @@ var pageBuffers = sync.Pool{New: func() any { return new([pageSize]byte) }}
 
 // each calls visit, in order, for the entries with ids from lo to hi
 // inclusive, until it returns false.
-func (x *index) each(f *folder, name string, lo, hi uint64, visit func(entry) bool) error {
+func (x *index) each(f *folder, lo, hi uint64, visit func(entry) bool) error {
 	buffer := pageBuffers.Get().(*[pageSize]byte)
 	defer pageBuffers.Put(buffer)
 	// Entries with id lo may end the page before the first that starts with it.
 	page, _ := slices.BinarySearch(x.firsts, lo)
 	for page = max(page-1, 0); page < len(x.firsts) && x.firsts[page] <= hi; page++ {
 		count := min(pageEntries, x.total.Count-page*pageEntries)
-		b, err := f.readSealed(name, x.salt, buffer[:sumSize+count*entrySize], indexHeadSize+int64(page)*pageSize)
+		b, err := f.readSealed(x.file, x.salt, buffer[:sumSize+count*entrySize], indexHeadSize+int64(page)*pageSize)
 		if err != nil {
 			return err
 		}

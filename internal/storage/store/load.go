@@ -7,14 +7,14 @@ import "slices"
 func (s *Store) loadTable(id tableID) (*table, error) {
 	t := s.emptyTable(id)
 	var err error
-	if t.index, t.omitted, err = s.openIndex(t.indexFile); ignoreCorrupt(err) != nil {
+	if t.index, t.omitted, err = s.openIndex(t.indexFile()); ignoreCorrupt(err) != nil {
 		return nil, err
 	}
 	if t.end, err = s.sizeOf(t.dataFile); err != nil {
 		return nil, err
 	}
 	if t.index.covered > t.end {
-		t.index, t.omitted, t.stale = index{}, nil, true
+		t.index, t.omitted, t.stale = noIndex, nil, true
 		return t, nil
 	}
 	t.total = t.index.total

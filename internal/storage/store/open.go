@@ -19,7 +19,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}}
-	s.troubled, s.due = map[tableID]*table{}, map[tableID]*table{}
+	s.present, s.troubled, s.due = map[tableID]uint64{}, map[tableID]*table{}, map[tableID]*table{}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()
 	s.journal, err = openJournal(&s.folder)

@@ -51,7 +51,7 @@ func TestWhatFollowsATornFrameIsKept(t *testing.T) {
 		if n := len(served(t, open(t, mem.Clone(), roomy), later)); n != len(later) {
 			t.Fatalf("after a cut at %d, %d of %d later items are served", cut, n, len(later))
 		}
-		must(t, disk.IgnoreMissing(mem.Remove(tab.indexFile)))
+		must(t, disk.IgnoreMissing(mem.Remove(tab.indexFile())))
 		s = open(t, mem, roomy)
 		must(t, s.Put([]item.Verified{torn}))
 		holdsExactly(t, s, slices.Concat(later, []item.Verified{torn}))

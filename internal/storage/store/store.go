@@ -71,6 +71,8 @@ type Store struct {
 
 	mu     sync.RWMutex
 	tables map[tableID]*table
+	// present has a bit for each table, in words of 64.
+	present map[tableID]uint64
 	tally
 	// listErr is why the folder could not be listed when that was last tried.
 	listErr error

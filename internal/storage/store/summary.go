@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -50,20 +48,21 @@ func scramble(x uint64) uint64 {
 // Summary describes a shard's items of one kind in a range of blocks. It reads
 // nothing from disk if the range leaves out only recently stored items.
 func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary, error) {
-	return vouch(s, func() (sum Summary, err error) {
-		t := s.lookIn(tableOf(kind, shard))
-		if t.index.total.Count == 0 || blocks.covers(t.index.blocks) {
-			sum = t.total
-			for _, e := range t.recent {
-				if !blocks.contains(e.block) {
-					sum.remove(e)
-				}
-			}
-			return sum, nil
-		}
+	return s.At(0).Summary(shard, kind, blocks)
+}
+
+func (t *table) summary(blocks Range) (sum Summary, err error) {
+	if t.index.total.Count > 0 && !blocks.covers(t.index.blocks) {
 		err = t.eachIn(blocks, sum.add)
 		return sum, err
-	})
+	}
+	sum = t.total
+	for _, e := range t.recent {
+		if !blocks.contains(e.block) {
+			sum.remove(e)
+		}
+	}
+	return sum, nil
 }
 
 // An Entry names a stored item.
@@ -78,70 +77,11 @@ type Entry struct {
 // block. It stops at the end of the block that brings it to limit entries, so
 // the next page starts at the block after the last.
 func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
-	return vouch(s, func() ([]Entry, error) {
-		t := s.lookIn(tableOf(kind, shard))
-		entries, err := t.firstByBlock(blocks, limit)
-		if err != nil {
-			return nil, err
-		}
-		var list []Entry
-		for _, e := range entries {
-			named, err := t.name(e)
-			if err != nil {
-				return nil, err
-			}
-			list = append(list, named)
-		}
-		return list, nil
-	})
-}
-
-// firstByBlock returns the entries of [Store.List]. However many the range
-// has, it holds only about twice as many as it returns.
-func (t *table) firstByBlock(blocks Range, limit int) (entries []entry, err error) {
-	if limit <= 0 {
-		return nil, nil
-	}
-	kept := limit
-	trim := func() {
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.block, b.block), byID(a, b)) })
-		if len(entries) >= limit {
-			blocks.To = entries[limit-1].block + 1
-			entries = slices.DeleteFunc(entries, func(e entry) bool { return e.block >= blocks.To })
-			kept = len(entries)
-		}
-	}
-	err = t.eachIn(blocks, func(e entry) {
-		if e.block < blocks.To {
-			if entries = append(entries, e); len(entries)/2 > kept {
-				trim()
-			}
-		}
-	})
-	trim()
-	return entries, err
+	return s.At(0).List(shard, kind, blocks, limit)
 }
 
 // Random returns the item that seed picks, each with the same chance, among a
 // shard's items of one kind in a range of blocks; or [ErrNotFound].
 func (s *Store) Random(shard item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
-	rank := func(e entry) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
-	return vouch(s, func() (Entry, error) {
-		t := s.lookIn(tableOf(kind, shard))
-		var best entry
-		err := t.eachIn(blocks, func(e entry) {
-			if best == (entry{}) || rank(e) < rank(best) {
-				best = e
-			}
-		})
-		if err != nil || best == (entry{}) {
-			return Entry{}, cmp.Or(err, ErrNotFound)
-		}
-		return t.name(best)
-	})
-}
-
-func (t *table) name(e entry) (Entry, error) {
-	h, err := t.readHead(e)
-	return Entry{item.Key{Kind: t.id.kind(), Name: h.name}, e.block, e.size}, err
+	return s.At(0).Random(shard, kind, blocks, seed)
 }

@@ -10,15 +10,23 @@ import (
 
 // A table is one state of a data file and its index. It never changes, so
 // readers use it without a lock; a change makes a new one.
+//
+// A peer of a young network has tens of thousands, so its fields are packed.
 type table struct {
 	*folder
 	id tableID
-	// dataFile and indexFile are names.
-	dataFile, indexFile string
+	// stale says that a restart would not arrive at this state until the
+	// index is written again.
+	stale bool
+	// spotty says that the disk gives other parts of the file than the unread, so that those are bad sectors.
+	spotty bool
+	// badEnd says that a write has found the file's last sector bad.
+	badEnd bool
 
-	end   int64 // of the data file
-	total Summary
-	index index
+	dataFile string // a name
+	end      int64  // of the data file
+	total    Summary
+	index    *index
 	// recent holds the entries that the index lacks, in order of arrival. The
 	// table's next state appends to the same array.
 	recent []entry
@@ -26,24 +34,19 @@ type table struct {
 	tags []byte
 	// forgotten holds the offsets of entries that the index wrongly has, in order.
 	forgotten []int64
-	// stale says that a restart would not arrive at this state until the
-	// index is written again.
-	stale bool
 
 	// omitted holds what the file has, or may have, beyond the entries.
 	omitted []omission
 	// readErr is why some of that is unread, and reviewAt is when to try it again.
 	readErr  error
 	reviewAt time.Time
-	// spotty says that the disk gives other parts of the file, so that those are bad sectors.
-	spotty bool
-	// badEnd says that a write has found the file's last sector bad.
-	badEnd bool
 }
 
 func (f *folder) emptyTable(id tableID) *table {
-	return &table{folder: f, id: id, dataFile: f.file(id, "data"), indexFile: f.file(id, "index")}
+	return &table{folder: f, id: id, dataFile: f.file(id, "data"), index: noIndex}
 }
+
+func (t *table) indexFile() string { return t.file(t.id, "index") }
 
 // with returns the table with more entries, and its data grown to end. Only
 // the published state may be given more, since its array is shared.
@@ -105,7 +108,7 @@ func (t *table) each(lo, hi uint64, visit func(entry) bool) error {
 
 // eachIndexed is each without the recent entries.
 func (t *table) eachIndexed(lo, hi uint64, visit func(entry) bool) error {
-	err := t.index.each(t.folder, t.indexFile, lo, hi, func(e entry) bool {
+	err := t.index.each(t.folder, lo, hi, func(e entry) bool {
 		_, forgotten := slices.BinarySearch(t.forgotten, e.off)
 		return forgotten || visit(e)
 	})
@@ -222,8 +225,8 @@ func (t *table) reindex() (*table, error) {
 	for _, e := range t.recent {
 		x.blocks = Range{min(x.blocks.From, e.block), max(x.blocks.To, e.block+1)}
 	}
-	x, err := t.writeIndex(t.indexFile, x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
+	x, err := t.writeIndex(t.indexFile(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
-	next.index, next.recent, next.tags, next.forgotten, next.stale = x, nil, nil, nil, false
+	next.index, next.recent, next.tags, next.forgotten, next.stale = &x, nil, nil, nil, false
 	return &next, err
 }

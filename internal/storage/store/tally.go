@@ -27,6 +27,9 @@ func (s *Store) replaceTable(id tableID, t *table) {
 	old := s.tableLocked(id)
 	s.shards -= s.listsShardOf(id)
 	keepIf(s.tables, id, t, t != noTable)
+	if s.present[id/64] |= 1 << (id % 64); t == noTable {
+		s.present[id/64] &^= 1 << (id % 64)
+	}
 	keepIf(s.troubled, id, t, len(t.omitted) > 0)
 	keepIf(s.due, id, t, t.indexDue())
 	s.shards += s.listsShardOf(id)

@@ -9,7 +9,7 @@ import (
 
 // CaughtUp reports whether the peer has all of a shard that it should, as far as it can find out. The shard is at a distance from it, and the notice has an age.
 func (n *Notice) CaughtUp(id item.Shard, distance uint64, age time.Duration) bool {
-	s := n.Standing(id)
+	s := n.StandingAt(0, id)
 	return n.Placed && !s.Lagging && (s.State == Owned || distance >= n.Unheard || age >= n.UnheardFor)
 }
 

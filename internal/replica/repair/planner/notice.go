@@ -18,6 +18,8 @@ const maxFarSurplus = 4 * maxFar
 type Notice struct {
 	// Shards are those that the peer holds or owns, or has no room for, in order.
 	Shards []Standing
+	// Grain is that by which they are grouped.
+	Grain item.Grain
 	// Spare is the size of the largest further shard that the peer would take.
 	Spare int64
 	// Accepts is the distance within which it takes a bridge's items of such a shard.
@@ -46,31 +48,21 @@ type Notice struct {
 }
 
 // Standing returns how a shard stands. One that the peer knows nothing of is surplus, and plentiful.
-func (n *Notice) Standing(id item.Shard) Standing {
-	if i, ok := slices.BinarySearchFunc(n.Shards, id, func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) }); ok {
-		return n.Shards[i]
-	}
-	return Standing{Shard: id, State: Surplus, Likely: item.Copies}
-}
+func (n *Notice) Standing(id item.Shard) Standing { return n.StandingAt(n.Grain, id) }
 
 // Demand adds to a pull what is known of its shard and its sender.
 func (n *Notice) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
-	return holdings.Demand{Pull: pull, From: from, Copies: n.Standing(pull.Shard).Likely, Sound: slices.Contains(n.Sound, from)}
+	return holdings.Demand{Pull: pull, From: from, Copies: n.StandingAt(pull.Grain, pull.Shard).Likely, Sound: slices.Contains(n.Sound, from)}
 }
 
-// Summary answers a request, for a peer that now has items of the shards in held, which are in order.
+// Summary answers a request, for a peer that now has items of the shards in held, which are in order and of the request's grain.
 func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held []item.Shard, of func(item.Shard) Holding) *holdings.Summary {
-	claimed := slices.Clone(held)
-	for _, s := range n.Shards {
-		if s.State == Owned {
-			claimed = append(claimed, s.Shard)
-		}
-	}
+	claimed := n.owned(slices.Clone(held), q.Grain)
 	slices.Sort(claimed)
 	claimed = q.Select(slices.Compact(claimed))
 	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(claimed))}
 	for i, id := range claimed {
-		h, state := Holding{}, n.Standing(id).State
+		h, state := Holding{}, n.StandingAt(q.Grain, id).State
 		if _, has := slices.BinarySearch(held, id); has {
 			h = of(id)
 		}
@@ -97,6 +89,8 @@ type Standing struct {
 	Followed bool
 	// Lagging says that it may have stored items that belong on this peer, and that the peer cannot serve.
 	Lagging bool
+	// Behind says that a partner may have items of it that the peer is going to pull.
+	Behind bool
 }
 
 // Counts describes repair at one moment. Totals run from the peer's start.
@@ -110,7 +104,7 @@ type Counts struct {
 	// Behind counts the shards of which this peer lacks items that others have.
 	Behind int
 	// FewestCopies is the least number of audited copies, this peer's included,
-	// of any shard that belongs here. It is 0 if there is no such shard.
+	// of any shard that belongs here. It is 0 if there is no such shard. New ones count only if all are.
 	FewestCopies int
 	// Copies[n] counts those shards that have n such copies. The last takes all with more.
 	Copies [item.Copies + 1]int
@@ -133,10 +127,19 @@ func (p *Planner) unchecked(t *candidate) bool {
 	return !p.believed(t.partner) || t.whole && !t.record.Sound() && !t.record.Faulted()
 }
 
+// isNew reports whether a bridge is still placing a shard's first items, which its other holders have yet to claim.
+// They are above the horizon, unless that has jumped or the bridge is behind. Then they have just come, with no nudge.
+func (p *Planner) isNew(s *shard) bool {
+	unclaimed := func(t *candidate) bool { return t.claim == nil }
+	return s.whole && (s.held.Settled.Count() == 0 ||
+		s.since > p.startedAt && s.inviter == nil && slices.ContainsFunc(s.places, unclaimed) && p.wakeAt(s.since.Add(usualPatience)))
+}
+
 // announce fills in the notice, but for its spare room.
 func (p *Planner) announce() {
-	n := Notice{Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	n := Notice{Grain: p.grain, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
+	var fewest *shard
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	n.Placed = len(p.local.Held) > 0 || !p.starting()
@@ -144,15 +147,15 @@ func (p *Planner) announce() {
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.any() {
-			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil, p.lagging(s)})
+			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil, p.lagging(s), s.behind})
 		}
 		switch {
 		case s.state == Owned:
 			c.Copies[min(s.reported, item.Copies)]++
-			c.Unchecked += int(bit(s.reported < item.Copies && slices.ContainsFunc(s.places, p.unchecked)))
+			c.Unchecked += int(bit(s.reported < item.Copies && (p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked))))
 			whole += int(bit(s.mostHere))
-			if c.Shards++; c.Shards == 1 || s.reported < c.FewestCopies {
-				c.FewestCopies = s.reported
+			if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(s.reported, fewest.reported)) < 0 {
+				fewest, c.FewestCopies = s, s.reported
 			}
 		case s.state == Mirror:
 			c.countMirror(s)

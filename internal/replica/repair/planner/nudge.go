@@ -74,9 +74,11 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 	}
 }
 
-// Consider has the planner find out, over the next minute, who holds some shards.
-func (p *Planner) Consider(now Time, shards []item.Shard) {
-	p.now = now
+// Consider has the planner find out, over the next minute, who holds some groups, if it still has their grain.
+func (p *Planner) Consider(now Time, grain item.Grain, shards []item.Shard) {
+	if p.now = now; grain != p.grain {
+		return
+	}
 	for _, id := range shards {
 		p.shard(id).consideredUntil = now.Add(lease)
 	}

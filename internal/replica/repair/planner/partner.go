@@ -213,7 +213,7 @@ func (p *Planner) summaryRequest() holdings.SummaryRequest {
 	const leastClaims, margin = 512, 6
 	expected := int(p.Sharding.Count()) * item.Copies / max(p.peers, 1)
 	return holdings.SummaryRequest{
-		Below: p.local.Below,
+		Below: p.local.Below, Grain: p.grain,
 		Limit: min(max(margin*expected, 2*len(p.shards), leastClaims), holdings.MaxClaims),
 		Near:  item.Shard(p.Self.ID >> (64 - p.Sharding)),
 	}
@@ -221,7 +221,9 @@ func (p *Planner) summaryRequest() holdings.SummaryRequest {
 
 func (j *Poll) finish(p *Planner, r Result) bool {
 	q := j.of
-	p.polls--
+	if p.polls--; j.Request.Grain != p.grain {
+		r.Outcome = Paused
+	}
 	if q.poll = nil; r.Outcome != Done {
 		// Timeouts of its own making would have a strained peer seek new holders, and strain it more.
 		if q.stale = true; r.Outcome != Paused && (!p.local.Strained || q.misses+1 < missesToFail) {

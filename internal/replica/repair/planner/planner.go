@@ -74,6 +74,8 @@ type Local struct {
 	Addr netip.AddrPort
 	// Below is the horizon: holdings are compared in the blocks under it.
 	Below uint64
+	// Grain is the [Planner.Grain] by which shards are grouped here, and in all that the plan returns.
+	Grain item.Grain
 	// Held lists the shards that have any item, or may have, in order.
 	Held []Holding
 	// Free is negative while the folder is over its capacity.
@@ -153,6 +155,10 @@ type Ready struct {
 // A Planner is used by one goroutine at a time.
 type Planner struct {
 	Config
+	// Sharding is the network's at grain. All else here calls its groups shards.
+	Sharding item.Sharding
+	grain    item.Grain
+
 	random *rand.Rand
 	host   netip.Prefix
 
@@ -196,7 +202,7 @@ type Planner struct {
 // New returns the planner of a peer that has just started.
 func New(cfg Config) *Planner {
 	return &Planner{
-		Config: cfg,
+		Config: cfg, Sharding: cfg.Sharding,
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self.ID))),
 		host:   cfg.Overlay.Host(cfg.Self),
 		byID:   map[transport.ID]*partner{},
@@ -248,6 +254,9 @@ func (p *Planner) begin(now Time, local Local) {
 		p.move(local.Addr)
 	}
 	p.ready = Ready{Watch: p.ready.Watch[:0], Wake: now.Add(longestPause)}
+	if local.Grain != p.grain {
+		p.regroup(local.Grain)
+	}
 	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
 		p.version, p.peers = version, p.Overlay.Size()
 	}

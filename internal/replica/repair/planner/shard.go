@@ -43,8 +43,10 @@ type shard struct {
 	// inviter is the last partner that nudged this peer about it, which counts until invitedUntil.
 	inviter      *partner
 	invitedUntil Time
-	candidates   []*candidate
-	near         neighbourhood
+	// Until joinedUntil it is taken for being in a coarser peer's group with one that belongs here.
+	joinedUntil Time
+	candidates  []*candidate
+	near        neighbourhood
 
 	assessment
 	lastWhole
@@ -305,11 +307,11 @@ func (h *hostSet) add(host netip.Prefix) {
 }
 
 // Best returns the fullest claim to a shard that was believed in the last plan,
-// this peer's included, and whether a bridge is still writing to the shard.
-func (p *Planner) Best(id item.Shard) (best holdings.Contents, filling bool) {
+// this peer's included, and whether that is known: no bridge is still writing to it, and the grain stands.
+func (p *Planner) Best(grain item.Grain, id item.Shard) (best holdings.Contents, known bool) {
 	s, _ := p.find(id)
-	if s == nil {
-		return best, false
+	if s == nil || grain != p.grain {
+		return best, grain == p.grain
 	}
 	best = s.held.Settled
 	for _, t := range s.candidates {
@@ -317,5 +319,5 @@ func (p *Planner) Best(id item.Shard) (best holdings.Contents, filling bool) {
 			best = t.claim.Contents
 		}
 	}
-	return best, s.filling
+	return best, !s.filling
 }

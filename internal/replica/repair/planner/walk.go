@@ -221,7 +221,7 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
 	committed := s.state == Owned || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(checkTime))
 	switch {
-	case placed, committed && !p.displaced(s, distance):
+	case placed, p.wakeAt(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
 	case distance <= p.radius:
 		s.duty = placement.InRadius

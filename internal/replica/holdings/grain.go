@@ -1,0 +1,74 @@
+package holdings
+
+import (
+	"math/bits"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+// A sharding is made for the largest network and the longest chain. Before that, a peer has thousands
+// of shards with an item or two, and the same owners as their neighbours. So a request may name
+// a grain, and then whatever it and its reply say of a shard is about a group.
+
+const (
+	// bitsPerPeer makes 8 to 16 groups for each peer, and so 64 to 128 on each. A group's shards then differ
+	// in their eighth nearest peer about one time in twenty, and a group costs some round trips to repair.
+	bitsPerPeer = 3
+	// leastGrain leaves alone a sharding that nearly suits.
+	leastGrain = 2
+	// blocksPerGroup bounds a group's size, to that of a shard of 18 million blocks in 16 bits.
+	blocksPerGroup = 256
+)
+
+// GrainFor returns the coarsest grain that suits a network of so many peers and blocks.
+func GrainFor(sharding item.Sharding, peers int, blocks uint64) item.Grain {
+	needed := max(bits.Len(uint(max(peers, item.Copies)-1))+bitsPerPeer, bits.Len64(blocks/blocksPerGroup))
+	if int(sharding)-needed < leastGrain {
+		return 0
+	}
+	return item.Grain(int(sharding) - needed)
+}
+
+// A Stock is a [store.Store], or its [store.Groups].
+type Stock interface {
+	Has(item.Key) bool
+	View(item.Key, store.Want, func(*item.Record, []int)) error
+	Doubts() []store.Doubt
+	Summary(item.Shard, item.Kind, store.Range) (store.Summary, error)
+	List(shard item.Shard, kind item.Kind, blocks store.Range, limit int) ([]store.Entry, error)
+	Random(shard item.Shard, kind item.Kind, blocks store.Range, seed uint64) (store.Entry, error)
+}
+
+// groups returns the store at a request's grain, unless that would have it go through
+// far more than its own groups hold. The margin is for an asker whose log is behind.
+func (s *Server) groups(grain item.Grain) (store.Groups, bool) {
+	const margin = 8
+	return s.store.At(grain), grain == 0 || grain <= GrainFor(s.store.Sharding(), 0, s.log.Size()/margin)
+}
+
+// appendGrain ends a request.
+func appendGrain(b []byte, grain item.Grain) []byte {
+	if grain == 0 {
+		return b
+	}
+	return append(b, byte(grain))
+}
+
+// readGrain reads the end of a request, which has named some groups.
+func readGrain(r *codec.Reader, groups ...item.Shard) item.Grain {
+	if r.Len() == 0 {
+		return 0
+	}
+	grain := item.Grain(r.Byte())
+	if grain == 0 || grain > item.MaxGrain {
+		r.Fail("no such grain")
+	}
+	for _, group := range groups {
+		if group > grain.Group(item.MaxShard) {
+			r.Fail("no such group")
+		}
+	}
+	return grain
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Groups shows a store as if each group of its shards were one shard.
+type Groups struct {
+	store *Store
+	grain item.Grain
+}
+
+// At returns the store's groups of a grain.
+func (s *Store) At(grain item.Grain) Groups { return Groups{s, grain} }
+
+// Sharding returns that of the store's own shards.
+func (s *Store) Sharding() item.Sharding { return s.config.Sharding }
+
+// Has is [Store.Has].
+func (g Groups) Has(key item.Key) bool { return g.store.Has(key) }
+
+// View is [Store.View].
+func (g Groups) View(key item.Key, want Want, use func(*item.Record, []int)) error {
+	return g.store.View(key, want, use)
+}
+
+// tables returns a group's tables of one kind that have files, in order.
+func (g Groups) tables(room []*table, group item.Shard, kind item.Kind) []*table {
+	g.store.mu.RLock()
+	defer g.store.mu.RUnlock()
+	first, last := g.grain.Bounds(group, 0)
+	for id, end := tableOf(kind, first), tableOf(kind, last); id <= end; id++ {
+		if t := g.store.tables[id]; t != nil {
+			room = append(room, t)
+		}
+		if id < end { // on to just before the next that may be there
+			id += tableID(min(bits.TrailingZeros64(g.store.present[id/64]>>(id%64)>>1), int(63-id%64)))
+		}
+	}
+	return room
+}
+
+// Shards returns the groups that hold any item, in order.
+func (g Groups) Shards() []item.Shard {
+	shards := g.store.Shards()
+	for i, shard := range shards {
+		shards[i] = g.grain.Group(shard)
+	}
+	return slices.Compact(shards)
+}
+
+// Doubts is [Store.Doubts], with one for each group.
+func (g Groups) Doubts() (doubts []Doubt) {
+	for _, d := range g.store.Doubts() {
+		if d.Shard = g.grain.Group(d.Shard); len(doubts) == 0 || doubts[len(doubts)-1].Shard != d.Shard {
+			doubts = append(doubts, d)
+			continue
+		}
+		last := &doubts[len(doubts)-1]
+		last.Items, last.Unknown = append(last.Items, d.Items...), last.Unknown || d.Unknown
+	}
+	return doubts
+}
+
+// Summary is [Store.Summary] of a group.
+func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary, error) {
+	return vouch(g.store, func() (sum Summary, _ error) {
+		var room [usualTables]*table
+		for _, t := range g.tables(room[:0], group, kind) {
+			part, err := t.summary(blocks)
+			if err != nil {
+				return Summary{}, err
+			}
+			sum.merge(part)
+		}
+		return sum, nil
+	})
+}
+
+// usualTables is how many of a group's stay on the stack.
+const usualTables = 256
+
+// A located entry is one with its table.
+type located struct {
+	entry
+	in *table
+}
+
+func (l located) name() (Entry, error) {
+	h, err := l.in.readHead(l.entry)
+	return Entry{item.Key{Kind: l.in.id.kind(), Name: h.name}, l.block, l.size}, err
+}
+
+// eachIn calls visit for a group's entries in a range of blocks, in no particular order.
+func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit func(located)) error {
+	for _, t := range g.tables(nil, group, kind) {
+		if err := t.eachIn(blocks, func(e entry) { visit(located{e, t}) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// List is [Store.List] of a group.
+func (g Groups) List(group item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
+	return vouch(g.store, func() ([]Entry, error) {
+		entries, err := g.firstByBlock(group, kind, blocks, limit)
+		if err != nil {
+			return nil, err
+		}
+		var list []Entry
+		for _, e := range entries {
+			named, err := e.name()
+			if err != nil {
+				return nil, err
+			}
+			list = append(list, named)
+		}
+		return list, nil
+	})
+}
+
+// firstByBlock returns the entries of [Groups.List]. However many the range
+// has, it holds only about twice as many as it returns.
+func (g Groups) firstByBlock(group item.Shard, kind item.Kind, blocks Range, limit int) (entries []located, err error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	kept := limit
+	trim := func() {
+		slices.SortFunc(entries, func(a, b located) int {
+			return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.in.id, b.in.id), byID(a.entry, b.entry))
+		})
+		if len(entries) >= limit {
+			blocks.To = entries[limit-1].block + 1
+			entries = slices.DeleteFunc(entries, func(e located) bool { return e.block >= blocks.To })
+			kept = len(entries)
+		}
+	}
+	err = g.eachIn(group, kind, blocks, func(e located) {
+		if e.block < blocks.To {
+			if entries = append(entries, e); len(entries)/2 > kept {
+				trim()
+			}
+		}
+	})
+	trim()
+	return entries, err
+}
+
+// Random is [Store.Random] of a group.
+func (g Groups) Random(group item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
+	rank := func(e located) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
+	return vouch(g.store, func() (Entry, error) {
+		var best located
+		err := g.eachIn(group, kind, blocks, func(e located) {
+			if best.in == nil || rank(e) < rank(best) {
+				best = e
+			}
+		})
+		if err != nil || best.in == nil {
+			return Entry{}, cmp.Or(err, ErrNotFound)
+		}
+		return best.name()
+	})
+}
