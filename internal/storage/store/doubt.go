@@ -99,6 +99,8 @@ type Omissions struct {
 	ReadError string
 	// SetAside counts the sound bundles that wait for a blob.
 	SetAside int
+	// Awaited names a file that has lost bundles which may yet come back, if there is one.
+	Awaited string
 }
 
 func (s *Store) omissions() (n Omissions) {
@@ -125,5 +127,8 @@ func (s *Store) omissions() (n Omissions) {
 		}
 	}
 	n.SetAside = len(aside)
+	if n.Unread == 0 { // or the bundles may be among those
+		n.Awaited = s.firstAwaited()
+	}
 	return n
 }

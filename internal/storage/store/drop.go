@@ -73,8 +73,10 @@ func (s *Store) drop(shards []item.Shard, shown []Missing) error {
 	for _, t := range tables {
 		if t.id.kind() == item.Bundle {
 			s.unswept += t.end
+			s.struck = append(s.struck, t.id.shard())
 		}
 	}
+	s.saveRoll()
 	if err := s.remove(tables...); err != nil {
 		return err
 	}

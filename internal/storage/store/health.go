@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -78,7 +79,9 @@ func (s *Store) checkFolder() error {
 	for _, t := range s.allTables() {
 		if sizes[t.dataFile] < t.end {
 			s.damaged.Add(1)
-			err = cmp.Or(err, s.relist(t.id))
+			if err = cmp.Or(err, s.relist(t.id)); t.id.kind() == item.Bundle {
+				s.await(t.id.shard(), muster{bundles: max(bundlesIn(t), s.savedRoll[t.id.shard()].bundles, 1)})
+			}
 			lostBlobs = lostBlobs || t.id.kind() == blobKind
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}}
+	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}, awaited: roll{}}
 	s.present, s.troubled, s.due = map[tableID]uint64{}, map[tableID]*table{}, map[tableID]*table{}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()
@@ -60,6 +61,8 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 			}
 		}
 		s.adopt()
+		s.rollDue = time.Now().Add(badForGood)
+		_ = s.callRoll() // Tidy tries again
 		return nil
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -65,6 +66,11 @@ type Store struct {
 	laggards []tableID
 	// tidiedAt is the version at the last call of Tidy.
 	tidiedAt uint64
+	// savedRoll is what the roll's file has. It is nil until that has been read, which is tried until rollDue.
+	savedRoll roll
+	rollDue   time.Time
+	// struck has the shards that a drop takes off the roll, until that has been tried.
+	struck []item.Shard
 
 	scrubbing sync.Mutex
 	scrubbed  scrubCursor
@@ -76,6 +82,8 @@ type Store struct {
 	tally
 	// listErr is why the folder could not be listed when that was last tried.
 	listErr error
+	// awaited has the shards that fall short of the roll. Only the writer changes it.
+	awaited roll
 
 	version atomic.Uint64
 	damaged atomic.Uint64
@@ -122,6 +130,7 @@ func (s *Store) change(do func() error) error {
 	defer s.writeIndexes()
 	defer s.revive()
 	defer s.endStretch()
+	defer s.stopAwaiting()
 	return do()
 }
 
@@ -213,5 +222,6 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
+	defer s.saveRoll()
 	return s.settle()
 }

@@ -18,6 +18,7 @@ func (s *Store) sweepIfDue() error {
 	if s.unswept == 0 {
 		return nil
 	}
+	s.stopAwaiting()
 	if st := s.Stats(); s.unswept < st.Bundles.Bytes/32 || s.heldBy != nil && *s.heldBy == st.Omissions {
 		return nil
 	}
@@ -41,6 +42,13 @@ func (s *Store) sweep() error {
 	used, err := mending(s, s.usedBlobs)
 	if err != nil {
 		return err
+	}
+	// A file may have gone since the folder was last checked. Other faults may well be cured by a sweep.
+	if _ = s.checkFolder(); s.unlisted() != nil {
+		return s.unlisted()
+	}
+	if s.callRoll() != nil || s.firstAwaited() != "" {
+		return errHeldBack
 	}
 	var heldBack error
 	for shard, ids := range used {

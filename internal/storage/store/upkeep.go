@@ -53,7 +53,9 @@ func (s *Store) Tidy() error {
 			return err
 		}
 		s.adopt()
-		if err := cmp.Or(s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
+		_ = s.callRoll() // holds back a sweep until it works
+		defer s.saveRoll()
+		if err := cmp.Or(s.takeBack(), s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
 			return err
 		}
 		return s.settle()
