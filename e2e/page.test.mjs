@@ -58,6 +58,9 @@ async function show(t, target, options) {
   return page;
 }
 
+/** Asks the page itself, since page.url() hears of a change some time later. */
+const fragment = (page) => page.evaluate(() => location.hash);
+
 /** Runs a test at a desktop's width and at a phone's. */
 function onEachScreen(name, body) {
   for (const [screen, viewport] of Object.entries(screens)) test(`${name}, on a ${screen}`, (t) => body(t, viewport));
@@ -76,7 +79,7 @@ test("a hash typed in gives the verdict, decoded calls and net changes", async (
   }
   await click(page, "Jump to failure");
   assert.match(await page.locator(".selected").innerText(), /DELEGATECALL.*origin/s);
-  assert(page.url().endsWith(`#${partly}/0.1.0`));
+  assert.equal(await fragment(page), `#${partly}/0.1.0`);
   if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
 });
 
@@ -221,12 +224,12 @@ test("a phone shows whole amounts and reasons", async (t) => {
 onEachScreen("the address names the highlighted call", async (t, viewport) => {
   const page = await show(t, partly, { viewport });
   assert.equal(await page.locator(".selected").count(), 0);
-  assert(page.url().endsWith(partly), page.url());
+  assert.equal(await fragment(page), `#${partly}`);
   await page.goto(`${gateway.url}/#${partly}/0.0`);
   await page.locator(".selected").waitFor();
   await page.getByRole("searchbox").fill("delegatecall");
   await page.keyboard.press("Enter");
-  assert(page.url().endsWith(await page.locator(".selected a.link").getAttribute("href")), page.url());
+  assert.equal(await fragment(page), await page.locator(".selected a.link").getAttribute("href"));
   await page.goto(`${gateway.url}/#${partly}/0.9`);
   await page.locator(".selected").waitFor({ state: "detached" });
   await page.getByText("This transaction has no call 0.9").waitFor();
