@@ -54,6 +54,9 @@ type Audit struct {
 	Probes [len(holdings.Kinds)]Probe
 	// Parts is how much of an item is read. Zero means all.
 	Parts int
+	// Patient gives time for bytes that have yet to pass their check, so that a slow line can finish a long part.
+	// A peer that sends junk can then keep the audit going for as long as the largest item would take.
+	Patient bool
 
 	// claimed is all that the bundles' probe was drawn from.
 	claimed []Probe
@@ -90,7 +93,7 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			continue
 		}
 		for p, position := range a.draws(p) {
-			parts, err := p.read(ctx, f, remote, position, a.Parts)
+			parts, err := a.read(ctx, f, remote, p, position)
 			if err != nil {
 				return err
 			}
@@ -132,12 +135,12 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 }
 
 // read returns the first parts of the item at a position, or of any from Own, if the peer sends them in time.
-func (p Probe) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote, position, parts int) ([]item.Part, error) {
+func (a Audit) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) ([]item.Part, error) {
 	entry, own, err := p.entry(ctx, remote, position)
 	if err != nil {
 		return nil, err
 	}
-	return read(ctx, f, remote.Peer, entry, own, parts)
+	return read(ctx, f, remote.Peer, entry, own || a.Patient, a.Parts)
 }
 
 // Read returns nil if a peer delivers the whole of an item that this one has, in time.
@@ -152,10 +155,10 @@ func ReadListed(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, t
 	return err
 }
 
-func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, own bool, parts int) ([]item.Part, error) {
+func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
-		if own {
+		if patient {
 			checked = received
 		}
 		return Allowance(min(int64(entry.Size), checked+Credit))

@@ -79,7 +79,7 @@ type Census struct {
 	// Newest is the newest block under a signed checkpoint.
 	Newest uint64 `json:"newest_block"`
 	// QuietSeconds is the median time for which sound peers say they have seen no
-	// new checkpoint. Each counts from its own start, so the truth may be longer.
+	// new checkpoint. A new peer counts from when it caught up, so the truth may be longer.
 	QuietSeconds int64 `json:"checkpoint_age_s"`
 	// Stored runs from the lowest block found to the highest, or is nil.
 	Stored *Span `json:"stored"`
@@ -92,7 +92,7 @@ type Census struct {
 	Crowded []item.Shard `json:"crowded_shards"`
 	// Loading says that a bridge was writing, so what seems lost may be on its way.
 	Loading bool `json:"loading"`
-	// Lost lists the blocks within Stored of which no copy was found.
+	// Lost lists the blocks of which no copy was found: those within Stored, and those below it from the first that has left a locator.
 	Lost []Span `json:"lost_blocks"`
 	// Incomplete lists, in order, the blocks of a sample whose heads name a locator of which no copy was found.
 	Incomplete []uint64 `json:"-"`
@@ -204,7 +204,7 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 
 func (t *Taker) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
 	a := audit.Draw(claims, size)
-	a.Parts = audit.HeadAndOnePart
+	a.Parts, a.Patient = audit.HeadAndOnePart, true
 	return a.Run(ctx, t.fetcher, remote)
 }
 

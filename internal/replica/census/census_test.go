@@ -78,6 +78,22 @@ func TestAWholeNetwork(t *testing.T) {
 	})
 }
 
+func TestASlowHolderOfALongPartIsACopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var limit int64
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: 1, BundleSize: 2 << 20, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			cfg.UploadLimit = limit
+		}})
+		n.Kill(n.Nodes...)
+		limit = 64_000
+		n.Start(n.Nodes[0])
+		if c, text := take(t, newTaker(t, n)); c.Peers != 1 || c.Failing != 0 || c.Stored == nil {
+			t.Error(text)
+		}
+	})
+}
+
 func TestHoldersAreThoseThatProveIt(t *testing.T) {
 	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
 		onDisk := n.Sweep()

@@ -3,7 +3,10 @@ package census_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,6 +80,65 @@ func TestCheckPassesWhileABridgeFollowsAndFailsOnceItIsDead(t *testing.T) {
 		n.Start(restarted...)
 		time.Sleep(10 * time.Second)
 		expectProblems(t, taker, "with the bridge dead", "stale")
+	})
+}
+
+func TestAStaleChainIsStaleAfterEveryPeerRestarts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 10, ShardBits: 2, Blocks: 8})
+		taker, kill := newTaker(t, n), follow(t, n, 9)
+		time.Sleep(time.Minute)
+		kill()
+		time.Sleep(limits.MaxAge + time.Minute)
+		expectProblems(t, taker, "with the bridge dead", "stale")
+		n.Kill(n.Nodes...)
+		n.Start(n.Nodes...)
+		time.Sleep(time.Minute)
+		expectProblems(t, taker, "after the restart", "stale")
+	})
+}
+
+// restartWithout restarts every peer without its journal, and its files whose names have some prefixes.
+func restartWithout(t *testing.T, n *peertest.Network, prefixes ...string) {
+	t.Helper()
+	n.Kill(n.Nodes...)
+	for _, node := range n.Nodes {
+		files, err := node.Disk.List()
+		for name := range files {
+			if slices.ContainsFunc(append(prefixes, "journal"), func(p string) bool { return strings.HasPrefix(name, p) }) {
+				err = errors.Join(err, node.Disk.Remove(name))
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.Start(n.Nodes...)
+	time.Sleep(time.Minute)
+}
+
+func TestCheckFailsOnBlocksLostAtTheLowEndButNotOnALateStart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 10, ShardBits: 6, Blocks: 1, Locators: 12})
+		restartWithout(t, n, "bundles", "locators")
+		n.Chain.Grow(11)
+		if err := n.Publish(t.Context(), 4, 12); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		expectProblems(t, newTaker(t, n), "with blocks from 4 on")
+
+		file := func(block uint64) string { return fmt.Sprintf("bundles-%06x.", n.Sharding.Of(item.BundleKey(block))) }
+		restartWithout(t, n, file(4), file(5))
+		taker := newTaker(t, n)
+		if c, _ := take(t, taker); !slices.Equal(c.Lost, []census.Span{{First: 4, Last: 5}}) {
+			t.Errorf("the lost blocks are %v, and the stored %v", c.Lost, c.Stored)
+		}
+		if got := kinds(t, taker, census.Limits{Grace: limits.Grace}); !slices.Contains(got, "lost") {
+			t.Errorf("the problems are %v", got)
+		}
 	})
 }
 

@@ -51,7 +51,11 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64, again 
 	}
 	c.Hosts = len(hosts)
 	found := t.blocksFound(ctx, shards, size)
-	c.Stored, c.Lost = spans(found)
+	if c.Stored, c.Lost = spans(found); c.Stored != nil {
+		if first := t.firstLocated(ctx, members, c.Stored.First); first < c.Stored.First {
+			c.Lost = slices.Insert(c.Lost, 0, Span{first, c.Stored.First - 1})
+		}
+	}
 
 	holed := map[item.Shard]bool{}
 	for _, lost := range t.lostLocators(ctx, shards, found, again) {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
-	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // TypeVitals is the whole of a request for a peer's [Vitals].
@@ -18,7 +16,7 @@ const TypeVitals wire.Type = 0x42
 
 // Vitals is what only a peer can know of itself. None of it can be checked.
 type Vitals struct {
-	// Quiet is how long the peer has run since it last saw a new checkpoint. It travels in whole seconds.
+	// Quiet is how long ago the peer last saw a new checkpoint. It travels in whole seconds.
 	Quiet time.Duration
 	// Free is its room for more items, in bytes.
 	Free int64
@@ -37,38 +35,6 @@ func DecodeVitals(body []byte) (Vitals, error) {
 		r.Fail("more room than any disk has")
 	}
 	return v, r.Finish()
-}
-
-// A Reporter tells a peer's [Vitals] to whoever takes a census. Route
-// [TypeVitals] to it, and call Run. It is safe for concurrent use.
-type Reporter struct {
-	log   *history.Log
-	free  func() int64
-	grown atomic.Pointer[time.Time]
-}
-
-// NewReporter returns a reporter for a peer that has just started.
-func NewReporter(log *history.Log, free func() int64) *Reporter {
-	r := &Reporter{log: log, free: free}
-	r.grown.Store(new(time.Now()))
-	return r
-}
-
-// Run notes when the log grows, until ctx ends.
-func (r *Reporter) Run(ctx context.Context) {
-	for {
-		select {
-		case <-r.log.Grown():
-			r.grown.Store(new(time.Now()))
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// Serve implements [transport.Handler].
-func (r *Reporter) Serve(context.Context, transport.Request) transport.Response {
-	return transport.Response{Body: Vitals{Quiet: time.Since(*r.grown.Load()), Free: r.free()}.Encode(), Class: transport.Urgent}
 }
 
 // vitalsOf returns nil if the peer does not say.

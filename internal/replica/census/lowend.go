@@ -1,0 +1,60 @@
+package census
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+// firstLocated returns the lowest block under a limit of which a sound peer shows a locator, or the limit.
+// A network may begin at any block. But a block's locators lie in all shards, so they outlast the loss of its own.
+func (t *Taker) firstLocated(ctx context.Context, members []member, limit uint64) uint64 {
+	var mu sync.Mutex
+	lower := func(to uint64) uint64 {
+		mu.Lock()
+		defer mu.Unlock()
+		limit = min(limit, to)
+		return limit
+	}
+	each(len(members), func(i int) {
+		// Each draw halves what is left, on average.
+		for m, below := members[i], lower(math.MaxUint64); m.sound && below > 1; {
+			block, ok := t.drawLocated(ctx, m.remote, below)
+			if !ok {
+				return
+			}
+			below = lower(block)
+		}
+	})
+	return limit
+}
+
+// drawLocated returns the block of a random locator under a limit, which a peer has just served.
+func (t *Taker) drawLocated(ctx context.Context, remote holdings.Remote, below uint64) (uint64, bool) {
+	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(audit.Credit))
+	defer cancel()
+	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: below})
+	if err != nil {
+		return 0, false
+	}
+	for _, p := range audit.Draw(summary.Claims, below).Probes {
+		if p.Section.Kind != item.Locator || p.Claim.Count == 0 {
+			continue
+		}
+		entry, err := remote.Sample(ctx, p.Section, rand.IntN(p.Claim.Count))
+		if err != nil {
+			break
+		}
+		read, err := t.fetcher.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Upkeep: true})
+		if err == nil && read.Header.Number() < below {
+			return read.Header.Number(), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,81 @@
+package census
+
+import (
+	"context"
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+const (
+	// quietFile has the size of the history, the Unix time at which it was reached, and the CRC-32 of both.
+	quietFile = "quiet"
+	// saveQuietAfter spares a growing chain a write for each block.
+	saveQuietAfter = 30 * time.Second
+)
+
+// A Reporter tells a peer's [Vitals] to whoever takes a census. Route
+// [TypeVitals] to it, and call Run. It is safe for concurrent use.
+type Reporter struct {
+	log    *history.Log
+	folder disk.FS
+	free   func() int64
+	last   atomic.Pointer[growth]
+}
+
+// A growth is when the history reached a size.
+type growth struct {
+	size uint64
+	at   time.Time
+}
+
+func (g growth) encode() []byte {
+	return codec.Seal(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.size), uint64(g.at.Unix())))
+}
+
+// NewReporter returns a reporter that goes on from what the folder has.
+func NewReporter(log *history.Log, folder disk.FS, free func() int64) *Reporter {
+	r := &Reporter{log: log, folder: folder, free: free}
+	last := growth{log.Size(), time.Now()}
+	if saved, err := disk.ReadFile(folder, quietFile); err == nil {
+		in := codec.NewReader(saved)
+		g := growth{in.Uint64(), time.Unix(int64(in.Uint64()), 0)}
+		if string(g.encode()) == string(saved) && g.size >= last.size && g.at.Before(last.at) {
+			last = g
+		}
+	}
+	r.last.Store(&last)
+	return r
+}
+
+// Run notes when the log grows, until ctx ends. A folder that takes no writes is reported by the store.
+func (r *Reporter) Run(ctx context.Context) {
+	for saved := false; ; {
+		grown := r.log.Grown()
+		if size := r.log.Size(); size > r.last.Load().size {
+			r.last.Store(&growth{size, time.Now()})
+			saved = false
+		}
+		var due <-chan time.Time
+		if !saved {
+			due = time.After(saveQuietAfter)
+		}
+		select {
+		case <-grown:
+		case <-due:
+			saved = disk.Replace(r.folder, quietFile, r.last.Load().encode()) == nil
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Serve implements [transport.Handler].
+func (r *Reporter) Serve(context.Context, transport.Request) transport.Response {
+	return transport.Response{Body: Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free()}.Encode(), Class: transport.Urgent}
+}
