@@ -6,7 +6,7 @@
 
 **Fix.** Once the history has not grown for 30 s, the peer writes its size and the time to the file `quiet`, and a start goes on from there.
 
-**Test.** `TestAStaleChainIsStaleAfterEveryPeerRestarts`.
+**Test.** `TestAStaleChainIsStaleAfterEveryPeerRestarts`. On real processes too, the check had passed and now fails.
 
 **Cost.** One small write for each pause of the chain.
 
