@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,7 +51,7 @@ func (c *attesterInitCmd) Run() error {
 		return err
 	}
 	defer dir.Close()
-	public, err := attester.Init(dir, key)
+	public, err := attester.Init(dir, filepath.Join(c.Data, archive.MarkFile), key)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)
 	}
@@ -64,6 +65,7 @@ type attesterRunCmd struct {
 	Seed       uint64  `default:"1" help:"The node's seed, which fixes block 0."`
 	StateScale float64 `default:"1" help:"The node's state scale, which does too."`
 	HTTP       string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
+	Restored   string  `placeholder:"WORD" help:"Start on a copy of --data, which may have forgotten what it signed. The refusal gives the word, which is for that copy alone."`
 }
 
 func (c *attesterRunCmd) Validate() error {
@@ -83,6 +85,10 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	defer node.Close()
 	a, err := attester.Open(attester.Config{
 		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
+		Mark: filepath.Join(c.Data, archive.MarkFile),
+		Vouch: func() error {
+			return vouch(c.Data, c.Restored, "See that the old attester has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take")
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -21,8 +22,12 @@ func (c *larchainIndexCmd) Validate() error {
 
 func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	published, found, err := c.Root.published()
+	var pins []history.Anchor
 	if found {
-		err = c.Root.checkRules(published)
+		pins = append(pins, published.Anchor())
+		if err = c.Root.checkRules(published); err == nil {
+			err = c.Root.checkLength(published, c.Ledger.Blocks)
+		}
 	}
 	if err != nil {
 		return err
@@ -36,16 +41,18 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 		return err
 	}
 	set, stop := c.Ledger.startProgress()
-	index, err := archive.BuildIndex(ctx, c.Ledger.config(), c.Ledger.Blocks, set)
-	if stop(); err != nil {
-		return err
-	}
-	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
+	index, err := archive.BuildIndex(ctx, c.Ledger.config(), c.Ledger.Blocks, set, pins...)
+	if stop(); errors.Is(err, history.ErrConflict) {
+		return c.Root.otherNetwork("it pins another history; check --seed and the scales")
+	} else if err != nil {
 		return err
 	}
 	root := index.Root(c.Root.ShardBits, c.Root.Hosts, nil)
 	if found && published.Network() != root.Network() {
 		return c.Root.otherNetwork("it names other attesters")
+	}
+	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
+		return err
 	}
 	return c.Root.write(*root, published)
 }

@@ -31,7 +31,7 @@ type larchainNodeCmd struct {
 	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
 	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
 	SeedKeys      bool          `xor:"keys,seed" help:"Sign with keys that follow from the seed, as the devnet does, unless the chain has secret ones. Anyone can then sign for it."`
-	Restored      bool          `help:"Start on a copy of --data, although only the peers can say how far its keys have signed."`
+	Restored      string        `placeholder:"WORD" help:"Start on a copy of --data, although only the peers can say how far its keys have signed. The refusal gives the word, which is for that copy alone."`
 	Root          rootFlags     `embed:""`
 }
 
@@ -134,11 +134,10 @@ func (c *larchainNodeCmd) keys() archive.Keys {
 	return archive.SecretKeys
 }
 
-// publish writes the root file. It keeps the pin of the one that was there, unless the attesters have changed.
+// publish writes the root file, in place of old unless that is nil.
 func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
-	root := a.Root(c.Root.ShardBits, c.Root.Hosts, nil)
-	if old != nil && old.Network() == root.Network() {
-		root = old
+	if err := c.Root.write(*a.Root(c.Root.ShardBits, c.Root.Hosts, nil), old); err != nil || c.Root.RootOut == "" {
+		return err
 	}
-	return c.Root.write(*root, old)
+	return a.Published(c.NewKeys)
 }

@@ -21,6 +21,12 @@ func noError(t *testing.T, err error) {
 	}
 }
 
+func voucher(t *testing.T, dir string) string {
+	word, err := archive.Voucher(dir)
+	noError(t, err)
+	return word
+}
+
 func smallNode(t *testing.T) larchainNodeCmd {
 	dir := t.TempDir()
 	return larchainNodeCmd{
@@ -60,7 +66,7 @@ func TestANodeReplacesNoOtherNetworksRootFile(t *testing.T) {
 		"no saved chain":  func(n *larchainNodeCmd) { n.Data = "" },
 		"it is empty":     func(n *larchainNodeCmd) { noError(t, os.Truncate(n.Root.RootOut, 0)) },
 		"how far its keys have signed": func(n *larchainNodeCmd) {
-			noError(t, errors.Join(os.Remove(filepath.Join(n.Data, "chain.jsonl")), os.Remove(n.markFile())))
+			noError(t, errors.Join(os.Remove(filepath.Join(n.Data, "chain.jsonl")), os.Remove(n.markFile()), os.Remove(filepath.Join(n.Data, archive.MarkFile))))
 		},
 	} {
 		node := smallNode(t)
@@ -143,7 +149,7 @@ func restorable(t *testing.T, then func(*archive.Archive) error) (larchainNodeCm
 func TestARestoredNodeCatchesUpWithWhatItHasSigned(t *testing.T) {
 	for _, grown := range []int{60, 200} {
 		node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(grown) })
-		node.Restored = true
+		node.Restored = voucher(t, node.Data)
 		a, _, err := node.open(t.Context())
 		noError(t, err)
 		noError(t, errors.Join(a.Reorg(archive.Depth-1), a.Mine(300), a.Close()))
@@ -159,11 +165,11 @@ func TestANodeOnTooOldACopySignsNothing(t *testing.T) {
 	node, _ := restorable(t, func(a *archive.Archive) error {
 		return errors.Join(a.Send(&larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}), a.Mine(archive.Depth))
 	})
-	node.Restored = true
+	node.Restored = voucher(t, node.Data)
 	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
 		t.Errorf("beside its peers, the error is %v", err)
 	}
-	node.Restored = false
+	node.Restored = ""
 	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "cannot tell how far") {
 		t.Errorf("without its owner's word, the error is %v", err)
 	}
@@ -206,7 +212,7 @@ func TestACopyStartsAloneOnItsOwnersWord(t *testing.T) {
 	for _, p := range n.Peers {
 		p.Stop()
 	}
-	for _, node.Restored = range []bool{true, false} {
+	for _, node.Restored = range []string{voucher(t, node.Data), ""} {
 		a, err := startNode(t, node)
 		if noError(t, err); a.Final() != 5+archive.Depth {
 			t.Errorf("blocks up to %d are final, and a reorg can reach others of the copy", a.Final())

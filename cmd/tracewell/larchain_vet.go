@@ -21,9 +21,11 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 	}
 	// Keys in a folder with no chain are either brought for a new one, or are the network's own.
 	lostChain := !start.Saved && start.Secret && c.Attesters == "" && published != nil && published.HasAttesters(start.Attesters)
-	if (start.Doubtful || lostChain) && !start.Marked && !c.Restored {
-		return nil, fmt.Errorf("%s is a copy or has lost its end, so the node cannot tell how far its keys have signed. "+
-			"Start the peers, let every bridge pass its checkpoint on to them, and then add --restored once", c.Data)
+	if (start.Doubtful || lostChain) && !start.Marked {
+		advice := "Start the peers, and let every bridge pass its checkpoint on to them"
+		if err := vouch(c.Data, c.Restored, advice); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Data, err)
+		}
 	}
 	if published == nil {
 		return nil, nil //nolint:nilnil // there is no checkpoint to extend
@@ -35,6 +37,11 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 			return nil, c.Root.otherNetwork("it names other attesters, and there is no saved chain. Is --data right, and its disk mounted?")
 		case !c.NewKeys:
 			return nil, c.Root.otherNetwork("it names other attesters, or in another order. To change this chain's, add --new-keys")
+		case start.Published != nil && !published.HasAttesters(start.Published):
+			return nil, c.Root.otherNetwork("it names attesters that are not those of the chain in " + c.Data + "; check --data")
+		case start.Spent:
+			return nil, c.Root.otherNetwork("it names other attesters, or in another order, and --new-keys is left from the last start. " +
+				"To change this chain's again, first start once as before, without that flag")
 		}
 		return &pin, nil
 	}
@@ -42,8 +49,8 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		return nil, err
 	}
 	if !start.Secret {
-		if !start.Saved && pin.Size()-1 > c.Ledger.Blocks {
-			return nil, c.Root.otherNetwork(fmt.Sprintf("it needs --blocks %d or more", pin.Size()-1))
+		if err := c.Root.checkLength(published, c.Ledger.Blocks); err != nil && !start.Saved {
+			return nil, err
 		}
 		return &pin, nil // anyone can sign for this chain, so peers' checkpoints show nothing
 	}
@@ -52,6 +59,15 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		return nil, fmt.Errorf("asking the peers of %s what has been signed: %w", c.Root.RootOut, err)
 	}
 	return &newest, nil
+}
+
+// vouch refuses a signer's folder that is in doubt, unless word is its owner's for that very copy.
+func vouch(dir, word, advice string) error {
+	want, err := archive.Voucher(dir)
+	if err != nil || word == want {
+		return err
+	}
+	return fmt.Errorf("the folder is a copy or has lost its end, so this program cannot tell how far its keys have signed. %s. Then add --restored=%s", advice, want)
 }
 
 func (c *larchainNodeCmd) askPeers(ctx context.Context, root *history.Root) (newest history.Anchor, err error) {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A backup that was taken under the previous release ($TRACEWELL_OLD) is not noticed as a copy: with no peer up, the node starts on it and signs a second history.
+"""A backup that was taken under the previous release ($TRACEWELL_OLD) is not noticed as a copy on a new machine: with no mark there and no peer up, the node starts on it and signs a second history.
 
 CONTROL=1 takes the backup after the upgrade, and the node refuses to start."""
 from lib import *
@@ -17,7 +17,7 @@ def body():
     hash_of = lambda: rpc("eth_getBlockByNumber", hex(block), False)["hash"]
     signed = hash_of()
     stop("node")
-    sh("rm -r chain; cp -r backup chain")
+    sh("rm -r chain root.json.signed; cp -r backup chain")
     if not node(*flags, must=False):
         return False, "the node refuses the folder: " + log("node", 1)
     rpc("larchain_mine", 200)

@@ -43,7 +43,7 @@ type Config struct {
 	Keys Keys
 	// Attesters, if there are any, keep their own keys and send [history.Vote]s. Keys is then ignored.
 	Attesters []ed25519.PublicKey
-	// Mark, if not empty, is a file outside Dir in which an archive with secret keys notes how far they may have signed.
+	// Mark, if not empty, is a file outside Dir in which an archive with secret keys keeps a second [Mark].
 	Mark string
 	// Vet, if not nil, is asked before anything is saved or signed. It returns a checkpoint that the chain must
 	// extend, or nil. The chain grows as far as that needs, and one that differs is refused with [history.ErrConflict].
@@ -58,10 +58,14 @@ type Start struct {
 	Saved bool
 	// Secret is set unless the attesters' keys follow from the seed.
 	Secret bool
-	// Doubtful is set if the archive has secret keys, and cannot tell from its folder how far they have signed.
+	// Doubtful is set if the archive has secret keys, and its folder is a copy or may have lost its end.
 	Doubtful bool
-	// Marked is set if [Config.Mark] tells that.
+	// Marked is set if an original [Mark] tells how far those keys have signed.
 	Marked bool
+	// Published are the attesters of the folder's own root file, or nil if it does not know them. See [Archive.Published].
+	Published []ed25519.PublicKey
+	// Spent is what [Archive.Published] was last told.
+	Spent bool
 }
 
 func (c Config) ledger() ledger.Config {
@@ -73,6 +77,7 @@ type Archive struct {
 	*chain
 	attested attested
 	secret   bool // its keys do not follow from the seed
+	signers  []ed25519.PublicKey
 	funded   []larchain.Address
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
@@ -125,20 +130,13 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	if a.journal != nil {
-		if err := a.journal.begin(); err != nil {
+		// The marks come first, so a journal of this form without one is always a copy.
+		err := a.marks.begin(a.Tip()-Depth, a.headerHash(a.Tip()-Depth))
+		if err == nil {
+			err = a.journal.begin()
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Dir, err)
-		}
-	}
-	if a.journal != nil && a.journal.keys != nil {
-		if err := moveMark(a.journal.dir, c.Mark); err != nil {
-			return nil, err
-		}
-	}
-	if a.mark != nil {
-		if kept, err := a.mark.begin(); err != nil {
-			return nil, err
-		} else if !kept {
-			a.mark = nil
 		}
 	}
 	a.restarted = start.Saved || signed != nil
@@ -163,7 +161,6 @@ func (a *Archive) openFolder(c Config) (start Start, err error) {
 		if a.secret = a.journal.keys != nil; a.secret {
 			keys = a.journal.keys
 		}
-		start.Saved, start.Doubtful = a.journal.saved, a.journal.doubtful && a.journal.hadKeys
 	} else if a.secret = c.Keys.secret(false); a.secret {
 		keys = randomKeys()
 	}
@@ -171,38 +168,82 @@ func (a *Archive) openFolder(c Config) (start Start, err error) {
 	if c.Keys == noKeys {
 		a.attested, start.Attesters, a.secret = history.NewTally(larchain.ChainID, c.Attesters), c.Attesters, true
 	}
-	if start.Secret = a.secret; c.Mark != "" && a.journal != nil && a.journal.keys != nil {
-		if a.mark, err = readMark(c.Mark, start.Attesters[0]); err != nil {
-			return start, err
-		}
-		start.Marked = a.mark.original
+	if start.Secret, a.signers = a.secret, start.Attesters; a.journal == nil {
+		return start, nil
 	}
-	return start, nil
+	return start, a.readMarks(c, &start)
+}
+
+// readMarks fills in what the folder and the marks say of the past.
+func (a *Archive) readMarks(c Config, start *Start) (err error) {
+	j, former := a.journal, start.Attesters
+	switch j.version {
+	case versionSeedKeys:
+		former = publicKeys(seedKeys(c.Seed))
+	case versionKeyFiles:
+		keys, _ := loadKeys(j.dir, false) // they may have gone to attesters
+		former = publicKeys(keys)
+	case versionNoKeys:
+		former = nil
+	}
+	if j.keys == nil {
+		c.Mark = ""
+	}
+	if a.marks, err = readMarks(c.Dir, c.Mark, start.Attesters[0], former); err != nil {
+		return err
+	}
+	start.Saved, start.Published, start.Spent = j.saved, a.marks.root.Attesters, a.marks.root.Spent
+	start.Marked = slices.ContainsFunc(a.marks.found, func(m foundMark) bool { return m.original })
+	signed := j.version == versionKeyFiles || len(a.marks.found) > 0
+	start.Doubtful = j.keys != nil && signed && a.isCopy()
+	return nil
+}
+
+// isCopy reports whether the folder may lack blocks on which a checkpoint rests.
+func (a *Archive) isCopy() bool {
+	if j := a.journal; a.marks.folder == Missing {
+		return j.saved && !j.unmarked || j.torn
+	}
+	return a.marks.folder == Copied
+}
+
+// Published notes in the folder that its root file now names the present attesters.
+// spent says whether this start had leave to replace one that names others.
+func (a *Archive) Published(spent bool) error {
+	a.mining.Lock()
+	defer a.mining.Unlock()
+	if a.journal == nil {
+		return nil
+	}
+	a.marks.root.Attesters, a.marks.root.Spent = a.signers, spent
+	return a.marks.advance(a.Final(), a.headerHash(a.Final()))
 }
 
 // build makes the chain, so that some blocks are final, and all that a checkpoint covers.
 func (a *Archive) build(ctx context.Context, blocks uint64, signed *history.Anchor) error {
 	var past []event
+	var marks []foundMark
 	if a.journal != nil {
-		past = a.journal.events
+		past, marks = a.journal.events, a.marks.found
 	}
-	if len(past) > 0 && a.secret && a.journal.doubtful {
+	if len(past) > 0 && a.secret && a.isCopy() {
 		blocks = max(blocks, past[len(past)-1].Tip) // any of them may have been signed, so no reorg may reach them
 	}
 	if signed != nil {
 		blocks = max(blocks, signed.Size()-1)
 	}
-	marked := a.mark != nil && a.mark.found
-	if marked {
-		blocks = max(blocks, min(a.mark.Final, MaxBlocks))
+	for _, m := range marks {
+		blocks = max(blocks, min(m.Size-1, MaxBlocks))
 	}
 	state := a.ledger.State()
 	a.chain = newChain(ledger.Genesis(state), state)
 	if err := a.catchUp(ctx, state, past, blocks+Depth); err != nil {
 		return err
 	}
-	if marked && (a.mark.Final > blocks || a.headerHash(a.mark.Final) != a.mark.Hash) {
-		return fmt.Errorf("%w: by %s, blocks up to %d have been signed, and this chain has others", history.ErrConflict, a.mark.path, a.mark.Final)
+	for _, m := range marks {
+		if final := m.Size - 1; final > blocks || a.headerHash(final) != m.Newest {
+			return fmt.Errorf("%w: by %s, blocks up to %d have been signed, and this chain has others", history.ErrConflict, m.path, final)
+		}
 	}
 	if signed != nil && !signed.Commits(a.headerHashes(0, signed.Size())) {
 		return fmt.Errorf("%w: blocks up to %d have been signed, and this chain has others", history.ErrConflict, signed.Size()-1)

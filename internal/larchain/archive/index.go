@@ -37,7 +37,8 @@ type Index struct {
 }
 
 // BuildIndex executes a ledger's first blocks, on every core. It tells progress how many are done.
-func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress func(done uint64)) (*Index, error) {
+// It gives [history.ErrConflict] unless those blocks extend each of pins.
+func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress func(done uint64), pins ...history.Anchor) (*Index, error) {
 	s, err := newSweep(c, blocks)
 	if err != nil {
 		return nil, err
@@ -53,6 +54,11 @@ func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress fu
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, pin := range pins {
+		if hashes, err := s.attested.HeaderHashes(ctx, 0, int(pin.Size())); err != nil || !pin.Commits(hashes) {
+			return nil, fmt.Errorf("%w: blocks up to %d are pinned, and this chain has others", history.ErrConflict, pin.Size()-1)
+		}
 	}
 	x.root = s.attested.Root(1)
 	if x.epochs, err = s.attested.EpochRoots(ctx, 0, len(x.lastHeaders)); err != nil {

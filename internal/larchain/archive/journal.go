@@ -31,7 +31,6 @@ const headSize = 256
 // Its first line is a [journalHead], and each other an [event].
 type journal struct {
 	dir  *disk.Dir
-	path string // of the file
 	head journalHead
 	keys []ed25519.PrivateKey // nil unless the folder has them, or is to get them
 	// events leaves out those that a later one implies.
@@ -39,9 +38,9 @@ type journal struct {
 
 	// These say what was found at the start.
 	saved   bool // there was a file
-	hadKeys bool // and keys that may have signed for it
-	// doubtful is set if lines may be missing on which a checkpoint rests: the file is a copy, or may have lost its end.
-	doubtful bool
+	version int  // of that file
+	// unmarked is set if it is from before there were marks, and torn if such a file may have lost its end.
+	unmarked, torn bool
 }
 
 // chainName is what fixes a ledger.
@@ -54,10 +53,9 @@ type chainName struct {
 type journalHead struct {
 	Version int `json:"version"`
 	chainName
-	// Synced is the file's length up to the last line that anybody was told of, and File is its [birth].
-	// Both are written after that line is durable. An older journal has neither.
-	Synced int64  `json:"synced,omitempty"`
-	File   string `json:"file,omitempty"`
+	// Synced is the file's length up to the last line that anybody was told of.
+	// It is written after that line is durable. An older journal has none.
+	Synced int64 `json:"synced,omitempty"`
 }
 
 // sectorLine is a line of headSize bytes.
@@ -93,20 +91,20 @@ func openJournal(path string, c ledger.Config, keys Keys) (*journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{dir: dir, path: filepath.Join(path, journalFile)}
+	j := &journal{dir: dir}
 	j.head = journalHead{Version: versionSeedKeys, chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}
-	if err := j.load(keys); err != nil {
+	if err := j.load(keys, filepath.Join(path, MarkFile)); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
 	}
 	return j, nil
 }
 
-func (j *journal) load(keys Keys) error {
+func (j *journal) load(keys Keys, mark string) error {
 	text, err := disk.ReadFile(j.dir, journalFile)
 	if j.saved = err == nil; j.saved {
-		var file string
-		if file, err = birth(j.path); err == nil {
-			err = j.parse(text, file)
+		var from Provenance
+		if _, from, err = ReadMark(mark); err == nil {
+			err = j.parse(text, from != Original)
 		}
 	}
 	if disk.IgnoreMissing(err) != nil {
@@ -118,15 +116,15 @@ func (j *journal) load(keys Keys) error {
 	case j.head.Version == versionNoKeys:
 		return errors.New("its chain's attesters keep their own keys; name them with --attesters")
 	case has || keys.secret(j.saved):
-		j.head.Version, j.hadKeys = versionKeyFiles, has
+		j.head.Version = versionKeyFiles
 		j.keys, err = loadKeys(j.dir, !has)
 		return err
 	}
 	return nil
 }
 
-// parse reads the journal of the chain that j.head names, in any version. file is its [birth].
-func (j *journal) parse(text []byte, file string) error {
+// parse reads the journal of the chain that j.head names, in any version.
+func (j *journal) parse(text []byte, isCopy bool) error {
 	lines := bytes.SplitAfter(text, []byte("\n"))
 	var head journalHead
 	switch err := json.Unmarshal(lines[0], &head); {
@@ -138,7 +136,7 @@ func (j *journal) parse(text []byte, file string) error {
 		return fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
 			head.Seed, head.BlockScale, head.StateScale)
 	}
-	j.head = head
+	j.head, j.version = head, head.Version
 	tip, read, number := uint64(Depth), int64(len(lines[0])), 2
 	// A write that a crash cut off has no newline, or has zeros for a page that did not reach the disk.
 	lines = lines[1 : len(lines)-1]
@@ -155,11 +153,11 @@ func (j *journal) parse(text []byte, file string) error {
 	}
 	// Damage looks the same as such a write, and only the head tells them apart.
 	// A copy of a growing file may have a later head than end, and is in doubt anyway.
-	isCopy := head.File != "" && head.File != file
 	if read < head.Synced && !isCopy {
 		return damaged(number)
 	}
-	j.doubtful = isCopy || head.Synced == 0 && read < int64(len(text))
+	j.unmarked = head.Synced == 0
+	j.torn = j.unmarked && read < int64(len(text))
 	return nil
 }
 
@@ -183,20 +181,13 @@ func (j *journal) begin() error {
 }
 
 // rewrite puts the events in a new file.
-func (j *journal) rewrite() (err error) {
+func (j *journal) rewrite() error {
 	var events []byte
 	for _, e := range j.events {
 		events = appendLine(events, e)
 	}
-	j.head.Synced, j.head.File = int64(headSize+len(events)), ""
-	if j.doubtful {
-		j.head.File = "unknown" // until the next line says how far the chain has caught up
-	}
-	if err := disk.Replace(j.dir, journalFile, append(sectorLine(j.head), events...)); err != nil {
-		return err
-	}
-	j.head.File, err = birth(j.path)
-	return err
+	j.head.Synced = int64(headSize + len(events))
+	return disk.Replace(j.dir, journalFile, append(sectorLine(j.head), events...))
 }
 
 // append returns once the event is durable, and the head says so. After an error, only [journal.rewrite] saves it.

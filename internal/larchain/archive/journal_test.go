@@ -88,12 +88,10 @@ func TestNoSyncedByteIsLostUnnoticed(t *testing.T) {
 	_, c := saved(t)
 	whole, err := os.ReadFile(filepath.Join(c.Dir, journalFile))
 	check(t, err)
-	file, err := birth(filepath.Join(c.Dir, journalFile))
-	check(t, err)
 	for end := range whole {
 		for _, text := range [][]byte{whole[:end], append(whole[:end:end], make([]byte, len(whole)-end)...)} {
 			j := journal{head: journalHead{chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}}
-			if err := j.parse(text, file); err == nil || !strings.Contains(err.Error(), "damaged") {
+			if err := j.parse(text, false); err == nil || !strings.Contains(err.Error(), "damaged") {
 				t.Fatalf("with %d bytes of %d, the error is %v", end, len(whole), err)
 			}
 		}
@@ -113,21 +111,21 @@ func TestACopyWhoseHeadIsLaterThanItsEndOpens(t *testing.T) {
 	c.Dir = t.TempDir()
 	check(t, os.CopyFS(c.Dir, os.DirFS(live)))
 	editJournal(t, c, func(text []byte) []byte { return text[:bytes.LastIndexByte(text[:len(text)-1], '\n')+1] })
-	second := open(t, c)
-	if check(t, second.Mine(1)); tipHash(second) != tipHash(first) {
+	if second := open(t, c); tipHash(second) != tipHash(first) {
 		t.Errorf("the tip is %d, want %d again", second.Tip(), first.Tip())
 	}
 }
 
 // released takes out of a journal what the releases did not write.
 func released(text []byte) []byte {
-	return regexp.MustCompile(`,"synced":\d+|,"file":"[^"]*"|,"keep":true| +`).ReplaceAll(text, nil)
+	return regexp.MustCompile(`,"synced":\d+|,"keep":true| +`).ReplaceAll(text, nil)
 }
 
 func TestAReleasedJournalOpensAndATornOneIsInDoubt(t *testing.T) {
 	for _, torn := range []bool{false, true} {
 		first, c := saved(t)
 		network(t, c, ReplaceSeedKeys)
+		check(t, os.Remove(filepath.Join(c.Dir, MarkFile)))
 		editJournal(t, c, func(text []byte) []byte {
 			if text = released(text); torn {
 				text = append(text, `{"tip":`...)
@@ -239,7 +237,7 @@ func FuzzParseJournal(f *testing.F) {
 	f.Add(appendLine(appendLine(appendLine(nil, head), event{Tip: 130, Sent: []byte{1}}), event{Tip: 131, Reorg: 2}))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		j := journal{head: head}
-		_ = j.parse(text, "")
+		_ = j.parse(text, false)
 		tip := uint64(Depth)
 		for _, e := range j.events {
 			if e.start() < tip {

@@ -1,86 +1,123 @@
 package archive
 
 import (
-	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"runtime"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// A mark says how far a node's own keys may have signed. It lies outside the
-// node's folder, so that it is still right after that has been restored.
-type mark struct {
-	path string
-	// found is set if the file was there, for these keys, and original if it is no copy either.
-	found, original bool
+// MarkFile is the name of the [Mark] in a signer's own folder.
+const MarkFile = "signed.json"
 
-	Key   []byte        `json:"first_attester"`
-	Final uint64        `json:"final"`
-	Hash  larchain.Hash `json:"hash"`
-	File  string        `json:"file"`
+// A Mark says how far a key may have signed. It is written before the signature is made.
+//
+// Each one is a new file that names its own birth, and its folder's. So a copy from a
+// backup shows, even if it is written over the present file: that was born later.
+type Mark struct {
+	Key ed25519.PublicKey `json:"key"`
+	// Size counts blocks, and Newest is the hash of the last one.
+	Size   uint64        `json:"size"`
+	Newest larchain.Hash `json:"newest"`
+	// Root is only in a node's own folder.
+	Root *rootNote `json:"root,omitempty"`
 }
 
-// readMark returns an empty mark in place of one that is missing, damaged or for other keys.
-func readMark(path string, key ed25519.PublicKey) (*mark, error) {
+// A Provenance says where the file of a [Mark] came from.
+type Provenance int
+
+const (
+	// Missing is for no file.
+	Missing Provenance = iota
+	// Copied is for a file that is a copy, or is damaged. More may have been signed than it says.
+	Copied
+	// Original is for the last file that was written.
+	Original
+)
+
+type markFile struct {
+	Mark
+	Birth string `json:"birth"`
+	// Sum shows damage.
+	Sum []byte `json:"sum"`
+}
+
+func (f markFile) marshal() []byte {
+	f.Sum = nil
+	sum := sha256.Sum256(appendLine(nil, f))
+	f.Sum = sum[:]
+	return appendLine(nil, f)
+}
+
+// ReadMark returns the zero mark for a file that is missing or damaged.
+func ReadMark(path string) (Mark, Provenance, error) {
 	text, err := os.ReadFile(path)
-	if disk.IgnoreMissing(err) != nil {
-		return nil, err
+	if err != nil {
+		return Mark{}, Missing, disk.IgnoreMissing(err)
 	}
-	m := &mark{path: path}
-	if sound := json.Unmarshal(text, m) == nil; !sound || !bytes.Equal(m.Key, key) {
-		return &mark{path: path, Key: key}, nil
+	var f markFile
+	if sound := json.Unmarshal(text, &f) == nil && string(f.marshal()) == string(text); !sound {
+		return Mark{}, Copied, nil
 	}
-	file, err := birth(path)
-	m.found, m.original = true, file == m.File
-	return m, err
+	born, err := births(filepath.Dir(path), path)
+	if born != f.Birth {
+		return f.Mark, Copied, err
+	}
+	return f.Mark, Original, err
 }
 
-// begin makes the file anew. It reports false if there is none and can be none, as in a folder that is read-only.
-func (m *mark) begin() (kept bool, err error) {
-	m.File = ""
-	var text []byte
-	if m.found {
-		text = sectorLine(m)
+// Write returns once the mark is durable. After a crash the file is the old one or the new, and original.
+func (m Mark) Write(path string) error {
+	temp := path + disk.TempSuffix
+	if err := disk.IgnoreMissing(os.Remove(temp)); err != nil {
+		return err
 	}
-	if err := disk.Publish(m.path, text); err != nil {
-		if _, missing := os.Lstat(m.path); errors.Is(missing, fs.ErrNotExist) {
-			return false, nil
-		}
-		return false, err
-	}
-	m.File, err = birth(m.path)
-	return true, err
-}
-
-// advance returns once the mark durably names a block.
-func (m *mark) advance(final uint64, hash larchain.Hash) error {
-	m.Final, m.Hash = final, hash
-	file, err := os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o644)
+	file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(sectorLine(m))
-	return errors.Join(err, file.Sync(), file.Close())
+	born, err := births(filepath.Dir(path), temp)
+	if err == nil {
+		_, err = file.Write(markFile{Mark: m, Birth: born}.marshal())
+	}
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(temp, path)
+	}
+	if err != nil || runtime.GOOS == "windows" { // it cannot sync a folder
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
-// markPathFile, in the node's folder, says where its mark is.
-const markPathFile = "mark.path"
-
-// moveMark notes the path of a folder's mark, which may be empty. It first empties one that is left behind, which would go stale.
-func moveMark(dir disk.FS, path string) error {
-	old, err := disk.ReadFile(dir, markPathFile)
-	if disk.IgnoreMissing(err) != nil || string(old) == path {
-		return disk.IgnoreMissing(err)
-	}
-	if info, err := os.Stat(string(old)); err == nil && info.Size() == headSize {
-		if err := disk.Publish(string(old), nil); err != nil {
-			return err
+// Voucher returns the word with which an owner vouches for the copy that is now in a folder.
+// The next copy has another, so a word that stays in a command line vouches for nothing.
+func Voucher(dir string) (string, error) {
+	born, err := births(dir, filepath.Join(dir, MarkFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		// A folder changes when its mark is taken out.
+		var info fs.FileInfo
+		if info, err = os.Stat(dir); err == nil {
+			born = info.ModTime().UTC().String()
 		}
 	}
-	return disk.Replace(dir, markPathFile, []byte(path))
+	sum := sha256.Sum256([]byte(born))
+	return fmt.Sprintf("%x", sum[:4]), err
+}
+
+func births(dir, file string) (string, error) {
+	outer, err1 := birth(dir)
+	inner, err2 := birth(file)
+	return outer + "/" + inner, errors.Join(err1, err2)
 }

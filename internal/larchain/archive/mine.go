@@ -19,8 +19,9 @@ type miner struct {
 	ledger *ledger.Ledger
 	// pending is the ledger's transactions for the next block, once they are drawn.
 	pending []*larchain.Transaction
-	journal *journal // nil without a folder
-	mark    *mark    // nil unless one is kept
+	// journal and marks are nil without a folder.
+	journal *journal
+	marks   *marks
 	// restarted is set if an earlier archive has saved the chain, or had it signed.
 	restarted bool
 	// unsaved is set while the newest change is not durable. The chain takes no other until it is.
@@ -107,8 +108,8 @@ func (a *Archive) settle(e event) error {
 	if a.journal != nil {
 		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
 		err := a.journal.append(e)
-		if err == nil && a.mark != nil {
-			err = a.mark.advance(e.Tip-Depth, a.headerHash(e.Tip-Depth))
+		if err == nil {
+			err = a.marks.advance(e.Tip-Depth, a.headerHash(e.Tip-Depth))
 		}
 		if a.unsaved = err != nil; a.unsaved {
 			return fmt.Errorf("block %d is not saved yet, and a restart may undo it: %w", e.Tip, err)

@@ -41,6 +41,10 @@ type Config struct {
 	// FS is a folder from [Init], which no other process may use.
 	FS     disk.FS
 	Source Source
+	// Mark is the path of the folder's [archive.Mark]. Without one, a copy of the folder is not noticed.
+	Mark string
+	// Vouch is asked if the folder is a copy. Its error is that of [Open].
+	Vouch func() error
 	// Ledger gives block 0, which has no parent to be checked against. It is used until that block is saved.
 	Ledger  ledger.Config
 	Version string
@@ -62,10 +66,19 @@ func Open(c Config) (*Attester, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.mark = c.Mark
+	doubt, err := f.inDoubt()
+	if err == nil && doubt {
+		err = c.Vouch()
+	}
+	if err != nil {
+		return nil, err
+	}
 	// What a killed process left may be readable, and still not survive a power loss.
 	if err := f.save(c.FS); err != nil {
 		return nil, err
 	}
+	f.Marked = f.mark != "" // only now is there sure to be one
 	if f.History.Size() == 0 {
 		l, err := ledger.New(c.Ledger)
 		if err != nil {

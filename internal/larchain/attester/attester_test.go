@@ -41,7 +41,7 @@ func check(err error) {
 func folders(n int) (disks []*disktest.Mem, keys []ed25519.PublicKey) {
 	for i := range n {
 		disks = append(disks, disktest.NewMem())
-		keys = append(keys, must(Init(disks[i], nil)))
+		keys = append(keys, must(Init(disks[i], "", nil)))
 	}
 	return disks, keys
 }
@@ -373,7 +373,7 @@ func TestAFolderWithoutItsHistorySignsNothing(t *testing.T) {
 		_, stop := start(t, disks[0], node(t, small(9, keys)))
 		settle()
 		stop()
-		if again := must(Init(disks[0], nil)); !again.Equal(keys[0]) {
+		if again := must(Init(disks[0], "", nil)); !again.Equal(keys[0]) {
 			t.Error("a second init changed the key")
 		}
 		text := must(disk.ReadFile(disks[0], savedFile))
@@ -388,7 +388,7 @@ func TestAFolderWithoutItsHistorySignsNothing(t *testing.T) {
 		} {
 			dir := disks[0].Clone()
 			check(spoil(dir))
-			_, errInit := Init(dir, nil)
+			_, errInit := Init(dir, "", nil)
 			if _, err := Open(config(dir, nil)); err == nil || errInit == nil {
 				t.Errorf("%s: Init gives %v, and Open %v", name, errInit, err)
 			}

@@ -31,11 +31,14 @@ type saved struct {
 	Newest larchain.Hash `json:"newest"`
 	// Seal shows damage, which could otherwise be signed, and a history that is another key's.
 	Seal []byte `json:"seal"`
+	// Marked is set if the folder has had a mark. An older one has not.
+	Marked bool `json:"marked,omitempty"`
 }
 
 type folder struct {
 	key ed25519.PrivateKey
 	saved
+	mark string // the path of its [archive.Mark], or empty
 }
 
 func (f folder) seal() []byte {
@@ -48,28 +51,38 @@ func (f folder) seal() []byte {
 func (f folder) save(dir disk.FS) error {
 	f.Version, f.Seal = savedVersion, f.seal()
 	text, _ := json.Marshal(f.saved) // every field has a JSON form
-	if err := disk.Replace(dir, savedFile, append(text, '\n')); err != nil {
+	err := disk.Replace(dir, savedFile, append(text, '\n'))
+	if err == nil && f.mark != "" {
+		err = archive.Mark{Key: f.public(), Size: f.History.Size(), Newest: f.Newest}.Write(f.mark)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", errNotSaved, err)
 	}
 	return nil
 }
 
+// inDoubt reports whether the key may have signed more than the history has.
+func (f folder) inDoubt() (bool, error) {
+	m, from, err := archive.ReadMark(f.mark)
+	if from != archive.Original {
+		return from == archive.Copied || f.Marked, err
+	}
+	size := f.History.Size()
+	return !f.public().Equal(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
+}
+
 func (f folder) public() ed25519.PublicKey { return f.key.Public().(ed25519.PublicKey) }
 
 // Init gives a folder a key unless it has one, and returns the public half. With a nil key it makes one.
-func Init(dir disk.FS, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
+// mark is as in [Config].
+func Init(dir disk.FS, mark string, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
 	if _, err := dir.Size(keyFile); errors.Is(err, fs.ErrNotExist) {
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
 		}
 		// The history comes first, so a key without one always means that it was lost.
-		text, _ := disk.ReadFile(dir, savedFile)
-		if old, _ := parseSaved(text); old.History.Size() == 0 {
-			if err := (folder{key: key}).save(dir); err != nil {
-				return nil, err
-			}
-		} else if !hmac.Equal(old.Seal, folder{key, old}.seal()) {
-			return nil, fmt.Errorf("its %s is another key's; bring that key back with --key, or use another folder", savedFile)
+		if err := (folder{key: key, mark: mark}).begin(dir); err != nil {
+			return nil, err
 		}
 		if err := disk.Replace(dir, keyFile, archive.MarshalKey(key)); err != nil {
 			return nil, err
@@ -83,6 +96,29 @@ func Init(dir disk.FS, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
 		return nil, errors.New("it already has another key")
 	}
 	return f.public(), nil
+}
+
+// begin gives a folder that has no key an empty history, unless anything there says that blocks were checked.
+func (f folder) begin(dir disk.FS) error {
+	m, _, err := archive.ReadMark(f.mark)
+	if err != nil {
+		return err
+	}
+	text, err := disk.ReadFile(dir, savedFile)
+	var old saved
+	if err == nil {
+		old, err = parseSaved(text)
+	}
+	switch sealed := hmac.Equal(old.Seal, folder{key: f.key, saved: old}.seal()); {
+	case disk.IgnoreMissing(err) != nil, err != nil && m.Size > 0:
+		return fmt.Errorf("without %s, this attester could sign a second history; restore the folder from a backup: %w", savedFile, err)
+	case old.History.Size() == 0 && old.Newest == larchain.Hash{} && m.Size == 0:
+		f.Marked = f.mark != ""
+		return f.save(dir)
+	case !sealed:
+		return fmt.Errorf("its %s is damaged or another key's; bring that key back with --key, or use another folder", savedFile)
+	}
+	return nil
 }
 
 func load(dir disk.FS) (f folder, err error) {
