@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // The bootstrap peers have left, and each peer's address book has both sites.
@@ -55,4 +56,24 @@ func TestNewPeersAtTheBootstrapAddressesAreSoonFound(t *testing.T) {
 			t.Errorf("tables are %.1f%% full", 100*share)
 		}
 	})
+}
+
+// The book's other peers have left, and the one that is there has a new key.
+func TestAPeerJoinsThroughAnAddressThatHasANewKey(t *testing.T) {
+	t.Parallel()
+	for name, bootstrap := range map[string][]string{"bootstrap": {addr(0).String()}, "in the book alone": nil} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, nodes := network(t, 7)
+				time.Sleep(time.Minute)
+				back := start(t, listen(t, n, addr(20)), 20, workload.Honest, func(cfg *membership.Config) {
+					cfg.Bootstrap, cfg.Known = bootstrap, []transport.Contact{{ID: contactOf(30).ID, Addr: addr(0)}, contactOf(31)}
+				})
+				time.Sleep(time.Minute)
+				if share := known(append(nodes, back), append(nodes, back)); share < 1 {
+					t.Errorf("tables are %.1f%% full", 100*share)
+				}
+			})
+		})
+	}
 }

@@ -9,6 +9,7 @@ package reach
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -390,7 +391,11 @@ func (k *Checker) observe(ctx context.Context, c routing.Caller, relay transport
 	k.mu.Lock()
 	k.asked.Put(relay.Addr.Addr(), time.Now())
 	k.mu.Unlock()
-	reply, err := c.Do(ctx, relay, transport.Ask{Body: wire.Observe{From: self}.Encode(), Limit: 32 + 26*wire.MaxDialers})
+	ask := transport.Ask{Body: wire.Observe{From: self}.Encode(), Limit: 32 + 26*wire.MaxDialers}
+	reply, err := c.Do(ctx, relay, ask)
+	if errors.Is(err, transport.ErrWrongPeer) { // any peer will do, and this address may be the only way in
+		reply, err = c.Do(ctx, transport.Contact{Addr: relay.Addr}, ask)
+	}
 	seen, malformed := wire.DecodeObservation(reply.Body)
 	if err != nil || malformed != nil || reply.From.ID == self {
 		k.mu.Lock()
