@@ -64,3 +64,22 @@ func TestAnOwnerWithAnEmptyDiskDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 		}
 	})
 }
+
+// The holders are down, and the others are back with empty disks.
+func TestPeersWithNoHistoryDenyNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 3})
+		n.Kill(n.Live()...)
+		for _, node := range n.Nodes {
+			node.Disk = disktest.NewMem()
+		}
+		n.Start(n.Nodes...)
+		time.Sleep(3 * time.Minute)
+		if size := n.Nodes[0].Peer.Stats().LogSize; size > 0 {
+			t.Fatalf("a peer has a history of %d blocks", size)
+		}
+		if err := n.AskAsNewClient(n.Chain.Keys(5)[1], 8*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
+			t.Errorf("a stored hash: %v", err)
+		}
+	})
+}

@@ -210,7 +210,7 @@ func (p *Peer) run(cfg Config) {
 
 // caughtUp reports whether the peer can deny an item that it has failed to serve.
 func (p *Peer) caughtUp(key item.Key) bool {
-	return p.member.CaughtUp() && p.service.CaughtUp(key) && !p.store.Has(key)
+	return p.log.Pinned() && p.member.CaughtUp() && p.service.CaughtUp(key) && !p.store.Has(key)
 }
 
 // reachableAddr returns where strangers can call the peer, or the zero address.

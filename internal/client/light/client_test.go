@@ -116,6 +116,22 @@ func TestRefusalsThatNeedNoWaiting(t *testing.T) {
 	})
 }
 
+func TestPeersWithNoHistoryMakeNoBlockTooRecent(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		must(t, w.Archive.Mine(3))
+		must(t, w.Publish())
+		for _, p := range w.Peers {
+			p.Wiped.Store(true)
+		}
+		wantRefusal(t, w.client, query.ByBlock(w.Archive.Final()), query.Unavailable, timeout)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if newest, err := w.client.Newest(ctx); !errors.Is(err, query.Unavailable) {
+			t.Errorf("the newest block is %d, %v", newest, err)
+		}
+	})
+}
+
 func TestBlockNewerThanTheRootFile(t *testing.T) {
 	onWAN(t, func(t *testing.T, w world) {
 		must(t, w.Archive.Mine(3))

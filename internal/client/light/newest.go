@@ -75,7 +75,7 @@ func (c *Client) askNewest(ctx context.Context) error {
 			return nil
 		case <-ctx.Done():
 			if enough == nil {
-				return fmt.Errorf("no peer answered (%w)", ctx.Err())
+				return fmt.Errorf("no peer answered with one (%w)", ctx.Err())
 			}
 			return nil
 		}
@@ -91,13 +91,16 @@ func send[T any](ctx context.Context, to chan<- T, value T) {
 }
 
 // learnFrom takes in one peer's checkpoint. It returns nil if the peer gave an
-// honest answer, be it only that it knows nothing newer.
+// honest answer, be it only that it knows nothing newer. One that has no checkpoint at all cannot tell.
 func (c *Client) learnFrom(ctx context.Context, peer transport.Contact) error {
 	caller := &namingCaller{Fetcher: c.fetcher}
-	anchor, err := logsync.Newest(ctx, caller, peer, c.fetcher.Anchor())
+	ours := c.fetcher.Anchor()
+	anchor, err := logsync.Newest(ctx, caller, peer, ours)
 	switch {
 	case err == nil:
 		return c.fetcher.Advance(anchor)
+	case errors.Is(err, history.ErrBehind) && ours.Advances():
+		return logsync.HasCheckpoint(ctx, caller, peer)
 	case errors.Is(err, history.ErrBehind), errors.Is(err, history.ErrBeyondPin):
 		return nil
 	case fetch.IsLie(err):

@@ -120,6 +120,12 @@ func Newest(ctx context.Context, c routing.Caller, to transport.Contact, a histo
 	return a.Advance(r.Rest())
 }
 
+// HasCheckpoint returns nil if a peer claims a checkpoint of any size, and [history.ErrBehind] if it has none.
+func HasCheckpoint(ctx context.Context, c routing.Caller, to transport.Contact) error {
+	_, err := request{kind: TypeNewest}.call(ctx, c, to, 2*usualCheckpoint, maxCheckpoint)
+	return err
+}
+
 // Announce tells a peer that the caller has a log of some size to pull from.
 func Announce(ctx context.Context, c routing.Caller, to transport.Contact, size uint64) error {
 	_, err := request{kind: TypeAnnounce, number: size}.call(ctx, c, to, 0, 1)

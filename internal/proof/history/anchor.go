@@ -25,6 +25,9 @@ func (a Anchor) Size() uint64 { return a.cp.size }
 // Hash returns the RFC 6962 tree hash over those blocks' header hashes.
 func (a Anchor) Hash() [32]byte { return a.cp.root() }
 
+// Advances reports whether the anchor can ever move, which takes a root file with attesters.
+func (a Anchor) Advances() bool { return len(a.policy.attesters) > 0 }
+
 // Verify checks a proof from [Log.Prove]. It returns the header, and an anchor
 // that covers it: a itself, unless the block is newer. After an error, which
 // is [ErrInvalid], [ErrConflict] or [ErrBeyondPin], it also returns a.
@@ -46,7 +49,7 @@ func (a Anchor) Fallback(pin Anchor, known uint64) (uint64, bool) {
 	if known > pin.Size() {
 		return pin.Size(), true
 	}
-	return 0, known > 0 && len(a.policy.attesters) > 0
+	return 0, known > 0 && a.Advances()
 }
 
 // VerifyAt is [Anchor.Verify] for a proof that was asked for with a's size, or with one

@@ -20,6 +20,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/serve"
 )
@@ -31,6 +32,8 @@ type Peer struct {
 	Lies atomic.Bool
 	// Silent makes it reset every call.
 	Silent atomic.Bool
+	// Wiped makes it answer as one that has neither items nor history.
+	Wiped atomic.Bool
 	// Stop ends the peer. It may be called more than once.
 	Stop func()
 
@@ -56,6 +59,9 @@ func (p *Peer) start() {
 		Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			if p.Silent.Load() {
 				return transport.Response{}
+			}
+			if p.Wiped.Load() && len(req.Body) > 0 && wire.Type(req.Body[0]) == logsync.TypeNewest {
+				return logsync.New(logsync.Config{Log: history.NewLog(n.Root)}).Serve(ctx, req)
 			}
 			response := routes.Load().Serve(ctx, req)
 			if p.Lies.Load() && len(response.Body) > 0 && wire.Type(req.Body[0]) == logsync.TypeNewest {
@@ -86,7 +92,7 @@ func (p *Peer) start() {
 
 func (p *Peer) get(key item.Key) (*item.Record, error) {
 	stored, ok := p.network.records.Load(key)
-	if !ok || !p.network.holds(p, key) {
+	if !ok || p.Wiped.Load() || !p.network.holds(p, key) {
 		return nil, fs.ErrNotExist
 	}
 	record := *stored.(*item.Record)
