@@ -58,7 +58,9 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			return f
 		}
 		find := func() (err error) {
-			f.result, err = query.FindWithin(ctx, j.Timeout, j.Backend, t)
+			if f.result, err = query.FindWithin(ctx, j.Timeout, j.Backend, t); f.result != nil {
+				slots.hold(f.result.Block)
+			}
 			return err
 		}
 		// The batch's own traffic may be why a first try ran out of time, if others that came meanwhile were slow.
@@ -78,6 +80,7 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 		}
 		if f.result != nil {
 			f.err = j.writeLine(ctx, out, f)
+			slots.release(f.result.Block)
 		}
 		refusal, refused := errors.AsType[*query.Refusal](f.err)
 		if errors.Is(f.err, query.Unavailable) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
@@ -19,6 +20,8 @@ const (
 	// damping is the lead of quick fetches over slow ones, or the reverse, that
 	// moves a slot. News of a change takes a second, and without it slots swing.
 	damping = 4
+	// No fetch starts while blocks of maxWaiting bytes wait for their lines. That is more than a whole look-ahead of usual ones.
+	maxWaiting = 64 << 20
 )
 
 // A throttle finds how many fetches at once fill the line and no more. Too few
@@ -29,6 +32,9 @@ type throttle struct {
 	free chan struct{}
 	// crowding counts the fetches that were slow and yet delivered, which shows a full line.
 	crowding atomic.Int64
+	// waiting counts the bytes that are fetched and not yet written. Only the next in turn waits for written.
+	waiting atomic.Int64
+	written chan struct{}
 
 	mu    sync.Mutex
 	slots int
@@ -37,7 +43,7 @@ type throttle struct {
 }
 
 func newThrottle(most int) *throttle {
-	t := &throttle{free: make(chan struct{}, most), slots: min(leastSlots, most)}
+	t := &throttle{free: make(chan struct{}, most), written: make(chan struct{}, 1), slots: min(leastSlots, most)}
 	for range t.slots {
 		t.free <- struct{}{}
 	}
@@ -69,11 +75,26 @@ func inTurn(targets iter.Seq[query.Target], done map[query.Target]bool) iter.Seq
 	}
 }
 
-// do calls fetch once its turn has come and a slot is free, unless ctx ends first.
+// hold counts a block that waits for its line, and release one that has had it.
+func (t *throttle) hold(b *query.Block) { t.waiting.Add(int64(b.Size)) }
+
+func (t *throttle) release(b *query.Block) {
+	t.waiting.Add(-int64(b.Size))
+	beat.Signal(t.written)
+}
+
+// do calls fetch once its turn has come, a slot is free and few bytes wait, unless ctx ends first.
 func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error {
 	for _, ready := range [...]<-chan struct{}{place.previous, t.free} {
 		select {
 		case <-ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for t.waiting.Load() >= maxWaiting {
+		select {
+		case <-t.written:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
