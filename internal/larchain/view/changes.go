@@ -66,7 +66,7 @@ func changes(x *vm.Execution, root *tracer.Frame) []Change {
 			c.CodeSize = len(a.CodeAfter.Bytes())
 		}
 	}
-	l.addTokens(root)
+	l.addTokens(x, root)
 	for _, s := range x.Slots {
 		if s.Before != s.After {
 			c := l.of(s.Address)

@@ -2,8 +2,10 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"math/big"
 	"slices"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
@@ -34,6 +36,8 @@ type movement struct {
 	wraps           bool // it is a wrapped coin's Deposit or Withdrawal
 	// call is the token's call that emitted it, itself or through borrowed code.
 	call *tracer.Frame
+	// code is the account whose code that was.
+	code larchain.Address
 	// doubtful is set if the events do not tell whether, or how, it counts.
 	doubtful bool
 }
@@ -79,7 +83,7 @@ func movementsIn(f, call *tracer.Frame, yield func(movement)) {
 	}
 	inOrder(f, func(l larchain.Log) {
 		if m, ok := movementOf(l); ok {
-			m.call = call
+			m.call, m.code = call, f.To
 			yield(m)
 		}
 	}, func(_ int, below *tracer.Frame) { movementsIn(below, call, yield) })
@@ -108,7 +112,8 @@ func coinsKept(f *tracer.Frame) *big.Int {
 // Many contracts that are no token have a Deposit or a Withdrawal, and some wrapped coins emit a Transfer beside each. So
 // one that a Transfer of the same call repeats is dropped. The others count if they match the coins that their call kept, and
 // no Transfer that mints, or that burns, could stand for them. If not they are doubtful, or no token's if nothing of that contract counts.
-func movements(root *tracer.Frame) (all []movement) {
+// Wallets and banks match their coins too, so that makes a token only of a contract whose code can emit a Transfer.
+func movements(root *tracer.Frame, canTransfer func(larchain.Address) bool) (all []movement) {
 	type supply struct {
 		token larchain.Address
 		mints bool // or else burns
@@ -153,21 +158,47 @@ func movements(root *tracer.Frame) (all []movement) {
 				continue
 			}
 			m.doubtful = unbacked[m.call].Sign() != 0 || supplied[supply{m.token, m.from == nobody}]
-			isToken[m.token] = isToken[m.token] || !m.doubtful
+			isToken[m.token] = isToken[m.token] || !m.doubtful && canTransfer(m.code)
 		}
 		kept = append(kept, m)
 	}
 	return slices.DeleteFunc(kept, func(m movement) bool { return !isToken[m.token] })
 }
 
-func (l *changeList) addTokens(root *tracer.Frame) {
+// transferors returns a test of whether an account's code has the topic of a Transfer.
+func transferors(x *vm.Execution) func(larchain.Address) bool {
+	tests := map[larchain.Address]func() bool{}
+	for _, a := range x.Accounts {
+		if code := cmp.Or(a.CodeAfter, a.CodeBefore); code != nil {
+			tests[a.Address] = sync.OnceValue(func() bool { return bytes.Contains(code.Bytes(), transferTopic[:]) })
+		}
+	}
+	return func(a larchain.Address) bool { return tests[a] != nil && tests[a]() }
+}
+
+// slotDifferences returns the amounts by which each contract's slots have changed.
+func slotDifferences(x *vm.Execution) map[TokenChange]bool {
+	differences := map[TokenChange]bool{}
+	for _, s := range x.Slots {
+		if s.Before != s.After {
+			by := new(big.Int).Sub(new(big.Int).SetBytes(s.After[:]), new(big.Int).SetBytes(s.Before[:]))
+			differences[TokenChange{Token: s.Address, Amount: signed(by)}] = true
+		}
+	}
+	return differences
+}
+
+// addTokens adds the sums of events. A Deposit or a Withdrawal is no standard, so a sum
+// that has one is believed only if a slot of the token has changed by as much.
+func (l *changeList) addTokens(x *vm.Execution, root *tracer.Frame) {
 	type account struct{ token, holder larchain.Address }
 	type holding struct {
 		account
 		id string
 	}
 	var order []holding
-	sums, unknown := map[holding]*big.Int{}, map[account]bool{}
+	sums, unknown, wrapped := map[holding]*big.Int{}, map[account]bool{}, map[holding]bool{}
+	stored := sync.OnceValue(func() map[TokenChange]bool { return slotDifferences(x) })
 	add := func(m movement, holder larchain.Address, amount *big.Int) {
 		h := holding{account{m.token, holder}, m.id}
 		if holder == nobody {
@@ -178,19 +209,21 @@ func (l *changeList) addTokens(root *tracer.Frame) {
 		// An NFT cannot be gained twice over, nor lost.
 		sum := sums[h].Add(sums[h], amount)
 		unknown[h.account] = unknown[h.account] || m.doubtful || m.id != "" && sum.BitLen() > 1
+		wrapped[h] = wrapped[h] || m.wraps
 	}
-	for _, m := range movements(root) {
+	for _, m := range movements(root, transferors(x)) {
 		add(m, m.from, new(big.Int).Neg(m.amount))
 		add(m, m.to, m.amount)
 	}
 	for _, h := range order {
-		if unknown[h.account] {
+		change := TokenChange{h.token, h.id, signed(sums[h])}
+		if unknown[h.account] || wrapped[h] && change.Amount != "" && !stored()[change] {
 			if c := l.of(h.holder); !slices.Contains(c.UnknownTokens, h.token) {
 				c.UnknownTokens = append(c.UnknownTokens, h.token)
 			}
-		} else if sums[h].Sign() != 0 {
+		} else if change.Amount != "" {
 			c := l.of(h.holder)
-			c.Tokens = append(c.Tokens, TokenChange{h.token, h.id, signed(sums[h])})
+			c.Tokens = append(c.Tokens, change)
 		}
 	}
 }

@@ -213,6 +213,12 @@ func TestASumOfTokensIsRightOrUnknown(t *testing.T) {
 	}
 	nft := func(from, to larchain.Address) []byte { return asm(77, to, from, topic(transferTopic), 0, 0, vm.LOG4) }
 	deposit, withdraw := event(depositTopic, 5), asm(call(user, 2), event(withdrawalTopic, 2))
+	// A token's code can emit a Transfer, and its storage has the balance. This has every one from 1 to 9.
+	canTransfer, balances := asm(topic(transferTopic), vm.POP), []byte{}
+	for i := 1; i <= 9; i++ {
+		balances = asm(balances, i, i, vm.SSTORE)
+	}
+	token := asm(canTransfer, balances)
 	// The user sends 5 coins to A.
 	for name, c := range map[string]struct {
 		code []byte
@@ -235,15 +241,28 @@ func TestASumOfTokensIsRightOrUnknown(t *testing.T) {
 		"NFT minted for a deposit":    {asm(deposit, nft(nobody, user)), "?"},
 		"transfer that indexes none":  {asm(user, 0, vm.MSTORE, topic(transferTopic), 96, 0, vm.LOG0+1), "?"},
 	} {
+		if got := tokensOf(t, run(t, asm(token, c.code))); got != c.want {
+			t.Errorf("%s: the user's tokens change by %q, want %q", name, got, c.want)
+		}
+	}
+	for name, c := range map[string]struct {
+		code []byte
+		want string
+	}{
+		"a wallet":                       {deposit, ""},
+		"a bank":                         {asm(balances, deposit), ""},
+		"a token that is merely paid":    {asm(canTransfer, deposit), "?"},
+		"a token with a rate of its own": {asm(canTransfer, 50, 1, vm.SSTORE, deposit), "?"},
+	} {
 		if got := tokensOf(t, run(t, c.code)); got != c.want {
 			t.Errorf("%s: the user's tokens change by %q, want %q", name, got, c.want)
 		}
 	}
-	if got := tokensOf(t, run(t, asm(0, 0, 0, 0, b, vm.GAS, vm.DELEGATECALL), asm(deposit, withdraw))); got != "+3" {
+	if got := tokensOf(t, run(t, asm(0, 0, 0, 0, b, vm.GAS, vm.DELEGATECALL), asm(token, deposit, withdraw))); got != "+3" {
 		t.Errorf("behind a proxy, the user's tokens change by %q", got)
 	}
 	// A keeps a fee of the coins that it takes, and then calls itself, with an input, to pay some out.
-	take := asm(event(depositTopic, 4), 0, 0, 1, 0, 0, vm.ADDRESS, vm.GAS, vm.CALL, vm.STOP)
+	take := asm(token, event(depositTopic, 4), 0, 0, 1, 0, 0, vm.ADDRESS, vm.GAS, vm.CALL, vm.STOP)
 	withFee := asm(vm.CALLDATASIZE, 4+len(take), vm.JUMPI, take, vm.JUMPDEST, withdraw)
 	if got := tokensOf(t, run(t, withFee)); got != "?" {
 		t.Errorf("after a deposit with a fee and a withdrawal, the user's tokens change by %q", got)
