@@ -56,8 +56,8 @@ type Attester struct {
 	Config
 	folder
 	status atomic.Pointer[Status]
-	// savingSince is nil unless the history is being saved.
-	savingSince atomic.Pointer[time.Time]
+	// saving is nil unless the history is being saved.
+	saving atomic.Pointer[beat.Stopwatch]
 }
 
 // Open reads an attester's folder. It sends nothing.
@@ -169,8 +169,8 @@ func (a *Attester) extend(ctx context.Context, count int) error {
 }
 
 func (a *Attester) keep(next folder) error {
-	a.savingSince.Store(new(time.Now()))
-	defer a.savingSince.Store(nil)
+	a.saving.Store(beat.Start(time.Second))
+	defer func() { a.saving.Swap(nil).Stop() }()
 	if err := next.save(a.FS); err != nil {
 		return err
 	}

@@ -55,8 +55,8 @@ func (s Status) WriteMetrics(w io.Writer) {
 // Status returns how the attester stands. It is safe at any time.
 func (a *Attester) Status() Status {
 	s := *a.status.Load()
-	if since := a.savingSince.Load(); since != nil && time.Since(*since) > stallLimit {
-		s.State, s.Advice = DiskFailing, fmt.Sprintf("the disk has not saved the history in %v, so nothing new is signed", time.Since(*since).Round(time.Second))
+	if saving := a.saving.Load(); saving != nil && saving.Elapsed() > stallLimit {
+		s.State, s.Advice = DiskFailing, fmt.Sprintf("the disk has not saved the history in %v, so nothing new is signed", saving.Elapsed())
 	}
 	return s
 }

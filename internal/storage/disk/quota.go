@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
 )
 
 const (
@@ -40,10 +42,10 @@ type Quota struct {
 	// device is the size at which the folder would fill its device, as of the last Probe.
 	device int64
 	fault  error
-	// calls counts those that wait for the disk, and progressed is when one
-	// last ended, or the first of them began.
-	calls      int
-	progressed time.Time
+	// calls counts those that wait for the disk. While there are any, waited has
+	// run since one last ended, or the first of them began.
+	calls  int
+	waited *beat.Stopwatch
 }
 
 // NewQuota caps fsys, which may be over the capacity already.
@@ -75,7 +77,7 @@ func (q *Quota) Usable() int64 {
 func (q *Quota) Fault() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.calls > 0 && time.Since(q.progressed) > stallTime {
+	if q.calls > 0 && q.waited.Elapsed() > stallTime {
 		return ErrStalled
 	}
 	return q.fault
@@ -93,13 +95,16 @@ func (q *Quota) ClearFault() {
 func (q *Quota) watch(call func() error) error {
 	q.mu.Lock()
 	if q.calls++; q.calls == 1 {
-		q.progressed = time.Now()
+		q.waited = beat.Start(time.Second)
 	}
 	q.mu.Unlock()
 	err := call()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.calls, q.progressed = q.calls-1, time.Now()
+	q.waited.Stop()
+	if q.calls--; q.calls > 0 {
+		q.waited = beat.Start(time.Second)
+	}
 	if IgnoreMissing(err) != nil {
 		q.fault = err
 	}
