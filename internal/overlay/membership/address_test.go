@@ -129,6 +129,45 @@ func TestOnePeerOnIPv4MovesNoNetworkOfIPv6(t *testing.T) {
 	})
 }
 
+// startWithBoth starts a node whose IPv4 and IPv6 each pass a router. The first six are the bootstrap peers, in both families.
+func startWithBoth(t *testing.T, n *netsim.Network, i int, v4, v6 *router) *node {
+	var ports atomic.Uint32
+	socket := func() (transport.Conn, error) {
+		port := uint16(6999 + ports.Add(1))
+		return newBothFamilies(routed{listen(t, n, at4(i, port)), v4}, routed{listen(t, n, at6(i, port)), v6}), nil
+	}
+	conn, _ := socket()
+	return start(t, conn, i, workload.Honest, func(cfg *membership.Config) {
+		cfg.Local, cfg.NewSocket, cfg.Bootstrap = []netip.Addr{at4(i, 0).Addr(), at6(i, 0).Addr()}, socket, nil
+		for j := range 6 {
+			cfg.Bootstrap = append(cfg.Bootstrap, at4(j, 7000).String(), at6(j, 7000).String())
+		}
+	})
+}
+
+func TestAPeerWhoseIPv4ClosesTakesIPv6IfItIsReachableThere(t *testing.T) {
+	t.Parallel()
+	for f, want := range map[filter]wire.Reach{open: wire.Reachable, byPort: wire.Unreachable} {
+		synctest.Test(t, func(t *testing.T) {
+			n := netsim.New(netsim.LAN(), 1)
+			for i := range 9 {
+				startWithBoth(t, n, i, newRouter(open), newRouter(open))
+			}
+			time.Sleep(time.Minute)
+			v4, v6 := newRouter(open), newRouter(open)
+			p := startWithBoth(t, n, 9, v4, v6)
+			time.Sleep(5 * time.Minute)
+			during(t, time.Second, []*node{p}, "on IPv4", func(p *node) bool { return p.member.Addr().Addr().Is4() })
+			v4.set(byPort)
+			v6.set(f)
+			time.Sleep(4 * time.Minute)
+			during(t, 10*time.Minute, []*node{p}, "as reachable as its IPv6", func(p *node) bool {
+				return p.member.Reach() == want && (want == wire.Unreachable || p.member.Addr().Addr().Is6())
+			})
+		})
+	}
+}
+
 func TestAPeerWithBothFamiliesTakesIPv4IfItIsReachableThere(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -235,11 +235,11 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 	if beat.Sleep(ctx, time.Until(k.cfg.FilteredUntil)) != nil {
 		return
 	}
-	ipv4At, ipv4Gap := time.Time{}, recheckEvery/4
+	var family familyTrials
 	for width, pause := 2, time.Duration(0); ; {
 		next, answered := k.round(ctx, c, k.relays(width, k.recentCallers()))
-		if next == settle && time.Now().After(ipv4At) && k.tryIPv4(ctx, c) {
-			ipv4At, ipv4Gap = time.Now().Add(ipv4Gap), min(2*ipv4Gap, LongestMemory)
+		if _, reach := k.State(); next == settle && family.due(reach) && k.tryOtherFamily(ctx, c) {
+			family.made(reach)
 		}
 		width, pause = min(2*width, widestRound), min(2*pause+RoundGap/2, longestPause)
 		wait := pause
