@@ -163,7 +163,8 @@ onEachScreen("the box takes spaces, slashes and pasted links", async (t, viewpor
     await page.waitForURL(`${gateway.url}/#${fragment}`);
     await page.getByText("Verified by this gateway").waitFor();
   }
-  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["what is 50% / this", '"what is 50% / this" is not'],
+  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["https://explorer.example/block/1,000", "block 1000"],
+    ["what is 50% / this", '"what is 50% / this" is not'],
     ["1 020", '"1 020" could be a block or a position'], ["issue #12", '"issue #12" is not'], ["0xaf6d4e42", "a hash that is cut off"]]) {
     await page.getByRole("textbox").fill(typed);
     await page.keyboard.press("Enter");
