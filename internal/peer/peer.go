@@ -150,9 +150,10 @@ func (p *Peer) run(cfg Config) {
 			NewSocket:     cfg.NewSocket,
 			FilteredUntil: p.checkAt,
 		},
-		Place:  cfg.Measured.Place,
-		Uplink: p.endpoint.LineSpeed,
-		Status: func() []byte { return p.service.Status() },
+		Network: cfg.Root.Mark(),
+		Place:   cfg.Measured.Place,
+		Uplink:  p.endpoint.LineSpeed,
+		Status:  func() []byte { return p.service.Status() },
 	})
 	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log, Large: fetch.NewLarge()})
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Glean: heldItems{p.store, cfg.Verifier}.glean, Logger: p.logger})

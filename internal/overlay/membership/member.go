@@ -22,16 +22,19 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // Config sets up a [Member].
 type Config struct {
 	reach.Config
+	// Network, unless it is zero, keeps the peers of other networks out of the table.
+	Network history.Mark
 	// Place is where the peer is, if that is known at the start.
 	Place hint.Place
 	// Uplink, if not nil, returns the measured speed of the peer's line, in bytes a second, or zero.
 	Uplink func() int
-	// Status returns what to say in answer to a ping: at most wire.MaxStatus bytes.
+	// Status returns what to say in answer to a ping: at most 55 bytes.
 	Status func() []byte
 }
 
@@ -227,7 +230,7 @@ func (m *Member) pong(req transport.Request, q wire.Ping) transport.Response {
 			return transport.Response{NeedProof: true} // or a forged source would draw our pings
 		}
 	}
-	pong := wire.Pong{Reach: m.checker.Vouch(q.To), Hint: m.Hint()}
+	pong := wire.Pong{Reach: m.checker.Vouch(q.To), Hint: m.Hint(), Network: m.cfg.Network}
 	if m.cfg.Status != nil {
 		pong.Status = m.cfg.Status()
 	}

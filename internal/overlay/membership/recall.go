@@ -41,7 +41,7 @@ func (m *Member) recall(ctx context.Context, c routing.Caller) {
 func (m *Member) meet(ctx context.Context, c routing.Caller, addr netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
-	key, pong, err := routing.AskPing(ctx, c, transport.Contact{Addr: addr}, wire.Ping{})
+	key, pong, err := m.askPing(ctx, c, transport.Contact{Addr: addr}, wire.Ping{})
 	if err != nil || pong.Reach != wire.Reachable {
 		return
 	}

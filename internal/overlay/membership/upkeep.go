@@ -160,7 +160,7 @@ func (m *Member) send(ctx context.Context, c routing.Caller, p *peer) {
 	call, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
 	start := time.Now()
-	key, pong, err := routing.AskPing(call, c, p.Contact, wire.Ping{From: m.self().Contact, News: news})
+	key, pong, err := m.askPing(call, c, p.Contact, wire.Ping{From: m.self().Contact, News: news})
 	a := answer{heard: err == nil, Pong: pong, key: key, took: time.Since(start)}
 	// If the ping took longer than it may, it was this process that stood still.
 	a.excused = ctx.Err() != nil || errors.Is(err, transport.ErrBusy) || a.took > routing.PingTimeout+time.Second
@@ -176,6 +176,15 @@ func (m *Member) send(ctx context.Context, c routing.Caller, p *peer) {
 	if m.ended(p, a); a.heard && p.state == live {
 		m.takePong(p, pong.Hint, a.took)
 	}
+}
+
+// askPing is [routing.AskPing]. To this network, a peer of another is not at its address.
+func (m *Member) askPing(ctx context.Context, c routing.Caller, to transport.Contact, q wire.Ping) (transport.PublicKey, wire.Pong, error) {
+	key, pong, err := routing.AskPing(ctx, c, to, q)
+	if pong.Network.Differs(m.cfg.Network) {
+		pong.Reach = wire.Elsewhere
+	}
+	return key, pong, err
 }
 
 // alarm pings every live neighbour.

@@ -23,14 +23,14 @@ const sampled = 3
 func (m *Member) vet(ctx context.Context, c routing.Caller, home, s wire.Slice, copied []hint.Entry) bool {
 	unknown := routing.Without(copied, m.table.EntriesIn(s), home)
 	// Under strain silence says little, and more calls would make it worse.
-	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.strained() || pingSample(ctx, c, unknown, sampled/2+1)
+	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.strained() || m.pingSample(ctx, c, unknown, sampled/2+1)
 }
 
 // overlooked returns the peers that a copy leaves out, if they are more than churn explains
 // and some still answer. Its source may have just started, as all have after a power cut.
 func (m *Member) overlooked(ctx context.Context, c routing.Caller, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
 	missing := routing.Without(believed, copied, home)
-	if 32*len(missing) <= len(believed) || !m.strained() && !pingSample(ctx, c, missing, 1) {
+	if 32*len(missing) <= len(believed) || !m.strained() && !m.pingSample(ctx, c, missing, 1) {
 		return nil
 	}
 	return missing
@@ -43,7 +43,7 @@ func (m *Member) strained() bool {
 }
 
 // pingSample pings a few of some peers. It reports whether so many answer, and do not deny being reachable there.
-func pingSample(ctx context.Context, c routing.Caller, peers []hint.Entry, needed int) bool {
+func (m *Member) pingSample(ctx context.Context, c routing.Caller, peers []hint.Entry, needed int) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
@@ -53,7 +53,7 @@ func pingSample(ctx context.Context, c routing.Caller, peers []hint.Entry, neede
 	for _, i := range sample {
 		calls.Go(func() {
 			// A ping that names no sender is not returned.
-			_, pong, err := routing.AskPing(ctx, c, peers[i].Contact, wire.Ping{})
+			_, pong, err := m.askPing(ctx, c, peers[i].Contact, wire.Ping{})
 			alive <- err == nil && (pong.Reach == wire.Reachable || pong.Reach == wire.Unchecked) || errors.Is(err, transport.ErrBusy)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // OpenRequest returns a reader of what follows a request's type.
@@ -18,8 +19,12 @@ func OpenRequest(body []byte, want Type) *codec.Reader {
 	return r
 }
 
-// MaxStatus is the longest status that a pong carries.
-const MaxStatus = 64
+const (
+	// MaxStatus is the most bytes that a pong has for its network and status together.
+	MaxStatus = 64
+	// markedSize of them name the network. An earlier peer names none, and its status is shorter than that.
+	markedSize = 9
+)
 
 // A Ping asks whether a peer is alive.
 type Ping struct {
@@ -67,17 +72,33 @@ type Pong struct {
 	Reach Reach
 	// Hint is its word on itself.
 	Hint hint.Hint
+	// Network is the one that it belongs to, or zero.
+	Network history.Mark
 	// Status is for the layers above routing.
 	Status []byte
 }
 
 // Encode returns the reply.
-func (p Pong) Encode() []byte { return append(p.Hint.Append([]byte{byte(p.Reach)}), p.Status...) }
+func (p Pong) Encode() []byte {
+	b := p.Hint.Append([]byte{byte(p.Reach)})
+	if p.Network != 0 || len(p.Status) >= markedSize {
+		b = binary.BigEndian.AppendUint64(append(b, 0), uint64(p.Network))
+	}
+	return append(b, p.Status...)
+}
 
 // DecodePong reads a reply.
 func DecodePong(reply []byte) (Pong, error) {
 	r := codec.NewReader(reply)
-	return Pong{Reach: Reach(r.Int(int(Elsewhere))), Hint: hint.Read(r), Status: r.Take(min(r.Len(), MaxStatus))}, r.Finish()
+	p := Pong{Reach: Reach(r.Int(int(Elsewhere))), Hint: hint.Read(r)}
+	if r.Len() >= markedSize {
+		r.Int(0)
+		if p.Network = history.Mark(r.Uint64()); p.Network == 0 && r.Len() < markedSize {
+			r.Fail("a needless mark")
+		}
+	}
+	p.Status = r.Take(min(r.Len(), MaxStatus-markedSize))
+	return p, r.Finish()
 }
 
 // MaxNearest is the most contacts that a [Nearest] can ask for.

@@ -74,6 +74,8 @@ func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeDialBack, wire.DialBack{Dial: 1, Addr: contacts[0].Addr, Dialer: contacts[1], Relay: 2})
 	same(t, wire.DecodeDial, wire.Dial(3))
 	same(t, wire.DecodePong, wire.Pong{Reach: wire.Unreachable, Status: []byte{1}})
+	same(t, wire.DecodePong, wire.Pong{Network: 7, Status: make([]byte, 8)})
+	same(t, wire.DecodePong, wire.Pong{Status: make([]byte, 9)})
 	same(t, wire.DecodeNearest, wire.Nearest{Point: 5, Count: 200})
 	same(t, wire.DecodeSlice, wire.SliceOf(^uint64(0), 9))
 }
