@@ -13,9 +13,11 @@ wherever it is written. The folder's birth catches a backup of hard links. The j
 A signer with no original mark does not start. `--restored` now takes a word that is derived from the copy, since a bare flag that stayed in a unit file would have vouched for every later restore.
 An attester's `init --key` on an empty folder remains its owner's word, as the release documents it.
 
+A first version made the new file under a temporary name, which a `cp -r` of the running node could list and then miss. On Linux it now has no name until it is synced. That leaves about 0.1 ms a block: 3 copies of 464 complained, at 50 blocks a second.
+
 **Tests.** `TestNoRestoreOfANodeGoesUnnoticed` and `TestNoRestoreOfAnAttesterGoesUnnoticed` try four ways to restore. `TestAnAttesterRestoredFromABackupSignsNoSecondHistory` also puts a release's backup over an upgraded folder.
 
-**Cost.** Two more fsyncs for each change of a node's chain, three with secret keys and a root file, and two for each save of an attester. An attester's folder that is moved to another disk needs the word once.
+**Cost.** Two more fsyncs for each change of a chain whose node has secret keys, three with a root file, and two for each save of an attester. An attester's folder that is moved to another disk needs the word once.
 
 **Rejected.** A file's time of change, which no copy can keep: a file cannot name its own, and `chown` moves it. Asking the other attesters: one does not know their keys, and a checkpoint shows only what a quorum has signed.
 

@@ -192,6 +192,9 @@ func (a *Archive) readMarks(c Config, start *Start) (err error) {
 	if a.marks, err = readMarks(c.Dir, c.Mark, start.Attesters[0], former); err != nil {
 		return err
 	}
+	if j.keys == nil {
+		a.marks.found = nil
+	}
 	start.Saved, start.Published, start.Spent = j.saved, a.marks.root.Attesters, a.marks.root.Spent
 	start.Marked = slices.ContainsFunc(a.marks.found, func(m foundMark) bool { return m.original })
 	signed := j.version == versionKeyFiles || len(a.marks.found) > 0

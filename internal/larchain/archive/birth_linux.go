@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,4 +15,24 @@ func birth(path string) (string, error) {
 		return "", fmt.Errorf("statx %s: %w", path, err)
 	}
 	return fmt.Sprintf("%d@%d.%09d", s.Ino, s.Btime.Sec, s.Btime.Nsec), nil
+}
+
+// createUnnamed makes a file that its folder does not list. Its Name is a path to it all the same.
+func createUnnamed(dir string) (*os.File, error) {
+	fd, err := unix.Open(dir, unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), fmt.Sprint("/proc/self/fd/", fd))
+	if _, err := os.Stat(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func nameFile(unnamed *os.File, path string) error {
+	if err := unix.Linkat(unix.AT_FDCWD, unnamed.Name(), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
+		return &os.PathError{Op: "link", Path: path, Err: err}
+	}
+	return nil
 }

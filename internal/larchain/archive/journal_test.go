@@ -111,7 +111,8 @@ func TestACopyWhoseHeadIsLaterThanItsEndOpens(t *testing.T) {
 	c.Dir = t.TempDir()
 	check(t, os.CopyFS(c.Dir, os.DirFS(live)))
 	editJournal(t, c, func(text []byte) []byte { return text[:bytes.LastIndexByte(text[:len(text)-1], '\n')+1] })
-	if second := open(t, c); tipHash(second) != tipHash(first) {
+	second := open(t, c)
+	if check(t, second.Mine(1)); tipHash(second) != tipHash(first) {
 		t.Errorf("the tip is %d, want %d again", second.Tip(), first.Tip())
 	}
 }

@@ -76,25 +76,31 @@ func ReadMark(path string) (Mark, Provenance, error) {
 
 // Write returns once the mark is durable. After a crash the file is the old one or the new, and original.
 func (m Mark) Write(path string) error {
-	temp := path + disk.TempSuffix
+	dir, temp := filepath.Dir(path), path+disk.TempSuffix
 	if err := disk.IgnoreMissing(os.Remove(temp)); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	// The file is named only once it is synced, so that a backup does not list one that then goes.
+	file, err := createUnnamed(dir)
 	if err != nil {
-		return err
+		if file, err = os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644); err != nil {
+			return err
+		}
 	}
-	born, err := births(filepath.Dir(path), temp)
+	born, err := births(dir, file.Name())
 	if err == nil {
 		_, err = file.Write(markFile{Mark: m, Birth: born}.marshal())
 	}
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, file.Sync()); err == nil && file.Name() != temp {
+		err = nameFile(file, temp)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(temp, path)
 	}
 	if err != nil || runtime.GOOS == "windows" { // it cannot sync a folder
 		return err
 	}
-	folder, err := os.Open(filepath.Dir(path))
+	folder, err := os.Open(dir)
 	if err != nil {
 		return err
 	}

@@ -108,7 +108,7 @@ func (a *Archive) settle(e event) error {
 	if a.journal != nil {
 		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
 		err := a.journal.append(e)
-		if err == nil {
+		if err == nil && a.journal.keys != nil { // other nodes' marks only show a copy
 			err = a.marks.advance(e.Tip-Depth, a.headerHash(e.Tip-Depth))
 		}
 		if a.unsaved = err != nil; a.unsaved {
