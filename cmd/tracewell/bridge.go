@@ -175,7 +175,7 @@ func runBridge(ctx context.Context, cfg bridge.Config, monitor net.Listener) err
 	err = watchBridge(b, cfg, done)
 	p := b.Progress()
 	if last := cmp.Or(cfg.To, p.Final); last >= cfg.From && (err == nil || errors.Is(err, context.Canceled)) {
-		fmt.Printf("stored %d of blocks %d to %d\n", p.Stored.Count(cfg.From, last), cfg.From, last)
+		fmt.Fprintf(stdout, "stored %d of blocks %d to %d\n", p.Stored.Count(cfg.From, last), cfg.From, last)
 	}
 	switch {
 	case !errors.Is(err, context.Canceled):
@@ -208,7 +208,7 @@ func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
 		}
 		stored, total := p.Stored.Count(cfg.From, last), last-cfg.From+1
 		if bar == nil {
-			bar = progress.Start(os.Stderr, "blocks stored", int64(total))
+			bar = progress.Start(barOutput(), "blocks stored", int64(total))
 		}
 		if bar.Set(int64(stored)); stored == total {
 			bar.Stop()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"strings"
 )
 
@@ -36,7 +35,7 @@ func listenHTTP(ctx context.Context, addr, warning string) (net.Listener, error)
 		return nil, fmt.Errorf("%w; choose another address with --listen HOST:PORT", err)
 	}
 	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		fmt.Fprintln(os.Stderr, "tracewell: warning:", warning)
+		fmt.Fprintln(stderr, "tracewell: warning:", warning)
 	}
 	return l, nil
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"strings"
 	"time"
 
@@ -87,7 +86,7 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	case c.Attesters != "":
 		slog.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", cmp.Or(feed, listener).Addr()))
 	case a.HasSecretKeys() && c.Data == "":
-		fmt.Fprintln(os.Stderr, "tracewell: warning: without --data the attesters' keys end with this process, and the next one needs a new root file")
+		fmt.Fprintln(stderr, "tracewell: warning: without --data the attesters' keys end with this process, and the next one needs a new root file")
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...)) })
@@ -98,7 +97,7 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		tasks.Go(func() error {
 			err := c.publish(a, published)
 			if err == nil {
-				fmt.Printf("http://%v\n", listener.Addr())
+				fmt.Fprintf(stdout, "http://%v\n", listener.Addr())
 			}
 			return err
 		})

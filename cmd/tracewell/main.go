@@ -6,11 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
@@ -30,6 +34,18 @@ func register(name, help string, cmd any) {
 
 // services are the commands that outlive the reader of their output.
 var services = []string{"attester run", "bridge", "gateway", "larchain node", "peer", "retire"}
+
+// grace returns how long a command has to end after a signal. One that is still there is stuck on a pipe,
+// a terminal or a disk. Every file survives a kill, so the program then just exits.
+func grace(command string) time.Duration {
+	switch first, _, _ := strings.Cut(command, " "); {
+	case first == "devnet" || first == "lab":
+		return 2 * time.Minute // to stop a whole network, and remove its folders
+	case command != "retire" && slices.Contains(services, command):
+		return 20 * time.Second
+	}
+	return 3 * time.Second
+}
 
 // A finisher is a command with work left once its outcome has been printed.
 type finisher interface{ finish() }
@@ -62,13 +78,25 @@ func run() int {
 		// With a handler, a line that nobody reads is lost, and does not end the program.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
+	log.SetOutput(stderr)
+	defer stdout.flush(exitPatience)
+	defer stderr.flush(exitPatience)
+	defer context.AfterFunc(ctx, func() {
+		time.Sleep(grace(command.Selected().Path()))
+		fmt.Fprintf(stderr, "tracewell: %v\n", context.Cause(ctx))
+		os.Exit(exitFailed)
+	})()
 	if c, ok := command.Selected().Target.Addr().Interface().(finisher); ok {
 		defer c.finish()
 	}
 	if err = command.Run(); err == nil {
 		return 0
 	}
-	fmt.Fprintf(os.Stderr, "tracewell: %v\n", err)
+	var last io.Writer = os.Stderr // a result's reader may be a pager
+	if slices.Contains(services, command.Selected().Path()) {
+		last = stderr
+	}
+	fmt.Fprintf(last, "tracewell: %v\n", err)
 	var coded interface{ ExitCode() int }
 	if errors.As(err, &coded) {
 		return coded.ExitCode()

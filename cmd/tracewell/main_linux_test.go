@@ -1,18 +1,22 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sys/unix"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 )
 
@@ -72,5 +76,63 @@ func TestServiceOutlivesTheReaderOfItsOutput(t *testing.T) {
 	}
 	if err := errors.Join(gateway.Process.Signal(syscall.SIGTERM), <-ended); err != nil {
 		t.Error(err)
+	}
+}
+
+// fullPipe returns a pipe that takes no more, and whose reader stays.
+func fullPipe(t *testing.T) *os.File {
+	r, w, err := os.Pipe()
+	noError(t, err)
+	t.Cleanup(func() { noError(t, errors.Join(r.Close(), w.Close())) })
+	size, err := unix.FcntlInt(w.Fd(), unix.F_GETPIPE_SZ, 0)
+	noError(t, err)
+	_, err = w.Write(make([]byte, size))
+	noError(t, err)
+	return w
+}
+
+// The node has its root file only once the attester has worked, and both have had something to say by then.
+func TestServicesWorkAndStopWhileNobodyReadsTheirOutput(t *testing.T) {
+	dir, pid := t.TempDir(), os.Getpid()
+	address := fmt.Sprintf("127.%d.%d.%d:18546", 128+pid>>16, pid>>8&255, pid&255)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	shell(t, dir, "tracewell attester init --data attester >attesters")
+	var running []*exec.Cmd
+	for _, line := range []string{
+		"larchain node --blocks 2 --block-scale 0.01 --state-scale 0.01 --attesters attesters --root-out root.json --listen " + address,
+		"attester run --data attester --state-scale 0.01 --source " + address,
+	} {
+		service := exec.CommandContext(ctx, "tracewell", strings.Fields(line)...)
+		service.Dir, service.Stdout, service.Stderr = dir, fullPipe(t), fullPipe(t)
+		noError(t, service.Start())
+		running = append(running, service)
+	}
+	for _, err := os.Stat(filepath.Join(dir, "root.json")); err != nil; _, err = os.Stat(filepath.Join(dir, "root.json")) {
+		noError(t, beat.Sleep(ctx, 10*time.Millisecond))
+	}
+	for _, service := range running {
+		noError(t, service.Process.Signal(syscall.SIGTERM))
+	}
+	for _, service := range running {
+		if err := service.Wait(); err != nil {
+			t.Errorf("%v: %v", service.Args, err)
+		}
+	}
+}
+
+func TestASignalEndsACommandThatWaitsForAPipe(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	fifo := filepath.Join(t.TempDir(), "key")
+	noError(t, unix.Mkfifo(fifo, 0o600))
+	command := exec.CommandContext(ctx, "tracewell", "attester", "init", "--data", t.TempDir(), "--key", fifo)
+	noError(t, command.Start())
+	silent, err := os.OpenFile(fifo, os.O_WRONLY, 0) // it returns once the command reads
+	noError(t, err)
+	defer silent.Close()
+	noError(t, command.Process.Signal(syscall.SIGINT))
+	if err := command.Wait(); command.ProcessState.ExitCode() != exitFailed {
+		t.Errorf("it ends with %v", err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"syscall"
 
@@ -62,7 +61,7 @@ func (c *peerCmd) Run(ctx context.Context) error {
 // serve runs the peer, after adjust has seen its configuration.
 func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) error {
 	host.BeFrugal()
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logger := slog.New(slog.NewTextHandler(stderr, nil))
 	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
 		return err
@@ -100,7 +99,8 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 		return err
 	}
 	if c.PortMapping && !config.Advertise.IsValid() && !bound.Addr().IsLoopback() {
-		config.Forward = &portmap.Mapping{Port: bound.Port(), Addr: bound.Addr().Unmap(), Router: portmap.DefaultRouter, Logger: logger}
+		config.Forward = &portmap.Mapping{Port: bound.Port(), Addr: bound.Addr().Unmap(), Router: portmap.DefaultRouter, Logger: logger,
+			Secret: func() ([]byte, error) { return peer.Identity(dir) }}
 	}
 	if err := adjust(&config); err != nil {
 		return err

@@ -2,6 +2,8 @@ package portmap
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,10 +37,12 @@ type pcpMessage struct {
 }
 
 // mapByPCP has a router forward an outside port. Only the nonce that made a mapping can renew or end it.
-func mapByPCP(r Router, nonce [12]byte, inside, wanted uint16) (grant, error) {
+func mapByPCP(r Router, secret []byte, inside, wanted uint16) (grant, error) {
+	mac := hmac.New(sha256.New, secret)
+	fmt.Fprintln(mac, "tracewell PCP nonce", r.Addr, r.Local, inside)
 	request := pcpMessage{
 		Version: pcpVersion, Opcode: pcpMap, Lifetime: uint32(lease.Seconds()), Client: r.Local.As16(),
-		Nonce: nonce, Protocol: protocolUDP, Inside: inside, Outside: wanted, OutsideAddr: netip.IPv4Unspecified().As16(),
+		Nonce: [12]byte(mac.Sum(nil)), Protocol: protocolUDP, Inside: inside, Outside: wanted, OutsideAddr: netip.IPv4Unspecified().As16(),
 	}
 	answer, err := request.send(r)
 	return grant{answer.Outside, time.Duration(answer.Lifetime) * time.Second, func() error {

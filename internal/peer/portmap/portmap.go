@@ -56,6 +56,9 @@ type Mapping struct {
 	Addr netip.Addr
 	// Router finds the router, anew each time, since a machine may move.
 	Router func() (Router, error)
+	// Secret gives bytes that are the same after a restart, and that nobody else knows. PCP's nonce follows
+	// from them, so a mapping outlives a kill. Without them the nonce is random.
+	Secret func() ([]byte, error)
 	Logger *slog.Logger
 
 	outside atomic.Uint32
@@ -67,10 +70,14 @@ func (m *Mapping) Outside() uint16 { return uint16(m.outside.Load()) }
 // Keep has the port forwarded until ctx ends, and then gives it back. It logs each change.
 func (m *Mapping) Keep(ctx context.Context) {
 	var release func() error
-	var nonce [12]byte
-	rand.Read(nonce[:])
+	secret := []byte(rand.Text())
+	if m.Secret != nil {
+		if lasting, err := m.Secret(); err == nil {
+			secret = lasting
+		}
+	}
 	for first := true; ; first = false {
-		g, err := m.ask(ctx, nonce)
+		g, err := m.ask(ctx, secret)
 		was := uint16(m.outside.Swap(uint32(g.outside)))
 		switch {
 		case ctx.Err() != nil:
@@ -101,7 +108,7 @@ type grant struct {
 }
 
 // ask makes or renews the mapping, by the first protocol that the router takes.
-func (m *Mapping) ask(ctx context.Context, nonce [12]byte) (grant, error) {
+func (m *Mapping) ask(ctx context.Context, secret []byte) (grant, error) {
 	r, err := m.Router()
 	if err != nil {
 		return grant{}, fmt.Errorf("finding the router: %w", err)
@@ -110,7 +117,7 @@ func (m *Mapping) ask(ctx context.Context, nonce [12]byte) (grant, error) {
 		r.Local = m.Addr
 	}
 	wanted := cmp.Or(m.Outside(), m.Port)
-	g, pcpErr := mapByPCP(r, nonce, m.Port, wanted)
+	g, pcpErr := mapByPCP(r, secret, m.Port, wanted)
 	if pcpErr == nil {
 		return g, nil
 	}

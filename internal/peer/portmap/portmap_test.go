@@ -179,6 +179,7 @@ func keep(t *testing.T, m *mock) (mapping *portmap.Mapping, logged string, stop 
 func keepAt(t *testing.T, m *mock, listening netip.Addr) (mapping *portmap.Mapping, logged string, stop func()) {
 	log := make(lines, 8)
 	mapping = &portmap.Mapping{Port: 7847, Addr: listening, Router: func() (portmap.Router, error) { return m.Router, nil }, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	mapping.Secret = func() ([]byte, error) { return []byte("the peer's key"), nil }
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { mapping.Keep(ctx) })
@@ -213,6 +214,16 @@ func TestAPortIsForwardedAndGivenBack(t *testing.T) {
 				t.Errorf("afterwards the router has %v", m.forwards)
 			}
 		})
+	}
+}
+
+// The first mapping is not given back, as after a kill.
+func TestARestartedPeerTakesOverItsMapping(t *testing.T) {
+	t.Parallel()
+	m := newMock(t, "PCP", netip.Addr.String)
+	keep(t, m)
+	if again, logged, _ := keep(t, m); again.Outside() != 40_001 {
+		t.Errorf("the outside port is %d, and the log says %q", again.Outside(), logged)
 	}
 }
 
