@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -25,7 +27,8 @@ const longestSilence = time.Minute
 
 var errSilent = fmt.Errorf("nothing has come for %v", longestSilence)
 
-// A Remote is an archive at a URL, as a bridge's or an attester's source. It verifies nothing.
+// A Remote is an archive at a URL, as a bridge's or an attester's source. It verifies nothing. But an answer
+// that does not even have the feed's form, such as a proxy's page, is a failed call, and says nothing of the chain.
 type Remote struct {
 	url    string
 	client *http.Client
@@ -44,16 +47,26 @@ func NewRemote(url string) *Remote {
 func (r *Remote) Close() { r.client.CloseIdleConnections() }
 
 // Checkpoint implements [history.Feed].
-func (r *Remote) Checkpoint(ctx context.Context) ([]byte, error) { return r.get(ctx, "checkpoint") }
+func (r *Remote) Checkpoint(ctx context.Context) ([]byte, error) {
+	body, err := r.get(ctx, "checkpoint")
+	if err == nil && !history.IsCheckpoint(body) {
+		return nil, notTheFeed("checkpoint", body)
+	}
+	return body, err
+}
+
+func notTheFeed(path string, body []byte) error {
+	return fmt.Errorf("the answer to %s%s is %.100q; is it from a Larchain archive node?", feedPath, path, bytes.TrimSpace(body))
+}
 
 // EpochRoots implements [history.Feed].
 func (r *Remote) EpochRoots(ctx context.Context, first uint64, count int) ([][32]byte, error) {
-	return r.getHashes(ctx, fmt.Sprintf("epochs/%d/%d", first, count))
+	return r.getHashes(ctx, fmt.Sprintf("epochs/%d/%d", first, count), count)
 }
 
 // HeaderHashes implements [history.Feed].
 func (r *Remote) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
-	return r.getHashes(ctx, fmt.Sprintf("headers/%d/%d", first, count))
+	return r.getHashes(ctx, fmt.Sprintf("headers/%d/%d", first, count), count)
 }
 
 var itemBodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -63,11 +76,16 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 	room := itemBodies.Get().(*bytes.Buffer)
 	defer itemBodies.Put(room)
 	room.Reset()
-	body, err := r.call(ctx, http.MethodGet, fmt.Sprintf("items/%d", block), nil, room)
+	path := fmt.Sprintf("items/%d", block)
+	body, err := r.call(ctx, http.MethodGet, path, nil, room)
 	if err != nil {
 		return nil, err
 	}
-	return decodeItems(block, body)
+	items, err := decodeItems(block, body)
+	if err != nil || len(items) == 0 {
+		return nil, notTheFeed(path, body)
+	}
+	return items, nil
 }
 
 // Cast sends an attester's vote, as [history.Tally.Cast] says.
@@ -78,20 +96,24 @@ func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err
 		return 0, err
 	}
 	if proposed, err = strconv.ParseUint(string(body[:min(len(body), 32)]), 10, 64); err != nil {
-		return 0, fmt.Errorf("the answer to a vote: %w", err)
+		return 0, notTheFeed("votes", body)
 	}
 	return proposed, nil
 }
 
-func (r *Remote) getHashes(ctx context.Context, path string) ([][32]byte, error) {
+func (r *Remote) getHashes(ctx context.Context, path string, count int) ([][32]byte, error) {
 	body, err := r.get(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	reader := codec.NewReader(body)
-	hashes := history.ReadHashes(reader)
-	return hashes, reader.Finish()
+	// Any bytes of that length are hashes, but those are never text.
+	if len(body) != 32*count || count > 0 && bytes.IndexFunc(body, isBinary) < 0 {
+		return nil, notTheFeed(path, body)
+	}
+	return history.ReadHashes(codec.NewReader(body)), nil
 }
+
+func isBinary(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && !unicode.IsSpace(r) }
 
 func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
 	return r.call(ctx, http.MethodGet, path, nil, new(bytes.Buffer))
@@ -119,7 +141,7 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 		return nil, fmt.Errorf("reading %s: %w", request.URL.Redacted(), err)
 	case response.StatusCode == statusBehind:
 		return nil, fmt.Errorf("%w: the archive has no %s yet", history.ErrBehind, path)
-	case response.StatusCode == http.StatusConflict:
+	case response.StatusCode == http.StatusConflict && method == http.MethodPost:
 		return nil, fmt.Errorf("%w: the archive has another history", history.ErrConflict)
 	case response.StatusCode == http.StatusForbidden:
 		return nil, fmt.Errorf("%s refuses: %.200q", request.URL.Redacted(), bytes.TrimSpace(body.Bytes()))

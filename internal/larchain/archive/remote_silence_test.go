@@ -34,7 +34,7 @@ func TestARemoteGivesUpOnSilenceAndNeverOnProgress(t *testing.T) {
 		for pause, want := range map[time.Duration]error{50 * time.Second: nil, 70 * time.Second: errSilent} {
 			r := NewRemote("127.0.0.1:1")
 			r.client.Transport = trickle{pause}
-			if _, err := r.Checkpoint(t.Context()); !errors.Is(err, want) {
+			if _, err := r.get(t.Context(), "checkpoint"); !errors.Is(err, want) {
 				t.Errorf("with pauses of %v: %v", pause, err)
 			}
 		}

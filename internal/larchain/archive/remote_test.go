@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -42,6 +43,33 @@ func TestRemoteSaysWhenItIsNoArchive(t *testing.T) {
 	defer r.Close()
 	if _, err := r.Checkpoint(t.Context()); err == nil || !strings.Contains(err.Error(), "is it a Larchain archive node?") {
 		t.Errorf("error = %v", err)
+	}
+}
+
+// A bridge ends on a source that has another chain, so only the node's own words may say that.
+func TestAProxysPageIsOnlyAFailedCall(t *testing.T) {
+	a := open(t, small(1100))
+	for _, page := range []struct {
+		status int
+		text   string
+	}{{200, "<html>Back soon</html>"}, {200, ""}, {200, strings.Repeat(".", 32)}, {200, strings.Repeat("<p>…</p>", 16)}, {409, "Conflict"}} {
+		for _, path := range []string{"checkpoint", "epochs", "headers", "items"} {
+			r := NewRemote(serve(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				if !strings.Contains(request.URL.Path, path) {
+					a.FeedHandler().ServeHTTP(w, request)
+					return
+				}
+				w.WriteHeader(page.status)
+				fmt.Fprint(w, page.text)
+			})).URL)
+			err := history.NewLog(rootOf(a)).Pull(t.Context(), r)
+			if path == "items" {
+				_, err = r.Items(t.Context(), 1)
+			}
+			if r.Close(); err == nil || errors.Is(err, history.ErrInvalid) || errors.Is(err, history.ErrConflict) {
+				t.Errorf("%+v in place of %s gives %v", page, path, err)
+			}
+		}
 	}
 }
 

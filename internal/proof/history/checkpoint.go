@@ -146,6 +146,12 @@ func (c *checkpoint) marshal() []byte {
 	})
 }
 
+// IsCheckpoint reports whether some bytes have the form that [Feed] gives a checkpoint. It checks no signature.
+func IsCheckpoint(b []byte) bool {
+	_, err := decode(b, formCheckpoint, 0)
+	return err == nil
+}
+
 // opened is a decoded checkpoint whose signatures are not yet checked.
 type opened struct {
 	*checkpoint
