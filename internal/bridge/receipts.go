@@ -43,13 +43,15 @@ func receiptFiles(fsys disk.FS) ([]receiptFile, error) {
 	return files, err
 }
 
-// ReadReceipts visits the receipts in a bridge's folder whose signatures hold for the chain, oldest first. It
+// ReadReceipts visits the undamaged receipts in a bridge's folder whose signatures hold for the chain, oldest first. It
 // returns the files that have anything else, but for a torn write at the end. It reads past files that fail.
 func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) (damaged []string, err error) {
 	files, err := receiptFiles(fsys)
 	for _, f := range files {
 		data, unread := disk.ReadFile(fsys, f.name())
-		if err = errors.Join(err, disk.IgnoreMissing(unread)); len(data) > 0 && !scanReceipts(data[1:], chainID, visit) {
+		known, unknown := readHolders(fsys, f) // second, since a running bridge adds to both
+		valid := func(r admit.Receipt) bool { return known.admits(r.Holder) && r.Valid(chainID) }
+		if err = errors.Join(err, disk.IgnoreMissing(unread), unknown); len(data) > 0 && !scanReceipts(data[1:], valid, visit) {
 			damaged = append(damaged, f.name())
 		}
 	}
@@ -58,10 +60,10 @@ func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) (dama
 
 // scanReceipts reports whether it has left nothing out. It steps only by a length that a signature has
 // borne out, and tries both forms, so a damaged length or version costs no other receipt.
-func scanReceipts(data []byte, chainID uint64, visit func(admit.Receipt)) (sound bool) {
+func scanReceipts(data []byte, valid func(admit.Receipt) bool, visit func(admit.Receipt)) (sound bool) {
 	sound, end := true, 0 // of the last receipt
 	for at := 0; at < len(data); at++ {
-		if receipt, size := firstReceipt(data[at:], chainID); size > 0 {
+		if receipt, size := firstReceipt(data[at:], valid); size > 0 {
 			visit(receipt)
 			sound, end = sound && at == end, at+size
 			at = end - 1
@@ -72,11 +74,11 @@ func scanReceipts(data []byte, chainID uint64, visit func(admit.Receipt)) (sound
 }
 
 // firstReceipt returns the receipt with which some bytes begin, and its size there, or zero.
-func firstReceipt(data []byte, chainID uint64) (admit.Receipt, int) {
+func firstReceipt(data []byte, valid func(admit.Receipt) bool) (admit.Receipt, int) {
 	r := codec.NewReader(data)
 	body := r.Bytes()
 	for _, form := range []admit.Form{admit.Flat, admit.Tree} {
-		if receipt, err := admit.DecodeReceipt(body, form); err == nil && receipt.Valid(chainID) {
+		if receipt, err := admit.DecodeReceipt(body, form); err == nil && valid(receipt) {
 			return receipt, len(data) - r.Len()
 		}
 	}
@@ -85,9 +87,10 @@ func firstReceipt(data []byte, chainID uint64) (admit.Receipt, int) {
 
 // A receiptLog appends to the newest file.
 type receiptLog struct {
-	fsys disk.FS
-	form admit.Form
-	file receiptFile // of size zero before the first write
+	fsys    disk.FS
+	form    admit.Form
+	file    receiptFile // of size zero before the first write
+	holders holders     // of that file
 }
 
 // write returns once the receipts are durable.
@@ -103,9 +106,16 @@ func (l *receiptLog) write(receipts []admit.Receipt) error {
 		}
 		data = append(data, byte(l.form))
 	}
+	known := len(l.holders)
 	for _, r := range receipts {
+		l.holders[holderSum(r.Holder)] = struct{}{}
 		one = r.Append(one[:0])
 		data = codec.AppendBytes(data, one)
+	}
+	if len(l.holders) > known {
+		if err := disk.Replace(l.fsys, l.file.holdersName(), l.holders.encode()); err != nil {
+			return err
+		}
 	}
 	if err := l.fsys.WriteAt(l.file.name(), data, l.file.size); err != nil {
 		return err
@@ -122,12 +132,12 @@ func (l *receiptLog) rotate() error {
 	if err != nil {
 		return err
 	}
-	l.file = receiptFile{number: 1}
+	l.file, l.holders = receiptFile{number: 1}, holders{}
 	total := int64(receiptsFileSize)
 	for _, f := range slices.Backward(files) {
 		l.file.number = max(l.file.number, f.number+1)
 		if total += f.size; total > receiptsKept {
-			if err := l.fsys.Remove(f.name()); err != nil {
+			if err := errors.Join(disk.IgnoreMissing(l.fsys.Remove(f.holdersName())), l.fsys.Remove(f.name())); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package bridge_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -35,6 +36,33 @@ func TestADamagedByteCostsAtMostOneReceipt(t *testing.T) {
 			data[i] ^= 1 << (i % 8)
 			if got, warned := read(data); got < all-1 || got < all && !warned {
 				t.Errorf("byte %d leaves %d receipts of %d; warning: %v", i, got, all, warned)
+			}
+		}
+	})
+}
+
+func TestNoFlippedBitChangesAListedReceipt(t *testing.T) {
+	simulate(t, layout{peers: 5, blocks: 1}, func(t *testing.T, n *network) {
+		folder := disktest.NewMem()
+		if err := n.bridge(bridge.Config{FS: folder, To: 1}).wait(time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		read := func(data []byte) (receipts []admit.Receipt) {
+			if err := disk.Replace(folder, "receipts.1", data); err != nil {
+				t.Fatal(err)
+			}
+			must(bridge.ReadReceipts(folder, n.root.ChainID, func(r admit.Receipt) { receipts = append(receipts, r) }))
+			return receipts
+		}
+		sound := must(disk.ReadFile(folder, "receipts.1"))
+		all := read(sound)
+		for i := range 130 {
+			data := slices.Clone(sound)
+			data[i] ^= 1 << (i % 8)
+			for _, got := range read(data) {
+				if !slices.ContainsFunc(all, func(r admit.Receipt) bool { return reflect.DeepEqual(r, got) }) {
+					t.Errorf("with byte %d damaged, a receipt is listed that was never given", i)
+				}
 			}
 		}
 	})
