@@ -32,12 +32,13 @@ func (c *receiptsCmd) Run() error {
 		return err
 	}
 	defer folder.Close()
-	out := bufio.NewWriter(os.Stdout)
+	out := bufio.NewWriterSize(os.Stdout, 64<<10) // what a pipe holds
 	found := false
 	damaged, err := bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
 		found = true
+		signer := fmt.Sprintf("\t%x\t%v", r.Signer[:], r.Holder.Addr)
 		for _, key := range r.Keys {
-			fmt.Fprintf(out, "%v\t%x\t%v\n", key, r.Signer[:], r.Holder.Addr)
+			fmt.Fprintln(out, key.String()+signer)
 		}
 	})
 	for _, name := range damaged {
