@@ -12,6 +12,9 @@ What a full line carries sets how much is on offer. The state is `slow`, with st
 
 The repeats of an offer's request were lost on the full line, and the call ended as silent. Any request of the peer's for that batch now keeps it open.
 
+At 1 Mbit/s and less the transport still sent more than the line carried. Since it paces such lines too, real processes store the block of 4 MB over 1 Mbit/s in 135 s.
+In simulation, 1.2 MB over 333 kbit/s takes 96 to 192 s, and took 240 to 384 s without that pacing. On such a line, small blocks can wait over a minute behind a large one.
+
 **Cost.** A new state. A backfill's first 2 MiB go with 4 MiB on offer, and not 10.
 
-**Tests.** `TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink` and `TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile`, in `internal/bridge`.
+**Tests.** `TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink`, `TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit` and `TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile`, in `internal/bridge`.

@@ -20,6 +20,7 @@ A first version made the new file under a temporary name, which a `cp -r` of the
 **Cost.** Two more fsyncs for each change of a chain whose node has secret keys, three with a root file, and two for each save of an attester. An attester's folder that is moved to another disk needs the word once.
 
 **Rejected.** A file's time of change, which no copy can keep: a file cannot name its own, and `chown` moves it. Asking the other attesters: one does not know their keys, and a checkpoint shows only what a quorum has signed.
+Taking a release's folder for a copy if a file was changed before it was born: that shows `cp -a` but not `cp -r`, and refuses a folder that was only copied for the upgrade.
 
 **What cannot be told.** A rolled-back disk image is the same in every bit and inode as a restart. A release's backup on a machine with no mark is the same as a release's folder that is being upgraded, which must open.
 A node then goes by its peers. A file system that keeps no time of creation may give a new mark an old one's inode.

@@ -85,6 +85,20 @@ func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
 	}
 }
 
+// The line is slower than the least pace that the transport takes on its callers' word.
+func TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit(t *testing.T) {
+	const size, up = 1_200_000, netsim.Mbit / 3
+	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, up}
+	simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
+		block, patience := n.mineLong(size), 2*5*8*size*time.Second/time.Duration(up)
+		r, began := n.bridge(bridge.Config{From: block}), time.Now()
+		n.mineEvery(r, 24*time.Second, func() bool { return r.Progress().Stored.Has(block) || time.Since(began) > patience })
+		if !r.Progress().Stored.Has(block) {
+			t.Errorf("it is not stored in the time of 10 copies, %v: %+v", patience, r.Status())
+		}
+	})
+}
+
 func TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile(t *testing.T) {
 	const size, limit = 2_300_000, 100_000 / 8
 	simulate(t, layout{peers: 6, blocks: 1, blockScale: 0.02, configure: func(_ int, cfg *peer.Config) { cfg.DownloadLimit = limit }}, func(t *testing.T, n *network) {
