@@ -4,7 +4,8 @@
 // task with the least work, which takes it from a heavier one at that one's next
 // [Task.Tick]. A task gets memory only if several times its own size stays free.
 // So however many heavy requests there are, they wait for each other, and not
-// the light ones for them. Among equals, hosts take turns. A task that cannot finish by its deadline is refused
+// the light ones for them. Among equals, hosts take turns. One heavy task, the oldest, goes ahead of
+// the others for both, so that some always finish. A task that cannot finish by its deadline is refused
 // as soon as that is known.
 //
 // journal/gateway-budget.md has the measurements and the other designs.
@@ -14,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +27,9 @@ var (
 	ErrSlow     = errors.New("the request takes more work than fits in this server's timeout")
 	ErrTooLarge = errors.New("the request needs more memory than this server gives to one")
 )
+
+// errDisplaced ends a task whose memory an older one needs.
+var errDisplaced = fmt.Errorf("%w", ErrBusy)
 
 // review is how often waiting tasks are looked at again while nothing ends.
 // It adds to the delay of a refusal, and of dropping a caller that has paused.
@@ -47,7 +52,7 @@ func New(coreCount, bytes int) *Budget {
 	return &Budget{
 		hosts:  map[string]*sender{},
 		cores:  cores{count: coreCount, running: map[*Task]bool{}},
-		memory: memory{size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}},
+		memory: memory{seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}},
 	}
 }
 

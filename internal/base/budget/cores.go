@@ -14,6 +14,8 @@ const (
 	// lightRank covers the replay of an ordinary block. Such a task never queues: a hand-over
 	// for each transaction would cost more than it could gain, and heavier tasks make room at once.
 	lightRank = 2
+	// briefRank is about 50 ms. Tasks with less work go ahead of the elder if there is no other core for them.
+	briefRank = 6
 	// paceWork is how much work the pace is measured over: enough that one
 	// pause of the process does not make every waiting task look hopeless.
 	paceWork = 64 * lightWork
@@ -25,6 +27,9 @@ type cores struct {
 	running  map[*Task]bool
 	runnable []*waiter
 	round    uint64 // the latest in which a heavy task has had a core
+	// elder is the one heavy task whose rank does not go on rising. Tasks whose work is
+	// not known would otherwise share the cores evenly, and with enough of them none would finish.
+	elder *Task
 	// The pace is the time that recent work took.
 	pacedWork int
 	pacedTime time.Duration
@@ -36,8 +41,42 @@ func (t *Task) rank() int { return bits.Len(uint(max(t.expected, t.worked) / lig
 
 func (t *Task) remaining() int { return max(t.expected-t.worked, 0) }
 
-func byTurn(a, b *Task) int {
-	return cmp.Or(cmp.Compare(a.rank(), b.rank()), byArrival(a, b))
+// place is the rank by which a task gets a core.
+func (c *cores) place(t *Task) int {
+	switch {
+	case t != c.elder:
+		return t.rank()
+	case c.count == 1:
+		return min(t.rank(), briefRank)
+	}
+	return min(t.rank(), lightRank+1)
+}
+
+// elect makes the oldest heavy task the elder, if there is none. It passes over those that have
+// begun their answers, and those that have used half of their time without learning how much they need.
+func (c *cores) elect(now time.Time) {
+	if c.elder != nil {
+		return
+	}
+	consider := func(t *Task) {
+		hopeful := t.remaining() > 0 || !t.lateAt(now.Add(now.Sub(t.started)))
+		if t.rank() > lightRank && t.err == nil && !t.deadline.IsZero() && hopeful && (c.elder == nil || byArrival(t, c.elder) < 0) {
+			c.elder = t
+		}
+	}
+	for t := range c.running {
+		consider(t)
+	}
+	for _, w := range c.runnable {
+		consider(w.task)
+	}
+}
+
+// retire notes that a task has ended, has begun its answer, or waits for memory.
+func (c *cores) retire(t *Task) {
+	if c.elder == t {
+		c.elder = nil
+	}
 }
 
 func (c *cores) assign(t *Task) {
@@ -65,11 +104,15 @@ func (c *cores) timeFor(work int) time.Duration {
 
 // outranked reports whether a running task should give way.
 func (c *cores) outranked(t *Task) bool {
-	return t.rank() > lightRank && (len(c.running) > c.count || len(c.runnable) > 0 && c.runnable[0].task.rank() < t.rank())
+	crowded := len(c.running) > c.count && (t != c.elder || c.count == 1)
+	return t.rank() > lightRank && (crowded || len(c.runnable) > 0 && c.place(c.runnable[0].task) < c.place(t))
 }
 
 func (c *cores) settle(now time.Time) {
-	slices.SortFunc(c.runnable, func(a, b *waiter) int { return byTurn(a.task, b.task) })
+	c.elect(now)
+	slices.SortFunc(c.runnable, func(a, b *waiter) int {
+		return cmp.Or(cmp.Compare(c.place(a.task), c.place(b.task)), byArrival(a.task, b.task))
+	})
 	ahead, rank := 0, -1
 	sift(&c.runnable, now, func(w *waiter) bool {
 		t := w.task
@@ -78,13 +121,13 @@ func (c *cores) settle(now time.Time) {
 			return true
 		}
 		// A running task is ahead unless it would give way.
-		if t.rank() > rank {
+		if place := c.place(t); place > rank {
 			for other := range c.running {
-				if other.rank() > rank && other.rank() <= t.rank() {
+				if c.place(other) > rank && c.place(other) <= place {
 					ahead += other.remaining()
 				}
 			}
-			rank = t.rank()
+			rank = place
 		}
 		if ahead > 0 && t.lateAt(now.Add(c.timeFor(ahead/c.count+t.remaining()))) {
 			t.fail(ErrBusy)

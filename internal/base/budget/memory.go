@@ -17,9 +17,10 @@ const (
 
 // memory is the part of a budget that decides who may hold bytes.
 //
-// A quarter at most is kept free for smaller tasks, and a quarter at most is held
-// by tasks that wait for more. So the oldest of those can always grow to a half.
+// A quarter at most is held by tasks that wait for more, and a sixteenth by those whose callers have paused. The oldest
+// heavy task need leave only an eighth free, and while it waits no other becomes heavy. So it can always grow to a half.
 type memory struct {
+	seats
 	size, free int
 	pins       map[any]*pin
 	changed    bool // since the hungry were last gone through
@@ -50,18 +51,54 @@ func (t *Task) weight(bytes int) int {
 	return bytes
 }
 
-// grant gives a task more bytes, if they fit.
-func (m *memory) grant(t *Task, bytes int) bool {
+// needsSeat reports whether a demand would make a task heavy.
+func (m *memory) needsSeat(t *Task, bytes int) bool {
+	return m.taken[t] == nil && (t.heavy || t.held+bytes > heavySize)
+}
+
+// grant gives a task more bytes, if they fit. behind says whether an older task waits for memory.
+func (m *memory) grant(t *Task, bytes int, behind func() bool) bool {
 	size := t.held + bytes
 	if t.held == 0 {
 		// A task that has yet to begin leaves room for the ordinary ones that have, so that they can finish.
-		size = max(size, 2*ordinarySize)
+		size = max(size, heavySize)
 	}
-	if m.free-bytes < min(headroom*t.weight(size), m.size/4) {
+	keep := min(headroom*t.weight(size), m.size/4)
+	newcomer := m.needsSeat(t, bytes)
+	if !newcomer && m.taken[t] == nil {
+		return m.hand(t, bytes, keep)
+	}
+	now := time.Now()
+	switch claimed, eldest := m.claims(t, now); {
+	case newcomer && behind():
+		return false
+	case eldest && !newcomer:
+		keep = min(keep, m.size/8)
+	case !eldest && newcomer:
+		likely := max(size, m.likelySize)
+		keep = min(headroom*t.weight(likely), m.size/4) + claimed + likely - size
+	}
+	if !m.hand(t, bytes, keep) {
+		return false
+	}
+	m.grow(t, now)
+	return true
+}
+
+// hand gives a task bytes, if keep stay free.
+func (m *memory) hand(t *Task, bytes, keep int) bool {
+	if m.free-bytes < keep {
 		return false
 	}
 	m.free, t.held = m.free-bytes, t.held+bytes
 	return true
+}
+
+// offer is grant for a task that has not queued.
+func (m *memory) offer(t *Task, bytes int) bool {
+	return m.grant(t, bytes, func() bool {
+		return slices.ContainsFunc(m.hungry, func(w *waiter) bool { return byArrival(w.task, t) < 0 })
+	})
 }
 
 // give takes bytes back from a task.
@@ -88,8 +125,13 @@ func (m *memory) serve(now time.Time) {
 		spare += m.share(w.task)
 	}
 	ordinary, heavy, oldest := m.size/16, max(min(spare/2, m.size/4-m.size/16), 0), true
+	behind := false
 	sift(&m.hungry, now, func(w *waiter) bool {
-		if m.grant(w.task, w.bytes) {
+		if m.needsSeat(w.task, w.bytes) && m.tooLate(w.task, now) {
+			w.task.fail(ErrBusy)
+			return true
+		}
+		if m.grant(w.task, w.bytes, func() bool { return behind }) {
 			return true
 		}
 		held, allowed := m.share(w.task), &heavy
@@ -101,31 +143,42 @@ func (m *memory) serve(now time.Time) {
 		case oldest:
 			oldest = held == 0
 		case held > *allowed:
-			w.task.fail(ErrBusy)
+			w.task.fail(errDisplaced)
 			return true
 		default:
 			*allowed -= held
 		}
+		behind = true
 		return false
 	})
 }
 
-// dropPaused hangs up on the paused caller whose task holds the most.
+// dropPaused hangs up on the paused caller whose task holds the most, if such tasks hold more than their part.
+// A caller that reads slowly may seem to pause, since its system takes the answer in bursts.
 func (m *memory) dropPaused(now time.Time) {
+	var largest *Task
+	held := 0
 	for t := range m.onCaller {
-		if now.Sub(t.pausedAt) >= patience && (m.dropped == nil || m.share(t) > m.share(m.dropped)) {
-			m.dropped = t
+		if now.Sub(t.pausedAt) < patience {
+			continue
+		}
+		if held += m.share(t); largest == nil || m.share(t) > m.share(largest) {
+			largest = t
 		}
 	}
-	if m.dropped != nil {
-		m.dropped.fail(ErrBusy)
-		m.dropped.hangUp()
+	if held > m.size/16 {
+		m.dropped = largest
+		largest.fail(ErrBusy)
+		largest.hangUp()
 	}
 }
 
 // release takes back all that a task holds.
 func (m *memory) release(t *Task) {
 	m.give(t, t.held)
+	if m.leave(t); len(m.taken)+len(m.hungry) == 0 {
+		m.likelySize, m.likelyTime = 0, 0
+	}
 	for key := range t.pins {
 		p := m.pins[key]
 		if p.users--; p.users == 0 {

@@ -28,6 +28,7 @@ type Task struct {
 	ticked           time.Time
 	ran, waited      time.Duration // with those of its forks that have ended
 
+	heavy   bool // from its start
 	held    int
 	scratch int // the part of held that ends with Run
 	pins    map[any]bool
@@ -132,6 +133,7 @@ func (t *Task) end() {
 		}
 	}
 	t.budget.release(t)
+	t.budget.retire(t)
 }
 
 // Err returns the error with which the task has failed, or nil. Any goroutine may call it.
@@ -161,7 +163,7 @@ func (t *Task) Blame() error {
 	}
 	defer t.lock()()
 	switch {
-	case errors.Is(t.err, ErrBusy) || errors.Is(t.err, ErrSlow) || errors.Is(t.err, ErrTooLarge):
+	case t.refused():
 		return t.err
 	case t.waiting():
 		return t.lateness()
@@ -176,6 +178,24 @@ func (t *Task) Blame() error {
 		}
 	}
 	return nil
+}
+
+func (t *Task) refused() bool {
+	return errors.Is(t.err, ErrBusy) || errors.Is(t.err, ErrSlow) || errors.Is(t.err, ErrTooLarge)
+}
+
+// Displaced reports whether the task was refused only to give its memory to an older one. Its
+// work may be begun again by a task that first calls [Task.Queue]. Any goroutine may call it.
+func (t *Task) Displaced() bool { return errors.Is(t.Err(), errDisplaced) }
+
+// Queue waits until the task may become heavy. One that does so before it holds anything is not displaced meanwhile.
+func (t *Task) Queue() error {
+	if t == nil {
+		return nil
+	}
+	defer t.lock()()
+	t.heavy = true
+	return t.take(0)
 }
 
 func (t *Task) waiting() bool {
@@ -195,6 +215,7 @@ func (t *Task) Commit() {
 	if t != nil {
 		defer t.lock()()
 		t.deadline = time.Time{}
+		t.budget.retire(t)
 	}
 }
 
@@ -312,6 +333,7 @@ func (t *Task) take(bytes int) error {
 	if t.grow(bytes) {
 		return t.err
 	}
+	t.budget.retire(t)
 	hadCore := t.pause()
 	if t.await(&t.budget.hungry, bytes) != nil || !hadCore {
 		return t.err
@@ -324,7 +346,7 @@ func (t *Task) grow(bytes int) bool {
 	if t.held+bytes > t.budget.most() {
 		t.fail(ErrTooLarge)
 	}
-	return t.err != nil || t.budget.grant(t, bytes)
+	return t.err != nil || t.budget.offer(t, bytes)
 }
 
 // Reserve is [Task.Take] for any goroutine that is not within [Task.Run].
@@ -345,7 +367,7 @@ func (t *Task) TryTake(bytes int) bool {
 		return true
 	}
 	defer t.lock()()
-	return t.err == nil && t.budget.grant(t, bytes)
+	return t.err == nil && t.budget.offer(t, bytes)
 }
 
 // Spread waits until the task may run n forks side by side. It pays for their goroutines, and from then on it and

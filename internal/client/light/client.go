@@ -137,6 +137,9 @@ func proved(header history.Proven, b bundle.Block) *query.Block {
 	block := blockOf(b, func(index int) ([]byte, error) { return evidence.Encode(header, b, index) })
 	if len(block.Executions) > 0 && block.Executions[0] == nil {
 		block.Complete = func(ctx context.Context) (*query.Block, error) {
+			if err := budget.From(ctx).Take(item.Size(b.Parts())); err != nil {
+				return nil, err
+			}
 			check, err := bundle.Verifier{Task: budget.From(ctx)}.Open(item.BundleKey(header.Number()), header, b.Parts()[0])
 			for _, part := range b.Parts()[1:] {
 				if err == nil {

@@ -35,7 +35,7 @@ type Verifier struct {
 	noStateRoot bool
 	// TraceFrom is the first transaction whose execution is kept.
 	TraceFrom int
-	// Task, if not nil, pays for the cores and the memory of the checks. If it
+	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
 	// Passed, if not nil, is given all that is verified after each transaction.

@@ -91,7 +91,7 @@ func (c *bundleCheck) Feed(part item.Part) error {
 	var x *vm.Execution
 	err := c.Task.Run(0, func() (err error) {
 		// The tape's reader keeps about twice what it has read.
-		if err := c.Task.Take(item.Size([]item.Part{part}) + 2*len(part.Data)); err != nil {
+		if err := c.Task.Take(2 * len(part.Data)); err != nil {
 			return err
 		}
 		if x, err = c.run(index, part); x != nil && err == nil {

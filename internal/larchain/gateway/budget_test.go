@@ -158,3 +158,31 @@ func TestPeersAreNotBlamedForTheGatewaysOwnTime(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+// A growingBackend takes 40 MB for a replay, a little at a time.
+type growingBackend struct{ query.Backend }
+
+func (growingBackend) Replay(ctx context.Context, _ uint64, _ int) (*query.Block, error) {
+	for range 40 {
+		time.Sleep(time.Millisecond)
+		if err := budget.From(ctx).Take(1 << 20); err != nil {
+			return nil, err
+		}
+	}
+	return &query.Block{}, nil
+}
+
+func TestReplaysThatDoNotFitTogetherTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := gateway.New(gateway.Config{Backend: query.Cached(growingBackend{}), Budget: budget.New(2, 208<<20)})
+		var callers sync.WaitGroup
+		for i := range 100 {
+			callers.Go(func() {
+				if got := ask(t, h, fmt.Sprintf(`eth_getBlockByNumber "%#x",true`, 1+i)); got.Error != nil {
+					t.Errorf("caller %d got %v", i, got.Error)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}

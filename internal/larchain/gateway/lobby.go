@@ -46,6 +46,7 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 			return ctx
 		}
 	}
+	limitUnsent(c)
 	ctx, cancel := context.WithCancel(ctx)
 	g := &guest{c, cancel, time.Now()}
 	l.mu.Lock()

@@ -139,6 +139,10 @@ func (c *cache) step(number uint64, w *waiter) (block *Block, changed <-chan str
 			err = f.err
 		}
 		err = w.late(number, err)
+	case f != nil && f.err != nil && f.task.Displaced() && w.task.Err() == nil:
+		w.held, w.displaced = f.task.Blame(), true
+		w.board(c.choose(e, w))
+		return nil, e.changed, nil
 	case f != nil && f.err != nil && f == w.started && f.txs == w.txs:
 		err = trueCause(f.err, f.task.Blame(), w.held)
 	default:
@@ -215,10 +219,16 @@ func (c *cache) start(e *entry, w *waiter, txs int, get func(context.Context) (*
 	f := newFlight(w, txs)
 	f.Context = context.WithValue(f.Context, reporterKey{}, func(p Progress) { c.advanced(e, f, p) })
 	e.flights, w.started = append(e.flights, f), f
+	queue := w.displaced
 	go func() {
 		var block *Block
 		var size int
 		err := panics.Catch(func() (err error) {
+			if queue {
+				if err := f.task.Queue(); err != nil {
+					return err
+				}
+			}
 			if block, err = get(f); err == nil {
 				size = block.memory()
 			}

@@ -45,6 +45,8 @@ type waiter struct {
 	started *flight
 	// overdue says that it has waited long enough for more than it needs.
 	overdue bool
+	// displaced says that a flight of its has had to give up its memory. The next waits for a turn before it takes any.
+	displaced bool
 	// held says how a budget held up a flight that it has waited for in vain.
 	held error
 }

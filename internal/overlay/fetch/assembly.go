@@ -177,8 +177,10 @@ func (a *assembly) check(ctx context.Context, d delivery) error {
 	case d.named:
 		part, err = wire.DecodeNamedPart(d.frame, func(hash item.BlobHash) item.Blob { return a.gathered[hash] })
 	default:
-		if part, own, err = wire.DecodePart(d.frame, d.have); errors.Is(err, wire.ErrOwnBlobs) {
+		if part, own, err = wire.DecodePartWithin(d.frame, d.have, a.want.keep); errors.Is(err, wire.ErrOwnBlobs) {
 			return errCollision
+		} else if _, refused := errors.AsType[roomError](err); refused {
+			return err
 		}
 	}
 	var proof []byte

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,6 +101,34 @@ func TestJunkBehindTheClientsOwnBlobsIsALie(t *testing.T) {
 		}
 		if w.mustGet(c, 1, 0); len(c.banned) == 0 {
 			t.Error("nobody is banned")
+		}
+	})
+}
+
+func TestBlobsAreCountedAsTheyAreUnpacked(t *testing.T) {
+	zeros := make([]item.Blob, 100)
+	for i := range zeros {
+		zeros[i] = item.NewBlob(make([]byte, item.MaxBlobSize-i))
+	}
+	it := listItem(0, 10, zeros[0])
+	all := hashOf(zeros)
+	it.Parts[1].Blobs = zeros
+	copy(it.Parts[0].Data[32:], all[:])
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 8, it)
+		w.place(0, w.peers)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var kept atomic.Int64
+		c, full := w.client(), errors.New("no more room")
+		_, err := c.Get(ctx, fetch.Want{Key: it.Key, Room: func(bytes int) error {
+			if kept.Add(int64(bytes)) > 1<<20 {
+				return full
+			}
+			return nil
+		}})
+		if !errors.Is(err, full) || kept.Load() > 2<<20 || len(c.banned) > 0 {
+			t.Errorf("got %v after %d bytes, and banned %v", err, kept.Load(), c.banned)
 		}
 	})
 }

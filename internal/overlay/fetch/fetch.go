@@ -152,9 +152,20 @@ type Want struct {
 	Guess func(index int) int
 	// Verifier, if not nil, stands in for the Fetcher's own. It may block.
 	Verifier item.Verifier
-	// Room, if not nil, is called before more bytes of a reply are kept. It may block,
+	// Room, if not nil, is called before more bytes of a reply, or of the blobs that it unpacks to, are kept. It may block,
 	// which holds the reply back and is not held against its sender. Its error ends the fetch.
 	Room func(bytes int) error
+}
+
+// keep asks the Want's Room, if it has one, for bytes.
+func (w Want) keep(bytes int) error {
+	if w.Room == nil {
+		return nil
+	}
+	if err := w.Room(bytes); err != nil {
+		return roomError{err}
+	}
+	return nil
 }
 
 // class returns the rank of the read's calls.

@@ -254,15 +254,11 @@ func (g *gathering) read(ctx context.Context, a *blobAsk) {
 	if err != nil {
 		return
 	}
-	blobs, err := a.request().DecodeReply(reply.Body)
-	if err != nil {
-		a.err = r.blameAnswer(ctx, sender{reply.From, reply.Key}, err)
+	if a.size, a.err = len(reply.Body), r.want.keep(len(reply.Body)); a.err != nil {
 		return
 	}
-	if a.blobs, a.size = blobs, len(reply.Body); r.want.Room != nil {
-		if err := r.want.Room(a.size + item.Size([]item.Part{{Blobs: blobs}})); err != nil {
-			a.err = roomError{err}
-		}
+	if a.blobs, a.err = a.request().DecodeReplyWithin(reply.Body, r.want.keep); IsLie(a.err) {
+		a.err = r.blameAnswer(ctx, sender{reply.From, reply.Key}, a.err)
 	}
 }
 

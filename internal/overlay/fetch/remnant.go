@@ -91,10 +91,8 @@ func (r *run) remnant() remnant {
 
 // resume takes up a remnant. Its error is that of the asker's own memory.
 func (r *run) resume(left remnant) error {
-	if r.want.Room != nil {
-		if err := r.want.Room(left.size); err != nil {
-			return err
-		}
+	if err := r.want.keep(left.size); err != nil {
+		return err
 	}
 	r.naming.on, r.gathered = left.blobs != nil, left.blobs
 	r.add(left.parts...)

@@ -78,6 +78,11 @@ func (q Blobs) Reply(get func(item.BlobHash) (item.PackedBlob, error)) []byte {
 
 // DecodeReply returns the first of the blobs that were asked for, which may be none. Any error is a lie.
 func (q Blobs) DecodeReply(reply []byte) ([]item.Blob, error) {
+	return q.DecodeReplyWithin(reply, func(int) error { return nil })
+}
+
+// DecodeReplyWithin is [Blobs.DecodeReply] for a reader that counts its memory, as in [DecodePartWithin].
+func (q Blobs) DecodeReplyWithin(reply []byte, keep func(bytes int) error) ([]item.Blob, error) {
 	var blobs []item.Blob
 	r := codec.NewReader(reply)
 	for r.Len() > 0 && len(blobs) < len(q) {
@@ -87,6 +92,9 @@ func (q Blobs) DecodeReply(reply []byte) ([]item.Blob, error) {
 		}
 		if want := q[len(blobs)]; blob.Hash() != want {
 			return nil, fmt.Errorf("%w: another blob in place of %x", item.ErrInvalid, want)
+		}
+		if err := keep(blobWeight(blob)); err != nil {
+			return nil, err
 		}
 		blobs = append(blobs, blob)
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -58,6 +59,20 @@ var ErrOwnBlobs = fmt.Errorf("%w: the blobs that the reader has make the part to
 // it had, in that order; own tells which of the part's blobs came from there.
 func DecodePart(frame []byte, have []item.Blob) (part item.Part, own []bool, err error) {
 	return decodePart(frame, have, item.Unpack)
+}
+
+// DecodePartWithin is [DecodePart] for a reader that counts its memory, since a short frame can unpack
+// to megabytes. keep is told of each blob's bytes before the next is unpacked, and its error ends the decoding.
+func DecodePartWithin(frame []byte, have []item.Blob, keep func(bytes int) error) (part item.Part, own []bool, err error) {
+	var refused error
+	part, own, err = decodePart(frame, have, func(packed []byte) (item.Blob, error) {
+		blob, err := item.Unpack(packed)
+		if err == nil {
+			refused = keep(blobWeight(blob))
+		}
+		return blob, cmp.Or(err, refused)
+	})
+	return part, own, cmp.Or(refused, err)
 }
 
 // DecodeNamedPart is [DecodePart] for the reply to a [Read] that is Named. It asks find for each blob, in order.

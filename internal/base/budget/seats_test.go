@@ -1,0 +1,92 @@
+package budget
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// replay works for some milliseconds, and takes bytes in each, without knowing of either beforehand.
+func replay(ms, bytes int) func(*Task) error {
+	return func(t *Task) error {
+		return t.Run(0, func() (err error) {
+			for i := 0; i < ms && err == nil; i++ {
+				time.Sleep(time.Millisecond)
+				if err = t.Tick(lightWork, 0); err == nil && bytes > 0 {
+					err = t.Take(bytes)
+				}
+			}
+			return err
+		})
+	}
+}
+
+// answered has callers, who begin one after another, ask again as soon as they hear. It returns their answers from the
+// time when the first deadline has passed, for as long again.
+func answered(t *testing.T, cores, callers int, f func(*Task) error) (answers int64) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		b, start := New(cores, 208*mb), time.Now()
+		var count atomic.Int64
+		var asking sync.WaitGroup
+		for range callers {
+			time.Sleep(timeout / time.Duration(callers))
+			asking.Go(func() {
+				for time.Since(start) < 2*timeout {
+					if _, err := request(t.Context(), b, f); err == nil && time.Since(start)/timeout == 1 {
+						count.Add(1)
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+			})
+		}
+		asking.Wait()
+		checkIdle(t, b)
+		answers = count.Load()
+	})
+	return answers
+}
+
+func TestManyCallersOfLargeBlocksStillGetAnswers(t *testing.T) {
+	for _, size := range []int{50, 100} {
+		two := answered(t, 2, 2, replay(100, size*mb/100))
+		for _, callers := range []int{16, 100} {
+			if many := answered(t, 2, callers, replay(100, size*mb/100)); 3*many < two {
+				t.Errorf("%d MB: %d callers got %d answers, and two got %d", size, callers, many, two)
+			}
+		}
+	}
+}
+
+func TestALongQueueForMemoryServesThoseWhoCanStillFinish(t *testing.T) {
+	queued := func(t *Task) error {
+		if err := t.Queue(); err != nil {
+			return err
+		}
+		return replay(200, mb/4)(t)
+	}
+	if got := answered(t, 2, 300, queued); got < 35 {
+		t.Errorf("%d answers, where two cores have time for 75", got)
+	}
+}
+
+func TestSomeOfManyLongReplaysFinish(t *testing.T) {
+	for cores := 1; cores <= 2; cores++ {
+		if got := answered(t, cores, 32, replay(1000, 0)); got < 2 {
+			t.Errorf("%d cores gave %d answers, where one has time for 7", cores, got)
+		}
+	}
+}
+
+func TestAPausedCallerThatHoldsLittleIsNotDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 208*mb)
+		slow := startCrowd(t, b, 1, pause(3*mb, 10*time.Second))
+		startCrowd(t, b, 16, replay(500, mb/10)).Wait()
+		if slow.Wait(); slow.count[nil] != 1 {
+			t.Errorf("outcomes %v", slow.count)
+		}
+	})
+}
