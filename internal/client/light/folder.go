@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"log"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -102,7 +104,12 @@ func (c *Client) Join(ctx context.Context) {
 	const peers = 32
 	if c.folder != nil {
 		table := c.fetcher.Table()
-		table.Merge(wire.Slice{}, routing.Lookup(ctx, c.fetcher, table, c.folder.bootstrap, mathrand.Uint64(), peers))
+		if bug := panics.Catch(func() error {
+			table.Merge(wire.Slice{}, routing.Lookup(ctx, c.fetcher, table, c.folder.bootstrap, mathrand.Uint64(), peers))
+			return nil
+		}); bug != nil {
+			log.Print(bug) // Requests find peers for themselves.
+		}
 		_ = c.folder.keep(c.fetcher).await(ctx) // Close meets any failure again.
 	}
 }

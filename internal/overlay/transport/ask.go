@@ -69,6 +69,7 @@ func (s *Stream) plan(now time.Time) {
 func (s *Stream) echo() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.confine()
 	s.sendCopies(1)
 }
 

@@ -71,6 +71,7 @@ type Endpoint struct {
 	onSend   func(netip.Addr) // may be nil
 	line     *downlink
 	payer    payer
+	bugs     rate.Sometimes // limits their log
 
 	sent, received, sentToClients atomic.Uint64
 	late                          lateness
@@ -105,6 +106,7 @@ func New(conn Conn, cfg Config) *Endpoint {
 		exchange: newExchange(cfg.Key, secrets),
 		upload:   newLimiter(cfg.UploadLimit),
 		line:     newDownlink(cfg.DownloadLimit, readBuffer(conn)),
+		bugs:     rate.Sometimes{Interval: time.Minute},
 		streams:  map[callID]*Stream{},
 		sessions: recent.New[netip.AddrPort, session](sessions),
 		tokens:   recent.New[packedAddr, heldToken](tokens),

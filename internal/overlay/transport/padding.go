@@ -81,6 +81,7 @@ func (p *payer) next() (s *Stream) {
 func (s *Stream) pay() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.confine()
 	n := min(s.unpaid, paddingTrain)
 	if n == 0 || !s.sendCopies(n) {
 		return 0

@@ -22,6 +22,7 @@ const (
 func (s *Stream) granted(pieces int, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.confine()
 	s.permit, s.queued = s.permit+pieces, false
 	s.pull(now, false)
 }
@@ -100,6 +101,7 @@ func (s *Stream) silence() time.Duration {
 func (s *Stream) expire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.confine()
 	now := time.Now()
 	if s.window == nil {
 		s.backoff = max(s.backoff, s.patience()) // other calls may have met a queue since the ask

@@ -19,6 +19,7 @@ const secondPull = 8
 func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.confine()
 	switch {
 	case s.ended:
 	case t == typeWorking:

@@ -5,12 +5,15 @@ import (
 	"crypto/cipher"
 	"errors"
 	"io"
+	"log"
 	"math"
 	"net"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/panics"
 )
 
 // A Stream is a reply that is read as it arrives. Every byte that it yields is
@@ -168,6 +171,16 @@ func (s *Stream) abort(err error) {
 }
 
 // The methods below run with s.mu held.
+
+// confine is deferred by each method that the endpoint's goroutine or a timer calls. A bug
+// that one peer's packets bring out then ends that call, and not the process with all its others.
+func (s *Stream) confine() {
+	if value := recover(); value != nil {
+		bug := &panics.Error{Value: value, Stack: debug.Stack()}
+		s.e.bugs.Do(func() { log.Print(bug) })
+		s.end(bug)
+	}
+}
 
 // recycle gives back the full pieces that have been read, once no spare can need them.
 func (s *Stream) recycle() {
