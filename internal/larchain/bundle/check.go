@@ -90,8 +90,8 @@ func (c *bundleCheck) Feed(part item.Part) error {
 	index := len(c.verified.parts) - 1
 	var x *vm.Execution
 	err := c.Task.Run(0, func() (err error) {
-		// The tape's reader keeps about twice what it has read.
-		if err := c.Task.Take(2 * len(part.Data)); err != nil {
+		// The tape's reader keeps about twice what it has read. Code gets a bit for each byte, and the state that it touches about as much.
+		if err := c.Task.Take(2*len(part.Data) + item.Size([]item.Part{{Blobs: part.Blobs}})/4); err != nil {
 			return err
 		}
 		if x, err = c.run(index, part); x != nil && err == nil {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/holiman/uint256"
 
@@ -306,5 +308,19 @@ func TestGasKeepsCallsWithinEthereumsDepth(t *testing.T) {
 	}})
 	if err != nil || deepest < 500 || deepest >= 600 {
 		t.Errorf("reached depth %d, %v", deepest, err)
+	}
+}
+
+func TestAReleasedBlockKeepsNoCodeAlive(t *testing.T) {
+	s := world(asm(vm.STOP))
+	code, err := s.Code(larchain.CodeHash(asm(vm.STOP)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, b := weak.Make(code), vm.NewBlock(vm.Env{}, s)
+	apply(t, b, call(100_000))
+	b.Release()
+	if runtime.GC(); kept.Value() != nil { // a pool outlasts one collection
+		t.Error("the code is still alive")
 	}
 }

@@ -122,6 +122,7 @@ func (s *state) release() {
 	s.accounts.reset()
 	s.slots.reset()
 	clear(s.codes)
+	clear(s.journal.accounts[:cap(s.journal.accounts)]) // or the pool would keep the block's code alive
 	s.reader, s.reads, s.weight, s.transient = nil, s.reads[:0], 0, nil
 	states.Put(s)
 }
