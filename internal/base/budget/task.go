@@ -210,6 +210,12 @@ func (t *Task) lateness() error {
 	return ErrBusy
 }
 
+// Backdate notes that the task's request had waited for the server before it was started.
+func (t *Task) Backdate(waited time.Duration) {
+	defer t.lock()()
+	t.started, t.waited = t.started.Add(-waited), t.waited+waited
+}
+
 // Commit lifts the deadline: part of the answer has been sent, so a refusal can no longer take its place.
 func (t *Task) Commit() {
 	if t != nil {

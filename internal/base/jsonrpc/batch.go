@@ -19,7 +19,7 @@ const mostKept = 4 << 20
 // A batch runs entries side by side, and answers them in order. No entry fails for another's sake: one that is
 // ready before its turn gives up its place in the window, or else its memory, and one that lacked memory runs again alone.
 type batch struct {
-	*Server
+	*runner
 	// window has a token for each entry that runs, or that waits with its result.
 	window chan struct{}
 	// running is held in part by each entry that runs, and in whole by one that runs alone.
@@ -36,8 +36,8 @@ type entry struct {
 	dropped bool
 }
 
-func (s *Server) runBatch(ctx context.Context, calls []call, out *response) {
-	b := &batch{Server: s, window: make(chan struct{}, s.Window), running: semaphore.NewWeighted(int64(s.Window))}
+func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
+	b := &batch{runner: r, window: make(chan struct{}, r.Window), running: semaphore.NewWeighted(int64(r.Window))}
 	entries := make([]chan entry, len(calls))
 	for i := range entries {
 		entries[i] = make(chan entry, 1)
@@ -65,7 +65,7 @@ func (s *Server) runBatch(ctx context.Context, calls []call, out *response) {
 			workers.Go(func() {
 				defer b.running.Release(1)
 				defer close(entries[i])
-				entries[i] <- b.park(encoding, i, s.call(ctx, c))
+				entries[i] <- b.park(encoding, i, r.call(ctx, c))
 			})
 		}
 	})
@@ -77,11 +77,11 @@ func (s *Server) runBatch(ctx context.Context, calls []call, out *response) {
 			return // Wait has the panic
 		}
 		if !out.full() && (e.dropped || errors.Is(e.err, budget.ErrBusy) && len(calls) > 1 && !crowded && ctx.Err() == nil) {
-			_ = b.running.Acquire(writing, int64(s.Window)) // writing ends only after this loop
-			e.outcome = s.call(ctx, c)
+			_ = b.running.Acquire(writing, int64(r.Window)) // writing ends only after this loop
+			e.outcome = r.call(ctx, c)
 			crowded = errors.Is(e.err, budget.ErrBusy)
 			out.add(e.outcome)
-			b.running.Release(int64(s.Window))
+			b.running.Release(int64(r.Window))
 		} else {
 			out.add(e.outcome)
 		}

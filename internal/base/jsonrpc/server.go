@@ -34,7 +34,7 @@ type Server struct {
 	Budget  *budget.Budget
 	// Timeout is how long the methods of one HTTP request have, between them, to begin their answers.
 	Timeout time.Duration
-	// Window is how many entries of a batch run at once. Above 1, a call may be made twice and a [Stream] written twice, so none may have effects.
+	// Window is how many entries of a batch run at once. Above 1, a call may be made twice or left unfinished, and a [Stream] written twice, so none may have effects.
 	Window int
 	// Describe, if it is set, gives errors their JSON-RPC form.
 	Describe func(error) error
@@ -64,11 +64,14 @@ type outcome struct {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	deadline := time.Now().Add(s.Timeout)
+	// A request that is late already has a moment in which to be read, and refused.
+	unseen := min(waitedUnseen(r), s.Timeout-s.Timeout/32)
+	deadline := time.Now().Add(s.Timeout - unseen)
 	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer hungUp()
 	open, task := s.Budget.Start(wanted, hostOf(r), deadline)
 	defer task.End()
+	task.Backdate(unseen)
 	ctx, cancel := context.WithDeadline(open, deadline)
 	defer cancel()
 
@@ -88,14 +91,30 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
 	}
 	defer out.out.watch(r, hungUp)()
+	run := &runner{Server: s}
 	if batch && s.Window > 1 {
-		s.runBatch(ctx, calls, out)
+		run.runBatch(ctx, calls, out)
 	} else {
 		for _, c := range calls {
-			out.add(s.call(ctx, c))
+			out.add(run.call(ctx, c))
 		}
 	}
 	out.close()
+}
+
+type arrivalKey struct{}
+
+// WithArrival returns a context for an HTTP request, which tells a [Server] when that reached the machine.
+// Its timeout then includes the wait for a connection, and for a processor.
+func WithArrival(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, at)
+}
+
+func waitedUnseen(r *http.Request) time.Duration {
+	if at, ok := r.Context().Value(arrivalKey{}).(time.Time); ok {
+		return time.Since(at)
+	}
+	return 0
 }
 
 // hostOf names the sender of a request: its address, or for IPv6 the /64 that one machine can have to itself.
@@ -189,18 +208,4 @@ func parseArguments(params json.RawMessage) (Params, error) {
 		return nil, Errorf(CodeInvalidParams, "too many arguments")
 	}
 	return arguments, nil
-}
-
-func (s *Server) call(ctx context.Context, c call) outcome {
-	ctx, task := budget.Fork(ctx)
-	o := outcome{id: c.ID, task: task, err: c.err}
-	if method := s.Methods[c.Method]; o.err == nil && method == nil {
-		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", c.Method)
-	} else if o.err == nil {
-		o.err = panics.Catch(func() (err error) {
-			o.result, err = method(ctx, c.arguments)
-			return err
-		})
-	}
-	return o
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
 )
 
 const (
@@ -30,7 +32,9 @@ type lobby struct {
 type guest struct {
 	conn   net.Conn
 	cancel context.CancelFunc // ends its request
-	owing  time.Time          // since when the server has waited for it; zero while the server works
+	// answered is when its last request ended. One that was sent earlier has its time counted from then.
+	answered time.Time
+	owing    time.Time // since when the server has waited for it; zero while the server works
 }
 
 type guestKey struct{}
@@ -48,7 +52,7 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 	}
 	limitUnsent(c)
 	ctx, cancel := context.WithCancel(ctx)
-	g := &guest{c, cancel, time.Now()}
+	g := &guest{conn: c, cancel: cancel, owing: time.Now()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.guests[c] = g
@@ -108,9 +112,11 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 		if r.ContentLength == 0 {
 			arrived()
 		}
-		watched := *r
+		unseen := min(unreadFor(g.conn), time.Since(g.answered))
+		watched := r.WithContext(jsonrpc.WithArrival(r.Context(), time.Now().Add(-unseen)))
 		watched.Body = watchedBody{r.Body, arrived}
-		h.ServeHTTP(watchedWriter{w, owes}, &watched)
+		h.ServeHTTP(watchedWriter{w, owes}, watched)
+		g.answered = time.Now()
 		owes(time.Now()) // the server has yet to send what it has buffered
 	})
 }

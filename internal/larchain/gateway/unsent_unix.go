@@ -12,12 +12,15 @@ import (
 // caller reads. Otherwise it takes megabytes, and no more until a third of them have gone: a steady reader would seem to pause.
 func limitUnsent(c net.Conn) {
 	const mostUnsent = 64 << 10
+	// A system that lacks the option serves all the same.
+	onSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) })
+}
+
+// onSocket calls f with a connection's descriptor, if it is an open one of TCP.
+func onSocket(c net.Conn, f func(fd int)) {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			// A system that lacks the option serves as before.
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent)
-			})
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 		}
 	}
 }

@@ -1,0 +1,67 @@
+package jsonrpc
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
+)
+
+// lastWord is how long a method has after its deadline, to say why it has no answer.
+const lastWord = 150 * time.Millisecond
+
+// A runner makes the calls of one HTTP request.
+type runner struct {
+	*Server
+	// stuck says that a method has let its last word pass. No other is then begun, since it would be later still.
+	stuck atomic.Bool
+}
+
+func (r *runner) call(ctx context.Context, c call) outcome {
+	ctx, task := budget.Fork(ctx)
+	o := outcome{id: c.ID, task: task, err: c.err}
+	switch method := r.Methods[c.Method]; {
+	case o.err != nil:
+		return o
+	case method == nil:
+		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", c.Method)
+		return o
+	case r.Window > 1:
+		return r.inTime(ctx, o, method, c.arguments)
+	default:
+		return o.of(ctx, method, c.arguments)
+	}
+}
+
+func (o outcome) of(ctx context.Context, method Method, p Params) outcome {
+	o.err = panics.Catch(func() (err error) {
+		o.result, err = method(ctx, p)
+		return err
+	})
+	return o
+}
+
+// inTime is [outcome.of], but does not wait long for a method whose context has ended. On a busy processor
+// each goroutine that has to end adds its wait. The method then ends by itself, since its task has.
+func (r *runner) inTime(ctx context.Context, o outcome, method Method, p Params) outcome {
+	if !r.stuck.Load() {
+		ended := make(chan outcome, 1)
+		go func(o outcome) { ended <- o.of(ctx, method, p) }(o)
+		select {
+		case o = <-ended:
+			return o
+		case <-ctx.Done():
+		}
+		select {
+		case o = <-ended:
+			return o
+		case <-time.After(lastWord):
+			r.stuck.Store(true)
+		}
+	}
+	o.err = cmp.Or(o.task.Blame(), budget.ErrBusy)
+	return o
+}

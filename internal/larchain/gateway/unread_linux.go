@@ -1,0 +1,18 @@
+package gateway
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// unreadFor returns how long ago the system last received anything on a connection, or zero if that is not known.
+func unreadFor(c net.Conn) (age time.Duration) {
+	onSocket(c, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return age
+}

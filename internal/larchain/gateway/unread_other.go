@@ -1,0 +1,10 @@
+//go:build !linux
+
+package gateway
+
+import (
+	"net"
+	"time"
+)
+
+func unreadFor(net.Conn) time.Duration { return 0 }
