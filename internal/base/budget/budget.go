@@ -52,7 +52,7 @@ func New(coreCount, bytes int) *Budget {
 	return &Budget{
 		hosts:  map[string]*sender{},
 		cores:  cores{count: coreCount, running: map[*Task]bool{}},
-		memory: memory{seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}},
+		memory: memory{seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}, answering: map[*Task]bool{}},
 	}
 }
 

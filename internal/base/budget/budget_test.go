@@ -66,7 +66,7 @@ func startCrowd(t *testing.T, b *Budget, n int, f func(*Task) error) *crowd {
 func checkIdle(t *testing.T, b *Budget) {
 	t.Helper()
 	time.Sleep(review)
-	if b.free != b.size || len(b.running)+len(b.runnable)+len(b.hungry)+len(b.pins)+len(b.onCaller)+len(b.hosts) > 0 || b.dropped != nil {
+	if b.free != b.size || len(b.running)+len(b.runnable)+len(b.hungry)+len(b.pins)+len(b.onCaller)+len(b.hosts)+len(b.taken)+len(b.answering) > 0 || b.dropped != nil {
 		t.Errorf("an idle budget has %+v and %+v", b.cores, b.memory)
 	}
 }
@@ -140,7 +140,7 @@ func TestOnlyAnAnswerThatHasBegunMayPassItsDeadline(t *testing.T) {
 		if took, err := request(t.Context(), b, compute(9000, 0, 0)); !errors.Is(err, ErrSlow) || took > timeout+time.Millisecond {
 			t.Errorf("took %v: %v", took, err)
 		}
-		if _, err := request(t.Context(), b, func(t *Task) error { t.Commit(); return compute(9000, 0, 0)(t) }); err != nil {
+		if _, err := request(t.Context(), b, func(t *Task) error { return cmp.Or(t.Commit(), compute(9000, 0, 0)(t)) }); err != nil {
 			t.Error(err)
 		}
 	})
@@ -230,7 +230,7 @@ func pause(bytes int, length time.Duration) func(*Task) error {
 		if err := t.Take(bytes); err != nil {
 			return err
 		}
-		t.Commit()
+		_ = t.Commit() // a short answer waits for its caller without it
 		hungUp := make(chan struct{})
 		return t.Run(0, func() error {
 			return t.AwaitCaller(func() { close(hungUp) }, func() error {

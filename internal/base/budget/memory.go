@@ -26,6 +26,7 @@ type memory struct {
 	changed    bool // since the hungry were last gone through
 	hungry     []*waiter
 	onCaller   map[*Task]bool
+	answering  map[*Task]bool
 	dropped    *Task // whose caller was dropped, until it ends
 }
 
@@ -153,13 +154,30 @@ func (m *memory) serve(now time.Time) {
 	})
 }
 
+// answersHold returns the memory of the answers that have begun, and whose callers have not paused.
+func (m *memory) answersHold(now time.Time) (bytes int) {
+	for t := range m.answering {
+		if m.paused(t, now) {
+			continue
+		}
+		if bytes += m.share(t); t.parent != nil {
+			bytes += t.parent.held // its connection's
+		}
+	}
+	return bytes
+}
+
+func (m *memory) paused(t *Task, now time.Time) bool {
+	return m.onCaller[t] && now.Sub(t.pausedAt) >= patience
+}
+
 // dropPaused hangs up on the paused caller whose task holds the most, if such tasks hold more than their part.
 // A caller that reads slowly may seem to pause, since its system takes the answer in bursts.
 func (m *memory) dropPaused(now time.Time) {
 	var largest *Task
 	held := 0
 	for t := range m.onCaller {
-		if now.Sub(t.pausedAt) < patience {
+		if !m.paused(t, now) {
 			continue
 		}
 		if held += m.share(t); largest == nil || m.share(t) > m.share(largest) {
@@ -176,6 +194,7 @@ func (m *memory) dropPaused(now time.Time) {
 // release takes back all that a task holds.
 func (m *memory) release(t *Task) {
 	m.give(t, t.held)
+	delete(m.answering, t)
 	if m.leave(t); len(m.taken)+len(m.hungry) == 0 {
 		m.likelySize, m.likelyTime = 0, 0
 	}

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -88,5 +89,26 @@ func TestAPausedCallerThatHoldsLittleIsNotDropped(t *testing.T) {
 		if slow.Wait(); slow.count[nil] != 1 {
 			t.Errorf("outcomes %v", slow.count)
 		}
+	})
+}
+
+func TestSteadyReadersLeaveRoomForNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 208*mb)
+		readers := startCrowd(t, b, 400, func(t *Task) error {
+			err := cmp.Or(t.Take(mb), t.Commit())
+			for i := 0; i < 100 && err == nil; i++ {
+				err = t.AwaitCaller(func() {}, func() error { time.Sleep(patience / 2); return nil })
+			}
+			return err
+		})
+		time.Sleep(time.Second)
+		if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(mb) }); err != nil || took > 0 {
+			t.Errorf("a newcomer took %v: %v", took, err)
+		}
+		if readers.Wait(); readers.count[nil] < 150 {
+			t.Errorf("outcomes %v", readers.count)
+		}
+		checkIdle(t, b)
 	})
 }

@@ -216,13 +216,20 @@ func (t *Task) Backdate(waited time.Duration) {
 	t.started, t.waited = t.started.Add(-waited), t.waited+waited
 }
 
-// Commit lifts the deadline: part of the answer has been sent, so a refusal can no longer take its place.
-func (t *Task) Commit() {
-	if t != nil {
-		defer t.lock()()
-		t.deadline = time.Time{}
-		t.budget.retire(t)
+// Commit lifts the deadline: part of the answer is about to be sent, so a refusal can no longer take its place.
+// It fails with [ErrBusy] if answers that are being read hold too much already, since those may last for hours.
+func (t *Task) Commit() error {
+	if t == nil {
+		return nil
 	}
+	defer t.lock()()
+	b := t.budget
+	if b.answersHold(time.Now()) > b.size-b.size/4+b.size/16 {
+		return ErrBusy
+	}
+	t.deadline, b.answering[t] = time.Time{}, true
+	b.retire(t)
+	return nil
 }
 
 // Run calls f once the task has a core, or at once if it has one. Work is what f is expected to

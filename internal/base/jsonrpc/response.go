@@ -40,8 +40,12 @@ func (r *response) full() bool { return r.size() > maxBatchResponse }
 // Write holds p back, until the answer has passed holdBack.
 func (r *response) Write(p []byte) (int, error) {
 	if size := len(r.held) + len(p); size > holdBack || r.committed && size > sendSize {
-		r.committed = true
-		r.task.Commit()
+		if !r.committed {
+			if err := r.task.Commit(); err != nil {
+				return 0, err
+			}
+			r.committed = true
+		}
 		if err := r.send(p); err != nil {
 			return 0, err
 		}

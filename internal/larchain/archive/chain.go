@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
@@ -161,8 +163,22 @@ func (c *chain) Locate(_ context.Context, hash larchain.Hash) (query.Position, e
 	return at, nil
 }
 
-// Replay implements [query.Backend], on the full state that the block's parent left.
-func (c *chain) Replay(_ context.Context, block uint64, txs int) (*query.Block, error) {
+// errReorganised ends a replay whose block has left the chain.
+var errReorganised = errors.New("the block was replaced")
+
+// Replay implements [query.Backend], on the full state that the block's parent left. The context's [budget.Task] pays for it.
+func (c *chain) Replay(ctx context.Context, block uint64, txs int) (replayed *query.Block, err error) {
+	task := budget.From(ctx)
+	for err = errReorganised; errors.Is(err, errReorganised); {
+		err = task.Run(0, func() (err error) {
+			replayed, err = c.replay(task, block, txs)
+			return err
+		})
+	}
+	return replayed, err
+}
+
+func (c *chain) replay(task *budget.Task, block uint64, txs int) (*query.Block, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	r, err := c.find(block)
@@ -173,9 +189,26 @@ func (c *chain) Replay(_ context.Context, block uint64, txs int) (*query.Block, 
 	if txs = min(txs, r.header.TxCount); txs <= 0 {
 		return replayed, nil
 	}
+	// The chain does not wait with the task. The state below a block is the same for as long as that block stays.
+	aside := func(wait func() error) error {
+		if task == nil {
+			return nil
+		}
+		c.mu.RUnlock()
+		err := wait()
+		c.mu.RLock()
+		if now, _ := c.find(block); err == nil && now != r {
+			return errReorganised
+		}
+		return err
+	}
 	run := vm.NewBlock(vm.Env{Number: block, Time: r.header.Time}, c.state.after(block-1))
+	run.Tick = func(work, bytes int) error { return aside(func() error { return task.Tick(work, bytes) }) }
 	for _, tx := range r.block().Transactions[:txs] {
 		x, err := run.Apply(tx)
+		if err == nil {
+			err = aside(func() error { return task.Take(x.Size()) })
+		}
 		if err != nil {
 			return nil, fmt.Errorf("replaying block %d: %w", block, err)
 		}
