@@ -64,9 +64,9 @@ type outcome struct {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	// A request that is late already has a moment in which to be read, and refused.
-	unseen := min(waitedUnseen(r), s.Timeout-s.Timeout/32)
-	deadline := time.Now().Add(s.Timeout - unseen)
+	// What has held a request up will hold up its refusal. One that is late already has a moment in which to be read.
+	unseen := waitedUnseen(r)
+	deadline := time.Now().Add(max(s.Timeout-unseen-min(unseen, s.Timeout/3), s.Timeout/32))
 	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer hungUp()
 	open, task := s.Budget.Start(wanted, hostOf(r), deadline)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ type lobby struct {
 }
 
 type guest struct {
-	conn   net.Conn
+	conn   *conn
 	cancel context.CancelFunc // ends its request
 	// answered is when its last request ended. One that was sent earlier has its time counted from then.
 	answered time.Time
@@ -50,9 +51,8 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 			return ctx
 		}
 	}
-	limitUnsent(c)
 	ctx, cancel := context.WithCancel(ctx)
-	g := &guest{conn: c, cancel: cancel, owing: time.Now()}
+	g := &guest{conn: c.(*conn), cancel: cancel, owing: time.Now()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.guests[c] = g
@@ -65,17 +65,21 @@ func (l *lobby) makeRoom() bool {
 	if len(l.guests) < maxConnections {
 		return true
 	}
-	var slowest *guest
+	var slow []*guest
 	for _, g := range l.guests {
-		if !g.owing.IsZero() && (slowest == nil || g.owing.Before(slowest.owing)) {
-			slowest = g
+		if !g.owing.IsZero() && time.Since(g.owing) >= leastStay {
+			slow = append(slow, g)
 		}
 	}
-	if slowest == nil || time.Since(slowest.owing) < leastStay {
-		return false
+	for len(slow) > 0 {
+		slowest := slices.MinFunc(slow, func(a, b *guest) int { return a.owing.Compare(b.owing) })
+		if slowest.conn.awaitsCaller() {
+			l.dismiss(slowest)
+			return true
+		}
+		slow = slices.DeleteFunc(slow, func(g *guest) bool { return g == slowest })
 	}
-	l.dismiss(slowest)
-	return true
+	return false
 }
 
 // dismiss needs l.mu.
@@ -112,7 +116,7 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 		if r.ContentLength == 0 {
 			arrived()
 		}
-		unseen := min(unreadFor(g.conn), time.Since(g.answered))
+		unseen := min(unreadFor(g.conn.Conn), time.Since(g.answered))
 		watched := r.WithContext(jsonrpc.WithArrival(r.Context(), time.Now().Add(-unseen)))
 		watched.Body = watchedBody{r.Body, arrived}
 		h.ServeHTTP(watchedWriter{w, owes}, watched)

@@ -261,3 +261,23 @@ func TestHeadersAreBounded(t *testing.T) {
 		s.expect(t, "POST / HTTP/1.1\r\nCookie: "+strings.Repeat("x", 2*maxHeaderSize), http.StatusRequestHeaderFieldsTooLarge, time.Second)
 	})
 }
+
+func TestACallerIsNotClosedWhileTheServerHasYetToReadIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lobby{guests: map[net.Conn]*guest{}}
+		var last *conn
+		for range maxConnections {
+			_, far := net.Pipe()
+			last = &conn{Conn: far}
+			l.admit(t.Context(), last)
+		}
+		if time.Sleep(2 * leastStay); l.makeRoom() {
+			t.Error("a connection was closed that nobody had tried to read")
+		}
+		go func() { _, _ = last.Read(make([]byte, 1)) }()
+		if synctest.Wait(); !l.makeRoom() {
+			t.Error("a silent connection was kept")
+			last.Close()
+		}
+	})
+}

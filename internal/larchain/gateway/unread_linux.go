@@ -16,3 +16,12 @@ func unreadFor(c net.Conn) (age time.Duration) {
 	})
 	return age
 }
+
+// hasUnread reports whether the system is known to hold bytes that the caller has sent.
+func hasUnread(c net.Conn) (has bool) {
+	onSocket(c, func(fd int) {
+		n, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		has = err == nil && n > 0
+	})
+	return has
+}

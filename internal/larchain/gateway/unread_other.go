@@ -8,3 +8,5 @@ import (
 )
 
 func unreadFor(net.Conn) time.Duration { return 0 }
+
+func hasUnread(net.Conn) bool { return false }

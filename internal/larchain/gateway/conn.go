@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+// A conn knows whether the server is waiting for its caller. On a busy processor the caller may have done its part long ago.
+type conn struct {
+	net.Conn
+	reads, writes atomic.Int32 // in progress
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.reads.Add(1)
+	defer c.reads.Add(-1)
+	return c.Conn.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.writes.Add(1)
+	defer c.writes.Add(-1)
+	return c.Conn.Write(p)
+}
+
+// CloseWrite lets net/http end a connection with unread bytes so that its answer still arrives.
+func (c *conn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+func (c *conn) awaitsCaller() bool {
+	return c.writes.Load() > 0 || c.reads.Load() > 0 && !hasUnread(c.Conn)
+}
+
+// A listener accepts conns.
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	limitUnsent(c)
+	return &conn{Conn: c}, nil
+}
