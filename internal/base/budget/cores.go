@@ -53,13 +53,13 @@ func (c *cores) place(t *Task) int {
 }
 
 // elect makes the oldest heavy task the elder, if there is none. It passes over those that have
-// begun their answers, and those that have used half of their time without learning how much they need.
+// begun their answers, and those that have used half of their time with nothing to say that the rest will do.
 func (c *cores) elect(now time.Time) {
 	if c.elder != nil {
 		return
 	}
 	consider := func(t *Task) {
-		hopeful := t.remaining() > 0 || !t.lateAt(now.Add(now.Sub(t.started)))
+		hopeful := t.remaining() > 0 || t.budget.taken[t] != nil || !t.lateAt(now.Add(now.Sub(t.started)))
 		if t.rank() > lightRank && t.err == nil && !t.deadline.IsZero() && hopeful && (c.elder == nil || byArrival(t, c.elder) < 0) {
 			c.elder = t
 		}
@@ -102,6 +102,20 @@ func (c *cores) timeFor(work int) time.Duration {
 	return time.Duration(float64(c.pacedTime) * float64(work) / float64(c.pacedWork))
 }
 
+// hasCoreFor reports whether a heavy task may run. A flood of light ones does not keep the elder from one core of several.
+func (c *cores) hasCoreFor(t *Task) bool {
+	if t != c.elder || c.count == 1 {
+		return len(c.running) < c.count
+	}
+	heavy := 0
+	for other := range c.running {
+		if other.rank() > lightRank {
+			heavy++
+		}
+	}
+	return heavy < c.count
+}
+
 // outranked reports whether a running task should give way.
 func (c *cores) outranked(t *Task) bool {
 	crowded := len(c.running) > c.count && (t != c.elder || c.count == 1)
@@ -116,7 +130,7 @@ func (c *cores) settle(now time.Time) {
 	ahead, rank := 0, -1
 	sift(&c.runnable, now, func(w *waiter) bool {
 		t := w.task
-		if len(c.running) < c.count {
+		if c.hasCoreFor(t) {
 			c.assign(t)
 			return true
 		}

@@ -126,7 +126,8 @@ func (m *memory) serve(now time.Time) {
 		spare += m.share(w.task)
 	}
 	ordinary, heavy, oldest := m.size/16, max(min(spare/2, m.size/4-m.size/16), 0), true
-	behind := false
+	// blocked says that no heavy task is on its way to giving memory back.
+	var behind, blocked bool
 	sift(&m.hungry, now, func(w *waiter) bool {
 		if m.needsSeat(w.task, w.bytes) && m.tooLate(w.task, now) {
 			w.task.fail(ErrBusy)
@@ -142,8 +143,9 @@ func (m *memory) serve(now time.Time) {
 		// The youngest give up what they hold, so that the oldest can finish.
 		switch {
 		case oldest:
-			oldest = held == 0
-		case held > *allowed:
+			_, eldest := m.claims(w.task, now)
+			oldest, blocked = held == 0, blocked || eldest
+		case held > *allowed && (blocked || m.taken[w.task] == nil):
 			w.task.fail(errDisplaced)
 			return true
 		default:
