@@ -50,9 +50,12 @@ type Budget struct {
 // New returns a budget of so many cores and bytes.
 func New(coreCount, bytes int) *Budget {
 	return &Budget{
-		hosts:  map[string]*sender{},
-		cores:  cores{count: coreCount, running: map[*Task]bool{}},
-		memory: memory{seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{}, onCaller: map[*Task]bool{}, answering: map[*Task]bool{}},
+		hosts: map[string]*sender{},
+		cores: cores{count: coreCount, running: map[*Task]bool{}},
+		memory: memory{
+			seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{},
+			onCaller: map[*Task]bool{}, answering: map[*Task]bool{}, displaced: map[*Task]bool{},
+		},
 	}
 }
 

@@ -27,7 +27,8 @@ type memory struct {
 	hungry     []*waiter
 	onCaller   map[*Task]bool
 	answering  map[*Task]bool
-	dropped    *Task // whose caller was dropped, until it ends
+	displaced  map[*Task]bool // until they end
+	dropped    *Task          // whose caller was dropped, until it ends
 }
 
 // A pin is memory that several tasks use, counted once.
@@ -125,6 +126,9 @@ func (m *memory) serve(now time.Time) {
 	for _, w := range m.hungry {
 		spare += m.share(w.task)
 	}
+	for t := range m.displaced {
+		spare += m.share(t)
+	}
 	ordinary, heavy, oldest := m.size/16, max(min(spare/2, m.size/4-m.size/16), 0), true
 	// blocked says that no heavy task is on its way to giving memory back.
 	var behind, blocked bool
@@ -147,6 +151,7 @@ func (m *memory) serve(now time.Time) {
 			oldest, blocked = held == 0, blocked || eldest
 		case held > *allowed && (blocked || m.taken[w.task] == nil):
 			w.task.fail(errDisplaced)
+			m.displaced[w.task] = true
 			return true
 		default:
 			*allowed -= held
@@ -197,6 +202,7 @@ func (m *memory) dropPaused(now time.Time) {
 func (m *memory) release(t *Task) {
 	m.give(t, t.held)
 	delete(m.answering, t)
+	delete(m.displaced, t)
 	if m.leave(t); len(m.taken)+len(m.hungry) == 0 {
 		m.likelySize, m.likelyTime = 0, 0
 	}
