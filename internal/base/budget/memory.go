@@ -17,8 +17,8 @@ const (
 
 // memory is the part of a budget that decides who may hold bytes.
 //
-// A quarter at most is held by tasks that wait for more, and a sixteenth by those whose callers have paused. The oldest
-// heavy task need leave only an eighth free, and while it waits no other becomes heavy. So it can always grow to a half.
+// A quarter at most is held by tasks that wait with no seat, and a sixteenth by those whose callers have paused. The oldest
+// heavy task need leave only an eighth free, and while it waits no other becomes heavy, and the youngest are displaced. So it can always grow to a half.
 type memory struct {
 	seats
 	size, free int
@@ -120,18 +120,8 @@ func (m *memory) settle(now time.Time) {
 
 func (m *memory) serve(now time.Time) {
 	slices.SortStableFunc(m.hungry, func(a, b *waiter) int { return byArrival(a.task, b.task) })
-	// What waiters may hold. Ordinary ones have a part of their own, or heavy ones would get them refused.
-	// Heavy ones get no more than stays free: they may have arrived as small ones, in the room that is kept for those.
-	spare := m.free - m.size/16
-	for _, w := range m.hungry {
-		spare += m.share(w.task)
-	}
-	for t := range m.displaced {
-		spare += m.share(t)
-	}
-	ordinary, heavy, oldest := m.size/16, max(min(spare/2, m.size/4-m.size/16), 0), true
-	// blocked says that no heavy task is on its way to giving memory back.
-	var behind, blocked bool
+	ordinary, heavy := m.allowances()
+	oldest, behind := true, false
 	sift(&m.hungry, now, func(w *waiter) bool {
 		if m.needsSeat(w.task, w.bytes) && m.tooLate(w.task, now) {
 			w.task.fail(ErrBusy)
@@ -147,11 +137,10 @@ func (m *memory) serve(now time.Time) {
 		// The youngest give up what they hold, so that the oldest can finish.
 		switch {
 		case oldest:
-			_, eldest := m.claims(w.task, now)
-			oldest, blocked = held == 0, blocked || eldest
-		case held > *allowed && (blocked || m.taken[w.task] == nil):
-			w.task.fail(errDisplaced)
-			m.displaced[w.task] = true
+			oldest = held == 0
+		case m.taken[w.task] != nil:
+		case held > *allowed:
+			m.displace(w.task)
 			return true
 		default:
 			*allowed -= held
@@ -159,6 +148,45 @@ func (m *memory) serve(now time.Time) {
 		behind = true
 		return false
 	})
+	m.unblock(now)
+}
+
+// allowances returns what waiters with no seat may hold. Ordinary ones have a part of their own, or heavy ones would get them refused.
+// Heavy ones get no more than stays free: they may have arrived as small ones, in the room that is kept for those.
+func (m *memory) allowances() (ordinary, heavy int) {
+	spare := m.free - m.size/16
+	for _, w := range m.hungry {
+		if m.taken[w.task] == nil {
+			spare += m.share(w.task)
+		}
+	}
+	for t := range m.displaced {
+		spare += m.share(t)
+	}
+	return m.size / 16, max(min(spare/2, m.size/4-m.size/16), 0)
+}
+
+// unblock displaces the youngest waiter that has a seat, if the oldest waiter has no older task to wait for, and no memory is on its way back.
+func (m *memory) unblock(now time.Time) {
+	if len(m.hungry) == 0 || len(m.displaced) > 0 {
+		return
+	}
+	if _, eldest := m.claims(m.hungry[0].task, now); !eldest {
+		return
+	}
+	for _, w := range slices.Backward(m.hungry[1:]) {
+		if m.taken[w.task] != nil {
+			m.displace(w.task)
+			sift(&m.hungry, now, func(*waiter) bool { return false })
+			return
+		}
+	}
+}
+
+func (m *memory) displace(t *Task) {
+	if t.fail(errDisplaced); m.share(t) > 0 {
+		m.displaced[t] = true
+	}
 }
 
 // answersHold returns the memory of the answers that have begun, and whose callers have not paused.
