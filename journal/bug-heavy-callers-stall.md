@@ -10,4 +10,5 @@
 - **After:** 121 answers for two callers, and 124 for sixteen, with no refusal.
 - **Tests:** `TestManyCallersOfLargeBlocksStillGetAnswers`, `TestALongQueueForMemoryServesThoseWhoCanStillFinish`, `TestSomeOfManyLongReplaysFinish`, `TestReplaysThatDoNotFitTogetherTakeTurns`.
 - **A wrong first version:** the elder kept its place while it waited for a seat, so those that had one got no core. A hundred simulated callers got 24 answers, and 98 once it gave the place up.
+  Loops of the tests showed two more: a flood of light tasks kept the elder from a core, and one blocked task had seven displaced where one would do.
 - **Cost:** beside very heavy requests, one of 2 to 6 MiB now waits its turn among them. A displaced fetch downloads its block again.
