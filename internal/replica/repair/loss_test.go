@@ -354,3 +354,17 @@ func TestLocatorsAreRebuiltThoughTheNearestPeersWillNot(t *testing.T) {
 		})
 	}
 }
+
+func TestAPatrolOfLargeHeadsFetchesLittle(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 71, Peers: 24, Blocks: 32, BundleSize: 200_000, Locators: 1}, func(t *testing.T, n *peertest.Network) {
+		const period, limit = 5 * time.Minute, 15_000 // bytes a second, with audits
+		received := func(s peer.Stats) uint64 { return s.Transport.Received }
+		time.Sleep(2 * time.Minute)
+		before := n.Total(received)
+		time.Sleep(period)
+		rate := (n.Total(received) - before) / uint64(len(n.Nodes)) / uint64(period/time.Second)
+		if t.Logf("an idle peer receives %d bytes a second", rate); rate > limit {
+			t.Fail()
+		}
+	})
+}

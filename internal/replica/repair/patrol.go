@@ -19,6 +19,8 @@ const (
 	// A patrol reads a head of some 4 KB after each patrolPause, and seeks up to mostSought of the locators that the peer lacks.
 	patrolPause = 5 * time.Second
 	mostSought  = 2
+	// patrolRate is the bytes a second that a patrol takes of others' lines at most, however large the heads are.
+	patrolRate = 4 << 10
 	// lossGrace lets a bridge bring a locator that is late, and tables forget dead holders, before a loss is believed.
 	lossGrace = 2 * time.Minute
 )
@@ -28,6 +30,8 @@ type round struct {
 	blocks store.Range
 	// renewAt is when blocks should be worked out again.
 	renewAt time.Time
+	// nextAt is when the last head that was fetched has been paid for.
+	nextAt time.Time
 	at      uint64
 }
 
@@ -55,7 +59,7 @@ func (b *rebuilder) likelyStored() store.Range {
 
 // patrol checks the next block, and returns a locator of it that is lost, if it finds one.
 func (b *rebuilder) patrol(ctx context.Context) (lost item.Item, found bool) {
-	if !b.watchful() {
+	if !b.watchful() || time.Now().Before(b.round.nextAt) {
 		return lost, false
 	}
 	if r := &b.round; time.Now().After(r.renewAt) {
@@ -64,6 +68,9 @@ func (b *rebuilder) patrol(ctx context.Context) (lost item.Item, found bool) {
 	head, err := b.head(ctx, b.round.next())
 	if err != nil {
 		return lost, false // a block that nobody has is the census's to report, and comes round again
+	}
+	for _, fetched := range head.Parts {
+		b.round.nextAt = time.Now().Add(time.Duration(len(fetched.Data)) * time.Second / patrolRate)
 	}
 	lost, err = b.undelivered(ctx, b.lacking(head))
 	if err == nil || b.debt.hasMissed(lost.Block) {

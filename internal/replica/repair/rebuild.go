@@ -168,7 +168,7 @@ func (b *rebuilder) lacking(head fetch.Result) []item.Item {
 	})
 }
 
-// head returns a block's verified head, from the peer's own disk if it can.
+// head returns a block's verified head, from the peer's own disk if it can. Only one that was fetched has Parts.
 func (b *rebuilder) head(ctx context.Context, block uint64) (fetch.Result, error) {
 	key := item.BundleKey(block)
 	if head, err := b.ownHead(key); err == nil {
