@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -161,10 +162,16 @@ func TestOldItemsOutliveAGapBetweenBridges(t *testing.T) {
 // A holder that lists an item and never sends it must not hold up the rest.
 func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 	withheld := store.Range{From: 1, To: 2}
+	const shardBits = 5
+	shard := item.Sharding(shardBits).Of(item.BundleKey(withheld.From))
+	var tries atomic.Int64
 	withhold := func(_ *peertest.Node, cfg *peer.Config) {
 		cfg.Wrap = func(h transport.Handler) transport.Handler {
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 				if pull, err := holdings.ParsePull(req.Body); err == nil && pull.Kind == item.Bundle && pull.Blocks[0].From < withheld.To {
+					if pull.Shard == shard {
+						tries.Add(1)
+					}
 					pull.Blocks[0].From = min(withheld.To, pull.Blocks[0].To)
 					req.Body = pull.Append(nil)
 				}
@@ -174,7 +181,7 @@ func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, Configure: withhold})
+		n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, ShardBits: shardBits, Configure: withhold})
 		n.Kill(n.Sweep()[item.BundleKey(1)][:3]...)
 		time.Sleep(2 * time.Minute)
 		holders := n.Sweep()
@@ -184,9 +191,17 @@ func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 			}
 		}
 		before := n.Total(listings)
+		time.Sleep(8 * time.Minute)
+		tries.Store(0)
 		time.Sleep(2 * time.Minute)
-		if got := n.Total(listings) - before; got > 2*16 { // the wait is 80 s or more by now
-			t.Errorf("%d more listings in two minutes", got)
+		// Ever more peers are asked to take the shard. A holder lists each once, since it has fewer items but may have others.
+		whole := len(holders[item.BundleKey(1)])
+		pairs := whole * (len(n.Live()) - whole)
+		if got := n.Total(listings) - before; got > uint64(pairs) {
+			t.Errorf("%d more listings in ten minutes, among %d pairs", got, pairs)
+		}
+		if got := tries.Load(); got > 2*16 { // the wait is minutes by now
+			t.Errorf("%d more tries in two minutes", got)
 		}
 	})
 }
