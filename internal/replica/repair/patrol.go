@@ -32,7 +32,7 @@ type round struct {
 	renewAt time.Time
 	// nextAt is when the last head that was fetched has been paid for.
 	nextAt time.Time
-	at      uint64
+	at     uint64
 }
 
 // next steps by an odd stride through a power of two, which comes to every block before any comes again.
