@@ -142,7 +142,10 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, home, s wire.S
 		return news{}
 	}
 	believed := m.table.EntriesIn(s)
-	m.learn(home, s, append(contacts, m.overlooked(ctx, c, home, contacts, believed)...), m.table.ReplaceEntries)
+	if contacts = append(contacts, m.overlooked(ctx, c, home, contacts, believed)...); ctx.Err() != nil {
+		return news{}
+	}
+	m.learn(home, s, contacts, m.table.ReplaceEntries)
 	m.inquire(ctx, c, slices.DeleteFunc(disputed, func(c transport.Contact) bool { return !home.Contains(c.ID) }))
 	now := m.table.EntriesIn(s)
 	known := routing.OverlapOf(now, believed)
@@ -171,12 +174,23 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postp
 	own := wire.SliceOf(self, top)
 	var copies sync.WaitGroup
 	var mu sync.Mutex
+	// A liar holds its slice up for seconds. Meanwhile a small table's other slices are copied again, if they are still filling.
+	var again sync.WaitGroup
+	defer again.Wait()
+	lasts, end := context.WithCancel(ctx)
+	defer end()
 	start := func(s wire.Slice) {
 		copies.Go(func() {
 			brought := m.copySlice(ctx, c, home, s)
 			mu.Lock()
 			defer mu.Unlock()
-			sum.add(brought)
+			if sum.add(brought); brought.fresh > 0 && m.table.Len() < largeTable {
+				again.Go(func() {
+					for beat.Sleep(lasts, beat.Align(routing.ShortWait)) == nil {
+						m.copySlice(lasts, c, home, s)
+					}
+				})
+			}
 		})
 	}
 
