@@ -9,7 +9,6 @@ The scripts are in `blackbox/cases`.
 | `writes/farewell_forgotten.py` | Of 7 peers two retired, one while a third was stopped, and the others restarted. The third then waited for the host that had gone. The release retires, since it [takes a network for small](bug-retire-while-cut-off.md) | Witnesses keep the farewells that they have heard only in memory |
 | `writes/released_peer_retires_first.py` | The same wait, after a peer of the release had retired | It says no farewell |
 | `writes/retire_on_full_xfs.py` | `retire` exits with "no space left on device" | XFS reserves blocks for even an empty file |
-| `operator/networks_merge.py` | After one machine had moved between two networks on one port, the smaller one's unknown hashes were `unavailable`. The release merges too, but says `not_found` | Pongs name no network, and another network's denials count as silence |
 | `operator/old_backup_not_noticed.py` | A node started on a backup that the release had written, with no peer up, and signed a second history | Such a journal does not name its file, so it is the same in every bit as one that is being upgraded. No fix is possible without refusing the upgrade |
 
 ## Leads that were not followed
@@ -18,13 +17,9 @@ The scripts are in `blackbox/cases`.
 - `status` from a line of 256 kbit/s called 5 of 20 sound peers failing, once.
 - A holder that passes audits and fails only proofs may keep a retirement waiting in a large network.
 - Behind a router that filters by address alone, a holder in a small network may not notice that its port has been opened.
-- A panic in one of the transport's own goroutines, or in a timer, still ends a gateway.
-- `--new-keys` that is left on, with the folder of another saved chain that agrees with the pin, may replace a live root file. `larchain index --root-out` replaces that of another history.
-- Neither a bridge nor an attester checks that its folder is still at its path. `attester init` overwrites a damaged `history.json` if the key is missing.
 - With 21 of 24 peers down, stored hashes turned `not_found` after two minutes, once.
 - A liar that sends junk with colliding references, and then falls silent, escapes its ban if no true part arrives.
 - Retiring among 14 peers, half of them of the second release, stalled for 200 s in 1 run of 7, under overload. Drops among such peers have barely been tried.
-- A data file that is moved away for a while counts as lost, so a sweep may free its code.
 - On a slow line, a batch of three receipts of one large block was refused in 1 run of 2, as on the release.
 - A root file with no attesters shares no bans with the full one, and cannot tell another network's denials from its own.
 - An audit of a long part can overflow a line that has just become slower, for about a second, and [slow a client's read](bug-late-pieces-lower-the-uplink.md).
