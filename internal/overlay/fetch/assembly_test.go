@@ -105,8 +105,9 @@ func TestJunkBehindTheClientsOwnBlobsIsALie(t *testing.T) {
 	})
 }
 
-func TestBlobsAreCountedAsTheyAreUnpacked(t *testing.T) {
-	zeros := make([]item.Blob, 100)
+// zerosItem returns an item whose one part has some of the largest blobs, which pack to almost nothing.
+func zerosItem(blobs int) item.Item {
+	zeros := make([]item.Blob, blobs)
 	for i := range zeros {
 		zeros[i] = item.NewBlob(make([]byte, item.MaxBlobSize-i))
 	}
@@ -114,6 +115,11 @@ func TestBlobsAreCountedAsTheyAreUnpacked(t *testing.T) {
 	all := hashOf(zeros)
 	it.Parts[1].Blobs = zeros
 	copy(it.Parts[0].Data[32:], all[:])
+	return it
+}
+
+func TestBlobsAreCountedAsTheyAreUnpacked(t *testing.T) {
+	it := zerosItem(100)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 8, it)
 		w.place(0, w.peers)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -13,7 +14,7 @@ import (
 var ErrNoTurn = fmt.Errorf("%w: this node has another large item in hand", transport.ErrBusy)
 
 // Large lets a peer have one item of many megabytes in memory at a time, whether it is written, pulled
-// or audited. Only rescues and a write may overlap. The nil Large allows any number. It is safe for concurrent use.
+// or audited. Only a write, or a rescue that has a slow one before it, may overlap. The nil Large allows any number. It is safe for concurrent use.
 type Large struct {
 	mu      sync.Mutex
 	readers int
@@ -68,7 +69,43 @@ func (t *Turn) take() <-chan struct{} {
 	return nil
 }
 
-// Seize takes a turn at once, for a rescue or a write, and ends the read that has it if that can yield.
+// A rescue waits only behind a pull that gets briskBytes in each briskSpell, and so has the largest item within a minute.
+const briskBytes, briskSpell = 5 * 256 << 10, 5 * time.Second
+
+// Press takes a turn for a rescue. It ends the read that has the turn if that can yield. It waits for any
+// other for as long as that is brisk, so a slow source costs memory, and does not hold up a last copy.
+func (t *Turn) Press(ctx context.Context) error {
+	l := t.Of
+	if l == nil || t.held {
+		return nil
+	}
+	for slow := 0; ; {
+		l.mu.Lock()
+		if l.yield != nil {
+			l.yield(ErrNoTurn)
+		}
+		readers, freed := l.readers, l.freed
+		if t.held = readers <= slow; t.held {
+			l.readers++
+		}
+		if l.mu.Unlock(); t.held {
+			return nil
+		}
+		before := l.overlap.added.Load()
+		select {
+		case <-freed:
+			slow = 0
+		case <-time.After(briskSpell):
+			if slow = 0; l.overlap.added.Load()-before < briskBytes {
+				slow = readers
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Seize takes a turn at once, for a write, and ends the read that has it if that can yield.
 func (t *Turn) Seize() {
 	l := t.Of
 	if l == nil || t.held {

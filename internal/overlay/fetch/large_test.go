@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -64,4 +66,18 @@ func TestARescueEndsTheReadThatHasTheTurnAndKeepsOthersOut(t *testing.T) {
 			t.Errorf("the mirror's pull began after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAPeerUnpacksNoMoreForItsCacheThanThatHolds(t *testing.T) {
+	for blobs, want := range map[int]wire.Status{20: wire.StatusOffer, 200: wire.StatusNotHere} {
+		it := zerosItem(blobs)
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, netsim.LAN(), 9, it)
+			holder := w.place(0, w.peers[1:])[0]
+			reply, err := holder.ep.Do(t.Context(), w.peers[0].Contact, transport.Ask{Body: wire.Keep{Key: it.Key, Parts: 2}.Encode(), Expect: 400})
+			if err != nil || !bytes.Equal(reply.Body, []byte{byte(want)}) {
+				t.Errorf("for %d blobs it says %v: %v", blobs, reply.Body, err)
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -62,6 +63,8 @@ func (l *leftovers) drop() {
 type overlap struct {
 	mu   sync.Mutex
 	held map[*pull]map[item.BlobHash]item.Blob
+	// added counts the bytes that they have got.
+	added atomic.Int64
 }
 
 // add shares blobs, of which some may be zero, until their pull leaves.
@@ -74,6 +77,7 @@ func (o *overlap) add(p *pull, blobs ...item.Blob) {
 	for _, blob := range blobs {
 		if blob.Hash() != (item.BlobHash{}) {
 			o.held[p][blob.Hash()] = blob
+			o.added.Add(int64(len(blob.Bytes())))
 		}
 	}
 }

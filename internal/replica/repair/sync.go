@@ -164,8 +164,7 @@ func (t *transfer) pull(ctx context.Context, kind item.Kind, batch holdings.Batc
 		Ask: transport.Ask{Body: pull.Append(nil)}, Pace: fetch.Pace{Bytes: 60 * leastSpeed, Spell: time.Minute, Pressed: awaited.Load},
 		Swell: func(ctx context.Context) error {
 			if t.job.Salvage || !t.job.Mirror && t.job.Copies < item.Quorum {
-				turn.Seize()
-				return nil
+				return turn.Press(ctx)
 			}
 			defer awaited.Store(true)
 			return turn.Await(ctx)

@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -16,6 +18,8 @@ const (
 	fillTimeout = 4 * time.Second
 	fillPause   = 250 * time.Millisecond
 )
+
+var errTooLargeToKeep = errors.New("the copy would take more memory than the whole cache")
 
 // A filling is the fetch of a copy for the cache.
 type filling struct {
@@ -73,7 +77,13 @@ func (s *Server) startFilling(want wire.Keep) *filling {
 func (s *Server) fill(want wire.Keep) {
 	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
 	defer cancel()
-	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true})
+	var size atomic.Int64
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true, Room: func(bytes int) error {
+		if size.Add(int64(bytes)) > cacheBytes {
+			return errTooLargeToKeep
+		}
+		return nil
+	}})
 	if err != nil {
 		return
 	}
