@@ -1,7 +1,7 @@
 # One large item in memory at a time
 
 **Decision.** A peer's audits and repair pulls take turns over items of more than 2 MiB, and make way for a write or a rescue. An audit unpacks code as it arrives.
-**The limit of 60 MB is still missed** when a peer rescues two such blocks at once.
+[Rescues now take turns too](bug-peer-passes-its-memory.md), unless a source is slow.
 
 ## The problem
 
@@ -24,8 +24,11 @@ They are on two seeds, and two or three cores of a busy machine. Peers' keys are
 | `b59d59a`, before | 2, 7, 1 | 75, 94, 63 | 37, 57, 47 |
 | audits and ordinary pulls take turns; a rescue goes ahead beside them | 2 | 67 | 52 |
 | **and they make way for it** | 0, 2, 5, 6, 2, 5 | under 60, 63, 71, 69, 67, 69 | 49, 47, 49, 62, 43, 47 |
+| much later, with a profiler built in | 4 | 61 | 31 |
+| and rescues take turns, with no profiler | 0 | 59 | 30 |
 
-So the worst case is bounded, and the drill still fails five times in six. The last profiles have only pulls, with 22 to 27 MB of code: presumably two heavy blocks that are scarce together.
+So making way bounded the worst case, and the drill still failed five times in six. The profiles then had only pulls, with 22 to 27 MB of code: presumably two heavy blocks that are scarce together.
+The last two rows differ by about what the profiler takes, so they do not show what the turns gain.
 
 | option | why not |
 | --- | --- |
