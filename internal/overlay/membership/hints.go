@@ -121,6 +121,9 @@ func (m *Member) publish() {
 // takePong records the hint and the round trip of a live peer's pong.
 func (m *Member) takePong(p *peer, said hint.Hint, took time.Duration) {
 	changed := p.rtt.Add(took)
+	if changed || p.timedSince.IsZero() {
+		p.timedSince = time.Now()
+	}
 	if p.said.Place.Known() {
 		m.noteChange(changed || !p.said.Place.Agrees(said.Place))
 	}
@@ -164,10 +167,20 @@ func (m *Member) applyFindings(c transport.Contact, h hint.Hint, hearsay bool) h
 		h.Failing = found.failing
 	}
 	if p := m.alive(c); p != nil && m.landmarks.calm() {
-		rtt, sure := p.rtt.Get()
-		h.Failing = h.Failing || sure && m.landmarks.Contradicts(hint.Sample{Place: h.Place, RTT: rtt})
+		h.Failing = h.Failing || m.isMisplaced(p, h.Place)
 	}
 	return h
+}
+
+// queueLife is how long a queue may lengthen every round trip to a peer, as one does while its partners audit it.
+const queueLife = 3 * round
+
+// isMisplaced reports whether a live peer's round trips show that it is not at a place. No queue
+// makes one shorter, but a long one counts only as the least of samples that span a [queueLife].
+func (m *Member) isMisplaced(p *peer, place hint.Place) bool {
+	rtt, sure := p.rtt.Get()
+	return sure && m.landmarks.Contradicts(hint.Sample{Place: place, RTT: rtt}) &&
+		(rtt < m.landmarks.Place().RTT(place) || p.heard.Sub(p.timedSince) >= queueLife)
 }
 
 // preferFirstHand overwrites the hints in a copy with those that peers have given this one directly.

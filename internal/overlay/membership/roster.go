@@ -69,6 +69,8 @@ type peer struct {
 	said     hint.Hint
 	mustTell bool
 	rtt      hint.RoundTrip
+	// timedSince is when rtt got its first sample of the present path.
+	timedSince time.Time
 }
 
 // standing is the peer's state, or guest if it says that it is reachable and dialers have found otherwise.
