@@ -29,6 +29,8 @@ type Dir struct {
 	self  fs.FileInfo
 	mode  int
 	calls chan struct{} // has a value for each call that may wait for the disk
+	// setsAside says that the file system takes room past the end of a growing file.
+	setsAside bool
 
 	// naming is held while files are renamed or removed. No read waits for it.
 	naming sync.Mutex
@@ -53,6 +55,7 @@ func Inspect(path string) (*Dir, error) {
 	}
 	d := &Dir{path: path, root: root, mode: os.O_RDONLY, calls: make(chan struct{}, maxCalls), open: map[string]*handle{}, failed: map[string]error{}}
 	if d.dir, err = root.Open("."); err == nil {
+		d.setsAside = setsAside(d.dir)
 		d.self, err = d.dir.Stat()
 	}
 	if err != nil {
@@ -140,6 +143,9 @@ func (d *Dir) change(name string, need access, do func(*handle) error) error {
 // WriteAt implements [FS].
 func (d *Dir) WriteAt(name string, p []byte, off int64) error {
 	return d.change(name, creating, func(h *handle) error {
+		if d.setsAside {
+			h.allocate(off, len(p))
+		}
 		_, err := h.WriteAt(p, off)
 		return err
 	})

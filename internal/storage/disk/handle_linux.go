@@ -33,6 +33,18 @@ func (h *handle) readCached(p []byte, off int64) int {
 // a bundle for the start of a stream, and fetches five times what is wanted.
 func (h *handle) adviseRandom() { _ = unix.Fadvise(int(h.fd), 0, 0, unix.FADV_RANDOM) }
 
+// setsAside reports whether a folder is on XFS. To a write that needs new blocks at a
+// file's end, that adds as many as the file has, and keeps them while the file is open.
+func setsAside(dir *os.File) bool {
+	var device unix.Statfs_t
+	return unix.Fstatfs(int(dir.Fd()), &device) == nil && device.Type == unix.XFS_SUPER_MAGIC
+}
+
+// allocate gives a write just the blocks that it needs. If the disk refuses, the write will say so.
+func (h *handle) allocate(off int64, length int) {
+	_ = unix.Fallocate(int(h.fd), unix.FALLOC_FL_KEEP_SIZE, off, int64(length))
+}
+
 func (h *handle) uncache() error {
 	if err := unix.Fadvise(int(h.fd), 0, 0, unix.FADV_DONTNEED); err != nil {
 		return &os.PathError{Op: "fadvise", Path: h.Name(), Err: err}
