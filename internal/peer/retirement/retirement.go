@@ -5,12 +5,16 @@
 // may retire the peer, no port is needed, and a peer that is restarted half-way
 // carries on. The file is empty when it is a request, then holds the number of
 // shards left, and in the end the word "done". A second file says what the peer waits for.
+//
+// A full disk may refuse a new file, and the peer may be unable to change another user's. So the
+// peer keeps an empty one ready, the blank, which becomes the request by a change of name.
 package retirement
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -27,6 +31,7 @@ const File = "retire"
 
 const (
 	obstacleFile = "retire-waits"
+	blankFile    = "retire-blank"
 	done         = "done"
 	// A file of doneSize bytes means the same. To lengthen a file takes no room on a full disk.
 	doneSize = 64
@@ -64,11 +69,7 @@ func Done(dir string) bool {
 // Request asks the peer in dir to retire, and waits until it has. It passes on
 // the progress. The request stands if ctx ends first.
 func Request(ctx context.Context, dir string, report func(Progress)) error {
-	f, err := os.OpenFile(filepath.Join(dir, File), os.O_WRONLY|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	if err := f.Close(); err != nil {
+	if err := ask(dir); err != nil {
 		return err
 	}
 	for {
@@ -97,16 +98,41 @@ func Request(ctx context.Context, dir string, report func(Progress)) error {
 	}
 }
 
-// Await waits for a request in a peer's folder, and then calls retire, while it
-// passes on what progress says. It returns nil only once retire has.
-func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error, progress func() Progress) error {
+// ask leaves a request in a folder, unless there is one.
+func ask(dir string) error {
+	request := filepath.Join(dir, File)
+	f, err := os.OpenFile(request, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err == nil {
+		return f.Close()
+	}
+	if _, missing := os.Lstat(request); errors.Is(missing, fs.ErrNotExist) && os.Rename(filepath.Join(dir, blankFile), request) == nil {
+		return nil
+	}
+	return err
+}
+
+// awaitRequest keeps the blank ready until there is a request, and then puts it in that one's place.
+func awaitRequest(ctx context.Context, fsys disk.FS) error {
+	// Only a full disk has need of the blank, so nothing waits for it.
 	for {
+		if _, err := fsys.Size(blankFile); err != nil {
+			_ = disk.Replace(fsys, blankFile, nil)
+		}
 		if _, err := fsys.Size(File); err == nil {
-			break
+			_ = fsys.Rename(blankFile, File)
+			return nil
 		}
 		if err := beat.Sleep(ctx, idlePoll); err != nil {
 			return err
 		}
+	}
+}
+
+// Await waits for a request in a peer's folder, and then calls retire, while it
+// passes on what progress says. It returns nil only once retire has.
+func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error, progress func() Progress) error {
+	if err := awaitRequest(ctx, fsys); err != nil {
+		return err
 	}
 	result := make(chan error)
 	go func() { result <- retire(ctx) }()

@@ -3,6 +3,7 @@ package retirement_test
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -101,6 +102,49 @@ func TestRetirementEndsOnAFullDisk(t *testing.T) {
 		err = errors.Join(retirement.Request(t.Context(), path, func(retirement.Progress) {}), <-awaited)
 		if err != nil || p.ShardsLeft() != 0 || !retirement.Done(path) {
 			t.Errorf("%d shards are left: %v", p.ShardsLeft(), err)
+		}
+	})
+}
+
+// A foreignRequest is a full disk, on which the request is another user's until it is replaced.
+type foreignRequest struct {
+	disk.FS
+	replaced bool
+}
+
+func (d *foreignRequest) WriteAt(name string, p []byte, off int64) error {
+	if len(p) > 0 {
+		return disk.ErrFull
+	}
+	return d.FS.WriteAt(name, p, off)
+}
+
+func (d *foreignRequest) Truncate(name string, size int64) error {
+	if name == retirement.File && !d.replaced {
+		return fs.ErrPermission
+	}
+	return d.FS.Truncate(name, size)
+}
+
+func (d *foreignRequest) Rename(from, to string) error {
+	err := d.FS.Rename(from, to)
+	d.replaced = d.replaced || err == nil && to == retirement.File
+	return err
+}
+
+func TestAnotherUsersRequestEndsOnAFullDisk(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		dir, err := disk.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p, awaited := &slowPeer{}, make(chan error)
+		go func() {
+			awaited <- errors.Join(retirement.Await(t.Context(), &foreignRequest{FS: dir}, p.Retire, p.Progress), dir.Close())
+		}()
+		if err = errors.Join(retirement.Request(t.Context(), path, func(retirement.Progress) {}), <-awaited); err != nil || !retirement.Done(path) {
+			t.Error(err)
 		}
 	})
 }
