@@ -114,6 +114,7 @@ func (t *Taker) wholeCopies(copies []copyOf, point uint64) (hosts int, crowded b
 	for _, c := range copies {
 		switch peer := c.remote.Peer; {
 		case c.mirror, !placement.Whole(c.contents[0].Count, bundles) || !placement.Whole(c.contents[1].Count, locators):
+		case c.surplus && (c.contents[0].Count < bundles || c.contents[1].Count < locators): // it will not catch up
 		case crowds.Has(uint64(peer.ID) ^ point):
 			owners[netip.Prefix{}], crowded = true, true
 		default:

@@ -16,34 +16,52 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// hostsFile holds a version byte, the contacts of a notice's Hosts, and the CRC-32 of both.
-// Without it, a peer that starts while its line is down would take its own site for the network.
+// Each of these files holds a version byte, some contacts of a notice, and the CRC-32 of both.
 const (
-	hostsFile    = "hosts"
+	// hostsFile has its Hosts. Without it, a peer that starts while its line is down would take its own site for the network.
+	hostsFile = "hosts"
+	// retiredFile has its Retired, for the peers that have missed those farewells.
+	retiredFile  = "retired-hosts"
 	hostsVersion = 1
 )
 
-// loadHosts returns the list in a folder. One that cannot be read is taken to be a quorum of hosts that never answer.
-func loadHosts(folder disk.FS) (hosts []transport.Contact) {
-	saved, err := disk.ReadFile(folder, hostsFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+// loadList returns the contacts in a file, and whether it is sound or absent.
+func loadList(folder disk.FS, name string) ([]transport.Contact, bool) {
+	saved, err := disk.ReadFile(folder, name)
 	if r := codec.Unseal(saved); err == nil && r.Byte() == hostsVersion {
 		if hosts, err := wire.DecodeContacts(r.Rest()); err == nil {
-			return hosts
+			return hosts, true
 		}
 	}
-	for i := range byte(item.Quorum) {
-		reserved := netip.AddrFrom4([4]byte{240, i, 0, 1})
-		hosts = append(hosts, transport.Contact{ID: 1, Addr: netip.AddrPortFrom(reserved, 1)})
+	return nil, errors.Is(err, fs.ErrNotExist)
+}
+
+// loadHosts returns the lists in a folder. Hosts that cannot be read are taken to be a quorum that never answers.
+func loadHosts(folder disk.FS) (hosts, retired []transport.Contact) {
+	hosts, ok := loadList(folder, hostsFile)
+	if !ok {
+		for i := range byte(item.Quorum) {
+			reserved := netip.AddrFrom4([4]byte{240, i, 0, 1})
+			hosts = append(hosts, transport.Contact{ID: 1, Addr: netip.AddrPortFrom(reserved, 1)})
+		}
 	}
-	return hosts
+	retired, _ = loadList(folder, retiredFile)
+	return hosts, retired
 }
 
 // keepHosts saves each new list, until ctx ends. A folder that takes no writes is reported by the store.
-func (r *Repairer) keepHosts(ctx context.Context, saved []transport.Contact) {
+func (r *Repairer) keepHosts(ctx context.Context, hosts, retired []transport.Contact) {
 	var retry <-chan time.Time
+	save := func(name string, saved *[]transport.Contact, list []transport.Contact) {
+		if slices.Equal(list, *saved) {
+			return
+		}
+		if disk.Replace(r.cfg.Folder, name, codec.Seal(wire.AppendContacts([]byte{hostsVersion}, list))) == nil {
+			*saved = list
+		} else {
+			retry = time.After(beat.Align(time.Minute))
+		}
+	}
 	for {
 		select {
 		case <-r.recounted:
@@ -51,14 +69,9 @@ func (r *Repairer) keepHosts(ctx context.Context, saved []transport.Contact) {
 		case <-ctx.Done():
 			return
 		}
-		hosts := r.service.posted().Hosts
-		if retry = nil; slices.Equal(hosts, saved) {
-			continue
-		}
-		if disk.Replace(r.cfg.Folder, hostsFile, codec.Seal(wire.AppendContacts([]byte{hostsVersion}, hosts))) == nil {
-			saved = hosts
-		} else {
-			retry = time.After(beat.Align(time.Minute))
-		}
+		retry = nil
+		notice := r.service.posted()
+		save(retiredFile, &retired, notice.Retired)
+		save(hostsFile, &hosts, notice.Hosts)
 	}
 }

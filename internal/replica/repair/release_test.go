@@ -190,17 +190,26 @@ func TestCopiesThatTheirHoldersCannotReadAreNoProof(t *testing.T) {
 }
 
 func TestAPeerThatHasMissedFarewellsRetires(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, peertest.Options{Seed: 59, Peers: 7, Blocks: 8, ShardBits: 2})
-		time.Sleep(time.Minute)
-		absent := n.Nodes[0]
-		n.Kill(absent)
-		mustRetire(t, n, n.Nodes[6], 3*time.Minute, n.Keys(), 5)
-		n.Start(absent)
-		mustRetire(t, n, n.Nodes[5], 3*time.Minute, n.Keys(), 5)
-		mustRetire(t, n, absent, 3*time.Minute, n.Keys(), 4)
-	})
+	for name, restart := range map[string]bool{"the witnesses run on": false, "the witnesses restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n := peertest.New(t, peertest.Options{Seed: 59, Peers: 7, Blocks: 8, ShardBits: 2})
+				time.Sleep(time.Minute)
+				absent := n.Nodes[0]
+				n.Kill(absent)
+				mustRetire(t, n, n.Nodes[6], 3*time.Minute, n.Keys(), 5)
+				n.Start(absent)
+				mustRetire(t, n, n.Nodes[5], 3*time.Minute, n.Keys(), 5)
+				if restart {
+					time.Sleep(10 * time.Second)
+					n.Kill(n.Nodes[1:5]...)
+					n.Start(n.Nodes[1:5]...)
+				}
+				mustRetire(t, n, absent, 3*time.Minute, n.Keys(), 4)
+			})
+		})
+	}
 }
 
 // spoil changes the first byte of some text in a file of bundles.
@@ -275,6 +284,44 @@ func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
 		mustWait(t, n.Nodes[0], 30*time.Second, planner.Unshown)
 		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
 	})
+}
+
+// Other peers find nothing wrong with that holder, so to them the shard needs no further one.
+func TestAHolderThatFailsOnlyProofsIsReplacedInALargeNetwork(t *testing.T) {
+	for name, refused := range map[string]func(transport.Request) transport.Response{
+		"it shows nothing": func(req transport.Request) transport.Response {
+			if wire.Type(req.Body[0]) == holdings.TypeShow {
+				return transport.Response{Body: []byte{1}}
+			}
+			return transport.Response{}
+		},
+		"it lacks items": func(req transport.Request) transport.Response {
+			if q, err := holdings.ParseSummaryRequest(req.Body); err == nil && q.Limit == 1 {
+				return transport.Response{Body: new(holdings.Summary).Append(nil)}
+			}
+			return transport.Response{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var bad atomic.Pointer[peertest.Node]
+			o := peertest.Options{Seed: 62, Peers: 32, Blocks: 16, ShardBits: 4, Locators: 1, Configure: func(node *peertest.Node, cfg *peer.Config) {
+				cfg.NoMirrors = true
+				cfg.Wrap = func(honest transport.Handler) transport.Handler {
+					return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+						if answer := refused(req); node == bad.Load() && answer.Body != nil {
+							return answer
+						}
+						return honest.Serve(ctx, req)
+					})
+				}
+			}}
+			simulate(t, o, func(t *testing.T, n *peertest.Network) {
+				nearest := n.Nearest(item.BundleKey(1))
+				bad.Store(nearest[1])
+				mustRetire(t, n, nearest[0], 4*time.Minute, keysOf(n, nearest[0]), item.Copies+1)
+			})
+		})
+	}
 }
 
 func failReads(d *disktest.Mem, err error) {

@@ -31,7 +31,7 @@ type Config struct {
 	Self     transport.Contact
 	Sharding item.Sharding
 	Store    *store.Store
-	// Folder keeps the progress of a rebuild, and the list of hosts.
+	// Folder keeps the progress of a rebuild, and the lists of hosts.
 	Folder   disk.FS
 	Log      *history.Log
 	Table    *routing.Table
@@ -65,7 +65,7 @@ type Repairer struct {
 	// events carries work to the goroutine of Run. Each reports whether it calls for a plan.
 	events chan func() bool
 	tasks  sync.WaitGroup
-	// recounted is signalled when the list of hosts has changed.
+	// recounted is signalled when a list of hosts has changed.
 	recounted chan struct{}
 	ungrouped ungrouped
 
@@ -90,8 +90,9 @@ func New(cfg Config) *Repairer {
 		overlay: overlay{Table: cfg.Table, member: cfg.Member, started: time.Now()}, running: map[planner.Job]*running{},
 		ungrouped: ungrouped{peers: recent.New[transport.Contact, bool](membership.MaxWatched)},
 	}
+	hosts, retired := loadHosts(cfg.Folder)
 	r.planner = planner.New(planner.Config{
-		Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64(), Hosts: loadHosts(cfg.Folder),
+		Self: cfg.Self, Sharding: cfg.Sharding, Overlay: &r.overlay, Hints: hints{cfg.Table, cfg.Member}, Seed: rand.Uint64(), Hosts: hosts, Retired: retired,
 	})
 	if maker, ok := cfg.Verifier.(item.LocatorMaker); ok {
 		r.rebuilder = newRebuilder(r, maker)
@@ -109,7 +110,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	if r.rebuilder != nil {
 		r.tasks.Go(func() { r.rebuilder.run(ctx) })
 	}
-	r.tasks.Go(func() { r.keepHosts(ctx, r.planner.Hosts) })
+	r.tasks.Go(func() { r.keepHosts(ctx, r.planner.Hosts, r.planner.Retired) })
 	timer, wake := time.NewTimer(0), time.Now()
 	defer timer.Stop()
 	for {
@@ -153,8 +154,8 @@ func (r *Repairer) plan(ctx context.Context) time.Time {
 	if ready.Notice.Counts.CutOff && !r.service.Stats().CutOff {
 		r.cfg.Logger.Warn("most peers are silent; copying slowly, in case this is a partition")
 	}
-	hosts := r.service.posted().Hosts
-	if r.service.post(ready.Notice, local.Below); !slices.Equal(hosts, ready.Notice.Hosts) {
+	last := r.service.posted()
+	if r.service.post(ready.Notice, local.Below); !slices.Equal(last.Hosts, ready.Notice.Hosts) || !slices.Equal(last.Retired, ready.Notice.Retired) {
 		beat.Signal(r.recounted)
 	}
 	r.cfg.Member.Watch(ready.Watch)

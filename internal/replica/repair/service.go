@@ -70,6 +70,8 @@ type Service struct {
 	rescues  holdings.Rescues
 	// full says that a write has found no room since the last plan.
 	full, retiring bool
+	// counted has the shards for which a bridge may have got a receipt since then.
+	counted map[item.Shard]bool
 	// No shard is in both of these.
 	writers  map[item.Shard]int
 	dropping map[item.Shard]bool
@@ -81,7 +83,7 @@ func newService(cfg Config) *Service {
 		sharding: cfg.Sharding, self: cfg.Self.ID, store: cfg.Store, log: cfg.Log,
 		messages: make(chan message, maxMessages), changed: make(chan struct{}, 1), retired: retired, endRetirement: endRetirement,
 		notice:  planner.Notice{Spare: cfg.Store.Free(), Accepts: everything},
-		writers: map[item.Shard]int{}, dropping: map[item.Shard]bool{},
+		counted: map[item.Shard]bool{}, writers: map[item.Shard]int{}, dropping: map[item.Shard]bool{},
 	}
 }
 
@@ -147,7 +149,13 @@ func (sv *Service) describe(local *planner.Local, clock func(time.Time) planner.
 	now := time.Now()
 	sv.arrivals.Regroup(local.Grain)
 	for i, h := range local.Held {
-		local.Held[i].Filling = sv.arrivals.Filling(now, h.Shard)
+		local.Held[i].Filling, local.Held[i].Counted = sv.arrivals.Filling(now, h.Shard), false
+	}
+	for shard := range sv.counted {
+		if h := local.Holding(local.Grain.Group(shard)); h != nil {
+			h.Counted = true
+			delete(sv.counted, shard)
+		}
 	}
 	local.Backfill, local.Full, local.Retiring, sv.full = sv.arrivals.Backfill(), sv.full, sv.retiring, false
 	local.SetRescues(sv.rescues, clock)
@@ -209,12 +217,18 @@ func (sv *Service) count(change func(*Stats)) {
 // Takes reports whether this peer will store a bridge's items of a shard. It
 // is lenient, since a bridge sees other liars and full disks than this peer
 // does. What turns out not to belong here is surplus, and gives way.
+// So does a mirror become, since a receipt is for a copy that repair counts.
 func (sv *Service) Takes(shard item.Shard) bool {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	state := sv.notice.StandingAt(0, shard).State
-	return !sv.retiring && sv.store.Fault() == nil && (state == planner.Owned ||
-		state != planner.Yielded && state != planner.Mirror && sv.notice.Spare > 0 && sv.sharding.Point(shard)^uint64(sv.self) <= sv.notice.Accepts)
+	takes := !sv.retiring && sv.store.Fault() == nil && (state == planner.Owned ||
+		state != planner.Yielded && sv.notice.Spare > 0 && sv.sharding.Point(shard)^uint64(sv.self) <= sv.notice.Accepts)
+	if takes && state == planner.Mirror { // what it has already earns a receipt with no write
+		sv.counted[shard] = true
+		sv.Changed()
+	}
+	return takes
 }
 
 // CaughtUp reports whether this peer would serve an item, if it were stored and belonged here.
@@ -260,6 +274,9 @@ func (sv *Service) put(items []item.Verified, byBridge bool) error {
 	sv.mu.Lock()
 	if err == nil && byBridge {
 		sv.arrivals.Written(time.Now(), arrivals, cmp.Or(sv.below, everything))
+		for _, shard := range shards {
+			sv.counted[shard] = true
+		}
 	} else if err == nil {
 		sv.arrivals.Pulled(time.Now(), arrivals)
 	}

@@ -27,7 +27,7 @@ func (p *Planner) starting() bool { return p.wakeAt(p.startedAt.Add(usualPatienc
 
 // lagging reports whether a shard may have stored items that belong on this peer, and that it cannot serve.
 func (p *Planner) lagging(s *shard) bool {
-	if s.held.Unknown || s.held.Unread.Count() > 0 {
+	if s.held.Unknown || s.held.Unread.Count() > 0 || s.state == Yielded && p.local.Faulty {
 		return true
 	}
 	if s.state != Owned || s.leftToBridge {

@@ -44,7 +44,7 @@ func (p *Planner) regroup(grain item.Grain) {
 			was.state, was.proof = Surplus, nil
 		}
 		for id := range before.Overlaps(was.id, grain) {
-			if _, held := slices.BinarySearchFunc(p.local.Held, id, func(h Holding, id item.Shard) int { return cmp.Compare(h.Shard, id) }); !held {
+			if p.local.Holding(id) == nil {
 				continue
 			}
 			s, _ := p.find(id)

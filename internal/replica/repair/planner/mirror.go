@@ -107,13 +107,14 @@ func (p *Planner) observeMirrors() {
 	p.releaseMirrors()
 }
 
-// observeDurable marks a copy that is owned, or has been written to by a bridge.
+// observeDurable marks a copy that is owned, or that a bridge may have counted. A mirror is then one no more.
 func (p *Planner) observeDurable(s *shard) {
-	if s.state == Mirror && s.held.Filling { // it was taken before it became one
+	counted := s.held.Counted || s.held.Filling
+	if s.state == Mirror && counted {
 		s.state = Surplus
 	}
 	items := s.held.All.Count()
-	s.durable = s.state != Mirror && items > 0 && (s.durable || s.state == Owned || s.held.Filling || items > s.items && p.round > 1)
+	s.durable = s.state != Mirror && items > 0 && (s.durable || s.state == Owned || counted || items > s.items && p.round > 1)
 	s.items = items
 }
 

@@ -27,8 +27,8 @@ type Notice struct {
 	// Suspects have lately begun to fail audits, and Doubts are the addresses of those whose copies do not count.
 	Suspects []transport.ID
 	Doubts   []netip.AddrPort
-	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts]. It is to be kept across restarts.
-	// Retired has one of each host that has lately said farewell.
+	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts].
+	// Retired has one of each host that has lately said farewell. Both are to be kept across restarts.
 	Hosts, Retired []transport.Contact
 	// Sound holds the addresses of the partners that pass audits.
 	Sound  []netip.AddrPort

@@ -64,8 +64,8 @@ type Config struct {
 	// Hints, if not nil, lets the peer keep mirrors.
 	Hints Hints
 	Seed  uint64
-	// Hosts is the [Notice.Hosts] of the peer's last run.
-	Hosts []transport.Contact
+	// Hosts and Retired are those of the last [Notice] of the peer's last run.
+	Hosts, Retired []transport.Contact
 }
 
 // Local is how the peer itself stands.
@@ -119,6 +119,14 @@ func (l *Local) parallelism() int {
 	return max(l.Downlink/(2*audit.LeastSpeed), 1)
 }
 
+// Holding returns a shard's entry in Held, or nil.
+func (l *Local) Holding(id item.Shard) *Holding {
+	if i, ok := slices.BinarySearchFunc(l.Held, id, func(h Holding, id item.Shard) int { return cmp.Compare(h.Shard, id) }); ok {
+		return &l.Held[i]
+	}
+	return nil
+}
+
 func (l *Local) leaving() bool { return l.Retiring || l.Hidden }
 
 // A Holding is what the peer has of one shard.
@@ -128,6 +136,8 @@ type Holding struct {
 	All, Settled holdings.Contents
 	// Filling says that a bridge has lately written items under the horizon.
 	Filling bool
+	// Counted says that a bridge may have got a receipt for some items since the last plan.
+	Counted bool
 	// Unread sums up the further items that the peer knows itself to have, and cannot serve.
 	// Unknown says that it cannot read some bytes, which may be any items.
 	Unread  holdings.Contents
@@ -181,6 +191,8 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
+	// faultyAt is when its disk last became faulty.
+	faultyAt Time
 	// refilled says that it has begun to copy a shard since its start.
 	refilled bool
 	// These are the times of the last plans in which a shard that it owns was filling, in
@@ -244,10 +256,13 @@ func (p *Planner) Plan(now Time, local Local) Ready {
 
 func (p *Planner) begin(now Time, local Local) {
 	if p.round++; p.round == 1 {
-		p.extent.known = p.hostsOf(p.Hosts)
+		p.extent.known, p.extent.retired = p.hostsOf(p.Hosts), p.hostsOf(p.Retired)
 		if p.auditPace.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
 			p.settledAt = now.Add(usualPatience)
 		}
+	}
+	if local.Faulty && !p.local.Faulty {
+		p.faultyAt = now
 	}
 	p.now, p.local = now, local
 	if local.Addr.IsValid() && local.Addr != p.Self.Addr {

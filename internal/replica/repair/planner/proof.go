@@ -37,7 +37,7 @@ type Verdict struct {
 	Outcome Outcome
 }
 
-// A handover is how far a shard is on its way out.
+// A handover is how far a shard is on its way out, of this peer or of another.
 type handover struct {
 	proof *Proof // while the shard is Proving
 	// unproved counts the proofs and releases in a row that have failed.
@@ -46,6 +46,8 @@ type handover struct {
 	provers []*candidate
 	// provingTime is how long its longest proof has taken, with the wait for the plan that starts the next.
 	provingTime Time
+	// leaver is the retiring partner that is handing it to this peer, or nil.
+	leaver *partner
 }
 
 // A testimony is how a partner has done in the proofs of a shard.
@@ -185,7 +187,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	return true
 }
 
-// blame has a holder that has failed looked at again, and reports whether it is at fault, and not just behind.
+// blame has a holder that has failed looked at again, and reports whether the failure is its own.
 func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 	switch outcome {
 	case Paused, Unwritten:
@@ -195,7 +197,6 @@ func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 	case Busy:
 	case Lacking:
 		t.stale, t.told = true, holdings.Contents{}
-		return false
 	default:
 		t.stale, t.told, t.suspectedAt = true, holdings.Contents{}, p.now
 	}

@@ -6,6 +6,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
+// heirRadii bounds how far off a peer takes a shard on a retiring holder's word, which anyone can give.
+const heirRadii = 4
+
 // A retirement is how far a peer is with leaving.
 type retirement struct {
 	// since is when it began, or zero.
@@ -54,6 +57,20 @@ func (p *Planner) planRetirement() {
 	case !left && r.release == nil && !p.wakeAt(r.restUntil):
 		p.release(slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.held.any() }))
 	}
+}
+
+// succeeds reports whether this peer holds a shard, which is at a distance, because a retiring holder has
+// asked it to. That one needs eight proofs, and may have found wanting an owner that passes for sound here.
+func (p *Planner) succeeds(s *shard, distance uint64) bool {
+	if q := s.inviter; s.invitedUntil > p.now && q.leavingUntil > p.now && q.record.Sound() && s.candidate(q).claim != nil {
+		s.leaver = q
+	}
+	if s.leaver == nil || distance/heirRadii > p.radius || !p.wakeAt(s.leaver.leavingUntil) {
+		s.leaver = nil
+		return false
+	}
+	p.watch(s.leaver)
+	return true
 }
 
 // left reports whether a retiring peer has yet to hand a shard over.

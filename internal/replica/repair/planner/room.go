@@ -65,8 +65,7 @@ func (p *Planner) allot() {
 		switch {
 		case !p.isNeeded(s):
 			p.disown(s, s.idleState())
-		// A faulty disk may clear, so it keeps its whole copies. It can finish no others.
-		case p.local.Faulty && s.whole && s.state == Owned, !p.local.Faulty && fits[s.id]:
+		case p.local.Faulty && p.keepsThroughFault(s), !p.local.Faulty && fits[s.id]:
 			p.own(s)
 		default:
 			p.disown(s, Yielded)
@@ -78,6 +77,16 @@ func (p *Planner) allot() {
 	// Three significant bits, so that the status does not change with every byte stored.
 	rough := max(bits.Len64(uint64(spare))-3, 0)
 	p.ready.Notice.Spare = spare >> rough << rough
+}
+
+// keepsThroughFault reports whether a peer whose disk takes no writes still answers for a shard. The fault may
+// clear, so it keeps a whole copy for a patience, and then for as long as the other holders get nothing new.
+func (p *Planner) keepsThroughFault(s *shard) bool {
+	// Its horizon may have stopped with its disk, and then only Newer shows what is new.
+	ahead := func(t *candidate) bool {
+		return t.claim != nil && t.record.Sound() && (t.summary.Newer || s.held.Settled.Fewer(t.has))
+	}
+	return s.state == Owned && s.whole && (p.wakeAt(p.faultyAt.Add(usualPatience)) || !slices.ContainsFunc(s.candidates, ahead))
 }
 
 func (p *Planner) isNeeded(s *shard) bool {

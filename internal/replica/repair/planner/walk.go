@@ -223,7 +223,7 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 	switch {
 	case placed, p.wakeAt(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
-	case distance <= p.radius:
+	case distance <= p.radius, p.succeeds(s, distance):
 		s.duty = placement.InRadius
 	default:
 		s.duty = placement.None
