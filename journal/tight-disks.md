@@ -114,3 +114,8 @@ is due to radius copies on full disks was not separated.
 
 Most of the traffic was reads for proofs: 8 bundles to drop a part of a shard that is often under 100 KB. Four in five proofs failed, after the reads. Those now wait until all 8 holders
 have listed the items, and a failed proof backs off.
+
+## A rerun of the outside check
+
+`blackbox faults -mode tight -seed 179976496` once left 66 blocks on 6 or 7 hosts. One rerun, after mirrors had begun to take new items, had 8 copies of all 616 blocks in 86 s, and one late refusal on an overloaded machine.
+A seed does not fix the peers' keys, so that closes nothing. The unproved guess: yielded parts cannot go until 8 owners are whole, and take the room that those need.
