@@ -9,3 +9,5 @@ Found by a tester (a model). With the same firewall from the start, most peers s
 **Cost.** One relay and four dials, at once and then down to every 10 minutes.
 
 **Test.** `TestAPeerWhoseIPv4ClosesTakesIPv6IfItIsReachableThere`.
+
+**Second try.** On real processes it was still unreachable 195 s later. A dial that arrives is answered, so the early tries kept using up the strangers. The second try now waits until they are back, and moved it after 150 s. No test pins that wait.

@@ -27,8 +27,12 @@ func (t *familyTrials) due(reach wire.Reach) bool {
 
 func (t *familyTrials) made(reach wire.Reach) {
 	gap := recheckEvery / 4
-	if reach == t.reach {
+	switch reach {
+	case t.reach:
 		gap = min(2*t.gap, LongestMemory)
+	case wire.Unreachable:
+		gap = RouterMemory + recheckEvery/4 // a dialer that gets through is answered, and is no stranger until then
+	default:
 	}
 	*t = familyTrials{reach, time.Now(), gap}
 }
