@@ -83,3 +83,30 @@ func TestPeersWithNoHistoryDenyNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestSurvivorsDenyNothingWhoseHoldersAreAllDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blocks = 32
+		n := peertest.New(t, peertest.Options{Seed: 3, Blocks: blocks, Configure: peertest.WithoutMirrors})
+		time.Sleep(30 * time.Second)
+		n.Kill(n.Nodes[3:]...)
+		holders := n.Sweep()
+		var away []item.Key
+		for block := range uint64(blocks) {
+			keys := n.Chain.Keys(1 + block)
+			for _, key := range keys[1:] {
+				if len(holders[keys[0]])+len(holders[key]) == 0 { // a locator can be rebuilt from its bundle
+					away = append(away, key)
+				}
+			}
+		}
+		if len(away) == 0 {
+			t.Fatal("the survivors have every locator")
+		}
+		for i, start := 0, time.Now(); time.Since(start) < 8*time.Minute; i++ {
+			if err := n.AskAsNewClient(away[i%len(away)], 4*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
+				t.Fatalf("after %v: %v", time.Since(start), err)
+			}
+		}
+	})
+}

@@ -47,6 +47,7 @@ type Peer struct {
 	table    *routing.Table
 	endpoint *transport.Endpoint
 	member   *membership.Member
+	sharding item.Sharding
 	fetcher  *fetch.Fetcher
 	reads    *serve.Server
 	service  *repair.Service
@@ -59,7 +60,7 @@ type Peer struct {
 // Start opens a peer's folder and joins the network. It does not wait for
 // other peers: while none answers, the peer serves what it has and keeps trying.
 func Start(cfg Config) (*Peer, error) {
-	p := &Peer{started: time.Now(), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	p := &Peer{started: time.Now(), sharding: item.Sharding(cfg.Root.ShardBits), logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
 	if err := p.open(&cfg); err != nil {
 		return nil, errors.Join(err, cfg.Conn.Close())
 	}
@@ -74,7 +75,7 @@ func (p *Peer) open(cfg *Config) error {
 	if err != nil {
 		return fmt.Errorf("the socket's address: %w", err)
 	}
-	kept := store.Config{Sharding: item.Sharding(cfg.Root.ShardBits), Network: cfg.Root.Network()}
+	kept := store.Config{Sharding: p.sharding, Network: cfg.Root.Network()}
 	if err := store.CheckFolder(cfg.FS, kept); err != nil {
 		return err
 	}
@@ -158,12 +159,12 @@ func (p *Peer) run(cfg Config) {
 	p.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: p.endpoint, Verifier: cfg.Verifier, Table: p.table, Log: p.log, Large: fetch.NewLarge()})
 	syncer := logsync.New(logsync.Config{Log: p.log, Table: p.table, Glean: heldItems{p.store, cfg.Verifier}.glean, Logger: p.logger})
 	repairer := repair.New(repair.Config{
-		Self: p.contact, Sharding: item.Sharding(cfg.Root.ShardBits), Store: p.store, Log: p.log, Table: p.table,
+		Self: p.contact, Sharding: p.sharding, Store: p.store, Log: p.log, Table: p.table,
 		Member: p.member, Endpoint: p.endpoint, Verifier: cfg.Verifier, Fetcher: p.fetcher, HeardOfLog: syncer.Heard,
 		Folder: p.folder, NoMirrors: cfg.NoMirrors, Logger: p.logger,
 	})
 	p.service = repairer.Service()
-	keeper := pointer.NewKeeper(item.Sharding(cfg.Root.ShardBits), cfg.Root.Hosts)
+	keeper := pointer.NewKeeper(p.sharding, cfg.Root.Hosts)
 	indexer, _ := cfg.Verifier.(item.Indexer)
 	p.reads = serve.New(serve.Config{
 		Root: cfg.Root, Log: p.log, View: p.store.View, Outline: p.store.Outline,
@@ -205,13 +206,13 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { p.keepMeasured(ctx, cfg.Measured) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
-	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: item.Sharding(cfg.Root.ShardBits), Table: p.table, Store: repair.Findable{Service: p.service}}
+	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: p.sharding, Table: p.table, Store: repair.Findable{Service: p.service}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
 }
 
 // caughtUp reports whether the peer can deny an item that it has failed to serve.
 func (p *Peer) caughtUp(key item.Key) bool {
-	return p.log.Pinned() && p.member.CaughtUp() && p.service.CaughtUp(key) && !p.store.Has(key)
+	return p.log.Pinned() && p.member.CaughtUp() && !p.member.LostHolders(p.sharding.Point(p.sharding.Of(key))) && p.service.CaughtUp(key) && !p.store.Has(key)
 }
 
 // reachableAddr returns where strangers can call the peer, or the zero address.

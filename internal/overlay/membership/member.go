@@ -87,7 +87,7 @@ func New(cfg Config) *Member {
 		hints:  newHints(cfg), started: time.Now(),
 	}
 	m.roster = roster{
-		table: cfg.Table, peers: map[transport.Contact]*peer{},
+		table: cfg.Table, peers: map[transport.Contact]*peer{}, departed: departures{},
 		changed: func() { beat.Signal(m.changes) }, queued: func() { beat.Signal(m.wake) },
 	}
 	m.checker = reach.NewChecker(cfg.Config, reach.Owner{Changed: m.announce, AnyLive: m.anyLive})

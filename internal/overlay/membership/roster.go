@@ -93,6 +93,8 @@ type roster struct {
 	// lost were live and then fell silent, oldest first; the last did so at lostAt.
 	lost   []transport.Contact
 	lostAt time.Time
+	// departed were live, and have not answered as that since.
+	departed departures
 	// healedAt is when a peer last came back after it had been dropped.
 	healedAt time.Time
 	// lateness is a running mean of how much longer than a round trip pings take.
@@ -226,6 +228,7 @@ func (r *roster) markAbsent(p *peer, s state, hopeless bool) {
 	}
 	if p.state == live && !hopeless {
 		r.lost, r.lostAt = append(r.lost[max(0, len(r.lost)+1-maxLost):], p.Contact), p.absent
+		r.departed.add(p.Contact)
 	}
 	if p.state = s; hopeless || time.Since(p.absent) >= grace {
 		p.dropped = true
@@ -246,6 +249,7 @@ func (r *roster) markLive(p *peer, a answer) {
 		return
 	}
 	if p.state != live {
+		delete(r.departed, p.Contact)
 		p.Since, p.hidden, p.checked = time.Now(), false, time.Time{} // dialers may have tried while it was away
 	}
 	if !r.table.Has(p.Contact) {
