@@ -44,8 +44,8 @@ var plants = []plant{
 		{"peer/peer.go", "repairer.Run(ctx)", "if !PLANTED { repairer.Run(ctx) }"},
 	}, "no sound honest copy"},
 	{"no-ban", "small/junk", []edit{
-		{"overlay/fetch/bans.go", "f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope})", "if !PLANTED { f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope}) }"},
-		{"overlay/fetch/bans.go", "f.bans.caught(liar, scope)", "if !PLANTED { f.bans.caught(liar, scope) }"},
+		{"overlay/fetch/bans.go", "f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies})", "if !PLANTED { f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies}) }"},
+		{"overlay/fetch/bans.go", "f.bans.caught(liar, scope, o.lies)", "if !PLANTED { f.bans.caught(liar, scope, o.lies) }"},
 	}, "a peer that the client had dropped"},
 }
 

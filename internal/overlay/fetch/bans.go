@@ -25,6 +25,10 @@ const (
 	maxShunned = 8192
 	// maxCleared is room for a crowd's worth of contacts that have been cleared, or have appealed.
 	maxCleared = 1024
+	// Keys cost a liar nothing. Past freeLies from an address, each makes appeals there wait four times as long.
+	freeLies = 3
+	// Past savedLies, a key is banned only for this run: the address has shown that it has any number more.
+	savedLies = 16
 )
 
 // ErrShunned is the [ErrBanned] of a call that was not made only because a liar has had the peer's address. The peer may be honest.
@@ -48,6 +52,8 @@ type keyPrefix [8]byte
 type ban struct {
 	key   keyPrefix
 	scope Scope
+	// surplus marks a key past its address's [savedLies].
+	surplus bool
 }
 
 // An offence is the lies that have come from one address.
@@ -56,6 +62,18 @@ type offence struct {
 	// id is that of the last liar there.
 	id    transport.ID
 	scope Scope
+	// lies counts the keys that have lied there.
+	lies int
+}
+
+// hearsAppeals reports whether the address has waited long enough since its last lie. It never waits past [offence.recent].
+func (o offence) hearsAppeals() bool {
+	return o.lies <= freeLies || !o.recent() || time.Since(o.last) >= appealPause<<(2*(min(o.lies, savedLies)-freeLies-1))
+}
+
+// worthSaving holds for a day for each lie, so that a liar that pauses does not start afresh.
+func (o offence) worthSaving() bool {
+	return time.Since(o.last) < mostShun*time.Duration(min(max(o.lies, 1), savedLies))
 }
 
 // recent holds, after the last lie, for as long as the lies went on. So a liar that keeps making new keys stays among those who are asked last.
@@ -72,12 +90,14 @@ type bans struct {
 	appeals panics.Group
 
 	mu sync.Mutex
-	// keys never forgets. Each entry has cost the client a lie to read, so it grows slowly.
+	// keys never forgets. Each entry has cost the client a lie to read, and an address has few chances to lie.
 	keys  map[transport.ID][]ban
 	addrs *recent.Map[netip.AddrPort, offence]
 	// cleared holds the contacts that have shown another key, and appealed when each last tried to.
 	cleared  *recent.Map[transport.Contact, struct{}]
 	appealed *recent.Map[transport.Contact, time.Time]
+	// served holds who last delivered a verified item from each address.
+	served *recent.Map[netip.AddrPort, transport.ID]
 	// news counts what has been learnt at first hand.
 	news uint64
 }
@@ -87,6 +107,7 @@ func newBans() *bans {
 	return &bans{
 		ctx: ctx, stop: stop, keys: map[transport.ID][]ban{}, addrs: recent.New[netip.AddrPort, offence](maxShunned),
 		cleared: recent.New[transport.Contact, struct{}](maxCleared), appealed: recent.New[transport.Contact, time.Time](maxCleared),
+		served: recent.New[netip.AddrPort, transport.ID](maxCleared),
 	}
 }
 
@@ -98,12 +119,26 @@ func (b *bans) close() {
 	b.appeals.Wait()
 }
 
+// trust notes the senders of verified parts, unless their address is shunned. A later lie under another key says nothing against them.
+func (b *bans) trust(senders []sender) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i, s := range senders {
+		if i > 0 && s == senders[i-1] {
+			continue
+		}
+		if o, _ := b.addrs.Get(s.Addr); !o.recent() {
+			b.served.Put(s.Addr, s.ID)
+		}
+	}
+}
+
 // The methods of bans from here on need b.mu.
 
 func (b *bans) addKey(id transport.ID, entry ban) {
 	list := b.keys[id]
 	if i := slices.IndexFunc(list, func(old ban) bool { return old.key == entry.key }); i >= 0 {
-		list[i].scope = min(list[i].scope, entry.scope)
+		list[i].scope, list[i].surplus = min(list[i].scope, entry.scope), list[i].surplus && entry.surplus
 	} else {
 		b.keys[id] = append(list, entry)
 	}
@@ -111,7 +146,7 @@ func (b *bans) addKey(id transport.ID, entry ban) {
 
 func (b *bans) addOffence(addr netip.AddrPort, o offence) {
 	if old, known := b.addrs.Get(addr); known {
-		if o.scope = min(o.scope, old.scope); old.first.Before(o.first) {
+		if o.scope, o.lies = min(o.scope, old.scope), max(o.lies, old.lies); old.first.Before(o.first) {
 			o.first = old.first
 		}
 		if old.last.After(o.last) {
@@ -121,9 +156,9 @@ func (b *bans) addOffence(addr netip.AddrPort, o offence) {
 	b.addrs.Put(addr, o)
 }
 
-// caught records that a liar is at an address now.
-func (b *bans) caught(liar transport.Contact, scope Scope) {
-	b.addOffence(liar.Addr, offence{time.Now(), time.Now(), liar.ID, scope})
+// caught records that a liar is at an address now, from which so many keys have lied at least.
+func (b *bans) caught(liar transport.Contact, scope Scope, lies int) {
+	b.addOffence(liar.Addr, offence{time.Now(), time.Now(), liar.ID, scope, lies})
 	for c := range b.cleared.All {
 		if c.Addr == liar.Addr {
 			b.cleared.Delete(c)
@@ -144,6 +179,10 @@ func (b *bans) find(key transport.PublicKey) (ban, bool) {
 // bars reports whether a contact may be a liar.
 func (b *bans) bars(c transport.Contact) bool {
 	o, offended := b.addrs.Get(c.Addr)
+	if offended {
+		id, hasServed := b.served.Get(c.Addr)
+		offended = !hasServed || id != c.ID
+	}
 	// A call that names no key may reach the liar's own.
 	if len(b.keys[c.ID]) > 0 || offended && (o.recent() || c.ID == 0 && time.Since(o.last) < mostShun) {
 		_, cleared := b.cleared.Get(c)
@@ -164,8 +203,12 @@ func (f *Fetcher) Ban(ctx context.Context, liar transport.Contact, key transport
 		scope = ThisRoot
 	}
 	f.bans.mu.Lock()
-	f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope})
-	f.bans.caught(liar, scope)
+	o, _ := f.bans.addrs.Get(liar.Addr)
+	if !slices.ContainsFunc(f.bans.keys[liar.ID], func(old ban) bool { return old.key == keyPrefix(key[:]) }) {
+		o.lies++
+	}
+	f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies})
+	f.bans.caught(liar, scope, o.lies)
 	f.cfg.Observer.Banned(ctx, liar, why)
 	f.bans.mu.Unlock()
 	f.experience.letDown(liar)
@@ -184,7 +227,7 @@ func (f *Fetcher) ShunIfBanned(key transport.PublicKey, from netip.AddrPort) boo
 	defer f.bans.mu.Unlock()
 	entry, banned := f.bans.find(key)
 	if banned {
-		f.bans.caught(transport.Contact{ID: key.ID(), Addr: from}, entry.scope)
+		f.bans.caught(transport.Contact{ID: key.ID(), Addr: from}, entry.scope, 0)
 	}
 	return banned
 }

@@ -27,8 +27,11 @@ const (
 	referees = 4
 )
 
-// claimAppeal takes a barred contact's turn for an appeal, and reports false if it has had one too lately. It needs b.mu.
+// claimAppeal takes a barred contact's turn for an appeal, and reports false if it has had one too lately, or its address has lied too often. It needs b.mu.
 func (b *bans) claimAppeal(c transport.Contact) bool {
+	if o, _ := b.addrs.Get(c.Addr); !o.hearsAppeals() {
+		return false
+	}
 	if last, _ := b.appealed.Get(c); time.Since(last) < appealPause {
 		return false
 	}

@@ -260,3 +260,88 @@ func TestBansOfVersionTwoStillHold(t *testing.T) {
 		}
 	})
 }
+
+func TestNewKeysBuyALiarFewLies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, most = 30, 11
+		w := newWorld(t, wan, 8, listItem(0, 0))
+		c, liar, chances := w.client(), w.place(0, w.peers[7:])[0], 0
+		for old := range byte(keys) {
+			c.Ban(t.Context(), transport.Contact{ID: liar.ID + 1 + transport.ID(old), Addr: liar.Addr}, transport.PublicKey{1 + old}, item.ErrInvalid)
+			if w.get(c, 0, 0) == nil {
+				chances++
+			}
+		}
+		if chances > most {
+			t.Errorf("an address that had just lied was read again %d times of %d", chances, keys)
+		}
+	})
+}
+
+func TestALieFromThePathDoesNotShunAnHonestKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 4, listItem(0, 0))
+		c, honest := w.client(), w.place(0, w.peers[:1])[0].Contact
+		w.mustGet(c, 0, 0)
+		c.Ban(t.Context(), transport.Contact{ID: honest.ID + 1, Addr: honest.Addr}, transport.PublicKey{1}, item.ErrInvalid)
+		if c.Banned(honest) {
+			t.Error("a peer that has just served is shunned for a lie under another key")
+		}
+	})
+}
+
+func TestSavedBansStopGrowing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batch = 5000
+		c := newWorld(t, wan, 4, listItem(0, 0)).client()
+		var sizes []int
+		for round := range byte(3) {
+			for i := range batch {
+				liar := transport.Contact{ID: transport.ID(int(round)*batch + i + 1), Addr: netip.MustParseAddrPort("127.3.0.1:1")}
+				c.Ban(t.Context(), liar, transport.PublicKey{1 + round, byte(i >> 8), byte(i)}, item.ErrInvalid)
+			}
+			sizes = append(sizes, len(c.SaveBans(fetch.ThisChain)))
+		}
+		if sizes[2] > sizes[1]*11/10 {
+			t.Errorf("one address's new keys grew the saved bans to %v bytes", sizes)
+		}
+	})
+}
+
+// The liar has the only copy, so each search gives it an appeal. The client restarts after every lie.
+func TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 8, listItem(0, 0))
+		c, liar, lies := w.client(), w.place(0, w.peers[7:])[0], 0
+		for start := time.Now(); time.Since(start) < 72*time.Hour; time.Sleep(time.Since(start) / 10) {
+			if w.get(c, 0, 0) != nil {
+				continue
+			}
+			lies++
+			c.Ban(t.Context(), transport.Contact{ID: liar.ID + transport.ID(lies), Addr: liar.Addr}, transport.PublicKey{byte(lies)}, item.ErrInvalid)
+			saved := c.SaveBans(fetch.ThisChain)
+			if c = w.client(); c.LoadBans(fetch.ThisChain, saved) != nil {
+				t.Fatal("the bans do not load")
+			}
+		}
+		if lies < 8 || lies > 16 {
+			t.Errorf("%d lies in three days", lies)
+		}
+	})
+}
+
+func TestBansOfVersionThreeStillHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 4, listItem(0, 0))
+		key, heir := transport.PublicKey{1}, w.peers[1].Contact
+		saved := append(binary.BigEndian.AppendUint64([]byte{3, 1}, uint64(key.ID())), key[:8]...)
+		saved = wire.AppendContacts(saved, []transport.Contact{{ID: key.ID(), Addr: heir.Addr}})
+		now := uint64(time.Now().Unix())
+		saved = binary.AppendUvarint(binary.AppendUvarint(saved, now), now)
+		c := w.client()
+		err := c.LoadBans(fetch.ThisChain, binary.BigEndian.AppendUint32(saved, crc32.ChecksumIEEE(saved)))
+		if err != nil || !c.Banned(heir) || !c.ShunIfBanned(key, w.peers[2].Addr) {
+			t.Errorf("the ban is lost: %v", err)
+		}
+	})
+}

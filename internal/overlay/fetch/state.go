@@ -18,9 +18,9 @@ import (
 // A light client keeps three things between runs, each as its own byte string.
 // None is trusted: a false one costs time, and never changes an answer.
 
-// The versions of the formats. Bans of version 1 have no keys, and those of 2 an address for each. Both still load.
+// The versions of the formats. Bans of version 1 have no keys, those of 2 an address for each, and those of 3 no counts of lies. All still load.
 const (
-	bansVersion   = 3
+	bansVersion   = 4
 	routesVersion = 3
 	blobsVersion  = 1
 )
@@ -59,22 +59,23 @@ func (f *Fetcher) BansVersion() uint64 {
 }
 
 // SaveBans returns the bans of one scope: a count of keys, each as its ID and first 8 bytes. Then
-// for each address that is still shunned, the last liar's contact and the times of the first and last lie.
+// for each address that has lately lied, the last liar's contact, the times of the first and last lie, and their count.
 func (f *Fetcher) SaveBans(scope Scope) []byte {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
 	var keys []byte
 	for id, list := range f.bans.keys {
 		for _, entry := range list {
-			if entry.scope == scope {
+			if entry.scope == scope && !entry.surplus {
 				keys = append(binary.BigEndian.AppendUint64(keys, uint64(id)), entry.key[:]...)
 			}
 		}
 	}
 	b := append(binary.AppendUvarint(nil, uint64(len(keys)/savedKeySize)), keys...)
 	for addr, o := range f.bans.addrs.All {
-		if o.scope == scope && time.Since(o.last) < mostShun {
+		if o.scope == scope && o.worthSaving() {
 			b = appendTime(appendTime(wire.AppendContacts(b, []transport.Contact{{ID: o.id, Addr: addr}}), o.first), o.last)
+			b = binary.AppendUvarint(b, uint64(min(o.lies, savedLies)))
 		}
 	}
 	return seal(bansVersion, b)
@@ -98,7 +99,7 @@ func (f *Fetcher) HasBans(scope Scope) bool {
 func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	r := unseal(saved, 1, 2, bansVersion)
+	r := unseal(saved, 1, 2, 3, bansVersion)
 	if r.Err() != nil {
 		return r.Err()
 	}
@@ -106,7 +107,7 @@ func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	switch version {
 	case 2:
 		wire.ReadContacts(r, nil) // those that had been cleared
-	case bansVersion:
+	case 3, bansVersion:
 		for range r.Int(r.Len() / savedKeySize) {
 			id, entry := transport.ID(r.Uint64()), ban{scope: scope}
 			if r.Fill(entry.key[:]); r.Err() == nil && id != 0 {
@@ -117,18 +118,20 @@ func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	for r.Len() > 0 {
 		liars, first := wire.ReadContacts(r, nil), readTime(r)
 		var key transport.PublicKey
-		last := first
+		last, lies := first, 1
 		switch version {
 		case 2:
 			r.Fill(key[:])
-		case bansVersion:
+		case 3:
 			last = readTime(r)
+		case bansVersion:
+			last, lies = readTime(r), r.Int(savedLies)
 		}
 		if r.Err() != nil || len(liars) != 1 || liars[0].ID == 0 {
 			continue
 		}
-		if f.bans.addOffence(liars[0].Addr, offence{first, last, liars[0].ID, scope}); version != bansVersion {
-			f.bans.addKey(liars[0].ID, ban{keyPrefix(key[:]), scope})
+		if f.bans.addOffence(liars[0].Addr, offence{first, last, liars[0].ID, scope, lies}); version < 3 {
+			f.bans.addKey(liars[0].ID, ban{key: keyPrefix(key[:]), scope: scope})
 		}
 	}
 	return r.Finish()
