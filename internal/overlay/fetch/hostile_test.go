@@ -102,8 +102,7 @@ func TestDemandForNothingSetsOffNoChainOfSearches(t *testing.T) {
 			})
 		}
 		const targets, askers = 8, 8
-		for range askers {
-			c := w.client()
+		for _, c := range w.peers[targets:][:askers] {
 			for _, p := range w.peers[:targets] {
 				defer c.ep.Open(t.Context(), p.Contact, transport.Ask{Body: q.Encode(), Expect: 400}).Close()
 			}
@@ -112,6 +111,24 @@ func TestDemandForNothingSetsOffNoChainOfSearches(t *testing.T) {
 		caused := probes.Load()
 		if t.Logf("%d requests caused %d more", targets*askers, caused); caused == 0 || caused > 6*targets*askers {
 			t.Fail()
+		}
+	})
+}
+
+func TestOneRequestMakesNoPeerFetchForItsCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 40, listItem(0, 0))
+		var reads atomic.Int64
+		for _, p := range w.place(0, w.peers[1:]) {
+			p.behave(func(_ context.Context, _ wire.Read, honest []byte) []byte {
+				reads.Add(1)
+				return honest
+			})
+		}
+		q := wire.Keep{Key: item.BundleKey(0), Parts: 1}
+		defer w.client().ep.Open(t.Context(), w.peers[0].Contact, transport.Ask{Body: q.Encode(), Expect: 400}).Close()
+		if time.Sleep(20 * time.Second); reads.Load() > 0 {
+			t.Errorf("a stranger's one request caused %d reads", reads.Load())
 		}
 	})
 }

@@ -121,6 +121,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	f.bans.trust(r.senders)
 	if want.Onward && r.warrant != nil {
 		r.result.warrant, r.warrant.pusher = r.warrant, r.finding.advice[r.result.From].pusher
 	}
@@ -172,7 +173,10 @@ func (r *run) step() plan.Actions {
 	r.gather()
 	for id, c := range r.calls {
 		p := c.stream.Progress()
-		r.planner.Flowed(id, plan.Flow{Received: p.Received, Total: p.Total, Flight: p.Flight, First: p.First, Last: p.Last, Held: p.Paused || c.blocked.Load(), Lossy: p.Lossy})
+		r.planner.Flowed(id, plan.Flow{
+			Received: p.Received, Total: p.Total, Flight: p.Flight, Admitted: p.Admitted, First: p.First, Last: p.Last,
+			Held: p.Paused || c.blocked.Load(), Lossy: p.Lossy,
+		})
 	}
 	line := r.f.line()
 	if r.want.class() == transport.Client { // no other is turned away in overload

@@ -175,6 +175,21 @@ func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
 // In returns the contacts in a slice.
 func (t *Table) In(s wire.Slice) []transport.Contact { return Contacts(t.EntriesIn(s)) }
 
+// HasHost reports whether any peer is on an address's host. It reads the whole table.
+func (t *Table) HasHost(ip netip.Addr) bool {
+	host := t.hosts.Of(ip)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for b, packed := range t.buckets {
+		for r := range packed.records() {
+			if host.Contains(r.entry(b).Addr.Addr()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Has reports whether the table holds a contact.
 func (t *Table) Has(c transport.Contact) bool {
 	held, ok := t.Get(c.ID)

@@ -18,13 +18,19 @@ func (s *Stream) begin(now time.Time) {
 	if s.ask.Warrant != nil { // its reply tells no round trip, and its first window is not the caller's to choose
 		s.asked, s.began, s.request.window = time.Time{}, time.Time{}, maxFirstWindow
 	}
-	if s.ask.enlists {
+	if s.ask.enlists || s.knocks() {
 		s.request = askPacket{caller: s.e.exchange.public, class: Client}
 	} else {
 		s.plan(now)
 	}
 	s.sendAsk(now)
 	s.alarm, s.timer = now.Add(s.backoff), time.AfterFunc(s.backoff, s.expire)
+}
+
+// knocks reports whether the call must first ask for a token alone. A long flight would take padding,
+// and an address that has never answered may be a victim's that a liar has named.
+func (s *Stream) knocks() bool {
+	return !s.acquainted && s.ask.Warrant == nil && pieces(min(s.ask.Expect, s.ask.Limit)) > shortPieces
 }
 
 // plan sizes the first flight by what the downlink has free, and pays for it unless the token will.
@@ -96,6 +102,9 @@ func (s *Stream) retry(p retryPacket, now time.Time) {
 	}
 	if s.retries == 0 && p.size > 0 {
 		s.e.judgeTokens(s.trusted, false, now)
+	}
+	if s.request.enlists() {
+		s.admitted = now
 	}
 	s.answered(now)
 	s.retries++

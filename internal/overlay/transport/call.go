@@ -34,7 +34,8 @@ type Ask struct {
 	// Key, unless it is zero, is the only key whose reply will be taken.
 	Key PublicKey
 	// Expect is the length of reply that should come in the first round trip, up to
-	// 229 KB, and is booked on the downlink. A caller with no token pays for it by sending a third as much.
+	// 229 KB, and is booked on the downlink. A caller with no good token pays for it by sending a third as much,
+	// or first asks for a token if that is over a datagram and the address has never answered.
 	// The rest of a longer reply follows a round trip later, or at once with a token.
 	Expect int
 	// Warrant, if not nil, makes this the call that the peer may have begun already. Body must be the request that it stands for.
@@ -119,6 +120,7 @@ func (e *Endpoint) Open(ctx context.Context, to Contact, ask Ask) *Stream {
 	default:
 		e.streams[s.id] = s
 		s.request.token, s.trusted = e.token(s.to.Addr, now)
+		_, s.acquainted = e.tokens.Get(pack(s.to.Addr))
 		if known, _ := e.sessions.Get(s.to.Addr); s.accepts(known.key, known.id) {
 			s.session = known
 		}

@@ -43,7 +43,7 @@ func serveClass(_ context.Context, req transport.Request) transport.Response {
 	return transport.Response{Body: make([]byte, int(req.Body[1])<<16|int(req.Body[2])<<8|int(req.Body[3])), Class: req.Class}
 }
 
-// Every caller is a stranger that pays for a third of its reply, and gives up after two seconds.
+// Every caller is a stranger that expects a third of its reply at once, and gives up after two seconds.
 func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
 	const size, replies = 130_000, 100
 	for _, c := range []struct {
@@ -348,7 +348,9 @@ func TestRequestsThatWaitedInTheSocketAreShed(t *testing.T) {
 			time.AfterFunc(c.stall, func() { conn.SetPaused(false) })
 			read := func(i, size int) bool {
 				ask := transport.Ask{Body: sized(size), Expect: size, Class: transport.Client, Repeat: func() bool { return false }}
-				_, err := start(t, n, crowdAddr(i), transport.Config{}, nil).Do(t.Context(), transport.Contact{Addr: serverAddr}, ask)
+				caller := start(t, n, crowdAddr(i), transport.Config{}, nil)
+				caller.HoldLapsedToken(serverAddr) // or a long read would first wait for a token
+				_, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, ask)
 				if err != nil && !errors.Is(err, transport.ErrBusy) {
 					t.Error(err)
 				}

@@ -51,6 +51,12 @@ func farPair(t *testing.T, fromPeer, fromCaller tap) (server, client *transport.
 	return server, start(t, n, clientAddr, transport.Config{}, fromCaller), transport.Contact{ID: server.ID(), Addr: serverAddr}
 }
 
+func payingPair(t *testing.T, fromPeer, fromCaller tap) (server, client *transport.Endpoint, to transport.Contact) {
+	server, client, to = farPair(t, fromPeer, fromCaller)
+	client.HoldLapsedToken(to.Addr)
+	return server, client, to
+}
+
 // trips returns the whole round trips that a checked reply takes.
 func trips(t *testing.T, client *transport.Endpoint, to transport.Contact, size, expect int) int {
 	t.Helper()
@@ -82,7 +88,7 @@ func TestPaidFlight(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				server, client, to := farPair(t, c.fromPeer, c.fromCaller)
+				server, client, to := payingPair(t, c.fromPeer, c.fromCaller)
 				if got := trips(t, client, to, c.size, c.expect); got != c.trips {
 					t.Errorf("took %d round trips, want %d", got, c.trips)
 				}
@@ -101,6 +107,7 @@ func TestPaddingStartsNoSecondHandler(t *testing.T) {
 			rooms = append(rooms, req.Room)
 			return serveContent(ctx, req)
 		})
+		client.HoldLapsedToken(to.Addr)
 		trips(t, client, to, 10, 100_000)
 		if len(rooms) != 1 || rooms[0] < 3539 || rooms[0] > 100_000 {
 			t.Errorf("the handler was told of room for %v", rooms)
@@ -111,7 +118,7 @@ func TestPaddingStartsNoSecondHandler(t *testing.T) {
 func TestAsksGoBeforePadding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sent := make(chan bool, 100)
-		_, client, to := farPair(t, nil, func(b []byte) []byte {
+		_, client, to := payingPair(t, nil, func(b []byte) []byte {
 			if isAsk(b) {
 				sent <- isPadding(b)
 			}
@@ -160,6 +167,7 @@ func TestPaddingFitsASlowUplink(t *testing.T) {
 		client, _, to := peers(t, lines{link(100, netsim.Path{Delay: 20 * time.Millisecond}), slow}, 2)
 		var took [2]time.Duration
 		for i := range to {
+			client.HoldLapsedToken(to[i].Addr)
 			began := time.Now()
 			trips(t, client, to[i], 100_000, 100_000)
 			took[i] = time.Since(began)
@@ -173,7 +181,7 @@ func TestPaddingFitsASlowUplink(t *testing.T) {
 
 func TestProgressTellsTheFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, client, to := farPair(t, nil, nil)
+		_, client, to := payingPair(t, nil, nil)
 		s := client.Open(t.Context(), to, transport.Ask{Body: sized(200_000), Expect: 40_000})
 		defer s.Close()
 		time.Sleep(roundTrip * 3 / 2)
@@ -203,11 +211,38 @@ func TestPaidRepliesDoNotTalkThePaceDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := netsim.Access{Up: 3 * netsim.Mbit, Down: 100 * netsim.Mbit, Queue: time.Second}
 		client, _, to := peers(t, lines{link(100, netsim.Path{Delay: roundTrip / 2}), slow}, 1)
+		client.HoldLapsedToken(to[0].Addr)
 		trips(t, client, to[0], 47_000, 47_000)
 		time.Sleep(time.Second)
 		began := time.Now()
 		if trips(t, client, to[0], 200_000, 0); time.Since(began) > roundTrip+45*time.Millisecond {
 			t.Errorf("after a reply that came as slowly as it was paid for, a free one took %v", time.Since(began))
+		}
+	})
+}
+
+// A liar's hint can name any address, and a read that expects much is padded.
+func TestAnAddressThatNeverAnsweredIsSentLittlePadding(t *testing.T) {
+	const hintSize = 19
+	sent := func(expect int) (bytes int) {
+		synctest.Test(t, func(t *testing.T) {
+			_, client, to := farPair(t, func([]byte) []byte { return nil }, nil)
+			defer client.Open(t.Context(), to, transport.Ask{Body: sized(220_000), Expect: expect}).Close()
+			time.Sleep(roundTrip)
+			bytes = int(client.Stats().Sent)
+		})
+		return bytes
+	}
+	if plain, padded := sent(0), sent(220_000); padded > plain+3*hintSize {
+		t.Errorf("a silent address was sent %d bytes, where a plain ask takes %d", padded, plain)
+	}
+}
+
+func TestAFirstCallTakesTwoRoundTripsAndNoPadding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client, to := farPair(t, nil, nil)
+		if got, sent := trips(t, client, to, 220_000, 220_000), client.Stats().Sent; got != 2 || sent > transport.MaxDatagram {
+			t.Errorf("it took %d round trips, and sent %d bytes", got, sent)
 		}
 	})
 }

@@ -49,6 +49,14 @@ func (p *pool) admits(o owner) bool {
 	return left > 0 && 2*p.held[host] <= left
 }
 
+// overdrawn reports whether a host's two accounts together are past what [pool.admits] allows one.
+func (p *pool) overdrawn(o owner) bool {
+	group, _ := o.accounts()
+	other := p.held[owner{host: o.host, proved: !o.proved}]
+	both := other + p.held[owner{host: o.host, proved: o.proved}]
+	return other > 0 && 2*both > p.free-p.held[group]-other
+}
+
 // add takes n units, or gives them back if n is negative.
 func (p *pool) add(o owner, n int) {
 	p.free -= n

@@ -45,6 +45,8 @@ type call struct {
 	buffer   *[]byte // which its handler has claimed, or nil
 	roomless bool    // its handler has found no room
 	transfer *transfer
+	// displaced is set once a proved call has taken its place.
+	displaced bool
 }
 
 // An outcome is what is remembered of a call.
@@ -150,10 +152,27 @@ func (s *server) ask(id transferID, ask askPacket, size int, waited time.Duratio
 		return s.busy(id, now)
 	case !s.handling.admits(c.asker), ask.flags&flagLong != 0 && !s.makeRoom(&s.replies, c.asker, now):
 		return s.noRoom(&c, now)
+	case s.handling.overdrawn(c.asker):
+		if !c.asker.proved {
+			return s.noRoom(&c, now)
+		}
+		s.displace(c.asker.host)
 	}
 	c.ask.body = bytes.Clone(ask.body)
 	s.enqueue(new(c))
 	return nil
+}
+
+// displace ends an unproved request in a host's name, for a proved one. So the host has one share, of which a forger can keep nothing.
+func (s *server) displace(host netip.Prefix) {
+	for _, c := range s.calls {
+		if c.asker.host == host && !c.asker.proved && c.transfer == nil && !c.displaced {
+			c.displaced = true
+			s.past.Put(c.id, outcome{over: true})
+			s.drop(c)
+			return
+		}
+	}
 }
 
 // busy ends a call. A repeat of its ask may be waiting in the socket, and serving that would be work for nobody.

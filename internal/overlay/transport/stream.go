@@ -29,6 +29,8 @@ type Stream struct {
 	ready   chan struct{} // signals the reader
 	unread  []byte        // the reader's own
 	booking booking
+	// acquainted says that a token has come from the address before, though it may have lapsed.
+	acquainted bool
 
 	mu      sync.Mutex
 	err     error // why the call ended early
@@ -36,13 +38,14 @@ type Stream struct {
 	session session
 
 	// These concern the ask.
-	request askPacket
-	size    int  // to which it is padded
-	trusted bool // its token is thought to be good
-	unpaid  int  // copies that have yet to go as padding
-	bought  int  // pieces that the padding so far has paid for
-	retries int
-	early   [][]byte // pieces that have come before the key that opens them
+	request  askPacket
+	size     int  // to which it is padded
+	trusted  bool // its token is thought to be good
+	unpaid   int  // copies that have yet to go as padding
+	bought   int  // pieces that the padding so far has paid for
+	retries  int
+	admitted time.Time // when a knock was answered
+	early    [][]byte  // pieces that have come before the key that opens them
 
 	timer   *time.Timer
 	alarm   time.Time     // when that is set for
@@ -76,6 +79,8 @@ type Progress struct {
 	Received, Total int
 	// First and Last are when the reply began, and when the latest new piece came.
 	First, Last time.Time
+	// Admitted is when the request went out, if it had to wait for a token first.
+	Admitted time.Time
 	// RTT is the round trip to the peer, or zero if no call has measured it.
 	RTT time.Duration
 	// Flight is the most bytes that come without waiting for a pull's round trip.
@@ -105,6 +110,7 @@ func (s *Stream) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.flow
+	p.Admitted = s.admitted
 	p.RTT, p.Flight = s.session.rtt, offset(s.request.window, MaxReply)
 	p.Lossy = s.window != nil && s.window.lossy()
 	p.Paused = s.window != nil && !s.ended && (s.queued || s.window.idle())

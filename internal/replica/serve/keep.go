@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// Anyone can ask a peer to be a cache. So it fetches one copy at a time, within fillTimeout, and then rests for fillPause.
+	// Any peer can ask a peer to be a cache. So it fetches one copy at a time, within fillTimeout, and then rests for fillPause.
 	fillTimeout = 4 * time.Second
 	fillPause   = 250 * time.Millisecond
 )
@@ -27,10 +28,10 @@ type filling struct {
 	done, rested chan struct{}
 }
 
-// keep has the peer be a cache, if it can.
-func (s *Server) keep(ctx context.Context, want wire.Keep) wire.Status {
+// keep has the peer be a cache, if it can. It fetches only for a host that it knows to have a peer.
+func (s *Server) keep(ctx context.Context, want wire.Keep, asker netip.Addr) wire.Status {
 	for tried := false; !s.has(want); {
-		if tried || ctx.Err() != nil {
+		if tried || ctx.Err() != nil || !s.cfg.Table.HasHost(asker) {
 			return wire.StatusNotHere
 		}
 		f := s.startFilling(want)

@@ -108,7 +108,10 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	if p, err := wire.DecodePass(req.Body); err == nil {
 		s.push(p)
 	} else if k, err := wire.DecodeKeep(req.Body); err == nil {
-		return transport.Response{Body: []byte{byte(s.keep(ctx, k))}}
+		if !req.Proved {
+			return transport.Response{NeedProof: true}
+		}
+		return transport.Response{Body: []byte{byte(s.keep(ctx, k, req.From.Addr()))}}
 	}
 	return transport.Response{}
 }

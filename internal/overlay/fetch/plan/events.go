@@ -35,6 +35,8 @@ type Flow struct {
 	Received, Total int
 	// Flight is how many of them come before any is pulled.
 	Flight int
+	// Admitted is when the request went out, if it had to wait for a token first. The peer's time counts from then.
+	Admitted time.Time
 	// First and Last are when the first and the latest of them came.
 	First, Last time.Time
 	// Held is set while the asker's own line or memory keeps them back.

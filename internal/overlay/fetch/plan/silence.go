@@ -128,6 +128,8 @@ func (p *Planner) judgeSilence() {
 	for _, c := range p.calls {
 		if c.flow.Held && !c.begun {
 			c.sent = p.now
+		} else if c.flow.Admitted.After(c.sent) {
+			c.sent = c.flow.Admitted
 		}
 		switch {
 		case p.excused(c):

@@ -1,5 +1,3 @@
-//go:build open
-
 package transport_test
 
 import (
@@ -13,23 +11,6 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
-
-// A liar's hint can name any address, and a read that expects much is padded.
-func TestAnAddressThatNeverAnsweredIsSentLittlePadding(t *testing.T) {
-	const hintSize = 19
-	sent := func(expect int) (bytes int) {
-		synctest.Test(t, func(t *testing.T) {
-			_, client, to := farPair(t, func([]byte) []byte { return nil }, nil)
-			defer client.Open(t.Context(), to, transport.Ask{Body: sized(220_000), Expect: expect}).Close()
-			time.Sleep(roundTrip)
-			bytes = int(client.Stats().Sent)
-		})
-		return bytes
-	}
-	if plain, padded := sent(0), sent(220_000); padded > plain+3*hintSize {
-		t.Errorf("a silent address was sent %d bytes, where a plain ask takes %d", padded, plain)
-	}
-}
 
 func TestAHostWithNoTokenTakesNoMoreThanItsShareOfPlaces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

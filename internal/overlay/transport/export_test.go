@@ -1,0 +1,11 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+)
+
+// HoldLapsedToken leaves a caller that has heard from a peer long ago, and must pay.
+func (e *Endpoint) HoldLapsedToken(from netip.AddrPort) {
+	e.keepToken(from, 1, time.Now().Add(-TokenLife))
+}
