@@ -21,7 +21,9 @@ import (
 func Rescue(ctx context.Context, c drive.Setup) error {
 	const backfill, blocks, peers = 6000, 256, 60
 	n := design(c, backfill+blocks, peers, fifthOf(peers)...)
-	n.keepNoMirrors()
+	if !n.Settings.Public {
+		n.keepNoMirrors()
+	}
 	if err := n.launch(ctx); err != nil {
 		return err
 	}
