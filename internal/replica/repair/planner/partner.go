@@ -39,6 +39,8 @@ type partner struct {
 	since  Time
 	status uint64
 	hidden bool
+	// recall is its last, or nil.
+	recall *recall
 	// watched is the last round in which it was, at watchedAt.
 	watched   uint64
 	watchedAt Time

@@ -39,7 +39,15 @@ type pingRound struct {
 type Ping struct {
 	Peer transport.Contact
 
+	// It is of a round of the sample, or else a recall.
 	pingRound *pingRound
+	recall    *recall
+}
+
+// A recall is one ping of a silent holder, made when the sample has come back.
+type recall struct {
+	at     Time
+	missed bool
 }
 
 // certain says that nine tenths have answered every round, and clear three quarters. cutOff says that
@@ -90,16 +98,20 @@ func (p *Planner) pingSample() {
 	r := &p.partition
 	r.last = &pingRound{p.now, len(r.sample), len(r.sample)}
 	for _, c := range r.sample {
-		p.start(&Ping{c, r.last})
+		p.start(&Ping{Peer: c, pingRound: r.last})
 	}
 }
 
 func (j *Ping) finish(p *Planner, result Result) bool {
-	r, pingRound := &p.partition, j.pingRound
+	r, pingRound, answered := &p.partition, j.pingRound, result.Outcome == Done || result.Outcome == Busy
+	if j.recall != nil {
+		j.recall.missed = !answered
+		return !answered
+	}
 	if pingRound != r.last {
 		return false
 	}
-	if result.Outcome == Done || result.Outcome == Busy {
+	if answered {
 		pingRound.unanswered--
 	}
 	r.missing = min(r.missing, pingRound.unanswered)
@@ -117,7 +129,24 @@ func (p *Planner) outlastsPartition(s *shard) bool {
 	if lastLook := ends.Add(-step / 2); !p.wakeAt(lastLook) && r.last.at < lastLook {
 		p.pingSample()
 	}
-	return !p.wakeAt(ends) && !r.healing()
+	comingBack := r.healing() && p.mayBeBack(s)
+	return !p.wakeAt(ends) && !comingBack
+}
+
+// mayBeBack pings a shard's silent holders, and reports true until most have missed that.
+func (p *Planner) mayBeBack(s *shard) bool {
+	votes := 0
+	for _, t := range s.candidates {
+		if t.liveness != silent || !t.placed {
+			continue
+		}
+		if t.recall == nil || t.recall.at < p.partition.drawnAt {
+			t.recall = &recall{at: p.now}
+			p.start(&Ping{Peer: t.Contact, recall: t.recall})
+		}
+		votes += 1 - 2*int(bit(t.recall.missed))
+	}
+	return votes > 0
 }
 
 // await keeps a silent peer's place, for a time. One that was never seen with
