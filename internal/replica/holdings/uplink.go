@@ -118,7 +118,8 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	}
 	booked := u.owed > room
 	if booked && rank < u.rank { // the line is kept for when it asks again
-		u.rank, u.rankUntil = rank, u.drained(speed).Add(backlog)
+		ends := u.drained(speed) // from a slow line, that may be ten seconds later
+		u.rank, u.rankUntil = rank, ends.Add(max(backlog, ends.Sub(now)/4))
 	}
 	return !booked
 }
