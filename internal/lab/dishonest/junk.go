@@ -21,7 +21,7 @@ func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	read, err := wire.DecodeRead(x.req.Body)
 	if err != nil {
 		if x.hasData() {
-			return a.spoil(reply, 0)
+			return a.spoil(reply, 0, len(reply))
 		}
 		return reply
 	}
@@ -38,7 +38,8 @@ func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 		return reply
 	}
 	a.remember(read.Key)
-	return a.spoil(reply, 1)
+	_, data, _ := wire.CutAnswer(reply)
+	return a.spoil(reply, 1, max(len(data), 1))
 }
 
 // boast gives an offer the fastest line and no queue.
@@ -85,13 +86,14 @@ func (a *Actor) decoy(ctx context.Context, x exchange, read wire.Read) []byte {
 }
 
 // spoil returns a copy of a reply that is wrong in one place among the frames
-// that begin at start: a changed byte, a cut, or a piece left out.
-func (a *Actor) spoil(reply []byte, start int) []byte {
+// that begin at start: a changed byte, a cut, or a piece left out. The byte is
+// among so many last ones, since an answer's offer and directions can be anything.
+func (a *Actor) spoil(reply []byte, start, checked int) []byte {
 	at := start + a.intN(len(reply)-start)
 	switch a.intN(3) {
 	case 0:
 		reply = slices.Clone(reply)
-		reply[at] ^= byte(1 + a.intN(255))
+		reply[max(at, len(reply)-checked)] ^= byte(1 + a.intN(255))
 		return reply
 	case 1:
 		return reply[:at]
