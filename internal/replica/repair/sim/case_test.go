@@ -389,7 +389,7 @@ func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 		w.excuseAll(survivor.slowLineTime())
 		const underWay = holdings.PullSize / slowSpeed * time.Second // a batch that it took on before the deaths showed
 		w.await(t, 2, underWay+w.lineTime()+rescueTime/2)
-	})
+	}, 64)
 }
 
 // Squatters hold other shards soundly, and always seem to be copying something.
@@ -437,6 +437,25 @@ func TestAMassDeathHoldsBackNoRescue(t *testing.T) {
 		}
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
 	}, 40)
+}
+
+// The peers that come back make it look like a partition that is healing.
+func TestAnOutageOfOthersHoldsBackNoRescue(t *testing.T) {
+	for _, away := range []time.Duration{12 * time.Second, 20 * time.Second} {
+		t.Run(fmt.Sprint(away), func(t *testing.T) {
+			each(t, 12, options{peers: 40, shardBits: 1, bundleSize: 20_000}, func(t *testing.T, w *world) {
+				w.strand(0)
+				for i, n := range w.nodes {
+					if n.up && n.has(0) == 0 && i%5 < 3 {
+						n.restart(away)
+					}
+				}
+				if w.run(rescueTime + w.lineTime()); w.shards[0].copies < item.Quorum {
+					t.Errorf("the last copy has become %d%s", w.shards[0].copies, w.describe(0))
+				}
+			})
+		})
+	}
 }
 
 // The last honest holder fails audits for its speed, so it is a last resort like the others.

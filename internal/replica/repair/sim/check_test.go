@@ -28,7 +28,8 @@ type checker struct {
 
 	dropped, retired int
 	// lost counts the items whose last copy a fault took before repair was due.
-	lost int
+	lost   int
+	losses []string
 	// repairs and rescues hold how long shards were under eight and five copies, from the last fault.
 	repairs, rescues []time.Duration
 }
@@ -117,7 +118,9 @@ func (w *world) check() {
 				inReach = append(inReach, damage{host: n.host, items: n.has(shard)})
 			}
 		}
-		w.lost += (r.published &^ kept).count()
+		if lost := r.published &^ kept; lost != 0 {
+			w.lost, w.losses = w.lost+lost.count(), append(w.losses, fmt.Sprintf("seed %d, at %v: shard %d lost %x", w.seed, w.now.Round(time.Second), shard, uint64(lost)))
+		}
 		r.published &= kept
 		before := r.copies
 		if r.copies, r.unreachable = fewest(r.published, inReach); r.unreachable&mirrored != 0 {

@@ -55,6 +55,9 @@ func TestDays(t *testing.T) {
 			if w.violation != nil {
 				t.Error(w.violation)
 			}
+			for _, loss := range w.losses {
+				t.Log(loss)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			total.plans, total.born, total.pulled = total.plans+w.plans, total.born+w.born, total.pulled+w.pulled
