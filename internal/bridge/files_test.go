@@ -72,12 +72,8 @@ type sized struct {
 	each int64
 }
 
-func (s sized) List() (map[string]int64, error) {
-	sizes, err := s.FS.List()
-	for name := range sizes {
-		sizes[name] = s.each
-	}
-	return sizes, err
+func (s sized) Walk(visit func(name string, size int64)) error {
+	return s.FS.Walk(func(name string, _ int64) { visit(name, s.each) })
 }
 
 func TestOldestReceiptsMakeWay(t *testing.T) {

@@ -31,7 +31,7 @@ func (f receiptFile) name() string { return fmt.Sprintf(receiptsName, f.number) 
 
 // receiptFiles lists the files, oldest first.
 func receiptFiles(fsys disk.FS) ([]receiptFile, error) {
-	sizes, err := fsys.List()
+	sizes, err := disk.List(fsys)
 	var files []receiptFile
 	for name, size := range sizes {
 		f := receiptFile{size: size}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -75,7 +76,7 @@ func TestABridgeOverALostBlockBringsBackOtherBlocksLocators(t *testing.T) {
 		n.stopAll()
 		bundles, locators := fmt.Sprintf("bundles-%06x.", sharding.Of(item.BundleKey(2))), fmt.Sprintf("locators-%06x.", sharding.Of(n.keys(5)[1]))
 		for _, d := range n.disks {
-			for name := range must(d.List()) {
+			for name := range must(disk.List(d)) {
 				if strings.HasPrefix(name, bundles) || strings.HasPrefix(name, locators) {
 					must(0, d.Remove(name))
 				}

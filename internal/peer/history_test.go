@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/historydisk"
 )
 
@@ -149,7 +150,7 @@ func loseHashes(t *testing.T, n *peertest.Network) {
 	n.Kill(nodes...)
 	n.Chain.Grow(3 * history.EpochSize)
 	for _, node := range nodes {
-		files, err := node.Disk.List()
+		files, err := disk.List(node.Disk)
 		for name := range files {
 			if strings.HasPrefix(name, "history.") {
 				err = errors.Join(err, node.Disk.Remove(name))

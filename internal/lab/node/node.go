@@ -166,7 +166,7 @@ func (n *Node) Do(c Command) (s Status, err error) {
 		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count, stats.Peers, stats.LogSize
 		s.Mirrors, s.MirrorsDue = mirrors, stats.Repair.MirrorsDue
 		var sizes map[string]int64
-		sizes, err = n.fs.List()
+		sizes, err = disk.List(n.fs)
 		for _, size := range sizes {
 			s.Bytes += size
 		}

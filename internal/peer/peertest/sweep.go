@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
@@ -116,7 +117,7 @@ func (n *Network) LoseLocators(nibble byte) []item.Key {
 	for _, node := range nodes {
 		err := node.Peer.Close()
 		node.Peer = nil
-		files, listErr := node.Disk.List()
+		files, listErr := disk.List(node.Disk)
 		for name := range files {
 			if stem, _, _ := strings.Cut(name, "."); doomed[stem] {
 				err = errors.Join(err, node.Disk.Remove(name))

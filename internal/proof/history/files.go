@@ -25,15 +25,18 @@ type Files interface {
 	Mend(name string, grow bool) error
 }
 
+// FilePrefix begins the name of each of a log's files.
+const FilePrefix = "history."
+
 // Each file starts with fileVersion.
 const (
 	fileVersion = 1
-	tipFile     = "history.tip"   // the checkpoint, then the recent header hashes
-	rootsFile   = "history.roots" // the epoch roots, perhaps more than the tip needs
+	tipFile     = FilePrefix + "tip"   // the checkpoint, then the recent header hashes
+	rootsFile   = FilePrefix + "roots" // the epoch roots, perhaps more than the tip needs
 )
 
 // epochFile holds the header hashes of one closed epoch.
-func epochFile(index uint64) string { return fmt.Sprintf("history.%d", index) }
+func epochFile(index uint64) string { return fmt.Sprintf("%s%d", FilePrefix, index) }
 
 // former returns the name of an earlier tipFile or rootsFile. A number tells it from the others.
 func former(name string, number int) string { return fmt.Sprintf("%s.%d", name, number) }

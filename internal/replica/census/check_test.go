@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 var limits = census.Limits{MaxAge: 2 * time.Minute, Grace: 30 * time.Second}
@@ -104,7 +105,7 @@ func restartWithout(t *testing.T, n *peertest.Network, prefixes ...string) {
 	t.Helper()
 	n.Kill(n.Nodes...)
 	for _, node := range n.Nodes {
-		files, err := node.Disk.List()
+		files, err := disk.List(node.Disk)
 		for name := range files {
 			if slices.ContainsFunc(append(prefixes, "journal"), func(p string) bool { return strings.HasPrefix(name, p) }) {
 				err = errors.Join(err, node.Disk.Remove(name))

@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // publicBits is the sharding of a public network, which begins with few peers and blocks.
@@ -33,7 +34,7 @@ func loseAllButOne(t *testing.T, n *peertest.Network) {
 	others := n.Live()[1:]
 	n.Kill(others...)
 	for _, node := range others {
-		files, err := node.Disk.List()
+		files, err := disk.List(node.Disk)
 		for name := range files {
 			if ext := filepath.Ext(name); err == nil && (ext == ".data" || ext == ".index") {
 				err = node.Disk.Remove(name)

@@ -215,7 +215,7 @@ func TestAPeerThatHasMissedFarewellsRetires(t *testing.T) {
 // spoil changes the first byte of some text in a file of bundles.
 func spoil(t *testing.T, d *disktest.Mem, text string) {
 	t.Helper()
-	files, _ := d.List()
+	files, _ := disk.List(d)
 	for name := range files {
 		data, _ := disk.ReadFile(d, name)
 		if at := strings.Index(string(data), text); at >= 0 && strings.HasPrefix(name, "bundles-") && d.WriteAt(name, []byte{^data[at]}, int64(at)) == nil {
@@ -445,7 +445,7 @@ func TestAProofCoversItemsPastThePeersHistory(t *testing.T) {
 		}
 		grow(16)
 		n.Kill(n.Nodes...)
-		files, _ := last.Disk.List()
+		files, _ := disk.List(last.Disk)
 		for name := range files {
 			if strings.HasPrefix(name, "history.") && last.Disk.Remove(name) != nil {
 				t.Fatal("cannot remove", name)

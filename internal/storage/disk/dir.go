@@ -196,11 +196,10 @@ func (d *Dir) Size(name string) (size int64, err error) {
 	return size, err
 }
 
-// List implements [FS]. It leaves out what is neither a regular file nor a link.
+// Walk implements [FS]. It leaves out what is neither a regular file nor a link.
 // A link that cannot be followed has the size zero, and must not pass for no file.
-func (d *Dir) List() (map[string]int64, error) {
-	sizes := map[string]int64{}
-	return sizes, d.call(func() error {
+func (d *Dir) Walk(visit func(name string, size int64)) error {
+	return d.call(func() error {
 		dir, err := d.root.Open(".")
 		if err != nil {
 			return d.withPath(err)
@@ -211,7 +210,7 @@ func (d *Dir) List() (map[string]int64, error) {
 			const atOnce = 256
 			entries, err := dir.ReadDir(atOnce)
 			for _, e := range entries {
-				if err := d.addSize(sizes, e); err != nil {
+				if err := d.visitEntry(e, visit); err != nil {
 					return err
 				}
 			}
@@ -224,16 +223,17 @@ func (d *Dir) List() (map[string]int64, error) {
 	})
 }
 
-func (d *Dir) addSize(sizes map[string]int64, e fs.DirEntry) error {
+func (d *Dir) visitEntry(e fs.DirEntry, visit func(name string, size int64)) error {
 	if info, err := e.Info(); IgnoreMissing(err) != nil {
 		return err
 	} else if err == nil && info.Mode().IsRegular() {
-		sizes[e.Name()] = info.Size()
+		visit(e.Name(), info.Size())
 	} else if e.Type() == fs.ModeSymlink {
-		sizes[e.Name()] = 0
+		var size int64
 		if target, err := d.root.Stat(e.Name()); err == nil {
-			sizes[e.Name()] = target.Size()
+			size = target.Size()
 		}
+		visit(e.Name(), size)
 	}
 	return nil
 }

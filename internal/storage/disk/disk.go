@@ -46,12 +46,18 @@ type FS interface {
 	Remove(name string) error
 	SyncDir() error
 	Size(name string) (int64, error)
-	// List returns the size of every file, by name.
-	List() (map[string]int64, error)
+	// Walk gives every file to visit, which must not use the FS.
+	Walk(visit func(name string, size int64)) error
 	// Probe returns the room that is left on the device. It fails if the folder
 	// is read-only, with [ErrFull] if the device has no room for even a small
 	// file, and with [ErrDetached] if a restart would not find it whole.
 	Probe() (available int64, err error)
+}
+
+// List returns the size of every file, by name. A peer's folder may have too many for that.
+func List(fsys FS) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	return sizes, fsys.Walk(func(name string, size int64) { sizes[name] = size })
 }
 
 // ReadFile returns the whole of a file.

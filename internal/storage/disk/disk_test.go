@@ -55,7 +55,7 @@ func step(fsys disk.FS, rng *rand.Rand) string {
 			p = nil
 		}
 	}
-	sizes, listErr := fsys.List()
+	sizes, listErr := disk.List(fsys)
 	return fmt.Sprintf("%t %t %t %v %v %x", err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, io.ErrUnexpectedEOF), sizes, listErr, p)
 }
 
@@ -162,7 +162,7 @@ func TestWhatIsNotSyncedIsLost(t *testing.T) {
 	}
 	mem, under := disktest.NewMem(), disktest.NewMem()
 	write(mem)
-	if sizes, _ := mem.PowerLoss(nil).List(); !maps.Equal(sizes, map[string]int64{"kept": 6}) {
+	if sizes, _ := disk.List(mem.PowerLoss(nil)); !maps.Equal(sizes, map[string]int64{"kept": 6}) {
 		t.Errorf("power loss left %v", sizes)
 	}
 	if err := mem.SyncDir(); !errors.Is(err, disktest.ErrPowerLost) {

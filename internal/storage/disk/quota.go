@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"sync"
 	"time"
 
@@ -34,7 +35,7 @@ type Quota struct {
 	capacity int64
 
 	mu    sync.Mutex
-	sizes map[string]int64
+	files ledger
 	used  int64
 	// stretch is the room that is allowed beyond the capacity.
 	stretch int64
@@ -50,13 +51,9 @@ type Quota struct {
 
 // NewQuota caps fsys, which may be over the capacity already.
 func NewQuota(fsys FS, capacity int64) (*Quota, error) {
-	sizes, err := fsys.List()
-	if err != nil {
+	q := &Quota{FS: fsys, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: blockSize, device: Unlimited}
+	if err := fsys.Walk(func(name string, size int64) { q.charge(name, Cost(size)) }); err != nil {
 		return nil, err
-	}
-	q := &Quota{FS: fsys, capacity: capacity, sizes: sizes, used: blockSize, device: Unlimited}
-	for _, size := range sizes {
-		q.used += Cost(size)
 	}
 	_, _ = q.Probe() // A folder that fails here has a Fault, and can still be read.
 	return q, nil
@@ -170,18 +167,14 @@ func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 func (q *Quota) grow(name string, size int64) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	more := Cost(size)
-	if old, ok := q.sizes[name]; ok {
-		if size <= old {
-			return nil
-		}
-		more -= Cost(old)
+	more := Cost(size) - q.files.cost(name)
+	if more <= 0 {
+		return nil
 	}
-	if more > 0 && !q.waived && q.used+more > q.capacity+q.stretch {
+	if !q.waived && q.used+more > q.capacity+q.stretch {
 		return fmt.Errorf("%w: %s would take the folder past its %v", ErrFull, name, Bytes(q.capacity))
 	}
-	q.used += more
-	q.sizes[name] = size
+	q.charge(name, Cost(size))
 	return nil
 }
 
@@ -192,9 +185,7 @@ func (q *Quota) Truncate(name string, size int64) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.release(name)
-	q.sizes[name] = size
-	q.used += Cost(size)
+	q.charge(name, Cost(size))
 	return nil
 }
 
@@ -205,9 +196,9 @@ func (q *Quota) Rename(from, to string) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.release(to)
-	q.sizes[to] = q.sizes[from]
-	delete(q.sizes, from)
+	cost := q.files.cost(from)
+	q.charge(from, 0)
+	q.charge(to, cost)
 	return nil
 }
 
@@ -217,14 +208,13 @@ func (q *Quota) Remove(name string) error {
 	if IgnoreMissing(err) == nil {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.release(name)
+		q.charge(name, 0)
 	}
 	return err
 }
 
-func (q *Quota) release(name string) {
-	if size, ok := q.sizes[name]; ok {
-		q.used -= Cost(size)
-		delete(q.sizes, name)
-	}
+// charge sets the [Cost] of a file, which is zero if there is none.
+func (q *Quota) charge(name string, cost int64) {
+	q.used += cost - q.files.cost(name)
+	q.files.set(name, cost)
 }

@@ -4,8 +4,7 @@ package historydisk
 
 import (
 	"fmt"
-	"maps"
-	"slices"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -16,9 +15,13 @@ func Open(root *history.Root, fsys disk.FS) *history.Log { return history.OpenLo
 
 type files struct{ fsys disk.FS }
 
-func (f files) List() ([]string, error) {
-	sizes, err := f.fsys.List()
-	return slices.Collect(maps.Keys(sizes)), err
+func (f files) List() (names []string, err error) {
+	err = f.fsys.Walk(func(name string, _ int64) {
+		if strings.HasPrefix(name, history.FilePrefix) {
+			names = append(names, name)
+		}
+	})
+	return names, err
 }
 
 func (f files) ReadFile(name string) ([]byte, error) {

@@ -99,7 +99,7 @@ func flip(t *testing.T, fsys disk.FS, name string, off int64) {
 
 func TestNoOneSectorCostsAnything(t *testing.T) {
 	used := usedFolder(t)
-	sizes, err := used.List()
+	sizes, err := disk.List(used)
 	check(t, err)
 	for name, size := range sizes {
 		for off := int64(0); off < size; off += sector {
@@ -133,7 +133,7 @@ func TestNoOneSectorCostsAnything(t *testing.T) {
 
 func TestAFileThatCannotBeReadIsNeitherLostNorGivenUp(t *testing.T) {
 	used := usedFolder(t)
-	sizes, err := used.List()
+	sizes, err := disk.List(used)
 	check(t, err)
 	for name := range sizes {
 		for _, restart := range []bool{false, true} {
@@ -213,7 +213,7 @@ func TestFilesWithoutParityOpenWholeAndGetIt(t *testing.T) {
 	wantProofs(t, "at first", log, held...)
 	_, err := log.Scrub()
 	check(t, err, log.Tend())
-	sizes, err := mem.List()
+	sizes, err := disk.List(mem)
 	check(t, err)
 	for name := range sizes {
 		check(t, mem.WriteAt(name, make([]byte, sector), 0))

@@ -52,8 +52,8 @@ func (s *Store) Doubts() (doubts []Doubt) {
 	}
 	if strays.unknown {
 		shards[0] = true
-		for _, t := range s.allTables() {
-			shards[t.id.shard()] = true
+		for g := range s.gistsOf(item.Bundle) {
+			shards[g.id.shard()] = true
 		}
 	}
 	for _, t := range s.troubledTables() {

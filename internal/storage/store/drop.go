@@ -89,6 +89,7 @@ func (s *Store) remove(tables ...*table) error {
 	if err := s.removeIndexes(tables...); err != nil {
 		return err
 	}
+	defer s.remeasure()
 	for _, t := range tables {
 		if err := disk.IgnoreMissing(s.fs.Remove(t.dataFile)); err != nil {
 			return err

@@ -196,7 +196,7 @@ func TestEveryDamagedByteCostsAtMostOneItem(t *testing.T) {
 	}
 	s := open(t, sound, roomy)
 	must(t, errors.Join(s.Put(items[:2]), indexAll(s), s.Drop(), s.Put(items[2:])))
-	sizes, err := sound.List()
+	sizes, err := disk.List(sound)
 	must(t, err)
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
 		for off := range sizes[name] {

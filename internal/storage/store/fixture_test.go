@@ -21,7 +21,8 @@ const (
 	roomy      = 1 << 40
 )
 
-var testConfig = Config{Sharding: 3, Network: "test", Reserve: 64 << 10}
+// About half of its tables are packed.
+var testConfig = Config{Sharding: 3, Network: "test", Reserve: 64 << 10, unpacked: blobTables + 4}
 
 var headers = sync.OnceValue(func() []history.Proven {
 	hashes := make([][32]byte, testBlocks)
@@ -147,13 +148,20 @@ func holdsExactly(t testing.TB, s *Store, items []item.Verified) {
 	checkTally(t, s)
 }
 
+func (s *Store) allTables() (tables []*table) {
+	for g := range s.gists(0, lastTable) {
+		tables = append(tables, s.table(g.id))
+	}
+	return tables
+}
+
 // checkTally compares the store's running sums with its tables.
 func checkTally(t testing.TB, s *Store) {
 	t.Helper()
 	want := tally{shards: len(s.Shards()), longest: s.longest, troubled: map[tableID]*table{}, due: map[tableID]*table{}}
 	for _, tab := range s.allTables() {
 		want.byKind[tab.id.kind()].merge(tab.total)
-		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.backlog(), max(want.longest, tab.total.Count)
+		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.gist().backlog(), max(want.longest, tab.total.Count)
 		keepIf(want.troubled, tab.id, tab, len(tab.omitted) > 0)
 		keepIf(want.due, tab.id, tab, tab.indexDue())
 	}

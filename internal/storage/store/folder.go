@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -65,30 +67,34 @@ func (f *folder) journalOf(version string) string {
 }
 
 func (f *folder) file(id tableID, suffix string) string {
-	return fmt.Sprintf("%s-%06x.v%s-%s.%s", kindNames[id.kind()], uint32(id.shard()), tableVersion, f.tag, suffix)
+	shard := id.shard()
+	digits := hex.AppendEncode(make([]byte, 0, 6), []byte{byte(shard >> 16), byte(shard >> 8), byte(shard)})
+	return kindNames[id.kind()] + "-" + string(digits) + ".v" + tableVersion + "-" + f.tag + "." + suffix
 }
 
 // findFolder takes its tag from the files in fsys. If there are none, the tag is empty.
 func findFolder(fsys disk.FS) (folder, error) {
-	files, err := fsys.List()
-	if err != nil {
-		return folder{}, err
-	}
-	f := folder{fs: fsys}
-	for name := range files {
+	f, journals := folder{fs: fsys}, map[string]int64{}
+	var refusal error
+	err := fsys.Walk(func(name string, size int64) {
 		switch m := filePattern.FindStringSubmatch(name); {
 		case m == nil:
 		case m[3] != tableVersion && (m[1] != "" || !slices.Contains(folderVersions, m[3])):
-			return folder{}, fmt.Errorf("%s has format %s, and this program reads formats %s to %s", name, m[3], tableVersion, folderVersion)
+			refusal = fmt.Errorf("%s has format %s, and this program reads formats %s to %s", name, m[3], tableVersion, folderVersion)
 		case f.tag != "" && f.tag != m[4]:
-			return folder{}, fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[4])
+			refusal = fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[4])
 		default:
-			f.tag, f.salt = m[4], salt(parseHex(m[5]))
+			if f.tag, f.salt = m[4], salt(parseHex(m[5])); m[1] == "" {
+				journals[name] = size
+			}
 		}
+	})
+	if err = cmp.Or(err, refusal); err != nil {
+		return folder{}, err
 	}
 	f.journalFile = f.journalOf(folderVersion)
 	for _, version := range folderVersions {
-		if _, ok := files[f.journalOf(version)]; ok && files[f.journalFile] == 0 {
+		if _, ok := journals[f.journalOf(version)]; ok && journals[f.journalFile] == 0 {
 			f.journalFile = f.journalOf(version)
 		}
 	}
@@ -127,24 +133,36 @@ func parseHex(digits string) uint32 {
 	return uint32(n)
 }
 
+// tableNamed returns the table that a file is of, if any.
+func tableNamed(name string) (tableID, bool) {
+	m := filePattern.FindStringSubmatch(name)
+	if m == nil || m[1] == "" {
+		return 0, false
+	}
+	return tableOf(item.Kind(slices.Index(kindNames, m[1])), item.Shard(parseHex(m[2]))), true
+}
+
 // findTables returns the tables that have data, in order, and the files that a
 // crash left half made or half removed.
 func (f *folder) findTables() (ids []tableID, litter []string, err error) {
-	files, err := f.fs.List()
-	for name := range files {
-		m := filePattern.FindStringSubmatch(name)
-		if m == nil || m[1] == "" {
-			continue
-		}
-		id := tableOf(item.Kind(slices.Index(kindNames, m[1])), item.Shard(parseHex(m[2])))
-		data := f.file(id, "data")
-		if _, hasData := files[data]; name == data {
-			ids = append(ids, id)
-		} else if !hasData || strings.HasSuffix(name, disk.TempSuffix) {
+	var indexed []tableID
+	err = f.fs.Walk(func(name string, _ int64) {
+		switch id, ok := tableNamed(name); {
+		case !ok:
+		case strings.HasSuffix(name, disk.TempSuffix):
 			litter = append(litter, name)
+		case name == f.file(id, "data"):
+			ids = append(ids, id)
+		case name == f.file(id, "index"):
+			indexed = append(indexed, id)
+		}
+	})
+	slices.Sort(ids)
+	for _, id := range indexed {
+		if _, hasData := slices.BinarySearch(ids, id); !hasData {
+			litter = append(litter, f.file(id, "index"))
 		}
 	}
-	slices.Sort(ids)
 	return ids, litter, err
 }
 

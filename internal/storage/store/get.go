@@ -218,10 +218,8 @@ func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 }
 
 func (s *Store) eachBundle(visit func(*table, entry) error) error {
-	for _, t := range s.allTables() {
-		if t.id.kind() != item.Bundle {
-			continue
-		}
+	for g := range s.gistsOf(item.Bundle) {
+		t := s.table(g.id)
 		entries, err := t.entries(All)
 		if err != nil {
 			return err

@@ -2,7 +2,7 @@ package store
 
 import (
 	"cmp"
-	"math/bits"
+	"iter"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -28,20 +28,16 @@ func (g Groups) View(key item.Key, want Want, use func(*item.Record, []int)) err
 	return g.store.View(key, want, use)
 }
 
-// tables returns a group's tables of one kind that have files, in order.
-func (g Groups) tables(room []*table, group item.Shard, kind item.Kind) []*table {
-	g.store.mu.RLock()
-	defer g.store.mu.RUnlock()
-	first, last := g.grain.Bounds(group, 0)
-	for id, end := tableOf(kind, first), tableOf(kind, last); id <= end; id++ {
-		if t := g.store.tables[id]; t != nil {
-			room = append(room, t)
-		}
-		if id < end { // on to just before the next that may be there
-			id += tableID(min(bits.TrailingZeros64(g.store.present[id/64]>>(id%64)>>1), int(63-id%64)))
+// gists yields those of a group's tables of one kind that may have entries in some blocks, in order.
+func (g Groups) gists(group item.Shard, kind item.Kind, blocks Range) iter.Seq[gist] {
+	return func(yield func(gist) bool) {
+		first, last := g.grain.Bounds(group, 0)
+		for t := range g.store.gists(tableOf(kind, first), tableOf(kind, last)) {
+			if blocks.overlaps(t.blocks) && !yield(t) {
+				return
+			}
 		}
 	}
-	return room
 }
 
 // Shards returns the groups that hold any item, in order.
@@ -68,21 +64,18 @@ func (g Groups) Doubts() (doubts []Doubt) {
 
 // Summary is [Store.Summary] of a group.
 func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary, error) {
-	return vouch(g.store, func() (sum Summary, _ error) {
-		var room [usualTables]*table
-		for _, t := range g.tables(room[:0], group, kind) {
-			part, err := t.summary(blocks)
-			if err != nil {
-				return Summary{}, err
+	return vouch(g.store, func() (sum Summary, err error) {
+		for t := range g.gists(group, kind, blocks) {
+			if !blocks.covers(t.blocks) {
+				if t.total, err = g.store.lookIn(t.id).summary(blocks); err != nil {
+					return Summary{}, err
+				}
 			}
-			sum.merge(part)
+			sum.merge(t.total)
 		}
 		return sum, nil
 	})
 }
-
-// usualTables is how many of a group's stay on the stack.
-const usualTables = 256
 
 // A located entry is one with its table.
 type located struct {
@@ -97,7 +90,8 @@ func (l located) name() (Entry, error) {
 
 // eachIn calls visit for a group's entries in a range of blocks, in no particular order.
 func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit func(located)) error {
-	for _, t := range g.tables(nil, group, kind) {
+	for found := range g.gists(group, kind, blocks) {
+		t := g.store.lookIn(found.id)
 		if err := t.eachIn(blocks, func(e entry) { visit(located{e, t}) }); err != nil {
 			return err
 		}

@@ -3,6 +3,9 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -62,7 +65,7 @@ func (s *Store) recover() error {
 // still there with all its data. It forgets what is not.
 func (s *Store) checkFolder() error {
 	_, probeErr := s.quota.Probe()
-	sizes, err := s.fs.List()
+	short, err := s.shortTables()
 	if err != nil {
 		err = cmp.Or(probeErr, err)
 	}
@@ -76,19 +79,43 @@ func (s *Store) checkFolder() error {
 		return err
 	}
 	lostBlobs := false
-	for _, t := range s.allTables() {
-		if sizes[t.dataFile] < t.end {
-			s.damaged.Add(1)
-			if err = cmp.Or(err, s.relist(t.id)); t.id.kind() == item.Bundle {
-				s.await(t.id.shard(), muster{bundles: max(bundlesIn(t), s.savedRoll[t.id.shard()].bundles, 1)})
-			}
-			lostBlobs = lostBlobs || t.id.kind() == blobKind
+	var saved roll
+	if len(short) > 0 {
+		saved = maps.Collect(musters(s.savedRoll))
+	}
+	for _, id := range short {
+		had := bundlesIn(s.table(id))
+		s.damaged.Add(1)
+		if err = cmp.Or(err, s.relist(id)); id.kind() == item.Bundle {
+			s.await(id.shard(), muster{bundles: max(had, saved[id.shard()].bundles, 1)})
 		}
+		lostBlobs = lostBlobs || id.kind() == blobKind
 	}
 	if lostBlobs {
 		err = cmp.Or(err, s.strandBundles())
 	}
 	return cmp.Or(probeErr, err)
+}
+
+// shortTables returns, in order, those whose files have gone or been cut. The caller is the writer.
+func (s *Store) shortTables() (short []tableID, err error) {
+	var whole []tableID
+	err = s.fs.Walk(func(name string, size int64) {
+		if !strings.HasSuffix(name, ".data") {
+			return
+		}
+		// Only the writer changes the catalog, so it needs no lock.
+		if id, ok := tableNamed(name); ok && name == s.file(id, "data") && size >= s.tables.gist(id).end {
+			whole = append(whole, id)
+		}
+	})
+	slices.Sort(whole)
+	for g := range s.gists(0, lastTable) {
+		if _, ok := slices.BinarySearch(whole, g.id); !ok && g.end > 0 {
+			short = append(short, g.id)
+		}
+	}
+	return short, err
 }
 
 // strandBundles sets aside every bundle that lacks a blob.

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -38,14 +37,6 @@ func fromDevice(b *testing.B) float64 {
 	var usage unix.Rusage
 	must(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return float64(usage.Inblock) * 512 / 1e6
-}
-
-func liveHeap() float64 {
-	runtime.GC()
-	runtime.GC() // empties the pools
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc) / 1e6
 }
 
 // BenchmarkLargeFolder fills 256 shards in turn, as repair does, and then side by

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -19,8 +20,9 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, tables: map[tableID]*table{}, awaited: roll{}}
-	s.present, s.troubled, s.due = map[tableID]uint64{}, map[tableID]*table{}, map[tableID]*table{}
+	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, awaited: roll{}}
+	s.tables = catalog{limit: cmp.Or(config.unpacked, maxUnpacked), unpacked: map[tableID]*table{}, pages: map[tableID][]byte{}}
+	s.troubled, s.due = map[tableID]*table{}, map[tableID]*table{}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()
 	s.journal, err = openJournal(&s.folder)

@@ -122,7 +122,7 @@ func damageAndRecover(t *testing.T, m *maker, prefix, suffix string, harm harm) 
 	whole := mem.Clone()
 	mem = mem.PowerLoss(rand.New(rand.NewPCG(m.Uint64(), 0)))
 
-	sizes, err := mem.List()
+	sizes, err := disk.List(mem)
 	must(t, err)
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(name string) bool {
 		return !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, suffix) || sizes[name] == 0

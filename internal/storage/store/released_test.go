@@ -26,7 +26,7 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 			files, err := disk.Inspect("testdata/" + name)
 			must(t, err)
 			defer files.Close()
-			sizes, err := files.List()
+			sizes, err := disk.List(files)
 			must(t, err)
 			for file := range sizes {
 				data, err := disk.ReadFile(files, file)

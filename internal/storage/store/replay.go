@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -14,13 +15,18 @@ import (
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
 func openJournal(f *folder) (*journal, error) {
-	files, err := f.fs.List()
+	j := &journal{folder: f, unsynced: map[tableID]bool{}, doubtful: true}
+	err := f.fs.Walk(func(name string, size int64) {
+		if name == f.journalFile {
+			j.size = size
+		} else if strings.HasPrefix(name, salvagePrefix) && strings.HasSuffix(name, j.tag) {
+			j.addSalvage(name)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{folder: f, size: files[f.journalFile], unsynced: map[tableID]bool{}, doubtful: true}
 	j.length.Store(j.size)
-	j.findSalvage(files)
 	if j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
 		ids, _, err := f.findTables()

@@ -1,7 +1,8 @@
 package store
 
 import (
-	"encoding/binary"
+	"bytes"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -25,32 +26,30 @@ type muster struct {
 
 type roll map[item.Shard]muster
 
-func (r roll) append(b []byte) []byte {
-	previous := item.Shard(0)
-	for _, shard := range slices.Sorted(maps.Keys(r)) {
-		var since uint64
-		if m := r[shard]; !m.shortSince.IsZero() {
-			since = uint64(m.shortSince.Unix())
-		}
-		for _, n := range [...]uint64{uint64(shard - previous), uint64(r[shard].bundles), since} {
-			b = binary.AppendUvarint(b, n)
-		}
-		previous = shard
+// appendMuster appends a shard's line of the roll's file, given how far it is past that of the line before.
+func appendMuster(b []byte, step item.Shard, m muster) []byte {
+	var since uint64
+	if !m.shortSince.IsZero() {
+		since = uint64(m.shortSince.Unix())
 	}
-	return b
+	return appendUvarints(b, uint64(step), uint64(m.bundles), since)
 }
 
-func parseRoll(b []byte) roll {
-	r, shard := roll{}, item.Shard(0)
-	for in := codec.NewReader(b); in.Len() > 0 && in.Err() == nil; {
-		shard += item.Shard(in.Uvarint())
-		m := muster{bundles: int(in.Uvarint())}
-		if since := in.Uvarint(); since != 0 {
-			m.shortSince = time.Unix(int64(since), 0)
+// musters yields the lines of the roll's file.
+func musters(b []byte) iter.Seq2[item.Shard, muster] {
+	return func(yield func(item.Shard, muster) bool) {
+		shard := item.Shard(0)
+		for in := codec.NewReader(b); in.Len() > 0 && in.Err() == nil; {
+			shard += item.Shard(in.Uvarint())
+			m := muster{bundles: int(in.Uvarint())}
+			if since := in.Uvarint(); since != 0 {
+				m.shortSince = time.Unix(int64(since), 0)
+			}
+			if !yield(shard, m) {
+				return
+			}
 		}
-		r[shard] = m
 	}
-	return r
 }
 
 func (f *folder) rollFile() string { return "roll." + f.tag }
@@ -75,11 +74,11 @@ func (s *Store) callRoll() error {
 	if disk.IgnoreMissing(err) != nil && time.Now().Before(s.rollDue) {
 		return err
 	}
-	s.savedRoll, s.heldBy = roll{}, nil
+	s.savedRoll, s.heldBy = []byte{}, nil
 	if body, ok := s.salt.unseal(saved); ok {
-		s.savedRoll = parseRoll(body)
+		s.savedRoll = append(s.savedRoll, body...)
 	}
-	for shard, m := range s.savedRoll {
+	for shard, m := range musters(s.savedRoll) {
 		if !slices.Contains(s.struck, shard) {
 			s.await(shard, m)
 		}
@@ -142,22 +141,37 @@ func (s *Store) saveRoll() {
 	if s.savedRoll == nil {
 		return
 	}
-	r := roll{}
-	for _, t := range s.allTables() {
-		if n := bundlesIn(t); t.id.kind() == item.Bundle && n > 0 {
-			r[t.id.shard()] = muster{bundles: n}
+	shards := slices.Collect(maps.Keys(s.awaited))
+	for g := range s.gistsOf(item.Bundle) {
+		if !slices.Contains(s.struck, g.id.shard()) {
+			shards = append(shards, g.id.shard())
 		}
 	}
-	for _, shard := range s.struck {
-		delete(r, shard)
-	}
 	s.struck = nil
-	if maps.Copy(r, s.awaited); maps.Equal(r, s.savedRoll) || s.Fault() != nil {
+	slices.Sort(shards)
+	sealed, previous := make([]byte, sumSize), item.Shard(0)
+	for _, shard := range slices.Compact(shards) {
+		if m := s.musterOf(shard); m.bundles > 0 {
+			sealed, previous = appendMuster(sealed, shard-previous, m), shard
+		}
+	}
+	lines := sealed[sumSize:]
+	if bytes.Equal(lines, s.savedRoll) || s.Fault() != nil {
 		return
 	}
-	sealed := r.append(make([]byte, sumSize))
 	s.salt.seal(sealed)
-	if len(r) == 0 && s.fs.Remove(s.rollFile()) == nil || disk.Replace(s.fs, s.rollFile(), sealed) == nil {
-		s.savedRoll = r
+	if len(lines) == 0 && s.fs.Remove(s.rollFile()) == nil || disk.Replace(s.fs, s.rollFile(), sealed) == nil {
+		s.savedRoll = lines
 	}
+}
+
+// musterOf returns what the roll should say of a shard. The caller is the writer.
+func (s *Store) musterOf(shard item.Shard) muster {
+	id := tableOf(item.Bundle, shard)
+	if m, ok := s.awaited[shard]; ok {
+		return m
+	} else if t := s.troubled[id]; t != nil {
+		return muster{bundles: bundlesIn(t)}
+	}
+	return muster{bundles: s.tables.gist(id).total.Count}
 }

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -23,14 +22,6 @@ import (
 const salvagePrefix = "salvage-"
 
 func (f *folder) salvageFile(id string) string { return salvagePrefix + id + "." + f.tag }
-
-func (j *journal) findSalvage(files map[string]int64) {
-	for name := range files {
-		if strings.HasPrefix(name, salvagePrefix) && strings.HasSuffix(name, j.tag) {
-			j.addSalvage(name)
-		}
-	}
-}
 
 func (j *journal) addSalvage(name string) {
 	if !slices.Contains(j.salvaged, name) {

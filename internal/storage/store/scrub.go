@@ -19,10 +19,7 @@ type scrubCursor struct {
 func (s *Store) Scrub(budget int64) (passed bool, err error) {
 	s.scrubbing.Lock()
 	defer s.scrubbing.Unlock()
-	for _, t := range s.allTables() {
-		if t.id < s.scrubbed.table {
-			continue
-		}
+	for t := range s.gists(s.scrubbed.table, lastTable) {
 		finished, err := s.scrubTable(t.id, &budget)
 		if err != nil {
 			// An unreadable file must not keep the others from being checked.

@@ -65,7 +65,7 @@ func eachBadSector(t *testing.T, try func(t *testing.T, s *Store, bad *badSector
 	sound, items := disktest.NewMem(), newMaker(17).blocks(0, 16, 5000, 8)
 	s := open(t, sound, roomy)
 	must(t, errors.Join(s.Put(items[:90]), indexAll(s), s.Drop(), s.Put(items[90:])))
-	sizes, err := sound.List()
+	sizes, err := disk.List(sound)
 	must(t, err)
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
 		t.Run(strings.Replace(name, "v2-"+s.tag+".", "", 1), func(t *testing.T) {

@@ -39,6 +39,8 @@ type Config struct {
 	// Reserve is the room left free for the folder's other files to grow or
 	// be replaced in.
 	Reserve int64
+
+	unpacked int // replaces maxUnpacked in tests
 }
 
 // A Store is safe for concurrent use. Reads never wait for writes, unless
@@ -67,7 +69,7 @@ type Store struct {
 	// tidiedAt is the version at the last call of Tidy.
 	tidiedAt uint64
 	// savedRoll is what the roll's file has. It is nil until that has been read, which is tried until rollDue.
-	savedRoll roll
+	savedRoll []byte
 	rollDue   time.Time
 	// struck has the shards that a drop takes off the roll, until that has been tried.
 	struck []item.Shard
@@ -76,9 +78,7 @@ type Store struct {
 	scrubbed  scrubCursor
 
 	mu     sync.RWMutex
-	tables map[tableID]*table
-	// present has a bit for each table, in words of 64.
-	present map[tableID]uint64
+	tables catalog
 	tally
 	// listErr is why the folder could not be listed when that was last tried.
 	listErr error
@@ -91,9 +91,7 @@ type Store struct {
 
 // table returns the present state of a table, which may be empty.
 func (s *Store) table(id tableID) *table {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if t := s.tables[id]; t != nil {
+	if t := s.lookIn(id); t != noTable {
 		return t
 	}
 	return s.emptyTable(id)
@@ -106,10 +104,7 @@ func (s *Store) lookIn(id tableID) *table {
 	return s.tableLocked(id)
 }
 
-func (s *Store) tableLocked(id tableID) *table { return cmp.Or(s.tables[id], noTable) }
-
-// allTables returns the tables that have files, in order.
-func (s *Store) allTables() []*table { return s.inOrder(s.tables) }
+func (s *Store) tableLocked(id tableID) *table { return s.tables.table(&s.folder, id) }
 
 // troubledTables returns the tables that have omissions, in order.
 func (s *Store) troubledTables() []*table { return s.inOrder(s.troubled) }
@@ -144,13 +139,13 @@ func (s *Store) Shards() []item.Shard {
 		return nil
 	}
 	var shards []item.Shard
-	s.mu.RLock()
-	for id, t := range s.tables {
-		if id.kind() != blobKind && t.total.Count > 0 {
-			shards = append(shards, id.shard())
+	for _, kind := range itemKinds {
+		for g := range s.gistsOf(kind) {
+			if g.total.Count > 0 {
+				shards = append(shards, g.id.shard())
+			}
 		}
 	}
-	s.mu.RUnlock()
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }

@@ -166,7 +166,7 @@ type watchSize struct {
 
 func (w watchSize) WriteAt(name string, p []byte, off int64) error {
 	err := w.FS.WriteAt(name, p, off)
-	sizes, _ := w.List()
+	sizes, _ := disk.List(w)
 	var total int64
 	for _, size := range sizes {
 		total += disk.Cost(size)

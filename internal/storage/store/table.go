@@ -10,8 +10,6 @@ import (
 
 // A table is one state of a data file and its index. It never changes, so
 // readers use it without a lock; a change makes a new one.
-//
-// A peer of a young network has tens of thousands, so its fields are packed.
 type table struct {
 	*folder
 	id tableID
@@ -218,13 +216,7 @@ func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 
 // reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
-	x := index{covered: t.end, total: t.total, blocks: Range{From: maxBlock}}
-	if t.index.total.Count > 0 {
-		x.blocks = t.index.blocks
-	}
-	for _, e := range t.recent {
-		x.blocks = Range{min(x.blocks.From, e.block), max(x.blocks.To, e.block+1)}
-	}
+	x := index{covered: t.end, total: t.total, blocks: t.span()}
 	x, err := t.writeIndex(t.indexFile(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
 	next.index, next.recent, next.tags, next.forgotten, next.stale = &x, nil, nil, nil, false

@@ -24,24 +24,27 @@ func (s *Store) withdraw(id tableID) { s.replaceTable(id, noTable) }
 func (s *Store) replaceTable(id tableID, t *table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old := s.tableLocked(id)
+	old := s.tables.gist(id)
 	s.shards -= s.listsShardOf(id)
-	keepIf(s.tables, id, t, t != noTable)
-	if s.present[id/64] |= 1 << (id % 64); t == noTable {
-		s.present[id/64] &^= 1 << (id % 64)
-	}
+	s.tables.set(id, t)
 	keepIf(s.troubled, id, t, len(t.omitted) > 0)
 	keepIf(s.due, id, t, t.indexDue())
 	s.shards += s.listsShardOf(id)
-	s.recent += len(t.recent) - len(old.recent)
-	s.backlog += t.backlog() - old.backlog()
+	s.recent += len(t.recent) - old.recent
+	s.backlog += t.gist().backlog() - old.backlog()
 	s.byKind[id.kind()].merge(Summary{t.total.Count - old.total.Count, t.total.Bytes - old.total.Bytes, t.total.Digest - old.total.Digest})
-	if s.longest = max(s.longest, t.total.Count); t == noTable && old.total.Count == s.longest {
-		s.longest = 0
-		for _, t := range s.tables {
-			s.longest = max(s.longest, t.total.Count)
-		}
+	s.longest = max(s.longest, t.total.Count)
+}
+
+// remeasure lowers longest, after tables have gone. The caller is the writer.
+func (s *Store) remeasure() {
+	longest := 0
+	for g := range s.gists(0, lastTable) {
+		longest = max(longest, g.total.Count)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.longest = longest
 }
 
 func keepIf(tables map[tableID]*table, id tableID, t *table, keep bool) {
@@ -57,5 +60,5 @@ func (s *Store) listsShardOf(id tableID) int {
 	if id.kind() == blobKind {
 		return 0
 	}
-	return min(s.tableLocked(tableOf(item.Bundle, id.shard())).total.Count+s.tableLocked(tableOf(item.Locator, id.shard())).total.Count, 1)
+	return min(s.tables.gist(tableOf(item.Bundle, id.shard())).total.Count+s.tables.gist(tableOf(item.Locator, id.shard())).total.Count, 1)
 }

@@ -88,13 +88,12 @@ func (s *Store) readsAround(t *table, e entry) bool {
 
 // untroubledTable returns any table but one that lists something and omits nothing, or nil.
 func (s *Store) untroubledTable(but tableID) *table {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if len(s.troubled) < len(s.tables) {
-		for id, t := range s.tables {
-			if id != but && t.total.Count > 0 && len(t.omitted) == 0 {
-				return t
-			}
+	for g := range s.gists(0, lastTable) {
+		if g.id == but || g.total.Count == 0 {
+			continue
+		}
+		if t := s.lookIn(g.id); t != noTable && len(t.omitted) == 0 {
+			return t
 		}
 	}
 	return nil

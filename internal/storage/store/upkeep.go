@@ -92,11 +92,11 @@ const (
 	bundleBacklog = 16
 )
 
-func (t *table) backlog() int {
-	if t.id.kind() == item.Bundle {
-		return bundleBacklog * len(t.recent)
+func (g gist) backlog() int {
+	if g.id.kind() == item.Bundle {
+		return bundleBacklog * g.recent
 	}
-	return len(t.recent)
+	return g.recent
 }
 
 func (t *table) indexDue() bool { return t.stale || len(t.recent) > maxRecentPerTable }
@@ -133,8 +133,17 @@ func (s *Store) backlogged() bool {
 // ranking serves for a share of the tables, so its cost for each does not grow with their number.
 func (s *Store) nextLaggard() tableID {
 	if len(s.laggards) == 0 {
-		tables := s.allTables()
-		slices.SortStableFunc(tables, func(a, b *table) int { return cmp.Compare(b.backlog(), a.backlog()) })
+		type ranked struct {
+			id      tableID
+			backlog int32
+		}
+		var tables []ranked
+		for g := range s.gists(0, lastTable) {
+			if g.recent > 0 {
+				tables = append(tables, ranked{g.id, int32(g.backlog())})
+			}
+		}
+		slices.SortStableFunc(tables, func(a, b ranked) int { return cmp.Compare(b.backlog, a.backlog) })
 		for _, t := range tables[:1+len(tables)/64] {
 			s.laggards = append(s.laggards, t.id)
 		}

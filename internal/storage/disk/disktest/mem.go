@@ -353,16 +353,14 @@ func (m *Mem) Size(name string) (size int64, err error) {
 	return size, err
 }
 
-// List implements [disk.FS].
-func (m *Mem) List() (map[string]int64, error) {
-	sizes := map[string]int64{}
-	err := m.do(Stat, "", func(*file) error {
+// Walk implements [disk.FS].
+func (m *Mem) Walk(visit func(name string, size int64)) error {
+	return m.do(Stat, "", func(*file) error {
 		for name, f := range m.names {
-			sizes[name] = f.now.size
+			visit(name, f.now.size)
 		}
 		return nil
 	})
-	return sizes, err
 }
 
 // Probe implements [disk.FS].

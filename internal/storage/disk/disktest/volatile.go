@@ -146,13 +146,9 @@ func (v *Volatile) Size(name string) (int64, error) {
 	return v.size(name, stored), err
 }
 
-// List implements [disk.FS].
-func (v *Volatile) List() (map[string]int64, error) {
+// Walk implements [disk.FS].
+func (v *Volatile) Walk(visit func(name string, size int64)) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	sizes, err := v.FS.List()
-	for name, stored := range sizes {
-		sizes[name] = v.size(name, stored)
-	}
-	return sizes, err
+	return v.FS.Walk(func(name string, stored int64) { visit(name, v.size(name, stored)) })
 }

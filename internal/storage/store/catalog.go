@@ -1,0 +1,232 @@
+package store
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// pageTables is how many neighbouring tables share a page of the catalog.
+	pageTables = 64
+	// maxUnpacked is how many tables are kept ready for use, before short ones are packed.
+	maxUnpacked = 1024
+	// A short table has at most so many recent entries and pages of index.
+	shortTable = 32
+)
+
+// A catalog has the published state of every table. [Store.mu] guards it.
+//
+// With 16 shard bits and few peers, a store has up to 131,072, which would take 80 MB as
+// they are. So most are packed into about 50 bytes, and unpacked for each use.
+type catalog struct {
+	limit    int // of maxUnpacked
+	unpacked map[tableID]*table
+	// pages has a record of each table, in order, under id/pageTables. A page never changes. A
+	// record is id%pageTables and the table's packed bytes, of which an unpacked table has none.
+	pages map[tableID][]byte
+}
+
+// A gist is what can be known of a table without unpacking it.
+type gist struct {
+	id    tableID
+	end   int64
+	total Summary
+	// blocks spans every entry, and recent counts those that the index lacks.
+	blocks Range
+	recent int
+}
+
+// gist leaves the span as wide as can be. That of an unpacked table would save nothing.
+func (t *table) gist() gist { return gist{t.id, t.end, t.total, All, len(t.recent)} }
+
+// span returns a range that has the block of every entry.
+func (t *table) span() Range {
+	blocks := Range{From: maxBlock}
+	if t.index.total.Count > 0 {
+		blocks = t.index.blocks
+	}
+	for _, e := range t.recent {
+		blocks = Range{min(blocks.From, e.block), max(blocks.To, e.block+1)}
+	}
+	return blocks
+}
+
+// packable reports whether a table is short, and has nothing that [table.pack] leaves out.
+func (t *table) packable() bool {
+	sound := !t.stale && !t.spotty && !t.badEnd && t.readErr == nil && len(t.forgotten)+len(t.omitted) == 0
+	return sound && t.id.kind() != blobKind && len(t.recent)+len(t.index.firsts) <= shortTable
+}
+
+func appendUvarints(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// pack appends the table's gist, and then its recent entries and its index. Differences may wrap around.
+func (t *table) pack(b []byte) []byte {
+	x, span := t.index, t.span()
+	b = binary.BigEndian.AppendUint64(b, t.total.Digest)
+	b = appendUvarints(b, uint64(t.end), uint64(t.total.Count), uint64(t.end-t.total.Bytes), span.From, span.To-span.From, uint64(len(t.recent)))
+	for _, e := range t.recent {
+		b = appendUvarints(binary.BigEndian.AppendUint64(b, e.id), e.block-span.From, uint64(t.end-e.off), uint64(e.size))
+	}
+	if x == noIndex {
+		return b
+	}
+	b = appendUvarints(binary.BigEndian.AppendUint32(b, uint32(x.salt)), uint64(t.end-x.covered), x.blocks.From-span.From, span.To-x.blocks.To)
+	for _, id := range x.firsts {
+		b = binary.BigEndian.AppendUint64(b, id)
+	}
+	return b
+}
+
+func readGist(r *codec.Reader, id tableID) gist {
+	g := gist{id: id}
+	g.total.Digest, g.end, g.total.Count = r.Uint64(), int64(r.Uvarint()), int(r.Uvarint())
+	g.total.Bytes, g.blocks.From = g.end-int64(r.Uvarint()), r.Uvarint()
+	g.blocks.To, g.recent = g.blocks.From+r.Uvarint(), int(r.Uvarint())
+	return g
+}
+
+func (f *folder) unpack(id tableID, packed []byte) *table {
+	r := codec.NewReader(packed)
+	g, t := readGist(r, id), f.emptyTable(id)
+	t.end, t.total, t.recent, t.tags = g.end, g.total, make([]entry, g.recent), make([]byte, g.recent)
+	indexed := g.total
+	for i := range t.recent {
+		e := entry{r.Uint64(), g.blocks.From + r.Uvarint(), g.end - int64(r.Uvarint()), int(r.Uvarint())}
+		t.recent[i], t.tags[i] = e, tagOf(e.id)
+		indexed.remove(e)
+	}
+	if r.Len() == 0 {
+		return t
+	}
+	t.index = &index{
+		file: t.indexFile(), total: indexed, salt: salt(r.Uint32()), covered: g.end - int64(r.Uvarint()),
+		blocks: Range{g.blocks.From + r.Uvarint(), g.blocks.To - r.Uvarint()},
+	}
+	t.index.firsts = make([]uint64, r.Len()/8)
+	for i := range t.index.firsts {
+		t.index.firsts[i] = r.Uint64()
+	}
+	return t
+}
+
+// find returns a table's packed bytes, if it has any, and the parts of its page before and after its record.
+func (c *catalog) find(id tableID) (before, packed, after []byte) {
+	page := c.pages[id/pageTables]
+	for r := codec.NewReader(page); r.Len() > 0; {
+		start := len(page) - r.Len()
+		switch slot, packed := tableID(r.Byte()), r.Bytes(); {
+		case slot == id%pageTables:
+			return page[:start], packed, r.Rest()
+		case slot > id%pageTables:
+			return page[:start], nil, page[start:]
+		}
+	}
+	return page, nil, nil
+}
+
+// table returns [noTable] if there is none.
+func (c *catalog) table(f *folder, id tableID) *table {
+	if t := c.unpacked[id]; t != nil {
+		return t
+	}
+	if _, packed, _ := c.find(id); len(packed) > 0 {
+		return f.unpack(id, packed)
+	}
+	return noTable
+}
+
+// gist is zero if there is no such table.
+func (c *catalog) gist(id tableID) gist {
+	if t := c.unpacked[id]; t != nil {
+		return t.gist()
+	}
+	if _, packed, _ := c.find(id); len(packed) > 0 {
+		return readGist(codec.NewReader(packed), id)
+	}
+	return gist{}
+}
+
+// set removes a table if it is given [noTable].
+func (c *catalog) set(id tableID, t *table) {
+	_, was := c.unpacked[id]
+	delete(c.unpacked, id)
+	var record []byte
+	switch slot := []byte{byte(id % pageTables)}; {
+	case t == noTable:
+	case len(c.unpacked) >= c.limit && t.packable():
+		record = codec.AppendBytes(slot, t.pack(make([]byte, 0, 256)))
+	default:
+		if c.unpacked[id], record = t, codec.AppendBytes(slot, nil); was {
+			return
+		}
+	}
+	before, _, after := c.find(id)
+	if c.pages[id/pageTables] = slices.Concat(before, record, after); len(before)+len(record)+len(after) == 0 {
+		delete(c.pages, id/pageTables)
+	}
+}
+
+// pagesIn returns, in order, no fewer than the pages that there are from first to last.
+func (c *catalog) pagesIn(first, last tableID) (pages []tableID) {
+	if int(last-first) > len(c.pages) {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(c.pages)), func(page tableID) bool { return page < first || page > last })
+	}
+	for page := first; page <= last; page++ {
+		pages = append(pages, page)
+	}
+	return pages
+}
+
+// appendGists appends those of a page's tables that are from first to last.
+func (c *catalog) appendGists(gists []gist, page, first, last tableID) []gist {
+	for r := codec.NewReader(c.pages[page]); r.Len() > 0; {
+		switch id, packed := page*pageTables+tableID(r.Byte()), r.Bytes(); {
+		case id < first:
+		case id > last:
+			return gists
+		case len(packed) > 0:
+			gists = append(gists, readGist(codec.NewReader(packed), id))
+		default:
+			gists = append(gists, c.unpacked[id].gist())
+		}
+	}
+	return gists
+}
+
+// lastTable is the highest id.
+const lastTable = ^tableID(0)
+
+// gists yields those of the tables from first to last, in order. The store may change meanwhile.
+func (s *Store) gists(first, last tableID) iter.Seq[gist] {
+	return func(yield func(gist) bool) {
+		s.mu.RLock()
+		pages := s.tables.pagesIn(first/pageTables, last/pageTables)
+		s.mu.RUnlock()
+		var room [pageTables]gist
+		for _, page := range pages {
+			s.mu.RLock()
+			gists := s.tables.appendGists(room[:0], page, first, last)
+			s.mu.RUnlock()
+			for _, g := range gists {
+				if !yield(g) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// gistsOf yields those of every table of a kind.
+func (s *Store) gistsOf(kind item.Kind) iter.Seq[gist] {
+	return s.gists(tableOf(kind, 0), tableOf(kind, item.MaxShard))
+}

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"reflect"
+	"runtime"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// liveHeap is in MB.
+func liveHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // empties the pools
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / 1e6
+}
+
+// A peer's 60 MB leave its store about 15, and with 16 shard bits it may have 131,072 data files.
+func TestManyShardsTakeLittleMemory(t *testing.T) {
+	const mostPerFile = 150
+	config, mem := Config{Sharding: 16, Network: "test"}, disktest.NewMem()
+	s, err := tryOpen(mem, 1<<30, config)
+	must(t, err)
+	items := newMaker(1).blocks(0, 100, 100, 400)
+	must(t, s.Put(items))
+	must(t, s.Close())
+
+	before := liveHeap()
+	reopened, err := tryOpen(mem, 1<<30, config)
+	must(t, err)
+	taken, files := int((liveHeap()-before)*1e6), len(reopened.allTables())
+	if t.Logf("%d files take %d bytes each", files, taken/files); files < 25_000 || taken > files*mostPerFile {
+		t.Fail()
+	}
+	if found := served(t, reopened, items); len(found) != len(items) {
+		t.Errorf("%d of %d items are served", len(found), len(items))
+	}
+	runtime.KeepAlive(s)
+}
+
+func TestPackingChangesNoTable(t *testing.T) {
+	config := testConfig
+	config.unpacked = maxUnpacked
+	s, err := tryOpen(disktest.NewMem(), roomy, config)
+	must(t, err)
+	m := newMaker(2)
+	for _, blocks := range []Range{{20, 30}, {5, 10}, {40, 42}} {
+		must(t, s.Put(m.blocks(blocks.From, blocks.To, 100, 300)))
+		for _, tab := range s.allTables() {
+			want := *tab
+			want.recent, want.tags = append([]entry{}, tab.recent...), append([]byte{}, tab.tags...)
+			if got := s.unpack(tab.id, tab.pack(nil)); !reflect.DeepEqual(got, &want) {
+				t.Fatalf("after blocks %v, %+v with %+v became %+v with %+v", blocks, want, want.index, got, got.index)
+			}
+			must(t, s.change(func() error { return s.reindex(tab.id) }))
+		}
+	}
+}
