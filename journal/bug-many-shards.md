@@ -23,8 +23,14 @@ Taking only shards above the horizon for new failed 3 runs of 60: the horizon ju
 **Cost.** About one group in twenty has up to one more copy. A peer gives up room a group at a time, of up to 256 blocks. The counts of shards in its metrics are of groups.
 Beside earlier peers, which know no groups, copying is as slow as it was, and drops and retirements wait.
 
-**Still open.** The store keeps a record of each file, so memory grows until a peer has files for all its shards. Packing those records gained a quarter. By my count no packing
-brings 65,536 of them under 60 MB: neighbouring shards would have to share a file, which is a new format and was not tried.
+**The store's share.** That left 0.6 KB for each file, of which there can be 131,072 and as many indexes. I had judged that only a new format could mend that. It took three changes, and none to the disk:
+
+- Past 1,024, short tables are packed into pages of 64, and unpacked for each use. Sums and searches for a range go by a packed table's first fields.
+- The quota knows a file by a hash of its name.
+- A folder is walked, where it was listed into a map every 10 s.
+
+A store with 30,051 files takes 68 bytes for each. Eight real peers with 64,261 files each peaked at 47 to 49 MB, and at 52 to 57 MB once `tracewell status` had asked for every shard's claim.
+That run was on a starved machine, and its script gave up at about 1,300 of 1,500 blocks. No real peer was tried with all 262,144 files. A read of a packed table makes a few small allocations.
 
 **Tests.** In `internal/replica/repair`: `TestAThousandShardsAreRescuedInTime`, `TestNewShardsAreNotReportedAsScarce`, `TestPeersOfDifferentGrainsKeepEveryCopy` and `TestAPeerThatRefusesGroupsIsCopiedFrom`.
-`TestGroupsAreShardsOfACoarserStore` in `internal/storage/store`. `blackbox/run -public` runs the outside check with these settings.
+`TestGroupsAreShardsOfACoarserStore`, `TestManyShardsTakeLittleMemory` and `TestPackingChangesNoTable` in `internal/storage/store`. `blackbox/run -public` runs the outside check with these settings.
