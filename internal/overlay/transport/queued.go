@@ -2,21 +2,30 @@ package transport
 
 import "net/netip"
 
-// Queued returns about how many bytes of long replies are still to be sent, other than to clients,
-// and whether any are to a client.
-func (e *Endpoint) Queued() (bytes int, clients bool) {
+// A Queue is about how many bytes of long replies are still to be sent, by class.
+type Queue [classCount]int
+
+// In returns those of one class.
+func (q Queue) In(class Class) int { return q[class.index()] }
+
+// Upkeep returns those of every class but [Client].
+func (q Queue) Upkeep() (bytes int) {
+	for _, n := range q {
+		bytes += n
+	}
+	return bytes - q.In(Client)
+}
+
+// Queued returns the endpoint's queue.
+func (e *Endpoint) Queued() (q Queue) {
 	s := e.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.sender.calls {
 		t := c.transfer
-		if left := t.total - t.fresh + len(t.repeats); t.class != Client {
-			bytes += left * MaxDatagram
-		} else if left > 0 {
-			clients = true
-		}
+		q[t.class.index()] += (t.total - t.fresh + len(t.repeats)) * MaxDatagram
 	}
-	return bytes, clients
+	return q
 }
 
 // Waiting returns the callers that have asked for pieces which the link has yet to find time for.

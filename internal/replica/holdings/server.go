@@ -57,7 +57,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return transport.Response{NeedProof: true} // a forged source must not cost reads of the disk
 	}
 	if section, grain, err := parseList(req.Body); err == nil {
-		return inTurn(ctx, s.lists, func() transport.Response { return s.list(section, grain) })
+		return inTurn(ctx, s.lists, func() transport.Response { return s.list(section, grain, req.From) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
@@ -80,8 +80,34 @@ func (s *Server) code(q wire.Blobs, req transport.Request) transport.Response {
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.uplink.SendCode(time.Now(), req.Speed, req.From, len(reply), read < len(q) || len(q) == wire.MaxBlobsAsked)
-	return transport.Response{Body: reply, Class: s.topClass()}
+	class := s.topClass()
+	if demand, ok := s.uplink.SendCode(time.Now(), req.Speed, req.From, len(reply), read < len(q) || len(q) == wire.MaxBlobsAsked); ok {
+		class = max(class, classOf(demand, s.line.Queued()))
+	}
+	return transport.Response{Body: reply, Class: class}
+}
+
+// classOf returns that of the reply to a pull. Its listings and its code go no lower.
+func classOf(d Demand, queue transport.Queue) transport.Class {
+	switch {
+	case d.Mirror:
+		return transport.Mirror
+	// A scarce shard's pull meets a client as often as clients fill the line. So it gives
+	// way to the usual few, and goes ahead of a flood that would starve it.
+	case d.Copies <= 1, d.Copies < item.Quorum && queue.In(transport.Client) > 0:
+		return transport.LastCopy
+	case d.Copies < item.Quorum:
+		return transport.Urgent
+	}
+	return transport.Background
+}
+
+// queuedAhead returns the bytes that a reply of a class must wait for. Audits pile up behind a flood, and a rescue passes both.
+func queuedAhead(class transport.Class, queue transport.Queue) int {
+	if class == transport.LastCopy && queue.In(transport.Client) > 0 {
+		return queue.In(class)
+	}
+	return queue.Upkeep()
 }
 
 // topClass returns that of the small replies on which pulls wait. It is the highest that a pull is being sent in.
@@ -102,7 +128,7 @@ func inTurn(ctx context.Context, slots chan struct{}, answer func() transport.Re
 	}
 }
 
-func (s *Server) list(section Section, grain item.Grain) transport.Response {
+func (s *Server) list(section Section, grain item.Grain, from netip.AddrPort) transport.Response {
 	groups, ok := s.groups(grain)
 	if !ok {
 		return transport.Response{}
@@ -111,7 +137,8 @@ func (s *Server) list(section Section, grain item.Grain) transport.Response {
 	if err != nil {
 		return transport.Response{}
 	}
-	return transport.Response{Body: l.append(nil, section), Class: s.topClass()}
+	demand := s.planner.Demand(Pull{Shard: section.Shard, Grain: grain}, from)
+	return transport.Response{Body: l.append(nil, section), Class: max(s.topClass(), classOf(demand, s.line.Queued()))}
 }
 
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
@@ -121,33 +148,23 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	}
 	speed, _ := s.line.Load()
 	demand := s.planner.Demand(p, from)
-	queued, clients := s.line.Queued()
+	queue := s.line.Queued()
+	class := classOf(demand, queue)
 	s.mu.Lock()
-	admitted := s.uplink.Admit(time.Now(), speed, queued, demand)
+	admitted := s.uplink.Admit(time.Now(), speed, queuedAhead(class, queue), demand)
 	s.mu.Unlock()
 	if !admitted {
 		return transport.Response{}
 	}
 	reply, blobBytes := s.items(groups, p)
-	resp := transport.Response{Body: reply, Class: transport.Background}
-	switch {
-	case p.Mirror:
-		resp.Class = transport.Mirror
-	// A scarce shard's pull meets a client as often as clients fill the line. So it gives
-	// way to the usual few, and goes ahead of a flood that would starve it.
-	case demand.Copies <= 1, demand.Copies < item.Quorum && clients:
-		resp.Class = transport.LastCopy
-	case demand.Copies < item.Quorum:
-		resp.Class = transport.Urgent
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes)
-	if s.uplink.NameCode(blobBytes); resp.Class == transport.LastCopy {
+	if s.uplink.NameCode(blobBytes); class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
 	}
 	s.planner.Rescuing(s.uplink.Rescues())
-	return resp
+	return transport.Response{Body: reply, Class: class}
 }
 
 // items returns the reply to a pull, and the size of the blobs that its puller may ask for next.

@@ -148,16 +148,17 @@ func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
 // NameCode notes how many of the bytes that have just been booked are code, which the reply only names.
 func (u *Uplink) NameCode(bytes int) { u.sent[len(u.sent)-1].code = bytes }
 
-// SendCode notes a reply with blobs, and whether its puller is likely to ask for more.
-func (u *Uplink) SendCode(now time.Time, speed int, to netip.AddrPort, bytes int, more bool) {
+// SendCode notes a reply with blobs, and whether its puller is likely to ask for more. It returns the pull that named them, if any did.
+func (u *Uplink) SendCode(now time.Time, speed int, to netip.AddrPort, bytes int, more bool) (Demand, bool) {
 	for i := len(u.sent) - 1; i >= 0; i-- {
 		if s := &u.sent[i]; s.From == to && s.code > 0 {
 			if s.code, s.asking = s.code-bytes, now; more {
 				s.asking = now.Add(3*timeFor(float64(bytes), speed) + backlog)
 			}
-			return
+			return s.Demand, true
 		}
 	}
+	return Demand{}, false
 }
 
 // unasked returns the bytes of code that pullers are about to ask for, which no queue shows.
