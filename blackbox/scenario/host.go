@@ -141,7 +141,7 @@ func (h *host) watchStalls(ctx context.Context) {
 // storm carries out this host's faults. strike applies one that is not a partition, and undoes it after hold.
 func (h *host) storm(ctx context.Context, start time.Time, strike func(ctx context.Context, kind plan.Kind, hold func()) error) error {
 	var g errgroup.Group
-	var processes sync.Mutex // on a slow machine a fault may outlast its round
+	var processes, routes sync.Mutex // on a slow machine a fault may outlast its round
 	for _, fault := range h.Plan.Faults {
 		if !fault.Involves(h.Index) {
 			continue
@@ -153,6 +153,8 @@ func (h *host) storm(ctx context.Context, start time.Time, strike func(ctx conte
 			defer h.log.Add(record.Event{From: time.Now(), Fault: &fault})
 			hold := func() { drive.Sleep(ctx, time.Until(start.Add(fault.At+fault.For))) }
 			if fault.Kind == plan.Partition {
+				routes.Lock()
+				defer routes.Unlock()
 				return h.partition(fault.Hosts, hold)
 			}
 			if fault.Kind != plan.Reorg {
