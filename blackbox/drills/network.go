@@ -101,6 +101,12 @@ func (n *network) launch(ctx context.Context) error {
 	if err := n.startArchive(ctx, "--root-out root.json"); err != nil {
 		return err
 	}
+	if err := drive.Await(ctx, patience, func() error { // the node answers first
+		_, err := os.Stat("root.json")
+		return err
+	}); err != nil {
+		return err
+	}
 	if err := n.startPeers(ctx, 0); err != nil {
 		return err
 	}

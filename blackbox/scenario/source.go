@@ -73,7 +73,8 @@ func (s *source) startArchive(ctx context.Context) (err error) {
 	}
 	return drive.Await(ctx, patience, func() error {
 		_, err := s.archive.Block(ctx, 1)
-		return err
+		_, unwritten := os.Stat(s.root()) // the node answers first
+		return errors.Join(err, unwritten)
 	})
 }
 
