@@ -6,8 +6,9 @@ Found by a tester (a model). With the same firewall from the start, most peers s
 
 **Fix.** An unreachable peer with both families tries IPv6. A network may list nobody in that family, so its dialers may be listed in either. Only a stranger's dial moves it.
 
-**Cost.** One relay and four dials, at once and then down to every 10 minutes.
+**Cost.** One relay and eight dials, at once and then down to every 10 minutes.
 
 **Test.** `TestAPeerWhoseIPv4ClosesTakesIPv6IfItIsReachableThere`.
 
 **Second try.** On real processes it was still unreachable 195 s later. A dial that arrives is answered, so the early tries kept using up the strangers. The second try now waits until they are back, and moved it after 150 s. No test pins that wait.
+With four dialers the first try then missed in 5 simulated runs of 200, and the test failed 1 in 40. It now takes eight.

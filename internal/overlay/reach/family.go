@@ -66,7 +66,7 @@ func (k *Checker) tryIPv6(ctx context.Context, c routing.Caller) bool {
 		dialers := slices.DeleteFunc(slices.Clone(seen.Dialers), func(d transport.Contact) bool { return d.ID == k.cfg.Table.Self() })
 		ctx, pass := context.WithCancel(ctx)
 		var trials sync.WaitGroup
-		for _, dialer := range dialers[:min(len(dialers), widestRound/2)] {
+		for _, dialer := range dialers[:min(len(dialers), widestRound)] {
 			d := &dial{addr: netip.AddrPortFrom(seen.Addr.Addr(), k.cfg.Port), dialer: dialer, arrived: make(chan struct{}, 1), pass: pass}
 			trials.Go(func() { k.try(ctx, c, relay, seen, d) })
 		}
