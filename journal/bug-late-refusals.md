@@ -15,6 +15,9 @@
 
 Each is one run, on a machine whose load was about 100.
 
+`faults -mode half` was run once on the seed that had shown it, beside another drill on the same three cores, where the machine stalled for up to 3.2 s. Of 524 refusals one was late, at 14.7 s, and that was not traced.
+The run also failed on 27 refusals of stored blocks, where those that it printed blame overload.
+
 - **Still open:** the last row. Searches are not tasks of the budget, so hundreds of them queue for the core in the runtime, and a refusal queues behind them.
   Turning newcomers away while that queue is long would cure it. It was not tried, since every pause of the machine would then refuse requests that could have been answered.
 - **Tests:** `TestARefusalDoesNotWaitForItsMethodToEnd`, `TestTheTimeoutCountsFromARequestsArrival`, `TestACallerIsNotClosedWhileTheServerHasYetToReadIt`, `TestAReplayWaitsForItsBudgetAndTheChainDoesNot`.

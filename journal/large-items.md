@@ -25,10 +25,11 @@ They are on two seeds, and two or three cores of a busy machine. Peers' keys are
 | audits and ordinary pulls take turns; a rescue goes ahead beside them | 2 | 67 | 52 |
 | **and they make way for it** | 0, 2, 5, 6, 2, 5 | under 60, 63, 71, 69, 67, 69 | 49, 47, 49, 62, 43, 47 |
 | much later, with a profiler built in | 4 | 61 | 31 |
-| and rescues take turns, with no profiler | 0 | 59 | 30 |
+| and rescues take turns, with no profiler | 0, 0 | 59, under 60 | 30, 26 |
+| the same, beside another drill on the same three cores | 1 | 60.4 | 104 |
 
 So making way bounded the worst case, and the drill still failed five times in six. The profiles then had only pulls, with 22 to 27 MB of code: presumably two heavy blocks that are scarce together.
-The last two rows differ by about what the profiler takes, so they do not show what the turns gain.
+The runs with and without the profiler differ by about what that takes, so they do not show what the turns gain.
 
 | option | why not |
 | --- | --- |
