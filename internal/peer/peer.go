@@ -186,6 +186,7 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(syncer, logsync.Types...)
 	mux.Handle(p.ifReachable(writes), admit.Types...)
 	mux.Handle(p.service, repair.Types...)
+	mux.Handle(repairer, holdings.TypeAppeal)
 	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.service), holdings.Types...)
 	var h transport.Handler = mux
 	if cfg.Wrap != nil {

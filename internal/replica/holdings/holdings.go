@@ -24,6 +24,7 @@ const (
 	TypeNudge    wire.Type = 0x33
 	TypeShow     wire.Type = 0x34
 	TypeFarewell wire.Type = 0x35
+	TypeAppeal   wire.Type = 0x36
 )
 
 // Kinds lists the kinds of item, in the order in which they are sent.

@@ -27,6 +27,12 @@ type debt struct {
 	// it could not read. The ranges are taken in order, each from its newest block.
 	Unread []store.Range `json:"unread"`
 	Missed []store.Range `json:"missed"`
+	// trying holds the blocks that have been taken, and are neither done nor missed.
+	trying []uint64
+}
+
+func (d *debt) clone() debt {
+	return debt{Shards: slices.Clone(d.Shards), Unread: slices.Clone(d.Unread), Missed: slices.Clone(d.Missed), trying: d.trying}
 }
 
 // loadDebt returns the debt in a folder, and whether it could tell.
@@ -47,16 +53,17 @@ func (d *debt) save(folder disk.FS) {
 	}
 }
 
-func (d *debt) paid() bool { return len(d.Unread)+len(d.Missed) == 0 }
+func (d *debt) paid() bool { return len(d.Unread)+len(d.Missed)+len(d.trying) == 0 }
 
 // oweAll begins a pass over every block under a horizon. Those that are likely to be stored come first, from a block downward.
-func (d *debt) oweAll(below uint64, likely store.Range, first uint64) {
+func (d *debt) oweAll(below uint64, likely store.Range, first uint64, shards []item.Shard) {
+	d.Shards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.Shards, shards))))
 	edge := min(max(first+1, likely.From), likely.To)
 	pass := []store.Range{{From: likely.From, To: edge}, {From: edge, To: likely.To}, {From: likely.To, To: below}, {From: 1, To: likely.From}}
 	d.Unread, d.Missed = slices.DeleteFunc(pass, func(r store.Range) bool { return r.From >= r.To }), nil
 }
 
-// take removes up to so many blocks from the unread.
+// take removes up to so many blocks from the unread. They are owed until tried is called.
 func (d *debt) take(count int) (blocks []uint64) {
 	for len(blocks) < count && len(d.Unread) > 0 {
 		r := &d.Unread[0]
@@ -68,7 +75,15 @@ func (d *debt) take(count int) (blocks []uint64) {
 			d.Unread = d.Unread[1:]
 		}
 	}
+	d.trying = blocks
 	return blocks
+}
+
+// tried is done with the blocks that were taken, but for those that have been missed.
+func (d *debt) tried() {
+	if d.trying = nil; d.paid() {
+		d.Shards = nil
+	}
 }
 
 // miss keeps a block for the next pass.
@@ -80,9 +95,13 @@ func (d *debt) miss(block uint64) {
 	}
 }
 
-func (d *debt) hasMissed(block uint64) bool {
-	return slices.ContainsFunc(d.Missed, func(r store.Range) bool { return r.From <= block && block < r.To })
+func (d *debt) willTry(block uint64) bool {
+	return covers(d.Unread, block) || slices.Contains(d.trying, block)
 }
 
-// retry begins a pass over the missed blocks.
-func (d *debt) retry() { d.Unread, d.Missed = d.Missed, nil }
+func covers(ranges []store.Range, block uint64) bool {
+	return slices.ContainsFunc(ranges, func(r store.Range) bool { return r.From <= block && block < r.To })
+}
+
+// retry puts the missed blocks first among the unread.
+func (d *debt) retry() { d.Unread, d.Missed = slices.Concat(d.Missed, d.Unread), nil }

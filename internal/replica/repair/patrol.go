@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -57,27 +58,50 @@ func (b *rebuilder) likelyStored() store.Range {
 	return store.Range{From: max(n.blocks.From, margin+1) - margin, To: min(n.blocks.To+margin, n.below)}
 }
 
-// patrol checks the next block, and returns a locator of it that is lost, if it finds one.
-func (b *rebuilder) patrol(ctx context.Context) (lost item.Item, found bool) {
+// patrol checks the next block, and owes a pass if a locator of it is lost. Appeals get every other turn at most, so false ones cannot stop it.
+func (b *rebuilder) patrol(ctx context.Context, turn int) {
 	if !b.watchful() || time.Now().Before(b.round.nextAt) {
-		return lost, false
+		return
 	}
 	if r := &b.round; time.Now().After(r.renewAt) {
 		r.blocks, r.renewAt = b.likelyStored(), time.Now().Add(searchRest)
 	}
-	head, err := b.head(ctx, b.round.next())
+	if appeals := b.takeAppeals(turn % 2); len(appeals) > 0 {
+		a := appeals[0]
+		b.check(ctx, a.Block, slices.Contains(b.owedShards(), a.Shard), func(head fetch.Result) []item.Item { return b.lackingIn(head, a.Shard) })
+	} else {
+		b.check(ctx, b.round.next(), true, b.lacking)
+	}
+}
+
+// check looks for a loss among some locators of a block. covered says that a pass which comes to the block makes them.
+func (b *rebuilder) check(ctx context.Context, block uint64, covered bool, locators func(fetch.Result) []item.Item) {
+	head, err := b.head(ctx, block)
 	if err != nil {
-		return lost, false // a block that nobody has is the census's to report, and comes round again
+		return // a block that nobody has is the census's to report, and comes round again
 	}
 	for _, fetched := range head.Parts {
 		b.round.nextAt = time.Now().Add(time.Duration(len(fetched.Data)) * time.Second / patrolRate)
 	}
-	lost, err = b.undelivered(ctx, b.lacking(head))
-	if err == nil || b.debt.hasMissed(lost.Block) {
-		return lost, err != nil
+	b.update(func() {
+		if covers(b.debt.Missed, block) { // its holders are back
+			b.debt.retry()
+			beat.Signal(b.indebted)
+		}
+		covered = covered && b.debt.willTry(block)
+	})
+	if covered {
+		return
 	}
-	b.announce(true)
-	return lost, b.confirms(ctx, lost.Key, errors.Is(err, fetch.ErrNotFound)) && ctx.Err() == nil
+	lost, err := b.undelivered(ctx, locators(head))
+	if err == nil {
+		return
+	}
+	b.update(func() { b.suspects = true })
+	defer b.update(func() { b.suspects = false })
+	if b.confirms(ctx, lost.Key, errors.Is(err, fetch.ErrNotFound)) && ctx.Err() == nil {
+		b.owe(block, append(b.alsoLost(ctx), b.cfg.Sharding.Of(lost.Key))...)
+	}
 }
 
 // watchful reports whether a locator that nobody delivers is the peer's to rebuild. In a backfill it may be on its way.

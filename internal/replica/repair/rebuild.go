@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -31,47 +32,96 @@ const (
 // It patrols the heads slowly, for good. One lost locator shows that any number may be, so the peer then owes a pass
 // over every block. Only that pass ends the debt, whatever others seem to have rebuilt. It is slow on a long
 // chain, but needs no bridge and no trust. The other holders get the locators as they would any.
+// The patrol goes on beside a pass, which may take months where most blocks were never stored.
 type rebuilder struct {
 	*Repairer
 	maker item.LocatorMaker
-	debt  debt
+	// round is the patrol's. appealed is the pass's, and says until when the appeal for a shard rests.
+	round    round
+	appealed map[item.Shard]time.Time
+	// indebted wakes the pass.
+	indebted chan struct{}
+
+	mu   sync.Mutex
+	debt debt
+	// retry is how long missed blocks wait after the present pass.
+	retry time.Duration
 	// forgotten says that there is a record of a debt, which cannot be read.
 	forgotten bool
-	round     round
+	// suspects says that the patrol is waiting out the grace, and refused that the pass's last write has failed.
+	suspects, refused bool
+	// appeals are those of others, which the patrol has yet to look into.
+	appeals []holdings.Appeal
 }
 
 func newRebuilder(r *Repairer, maker item.LocatorMaker) *rebuilder {
+	b := &rebuilder{
+		Repairer: r, maker: maker, round: round{at: rand.Uint64()},
+		appealed: map[item.Shard]time.Time{}, indebted: make(chan struct{}, 1), retry: searchTimeout,
+	}
 	d, known := loadDebt(r.cfg.Folder)
-	b := &rebuilder{Repairer: r, maker: maker, debt: d, forgotten: !known, round: round{at: rand.Uint64()}}
-	b.announce(false)
+	b.update(func() { b.debt, b.forgotten = d, !known })
 	return b
 }
 
-// announce keeps the peer from denying a hash while it has a debt, or suspects a loss.
-func (b *rebuilder) announce(suspects bool) {
-	b.service.count(func(s *Stats) { s.OwesLocators = suspects || b.forgotten || !b.debt.paid() })
+// update runs a function under mu. It then keeps the peer from denying a hash while it has a debt, or suspects a loss.
+func (b *rebuilder) update(change func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change()
+	b.service.count(func(s *Stats) { s.OwesLocators = b.suspects || b.forgotten || !b.debt.paid() })
+}
+
+// owed returns a copy of the debt.
+func (b *rebuilder) owed() debt {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.debt.clone()
 }
 
 func (b *rebuilder) run(ctx context.Context) {
-	retry, retryAt := searchTimeout, time.Time{}
-	for pause := searchTimeout; beat.Sleep(ctx, beat.Align(pause)) == nil; b.announce(false) {
-		switch pause = patrolPause; {
+	if beat.Sleep(ctx, beat.Align(searchTimeout)) != nil {
+		return
+	}
+	for !b.oriented() {
+		if beat.Sleep(ctx, beat.Align(patrolPause)) != nil {
+			return
+		}
+	}
+	if b.forgotten {
+		b.owe(0)
+	}
+	b.tasks.Go(func() { b.pay(ctx) })
+	for turn := 0; ctx.Err() == nil; turn++ {
+		b.patrol(ctx, turn)
+		_ = beat.Sleep(ctx, beat.Align(patrolPause))
+	}
+}
+
+// pay makes the passes that are owed, until ctx ends. It alone writes the record.
+func (b *rebuilder) pay(ctx context.Context) {
+	for retryAt := (time.Time{}); ctx.Err() == nil; {
+		var due <-chan time.Time
+		switch d := b.owed(); {
+		case d.paid():
 		case !b.oriented():
-		case b.forgotten:
-			b.owe(0)
-		case len(b.debt.Unread) > 0:
+			due = time.After(beat.Align(patrolPause))
+		case len(d.Unread) > 0:
 			b.step(ctx)
-			pause, retryAt = time.Second, time.Now().Add(retry)
-		case !b.debt.paid() && time.Now().After(retryAt):
-			b.debt.retry()
-			retry = min(2*retry, longestRetry)
+			b.update(func() { retryAt = time.Now().Add(b.retry) })
+			due = time.After(beat.Align(time.Second))
+		case time.Now().Before(retryAt):
+			due = time.After(beat.Align(time.Until(retryAt)))
 		default:
-			if lost, ok := b.patrol(ctx); ok && b.debt.hasMissed(lost.Block) {
-				b.debt.retry() // its holders are back
-			} else if ok {
-				b.owe(lost.Block, b.cfg.Sharding.Of(lost.Key))
-				retry = searchTimeout
-			}
+			b.update(func() { b.debt.retry(); b.retry = min(2*b.retry, longestRetry) })
+			continue
+		}
+		select {
+		case <-due:
+		case <-b.indebted:
+			d := b.owed()
+			d.save(b.cfg.Folder)
+		case <-ctx.Done():
 		}
 	}
 }
@@ -89,46 +139,67 @@ func (b *rebuilder) horizon() uint64 {
 
 // owe begins a pass at a block that lacks locators. So one that follows a dead peer's first does what that has left.
 func (b *rebuilder) owe(first uint64, shards ...item.Shard) {
-	b.debt.Shards, b.forgotten = shards, false
-	likely := b.likelyStored()
-	b.debt.oweAll(b.horizon(), likely, first)
-	b.debt.save(b.cfg.Folder)
+	likely, below := b.likelyStored(), b.horizon()
 	b.cfg.Logger.Warn("rebuilding a shard of locators from the blocks", "shards", shards)
+	b.update(func() {
+		b.debt.oweAll(below, likely, first, shards)
+		b.forgotten, b.retry = false, searchTimeout
+	})
+	beat.Signal(b.indebted)
 }
 
 // step tries the next few blocks. One leaves the debt only once its locators are on disk.
 func (b *rebuilder) step(ctx context.Context) {
-	if b.settle(ctx, b.debt.take(fewestAtOnce)) > 0 {
-		b.settle(ctx, b.debt.take(headsAtOnce-fewestAtOnce))
+	if b.settle(ctx, fewestAtOnce) > 0 {
+		b.settle(ctx, headsAtOnce-fewestAtOnce)
 	}
-	if b.debt.save(b.cfg.Folder); b.debt.paid() {
-		b.debt.Shards = nil
+	d := b.owed()
+	if d.save(b.cfg.Folder); d.paid() {
 		b.cfg.Logger.Info("the locators are rebuilt")
 	}
 }
 
-// settle stores the locators of some blocks, and returns how many of those it is done with. The rest are missed.
-func (b *rebuilder) settle(ctx context.Context, blocks []uint64) (done int) {
+// settle stores the locators of the next blocks, and returns how many of those it is done with. The rest are missed.
+func (b *rebuilder) settle(ctx context.Context, count int) (done int) {
+	var blocks []uint64
+	b.update(func() { blocks = b.debt.take(count) })
 	made, errs := make([][]item.Verified, len(blocks)), make([]error, len(blocks))
 	atOnce(len(blocks), func(i int) { made[i], errs[i] = b.remake(ctx, blocks[i]) })
-	if all := slices.Concat(made...); len(all) > 0 && errors.Join(b.cfg.Log.Sync(), b.service.put(all, false)) != nil {
-		// A peer that cannot write is done with the locators that others deliver.
-		atOnce(len(blocks), func(i int) {
-			for _, v := range made[i] {
-				if errs[i] == nil {
-					errs[i] = b.seek(ctx, v.Item().Key)
+	all := slices.Concat(made...)
+	refused := len(all) > 0 && errors.Join(b.cfg.Log.Sync(), b.service.put(all, false)) != nil
+	if refused {
+		b.leaveToOthers(ctx, made, errs)
+	}
+	b.update(func() {
+		for i, block := range blocks {
+			if errs[i] != nil {
+				b.debt.miss(block)
+			} else {
+				done++
+			}
+		}
+		b.debt.tried()
+		b.refused = refused && !b.debt.paid()
+	})
+	return done
+}
+
+// leaveToOthers is for a peer that cannot write. It is done with the blocks whose locators others deliver.
+// For each of the rest it sets the error, and appeals.
+func (b *rebuilder) leaveToOthers(ctx context.Context, made [][]item.Verified, errs []error) {
+	lost := make([][]item.Item, len(made))
+	atOnce(len(made), func(i int) {
+		for _, j := range rand.Perm(len(made[i])) { // so that no lost shard hides another
+			if it := made[i][j].Item(); errs[i] == nil {
+				if errs[i] = b.seek(ctx, it.Key); errs[i] != nil {
+					lost[i] = append(lost[i], it)
 				}
 			}
-		})
-	}
-	for i, block := range blocks {
-		if errs[i] != nil {
-			b.debt.miss(block)
-		} else {
-			done++
 		}
+	})
+	for _, it := range slices.Concat(lost...) {
+		b.appeal(ctx, it)
 	}
-	return done
 }
 
 // atOnce calls do for all the numbers below n together, and waits for them.
@@ -158,13 +229,26 @@ func (b *rebuilder) remake(ctx context.Context, block uint64) (locators []item.V
 
 // lacking returns the locators that a head lists, which are this peer's concern and not on its disk.
 func (b *rebuilder) lacking(head fetch.Result) []item.Item {
-	notice, radius := b.service.posted(), b.cfg.Table.Radius(item.Copies)
+	notice, radius, owed := b.service.posted(), b.cfg.Table.Radius(item.Copies), b.owedShards()
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
 		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the radius.
-		concern := notice.StandingAt(0, id).State == planner.Owned || slices.Contains(b.debt.Shards, id) ||
+		concern := notice.StandingAt(0, id).State == planner.Owned || slices.Contains(owed, id) ||
 			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= radius || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
 		return !concern || b.cfg.Store.Has(it.Key)
+	})
+}
+
+func (b *rebuilder) owedShards() []item.Shard {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.debt.Shards)
+}
+
+// lackingIn returns the locators that a head lists in one shard, which are not on this peer's disk.
+func (b *rebuilder) lackingIn(head fetch.Result, shard item.Shard) []item.Item {
+	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
+		return b.cfg.Sharding.Of(it.Key) != shard || b.cfg.Store.Has(it.Key)
 	})
 }
 
