@@ -116,9 +116,11 @@ func Open(cfg Config) (*Bridge, error) {
 	if cfg.OnStored == nil {
 		cfg.OnStored = func(uint64) {}
 	}
+	folder := disk.NewTimed(cfg.FS)
+	cfg.FS = folder
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
 	now := time.Now()
-	b.vitals = &vitals{finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
+	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	var err error
 	switch {
@@ -187,6 +189,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 	}
 	rechecked := make(chan struct{}) // is closed once what earlier runs settled is known to be there
 	tasks.Go(func() error { return b.journal.run(running) })
+	tasks.Go(func() error { b.watchFolder(running); return nil })
 	tasks.Go(func() error {
 		defer stop()
 		if b.shuffler != nil {

@@ -2,12 +2,15 @@ package bridge
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/metrics"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	staleAfter = 30 * time.Minute
 	// sourceGrace lets an archive node restart without an alert.
 	sourceGrace = 30 * time.Second
+	// folderCheck is how long a stalled folder may go unlogged.
+	folderCheck = 10 * time.Second
 )
 
 // A State says whether a bridge is storing blocks, and if not, why.
@@ -26,6 +31,8 @@ const (
 	UpToDate State = "up_to_date"
 	// Storing has blocks left to store.
 	Storing State = "storing"
+	// DiskFailing has a folder that does not answer.
+	DiskFailing State = "disk_failing"
 	// NoSource cannot read from its archive node.
 	NoSource State = "no_source"
 	// NoRoom has found too few hosts with room.
@@ -38,7 +45,7 @@ const (
 	Stale State = "stale"
 )
 
-var states = []State{UpToDate, Storing, NoSource, NoRoom, NoPeers, Slow, Stale}
+var states = []State{UpToDate, Storing, DiskFailing, NoSource, NoRoom, NoPeers, Slow, Stale}
 
 // Status is how a bridge stands.
 type Status struct {
@@ -71,6 +78,8 @@ func (s Status) WriteMetrics(w io.Writer) {
 
 // Vitals are what a bridge's parts tell its [Status].
 type vitals struct {
+	folder *disk.Timed
+
 	mu sync.Mutex
 	// finalAt is when the newest block came, and storedAt when one was stored.
 	// waitingSince is when a block last came while none was waiting.
@@ -102,6 +111,10 @@ func (b *Bridge) Status() Status {
 		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
 	}
 	s.Stored, s.Waiting = p.count(&b.cfg)
+	if err := v.folder.Stalled(); err != nil { // the figures are those that were saved, and no longer move
+		s.State, s.Advice = DiskFailing, fmt.Sprintf("%v, so no receipt or progress is saved; check the disk", err)
+		return s
+	}
 	for f := range v.failing {
 		if time.Since(f.since) >= sourceGrace {
 			s.State, s.Advice = NoSource, fmt.Sprintf("the archive node fails: %.300q", f.err.Error())
@@ -119,4 +132,15 @@ func (b *Bridge) Status() Status {
 		s.State = UpToDate
 	}
 	return s
+}
+
+// watchFolder logs each time that the folder stalls, until ctx ends.
+func (b *Bridge) watchFolder(ctx context.Context) {
+	for stalled := false; beat.Sleep(ctx, beat.Align(folderCheck)) == nil; {
+		err := b.vitals.folder.Stalled()
+		if err != nil && !stalled {
+			b.cfg.Logger.Warn("cannot save receipts and progress", "err", err)
+		}
+		stalled = err != nil
+	}
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 // A switched source can be turned off.
@@ -26,6 +28,40 @@ func (s switched) Checkpoint(ctx context.Context) ([]byte, error) {
 		return nil, errors.New("connection refused")
 	}
 	return s.Source.Checkpoint(ctx)
+}
+
+// A frozen disk finishes no write while it is set.
+type frozen struct {
+	disk.FS
+	on *atomic.Bool
+}
+
+func (f frozen) WriteAt(name string, p []byte, off int64) error {
+	for f.on.Load() {
+		time.Sleep(time.Second)
+	}
+	return f.FS.WriteAt(name, p, off)
+}
+
+func TestHealthSaysThatTheDiskHangs(t *testing.T) {
+	simulate(t, layout{peers: 6, blocks: 3}, func(t *testing.T, n *network) {
+		var hangs atomic.Bool
+		r := n.bridge(bridge.Config{FS: frozen{disktest.NewMem(), &hangs}})
+		time.Sleep(10 * time.Second)
+		hangs.Store(true)
+		if err := n.archive.Mine(1); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(2 * time.Minute)
+		if line, well := r.Status().Health(); well || !strings.HasPrefix(line, "disk_failing") {
+			t.Errorf("on a hung disk: %s", line)
+		}
+		hangs.Store(false)
+		time.Sleep(time.Minute)
+		if s := r.Status(); s.State != bridge.UpToDate {
+			t.Errorf("once it answers: %+v", s)
+		}
+	})
 }
 
 func TestHealthSaysWhyStoringHasStopped(t *testing.T) {

@@ -1,13 +1,11 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"sync"
-	"time"
-
-	"github.com/larchain/tracewell/internal/base/beat"
 )
 
 const (
@@ -15,12 +13,7 @@ const (
 	blockSize = 4096
 	// entrySize covers a file's share of the folder's own blocks.
 	entrySize = 128
-	// stallTime is twice as long as Linux waits for a disk before it resets it.
-	stallTime = time.Minute
 )
-
-// ErrStalled says that the disk has neither done nor refused what it was asked.
-var ErrStalled = errors.New("the disk has not answered for over a minute")
 
 // Cost returns the room that a [Quota] charges for a file of this size: no
 // less than either ls or du would show.
@@ -32,6 +25,7 @@ func Cost(size int64) int64 { return (size+blockSize-1)/blockSize*blockSize + en
 // disk has failed any of them.
 type Quota struct {
 	FS
+	timed    *Timed
 	capacity int64
 
 	mu    sync.Mutex
@@ -43,15 +37,12 @@ type Quota struct {
 	// device is the size at which the folder would fill its device, as of the last Probe.
 	device int64
 	fault  error
-	// calls counts those that wait for the disk. While there are any, waited has
-	// run since one last ended, or the first of them began.
-	calls  int
-	waited *beat.Stopwatch
 }
 
 // NewQuota caps fsys, which may be over the capacity already.
 func NewQuota(fsys FS, capacity int64) (*Quota, error) {
-	q := &Quota{FS: fsys, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: blockSize, device: Unlimited}
+	timed := NewTimed(fsys)
+	q := &Quota{FS: timed, timed: timed, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: blockSize, device: Unlimited}
 	if err := fsys.Walk(func(name string, size int64) { q.charge(name, Cost(size)) }); err != nil {
 		return nil, err
 	}
@@ -74,10 +65,7 @@ func (q *Quota) Usable() int64 {
 func (q *Quota) Fault() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.calls > 0 && q.waited.Elapsed() > stallTime {
-		return ErrStalled
-	}
-	return q.fault
+	return cmp.Or(q.timed.Stalled(), q.fault)
 }
 
 // ClearFault is for whoever has seen the disk work again.
@@ -87,22 +75,11 @@ func (q *Quota) ClearFault() {
 	q.fault = nil
 }
 
-// watch runs a call to the disk. It keeps the error for Fault, unless that is
-// only of a missing file.
-func (q *Quota) watch(call func() error) error {
-	q.mu.Lock()
-	if q.calls++; q.calls == 1 {
-		q.waited = beat.Start(time.Second)
-	}
-	q.mu.Unlock()
-	err := call()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.waited.Stop()
-	if q.calls--; q.calls > 0 {
-		q.waited = beat.Start(time.Second)
-	}
+// watch keeps the error of a call to the disk for Fault, unless that is only of a missing file.
+func (q *Quota) watch(err error) error {
 	if IgnoreMissing(err) != nil {
+		q.mu.Lock()
+		defer q.mu.Unlock()
 		q.fault = err
 	}
 	return err
@@ -110,11 +87,8 @@ func (q *Quota) watch(call func() error) error {
 
 // Probe implements [FS].
 func (q *Quota) Probe() (available int64, err error) {
-	err = q.watch(func() error {
-		available, err = q.FS.Probe()
-		return err
-	})
-	if err == nil || errors.Is(err, ErrFull) {
+	available, err = q.FS.Probe()
+	if q.watch(err) == nil || errors.Is(err, ErrFull) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.device = q.used + available
@@ -123,10 +97,10 @@ func (q *Quota) Probe() (available int64, err error) {
 }
 
 // Sync implements [FS].
-func (q *Quota) Sync(name string) error { return q.watch(func() error { return q.FS.Sync(name) }) }
+func (q *Quota) Sync(name string) error { return q.watch(q.FS.Sync(name)) }
 
 // SyncDir implements [FS].
-func (q *Quota) SyncDir() error { return q.watch(q.FS.SyncDir) }
+func (q *Quota) SyncDir() error { return q.watch(q.FS.SyncDir()) }
 
 // Used returns the room that the folder takes.
 func (q *Quota) Used() int64 {
@@ -161,7 +135,7 @@ func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 		return err
 	}
 	// A write that fails stays charged, since some of it may have landed.
-	return q.watch(func() error { return q.FS.WriteAt(name, p, off) })
+	return q.watch(q.FS.WriteAt(name, p, off))
 }
 
 func (q *Quota) grow(name string, size int64) error {
@@ -180,7 +154,7 @@ func (q *Quota) grow(name string, size int64) error {
 
 // Truncate implements [FS].
 func (q *Quota) Truncate(name string, size int64) error {
-	if err := q.watch(func() error { return q.FS.Truncate(name, size) }); err != nil {
+	if err := q.watch(q.FS.Truncate(name, size)); err != nil {
 		return err
 	}
 	q.mu.Lock()
@@ -191,7 +165,7 @@ func (q *Quota) Truncate(name string, size int64) error {
 
 // Rename implements [FS].
 func (q *Quota) Rename(from, to string) error {
-	if err := q.watch(func() error { return q.FS.Rename(from, to) }); err != nil {
+	if err := q.watch(q.FS.Rename(from, to)); err != nil {
 		return err
 	}
 	q.mu.Lock()
@@ -204,7 +178,7 @@ func (q *Quota) Rename(from, to string) error {
 
 // Remove implements [FS].
 func (q *Quota) Remove(name string) error {
-	err := q.watch(func() error { return q.FS.Remove(name) })
+	err := q.watch(q.FS.Remove(name))
 	if IgnoreMissing(err) == nil {
 		q.mu.Lock()
 		defer q.mu.Unlock()
