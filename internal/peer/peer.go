@@ -51,6 +51,8 @@ type Peer struct {
 	fetcher  *fetch.Fetcher
 	reads    *serve.Server
 	service  *repair.Service
+	// twin is where another peer runs with the same identity, if one does.
+	twin atomic.Pointer[netip.AddrPort]
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -204,6 +206,7 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { syncer.Run(ctx, p.endpoint) })
 	p.tasks.Go(func() { repairer.Run(ctx) })
 	p.tasks.Go(func() { p.tend(ctx) })
+	p.tasks.Go(func() { p.watchForTwins(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { p.keepMeasured(ctx, cfg.Measured) })
 	p.tasks.Go(func() { vitals.Run(ctx) })

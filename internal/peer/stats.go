@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,8 @@ type Stats struct {
 	// Reach says whether strangers can call the peer at Outside, the address that it last tried.
 	Reach   wire.Reach
 	Outside netip.AddrPort
+	// Twin is the address of another peer that runs with the same identity, if one does.
+	Twin netip.AddrPort
 	// CheckAt is the earliest that it checks, if it was unreachable when it last ran.
 	CheckAt time.Time
 	// Peers counts those in the table, and Neighbours those that answer its pings.
@@ -40,6 +43,7 @@ func (p *Peer) Stats() Stats {
 		Started:    p.started,
 		Reach:      p.member.Reach(),
 		Outside:    p.member.Addr(),
+		Twin:       *cmp.Or(p.twin.Load(), &netip.AddrPort{}),
 		CheckAt:    p.checkAt,
 		Peers:      p.table.Len(),
 		Neighbours: len(p.member.Neighbours()),

@@ -40,7 +40,7 @@ func (m *Monitor) Handler() http.Handler {
 
 // Health implements [metrics.Status].
 func (s Status) Health() (string, bool) {
-	return fmt.Sprintf("%s: %s", s.State, cmp.Or(s.Advice, "all is well")), slices.Contains([]State{Joining, Serving, Unreachable, Retiring}, s.State)
+	return fmt.Sprintf("%s: %s", s.State, cmp.Or(s.Advice, "all is well")), slices.Contains([]State{Joining, Serving, Unreachable, Duplicate, Retiring}, s.State)
 }
 
 // WriteMetrics implements [metrics.Status].

@@ -30,11 +30,12 @@ const (
 	Joining     State = "joining"
 	Serving     State = "serving"
 	Unreachable State = "unreachable"
+	Duplicate   State = "duplicate"
 	DiskFailing State = "disk_failing"
 	Retiring    State = "retiring"
 )
 
-var states = []State{Joining, Serving, Unreachable, DiskFailing, Retiring}
+var states = []State{Joining, Serving, Unreachable, Duplicate, DiskFailing, Retiring}
 
 const (
 	sampleEvery = 5 * time.Second
@@ -95,6 +96,9 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 	case s.Reach == wire.Unreachable:
 		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, so it serves nobody and is given no data. Open UDP port %d in the "+
 			"firewall and forward it on the router. If the outside address is another, pass --advertise.", s.Outside.Addr(), s.Contact.Addr.Port())
+	case s.Twin.IsValid():
+		return Duplicate, fmt.Sprintf("the peer at %v has the same identity, as when a data folder is copied, and the network counts only one of the two. "+
+			"Stop one, remove the file identity from its folder, and start it again. It keeps its data.", s.Twin)
 	case time.Now().Before(s.CheckAt):
 		return Joining, "others could not reach this peer when it last ran. It checks again when the router has forgotten that run, in about two minutes."
 	case s.Reach == wire.Unchecked && s.Outside.IsValid():

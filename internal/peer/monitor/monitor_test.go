@@ -59,6 +59,8 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
 			{func() {}, time.Hour, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Reach, stats.Neighbours = wire.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Twin = netip.MustParseAddrPort("192.0.2.1:7847") }, time.Minute, monitor.Duplicate, 200, 503, "WARN.*192.0.2.1:7847 has the same identity"},
+			{func() { stats.Twin = netip.AddrPort{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Store.Over = 5 }, time.Minute, monitor.Serving, 200, 200, "WARN.*more than --capacity"},
 			{func() { stats.Store.Over = 4 }, time.Hour, monitor.Serving, 200, 200, "WARN.*more than --capacity.*bytes=4"},
 			{func() { stats.Store.Over, stats.Store.SetAside = 0, 2 }, time.Minute, monitor.Serving, 200, 200, "WARN.*blocks are set aside"},

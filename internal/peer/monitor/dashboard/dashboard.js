@@ -7,6 +7,7 @@ const states = {
   joining: "Joining",
   alone: "Joining, data at risk",
   unreachable: "Not reachable",
+  duplicate: "Identity in use twice",
   disk_failing: "Disk failing",
   retiring: "Retiring",
   offline: "Not answering",

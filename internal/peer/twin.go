@@ -1,0 +1,56 @@
+package peer
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// twinEvery is the time between two questions to a neighbour, for where it has this peer's identity.
+const twinEvery = 30 * time.Second
+
+// watchForTwins finds another peer that runs with this one's key, as a copy of its folder does, until ctx ends.
+// Tables hold one address for an identity, so only one of the two counts.
+func (p *Peer) watchForTwins(ctx context.Context) {
+	for turn, twin := 0, (netip.AddrPort{}); beat.Sleep(ctx, beat.Align(twinEvery)) == nil; turn++ {
+		if !p.isTwin(ctx, twin) {
+			if twin = p.listedAt(ctx, turn); !p.isTwin(ctx, twin) {
+				twin = netip.AddrPort{}
+			}
+		}
+		found := twin
+		p.twin.Store(&found)
+	}
+}
+
+// listedAt returns the address that the next neighbour has for this peer's identity, or the zero address.
+func (p *Peer) listedAt(ctx context.Context, turn int) netip.AddrPort {
+	near := p.member.Neighbours()
+	if len(near) == 0 || !p.reachableAddr().IsValid() { // one that is unreachable must let its router forget
+		return netip.AddrPort{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
+	defer cancel()
+	_, listed, err := routing.AskNearest(ctx, p.endpoint, near[turn%len(near)].Contact, uint64(p.contact.ID), 1)
+	if err != nil || len(listed) == 0 || listed[0].ID != p.contact.ID {
+		return netip.AddrPort{}
+	}
+	return listed[0].Addr
+}
+
+// isTwin reports whether a peer with this one's identity says that strangers reach it at an address.
+// This peer says so of one address alone, however many lead to it.
+func (p *Peer) isTwin(ctx context.Context, addr netip.AddrPort) bool {
+	if own := p.reachableAddr(); !addr.IsValid() || !own.IsValid() || addr == own {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
+	defer cancel()
+	_, pong, err := routing.AskPing(ctx, p.endpoint, transport.Contact{ID: p.contact.ID, Addr: addr}, wire.Ping{})
+	return err == nil && pong.Reach == wire.Reachable && addr != p.member.Addr()
+}
