@@ -29,7 +29,7 @@ func (b *rebuilder) appeal(ctx context.Context, lost item.Item) {
 	if _, resting := b.appealed[a.Shard]; resting {
 		return
 	}
-	peers := slices.DeleteFunc(table.Walk(b.cfg.Sharding.Point(a.Shard), table.Len()), func(e hint.Entry) bool { return e.Hint.Failing })
+	peers := slices.DeleteFunc(table.Walk(b.cfg.Sharding.Point(a.Shard), table.Len()), func(e hint.Entry) bool { return e.Failing })
 	helpers, asked := map[netip.Prefix]bool{}, 0
 	for group := range slices.Chunk(peers, item.Copies) {
 		if len(helpers) >= item.Copies || ctx.Err() != nil {
