@@ -15,3 +15,5 @@
 All that it shows before it goes is that it owns nothing and has no room. So does a full peer, whose silence may be a line that is down, so that was not taken for a farewell.
 
 The one peer that never retired in `blackbox routers -seed 852664183` was not traced. The last row would explain it, but that is a guess.
+One rerun with these fixes failed: none of the 30 had retired after 8 minutes. Its 200 peers shared five cores with other tests, and 74% of all requests were refused.
+The code before the fixes was not run that way, so the rerun neither shows a new fault nor rules one out.
