@@ -39,7 +39,7 @@ const (
 	firstContact = 10 * time.Second
 	// tipDepth is how many of the newest blocks go before the backfill: a few
 	// seconds of a slow line, so that they do not hold up the next one.
-	tipDepth = 32
+	tipDepth = 16
 )
 
 // Config sets up a [Bridge].

@@ -156,7 +156,7 @@ func (w *watch) look(ctx context.Context, settled Ranges, again ...uint64) (l lo
 	}
 	// While many blocks are on their way, some shards are far behind others.
 	arriving := settled.lacking(w.cfg.From, min(c.Newest, cmp.Or(w.cfg.To, c.Newest)))
-	if c.Loading || arriving.Count(1, c.Newest) > tipDepth {
+	if c.Loading || arriving.Count(1, c.Newest) > 2*tipDepth {
 		return l, whole
 	}
 	maps.DeleteFunc(w.rescanned, func(_ item.Shard, at time.Time) bool { return time.Since(at) > rescanAfter })
