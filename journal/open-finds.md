@@ -5,13 +5,19 @@ The scripts are in `blackbox/cases`.
 
 | script | how it showed | cause |
 | --- | --- | --- |
-| `lines/bridge_slow_uplink.py` | With `MBIT=1`, a block of 4 MB is not stored. [Faster lines are fixed](bug-bridge-slow-uplink.md) | The transport never paces under 1 Mbit/s, so it sends up to twice what the line carries |
 | `writes/released_peer_retires_first.py` | In a small network, a retiring peer waited for a peer of the release that had retired | It says no farewell |
 | `operator/old_backup_not_noticed.py` | A node started on a backup that the release had written, with no peer up, and signed a second history | Such a journal does not name its file, so it is the same in every bit as one that is being upgraded. No fix is possible without refusing the upgrade |
 
 ## Leads that were not followed
 
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
+- On an uplink of 1 Mbit/s, a bridge said `no_room` for a moment though peers had room. A receipt that leaves out some items counts as a lack of room.
+- `blackbox faults -public -mode short` passed 10 runs of 16 on shared cores. Four failures were the check's own, and are mended. One refusal was 0.24 s late (seed 383172121), and one run broke off after a peer had restarted 100 s late (448862927).
+- On shared cores, `blackbox faults -mode half -seed 433820971` had a refusal of 14.7 s, and refused 27 requests for stored blocks.
+- A survivor that restarts forgets that a key's holders fell silent together, and may then deny it.
+- A peer that is upgraded while it is cut off has no count of hosts yet, and may take the network for small.
+- A mass death in a backfill, with `--download-limit` set, took 53 and 63 s to rescue.
+- A pass over 640 blocks for lost locators took 190 s, since each step waits for the blocks that are lost.
 - `status` from a line of 256 kbit/s called 5 of 20 sound peers failing, once.
 - Behind a router that filters by address alone, a holder in a small network may not notice that its port has been opened.
 - Retiring among 14 peers, half of them of the second release, stalled for 200 s in 1 run of 7, under overload. Drops among such peers have barely been tried.
