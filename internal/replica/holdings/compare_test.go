@@ -61,6 +61,14 @@ func filled(t *testing.T, lacks func(n int) bool) *store.Store {
 	return s
 }
 
+// idleServer serves a store whose shards have all their copies, and finds its line idle.
+func idleServer(t *testing.T, st *store.Store) *Server {
+	conn := must(netsim.New(netsim.LAN(), 1).Listen(netip.MustParseAddrPort("10.0.0.1:1"), netsim.Peer))
+	line := transport.New(conn, transport.Config{Handler: &Server{}})
+	t.Cleanup(func() { _ = line.Close() })
+	return NewServer(st, nil, line, copies(item.Copies))
+}
+
 func connect(t *testing.T, h transport.Handler) Remote {
 	network := netsim.New(netsim.LAN(), 1)
 	addr := netip.MustParseAddrPort("10.0.0.1:1")
@@ -89,7 +97,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				theirs := filled(t, c.theyLack)
 				tally := must(ContentsOf(theirs, 0, blocks))[1]
-				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, NewServer(theirs, nil, nil, nil))}
+				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, idleServer(t, theirs))}
 				batches := Batches(must(comparison.Gaps(t.Context(), whole, tally)))
 				if comparison.Listings > c.mostListings {
 					t.Errorf("took %d listings", comparison.Listings)
@@ -123,7 +131,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 
 func TestSamplingShowsUpAnInflatedClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		remote := connect(t, NewServer(filled(t, func(n int) bool { return n%10 != 0 }), nil, nil, nil))
+		remote := connect(t, idleServer(t, filled(t, func(n int) bool { return n%10 != 0 })))
 		const kept = blocks * perBlock / 10
 		if entries := must(remote.Entries(t.Context(), whole)); len(entries) != kept {
 			t.Fatalf("%d entries, want %d", len(entries), kept)
@@ -179,7 +187,7 @@ func TestBundleListingsAreNoLongerThanTheirShard(t *testing.T) {
 func TestSlackSavesListings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		theirs, ours := filled(t, func(int) bool { return false }), filled(t, func(n int) bool { return n%7 == 0 })
-		comparison := Comparison{Store: ours, Remote: connect(t, NewServer(theirs, nil, nil, nil)), Slack: 64 << 10}
+		comparison := Comparison{Store: ours, Remote: connect(t, idleServer(t, theirs)), Slack: 64 << 10}
 		listed := 0
 		for _, gap := range must(comparison.Gaps(t.Context(), whole, must(ContentsOf(theirs, 0, blocks))[1])) {
 			listed += gap.Count
