@@ -234,6 +234,9 @@ func TestLostLocatorsAreSeenThoughMostShardsAreEmpty(t *testing.T) {
 		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.LostLocators, slices.Compact(slices.Sorted(slices.Values(want)))) {
 			t.Errorf("shards %v are lost: %s", want, text)
 		}
-		expectProblems(t, newTaker(t, n), "after the loss", "lost")
+		// The chain has stood still for about the age that the other tests allow.
+		if got := kinds(t, newTaker(t, n), census.Limits{Grace: limits.Grace}); !slices.Equal(got, []string{"lost"}) {
+			t.Errorf("after the loss, the problems are %v", got)
+		}
 	})
 }
