@@ -11,6 +11,9 @@ The scripts are in `blackbox/cases`.
 ## Leads that were not followed
 
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
+- `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.
+- With 15% loss on a bridge's line, peers were sent 17 to 35 MB each for a block of 2.4 MB, mostly by other peers.
+- `status` once took chance for a crowd in `blackbox largest`, after 6 of 53 peers had failed, and repair did not.
 - On an uplink of 1 Mbit/s, a bridge said `no_room` for a moment though peers had room. A receipt that leaves out some items counts as a lack of room.
 - `blackbox faults -public -mode short` passed 10 runs of 16 on shared cores. Four failures were the check's own, and are mended. One refusal was 0.24 s late (seed 383172121), and one run broke off after a peer had restarted 100 s late (448862927).
 - On shared cores, `blackbox faults -mode half -seed 433820971` had a refusal of 14.7 s, and refused 27 requests for stored blocks.
