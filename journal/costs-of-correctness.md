@@ -17,4 +17,19 @@ The medians are 20% and 7% higher. Both lie inside the release's range, whose fi
 
 ## Reading
 
-Not timed. Six runs of a shortened reference workload were each cut off at 130 s, before their reports, on both builds.
+At `95b649f9`, simulated, since six runs on real processes did not fit. Each run had about 3,700 warm and 690 first requests, so the p99s are noisy.
+
+    tracewell lab generate --out w --seed 41 --peers 200 --blocks 200 --head-start 10s --settle 0s --clients 1500 --rate 100 --duration 60s
+    go run ./workloads/simulate -workload $PWD/w
+
+| seeds 41, 42, 43 | the release | fixed |
+| --- | --- | --- |
+| warm p50, ms | 140, 141, 139 | 163, 168, 166 |
+| warm p99 | 268, 283, 325 | 316, 317, 403 |
+| a first request, p50 | 231, 218, 226 | 260, 256, 258 |
+| its p99 | 400, 423, 458 | 440, 432, 609 |
+| KB that a client sends | 38, 39, 39 | 4, 4, 4 |
+| processor time of the whole run, s | 266, 177, 197 | 209, 187, 190 |
+
+No stored transaction was refused. The median is 18% slower, and misses the design's 160 ms. The likely cause, which was not isolated, is that no padding goes to an address that has never answered: each new holder costs a round trip.
+These clients made about four requests each. Older ones, which have met their holders, were not timed. The load was not timed again after the later fixes.
