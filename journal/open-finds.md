@@ -33,6 +33,9 @@ The scripts are in `blackbox/cases`.
 
 | test | how often | what is known |
 | --- | --- | --- |
-| `TestARestartOfEveryPeerCopiesNothing` | 1 run in 50 to 100 | too many new mirrors |
+| `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bug-queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
+| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | a bundle had 7 copies just after the load. Not traced |
+| `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bug-patrol-of-large-heads.md) |
+| `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
 | `TestMachines` | whenever it gets under half a core | [traced](bug-machines-test-under-load.md) |
