@@ -34,6 +34,7 @@ The scripts are in `blackbox/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bug-queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
+| `TestABackfillIsNotSentToInventedPeers` | 6 runs of 299 | In three, nothing was stored in 10 s. In three, an item also went to the first peer past its radius. Both would follow from a survey that misrouters keep slow or short, which is not confirmed |
 | `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | a bundle had 7 copies just after the load. Not traced |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bug-patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
