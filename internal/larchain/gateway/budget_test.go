@@ -26,15 +26,26 @@ func (f freeReplays) Replay(ctx context.Context, block uint64, txs int) (*query.
 	return f.Backend.Replay(budget.With(ctx, nil), block, txs)
 }
 
-// heavyGateway returns a gateway with one core and little memory, and the quoted hash of a transaction that runs code.
-func heavyGateway(t *testing.T, memory int, code []byte) (http.Handler, string) {
+// heavyArchive returns an archive, and the quoted hash of a transaction there that runs code.
+func heavyArchive(t *testing.T, code []byte) (*archive.Archive, string) {
 	t.Helper()
 	a, err := archive.Open(t.Context(), lighttest.SmallChain)
 	must(t, err)
 	t.Cleanup(func() { a.Close() })
 	tx, err := (&heavy.Miner{Archive: a}).Mine(code)
 	must(t, err)
-	return gateway.New(gateway.Config{Backend: freeReplays{a}, Budget: budget.New(1, memory), Timeout: time.Hour}), `"` + tx.Hash().String() + `"`
+	return a, `"` + tx.Hash().String() + `"`
+}
+
+func oneCoreGateway(backend query.Backend, memory int) http.Handler {
+	return gateway.New(gateway.Config{Backend: backend, Budget: budget.New(1, memory), Timeout: time.Hour})
+}
+
+// heavyGateway is like heavyArchive, but returns a gateway with so much memory for its answers.
+func heavyGateway(t *testing.T, memory int, code []byte) (http.Handler, string) {
+	t.Helper()
+	a, tx := heavyArchive(t, code)
+	return oneCoreGateway(freeReplays{a}, memory), tx
 }
 
 func TestLongAnswersNeedLittleMemory(t *testing.T) {
@@ -106,30 +117,34 @@ func (p *pausedReader) hangUp() { p.once.Do(func() { close(p.hungUp) }) }
 func TestPausedReadersHoldNobodyUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, tx := heavyGateway(t, 64<<20, heavy.LongInputs)
-		ctx, leave := context.WithCancel(t.Context())
-		var readers sync.WaitGroup
-		for range 256 {
-			readers.Go(func() {
-				defer func() {
-					if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // a panic's value
-						t.Error(cause)
-					}
-				}()
-				w := &pausedReader{hungUp: make(chan struct{})}
-				context.AfterFunc(ctx, w.hangUp)
-				h.ServeHTTP(w, request(ctx, `debug_traceTransaction `+tx+`,{"tracer":"callTracer"}`))
-			})
-		}
-		for block := 1; block < 10; block++ {
-			time.Sleep(130 * time.Millisecond)
-			start := time.Now()
-			if got := ask(t, h, fmt.Sprintf(`debug_traceBlockByNumber "%#x",{"tracer":"callTracer"}`, block)); got.Error != nil || time.Since(start) >= time.Second {
-				t.Errorf("%.100s after %v", got, time.Since(start))
-			}
-		}
-		leave()
-		readers.Wait()
+		askPastPausedReaders(t, h, tx)
 	})
+}
+
+func askPastPausedReaders(t *testing.T, h http.Handler, tx string) {
+	ctx, leave := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	for range 256 {
+		readers.Go(func() {
+			defer func() {
+				if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // a panic's value
+					t.Error(cause)
+				}
+			}()
+			w := &pausedReader{hungUp: make(chan struct{})}
+			context.AfterFunc(ctx, w.hangUp)
+			h.ServeHTTP(w, request(ctx, `debug_traceTransaction `+tx+`,{"tracer":"callTracer"}`))
+		})
+	}
+	for block := 1; block < 10; block++ {
+		time.Sleep(130 * time.Millisecond)
+		start := time.Now()
+		if got := ask(t, h, fmt.Sprintf(`debug_traceBlockByNumber "%#x",{"tracer":"callTracer"}`, block)); got.Error != nil || time.Since(start) >= time.Second {
+			t.Errorf("%.100s after %v", got, time.Since(start))
+		}
+	}
+	leave()
+	readers.Wait()
 }
 
 // A grindingBackend spends all its time on a core, and then blames the peers, as a light client would.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -132,18 +133,33 @@ func (s *site) expect(t *testing.T, request string, want int, within time.Durati
 	}
 }
 
+func liveHeap() int64 {
+	runtime.GC()
+	runtime.GC() // empties the pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
 func TestLongBodiesShareBoundedRoom(t *testing.T) {
 	for _, chunked := range []bool{false, true} {
 		withSite(t, func(t *testing.T, s *site) {
 			const senders = 300
+			const room = 20<<20 + senders*(40<<10)
 			long := posting("now", 5<<20, chunked)
 			var stalled []<-chan int
+			before := liveHeap()
 			for range senders {
 				stalled = append(stalled, s.send(unfinished(long)))
 			}
 			time.Sleep(400 * time.Millisecond) // later, those that have stalled are refused, and read to their end
-			if taken := s.taken.Load(); taken > 20<<20+senders*(40<<10) {
+			if taken := s.taken.Load(); taken > room {
 				t.Errorf("the server has read %d bytes", taken)
+			}
+			time.Sleep(600 * time.Millisecond)
+			synctest.Wait()
+			if held := liveHeap() - before; held > room+senders*(32<<10) { // with the buffers at both ends
+				t.Errorf("the server holds %d bytes", held)
 			}
 			s.expect(t, posting("now", 32<<10, chunked), http.StatusOK, 0)
 			s.expect(t, long, http.StatusOK, DefaultTimeout)

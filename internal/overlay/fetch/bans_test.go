@@ -309,7 +309,9 @@ func TestSavedBansStopGrowing(t *testing.T) {
 }
 
 // The liar has the only copy, so each search gives it an appeal. The client restarts after every lie.
-func TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays(t *testing.T) {
+func TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays(t *testing.T) { appealForThreeDays(t, 16) }
+
+func appealForThreeDays(t *testing.T, mostLies int) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 8, listItem(0, 0))
 		c, liar, lies := w.client(), w.place(0, w.peers[7:])[0], 0
@@ -324,7 +326,7 @@ func TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays(t *testing.T) {
 				t.Fatal("the bans do not load")
 			}
 		}
-		if lies < 8 || lies > 16 {
+		if lies < 8 || lies > mostLies {
 			t.Errorf("%d lies in three days", lies)
 		}
 	})

@@ -139,6 +139,11 @@ func TestLossesAreReported(t *testing.T) {
 
 func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
 	t.Parallel()
+	countPastRouters(t, true)
+}
+
+// countPastRouters hides four peers of eight. If excused is set, those that think themselves reachable may be counted.
+func countPastRouters(t *testing.T, excused bool) {
 	synctest.Test(t, func(t *testing.T) {
 		hidden := map[*peertest.Node]bool{}
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
@@ -167,7 +172,7 @@ func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
 				claiming++
 			}
 		}
-		if c, text := take(t, takerOn(t, n, beside)); len(c.Copies)-1 < 4 || len(c.Copies)-1 > claiming {
+		if c, text := take(t, takerOn(t, n, beside)); len(c.Copies)-1 < 4 || len(c.Copies)-1 > claiming || !excused && len(c.Copies)-1 > 4 {
 			t.Errorf("a census from beside a peer, where %d peers think that they are reachable: %s", claiming, text)
 		}
 	})

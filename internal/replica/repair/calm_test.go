@@ -41,7 +41,12 @@ func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
 	}
 }
 
+// A peer's measured place or uplink may have moved a little, and with it a mirror or two.
 func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
+	restartEveryPeer(t, func(mirrors uint64) uint64 { return mirrors / 8 })
+}
+
+func restartEveryPeer(t *testing.T, mayMove func(mirrors uint64) uint64) {
 	simulate(t, heavy(52), func(t *testing.T, n *peertest.Network) {
 		awaitMirrors(t, n)
 		before, mirrors, nodes := n.Total(stored), n.Total(mirroredItems), n.Some(40)
@@ -51,9 +56,8 @@ func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 		}
 		time.Sleep(3 * time.Minute)
-		// A peer's measured place or uplink may have moved a little, and with it a mirror or two.
 		after, moved := n.Total(stored), n.Total(mirroredItems)
-		if t.Logf("from %d items to %d, of which %d are new mirrors", before, after, moved); after > before+moved || moved > mirrors/8 {
+		if t.Logf("from %d items to %d, of which %d are new mirrors", before, after, moved); after > before+moved || moved > mayMove(mirrors) {
 			t.Fail()
 		}
 	})

@@ -32,24 +32,27 @@ func TestHoldersTakeTheUnionAfterAPartition(t *testing.T) {
 	})
 }
 
+var sixtyPeers = peertest.Options{Seed: 22, Peers: 60, ShardBits: 6, Blocks: 64}
+
+func placedOn(nodes []*peertest.Node) (items uint64) {
+	for _, node := range nodes {
+		items += placed(node.Peer.Stats())
+	}
+	return items
+}
+
 func TestTheSmallSideOfAPartitionCopiesLittle(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 22, Peers: 60, ShardBits: 6, Blocks: 64}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, sixtyPeers, func(t *testing.T, n *peertest.Network) {
 		small := n.Some(10)
-		held := func() (items uint64) {
-			for _, node := range small {
-				items += placed(node.Peer.Stats())
-			}
-			return items
-		}
-		before := held()
+		before := placedOn(small)
 		n.Partition(small)
 		time.Sleep(30 * time.Second)
-		if after := held(); after > 2*before {
+		if after := placedOn(small); after > 2*before {
 			t.Errorf("in a short partition, the small side went from %d items to %d", before, after)
 		}
 		// The rest may be dead, so it goes on to five copies. Full repair would store six times as much.
 		time.Sleep(45 * time.Second)
-		after := held()
+		after := placedOn(small)
 		if t.Logf("the small side went from %d items to %d", before, after); after > 9*before/2 {
 			t.Fail()
 		}

@@ -159,12 +159,12 @@ func TestOldItemsOutliveAGapBetweenBridges(t *testing.T) {
 	})
 }
 
-// A holder that lists an item and never sends it must not hold up the rest.
-func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
+// withholdOne has holders list block 1 and never send it, and counts the pulls of it. It returns two minutes after
+// three of them have died, by when every other item must have its copies.
+func withholdOne(t *testing.T, tries *atomic.Int64) *peertest.Network {
 	withheld := store.Range{From: 1, To: 2}
 	const shardBits = 5
 	shard := item.Sharding(shardBits).Of(item.BundleKey(withheld.From))
-	var tries atomic.Int64
 	withhold := func(_ *peertest.Node, cfg *peer.Config) {
 		cfg.Wrap = func(h transport.Handler) transport.Handler {
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
@@ -179,23 +179,29 @@ func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 			})
 		}
 	}
+	n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, ShardBits: shardBits, Configure: withhold})
+	n.Kill(n.Sweep()[item.BundleKey(1)][:3]...)
+	time.Sleep(2 * time.Minute)
+	holders := n.Sweep()
+	for _, key := range n.Keys()[1:] {
+		if len(holders[key]) < item.Copies {
+			t.Fatalf("%v has %d copies", key, len(holders[key]))
+		}
+	}
+	return n
+}
+
+func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, ShardBits: shardBits, Configure: withhold})
-		n.Kill(n.Sweep()[item.BundleKey(1)][:3]...)
-		time.Sleep(2 * time.Minute)
-		holders := n.Sweep()
-		for _, key := range n.Keys()[1:] {
-			if len(holders[key]) < item.Copies {
-				t.Fatalf("%v has %d copies", key, len(holders[key]))
-			}
-		}
+		var tries atomic.Int64
+		n := withholdOne(t, &tries)
+		whole := len(n.Sweep()[item.BundleKey(1)])
 		before := n.Total(listings)
 		time.Sleep(8 * time.Minute)
 		tries.Store(0)
 		time.Sleep(2 * time.Minute)
 		// Ever more peers are asked to take the shard. A holder lists each once, since it has fewer items but may have others.
-		whole := len(holders[item.BundleKey(1)])
 		pairs := whole * (len(n.Live()) - whole)
 		if got := n.Total(listings) - before; got > uint64(pairs) {
 			t.Errorf("%d more listings in ten minutes, among %d pairs", got, pairs)
@@ -206,12 +212,17 @@ func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-// Each shard has over three replies' worth of the one block's locators.
 func TestAPullGoesOnInsideABlock(t *testing.T) {
 	t.Parallel()
+	// So long a load may pass for a backfill, and holders leave newcomers to the bridge while one may be under way.
+	joinAfterALongBlock(t, 1200, 2*time.Minute)
+}
+
+// Each shard has over three replies' worth of the one block's locators.
+func joinAfterALongBlock(t *testing.T, locators int, pause time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, peertest.Options{Seed: 10, Peers: 5, ShardBits: 1, Blocks: 1, Locators: 1200, LocatorSize: 5500})
-		time.Sleep(2 * time.Minute) // so long a load may pass for a backfill, and holders leave newcomers to the bridge while one may be under way
+		n := peertest.New(t, peertest.Options{Seed: 10, Peers: 5, ShardBits: 1, Blocks: 1, Locators: locators, LocatorSize: 5500})
+		time.Sleep(pause)
 		newcomer := n.Join()
 		time.Sleep(time.Minute)
 		if lacking := slices.DeleteFunc(n.Keys(), newcomer.Peer.Has); len(lacking) > 0 {

@@ -17,8 +17,10 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
+func TestOtherHostsCannotKeepAHolderFromAClient(t *testing.T) { readAmongOtherHosts(t, false) }
+
 // Other hosts keep calls open to one holder, each for one of two blocks. A new client then reads both, and is never turned away.
-func TestOtherHostsCannotKeepAHolderFromAClient(t *testing.T) {
+func readAmongOtherHosts(t *testing.T, audited bool) {
 	const slow = 2000 // bytes a second
 	sizes := map[uint64]int{2: 150_000, 3: 3_000_000}
 	for _, c := range []struct{ hosts, calls, speed int }{{3, 60, slow}, {10, 20, slow}, {150, 1, slow}, {3, 8, 0}} {
@@ -33,7 +35,9 @@ func TestOtherHostsCannotKeepAHolderFromAClient(t *testing.T) {
 				if err := n.Publish(t.Context(), 2, 3); err != nil {
 					t.Fatal(err)
 				}
-				n.Kill(n.Nodes[1:]...) // or now and then an audit of the long block would overflow the new line
+				if !audited {
+					n.Kill(n.Nodes[1:]...)
+				}
 				n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: 20 * netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
 				open := func(ctx context.Context, from *transport.Endpoint, block uint64) *transport.Stream {
 					q := wire.Read{Key: item.BundleKey(block), Known: n.Chain.Size(), To: 1}
