@@ -1,0 +1,76 @@
+# A review of the tests that were replaced
+
+A model that wrote none of the changes made these verdicts. It read every hunk that takes a line out of a test, a drill, the lab or CI from `6f055cd` to `fd4fdef`,
+the history of some tests that were added and then changed in that time, and those that [an earlier review](review.md) left looser.
+A verdict with no count or outcome beside it is from reading alone. No drill or script was run.
+
+## Eased, and now strict again
+
+| test | how it was eased | now |
+| --- | --- | --- |
+| `TestEveryScarceShardIsRescuedInTime` | Any seed got more time if its lines needed over 15 s | Only the four late seeds do. The others meet the old limit |
+| `TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll` | Its last count was at 60 s, not 100 | It counts at 100 s too, though against 7 copies a shard, not 3: see below |
+| `TestAbandonedFetchesLeaveNothing` | It ignores idle workers | `TestABurstLeavesTwoIdleWorkers` counts them. It passed 60 runs of 60, and fails with their limit removed |
+| `TestLongBodiesShareBoundedRoom` | It counted at 0.4 s, not 1 s | At 1 s it bounds the heap, since refused bodies are read and thrown away. That allows 32 KiB more a connection, for buffers. It passed 60 of 60 |
+| quiet journals, in `blackbox` | It passed with `Tidy` off | `TestAQuietPeerEmptiesItsJournalBetweenScrubs` passed 60 of 60, and fails with `Tidy` off. The documented 1 MiB may still stay |
+
+## Eased, and the strict form fails
+
+Each strict form is under the `open` tag. The eased one stays, to guard what does hold.
+
+| test | how it was eased | its strict form | which gave |
+| --- | --- | --- | --- |
+| `TestAnAttesterRestoredFromABackupSignsNoSecondHistory` | It restores files, and no longer the whole disk. The guarantees now assume no such rollback | `TestAnAttesterRestoredFromASnapshotSignsNoSecondHistory` | two signed histories |
+| `TestEveryScarceShardIsRescuedInTime` | More time on the four late seeds | `TestHeavyShardsNeedLineTimeOnlyForLastCopies` | 2 to 4 copies at the old limit |
+| `TestTricklersDoNotHoldUpASlowLastHolder` | 5 s more for each trickler | `TestTricklersAddNoTimeToARescue` | 2 seeds of 16 late, one of them still with one copy |
+| `TestAPullGoesOnInsideABlock` (3b9681a) | The newcomer joins two minutes later | `TestANewcomerJustAfterALongLoadIsFilledInAMinute` | no item in a minute. The old form passed 33 runs of 33, so this has half as many locators again |
+| `TestAPeerBehindARouterIsNoCopy` | Peers that think themselves reachable may count | `TestAPeerBehindARouterIsNoCopyEvenFromBesideAPeer` | 3 failures in 626 runs |
+| `heavyGateway`, in `TestPausedReadersHoldNobodyUp` | Replays are kept out of the budget. They used to be free, but an archive node now pays for them | `TestPausedReadersOfAnArchiveNodeHoldNobodyUp` | 1.4 to 2.4 s against 1, in 8 runs of 60. **The eased form fails too**, in 2 of 305 |
+| `TestOtherHostsCannotKeepAHolderFromAClient` | The auditing peers are killed. Its new bound on the long read is stricter | `TestAuditsDoNotSlowAClientOfABusyHolder` | 0.64 s against 0.5, in its third run |
+| `TestNewKeysBuyALiarFewLies` | Its searches got a deadline. The test of a liar that waits allows 16 lies in three days, where the first release allowed 11 | `TestAppealsBuyALiarNoMoreThanElevenLies` | 15 |
+| *liars*, in `blackbox` | One ping to a banned peer is allowed | `TestABannedPeerIsSentNothing` | 65 bytes |
+| `TestTheSmallSideOfAPartitionCopiesLittle`, and its twin | The old bound holds at 30 s, not 75 or 100. It [conflicts with the rescue after a mass death](bug-rescue-after-a-mass-death.md) | `TestTheSmallSideOfALongPartitionAtMostDoubles` | 3.8 times the items. The twin's old form failed on one seed of two, and was not kept as well |
+| `TestARestartOfEveryPeerCopiesNothing` | New mirrors are allowed | `TestARestartOfEveryPeerMovesNoMirror` | 19 mirrored items, in 1 run of 23 |
+| `TestAListedSizeBuysNoTime`, `TestASlowHolderOfALongPartIsACopy` | The second tries a census, and replaced a test of repair's audit | `TestAnHonestSlowHolderOfALongPartPassesItsAudit` | the honest holder fails |
+| `TestAnItemThatNobodySendsHoldsUpNoOther` (f899141) | Its check of copies is the same, and it is stricter over ten minutes. But all of those listings may come in the first two | `TestAWithheldItemCostsFewListingsEarlyOn` | 35 against 32, in 1 run of 30 |
+
+## Eased, and not restored
+
+| drill | how | why not |
+| --- | --- | --- |
+| `rescue -public` (a80f44f) | Mirrors count as copies | A folder does not tell them apart. Plain `rescue` keeps no mirrors, and is strict. No drill counts only durable copies at 16 shard bits |
+| `flood` | Only a third of the greedy readers must last | A batch may give up, so the drill would have to start each again. That could not be tried on the two cores at hand |
+
+## As strict
+
+| test | why |
+| --- | --- |
+| `TestDemandForNothingSetsOffNoChainOfSearches` | Only peers can now start those searches, so peers ask. The limits are the same, and a new test covers strangers |
+| the tests of padding, `TestRequestsThatWaitedInTheSocketAreShed` | A lapsed token reaches the same paths, under the same limits. That a first call now takes two round trips is [a recorded cost](bug-padding-to-a-third-address.md), with its own test |
+| the planted `no-ban` | The same two calls, with their new arguments |
+| `TestAPeerWithVeryManyShardsRetires` | The retirement must still outlast 6 minutes and end in 15. The old load now retires in under 2, and fails only that guard |
+| `TestLostLocatorsAreSeenThoughMostShardsAreEmpty` (8314ee4) | It wants the same lost shards. A chain that stands still is rightly stale |
+| `TestANodeReplacesNoOtherNetworksRootFile`, `TestAReleasedJournalOpensAndATornOneIsInDoubt` | Each removes a new file, to reach the same state as before |
+| `TestARemoteGivesUpOnSilenceAndNeverOnProgress` | The same pauses. It skips only a check that ten zeros are a checkpoint |
+| `heavyGateway`, in its other three tests | Answers have the same memory as before. With the replay charged too, a receipt of 20 MB no longer fits in 12 MiB |
+| `fragment`, in `e2e` | It wants equality, where a suffix was enough |
+| `TestTheSlackOfTimersIsSetOnlyOnce` | The switching that the old test tried was the fault |
+| the world of `fetch/plan` | Each new behaviour is off in the old tests |
+| `TestATraceIsTheSameWithNoTemporaryFolder` | It wants the right trace, where it wanted an error |
+| `TestAPeerWithBothFamiliesTakesIPv4IfItIsReachableThere` | The added address keeps the filtered peer trying IPv4 |
+| 923f15a | A partition still ends at its planned time, and waits only for the last to heal. A late heal shortens it by that much, where it used to flush its routes |
+| 9f4d06c | It waits in the set-up, before any fault |
+| 7244504 | A changed byte is now always a lie. Cuts and omissions are the same |
+| 497accd | It changed the product, and no test |
+| `upgrade`, for a chain of the second release | Bans are tried on twice the blocks. The move to secret keys is skipped only for a chain that has them |
+| the script of a sweep under read errors | The errors last until a drop, or for 200 s. A peer that has held its drops back must drop afterwards, and the checks are the same |
+| the script of an attester on a stalled disk | Its folders are made in place, and not moved |
+| `locators` (db3298c, 2668740, 0458a19) | Junk peers have items and are asked. It ends early only after a failure |
+| `rescue`, `signers`, the dashboard's count | They had been made strict again |
+| `TestTheDeadDoNotHideThatEveryoneElseIsBanned`, `TestAnUnreadableIdentityIsNotReplaced`, `TestATornLastLineIsDropped`, `TestABadSectorBlocksNoBatch`, and the tests of a smaller capacity, of a node's root file and of rebuilt locators | The old forms asked for behaviour that a fix removed on purpose. The new ones pin what replaced it |
+| the simulation's checks of proofs | They still excuse only faults since a holder's proof, whose age is now bounded |
+| the tests of `light` on a state folder | They wait for the disk, as the client used to. A stalled folder has its own test |
+
+The strict forms of five more were there already. `TestGuidesCannotStrikeTheSilentFromAFreshTable` and `TestAHostWithNoTokenTakesNoMoreThanItsShareOfPlaces` are ordinary tests.
+`TestLiarsDelayNoPeersReachPastHalfAMinute`, `TestAFewPeersFindARouterInAMinute` and `TestAStoredBlockIsServedAsSoonAsAnOverloadEnds` are expected to fail.
+The remaining changes follow a new name, signature or format, or are stricter.
