@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
 // A thinPeers is a network in which some peers have a slow line, both ways.
@@ -77,4 +78,12 @@ func TestALongBlockIsStoredOnPeersWithSlowLines(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It is TestABackfillIsNotSentToInventedPeers without the wait for all to join. See journal/bug-survey-among-misrouters.md.
+// One run in several fails.
+func TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters(t *testing.T) {
+	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)}, func(_ *testing.T, n *network) {
+		n.wantNearest(n.load(10 * time.Second).receipts)
+	})
 }

@@ -41,8 +41,8 @@ const (
 	ClientSources = 6
 	// memberCopies are enough for two to outvote a liar's hints.
 	memberCopies = 3
-	// A survey asks up to surveyCopies peers. It stops at surveyCredible, since more would only let shared errors through.
-	surveyCopies, surveyCredible = 12, 4
+	// A survey asks up to surveyCopies peers, surveyRound at a time. It stops at surveyCredible, since more would only let shared errors through.
+	surveyCopies, surveyRound, surveyCredible = 12, 2, 4
 	// isolatedChecked is how many of a slice's peers that stand apart from any crowd a copy is checked against.
 	isolatedChecked = 8
 )
@@ -148,7 +148,7 @@ func (e *evidence) outvote(entries []hint.Entry) []hint.Entry {
 // judgeForSurvey is the most exact: it takes the contacts that two peers have named, and no hints.
 // A bridge gives a peer that it misses nothing, and waits in vain for one that is invented.
 func judgeForSurvey(e *evidence) (r ruling) {
-	named, longest := map[transport.Contact]int{}, 0
+	named, longest := map[transport.Contact]int{}, len(e.believed)
 	for _, copied := range e.copies {
 		longest = max(longest, len(copied))
 		for _, c := range copied {
@@ -161,7 +161,7 @@ func judgeForSurvey(e *evidence) (r ruling) {
 		return 2*count(copied, func(c hint.Entry) bool { return named[c.Contact] > 1 }) > len(copied)
 	})
 	r.enough = credible >= surveyCredible || len(e.copies) > 1 && 100*len(r.entries) >= 99*longest
-	r.next.copies = min(2, surveyCopies-e.asked.copies)
+	r.next.copies = min(surveyRound, surveyCopies-e.asked.copies)
 	return r
 }
 
