@@ -1,6 +1,4 @@
-# One slow peer stops a backfill, and the bridge says that all is well
-
-**Open.** No fix has been tried.
+# One slow peer stopped a backfill, and the bridge said that all was well
 
 **Found by** a tester, which is a model, in a single run on real processes.
 
@@ -15,9 +13,13 @@ With ten times the memory, as an experiment, the same load took 21 s.
 
 `planner.slowness` counts only the unstored lots that the planner has. It has none, since the blocks wait in the lane. `Status` looks at those only after half an hour.
 
-**How to fix it.** More memory only moves the pause. When a lane waits for memory, have the planner pass over the peers for which only stored lots are waiting, and settle those with the next hosts.
-That leaves holes for repair to fill, so the peer should be passed over for whole shards. And have `Status` say `slow` once blocks have waited for a minute with none stored, wherever they wait.
+**Fix.** The planner is told when the backfill waits for memory. If a few peers have all the work that is left, and nothing has been stored for as long as the last wave took, they are laggards:
+stored lots go on to other hosts without them. If more than a third are slow, the bridge keeps to their pace, and says `slow` after a minute with nothing stored.
 
-**Test.** Its case `slow` fails, and `control` passes. It checks the pause, and only logs the health. Each case takes 20 to 30 s.
+A slow peer that had signed for a small batch could also be named as the source of 3 MB, and so hold up fast ones. A source is now asked for no more than it could take itself in an offer's time.
 
-    go test -tags open ./internal/bridge -run TestOneSlowPeerDoesNotStopABackfill
+**Cost.** A laggard's shards have gaps for repair to fill, and a copy on one more host. It is tried again after 3 minutes, which costs another short pause.
+
+**What failed.** At first only a peer with a late offer was a laggard. One on 2 Mbit/s was never late, since its own offers were the only ones from which the planner was learning its patience. It still made pauses of 22 to 50 s.
+
+**Tests.** `TestOneSlowPeerDoesNotStopABackfill` and `TestThePlannerSaysWhyNothingIsStored`, in `internal/bridge`.

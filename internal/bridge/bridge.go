@@ -101,6 +101,7 @@ type Bridge struct {
 	warner   warner
 	vitals   *vitals
 	reads    atomic.Int32 // of blocks from the source, under way
+	cramped  atomic.Int32 // readers of the backfill that wait for memory
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot

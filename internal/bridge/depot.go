@@ -152,7 +152,7 @@ func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([
 		rec := v.Item().Pack(v.Stub(), d.packer.pack)
 		w.add(rec, ticket{parcel, int64(admit.Size(rec))})
 	}
-	if err := d.memory.Acquire(ctx, w.weight); err != nil {
+	if err := d.reserve(ctx, d.memory, w.weight, backfill); err != nil {
 		return false, err
 	}
 	if !beat.Send(ctx, d.arrivals, w.lots) {

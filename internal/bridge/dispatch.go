@@ -138,7 +138,7 @@ func (pl *planner) claimTurn(p *peer, pr priority) bool {
 func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 	var (
 		o          = &offer{peer: p, priority: pr, began: pl.now, batch: admit.Batch{Urgent: pr == urgent}}
-		sources    []*peer
+		sources    = map[*peer]int{} // the bytes that each is to send
 		size, keys int
 		more       bool // will be ready soon
 		room       = admit.BatchBytes
@@ -158,8 +158,9 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 		next := admit.Lot{Records: l.records}
 		if source == nil {
 			o.load.direct += l.size
-		} else if next.Source = source.Contact; !slices.Contains(sources, source) {
-			sources = append(sources, source)
+		} else {
+			next.Source = source.Contact
+			sources[source] += l.size
 		}
 		if source != nil && pr == backfill {
 			o.load.pulls = append(o.load.pulls, pull{source, l.size})
@@ -199,19 +200,19 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 // source picks a holder from which a peer can get a lot. With none, the bridge
 // sends the lot, unless it is worth waiting for a holder, or a peer that is fetching it.
 // Each of those that is late or silent lets more be sent. A crowd holds up only itself, and
-// a peer that has failed goes last.
+// a peer that has failed or lags goes last. A holder is asked for no more than it could take itself within an offer's patience.
 //
 // A load ends when the slowest host has done its share, of which passing items on
 // is the only part that others can take. So a host's chance follows its window.
 // A source that the batch names already saves a call.
-func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait bool) {
+func (pl *planner) source(l *lot, to *peer, named map[*peer]int) (best *peer, wait bool) {
 	least, fetching, occupied := 0.0, -2*l.misses, false
 	for _, at := range l.placings {
 		switch p := at.peer; {
 		case !l.fansOut():
 			return nil, false
 		case at.stage == offered && l.crowded(p) && !l.crowded(to):
-		case p.prompt() && (at.stage == offered || at.stage == queued && to.standing != working):
+		case p.prompt() && !p.lags(pl.now) && (at.stage == offered || at.stage == queued && (to.standing != working || to.lags(pl.now))):
 			fetching++
 		case at.stage == offered && p.late > 0:
 			fetching--
@@ -220,7 +221,8 @@ func (pl *planner) source(l *lot, to *peer, named []*peer) (best *peer, wait boo
 			if occupied = true; !slices.Contains(p.pullers, to) {
 				p.pullers = append(p.pullers, to)
 			}
-		case slices.Contains(named, p):
+		case l.priority == backfill && p.needsOver(pl.patience(), p.promised+named[p]):
+		case named[p] > 0:
 			return p, false
 		default:
 			if draw := pl.random.ExpFloat64() / p.host.window.size; best == nil || draw < least {

@@ -82,7 +82,7 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 			func() { l.journal.record(ctx, entry{settled: number}) })
 		for _, rec := range next.records {
 			weight := l.weigh(rec)
-			if err := l.memory.Acquire(ctx, weight); err != nil {
+			if err := l.reserve(ctx, l.memory, weight, l.priority); err != nil {
 				return err
 			}
 			w.add(rec, ticket{block, weight})
@@ -95,6 +95,18 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		}
 	}
 	return l.send(ctx, w)
+}
+
+// reserve takes memory for some items, and lets the placer know while a backfill has to wait for it.
+func (b *Bridge) reserve(ctx context.Context, memory *semaphore.Weighted, weight int64, p priority) error {
+	if memory.TryAcquire(weight) {
+		return nil
+	}
+	if p == backfill {
+		b.cramped.Add(1)
+		defer b.cramped.Add(-1)
+	}
+	return memory.Acquire(ctx, weight)
 }
 
 // waveSize returns the bytes of a full wave.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,4 +118,56 @@ func TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile(t *testing.T) {
 			t.Errorf("it took %v, where a peer's line needs %v, and later blocks up to %v", took, oneCopy, others)
 		}
 	})
+}
+
+// A thinPeers is a network in which some peers have a slow line, both ways.
+type thinPeers struct {
+	netsim.Uniform
+	slow []netip.AddrPort
+	rate netsim.Rate
+}
+
+// thinLines slows the last so many peers of a layout.
+func thinLines(l layout, slow int, rate netsim.Rate) layout {
+	m := thinPeers{Uniform: netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}, rate: rate}
+	l.perHost = 1
+	for i := l.peers - slow; i < l.peers; i++ {
+		m.slow = append(m.slow, l.addr(i))
+	}
+	l.model = m
+	return l
+}
+
+func (m thinPeers) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
+	switch {
+	case slices.Contains(m.slow, addr):
+		return netsim.Access{Up: m.rate, Down: m.rate, Queue: 100 * time.Millisecond}
+	case addr == bridgeAddr(1):
+		return netsim.Access{Up: 30 * netsim.Mbit, Queue: 100 * time.Millisecond}
+	}
+	return m.Access
+}
+
+// The blocks are more than a lane has room for.
+func TestOneSlowPeerDoesNotStopABackfill(t *testing.T) {
+	for name, slow := range map[string]int{"control": 0, "slow": 1} {
+		t.Run(name, func(t *testing.T) {
+			const blocks, patience = 700, 10 * time.Minute
+			const longestPause = 20 // seconds: the whole of the control takes about that
+			simulate(t, thinLines(layout{peers: 12, blocks: blocks, blockScale: 0.5, shardBits: 4}, slow, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
+				r, began, worst := n.bridge(bridge.Config{To: blocks}), time.Now(), bridge.Status{}
+				for len(r.stored()) < blocks && time.Since(began) < patience {
+					time.Sleep(time.Second)
+					if s := r.Status(); s.StoredAge > worst.StoredAge {
+						worst = s
+					}
+				}
+				health, _ := worst.Health()
+				t.Logf("%d blocks were stored in %v; after %d of them none was for %d s, and the bridge said %q", len(r.stored()), time.Since(began), worst.Stored, worst.StoredAge, health)
+				if len(r.stored()) < blocks || worst.StoredAge > longestPause {
+					t.Fail()
+				}
+			})
+		})
+	}
 }

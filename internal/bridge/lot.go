@@ -140,17 +140,6 @@ func (l *lot) holders() int {
 	return len(set)
 }
 
-// coming counts the distinct hosts that have signed, or are slow to.
-func (l *lot) coming() int {
-	var set hostSet
-	for _, at := range l.placings {
-		if l.counts(at) || at.stage != declined && at.peer.toils() {
-			set = set.with(at.peer.host.prefix)
-		}
-	}
-	return len(set)
-}
-
 // receipts yields those that make the lot stored, and a spare if it has one. A partner may not
 // know every signer, and would then offer the item to all its hosts again.
 func (l *lot) receipts(yield func(*admit.Cutter) bool) {

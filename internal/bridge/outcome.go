@@ -78,11 +78,14 @@ func (pl *planner) readBack(s step, now time.Time) {
 // taken learns from the time that a receipt took.
 func (pl *planner) taken(o *offer) {
 	took := pl.now.Sub(o.began)
+	timely := took < minPatience+o.sending
 	o.overruns = time.Time{}
 	if o.peer.signs = true; o.priority == backfill {
-		o.peer.host.window.observe(took < minPatience+o.sending, took, pl.now)
+		o.peer.host.window.observe(timely, took, pl.now)
 	}
-	pl.delay.observe(min(max(took-o.sending, 0), maxPatience))
+	if o.peer.timed(o.size, took, timely); !o.peer.lags(pl.now) {
+		pl.delay.observe(min(max(took-o.sending, 0), maxPatience))
+	}
 	pl.unload(o)
 }
 
@@ -134,7 +137,9 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 	if p.standing != was || p.prompt() != wasPrompt {
 		pl.replan(p)
 	}
-	pl.list(p, o.priority)
+	for pr := range priorities { // it may be behind no more, and ticks then leave it out
+		pl.list(p, pr)
+	}
 }
 
 // judge moves a peer to the standing that an outcome shows.

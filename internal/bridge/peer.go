@@ -70,6 +70,8 @@ type peer struct {
 	proof    proof
 	// signs says that it has answered an offer with a receipt.
 	signs bool
+	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
+	pace float64
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
 	strikes, doubts int
 	// lapses counts all the spot checks that it has failed.
@@ -89,10 +91,30 @@ type peer struct {
 	behind time.Time
 	// overdue says that this has outlasted patience and a pause.
 	overdue bool
+	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.
+	lagsUntil time.Time
 }
 
 // prompt reports whether the peer is likely to sign soon.
 func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p.overdue }
+
+func (p *peer) lags(now time.Time) bool { return now.Before(p.lagsUntil) }
+
+// timed learns from how long the peer took over an offer.
+func (p *peer) timed(size int, took time.Duration, timely bool) {
+	pace := float64(size) / max(took, time.Millisecond).Seconds()
+	if !timely || pace > p.pace {
+		p.pace = pace
+	}
+	if pace >= slowLine {
+		p.lagsUntil = time.Time{}
+	}
+}
+
+// needsOver reports whether the peer is known to need more than a time for so many bytes.
+func (p *peer) needsOver(limit time.Duration, size int) bool {
+	return p.pace > 0 && float64(size) > p.pace*limit.Seconds()
+}
 
 // toils reports whether the peer is late with an offer, and has not failed one since its last receipt.
 func (p *peer) toils() bool { return p.late > 0 && p.strikes == 0 }
@@ -132,5 +154,5 @@ func (p *peer) penalize(now time.Time) {
 }
 
 func (p *peer) goodSource(now time.Time) bool {
-	return p.standing == working && p.penaltyEnds.Sub(now) <= 2*sourcePenalty
+	return p.standing == working && !p.lags(now) && p.penaltyEnds.Sub(now) <= 2*sourcePenalty
 }

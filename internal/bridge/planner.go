@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -27,7 +26,7 @@ const (
 
 // A planner decides which peers are offered which lots, and counts their
 // receipts. It does no I/O and reads no clock: the same events give the same
-// actions. Its events are meet, add, answered, readBack, conclude, excuse and tick, and after any
+// actions. Its events are meet, add, answered, readBack, conclude, excuse, press and tick, and after any
 // of them its owner takes the actions.
 //
 // A lot is stored only with receipts from [item.Quorum] distinct hosts and identities, each
@@ -55,6 +54,10 @@ type planner struct {
 	// unstored counts each priority's lots that lack a quorum, and storedAt is when one last got it, or the first of them came.
 	unstored [priorities]int
 	storedAt [priorities]time.Time
+	// pressed says that more of the backfill waits for the memory that unsettled lots take.
+	pressed bool
+	// fedAt is when the backfill's last lot came.
+	fedAt time.Time
 
 	out actions
 }
@@ -106,6 +109,9 @@ func (pl *planner) add(lots []*lot, now time.Time) {
 		if pl.unstored[l.priority]++; pl.unstored[l.priority] == 1 {
 			pl.storedAt[l.priority] = now
 		}
+		if l.priority == backfill {
+			pl.fedAt = now
+		}
 		pl.plan(l)
 	}
 	pl.shuffle(pl.ready[backfill][before:])
@@ -125,6 +131,7 @@ func (pl *planner) tick(now time.Time) {
 	pl.now = now
 	pl.markLate()
 	pl.markOverdue()
+	pl.markLaggards()
 	n := min(len(pl.parked), 1+retrySteps/max(len(pl.listing), 1))
 	lots := pl.parked[:n:n]
 	pl.parked = pl.parked[n:]
@@ -143,43 +150,6 @@ func (pl *planner) tick(now time.Time) {
 	}
 }
 
-// A shortage is why a lot cannot be stored. The zero one is none.
-type shortage struct {
-	state  State
-	advice string
-}
-
-// shortage looks at the lots that have long been out of peers. One is enough to tell why.
-func (pl *planner) shortage() shortage {
-	pl.starved = slices.DeleteFunc(pl.starved, func(l *lot) bool { return l.stored })
-	if len(pl.starved) == 0 || pl.starved[0].coming() >= item.Quorum {
-		return pl.slowness()
-	}
-	var peers [suspect + 1]int
-	for _, p := range pl.listing {
-		peers[p.standing]++
-	}
-	l := pl.starved[0]
-	signed, noRoom := l.holders(), peers[full]
-	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, %d have no room, and %d do not give back what they sign for",
-		l.records[0].Key, signed, item.Quorum, len(pl.listing), noRoom, peers[suspect])
-	if signed+noRoom >= item.Quorum {
-		return shortage{NoRoom, advice}
-	}
-	return shortage{NoPeers, advice}
-}
-
-// slowness tells of lots that peers are found for, but that do not get there.
-func (pl *planner) slowness() shortage {
-	for pr, waiting := range pl.unstored {
-		if waited := pl.now.Sub(pl.storedAt[pr]); waiting > 0 && waited >= slowAfter {
-			return shortage{Slow, fmt.Sprintf("items wait, and none of them has reached %d hosts in %v; this bridge's uplink is slow, or the peers are slow or busy",
-				item.Quorum, waited.Round(time.Second))}
-		}
-	}
-	return shortage{}
-}
-
 // A prospect is the hosts that a lot has or is promised.
 type prospect struct {
 	// soon have signed or are about to, and eventually has the slow ones too.
@@ -190,11 +160,13 @@ type prospect struct {
 
 // count adds a peer that has yet to sign. A backfill waits for a slow one, since
 // going past it would leave a hole in a shard, which costs repair more than a whole shard does.
-func (s *prospect) count(l *lot, p *peer) {
-	switch {
+// It waits for a laggard only while the lot lacks a quorum.
+func (s *prospect) count(l *lot, p *peer, now time.Time) {
+	switch lags := l.priority == backfill && p.lags(now); {
+	case lags && l.stored:
 	case l.crowded(p):
 		s.awaited = s.awaited || p.prompt()
-	case p.prompt(), l.priority == backfill && p.keepsUp():
+	case !lags && (p.prompt() || l.priority == backfill && p.keepsUp()):
 		s.soon = s.soon.with(p.host.prefix)
 		fallthrough
 	case p.standing == working && l.priority == backfill:
@@ -215,12 +187,16 @@ func (pl *planner) plan(l *lot) {
 	var room [2][2 * item.Copies]netip.Prefix
 	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
 	l.placings = slices.DeleteFunc(l.placings, placing.void)
+	holders := l.holders()
+	if holders >= item.Quorum {
+		pl.store(l)
+	}
 	for i, at := range l.placings {
 		switch {
 		case l.counts(at):
 			s.soon, s.eventually = s.soon.with(at.peer.host.prefix), s.eventually.with(at.peer.host.prefix)
 		case at.stage == offered:
-			s.count(l, at.peer)
+			s.count(l, at.peer, pl.now)
 		case at.stage == queued:
 			l.placings[i].stage = dropped
 			pl.list(at.peer, l.priority)
@@ -230,10 +206,6 @@ func (pl *planner) plan(l *lot) {
 		l.region = pl.directory.region(l.point, math.MaxUint64)
 		pl.plan(l)
 		return
-	}
-	holders := l.holders()
-	if holders >= item.Quorum {
-		pl.store(l)
 	}
 	switch {
 	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < placement.BridgeWait):
@@ -269,7 +241,7 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 		if at >= 0 && l.placings[at] != (placing{peer: p, stage: dropped}) {
 			continue
 		}
-		if s.count(l, p); !pl.worthOffering(l, p, at >= 0) && (!inside || p.standing != full) {
+		if s.count(l, p, pl.now); !pl.worthOffering(l, p, at >= 0) && (!inside || p.standing != full) {
 			continue
 		}
 		if l.move(p, queued); at < 0 {

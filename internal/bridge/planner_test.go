@@ -258,3 +258,29 @@ func TestTheBacklogGivesNewerStretchesFirstAndEachBlockOnce(t *testing.T) {
 		t.Errorf("%d blocks were given", len(got))
 	}
 }
+
+func TestAReceiptForANewBlockLeavesNoBackfillForgotten(t *testing.T) {
+	m := newModel(1)
+	for i := range item.Quorum {
+		m.addPeer(m.random.Uint64(), i, honestly)
+	}
+	m.addLot(0, backfill)
+	m.addLot(0, urgent)
+	m.lots[0].direct, m.lots[1].direct = true, true
+	pl, now := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
+	pl.meet(newDirectory(m.contacts, item.Quorum), now)
+	for _, h := range pl.hosts {
+		h.window = window{size: minWindow, next: now.Add(time.Second)}
+	}
+	pl.add(m.lots, now)
+	for range 10 {
+		for _, o := range pl.take(wideBudget(4 << 20)).offers {
+			pl.conclude(outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}, now)
+		}
+		now = now.Add(firstRest)
+		pl.tick(now)
+	}
+	if !m.lots[0].stored {
+		t.Error("hosts were not asked again after their pause")
+	}
+}

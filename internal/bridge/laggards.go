@@ -1,0 +1,33 @@
+package bridge
+
+import "github.com/larchain/tracewell/internal/replica/placement"
+
+// Up to one peer in laggardsOneIn may be left behind. If more are slow, that is the network's
+// pace, and to outrun it would leave ever more blocks short of their copies.
+const laggardsOneIn = 3
+
+// press takes whether more of the backfill waits for the memory that unsettled lots take.
+func (pl *planner) press(pressed bool) { pl.pressed = pressed }
+
+// markLaggards finds the few slow peers whose lots keep a backfill from going on. Other hosts then stand in for them.
+// They have as long again as the last wave took to be stored, since machines differ.
+func (pl *planner) markLaggards() {
+	if !pl.pressed || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt)) {
+		return
+	}
+	var atWork []*peer
+	for _, p := range pl.listing {
+		if p.open[backfill]+len(p.queues[backfill]) > 0 && p.standing == working {
+			atWork = append(atWork, p)
+		}
+	}
+	if len(atWork)*laggardsOneIn > len(pl.listing) {
+		return
+	}
+	for _, p := range atWork {
+		if !p.lags(pl.now) {
+			p.lagsUntil = pl.now.Add(placement.BridgeWait)
+			pl.replan(p)
+		}
+	}
+}
