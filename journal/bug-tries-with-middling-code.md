@@ -1,6 +1,4 @@
-# A gateway's tries never add up for 1 to 2 MB of code
-
-**Open.** No fix has been landed.
+# A gateway's tries never added up for 1 to 2 MB of code
 
 **Found by** a tester, which is a model, on real processes, in one run for each line.
 
@@ -16,13 +14,31 @@ The table has the try that succeeded. No release was tried.
 
 On the first line, 14 tries at 1.2 MB brought the gateway 15.9 MB. A transaction that touches 6,400 tiny contracts and 60 large ones failed on these lines too.
 
-**Cause.** A transaction's code is in one part, and `run.remnant` keeps only whole parts and gathered blobs. Blobs are gathered only once `considerNaming` has seen a reply with over 256 KiB of a part come and over 2 MiB to go.
-So a part of under about 2.3 MB comes in one try or never. With `veryLong` at 256 KiB, as an experiment, the test's 2 MB came in 3 tries. Nothing else was run with that value.
+**Cause.** A transaction's code is in one part, and a failed try kept only whole parts and gathered blobs, and nothing under 256 KiB. Blobs were gathered only once a reply had over 2 MiB to go.
+So a part of under about 2.3 MB came in one try or never, and so did a part or a head of any size that was all data.
 
-The last line probably never brings the 256 KiB from one sender within a try. That, and the tiny contracts, have not been simulated.
+Reading the code showed the same mistake in more places. A reply of six blobs that was cut short kept none. What was kept was lost to any fetch of the block's header that came between two tries,
+to a try that found no memory, and to its own size, if the cache's blobs took it past 15 MiB.
 
-**How to fix it.** Let a try that runs out of time inside a part leave a remnant that turns naming on, however little it holds. The next try then gathers blobs, and keeps each. A fetch that ends in time pays nothing for that, as it might for a lower `veryLong`.
+**Fix.** Any try at which parts have begun to come leaves a remnant, however it ends, and the next has parts name their blobs. Each blob is kept as it arrives.
+A named read can skip the start of its first part, so a long part goes on where it broke off. Only its own sender is asked to, so a lie still has one author. [The protocol](../docs/protocol/reading.md#tries-add-up) has the rules.
 
-**Test.** Its case `middling` fails all 14 tries. `control`, with 3.2 MB, needs 4.
+Skipping alone did not do it: 2 MB of data took over 100 tries on three simulated lines of four. Reads began at the head, where there was nothing to skip. And each try spent its first seconds on finding out
+again that the line was the limit, with reads of up to eight holders, of which any one won. A try now starts from the last one's speed and sender. With a race in every try, 0.4 Mbit/s still needed 20 to 35.
 
-    go test -tags open ./internal/overlay/fetch -run TestTriesAddUpForAMiddlingAmountOfCode
+| simulated tries of 7.5 s, and those that the line needs | 0.2 Mbit/s | 0.4 | 1, with a queue of 1 s | 2, with 600 ms and 2% loss |
+| --- | --- | --- | --- | --- |
+| 2 MB of code | 29 to 39; 11 | 9 to 10; 6 | 4 to 5; 3 | 3; 2 |
+| 2 MB of data in one part | 39 to 48; 12 | 9 to 11; 6 | 4 to 5; 3 | 3 to 4; 2 |
+
+On the slowest line, a reply's first window is far more than the router holds, and what has come behind a lost piece is not kept.
+
+REAL
+
+Letting a fetch run on after its caller's deadline was not built. One abandoned request would take a slow line for minutes.
+
+**Cost.** A try that follows a failed one takes a round trip or more for its code, and waits 1.5 s for a holder that stalls. A slow sender can keep a part for three tries. A first try is planned as before.
+The field is new: a peer of an earlier release resets such a read, so a part that is too long for one try without its code needs one newer holder, which may take many tries to be chosen.
+Blocks that take over 16 MiB together, and are tried in turns, can still push each other out.
+
+**Tests.** Those of `internal/overlay/fetch/tries_test.go`.

@@ -89,7 +89,14 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 		}
 	}
 	var readers panics.Group
-	defer readers.Wait()
+	defer func() {
+		readers.Wait()
+		for _, a := range g.asks { // they were cut short
+			for _, blob := range a.blobs {
+				g.blobs[blob.Hash()] = blob
+			}
+		}
+	}()
 	ctx, end := context.WithCancel(g.run.ctx)
 	defer end()
 	over := make(chan *blobAsk)
@@ -241,24 +248,22 @@ func (g *gathering) open(ctx context.Context, a *blobAsk) {
 	a.stream, a.err = g.run.f.open(ctx, g.holders[a.holder], ask)
 }
 
-// read waits for the reply to an ask, and bans a holder that sends other blobs. Any goroutine may call it.
+// read takes the blobs of an ask for as long as they come, and bans a holder that sends other blobs. Any goroutine may call it.
 func (g *gathering) read(ctx context.Context, a *blobAsk) {
 	r := g.run
 	if a.err != nil {
 		return
 	}
-	reply, err := r.f.finish(a.stream)
-	if a.err = err; errors.Is(err, transport.ErrBusy) {
+	defer a.stream.Close()
+	a.blobs, a.err = a.request().ReadReply(a.stream, r.want.keep)
+	a.size = a.stream.Progress().Received
+	switch from, key := a.stream.Peer(); {
+	case errors.Is(a.err, transport.ErrBusy):
 		_ = beat.Sleep(ctx, busyPause) // the gathering is over if this fails
-	}
-	if err != nil {
-		return
-	}
-	if a.size, a.err = len(reply.Body), r.want.keep(len(reply.Body)); a.err != nil {
-		return
-	}
-	if a.blobs, a.err = a.request().DecodeReplyWithin(reply.Body, r.want.keep); IsLie(a.err) {
-		a.err = r.blameAnswer(ctx, sender{reply.From, reply.Key}, a.err)
+	case a.size > 0 && r.f.ShunIfBanned(key, from.Addr):
+		a.blobs, a.err = nil, ErrBanned
+	case IsLie(a.err):
+		a.blobs, a.err = nil, r.blameAnswer(ctx, sender{from, key}, a.err)
 	}
 }
 

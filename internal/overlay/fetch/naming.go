@@ -75,6 +75,9 @@ func (r *run) gather() {
 	r.naming.gathering = g
 	r.tasks.Go(func() {
 		err := g.fetch(names)
+		if r.ctx.Err() != nil {
+			return // which is no fault of the names
+		}
 		r.post(func() error {
 			if r.naming.gathering = nil; err != nil {
 				return err
@@ -88,13 +91,17 @@ func (r *run) gather() {
 func (r *run) considerNaming() {
 	for _, c := range r.calls {
 		if p := c.stream.Progress(); c.reply.partial.Load() > provenLong && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
-			r.naming.on, r.gathered = true, map[item.BlobHash]item.Blob{}
-			for _, blob := range r.have {
-				r.gathered[blob.Hash()] = blob
-			}
+			r.startNaming()
 			r.stop(r.planner.Restart()...)
 			return
 		}
+	}
+}
+
+func (r *run) startNaming() {
+	r.naming.on, r.gathered = true, map[item.BlobHash]item.Blob{}
+	for _, blob := range r.have {
+		r.gathered[blob.Hash()] = blob
 	}
 }
 
@@ -107,6 +114,7 @@ func (r *run) settleNames(g *gathering, namers []delivery) {
 	}); i >= 0 {
 		namer := namers[i].from.Addr
 		r.naming.plain = append(r.naming.plain, namer)
+		r.stumps.add(stump{namers[i].from, namers[i].index, namers[i].frame}) // the line may only have been down
 		r.discard(func(d delivery) bool { return d.named && d.from.Addr == namer })
 	}
 }

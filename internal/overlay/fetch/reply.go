@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -51,6 +52,10 @@ type reply struct {
 	unpacked func(bytes int) error
 	// waiting, if not nil, is called before a read that must wait for the network, or else after longestRun.
 	waiting func()
+	// skipped is the start of the first part, which the read has asked to be left off.
+	skipped []byte
+	// cut, if not nil, is given what had come of a part when the reply broke off.
+	cut func(stump)
 
 	in       *bufio.Reader
 	consumed int
@@ -116,7 +121,9 @@ func (r *reply) parts(deliver func(delivery)) error {
 			d.part = new(item.Part)
 			*d.part, err = wire.ReadPart(r.in, r.unpacked)
 		} else if err == nil {
-			d.frame, err = wire.ReadFrame(r.in)
+			if d.frame, err = wire.ReadFrame(r.in); i == r.q.From && r.skipped != nil {
+				d.frame = slices.Concat(r.skipped, d.frame)
+			}
 		}
 		switch {
 		case errors.Is(err, io.EOF):
@@ -124,6 +131,9 @@ func (r *reply) parts(deliver func(delivery)) error {
 		case errors.Is(err, codec.ErrMalformed):
 			d.broken = err
 		case err != nil:
+			if r.cut != nil {
+				r.cut(stump{r.from, i, d.frame})
+			}
 			return err
 		}
 		r.partial.Store(0)

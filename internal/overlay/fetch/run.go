@@ -49,6 +49,7 @@ type run struct {
 	repeatEvery atomic.Int64
 
 	naming  naming
+	stumps  stumps
 	foreign bool  // a peer of another network has answered
 	appeals int   // under way
 	pastPin error // of a proof that rested on a checkpoint that cannot be checked
@@ -88,11 +89,14 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	left, resumed := f.remnants.take(want.Key)
 	if resumed {
 		if err := r.resume(left); err != nil {
+			f.remnants.put(left)
 			return Result{}, err
 		}
 	}
 	r.finding = f.find(want.Key)
-	r.planner = plan.New(r.finding.goal(want, r.end, r.exists()), rand.Uint64())
+	goal := r.finding.goal(want, r.end, r.exists())
+	goal.Earlier = left.try(r.finding)
+	r.planner = plan.New(goal, rand.Uint64())
 	if r.warrant = r.takeWarrant(); r.warrant != nil && !resumed {
 		r.planner.Pushed(r.warrant.pusher)
 	} else if want.Onward {
@@ -111,8 +115,8 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		r.stop(id)
 	}
 	r.tasks.Wait()
-	if errors.Is(err, ErrUnavailable) && f.directory != nil {
-		f.remnants.put(r.remnant())
+	if unfinished := err != nil && (resumed || r.timing.FirstByte > 0) || r.lastOf(left) > r.end; unfinished && f.directory != nil && want.Key.Kind == item.Bundle {
+		f.remnants.put(r.remnant(left, ctx.Err() != nil))
 	}
 	r.finding.end(r.result, r.planner.WrittenOff(), err)
 	f.ended(r.planner, err == nil)
@@ -257,6 +261,10 @@ func (r *run) begin(c plan.Call, line plan.Line) (err error) {
 	case t != nil && r.want.Onward && r.timing.Asked < leastWidth && !c.Way && in.q.Known == t.read.Known:
 		in.q.Have, in.q.Warrant, in.q.Place = t.read.Have, t.read.Warrant, t.read.Place
 	}
+	if named && c.Mode != plan.Probe {
+		start := r.stumps.startFor(c.To, c.Parts.From)
+		in.cut, in.skipped, in.q.Skip, ask.Key = r.stumps.add, start.bytes, len(start.bytes), start.from.key
+	}
 	ask.Body = in.q.Encode()
 	if in.stream, err = r.f.open(r.ctx, c.To, ask); err != nil {
 		return err
@@ -311,6 +319,9 @@ func (r *run) receive(id plan.CallID, in *reply) {
 		if n.answer, n.at = &answer, time.Now(); answer.Status == wire.StatusParts {
 			err = in.parts(func(d delivery) { n.parts = append(n.parts, d) })
 		}
+	} else if in.q.Skip > 0 && (errors.Is(err, transport.ErrReset) || errors.Is(err, transport.ErrWrongPeer)) {
+		peer, _ := in.stream.Peer()
+		r.stumps.declined(peer.Addr)
 	}
 	n.ended, n.err = true, err
 	in.waiting()

@@ -2,8 +2,11 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -78,25 +81,35 @@ func (q Blobs) Reply(get func(item.BlobHash) (item.PackedBlob, error)) []byte {
 
 // DecodeReply returns the first of the blobs that were asked for, which may be none. Any error is a lie.
 func (q Blobs) DecodeReply(reply []byte) ([]item.Blob, error) {
-	return q.DecodeReplyWithin(reply, func(int) error { return nil })
+	blobs, err := q.ReadReply(bytes.NewReader(reply), func(int) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return blobs, nil
 }
 
-// DecodeReplyWithin is [Blobs.DecodeReply] for a reader that counts its memory, as in [DecodePartWithin].
-func (q Blobs) DecodeReplyWithin(reply []byte, keep func(bytes int) error) ([]item.Blob, error) {
-	var blobs []item.Blob
-	r := codec.NewReader(reply)
-	for r.Len() > 0 && len(blobs) < len(q) {
-		blob, err := item.UnpackToKeep(r.Bytes())
+// ReadReply is [Blobs.DecodeReply] for a reply that is still arriving. Its error may also be that of
+// reply, or of keep, as in [DecodePartWithin]. With any error it returns the true blobs that came before.
+func (q Blobs) ReadReply(reply io.Reader, keep func(bytes int) error) (blobs []item.Blob, err error) {
+	for r := bufio.NewReaderSize(reply, 0); ; {
+		packed, err := readFrame(r, MaxBlobReply, nil)
+		if errors.Is(err, io.EOF) {
+			return blobs, nil
+		} else if err != nil {
+			return blobs, err
+		} else if len(blobs) == len(q) {
+			return blobs, fmt.Errorf("%w: more blobs than were asked for", codec.ErrMalformed)
+		}
+		blob, err := item.UnpackToKeep(packed)
 		if err != nil {
-			return nil, err
+			return blobs, err
 		}
 		if want := q[len(blobs)]; blob.Hash() != want {
-			return nil, fmt.Errorf("%w: another blob in place of %x", item.ErrInvalid, want)
+			return blobs, fmt.Errorf("%w: another blob in place of %x", item.ErrInvalid, want)
 		}
-		if err := keep(blobWeight(blob)); err != nil {
-			return nil, err
+		if err := keep(len(packed) + blobWeight(blob)); err != nil {
+			return blobs, err
 		}
 		blobs = append(blobs, blob)
 	}
-	return blobs, r.Finish()
 }

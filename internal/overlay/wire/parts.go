@@ -175,9 +175,14 @@ func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 	if q.From == 0 {
 		b = codec.AppendBytes(b, proof)
 	}
-	for _, p := range parts {
+	for i, p := range parts {
 		if q.Named {
 			p = withNames(p)
+		}
+		if i == 0 && q.Skip > 0 {
+			frame := appendPart(nil, p, q.place)
+			b = codec.AppendBytes(b, frame[min(q.Skip, len(frame)):])
+			continue
 		}
 		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, q.place))), p, q.place)
 	}
@@ -186,7 +191,7 @@ func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 
 // ReadFrame returns the next frame of a reply that is still arriving. It gives
 // io.EOF at a clean end between frames, and codec.ErrMalformed if the reply
-// ends inside one. Memory grows only with the bytes that have come.
+// ends inside one. With an error it returns what it had of the frame. Memory grows only with the bytes that have come.
 func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.MaxReply, nil) }
 
 // readFrame reads a frame of up to limit bytes, into memory from take, unless that is nil or the frame is long.
@@ -223,8 +228,8 @@ func readBytes(r *bufio.Reader, size int, take func(int) []byte) ([]byte, error)
 	for len(frame) < size {
 		n := min(size-len(frame), max(len(frame), 64<<10))
 		frame = slices.Grow(frame, n)[:len(frame)+n]
-		if _, err := io.ReadFull(r, frame[len(frame)-n:]); err != nil {
-			return nil, cutShort(err)
+		if got, err := io.ReadFull(r, frame[len(frame)-n:]); err != nil {
+			return frame[:len(frame)-n+got], cutShort(err)
 		}
 	}
 	return frame, nil

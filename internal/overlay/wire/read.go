@@ -66,6 +66,8 @@ type Read struct {
 	Bulk bool
 	// Named asks for each blob's hash in place of its bytes, so that those can come from several holders.
 	Named bool
+	// Skip, in a read that is Named and has no warrant, is how many bytes to leave off the start of the first part's frame.
+	Skip int
 	// Have names blobs that need not be sent.
 	Have []ShortHash
 	// Warrant, if not nil, has the holder of a locator pass the read on to a holder of its block near Place.
@@ -95,6 +97,8 @@ func (q Read) Encode() []byte {
 	}
 	if q.Warrant != nil {
 		b = appendWarrant(b, q.Warrant, q.Place)
+	} else if q.Skip > 0 {
+		b = binary.AppendUvarint(b, uint64(q.Skip))
 	}
 	return b
 }
@@ -119,6 +123,10 @@ func DecodeRead(body []byte) (q Read, err error) {
 	if warrant {
 		if q.Warrant, q.Place = readWarrant(r); q.Key.Kind != item.Locator || count > MaxPassedHave {
 			r.Fail("a warrant for no locator, or with too many blobs")
+		}
+	} else if q.Named && r.Len() > 0 {
+		if q.Skip = r.Int(transport.MaxReply); q.Skip == 0 {
+			r.Fail("a skip of nothing")
 		}
 	}
 	return q, r.Finish()

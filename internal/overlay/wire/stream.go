@@ -26,6 +26,9 @@ type PartStream struct {
 	parts   []item.PackedPart
 	lengths []byte
 	runs    []run
+	// lead takes the place of the first skipped bytes of the runs.
+	lead    []byte
+	skipped int
 }
 
 // A run is some of a PartStream's lengths, and then a part's data or one of its blobs. It begins where the last has ended.
@@ -59,7 +62,11 @@ func (q Read) Stream(o Outline) *PartStream {
 	blobSize := func(b item.PackedBlob) int { return o.BlobSize(b.Hash) }
 	for i := q.From; i < min(q.To, len(s.parts)); i++ {
 		blobs := s.parts[i].Blobs
-		s.lengths = binary.AppendUvarint(s.lengths, uint64(frameSize(o.DataSize(i), blobs, blobSize, q.place)))
+		size := frameSize(o.DataSize(i), blobs, blobSize, q.place)
+		if s.lengths = binary.AppendUvarint(s.lengths, uint64(size)); i == q.From && q.Skip > 0 {
+			skip := min(q.Skip, size)
+			s.lead, s.skipped = binary.AppendUvarint(nil, uint64(size-skip)), len(s.lengths)+skip
+		}
 		add(i, -1, o.DataSize(i), o.DataSize(i))
 		for j, b := range blobs {
 			tag, size := blobTag(q.place(b.Hash), blobSize(b))
@@ -70,13 +77,14 @@ func (q Read) Stream(o Outline) *PartStream {
 }
 
 // Len returns the stream's length.
-func (s *PartStream) Len() int { return int(s.runs[len(s.runs)-1].end) }
+func (s *PartStream) Len() int { return len(s.lead) + int(s.runs[len(s.runs)-1].end) - s.skipped }
 
 // Memory returns about how many bytes the stream holds.
 func (s *PartStream) Memory() int { return s.outline.Memory() + cap(s.lengths) + 16*cap(s.runs) }
 
 // Fill reads len(p) bytes from an offset.
 func (s *PartStream) Fill(p []byte, off int) (err error) {
+	p, off = p[copy(p, s.lead[min(off, len(s.lead)):]):], max(off-len(s.lead), 0)+s.skipped
 	i, _ := slices.BinarySearchFunc(s.runs, off+1, func(r run, off int) int { return int(r.end) - off })
 	for off -= int(s.runs[i-1].end); len(p) > 0 && err == nil; i, off = i+1, 0 {
 		last, r := s.runs[i-1], s.runs[i]

@@ -66,6 +66,7 @@ func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, read)
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Way: true, Onward: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Named: true, Skip: 70_000})
 	same(t, decodeAnswer, answer)
 	same(t, decodeAnswer, wire.Answer{Status: wire.StatusNotHere, Shortlist: []hint.Entry{{Contact: contacts[0]}}, Members: contacts, Keepers: contacts[1:]})
 	same(t, wire.DecodePing, wire.Ping{To: contacts[0].Addr, From: contacts[1]})

@@ -20,6 +20,9 @@ func TestAnOutlineStreamsWhatAReplyWouldHold(t *testing.T) {
 		whole := v.Item().Pack(v.Stub(), item.Blob.Pack)
 		q := wire.Read{From: 1 + m.IntN(len(whole.Parts)-1), Have: []wire.ShortHash{wire.Short(whole.Parts[m.IntN(4)].Blobs[0].Hash)}}
 		q.To, q.Named = q.From+1+m.IntN(len(whole.Parts)), q.From%4 == 0
+		if q.Named {
+			q.Skip = q.To % 4 * (len(whole.Parts[q.From].Data)/2 + 20) // none, in the data, in the names, or past them
+		}
 		outline, err := s.Outline(whole.Key, Want{From: q.From, To: q.To, Skip: q.Has})
 		must(t, err)
 		stream, want := q.Stream(outline), q.AppendParts(nil, nil, q.Wanted(whole))

@@ -9,10 +9,13 @@ import (
 const (
 	// A spell is the time over which a fetch's speed is taken: longer than any usual round trip.
 	spell = 500 * time.Millisecond
+	// runUp is how long reads have to reach the speed of an earlier try.
+	runUp = 3 * spell
 	// LeastLine is the slowest that is told from a drip, in bytes a second.
 	LeastLine = 64_000 / 8
 	// A trial lasts trialSpells. The pause before the next one doubles, up to mostRest spells.
 	trialSpells, mostRest = 2, 32
+	triesPerTrial         = 3
 )
 
 // A bottleneck notices when a fetch fills the asker's own line. Every reply is then slow, and pauses, through
@@ -22,7 +25,10 @@ const (
 // Senders can feign all the signs. So another holder gets a trial now and then, and keeps the parts if it would be sooner.
 type bottleneck struct {
 	full bool
+	// recalled says that an earlier try has had the line for all of its time. That stands in for the signs of a queue.
+	recalled bool
 
+	first time.Time // the first spell
 	began time.Time // the present spell; zero until bytes flow
 	bytes int       // that have come in it
 	best  int       // the speed of the best spell. It fades
@@ -30,12 +36,23 @@ type bottleneck struct {
 	untilTrial, trialLeft, rest int
 }
 
+// recall takes the line to be full from the start, if an earlier try came at some speed that is no drip.
+// A trial takes much of a short try, so only one in triesPerTrial begins with one.
+func (b *bottleneck) recall(earlier Try) {
+	if earlier.Speed < LeastLine {
+		return
+	}
+	if b.full, b.recalled, b.best, b.rest = true, true, earlier.Speed, mostRest; earlier.Number%triesPerTrial != 0 {
+		b.untilTrial = mostRest
+	}
+}
+
 // gaugeLine ends a spell if it is time, and then stops the reads that a full line has no room for.
 func (p *Planner) gaugeLine(shown int) {
 	b := &p.bottleneck
 	if b.began.IsZero() {
-		if b.bytes > 0 {
-			b.began, b.bytes = p.now, 0
+		if b.bytes > 0 || b.recalled {
+			b.began, b.bytes, b.first = p.now, 0, p.now
 		}
 		return
 	}
@@ -46,7 +63,7 @@ func (p *Planner) gaugeLine(shown int) {
 	speedOf := func(bytes int) int { return int(float64(bytes*p.line.Sharers) / took.Seconds()) }
 	speed := speedOf(b.bytes)
 	level := speed >= max(b.best/2, shown/4, LeastLine) && speed <= b.best*3/2
-	b.full = level && p.count(func(q *peer) bool { return q.squeezed }) >= 2
+	b.full = level && (b.recalled || p.count(func(q *peer) bool { return q.squeezed }) >= 2) || b.recalled && p.now.Sub(b.first) < runUp
 	b.began, b.bytes, b.best = p.now, 0, max(speed, b.best-b.best/16)
 	for _, c := range p.calls {
 		if !b.full {
@@ -62,7 +79,7 @@ func (p *Planner) gaugeLine(shown int) {
 
 // excused reports whether a call is a read that a full line keeps from being judged.
 func (p *Planner) excused(c *call) bool {
-	return p.bottleneck.full && !c.wanted.empty() && c.peer.standing == holds
+	return p.bottleneck.full && !c.wanted.empty() && (c.peer.standing == holds || c.peer == p.resumer)
 }
 
 // tryAnother gives the parts of the slowest read to another holder as well, if a trial is due.
@@ -76,7 +93,7 @@ func (p *Planner) tryAnother() {
 
 // endRaces leaves each part to one read: the one that would bring it first if it had the line to itself.
 func (p *Planner) endRaces() {
-	reads := slices.DeleteFunc(slices.Clone(p.calls), func(c *call) bool { return !p.excused(c) })
+	reads := slices.DeleteFunc(slices.Clone(p.calls), func(c *call) bool { return !p.excused(c) || c.peer.standing != holds })
 	slices.SortStableFunc(reads, func(a, b *call) int { return a.wanted.From - b.wanted.From })
 	var kept []*call
 	for _, c := range reads {
@@ -116,5 +133,9 @@ func (p *Planner) lags(c *call) bool {
 func (p *Planner) alone(c *call, end int) time.Duration {
 	o := p.outlook(c)
 	// If they should have come already, only the reply's end is sure to bring them.
-	return timeFor(cmp.Or(o.left(p.share(c, end)), o.left(1)), c.peak)
+	left := cmp.Or(o.left(p.share(c, end)), o.left(1))
+	if b := &p.bottleneck; c.peer == p.resumer && (c.peak >= b.best/4 || p.now.Sub(b.first) < runUp) {
+		return timeFor(left, max(c.peak, b.best)) // reads share a full line unevenly, and this one has had it all
+	}
+	return timeFor(left, c.peak)
 }

@@ -91,6 +91,17 @@ type Goal struct {
 	Region func() Region
 	// Queue is what [Planner.Queue] returned for the last fetch, if that still holds.
 	Queue time.Duration
+	// Earlier is the last try at the item, if that ended while parts were coming.
+	Earlier Try
+}
+
+// A Try is what a fetch that ran out of time has shown. Finding that out again would take the next one most of its own.
+type Try struct {
+	// Number counts from 1, and Speed is the bytes a second that came.
+	Number, Speed int
+	// Sender, if there is one, has sent the most of Part, and can go on where it stopped.
+	Sender []Peer
+	Part   int
 }
 
 // A CallID names one call of a fetch.
@@ -242,6 +253,8 @@ type Planner struct {
 	calls  []*call // the open ones
 	lastID CallID
 	pusher *peer // until it is asked
+	// resumer is the sender of the earlier try, or nil.
+	resumer *peer
 
 	search     search
 	silence    silence
@@ -266,6 +279,10 @@ func New(goal Goal, seed uint64) *Planner {
 	p := &Planner{goal: goal, random: rand.New(rand.NewPCG(seed, 0)), byAddr: map[netip.AddrPort]*peer{}}
 	p.search.window, p.silence.queue = leastWindow, goal.Queue
 	p.silence.testLine = goal.Queue > 0 // or it would take two waits in that queue to find the dead
+	for _, q := range p.learnAll(goal.Earlier.Sender) {
+		p.resumer, q.likely, p.search.urgent = q, true, []*peer{q}
+	}
+	p.bottleneck.recall(goal.Earlier)
 	p.addShortlist(goal.Shortlist)
 	return p
 }
@@ -280,7 +297,9 @@ func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.now, p.parts, p.line = now, parts, line.share()
 	p.out = Actions{Wake: now.Add(never)}
 	p.trim()
-	p.gaugeLine(line.Down)
+	if p.gaugeLine(line.Down); p.bottleneck.full {
+		p.wake(p.bottleneck.began.Add(spell))
+	}
 	p.judgeSilence()
 	if p.pusher != nil {
 		c := p.probe(p.pusher)

@@ -118,7 +118,7 @@ func (p *Planner) gap(from int) Span {
 		gap.To = min(gap.To, sent[0].From)
 	}
 	for i := gap.From + 1; i < min(gap.To, known); i++ {
-		if p.parts.Has(i) {
+		if p.parts.Has(i) || i == p.goal.Earlier.Part { // only a read's first part can go on from the middle
 			gap.To = i
 		}
 	}
@@ -131,7 +131,7 @@ func (p *Planner) bids() (bids []bid) {
 	sure, mayReadUnseen := p.silence.trials == 0, p.goal.Exists && p.mayReadUnseen()
 	for _, q := range p.peers {
 		unseen := (sure || mayReadUnseen) && (p.unsent(q) != nil || p.awaited(q)) || mayReadUnseen && q.standing == unasked && !q.Doubtful
-		if q.standing == holds && q.trouble.since.IsZero() || q.likely && unseen {
+		if (q.standing == holds || q == p.resumer && q.standing == asked && q.tries == 1) && q.trouble.since.IsZero() || q.likely && unseen {
 			bids = append(bids, p.bid(q))
 		}
 	}
@@ -168,6 +168,9 @@ func (p *Planner) fill(gap Span) bool {
 	}
 	size := sum(p.goal.Sizes, gap) // and not their own sizes, or the least claim would win
 	slices.SortStableFunc(bids, func(a, b bid) int {
+		if a.peer == p.resumer || b.peer == p.resumer {
+			return rank(b.peer == p.resumer) - rank(a.peer == p.resumer)
+		}
 		if p.letDowns > 0 && a.peer.delivered != b.peer.delivered {
 			return cmp.Compare(rank(b.peer.delivered), rank(a.peer.delivered))
 		}
