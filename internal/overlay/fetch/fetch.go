@@ -7,12 +7,14 @@
 package fetch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -73,12 +75,17 @@ type Fetcher struct {
 	late   time.Duration
 	lateAt time.Time
 	strain plan.Strain
-	onward *recent.Map[item.Key, advice]
-	leads  *recent.Map[lead, *warrant]
+	// turnedAway is when the latest search began that a swamped network has ended.
+	turnedAway time.Time
+	onward     *recent.Map[item.Key, advice]
+	leads      *recent.Map[lead, *warrant]
 }
 
 // onwardKept is more locators than are ever waiting for their bundles to be asked for.
 const onwardKept = 64
+
+// admitEvery is how often a fetch that waits for its turn looks again: about a round trip.
+const admitEvery = 100 * time.Millisecond
 
 // New returns a Fetcher that knows only the root file.
 func New(cfg Config) *Fetcher {
@@ -198,19 +205,32 @@ func (f *Fetcher) queue() time.Duration {
 	return f.late
 }
 
-// admit is [plan.Strain.Admit], for a client's fetch.
-func (f *Fetcher) admit() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.strain.Admit(int(f.sharers.Load()), time.Now())
+// admit waits until a client's fetch may begin: see [plan.Strain.Admit]. What was heard before it was asked for
+// may be over, so it is refused only when a search that began later has been turned away.
+func (f *Fetcher) admit(ctx context.Context) error {
+	for asked, admit := time.Now(), f.strain.Admit; ; admit = f.strain.Readmit {
+		f.mu.Lock()
+		refused := f.turnedAway.After(asked)
+		admitted := !refused && admit(int(f.sharers.Load()), time.Now())
+		f.mu.Unlock()
+		if refused {
+			return errSwamped
+		} else if admitted {
+			return nil
+		} else if err := beat.Sleep(ctx, admitEvery); err != nil {
+			return fmt.Errorf("%w (%w)", errSwamped, err)
+		}
+	}
 }
 
-// ended takes the queue that a fetch has met, and whether it has got its item.
-func (f *Fetcher) ended(p *plan.Planner, served bool) {
+// ended takes the queue that a fetch has met, when it began, and its error.
+func (f *Fetcher) ended(p *plan.Planner, began time.Time, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.late, f.lateAt = p.Queue(), time.Now(); served {
+	if f.late, f.lateAt = p.Queue(), time.Now(); err == nil {
 		f.strain.Served(p, f.lateAt)
+	} else if errors.Is(err, errSwamped) && began.After(f.turnedAway) {
+		f.turnedAway = began
 	}
 }
 

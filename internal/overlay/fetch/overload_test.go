@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -146,27 +147,79 @@ func turnAway(peers []*testPeer) (stop func()) {
 func TestASwampedNetworkIsAskedLittleAndRefusedEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, c := warmClient(t)
-		const pause = 1001 * time.Millisecond
 		stop := turnAway(w.peers)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		for i, most := range []int{20, 1, 0, 0} {
+		var searched time.Time
+		for i, most := range []int{20, 1, 3, 3, 3} {
 			c.last = fetch.Timing{}
 			_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
 			if !errors.Is(err, fetch.ErrUnavailable) || c.last.Asked > most || c.last.Done > 5*time.Second || i == 0 && c.last.Done < 2*time.Second {
 				t.Errorf("fetch %d asked %d peers in %v, and the error is %v", i, c.last.Asked, c.last.Done, err)
 			}
-		}
-		c.last = fetch.Timing{}
-		time.Sleep(pause)
-		if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err == nil || c.last.Asked == 0 || c.last.Asked > 3 {
-			t.Errorf("a later fetch asked %d peers, and the error is %v", c.last.Asked, err)
+			began := time.Now().Add(-c.last.Done)
+			if gap := began.Sub(searched); gap < time.Second || i > 1 && gap > 1200*time.Millisecond {
+				t.Errorf("search %d began %v after the last", i, gap)
+			}
+			searched = began
 		}
 		stop()
-		time.Sleep(pause)
 		if w.mustGet(c, 0, 0); c.last.Done > 300*time.Millisecond {
 			t.Errorf("a fetch just after the load took %v", c.last.Done)
 		}
+	})
+}
+
+func TestAStoredBlockIsServedAsSoonAsAnOverloadEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		stop := turnAway(w.peers)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		want := fetch.Want{Key: item.BundleKey(0)}
+		for range 4 {
+			if _, err := c.Get(ctx, want); err == nil {
+				t.Fatal("a swamped network served a block")
+			}
+		}
+		stop()
+		if _, err := c.Get(ctx, want); err != nil {
+			t.Errorf("with every peer idle again: %v", err)
+		}
+	})
+}
+
+// A hundred fetches a second are asked for, from 10 s before the overload ends until 3 s after.
+func TestManyCallersShareOneSearchASecondUntilAnOverloadEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		stop := turnAway(w.peers)
+		for range 2 {
+			_ = w.get(c, 0, 0)
+		}
+		var sent atomic.Int64
+		w.net.Block(func(from, _ netip.AddrPort) bool {
+			if from.Addr().As4()[1] == 2 {
+				sent.Add(1)
+			}
+			return false
+		})
+		var callers sync.WaitGroup
+		for i := range 1300 {
+			if i == 1000 {
+				if stop(); sent.Load() > 120 {
+					t.Errorf("%d datagrams were sent in 10 s of overload", sent.Load())
+				}
+			}
+			callers.Go(func() {
+				began := time.Now()
+				if err := w.get(c, 0, 0); err != nil && i >= 1000 || time.Since(began) > 5*time.Second {
+					t.Errorf("fetch %d ended after %v with %v", i, time.Since(began), err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
 	})
 }
 

@@ -68,8 +68,10 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 	}
-	if want.class() == transport.Client && !f.admit() {
-		return Result{}, errSwamped
+	if want.class() == transport.Client {
+		if err := f.admit(ctx); err != nil {
+			return Result{}, err
+		}
 	}
 	if f.directory != nil {
 		f.directory.beforeFetch(ctx)
@@ -119,7 +121,7 @@ func (f *Fetcher) Get(ctx context.Context, want Want) (Result, error) {
 		f.remnants.put(r.remnant(left, ctx.Err() != nil))
 	}
 	r.finding.end(r.result, r.planner.WrittenOff(), err)
-	f.ended(r.planner, err == nil)
+	f.ended(r.planner, r.start, err)
 	r.timing.Done = time.Since(r.start)
 	f.cfg.Observer.Fetched(ctx, want.Key, r.timing, err)
 	if err != nil {

@@ -80,6 +80,15 @@ func (s *Strain) Admit(sharers int, now time.Time) bool {
 	return true
 }
 
+// Readmit is [Strain.Admit] for a fetch that has had to wait. There may be hundreds, so when
+// the canaries' word lapses they stay for one more turn, in which a search renews it.
+func (s *Strain) Readmit(sharers int, now time.Time) bool {
+	if s.spent(sharers, now.Add(-swampedFor)) && now.Sub(s.tried) < swampedFor {
+		return false
+	}
+	return s.Admit(sharers, now)
+}
+
 // Served takes a fetch that has got its item. A canary that has not answered by then counts as calm:
 // otherwise near ones that are busy would always be heard, and far ones that are idle seldom.
 func (s *Strain) Served(p *Planner, now time.Time) {
