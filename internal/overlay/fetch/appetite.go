@@ -35,5 +35,13 @@ func (a *appetite) perAsk() int {
 	return min(max(askedBytes/a.each, fewestAsked), wire.MaxBlobsAsked)
 }
 
+// perAskOf is perAsk for a reply of some bytes, which may be fewer than usual.
+func (a *appetite) perAskOf(bytes int) int {
+	if bytes >= askedBytes {
+		return a.perAsk()
+	}
+	return min(max(bytes/max(a.each, 1), 1), a.perAsk())
+}
+
 // atOnce returns how many requests one source should have at a time, which is 1 at least.
 func (a *appetite) atOnce() int { return 1 + a.more }

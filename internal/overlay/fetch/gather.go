@@ -31,6 +31,9 @@ const (
 type gathering struct {
 	run     *run // of which it reads only what never changes
 	holders []transport.Contact
+	// earlier is the speed of a try that has run out of time, or zero.
+	earlier int
+	began   time.Time
 
 	blobs   map[item.BlobHash]item.Blob
 	room    int            // for unpacked bytes
@@ -110,6 +113,9 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 			}
 		})
 	}
+	if g.began = time.Now(); g.askSize() < askedBytes {
+		g.appetite.each = askedBytes / fewestAsked // so one small blob does not have dozens of large ones asked for
+	}
 	tick := time.NewTicker(g.patience() / ticks)
 	defer tick.Stop()
 	g.progress = progress{at: time.Now()}
@@ -129,10 +135,12 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 			if g.stalled() {
 				return nil
 			}
+			spare := g.idle()
+			full := g.earlier > 0 && spare == 0 // replies are then lost or late for that alone
 			for _, a := range g.asks {
-				a.quiet = a.stream != nil && time.Since(a.began) > g.patience()/10 && a.stream.Progress().Received == 0
+				a.quiet = (a.quiet || !full) && a.stream != nil && time.Since(a.began) > g.patience()/10 && a.stream.Progress().Received == 0
 			}
-			for range g.idle() {
+			for range spare {
 				if a := g.next(true); a != nil {
 					begin(a)
 				}
@@ -155,17 +163,32 @@ func (g *gathering) stalled() bool {
 func (g *gathering) idle() int {
 	l, line := &g.line, g.run.f.cfg.Endpoint
 	bytes := line.Stats().Received
-	if l.spare = min(2*l.spare+1, mostAsks); float64(bytes-l.bytes) > time.Since(l.at).Seconds()*float64(line.Downlink())/2 {
+	if l.spare = min(2*l.spare+1, mostAsks); float64(bytes-l.bytes) > time.Since(l.at).Seconds()*float64(g.speed()*g.sharers())/2 {
 		l.spare = 0
 	}
 	l.at, l.bytes = time.Now(), bytes
 	return l.spare / 2 // one tick may be a round trip, or the repair of a loss
 }
 
-// speed returns the gathering's share of what the line has shown, in bytes a second.
+// speed returns the gathering's share of what the line has shown, in bytes a second. A line that lets
+// bursts through shows many times what it can keep up, so a try that has had it for seconds knows better.
 func (g *gathering) speed() int {
-	return g.run.f.cfg.Endpoint.Downlink() / max(int(g.run.f.sharers.Load()), 1)
+	shown := g.run.f.cfg.Endpoint.Downlink() / g.sharers()
+	if g.earlier == 0 {
+		return shown
+	}
+	return min(shown, max(g.earlier, int(1.5*float64(g.ended)/max(time.Since(g.began).Seconds(), 1))))
 }
+
+// askSize returns about how many bytes to ask one holder for. Usual replies would overflow a line that has proved slow.
+func (g *gathering) askSize() int {
+	if g.earlier == 0 {
+		return askedBytes
+	}
+	return min(max(g.speed(), plan.LeastLine)/2, askedBytes)
+}
+
+func (g *gathering) sharers() int { return max(int(g.run.f.sharers.Load()), 1) }
 
 // patience allows for the queue of a slow line, which may be full of the replies that the gathering replaces.
 func (g *gathering) patience() time.Duration {
@@ -190,7 +213,7 @@ func (g *gathering) next(spare bool) *blobAsk {
 			expected += a.expect
 		}
 	}
-	if !spare && expected >= max(g.speed(), 2*askedBytes) {
+	if !spare && expected >= max(g.speed(), 2*g.askSize()) {
 		return nil
 	}
 	repeat := spare || expected+askedBytes <= g.speed()/4
@@ -208,7 +231,7 @@ func (g *gathering) next(spare bool) *blobAsk {
 
 // pick returns blobs for one reply, of those that the fewest others are at.
 func (g *gathering) pick(holder holderSet, repeat bool) (some []*wanted) {
-	fewest := 0
+	fewest, most := 0, g.appetite.perAskOf(g.askSize())
 	if repeat {
 		fewest = len(g.holders)
 	}
@@ -219,7 +242,7 @@ func (g *gathering) pick(holder holderSet, repeat bool) (some []*wanted) {
 		} else if others < fewest {
 			some, fewest = nil, others
 		}
-		if len(some) < g.appetite.perAsk() {
+		if len(some) < most {
 			some = append(some, w)
 		} else if fewest == 0 {
 			break
@@ -239,7 +262,7 @@ func (g *gathering) open(ctx context.Context, a *blobAsk) {
 	for _, w := range a.wanted {
 		w.asking |= 1 << a.holder
 	}
-	if a.expect, g.asks = askedBytes, append(g.asks, a); g.appetite.each > 0 {
+	if a.expect, g.asks = g.askSize(), append(g.asks, a); g.appetite.each > 0 {
 		a.expect = min(len(a.wanted)*g.appetite.each, askedBytes)
 	}
 	// A long read gives way to those of other clients.
@@ -257,6 +280,7 @@ func (g *gathering) read(ctx context.Context, a *blobAsk) {
 	defer a.stream.Close()
 	a.blobs, a.err = a.request().ReadReply(a.stream, r.want.keep)
 	a.size = a.stream.Progress().Received
+	r.blobBytes.Add(int64(a.size))
 	switch from, key := a.stream.Peer(); {
 	case errors.Is(a.err, transport.ErrBusy):
 		_ = beat.Sleep(ctx, busyPause) // the gathering is over if this fails

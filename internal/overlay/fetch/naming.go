@@ -68,7 +68,7 @@ func (r *run) gather() {
 	if len(names) == 0 {
 		return
 	}
-	g := &gathering{run: r, holders: r.planner.Sources(item.Copies, mostHolders), blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
+	g := &gathering{run: r, earlier: r.planner.Recalled(), holders: r.planner.Sources(item.Copies, mostHolders), blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
 	for _, blob := range r.gathered {
 		g.room -= len(blob.Bytes())
 	}

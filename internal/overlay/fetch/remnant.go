@@ -131,7 +131,7 @@ func (r *run) remnant(earlier remnant, timedOut bool) remnant {
 	}
 	if left.size = len(left.head); timedOut {
 		left.tries++
-		left.speed = int(float64(r.timing.Bytes) / max(time.Since(r.start).Seconds(), 1))
+		left.speed = int(float64(r.timing.Bytes+int(r.blobBytes.Load())) / max(time.Since(r.start).Seconds(), 1))
 	}
 	for i := 1; i < r.Next(); i++ {
 		left.keepPart(delivery{origin: &origin{from: r.senders[i]}, index: i, part: new(r.result.Parts[i])}, nil)

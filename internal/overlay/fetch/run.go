@@ -48,11 +48,13 @@ type run struct {
 	calls       map[plan.CallID]*openCall
 	repeatEvery atomic.Int64
 
-	naming  naming
-	stumps  stumps
-	foreign bool  // a peer of another network has answered
-	appeals int   // under way
-	pastPin error // of a proof that rested on a checkpoint that cannot be checked
+	naming naming
+	stumps stumps
+	// blobBytes counts what has come in the replies of gatherings.
+	blobBytes atomic.Int64
+	foreign   bool  // a peer of another network has answered
+	appeals   int   // under way
+	pastPin   error // of a proof that rested on a checkpoint that cannot be checked
 }
 
 type openCall struct {
@@ -185,6 +187,7 @@ func (r *run) step() plan.Actions {
 		})
 	}
 	line := r.f.line()
+	line.Gathering = r.naming.gathering != nil
 	if r.want.class() == transport.Client { // no other is turned away in overload
 		line.Load = r.f.load(r.planner)
 	}

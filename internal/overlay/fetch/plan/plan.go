@@ -171,6 +171,8 @@ type Line struct {
 	Sharers int
 	// Full is set while replies queue for it. A second read of the same parts then only takes bytes from other fetches.
 	Full bool
+	// Gathering is set while the fetch's blobs come by calls that the planner does not see.
+	Gathering bool
 	// Load is that of the network beyond it.
 	Load Load
 }
