@@ -43,6 +43,7 @@ type Budget struct {
 	timer  *time.Timer // set while a review is due
 	// queuedAt is when a task last had to wait.
 	queuedAt time.Time
+	door
 	cores
 	memory
 }
@@ -51,6 +52,7 @@ type Budget struct {
 func New(coreCount, bytes int) *Budget {
 	return &Budget{
 		hosts: map[string]*sender{},
+		door:  door{inDoor: map[*Task]bool{}},
 		cores: cores{count: coreCount, running: map[*Task]bool{}},
 		memory: memory{
 			seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{},
@@ -70,8 +72,10 @@ type Load struct {
 func (b *Budget) Load() Load {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return Load{len(b.running), len(b.runnable) + len(b.hungry), b.size - b.free}
+	return Load{len(b.running), b.waiters(), b.size - b.free}
 }
+
+func (b *Budget) waiters() int { return len(b.entering) + len(b.runnable) + len(b.hungry) }
 
 // Start returns a task for one request from some host, and a context that carries it. The task must be ended.
 func (b *Budget) Start(ctx context.Context, host string, deadline time.Time) (context.Context, *Task) {
@@ -132,13 +136,14 @@ func (b *Budget) wait(queue *[]*waiter, t *Task, bytes int) error {
 
 // settle grants what can be granted, and refuses what is hopeless. It needs b.mu.
 func (b *Budget) settle() {
-	if len(b.hungry)+len(b.runnable) == 0 {
+	if b.waiters() == 0 {
 		return
 	}
 	now := time.Now()
 	b.memory.settle(now)
 	b.cores.settle(now)
-	if len(b.hungry)+len(b.runnable) > 0 && b.timer == nil {
+	b.door.settle(now, b.count)
+	if b.waiters() > 0 && b.timer == nil {
 		b.timer = time.AfterFunc(review, func() {
 			b.mu.Lock()
 			defer b.mu.Unlock()

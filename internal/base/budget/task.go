@@ -200,7 +200,7 @@ func (t *Task) Queue() error {
 
 func (t *Task) waiting() bool {
 	mine := func(w *waiter) bool { return w.task == t }
-	return slices.ContainsFunc(t.budget.hungry, mine) || slices.ContainsFunc(t.budget.runnable, mine)
+	return slices.ContainsFunc(t.budget.entering, mine) || slices.ContainsFunc(t.budget.hungry, mine) || slices.ContainsFunc(t.budget.runnable, mine)
 }
 
 func (t *Task) lateness() error {

@@ -63,11 +63,19 @@ func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error
 	}
 	ctx, task := budget.Fork(ctx)
 	defer task.End()
-	if err := task.Take(fetchBytes / 4); err != nil { // a locator has no flights
+	if err := beginSearch(task, fetchBytes/4); err != nil { // a locator has no flights
 		return Position{}, err
 	}
 	at, err := c.Backend.Locate(ctx, hash)
 	return at, trueCause(err, task.Blame())
+}
+
+// beginSearch waits until the processor has time for another, and a task may hold its bytes.
+func beginSearch(task *budget.Task, bytes int) error {
+	if err := task.Enter(); err != nil {
+		return err
+	}
+	return task.Take(bytes)
 }
 
 func (c *cache) locate(hash larchain.Hash) (Position, bool) {
@@ -196,7 +204,7 @@ func (c *cache) choose(e *entry, w *waiter) *flight {
 
 func (c *cache) fetcher(number uint64, txs int) func(context.Context) (*Block, error) {
 	return func(ctx context.Context) (*Block, error) {
-		if err := budget.From(ctx).Take(fetchBytes); err != nil {
+		if err := beginSearch(budget.From(ctx), fetchBytes); err != nil {
 			return nil, err
 		}
 		return c.Backend.Replay(ctx, number, txs)

@@ -1,0 +1,85 @@
+package budget
+
+import (
+	"runtime"
+	"slices"
+	"time"
+)
+
+const (
+	// The runtime is behind if a goroutine waits longestLag for its turn, which is several time slices.
+	longestLag = 50 * time.Millisecond
+	// For lagMemory after that, each core lets a task in every entryGap at most. The work of one shows only a round trip later.
+	lagMemory, entryGap = 2 * time.Second, 2 * time.Millisecond
+	// A task that waits is refused once only one part in leastTime of its request's time is left.
+	leastTime = 4
+)
+
+// A door admits work that takes no core from the budget, such as a search's packets and a light replay. With enough of that,
+// every goroutine waits for seconds in the runtime, and each refusal too. So tasks wait here while the runtime is behind.
+type door struct {
+	entering []*waiter
+	// inDoor has the tasks that are next, and watch the runtime: one for each core.
+	inDoor             map[*Task]bool
+	laggedAt, siftedAt time.Time
+}
+
+// Enter waits until the processor keeps up with the work that has begun. A task calls it before it starts more.
+func (t *Task) Enter() error {
+	if t == nil {
+		return nil
+	}
+	b := t.budget
+	b.keepsUp()
+	defer t.lock()()
+	if len(b.entering) == 0 && time.Since(b.laggedAt) > lagMemory {
+		return t.err
+	}
+	for err, entered := t.await(&b.entering, 0), false; err == nil && !entered && t.caller.Err() == nil; err = t.err {
+		b.mu.Unlock()
+		time.Sleep(entryGap)
+		entered = b.keepsUp()
+		if b.mu.Lock(); !entered && t.shortOfTime(time.Now()) {
+			t.fail(ErrBusy)
+		}
+	}
+	delete(b.inDoor, t)
+	b.settle()
+	return t.err
+}
+
+// keepsUp lets the goroutines run that are ready, and reports whether that was soon done.
+func (b *Budget) keepsUp() bool {
+	began := time.Now()
+	if runtime.Gosched(); time.Since(began) < longestLag {
+		return true
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.laggedAt = time.Now()
+	return false
+}
+
+func (t *Task) shortOfTime(now time.Time) bool {
+	request := t
+	for request.parent != nil {
+		request = request.parent
+	}
+	return t.lateAt(now.Add(t.deadline.Sub(request.started) / leastTime))
+}
+
+func (d *door) settle(now time.Time, width int) {
+	if len(d.inDoor) >= width && now.Sub(d.siftedAt) < review {
+		return
+	}
+	d.siftedAt = now
+	slices.SortFunc(d.entering, func(a, b *waiter) int { return byArrival(a.task, b.task) })
+	sift(&d.entering, now, func(w *waiter) bool {
+		if len(d.inDoor) < width {
+			d.inDoor[w.task] = true
+		} else if w.task.shortOfTime(now) {
+			w.task.fail(ErrBusy)
+		}
+		return d.inDoor[w.task] || w.task.err != nil
+	})
+}
