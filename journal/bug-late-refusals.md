@@ -18,7 +18,19 @@ Each is one run, on a machine whose load was about 100.
 `faults -mode half` was run once on the seed that had shown it, beside another drill on the same three cores, where the machine stalled for up to 3.2 s. Of 524 refusals one was late, at 14.7 s, and that was not traced.
 The run also failed on 27 refusals of stored blocks, where those that it printed blame overload.
 
-- **Still open:** the last row. Searches are not tasks of the budget, so hundreds of them queue for the core in the runtime, and a refusal queues behind them.
-  Turning newcomers away while that queue is long would cure it. It was not tried, since every pause of the machine would then refuse requests that could have been answered.
-- **Tests:** `TestARefusalDoesNotWaitForItsMethodToEnd`, `TestTheTimeoutCountsFromARequestsArrival`, `TestACallerIsNotClosedWhileTheServerHasYetToReadIt`, `TestAReplayWaitsForItsBudgetAndTheChainDoesNot`.
-- **Cost:** a goroutine and a system call for each request. A request that has waited for a connection has less time. Under load the archive node can now refuse a replay as busy, or as too large.
+- **The last row's cause:** searches and light replays take no core from the budget, so hundreds of them queued in the runtime, and a refusal queued behind them. Turning newcomers away meanwhile would refuse requests at every pause of the machine.
+- **Its fix:** a search first yields the processor, and so times that queue. Past 50 ms, new searches wait, and go in one at a time while it is short. That alone left 14 refusals of up to 8.4 s where no peer answers, since such a search does most of its work later.
+  So a request's deadline also allows for four such waits on the way out.
+
+| the same script, at a load of 130 to 190 | the slowest refusal, s | late | answered |
+| --- | --- | --- | --- |
+| six times what the core can do, before | 9.4; 11.4 | 32; 191 | 484; 678 |
+| now | 7.3 | none | 882 |
+| with ten busy loops | 7.8 | none | 276 |
+| no peer answers | 7.9; 7.8 | none | |
+| twice the requests | **8.3** | 2 of 3,125 | 475 |
+
+In the last row the 1,024 connections are all taken too. Those two were not traced. In one run before the last change, one connection of 1,800 was closed with no answer.
+
+- **Tests:** `TestASearchWaitsUntilTheProcessorKeepsUp`, `TestARefusalDoesNotWaitForItsMethodToEnd`, `TestTheTimeoutCountsFromARequestsArrival`, `TestACallerIsNotClosedWhileTheServerHasYetToReadIt`, `TestAReplayWaitsForItsBudgetAndTheChainDoesNot`.
+- **Cost:** a goroutine and a system call for each request, and a yield for each search. A starved gateway gives a request up to a third less time. A request that has waited for a connection has less time. Under load the archive node can now refuse a replay as busy, or as too large.

@@ -28,12 +28,18 @@ again that the line was the limit, with reads of up to eight holders, of which a
 
 | simulated tries of 7.5 s, and those that the line needs | 0.2 Mbit/s | 0.4 | 1, with a queue of 1 s | 2, with 600 ms and 2% loss |
 | --- | --- | --- | --- | --- |
-| 2 MB of code | 29 to 39; 11 | 9 to 10; 6 | 4 to 5; 3 | 3; 2 |
-| 2 MB of data in one part | 39 to 48; 12 | 9 to 11; 6 | 4 to 5; 3 | 3 to 4; 2 |
+| 2 MB of code | 29 to 39; 11 | 10 to 11; 6 | 4; 3 | 3 to 5; 2 |
+| 2 MB of data in one part | 39 to 48; 12 | 8 to 11; 6 | 4 to 5; 3 | 3 to 5; 2 |
 
-On the slowest line, a reply's first window is far more than the router holds, and what has come behind a lost piece is not kept.
+The first column is from before the next change. There a reply's first window is far more than the router holds, and what has come behind a lost piece is not kept.
 
-REAL
+Real processes behind `tbf` then still failed 14 tries at 0.4 Mbit/s. A shaper lets a burst through, so the client took its line for nine times as fast, and asked for 20 replies at once, of which hardly a blob came whole.
+A gathering now goes by the speed that the last try kept up, and asks for less at a time. I also capped a read's window at a second's worth. That took twice to four times the tries in simulation, and was not kept.
+
+| real processes, one run: the try that succeeded, before; now | 1.2 MB | 2 MB | 6,400 tiny contracts and 60 large |
+| --- | --- | --- | --- |
+| 1 Mbit/s | none of 14; 3 | none; 7 | none; 7 |
+| 0.4 Mbit/s | none; 12 | none; 13 | none; 25 |
 
 Letting a fetch run on after its caller's deadline was not built. One abandoned request would take a slow line for minutes.
 

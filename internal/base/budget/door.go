@@ -20,8 +20,11 @@ const (
 type door struct {
 	entering []*waiter
 	// inDoor has the tasks that are next, and watch the runtime: one for each core.
-	inDoor             map[*Task]bool
-	laggedAt, siftedAt time.Time
+	inDoor   map[*Task]bool
+	siftedAt time.Time
+	// lag is the longest wait since the runtime fell behind, which it last was at laggedAt.
+	lag      time.Duration
+	laggedAt time.Time
 }
 
 // Enter waits until the processor keeps up with the work that has begun. A task calls it before it starts more.
@@ -32,7 +35,7 @@ func (t *Task) Enter() error {
 	b := t.budget
 	b.keepsUp()
 	defer t.lock()()
-	if len(b.entering) == 0 && time.Since(b.laggedAt) > lagMemory {
+	if len(b.entering) == 0 && b.recentLag() == 0 {
 		return t.err
 	}
 	for err, entered := t.await(&b.entering, 0), false; err == nil && !entered && t.caller.Err() == nil; err = t.err {
@@ -56,8 +59,22 @@ func (b *Budget) keepsUp() bool {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.laggedAt = time.Now()
+	b.lag, b.laggedAt = max(b.recentLag(), time.Since(began)), time.Now()
 	return false
+}
+
+// Lag returns how long a goroutine may now have to wait for its turn, or zero if the runtime keeps up.
+func (b *Budget) Lag() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.recentLag()
+}
+
+func (d *door) recentLag() time.Duration {
+	if time.Since(d.laggedAt) > lagMemory {
+		return 0
+	}
+	return d.lag
 }
 
 func (t *Task) shortOfTime(now time.Time) bool {

@@ -26,6 +26,8 @@ const (
 	maxArguments = 16
 	// requestSize is for a request's goroutines, its connection's buffers, and sendSize of its response.
 	requestSize = 2 * sendSize
+	// refusalTurns is how many goroutines wait for the processor in turn, between a deadline and its refusal.
+	refusalTurns = 4
 )
 
 // A Server is an [http.Handler] for JSON-RPC. Each call is a [budget.Task], which its context carries.
@@ -66,7 +68,8 @@ type outcome struct {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// What has held a request up will hold up its refusal. One that is late already has a moment in which to be read.
 	unseen := waitedUnseen(r)
-	deadline := time.Now().Add(max(s.Timeout-unseen-min(unseen, s.Timeout/3), s.Timeout/32))
+	wayOut := min(max(unseen, refusalTurns*s.Budget.Lag()), s.Timeout/3)
+	deadline := time.Now().Add(max(s.Timeout-unseen-wayOut, s.Timeout/32))
 	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer hungUp()
 	open, task := s.Budget.Start(wanted, hostOf(r), deadline)
