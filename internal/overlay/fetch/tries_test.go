@@ -57,7 +57,7 @@ func triesNeeded(it item.Item, down netsim.Rate) int {
 
 func TestTriesAddUpForAnyShapeOnAnyLine(t *testing.T) {
 	lossy := clientLine(2*netsim.Mbit, 100*time.Millisecond, 600*time.Millisecond)
-	lossy.Path.Loss = 0.02
+	lossy.Loss = 0.02
 	lines := map[string]lastMile{
 		"0.4 Mbit":      clientLine(netsim.Mbit*2/5, 300*time.Millisecond, 60*time.Millisecond),
 		"a long queue":  clientLine(netsim.Mbit, time.Second, 40*time.Millisecond),

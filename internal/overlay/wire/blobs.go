@@ -93,11 +93,12 @@ func (q Blobs) DecodeReply(reply []byte) ([]item.Blob, error) {
 func (q Blobs) ReadReply(reply io.Reader, keep func(bytes int) error) (blobs []item.Blob, err error) {
 	for r := bufio.NewReaderSize(reply, 0); ; {
 		packed, err := readFrame(r, MaxBlobReply, nil)
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return blobs, nil
-		} else if err != nil {
+		case err != nil:
 			return blobs, err
-		} else if len(blobs) == len(q) {
+		case len(blobs) == len(q):
 			return blobs, fmt.Errorf("%w: more blobs than were asked for", codec.ErrMalformed)
 		}
 		blob, err := item.UnpackToKeep(packed)
