@@ -23,4 +23,4 @@ A first version made the new file under a temporary name, which a `cp -r` of the
 Taking a release's folder for a copy if a file was changed before it was born: that shows `cp -a` but not `cp -r`, and refuses a folder that was only copied for the upgrade.
 
 **What cannot be told.** A rolled-back disk image is the same in every bit and inode as a restart. A release's backup on a machine with no mark is the same as a release's folder that is being upgraded, which must open.
-A node then goes by its peers. A file system that keeps no time of creation may give a new mark an old one's inode.
+A node then goes by its peers. [Two more kinds of copy](bug-copy-keeps-its-birth.md) were found later.

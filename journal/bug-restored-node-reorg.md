@@ -15,7 +15,7 @@ The same tester found that `tar` can copy a later first line than end, which pas
 
 **Third try.** A third tester left the mark stale, by one run without `--root-out`; the folder now names its mark, and a start that stops keeping it empties it. And a node with attesters whose folder was lost took transactions at once; a root file now counts as an earlier start.
 
-**Tests.** `TestAMarkThatWasLeftBehindClearsNoCopy`, `TestARestoredNodeGoesByItsMark`, `TestARestartedNodeTakesNoTransactionBeforeItsQuorum`, `TestACopyWhoseHeadIsLaterThanItsEndOpens`, `TestARestoredNodeCatchesUpWithWhatItHasSigned`, `TestANodeOnTooOldACopySignsNothing`, `TestACopyStartsAloneOnItsOwnersWord`, and the restore in docs/operating.md, which runs as a test.
+**Tests.** `TestAMarkThatWasLeftBehindClearsNoCopy`, `TestARestoredNodeGoesByItsMark`, `TestARestartedNodeTakesNoTransactionBeforeItsQuorum`, `TestACopyWhoseHeadIsLaterThanItsEndOpens`, `TestARestoredNodeCatchesUpWithWhatItHasSigned`, `TestANodeOnTooOldACopySignsNothing`, `TestACopyStartsAloneOnlyOnItsOwnersSecondWord`, and the restore in docs/operating.md, which runs as a test.
 
 **Cost.** A start takes up to 2 s longer if some of the root file's peers are down. Moving a folder adds 128 blocks, and on a new machine needs the flag. A node with keys makes a third fsync for each change.
 

@@ -30,7 +30,7 @@ type larchainNodeCmd struct {
 	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
 	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
 	SeedKeys      bool          `xor:"keys,seed" help:"Sign with keys that follow from the seed, as the devnet does, unless the chain has secret ones. Anyone can then sign for it."`
-	Restored      string        `placeholder:"WORD" help:"Start on a copy of --data, although only the peers can say how far its keys have signed. The refusal gives the word, which is for that copy alone."`
+	Restored      string        `placeholder:"WORD" help:"Start although --data is a copy, or has lost its chain. The refusal gives the word, which is for that copy alone."`
 	Root          rootFlags     `embed:""`
 }
 

@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -207,16 +209,89 @@ func TestAMarkThatWasLeftBehindClearsNoCopy(t *testing.T) {
 	}
 }
 
-func TestACopyStartsAloneOnItsOwnersWord(t *testing.T) {
-	node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(60) })
-	for _, p := range n.Peers {
-		p.Stop()
+// offered returns the word that a start's refusal gives.
+func offered(t *testing.T, node larchainNodeCmd) string {
+	t.Helper()
+	a, _, err := node.open(t.Context())
+	if err == nil {
+		t.Fatalf("with --restored=%s the node starts, and closes with %v", node.Restored, a.Close())
 	}
-	for _, node.Restored = range []string{voucher(t, node.Data), ""} {
-		a, err := startNode(t, node)
-		if noError(t, err); a.Final() != 5+archive.Depth {
-			t.Errorf("blocks up to %d are final, and a reorg can reach others of the copy", a.Final())
-		}
+	_, word, found := strings.Cut(err.Error(), "--restored=")
+	if !found {
+		t.Fatalf("the refusal gives no word: %v", err)
+	}
+	return word
+}
+
+func TestACopyStartsAloneOnlyOnItsOwnersSecondWord(t *testing.T) {
+	for name, isolate := range map[string]func(*larchainNodeCmd, *lighttest.Network){
+		"no root file":  func(node *larchainNodeCmd, _ *lighttest.Network) { node.Root.RootOut += ".new" },
+		"no --root-out": func(node *larchainNodeCmd, _ *lighttest.Network) { node.Root.RootOut = "" },
+		"no peer is up": func(_ *larchainNodeCmd, n *lighttest.Network) {
+			for _, p := range n.Peers {
+				p.Stop()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(60) })
+			isolate(&node, n)
+			node.Restored = offered(t, node)
+			for _, node.Restored = range []string{offered(t, node), ""} {
+				a, err := startNode(t, node)
+				if noError(t, err); a.Final() != 5+archive.Depth {
+					t.Errorf("blocks up to %d are final, and a reorg can reach others of the copy", a.Final())
+				}
+			}
+		})
+	}
+}
+
+func TestARestoredNodeAsksEveryPeerThatItIsToldOf(t *testing.T) {
+	node, _ := restorable(t, func(a *archive.Archive) error { return errors.Join(a.Reorg(1), a.Mine(archive.Depth)) })
+	for range 40 {
+		silent, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", "127.0.0.1:0")
+		noError(t, err)
+		t.Cleanup(func() { noError(t, silent.Close()) })
+		node.Root.Bootstrap = append(node.Root.Bootstrap, silent.LocalAddr().String())
+	}
+	node.Restored = offered(t, node)
+	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
+		t.Errorf("with live peers in the root file alone, too old a copy gives %v", err)
+	}
+}
+
+func TestANodeWhoseChainIsNotThereBeginsNoOther(t *testing.T) {
+	for _, keys := range []string{"own", "seed", "attesters"} {
+		t.Run(keys, func(t *testing.T) {
+			node := smallNode(t)
+			node.SeedKeys = keys == "seed"
+			_, err := startNode(t, node)
+			noError(t, err)
+			if keys == "own" {
+				noError(t, os.Remove(filepath.Join(node.Data, "chain.jsonl")))
+			} else {
+				node.Data = filepath.Join(t.TempDir(), "unmounted")
+			}
+			if keys == "attesters" {
+				var root struct{ Attesters []string }
+				text, _ := os.ReadFile(node.Root.RootOut)
+				noError(t, json.Unmarshal(text, &root))
+				node.Attesters = filepath.Join(t.TempDir(), "attesters")
+				noError(t, os.WriteFile(node.Attesters, []byte(strings.Join(root.Attesters, "\n")), 0o600))
+				forgotten := node
+				forgotten.Data = ""
+				if _, _, err := forgotten.open(t.Context()); err == nil || !strings.Contains(err.Error(), "no --data") {
+					t.Errorf("without --data the start gives %v", err)
+				}
+			}
+			offered(t, node) // a service manager tries again
+			for _, node.Restored = range []string{offered(t, node), ""} {
+				a, _, err := node.open(t.Context())
+				noError(t, err)
+				noError(t, a.Close())
+			}
+		})
 	}
 }
 

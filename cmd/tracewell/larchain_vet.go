@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain/archive"
@@ -11,7 +14,10 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-// vet returns the newest checkpoint that a starting node's chain must extend. Its folder may be an old copy, so
+// alone ends the word with which an owner vouches for a copy that no peer has been heard about.
+const alone = "-alone"
+
+// vet returns the newest checkpoint that a starting node's chain must extend, or nil. Its folder may be an old copy, so
 // that is learnt from outside it: from the published root file, which may be nil, and from the peers there.
 // Those may lag, so they end no doubt. Only the node's mark, or its owner's word, does.
 func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, start archive.Start) (*history.Anchor, error) {
@@ -19,47 +25,71 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		return nil, fmt.Errorf("the chain in %s has attester keys that follow from its seed, so anyone can sign for it. "+
 			"Add --new-keys to move it to secret ones, which makes a new root file; or, for a test, --seed-keys to keep them", c.Data)
 	}
-	// Keys in a folder with no chain are either brought for a new one, or are the network's own.
-	lostChain := !start.Saved && start.Secret && c.Attesters == "" && published != nil && published.HasAttesters(start.Attesters)
-	if (start.Doubtful || lostChain) && !start.Marked {
-		advice := "Start the peers, and let every bridge pass its checkpoint on to them"
-		if err := vouch(c.Data, c.Restored, advice); err != nil {
+	word, unasked := strings.CutSuffix(c.Restored, alone)
+	ours := published != nil && published.HasAttesters(start.Attesters)
+	lost := ours && !start.Saved && c.Data != ""
+	if lost {
+		if err := vouch(c.Data, word, fmt.Sprintf("the folder does not have the chain of %s, so this program cannot tell how far its keys have signed. "+
+			"Is --data right, and its disk mounted? If the chain is lost, restore a backup. With none, it can be made again without users' transactions: start the peers", c.Root.RootOut)); err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Data, err)
 		}
 	}
-	if published == nil {
-		return nil, nil //nolint:nilnil // there is no checkpoint to extend
+	blind := (start.Doubtful || lost && start.Secret && c.Attesters == "") && !start.Marked
+	if blind {
+		if err := vouch(c.Data, word, isCopy+"Start the peers, and let every bridge pass its checkpoint on to them"); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Data, err)
+		}
 	}
-	pin := published.Anchor()
+	var signed *history.Anchor
+	if published != nil {
+		if err := c.checkRoot(published, start); err != nil {
+			return nil, err
+		}
+		signed = new(published.Anchor())
+	}
+	unheard := "there is no root file by which to ask the peers. Put the published one at --root-out"
+	if ours && start.Secret { // where anyone can sign, peers' checkpoints show nothing
+		newest, err := c.askPeers(ctx, published)
+		if err == nil {
+			return &newest, nil
+		} else if !errors.Is(err, light.ErrUnheard) {
+			return nil, fmt.Errorf("asking the peers of %s what has been signed: %w", c.Root.RootOut, err)
+		}
+		unheard = "no peer has answered with a checkpoint. Name some that are ready with --bootstrap"
+	}
+	if blind && !unasked {
+		return nil, fmt.Errorf("%s: only the peers can say how far its keys have signed, and %s. If no peer is left, and you are sure that "+
+			"the folder has every user's transaction and reorg that became final, write --restored=%s", c.Data, unheard, word+alone)
+	}
+	return signed, nil
+}
+
+// checkRoot refuses a root file that is not this node's to keep, or to replace.
+func (c *larchainNodeCmd) checkRoot(published *history.Root, start archive.Start) error {
 	if !published.HasAttesters(start.Attesters) {
 		switch {
 		case !start.Saved:
-			return nil, c.Root.otherNetwork("it names other attesters, and there is no saved chain. Is --data right, and its disk mounted?")
+			return c.Root.otherNetwork("it names other attesters, and there is no saved chain. Is --data right, and its disk mounted?")
 		case !c.NewKeys:
-			return nil, c.Root.otherNetwork("it names other attesters, or in another order. To change this chain's, add --new-keys")
+			return c.Root.otherNetwork("it names other attesters, or in another order. To change this chain's, add --new-keys")
 		case start.Published != nil && !published.HasAttesters(start.Published):
-			return nil, c.Root.otherNetwork("it names attesters that are not those of the chain in " + c.Data + "; check --data")
+			return c.Root.otherNetwork("it names attesters that are not those of the chain in " + c.Data + "; check --data")
 		case start.Spent:
-			return nil, c.Root.otherNetwork("it names other attesters, or in another order, and --new-keys is left from the last start. " +
+			return c.Root.otherNetwork("it names other attesters, or in another order, and --new-keys is left from the last start. " +
 				"To change this chain's again, first start once as before, without that flag")
 		}
-		return &pin, nil
+		return nil
 	}
-	if err := c.Root.checkRules(published); err != nil {
-		return nil, err
+	switch err := c.Root.checkRules(published); {
+	case err != nil || c.Data != "":
+		return err
+	case start.Secret:
+		return c.Root.otherNetwork("its attesters have signed for a chain, and there is no --data")
 	}
-	if !start.Secret {
-		if err := c.Root.checkLength(published, c.Ledger.Blocks); err != nil && !start.Saved {
-			return nil, err
-		}
-		return &pin, nil // anyone can sign for this chain, so peers' checkpoints show nothing
-	}
-	newest, err := c.askPeers(ctx, published)
-	if err != nil {
-		return nil, fmt.Errorf("asking the peers of %s what has been signed: %w", c.Root.RootOut, err)
-	}
-	return &newest, nil
+	return c.Root.checkLength(published, c.Ledger.Blocks)
 }
+
+const isCopy = "the folder is a copy or has lost its end, so this program cannot tell how far its keys have signed. "
 
 // vouch refuses a signer's folder that is in doubt, unless word is its owner's for that very copy.
 func vouch(dir, word, advice string) error {
@@ -67,21 +97,19 @@ func vouch(dir, word, advice string) error {
 	if err != nil || word == want {
 		return err
 	}
-	return fmt.Errorf("the folder is a copy or has lost its end, so this program cannot tell how far its keys have signed. %s. Then add --restored=%s", advice, want)
+	return fmt.Errorf("%s. Then add --restored=%s", advice, want)
 }
 
 func (c *larchainNodeCmd) askPeers(ctx context.Context, root *history.Root) (newest history.Anchor, err error) {
-	asked := *root
-	if len(c.Root.Bootstrap) > 0 {
-		asked.Bootstrap = c.Root.Bootstrap
-	}
 	conn, err := transport.Listen(":0")
 	if err != nil {
 		return newest, err
 	}
-	client := light.New(light.Config{Root: &asked, Conn: conn})
-	newest, err = client.Signed(ctx)
-	return newest, errors.Join(err, client.Close(), ctx.Err())
+	client := light.New(light.Config{Root: root, Conn: conn})
+	peers := slices.Concat(c.Root.Bootstrap, root.Bootstrap)
+	slices.Sort(peers)
+	newest, err = client.Signed(ctx, slices.Compact(peers))
+	return newest, cmp.Or(client.Close(), ctx.Err(), err)
 }
 
 // markFile is beside the root file, since that is the one other place that the node is given.

@@ -25,10 +25,11 @@ func shell(t *testing.T, dir, script string) {
 
 // restores are the ways to back up the folder "live", and to put it back.
 var restores = map[string][2]string{
-	"in place":   {"cp -a live backup", "cp -a backup/. live/"},
-	"afresh":     {"cp -r live backup", "rm -r live; cp -r backup live"},
-	"hard links": {"cp -al live backup", "rm -r live; mv backup live"},
-	"no marks":   {"cp -a live backup", "cp -a backup/. live/; find live -name '*signed*' -delete"},
+	"in place":            {"cp -a live backup", "cp -a backup/. live/"},
+	"afresh":              {"cp -r live backup", "rm -r live; cp -r backup live"},
+	"hard links":          {"cp -al live backup", "rm -r live; mv backup live"},
+	"hard links in place": {"cp -al live backup", "cp -alf backup/. live/"},
+	"no marks":            {"cp -a live backup", "cp -a backup/. live/; find live -name '*signed*' -delete"},
 }
 
 func inDoubt(err error) bool { return err != nil && strings.Contains(err.Error(), "--restored=") }
@@ -49,7 +50,7 @@ func TestNoRestoreOfANodeGoesUnnoticed(t *testing.T) {
 			if _, err := startNode(t, node); !inDoubt(err) {
 				t.Fatalf("%s: the start gives %v", name, err)
 			}
-			if node.Restored = voucher(t, node.Data); name == "hard links" {
+			if node.Restored = voucher(t, node.Data) + alone; strings.HasPrefix(name, "hard links") {
 				break // the journal is the live one
 			}
 		}
@@ -73,6 +74,37 @@ func TestNoRestoreOfAnAttesterGoesUnnoticed(t *testing.T) {
 			run.Restored = voucher(t, run.Data)
 			noError(t, run.Run(ended))
 		}
+	}
+}
+
+func TestAWordVouchesForOneRestoreOfABackup(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	top := t.TempDir()
+	run := attesterRunCmd{Data: filepath.Join(top, "live"), Source: "http://127.0.0.1:9", Seed: 1, StateScale: 0.01}
+	noError(t, (&attesterInitCmd{Data: run.Data}).Run())
+	shell(t, top, "cp -al live backup")
+	for i := range 3 {
+		noError(t, run.Run(ended))
+		shell(t, top, "cp -alf backup/. live/")
+		if err := run.Run(ended); !inDoubt(err) {
+			t.Fatalf("restore %d: the start gives %v", i, err)
+		}
+		run.Restored = voucher(t, run.Data)
+	}
+}
+
+func TestALinkToAMarkThatWasLeftBehindClearsNoCopy(t *testing.T) {
+	node := smallNode(t)
+	top, rootless := filepath.Dir(node.Data), node
+	rootless.Root.RootOut, rootless.Ledger.Blocks = "", 300
+	_, err1 := startNode(t, node)
+	shell(t, top, "cp -r chain backup; ln root.json.signed link")
+	_, err2 := startNode(t, rootless)
+	noError(t, errors.Join(err1, err2))
+	shell(t, top, "cp -r backup/. chain; mv link root.json.signed")
+	if _, err := startNode(t, node); !inDoubt(err) {
+		t.Errorf("the restore gives %v", err)
 	}
 }
 

@@ -1,41 +1,47 @@
 package light
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-// signedPeers is enough that some are honest and up to date.
-const signedPeers = 16
+// ErrUnheard says that no peer has shown a checkpoint that reaches the root file's.
+var ErrUnheard = errors.New("no peer has answered with a checkpoint")
 
-// Signed returns the newest checkpoint that any of many peers has, or else the root file's.
-// Unlike [Client.Newest] it waits for all of them, and needs no answer.
-func (c *Client) Signed(ctx context.Context) (newest history.Anchor, err error) {
+// Signed returns the newest checkpoint that any of some peers has, each given as HOST:PORT.
+// Unlike [Client.Newest] it waits for all of them.
+func (c *Client) Signed(ctx context.Context, peers []string) (history.Anchor, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*transport.RetryTime)
 	defer cancel()
 	var calls panics.Group
 	var mu sync.Mutex
+	var conflict error
 	pin := c.fetcher.Anchor()
-	newest = pin
-	for _, peer := range c.fetcher.Peers(ctx, signedPeers, true) {
-		calls.Go(func() {
-			theirs, failure := logsync.Newest(ctx, c.fetcher, peer, pin)
-			mu.Lock()
-			defer mu.Unlock()
-			if failure == nil {
-				newest, failure = newest.Newer(theirs)
-			}
-			if errors.Is(failure, history.ErrConflict) {
-				err = failure
-			}
-		})
+	newest, unheard := pin, ErrUnheard
+	for resolved := range routing.Resolving(ctx, peers) {
+		for _, peer := range resolved {
+			calls.Go(func() {
+				theirs, err := logsync.Newest(ctx, c.endpoint, peer, pin)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					newest, err = newest.Newer(theirs)
+					unheard = nil
+				}
+				if errors.Is(err, history.ErrConflict) {
+					conflict = err
+				}
+			})
+		}
 	}
 	calls.Wait()
-	return newest, err
+	return newest, cmp.Or(conflict, unheard)
 }

@@ -3,18 +3,51 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
+// Tests replace these, to stand for file systems that keep less.
+var statx, nameToHandleAt = unix.Statx, unix.NameToHandleAt
+
 // birth tells a file from every copy of it. A new file can get the inode of a removed one, but not its time of creation.
+// Where that is not kept, the file's handle has the inode's generation. With neither, it ends in [untold].
 func birth(path string) (string, error) {
 	var s unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &s); err != nil {
+	if err := statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &s); err != nil {
 		return "", fmt.Errorf("statx %s: %w", path, err)
 	}
-	return fmt.Sprintf("%d@%d.%09d", s.Ino, s.Btime.Sec, s.Btime.Nsec), nil
+	if s.Mask&unix.STATX_BTIME != 0 && s.Btime.Sec != 0 {
+		return fmt.Sprintf("%d@%d.%09d", s.Ino, s.Btime.Sec, s.Btime.Nsec), nil
+	}
+	if handle, _, err := nameToHandleAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err == nil {
+		return fmt.Sprintf("%d#%x", s.Ino, handle.Bytes()), nil
+	}
+	return fmt.Sprint(s.Ino, untold), nil
+}
+
+// supersede calls replace, which durably puts another file at path. If a hard link
+// keeps the old file, as some backups do, that then gets text too, so it no longer names its own birth.
+func supersede(path string, text []byte, replace func() error) error {
+	old, denied := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(denied, fs.ErrPermission) && os.Chmod(path, 0o644) == nil { // a link shares the backup's mode
+		old, denied = os.OpenFile(path, os.O_WRONLY, 0)
+	}
+	var s unix.Stat_t
+	if denied != nil {
+		if unix.Stat(path, &s) == nil && s.Nlink > 1 {
+			return denied
+		}
+		return replace()
+	}
+	defer old.Close()
+	if err := errors.Join(replace(), unix.Fstat(int(old.Fd()), &s)); err != nil || s.Nlink == 0 {
+		return err
+	}
+	_, err := old.Write(text)
+	return errors.Join(err, old.Truncate(int64(len(text))), old.Sync())
 }
 
 // createUnnamed makes a file that its folder does not list. Its Name is a path to it all the same.

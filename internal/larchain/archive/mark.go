@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -37,11 +38,14 @@ type Provenance int
 const (
 	// Missing is for no file.
 	Missing Provenance = iota
-	// Copied is for a file that is a copy, or is damaged. More may have been signed than it says.
+	// Copied is for a file that may be a copy, or is damaged. More may have been signed than it says.
 	Copied
 	// Original is for the last file that was written.
 	Original
 )
+
+// untold ends the birth of a file that its file system cannot tell from a copy.
+const untold = "?"
 
 type markFile struct {
 	Mark
@@ -68,7 +72,7 @@ func ReadMark(path string) (Mark, Provenance, error) {
 		return Mark{}, Copied, nil
 	}
 	born, err := births(filepath.Dir(path), path)
-	if born != f.Birth {
+	if born != f.Birth || strings.HasSuffix(born, untold) {
 		return f.Mark, Copied, err
 	}
 	return f.Mark, Original, err
@@ -88,19 +92,24 @@ func (m Mark) Write(path string) error {
 		}
 	}
 	born, err := births(dir, file.Name())
+	text := markFile{Mark: m, Birth: born}.marshal()
 	if err == nil {
-		_, err = file.Write(markFile{Mark: m, Birth: born}.marshal())
+		_, err = file.Write(text)
 	}
 	if err = errors.Join(err, file.Sync()); err == nil && file.Name() != temp {
 		err = nameFile(file, temp)
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(temp, path)
-	}
-	if err != nil || runtime.GOOS == "windows" { // it cannot sync a folder
+	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	folder, err := os.Open(dir)
+	return supersede(path, text, func() error { return renameDurably(temp, path) })
+}
+
+func renameDurably(from, to string) error {
+	if err := os.Rename(from, to); err != nil || runtime.GOOS == "windows" { // it cannot sync a folder
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(to))
 	if err != nil {
 		return err
 	}
@@ -110,15 +119,19 @@ func (m Mark) Write(path string) error {
 // Voucher returns the word with which an owner vouches for the copy that is now in a folder.
 // The next copy has another, so a word that stays in a command line vouches for nothing.
 func Voucher(dir string) (string, error) {
-	born, err := births(dir, filepath.Join(dir, MarkFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	var born string
+	path := filepath.Join(dir, MarkFile)
+	text, err := os.ReadFile(path) // a hard link that comes back has the same birth, but a later text
+	if err == nil {
+		born, err = births(dir, path)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		// A folder changes when its mark is taken out.
 		var info fs.FileInfo
 		if info, err = os.Stat(dir); err == nil {
 			born = info.ModTime().UTC().String()
 		}
 	}
-	sum := sha256.Sum256([]byte(born))
+	sum := sha256.Sum256(append(text, born...))
 	return fmt.Sprintf("%x", sum[:4]), err
 }
 

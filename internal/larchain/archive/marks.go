@@ -67,7 +67,7 @@ func (m *marks) begin(final uint64, hash larchain.Hash) error {
 	if left := m.root.Mark; left != m.outer {
 		mark, _, err := ReadMark(left)
 		if err == nil && m.key.Equal(mark.Key) {
-			err = disk.Publish(left, nil)
+			err = supersede(left, nil, func() error { return disk.Publish(left, nil) })
 		}
 		if err != nil {
 			return fmt.Errorf("the mark of an earlier --root-out must not go stale; if it is gone for good, remove %s: %w", m.inner, err)

@@ -1,0 +1,37 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestACopyShowsWithoutTimesOfCreation(t *testing.T) {
+	t.Cleanup(func() { statx, nameToHandleAt = unix.Statx, unix.NameToHandleAt })
+	// At worst, each new file gets the same inode.
+	statx = func(_ int, _ string, _, _ int, s *unix.Statx_t) error {
+		*s = unix.Statx_t{Mask: unix.STATX_INO, Ino: 12}
+		return nil
+	}
+	path := filepath.Join(t.TempDir(), MarkFile)
+	expect := func(what string, want Provenance) {
+		if _, got, err := ReadMark(path); got != want || err != nil {
+			t.Errorf("%s gives %v, %v; want %v", what, got, err, want)
+		}
+	}
+	check(t, Mark{Size: 1}.Write(path))
+	backup, err := os.ReadFile(path)
+	check(t, err)
+	check(t, Mark{Size: 2}.Write(path))
+	if _, _, err := nameToHandleAt(unix.AT_FDCWD, path, 0); err == nil {
+		expect("the last mark", Original)
+	}
+	check(t, os.WriteFile(path, backup, 0o600))
+	expect("an older one in its place", Copied)
+
+	nameToHandleAt = func(int, string, int) (unix.FileHandle, int, error) { return unix.FileHandle{}, 0, unix.EOPNOTSUPP }
+	check(t, Mark{Size: 3}.Write(path))
+	expect("one that has no handle either", Copied)
+}
