@@ -13,6 +13,8 @@ type Need struct {
 	Duty  Duty
 	// Taken says that the peer has answered for the shard until now.
 	Taken bool
+	// Homeless says that too few others have it or have room for it, and Movable that enough do.
+	Homeless, Movable bool
 	// Copies counts the audited copies elsewhere.
 	Copies   int
 	Distance uint64
@@ -52,14 +54,26 @@ func Fit(needs []Need, room, capacity int64) (kept []Need, spare int64) {
 	return kept, max(spare, 0)
 }
 
+// claim ranks a need among those of its duty. Greater is stronger. All who have room
+// may hold a shard already, so one that could go to them makes way for it.
+func (n Need) claim() int {
+	switch {
+	case n.Taken && !n.Movable:
+		return 3
+	case n.Homeless:
+		return 2
+	case n.Taken:
+		return 1
+	}
+	return 0
+}
+
 func byPriority(a, b Need) int {
 	switch {
 	case a.Duty != b.Duty:
 		return cmp.Compare(b.Duty, a.Duty)
-	case a.Taken && !b.Taken:
-		return -1
-	case b.Taken && !a.Taken:
-		return 1
+	case a.claim() != b.claim():
+		return cmp.Compare(b.claim(), a.claim())
 	case !a.Taken && a.Copies != b.Copies:
 		return cmp.Compare(a.Copies, b.Copies)
 	}

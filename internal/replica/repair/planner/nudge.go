@@ -127,7 +127,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	case s.held.All.Count() == 0, t.failing():
 		return false
 	case !t.owns():
-		return s.fits(t)
+		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over
 	case t.has.Same(s.held.Settled), t.claim.Filling && s.state == Owned && !s.urgent() && !s.inherits(t):
 		return false
 	case !t.current:

@@ -42,6 +42,8 @@ type handover struct {
 	proof *Proof // while the shard is Proving
 	// unproved counts the proofs and releases in a row that have failed.
 	unproved int
+	// witnesses are the owners that a proof is to ask, as of the last plan that wanted the copy gone, or nil.
+	witnesses []*candidate
 	// provers are the holders whose proofs let this copy go, as of the present plan, or nil.
 	provers []*candidate
 	// provingTime is how long its longest proof has taken, with the wait for the plan that starts the next.
@@ -112,8 +114,10 @@ func (p *Planner) findProvers(s *shard) (provers []*candidate) {
 	return nil
 }
 
-// unshown returns the places whose holders have yet to show a shard.
-func (s *shard) unshown() []*candidate { return slices.DeleteFunc(slices.Clone(s.places), s.hasShown) }
+// unshown returns the witnesses that have yet to show a shard.
+func (s *shard) unshown() []*candidate {
+	return slices.DeleteFunc(slices.Clone(s.witnesses), s.hasShown)
+}
 
 // planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
 func (p *Planner) planProofs() {
@@ -136,11 +140,12 @@ func (p *Planner) planProofs() {
 		if shortBy <= 0 && !p.local.Retiring {
 			break
 		}
+		s.witnesses = p.findWitnesses(s)
 		s.provers = p.findProvers(s)
 		switch {
 		case p.proofs >= maxProofs, s.held.Unknown, p.wakeAt(s.restUntil):
 			continue
-		case s.provers == nil && s.redundant:
+		case s.provers == nil && s.witnesses != nil:
 			p.prove(s)
 		case s.provers != nil && !p.local.Retiring:
 			p.release([]*shard{s})
@@ -209,7 +214,7 @@ func (p *Planner) barIfAlone(s *shard, t *candidate) {
 	if t.failingSince == 0 {
 		t.failingSince = p.now
 	}
-	if p.now.Sub(t.failingSince) >= usualPatience && 2*len(s.unshown()) < len(s.places) {
+	if p.now.Sub(t.failingSince) >= usualPatience && 2*len(s.unshown()) < len(s.witnesses) {
 		t.barredUntil = p.now.Add(recordLife / 2)
 	}
 }

@@ -12,6 +12,9 @@ import (
 // Surplus and unwanted mirrors go until this share of the capacity is free.
 const freePercent = 15
 
+// For so many bytes of items that are to come, one more is set aside for their blobs.
+const blobShare = 4
+
 // shortBy returns the bytes that must go, if what is under way will add so many.
 func (l *Local) shortBy(growth int64) int64 {
 	short := l.Capacity/100*freePercent - l.Free + growth
@@ -30,25 +33,44 @@ func (p *Planner) farthestFirst(shards []*shard) []*shard {
 	return shards
 }
 
-// allot decides which shards this peer owns, given its duties and its room.
-func (p *Planner) allot() {
-	room, unpromised := p.local.Free, p.local.Free
-	needs := make([]placement.Need, 0, len(p.shards))
+// room returns the bytes that all shards may share, and those that will be left
+// once the owned ones are whole and what can go has gone.
+func (p *Planner) room() (all, unpromised int64) {
+	all, unpromised = p.local.Free, p.local.Free
 	for _, s := range p.shards {
 		held := s.held.All.Bytes()
-		if room += held; s.state == Owned {
+		if all += held; s.state == Owned {
 			unpromised -= s.size - held
 		} else if s.redundant || s.state == Mirror {
 			unpromised += held
 		}
-		if p.isNeeded(s) {
-			needs = append(needs, placement.Need{
-				Shard: s.id, Duty: s.duty, Taken: s.state == Owned, Copies: s.copies, Distance: s.point ^ uint64(p.Self.ID),
-				Size: s.size + (s.size-held)/4, // for the blobs that will come with it
-			})
-		}
 	}
-	kept, spare := placement.Fit(needs, room, p.local.Capacity)
+	return all, unpromised
+}
+
+// needs lists the shards that compete for room. A peer that has promised
+// too much gives up the parts that it cannot complete, if they could go at once.
+func (p *Planner) needs(overbooked bool) []placement.Need {
+	needs := make([]placement.Need, 0, len(p.shards))
+	makeWay := slices.ContainsFunc(p.shards, func(s *shard) bool { return s.homeless && !s.taken() })
+	for _, s := range p.shards {
+		held := s.held.All.Bytes()
+		lacking := s.size - held + (s.size-held)/blobShare
+		if !p.isNeeded(s) || overbooked && !s.whole && lacking > p.local.Free && p.isOutlasted(s, p.ownPart(s)) {
+			continue
+		}
+		needs = append(needs, placement.Need{
+			Shard: s.id, Duty: s.duty, Taken: s.taken(), Copies: s.copies, Distance: s.point ^ uint64(p.Self.ID), Size: held + lacking,
+			Homeless: s.homeless, Movable: makeWay && s.taken() && p.canHandOver(s),
+		})
+	}
+	return needs
+}
+
+// allot decides which shards this peer owns, given its duties and its room.
+func (p *Planner) allot() {
+	room, unpromised := p.room()
+	kept, spare := placement.Fit(p.needs(unpromised < 0), room, p.local.Capacity)
 	fits := make(map[item.Shard]bool, len(kept))
 	for _, need := range kept {
 		// Surplus that cannot go yet is no room for a new shard.
@@ -62,7 +84,9 @@ func (p *Planner) allot() {
 		fits[need.Shard] = true
 	}
 	for _, s := range p.shards {
-		switch {
+		switch s.standsIn = !fits[s.id] && p.mustStandIn(s); {
+		case s.standsIn:
+			p.own(s)
 		case !p.isNeeded(s):
 			p.disown(s, s.idleState())
 		case p.local.Faulty && p.keepsThroughFault(s), !p.local.Faulty && fits[s.id]:
@@ -71,12 +95,30 @@ func (p *Planner) allot() {
 			p.disown(s, Yielded)
 		}
 	}
-	if spare = max(min(spare, unpromised), 0); p.local.leaving() || p.local.Faulty {
+	if spare = max(min(spare, unpromised), 0) / (blobShare + 1) * blobShare; p.local.leaving() || p.local.Faulty {
 		spare = 0
 	}
 	// Three significant bits, so that the status does not change with every byte stored.
 	rough := max(bits.Len64(uint64(spare))-3, 0)
 	p.ready.Notice.Spare = spare >> rough << rough
+}
+
+// hasRoomFor reports whether a partner whose copies count could take a shard of this size.
+func (p *Planner) hasRoomFor(s *shard, q *partner) bool {
+	return q.liveness == live && p.believed(q) && q.record.Sound() && !q.hidden && q.summary.Spare > s.size
+}
+
+// isRoomLeft reports whether any holder of a shard could take another like it.
+func (p *Planner) isRoomLeft(s *shard) bool {
+	return p.ready.Notice.Spare > s.size || slices.ContainsFunc(s.places, func(t *candidate) bool { return p.hasRoomFor(s, t.partner) })
+}
+
+// canHandOver reports whether a shard would have eight owners without this peer.
+func (p *Planner) canHandOver(s *shard) bool {
+	return s.kept > item.Copies || s.kept == item.Copies && slices.ContainsFunc(p.partners, func(q *partner) bool {
+		owner := func(t *candidate) bool { return t.host == q.host && t.owns() }
+		return p.hasRoomFor(s, q) && q.host != p.host && !s.near.crowds.Has(s.distance(q)) && !slices.ContainsFunc(s.candidates, owner)
+	})
 }
 
 // keepsThroughFault reports whether a peer whose disk takes no writes still answers for a shard. The fault may

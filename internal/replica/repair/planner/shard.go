@@ -52,6 +52,8 @@ type shard struct {
 	lastWhole
 	handover
 	mirror
+	// standsIn says that it is Owned only for the sake of others' proofs.
+	standsIn bool
 	// behind says that a partner may have items that this peer lacks.
 	behind bool
 	// uncountedAt is when a place was last held by a peer whose copy did not count.
@@ -80,7 +82,9 @@ type assessment struct {
 
 	// places are the other peers on which the shard belongs, nearest first.
 	places []*candidate
-	duty   placement.Duty
+	// homeless says that the walk ran out of peers: too few hosts have the shard, or room for it.
+	homeless bool
+	duty     placement.Duty
 	// redundant says that enough of those own whole, audited copies for this one to go.
 	redundant bool
 }
@@ -119,6 +123,7 @@ type candidate struct {
 }
 
 func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
+func (s *shard) taken() bool                { return s.state == Owned && !s.standsIn }
 func (s *shard) scarce() bool               { return s.likely < item.Quorum }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.

@@ -42,7 +42,7 @@ func (p *Planner) walk(s *shard) {
 			break
 		}
 		if c == p.Self {
-			if placed = !w.hosts.has(p.host) && w.hosts.len < want; s.state != Yielded && !p.local.leaving() {
+			if placed = !w.hosts.has(p.host) && w.hosts.len < want; s.state != Yielded && !s.standsIn && !p.local.leaving() {
 				w.hosts.add(p.host)
 			}
 		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.passesFromMemory(s, q, &w) {
@@ -54,7 +54,8 @@ func (p *Planner) walk(s *shard) {
 	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
 		p.lookAhead(s, max(i, min(len(s.near.inRadius)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
-	if p.ask(s, s.near.inRadius, 0); w.hosts.len < want {
+	s.homeless = w.hosts.len < want
+	if p.ask(s, s.near.inRadius, 0); s.homeless {
 		p.ask(s, s.near.crowded, maxPassed)
 	}
 	for _, t := range s.candidates {

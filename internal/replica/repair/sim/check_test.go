@@ -158,7 +158,7 @@ func (w *world) awaitRepair(shard item.Shard) {
 func (w *world) checkRelease(n *node, s planner.Proved, began time.Duration, needed int) {
 	for _, c := range s.Holders {
 		if shown := n.shown[showing{s.Shard, c.ID}]; n.has(s.Shard)&^shown.items != 0 || began-shown.at > proofAge {
-			w.violate("%v let shard %d go without a proof", n, s.Shard)
+			w.violate("%v let shard %d go without a proof: it has %x, and %v showed %x at %v", n, s.Shard, uint64(n.has(s.Shard)), w.byID[c.ID], uint64(shown.items), shown.at)
 		}
 	}
 	w.checkCopies(n, s, began, needed)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -117,7 +118,7 @@ type ping struct {
 func (w *world) draw() spec {
 	s := spec{id: transport.ID(w.random.Uint64()), crowdAt: -1, speed: []int{10, 20, 50, 100}[w.random.IntN(4)] * 1e6 / 8}
 	share := w.bytes(^items(0)) * int64(w.shardBits.Count()) * item.Copies / int64(w.peers)
-	if s.capacity = 20 * share; w.random.Float64() < w.tight {
+	if s.capacity = cmp.Or(w.capacity, 20*share); w.random.Float64() < w.tight {
 		s.tight, s.capacity = true, share/8+w.random.Int64N(share)
 	}
 	if w.random.Float64() < w.liars {

@@ -36,6 +36,8 @@ type options struct {
 	bundleSize int64
 	// liars is the share of peers that are, and tight the share with room for little more than their part.
 	liars, tight float64
+	// capacity, unless it is zero, is what every peer offers.
+	capacity int64
 	// loss is the share of calls that go unanswered.
 	loss float64
 	// spread puts the peers at sites that are far apart, so that they keep mirrors.

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
+)
+
+// growTo has a bridge write blocks, one after each gap, until every shard has so many. Before each round, strike is called.
+func (w *world) growTo(blocks int, gap time.Duration, strike func()) {
+	for block := (firstItems & bundles).count(); block < blocks; block++ {
+		strike()
+		for _, shard := range w.random.Perm(len(w.shards)) {
+			w.publish(item.Shard(shard), (1<<32+1)<<block, item.Copies)
+			w.run(gap)
+		}
+	}
+}
+
+// awaitRest wants eight copies of everything in time, and that shards then stop changing hands.
+func (w *world) awaitRest(t *testing.T) {
+	t.Helper()
+	w.await(t, item.Copies, repairTime)
+	w.run(3 * repairTime)
+	before := w.dropped
+	if w.run(2 * repairTime); w.dropped != before {
+		t.Errorf("%d shards are still moving", w.dropped-before)
+	}
+}
+
+// The chain doubles in a minute, amid restarts and a partition, so the disks fill with parts. They have a fifth more than eight copies need.
+func TestSurplusGivesItsRoomToShardsThatAreShort(t *testing.T) {
+	const peers, shardBits, blocks, bundleSize = 14, 5, 16, 170_000
+	const share = item.Copies * blocks * bundleSize << shardBits / peers
+	each(t, 4, options{peers: peers, shardBits: shardBits, bundleSize: bundleSize, capacity: share * 6 / 5}, func(t *testing.T, w *world) {
+		w.after(8*time.Second, func() { w.partition(0.3, 25*time.Second) })
+		w.growTo(blocks, time.Second/4, func() { w.any().restart(w.between(10*time.Second, 30*time.Second)) })
+		w.awaitRest(t)
+	}, 28)
+}
+
+// Seven hosts with large disks share half of the space with an eighth, which dies. The other half's disks are full.
+func TestFullPeersMakeWayForAShardThatAllWithRoomHold(t *testing.T) {
+	const shardBits, bundleSize = 4, 170_000
+	each(t, 4, options{peers: item.Copies, shardBits: shardBits, bundleSize: bundleSize}, func(t *testing.T, w *world) {
+		for i := range 2 * item.Copies {
+			s := w.draw()
+			if s.id >>= 1; i < item.Copies {
+				s.id, s.capacity = s.id|1<<63, w.bytes(firstItems)<<shardBits/2*11/10
+			}
+			w.join(s)
+		}
+		w.run(repairTime)
+		for _, n := range w.nodes[:item.Copies] {
+			n.die()
+		}
+		w.run(repairTime)
+		w.nodes[len(w.nodes)-1].die()
+		w.awaitRest(t)
+	})
+}
+
+// The nearest peers have room for a shard's items, but not for what is set aside for its code as well.
+func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
+	each(t, 2, options{peers: 16, shardBits: 1, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		for range 60 {
+			s := w.draw()
+			s.capacity = w.bytes(firstItems) * 13 / 10
+			w.join(s)
+		}
+		w.run(time.Minute)
+		for _, n := range w.nodes {
+			if n.used == 0 && n.notice.Spare > w.bytes(firstItems) && n.notice.Standing(item.Shard(n.ID>>63)).State == planner.Yielded {
+				t.Errorf("%v offers %d bytes, and has no room for %d", n, n.notice.Spare, w.bytes(firstItems))
+			}
+		}
+	})
+}
