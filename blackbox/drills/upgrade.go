@@ -61,7 +61,11 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	n.keepsBans(ctx, banned)
 	r = n.run(ctx, "status --root root.json --check --grace 0s")
 	n.expect("status finds no problem after an upgrade", r.Code == 0, r.Stdout+r.Stderr)
-	if err := n.carryOn(ctx, blocks, receipts.Stdout); err != nil {
+	if _, err := os.Stat("chain/attester-1.key"); err == nil {
+		return n.carryOn(ctx, blocks, receipts.Stdout, "")
+	}
+	// The first release's chains have the seed's keys, and so two more steps.
+	if err := n.carryOn(ctx, blocks, receipts.Stdout, "--seed-keys"); err != nil {
 		return err
 	}
 	return n.changeKeys(ctx, blocks)
@@ -90,10 +94,11 @@ func (n *network) changeKeys(ctx context.Context, blocks uint64) error {
 }
 
 // keepsBans traces with the old state folder, which must send nothing to the peers that it had banned.
+// The blocks include those for which it had asked them, so that a client without the bans has cause to.
 func (n *network) keepsBans(ctx context.Context, banned []netip.Addr) {
 	count := func(state string) (machine.Sent, error) {
 		return machine.CountAsks(netip.MustParseAddrPort("127.0.0.1:0"), banned, func() {
-			for _, q := range n.stored[40:80] {
+			for _, q := range n.stored[:80] {
 				n.command(state)(ctx, q)
 			}
 		})
@@ -105,10 +110,10 @@ func (n *network) keepsBans(ctx context.Context, banned []netip.Addr) {
 }
 
 // carryOn starts the archive and the bridge on their old folders, and lets the chain grow.
-func (n *network) carryOn(ctx context.Context, blocks uint64, receipts string) error {
+func (n *network) carryOn(ctx context.Context, blocks uint64, receipts, archiveFlags string) error {
 	const more = 10
 	n.chain = strings.Replace(n.chain, "--block-interval 0", "--block-interval 100ms", 1)
-	if err := n.startArchive(ctx, "--seed-keys"); err != nil {
+	if err := n.startArchive(ctx, archiveFlags); err != nil {
 		return err
 	}
 	bridge, err := n.startBridge("bridge", "")
