@@ -40,6 +40,7 @@ type Client struct {
 	endpoint *transport.Endpoint
 	fetcher  *fetch.Fetcher
 	folder   *folder // nil if nothing is kept
+	polls    polls   // for the newest checkpoint
 }
 
 // New returns a client that knows only the root file.

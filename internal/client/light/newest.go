@@ -28,7 +28,13 @@ func (c *Client) Newest(ctx context.Context) (uint64, error) {
 }
 
 func (c *Client) newest(ctx context.Context) (uint64, error) {
-	if err := c.askNewest(ctx); err != nil {
+	err := c.polls.await(ctx, c.askNewest)
+	if bug, ok := errors.AsType[*panics.Error](err); ok {
+		panic(bug)
+	} else if err != nil {
+		if errors.Is(err, ctx.Err()) {
+			err = fmt.Errorf("no peer answered with one (%w)", err)
+		}
 		return 0, refusal(err, "the newest checkpoint")
 	}
 	return c.fetcher.Anchor().Size() - 1, nil
@@ -36,7 +42,7 @@ func (c *Client) newest(ctx context.Context) (uint64, error) {
 
 // askNewest asks more peers after each [transport.RetryTime], until one answers or
 // ctx ends. The earlier calls go on meanwhile, since a far peer's answer takes longer.
-func (c *Client) askNewest(ctx context.Context) error {
+func (c *Client) askNewest(ctx context.Context, heard func()) error {
 	var calls panics.Group
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -68,16 +74,14 @@ func (c *Client) askNewest(ctx context.Context) error {
 			if waiting--; errors.Is(a.err, history.ErrConflict) {
 				return a.err
 			} else if a.err == nil && enough == nil {
+				heard()
 				rounds.Stop()
 				enough = time.After(min(a.took+stragglerWait, transport.RetryTime))
 			}
 		case <-enough:
 			return nil
 		case <-ctx.Done():
-			if enough == nil {
-				return fmt.Errorf("no peer answered with one (%w)", ctx.Err())
-			}
-			return nil
+			return ctx.Err()
 		}
 	}
 	return nil
