@@ -216,6 +216,15 @@ func (t *Task) Backdate(waited time.Duration) {
 	t.started, t.waited = t.started.Add(-waited), t.waited+waited
 }
 
+// Exempt lifts the deadline of a task that could have begun its answer, had it been its turn.
+func (t *Task) Exempt() {
+	if t != nil {
+		defer t.lock()()
+		t.deadline = time.Time{}
+		t.budget.retire(t)
+	}
+}
+
 // Commit lifts the deadline: part of the answer is about to be sent, so a refusal can no longer take its place.
 // It fails with [ErrBusy] if answers that are being read hold too much already, since those may last for hours.
 func (t *Task) Commit() error {
@@ -432,6 +441,7 @@ func (t *Task) AwaitCaller(hangUp func(), io func() error) error {
 	b := t.budget
 	b.mu.Lock()
 	t.pausedAt, t.hangUp, b.onCaller[t] = time.Now(), hangUp, true
+	delete(b.displaced, t) // its memory is no longer on its way back
 	hadCore := t.pause()
 	b.mu.Unlock()
 	err := io()

@@ -25,13 +25,15 @@ type batch struct {
 	// running is held in part by each entry that runs, and in whole by one that runs alone.
 	running *semaphore.Weighted
 	turn    atomic.Int64 // the entry that is to be answered next
-	encoded atomic.Int64 // bytes that have been encoded before their turn
+	encoded atomic.Int64 // bytes that have been encoded before their turn, or that long results hold until theirs
 }
 
 // An entry is an outcome that waits for its turn.
 type entry struct {
 	outcome
 	inWindow bool
+	// held is what a long result that waits outside the window adds to the batch's encoded bytes.
+	held int64
 	// dropped says that its result was too large to keep.
 	dropped bool
 }
@@ -85,6 +87,7 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 		} else {
 			out.add(e.outcome)
 		}
+		b.encoded.Add(-e.held)
 		if e.inWindow {
 			<-b.window
 		}
@@ -108,14 +111,26 @@ func (b *batch) park(ctx context.Context, index int, o outcome) entry {
 	if text.overflowed {
 		keeper.End()
 		b.encoded.Add(-int64(len(text.bytes)))
+		if text.long {
+			o.task.Exempt()
+		}
 		if o.err = nil; o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
-			return entry{outcome: o, inWindow: true}
+			return b.keep(o)
 		}
 		text = &earlyText{overflowed: true}
 	}
 	o.task.End()
 	<-b.window
 	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err}, dropped: text.overflowed}
+}
+
+// keep lets a result wait as it is. It leaves the window, unless the batch holds a whole response already.
+func (b *batch) keep(o outcome) entry {
+	e := entry{outcome: o, held: int64(max(o.task.Size(), holdBack))}
+	if e.inWindow = b.encoded.Add(e.held) > maxBatchResponse; !e.inWindow {
+		<-b.window
+	}
+	return e
 }
 
 // An earlyText is a result's JSON, if that is short and there is the memory.
@@ -125,13 +140,15 @@ type earlyText struct {
 	bytes      []byte
 	paid       int
 	overflowed bool
+	long       bool // enough that it would have begun to be sent
 }
 
 var errNotKept = errors.New("the answer has to wait for its turn")
 
 func (t *earlyText) Write(p []byte) (int, error) {
 	size := len(t.bytes) + len(p)
-	t.overflowed = t.overflowed || size > holdBack || t.batch.encoded.Load() > maxBatchResponse
+	t.long = t.long || size > holdBack
+	t.overflowed = t.overflowed || t.long || t.batch.encoded.Load() > maxBatchResponse
 	if !t.overflowed && size > t.paid {
 		more := max(size, min(2*t.paid, holdBack)) - t.paid
 		if t.overflowed = !t.task.TryTake(more); !t.overflowed {

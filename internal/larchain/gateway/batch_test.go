@@ -6,22 +6,30 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
 	"github.com/larchain/tracewell/internal/larchain/gateway"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 // askAll sends a call for each of the blocks from 1 to last, as one batch.
-func askAll(t *testing.T, h http.Handler, method, options string, last int) (answers []answer) {
+func askAll(t *testing.T, h http.Handler, method, options string, last int) []answer {
 	t.Helper()
 	var calls []string
 	for block := 1; block <= last; block++ {
 		calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":["%#x",%s]}`, method, block, options))
 	}
+	return askBatch(t, h, calls)
+}
+
+func askBatch(t *testing.T, h http.Handler, calls []string) (answers []answer) {
+	t.Helper()
 	w := httptest.NewRecorder()
 	h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/", strings.NewReader("["+strings.Join(calls, ",")+"]")))
 	must(t, json.Unmarshal(w.Body.Bytes(), &answers))
@@ -90,6 +98,25 @@ func TestLogsFromABlockThatIsNotFinalAreTooRecent(t *testing.T) {
 		} {
 			if got := ask(t, p.light, "eth_getLogs "+filter).String(); got != want {
 				t.Errorf("%s: got %.100s, want %s", filter, got, want)
+			}
+		}
+	})
+}
+
+func TestEntryThatHangsFailsNoLongAnswerOfItsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, tx := heavyArchive(t, heavy.Logs)
+		h := gateway.New(gateway.Config{Backend: query.Cached(hangingBackend{a, 1})})
+		const form, long = `{"jsonrpc":"2.0","id":1,"method":%q,"params":[%s]}`, 17
+		calls := slices.Concat(
+			[]string{fmt.Sprintf(form, "eth_getBlockByNumber", `"0x1",true`)},
+			slices.Repeat([]string{fmt.Sprintf(form, "debug_traceTransaction", tx+`,{"limit":1100000}`)}, long),
+			[]string{fmt.Sprintf(form, "eth_getBlockByNumber", `"0x2",true`)},
+		)
+		got := askBatch(t, h, calls)
+		for i, answer := range got[1:] {
+			if answer.Error != nil || i < long && len(answer.String()) < 1<<20 {
+				t.Errorf("entry %d is %.100s, of %d bytes", 1+i, answer, len(answer.String()))
 			}
 		}
 	})

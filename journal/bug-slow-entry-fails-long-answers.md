@@ -1,0 +1,13 @@
+# A slow entry of a batch failed the long answers after it
+
+**Found by** a tester, which was a model, on real processes. Behind one entry whose holders were down, 15 traces of over 1 MiB and 10 headers were all refused, with a false reason.
+
+**Cause.** A long answer is made again at its turn, which came after the deadline. Meanwhile it kept its place among the 16 entries that run, so later ones never began.
+
+**Fix.** An answer that has passed 1 MiB in time has no deadline, as if it had begun to be sent. It gives up its place while the batch holds under 25 MB.
+
+**Test.** `TestEntryThatHangsFailsNoLongAnswerOfItsBatch`, which failed without the fix.
+
+**Left.** An entry with a long answer that also holds over 4 MiB is not kept, and can still be refused behind a slow one. Keeping 15 of those would leave no room for other requests.
+
+**Cost.** None known.
