@@ -76,10 +76,10 @@ func inTurn(targets iter.Seq[query.Target], done map[query.Target]bool) iter.Seq
 }
 
 // hold counts a block that waits for its line, and release one that has had it.
-func (t *throttle) hold(b *query.Block) { t.waiting.Add(int64(b.Size)) }
+func (t *throttle) hold(b *query.Block) { t.waiting.Add(int64(b.Memory())) }
 
 func (t *throttle) release(b *query.Block) {
-	t.waiting.Add(-int64(b.Size))
+	t.waiting.Add(-int64(b.Memory()))
 	beat.Signal(t.written)
 }
 

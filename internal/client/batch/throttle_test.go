@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
 func TestSlotsGoInOrderHoweverGoroutinesStart(t *testing.T) {
@@ -72,6 +73,40 @@ func TestAStalledReaderStopsTheFetching(t *testing.T) {
 		}
 		if lines, err := io.ReadAll(r); err != nil || bytes.Count(lines, []byte("\n")) != blocks {
 			t.Errorf("%d lines came, and then %v", bytes.Count(lines, []byte("\n")), err)
+		}
+	})
+}
+
+// loggingBlocks has short blocks that each log 4 MB, but for the first, which is empty.
+type loggingBlocks struct{ largeBlocks }
+
+func (b *loggingBlocks) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	block, err := b.largeBlocks.Replay(ctx, number, txs)
+	if block.Size = 1000; number > 1 {
+		receipt := larchain.Receipt{Logs: []larchain.Log{{Data: make([]byte, 4<<20)}}}
+		block.Executions = []*vm.Execution{{Tx: &larchain.Transaction{}, Receipt: receipt}}
+	}
+	return block, err
+}
+
+func TestTheLogsOfAWaitingBlockCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var targets []query.Target
+		for number := range uint64(60) {
+			targets = append(targets, query.ByBlock(1+number))
+		}
+		calls, err := tracer.New("callTracer", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		backend := &loggingBlocks{}
+		job := Job{Backend: backend, Tracer: calls, Parallel: 64, Timeout: time.Minute}
+		r, w := io.Pipe()
+		defer r.Close()
+		go func() { w.CloseWithError(job.Run(t.Context(), List{Targets: slices.Values(targets)}, w)) }()
+		time.Sleep(time.Hour)
+		if held := backend.fetched.Load(); held > 20 {
+			t.Errorf("%d blocks with 4 MB of logs wait for the reader", held)
 		}
 	})
 }

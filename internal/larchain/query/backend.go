@@ -80,8 +80,8 @@ func (b *Block) ran() int {
 	return len(b.Executions)
 }
 
-// memory returns about the bytes that the block keeps alive.
-func (b *Block) memory() int {
+// Memory returns about the bytes that the block keeps alive.
+func (b *Block) Memory() int {
 	bytes := b.Size + b.Size/8 // code has a bit for each byte
 	for _, x := range b.Executions {
 		if x != nil {

@@ -238,7 +238,7 @@ func (c *cache) start(e *entry, w *waiter, txs int, get func(context.Context) (*
 				}
 			}
 			if block, err = get(f); err == nil {
-				size = block.memory()
+				size = block.Memory()
 			}
 			return err
 		})
