@@ -68,6 +68,10 @@ func (m *memory) grant(t *Task, bytes int, behind func() bool) bool {
 	keep := min(headroom*t.weight(size), m.size/4)
 	newcomer := m.needsSeat(t, bytes)
 	if !newcomer && m.taken[t] == nil {
+		if t.weight(size) <= heavySize {
+			// In any budget it must need less free room than heavy tasks do, or older ones of those would get all that is freed.
+			keep = min(keep, m.size/6)
+		}
 		return m.hand(t, bytes, keep)
 	}
 	now := time.Now()

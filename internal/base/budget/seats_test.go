@@ -112,3 +112,35 @@ func TestSteadyReadersLeaveRoomForNewcomers(t *testing.T) {
 		checkIdle(t, b)
 	})
 }
+
+func TestARefusalThatNobodyReadsHoldsUpNoOlderTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 208*mb)
+		var tasks []*Task
+		for _, size := range []int{60, 45, 45, 3} {
+			_, task := b.Start(t.Context(), "", time.Now().Add(20*time.Second))
+			defer task.End()
+			if err := task.Take(size * mb); err != nil {
+				t.Fatal(err)
+			}
+			tasks = append(tasks, task)
+			time.Sleep(settled)
+		}
+		var younger sync.WaitGroup
+		defer younger.Wait()
+		for i, unreadFor := range []time.Duration{30 * time.Second, 0} {
+			task := tasks[3-i]
+			younger.Go(func() {
+				defer task.End()
+				if task.Take(40*mb) != nil {
+					_ = task.AwaitCaller(func() {}, func() error { time.Sleep(unreadFor); return nil })
+				}
+			})
+			synctest.Wait()
+		}
+		start := time.Now()
+		if err := tasks[0].Take(40 * mb); err != nil || time.Since(start) > time.Second {
+			t.Errorf("the oldest got %v after %v", err, time.Since(start))
+		}
+	})
+}

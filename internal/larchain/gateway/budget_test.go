@@ -208,3 +208,13 @@ func TestReplaysThatDoNotFitTogetherTakeTurns(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+// An archive node's replays take from the same budget as its answers.
+func TestPausedReadersOfAnArchiveNodeHoldNobodyUp(t *testing.T) {
+	for range 30 {
+		synctest.Test(t, func(t *testing.T) {
+			a, tx := heavyArchive(t, heavy.LongInputs)
+			askPastPausedReaders(t, oneCoreGateway(a, 64<<20), tx)
+		})
+	}
+}
