@@ -1,10 +1,15 @@
 package store
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -55,6 +60,45 @@ func TestPackingChangesNoTable(t *testing.T) {
 				t.Fatalf("after blocks %v, %+v with %+v became %+v with %+v", blocks, want, want.index, got, got.index)
 			}
 			must(t, s.change(func() error { return s.reindex(tab.id) }))
+		}
+	}
+}
+
+// A syncCounter counts the fsyncs that are made one after another: all but those of data files.
+type syncCounter struct {
+	disk.FS
+	serial atomic.Int64
+}
+
+func (c *syncCounter) Sync(name string) error {
+	if !strings.HasSuffix(name, ".data") {
+		c.serial.Add(1)
+	}
+	return c.FS.Sync(name)
+}
+
+func (c *syncCounter) SyncDir() error {
+	c.serial.Add(1)
+	return c.FS.SyncDir()
+}
+
+func TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss(t *testing.T) {
+	config, mem := Config{Sharding: 16, Network: "test"}, disktest.NewMem()
+	counter := &syncCounter{FS: mem}
+	s, err := tryOpen(counter, 1<<30, config)
+	must(t, err)
+	items := newMaker(1).blocks(0, 100, 100, 450)
+	for some := range slices.Chunk(items, 2000) {
+		must(t, s.Put(some))
+	}
+	if syncs := counter.serial.Load(); syncs > 200 || s.backlogged() {
+		t.Errorf("%d items took %d fsyncs in a row, and left a backlog of %d", len(items), syncs, s.backlog)
+	}
+	for _, rng := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, 1))} {
+		reopened, err := tryOpen(mem.PowerLoss(rng), 1<<30, config)
+		must(t, err)
+		if found, stats := served(t, reopened, items), reopened.Stats(); len(found) != len(items) || stats.Unread > 0 || stats.Damaged > 0 {
+			t.Errorf("%d of %d items are served: %+v", len(found), len(items), stats)
 		}
 	}
 }

@@ -55,11 +55,11 @@ var noIndex = &index{}
 
 // writeIndex replaces an index file, a few pages at a time. x describes the
 // entries, which each gives in order; the result has its firsts and salt too.
-func (f *folder) writeIndex(name string, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
+func (f *folder) writeIndex(fsys disk.FS, name string, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
 	head := appendSealed(nil, f.salt,
 		uint64(x.covered), uint64(x.total.Count), uint64(x.total.Bytes), x.total.Digest, x.blocks.From, x.blocks.To, uint64(len(omitted)))
 	x.file, x.salt, x.firsts = name, salt(binary.BigEndian.Uint32(head)), make([]uint64, 0, x.pages())
-	err := disk.ReplaceWith(f.fs, name, func(file *disk.Writer) error {
+	err := disk.ReplaceWith(fsys, name, func(file *disk.Writer) error {
 		w := bufio.NewWriterSize(file, 16*pageSize)
 		// A bufio.Writer keeps its first error for Flush.
 		write := func(b []byte) { _, _ = w.Write(b) }

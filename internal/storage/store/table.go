@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // A table is one state of a data file and its index. It never changes, so
@@ -217,7 +219,12 @@ func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 // reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
 	x := index{covered: t.end, total: t.total, blocks: t.span()}
-	x, err := t.writeIndex(t.indexFile(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
+	fsys := t.fs
+	if !t.stale && len(t.omitted) == 0 && x.pages() == 1 {
+		// A scan finds all that it says, and as quickly. With many shards, every few items need such an index.
+		fsys = disk.Hasty(fsys)
+	}
+	x, err := t.writeIndex(fsys, t.indexFile(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
 	next.index, next.recent, next.tags, next.forgotten, next.stale = &x, nil, nil, nil, false
 	return &next, err
