@@ -175,8 +175,11 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-func (s Status) folderTroubles() [3]bool { return [...]bool{s.Over > 0, s.Unread > 0, s.SetAside > 0} }
-func (s Status) folderTroubled() bool    { return s.folderTroubles() != [3]bool{} }
+func (s Status) folderTroubles() [4]bool {
+	return [...]bool{s.Over > 0, s.Unread > 0, s.SetAside > 0, s.awaited != ""}
+}
+
+func (s Status) folderTroubled() bool { return s.folderTroubles() != [4]bool{} }
 
 func (m *Monitor) sample(speed Sample) {
 	m.mu.Lock()

@@ -67,6 +67,8 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Store.Unread = 1 }, time.Minute, monitor.Serving, 200, 200, "WARN.*does not give some.*Also, some blocks"},
 			{func() { stats.Store.ReadError = "permission denied" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*cannot be read .permission denied"},
 			{func() { stats.Store = store.Stats{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Store.Awaited = "a.data" }, time.Minute, monitor.Serving, 200, 200, "WARN.*a.data is missing"},
+			{func() { stats.Store.Awaited = "" }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.LogFault = errors.New("no room") }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*history cannot be saved .no room"},
 			{func() { stats.LogFault = nil }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
