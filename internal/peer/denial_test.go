@@ -9,8 +9,10 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -106,6 +108,47 @@ func TestSurvivorsDenyNothingWhoseHoldersAreAllDown(t *testing.T) {
 		for i, start := 0, time.Now(); time.Since(start) < 8*time.Minute; i++ {
 			if err := n.AskAsNewClient(away[i%len(away)], 4*time.Second); !errors.Is(err, fetch.ErrUnavailable) {
 				t.Fatalf("after %v: %v", time.Since(start), err)
+			}
+		}
+	})
+}
+
+func TestAFullPeerThatSurvivesIsNotTakenForAHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var full *peertest.Node
+		n := peertest.New(t, peertest.Options{Seed: 3, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if cfg.NoMirrors = true; node == full {
+				cfg.Capacity = 40 << 20
+			}
+		}})
+		key := n.Chain.Keys(5)[1]
+		full = n.Nearest(key)[3]
+		n.Kill(full)
+		full.Disk = disktest.NewMem()
+		if err := disk.Replace(full.Disk, "ballast", make([]byte, 40<<20)); err != nil {
+			t.Fatal(err)
+		}
+		n.Start(full)
+		if time.Sleep(75 * time.Second); full.Peer.Has(key) {
+			t.Fatal("the full peer has the locator")
+		}
+		n.KillHolders(key)
+		endpoint := transport.New(n.Socket(), transport.Config{})
+		defer endpoint.Close()
+		time.Sleep(time.Minute)
+		deniers := 0
+		for _, node := range n.Live() {
+			reply, err := endpoint.Do(t.Context(), node.Contact, transport.Ask{Body: wire.Read{Key: key, To: 1}.Encode(), Limit: 1 << 16})
+			if a, _, _ := wire.CutAnswer(reply.Body); err == nil && a.Status == wire.StatusNotHere && !a.Unsure {
+				deniers++
+			}
+		}
+		if deniers > len(n.Live())/4 { // a far peer pings the holders only every 3 minutes
+			t.Errorf("%d of %d survivors deny it", deniers, len(n.Live()))
+		}
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(time.Second) {
+			if err := n.AskAsNewClient(key, 3*time.Second); errors.Is(err, fetch.ErrNotFound) {
+				t.Fatalf("after a minute and %v: %v", time.Since(start), err)
 			}
 		}
 	})

@@ -2,10 +2,12 @@ package membership
 
 import (
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -36,12 +38,7 @@ func (m *Member) LostHolders(point uint64) bool {
 	if len(m.departed) < item.Copies {
 		return false
 	}
-	survivor := uint64(m.table.Self()) ^ point
-	for c, p := range m.peers {
-		if p.state == live {
-			survivor = min(survivor, uint64(c.ID)^point)
-		}
-	}
+	survivor := m.survivor(point)
 	left := map[netip.Prefix]time.Time{}
 	for c, at := range m.departed {
 		if host := m.table.Host(c); uint64(c.ID)^point < survivor && time.Since(at) < mourning && at.After(left[host]) {
@@ -55,4 +52,29 @@ func (m *Member) LostHolders(point uint64) bool {
 		}
 	}
 	return false
+}
+
+// survivor returns the distance from a point within which some live peer holds its keys. A peer that is not
+// sound may hold nothing. Nor may one that offers no room for mirrors, so it takes as many of those as there are copies.
+func (m *Member) survivor(point uint64) uint64 {
+	nearest := uint64(math.MaxUint64)
+	var maybeFull []uint64
+	consider := func(id transport.ID, h hint.Hint) {
+		if distance := uint64(id) ^ point; h.Sound() && h.Mirrors {
+			nearest = min(nearest, distance)
+		} else if h.Sound() && distance < nearest {
+			maybeFull = append(maybeFull, distance)
+		}
+	}
+	consider(m.table.Self(), m.own)
+	for c, p := range m.peers {
+		if h := p.said; p.state == live && !p.hidden && uint64(c.ID)^point < nearest {
+			h.Failing = m.table.Hint(c).Failing
+			consider(c.ID, h)
+		}
+	}
+	if slices.Sort(maybeFull); len(maybeFull) >= item.Copies {
+		return min(nearest, maybeFull[item.Copies-1])
+	}
+	return nearest
 }
