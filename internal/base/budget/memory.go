@@ -10,9 +10,6 @@ const (
 	headroom = 8
 	// An ordinary request holds about ordinarySize. A goroutine that waits has a stack of about stackSize.
 	ordinarySize, stackSize = 1 << 20, 16 << 10
-	// patience is how long a caller may send or read nothing while others wait
-	// for memory. It is half of the second in which a light request is to be answered.
-	patience = 500 * time.Millisecond
 )
 
 // memory is the part of a budget that decides who may hold bytes.
@@ -196,7 +193,7 @@ func (m *memory) displace(t *Task) {
 // answersHold returns the memory of the answers that have begun, and whose callers have not paused.
 func (m *memory) answersHold(now time.Time) (bytes int) {
 	for t := range m.answering {
-		if m.paused(t, now) {
+		if m.paused(t, now, patience) {
 			continue
 		}
 		if bytes += m.share(t); t.parent != nil {
@@ -204,30 +201,6 @@ func (m *memory) answersHold(now time.Time) (bytes int) {
 		}
 	}
 	return bytes
-}
-
-func (m *memory) paused(t *Task, now time.Time) bool {
-	return m.onCaller[t] && now.Sub(t.pausedAt) >= patience
-}
-
-// dropPaused hangs up on the paused caller whose task holds the most, if such tasks hold more than their part.
-// A caller that reads slowly may seem to pause, since its system takes the answer in bursts.
-func (m *memory) dropPaused(now time.Time) {
-	var largest *Task
-	held := 0
-	for t := range m.onCaller {
-		if !m.paused(t, now) {
-			continue
-		}
-		if held += m.share(t); largest == nil || m.share(t) > m.share(largest) {
-			largest = t
-		}
-	}
-	if held > m.size/16 {
-		m.dropped = largest
-		largest.fail(ErrBusy)
-		largest.hangUp()
-	}
 }
 
 // release takes back all that a task holds.

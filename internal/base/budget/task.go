@@ -34,6 +34,7 @@ type Task struct {
 	pins    map[any]bool
 
 	pausedAt time.Time
+	flowSeen time.Time // when the system was last asked about the caller
 	hangUp   func()
 }
 

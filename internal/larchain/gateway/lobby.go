@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 )
 
@@ -56,7 +57,7 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.guests[c] = g
-	return context.WithValue(ctx, guestKey{}, g)
+	return context.WithValue(budget.WithFlow(ctx, func() time.Time { return lastSent(g.conn.Conn) }), guestKey{}, g)
 }
 
 func (l *lobby) makeRoom() bool {

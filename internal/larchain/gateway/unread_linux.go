@@ -17,6 +17,16 @@ func unreadFor(c net.Conn) (age time.Duration) {
 	return age
 }
 
+// lastSent returns when the system last sent data on a connection, or the zero time if that is not known.
+func lastSent(c net.Conn) (at time.Time) {
+	onSocket(c, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			at = time.Now().Add(-time.Duration(info.Last_data_sent) * time.Millisecond)
+		}
+	})
+	return at
+}
+
 // hasUnread reports whether the system is known to hold bytes that the caller has sent.
 func hasUnread(c net.Conn) (has bool) {
 	onSocket(c, func(fd int) {

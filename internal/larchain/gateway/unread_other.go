@@ -9,4 +9,6 @@ import (
 
 func unreadFor(net.Conn) time.Duration { return 0 }
 
+func lastSent(net.Conn) time.Time { return time.Time{} }
+
 func hasUnread(net.Conn) bool { return false }
