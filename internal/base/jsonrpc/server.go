@@ -26,6 +26,8 @@ const (
 	maxArguments = 16
 	// requestSize is for a request's goroutines, its connection's buffers, and sendSize of its response.
 	requestSize = 2 * sendSize
+	// entrySize is for an entry of a batch that waits for its turn: its call, its task and its outcome.
+	entrySize = 1 << 10
 	// refusalTurns is how many goroutines wait for the processor in turn, between a deadline and its refusal.
 	refusalTurns = 4
 )
@@ -141,7 +143,7 @@ func (s *Server) describe(err error) error {
 func readCalls(ctx context.Context, w http.ResponseWriter, r *http.Request) (calls []call, batch bool, err error) {
 	body, err := readBody(ctx, w, r)
 	if err == nil {
-		err = budget.From(ctx).Take(requestSize)
+		err = budget.From(ctx).Take(requestSize + entrySize*min(bytes.Count(body, []byte(",")), maxBatch))
 	}
 	if err != nil {
 		return nil, false, err

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -218,4 +219,28 @@ func TestPanicFailsOnlyItsOwnCall(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABatchPaysForItsEntriesHoweverShortTheyAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		heap := func() int {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			return int(stats.HeapAlloc)
+		}
+		s, before := testServer(), heap()
+		body := "[" + request("wait", "[]") + strings.Repeat(",1", maxBatch-1) + "]"
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range 50 {
+			callers.Go(func() {
+				s.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
+			})
+		}
+		time.Sleep(time.Second)
+		if taken, paid := heap()-before, s.Budget.Load().Held; taken > paid {
+			t.Errorf("the batches take %d bytes, and have paid for %d", taken, paid)
+		}
+	})
 }
