@@ -66,8 +66,8 @@ func (m *memory) grant(t *Task, bytes int, behind func() bool) bool {
 	newcomer := m.needsSeat(t, bytes)
 	if !newcomer && m.taken[t] == nil {
 		if t.weight(size) <= heavySize {
-			// In any budget it must need less free room than heavy tasks do, or older ones of those would get all that is freed.
-			keep = min(keep, m.size/6)
+			// In any budget it must need less free room than even the oldest heavy task, or those would get all that is freed.
+			keep = min(keep, m.size/12)
 		}
 		return m.hand(t, bytes, keep)
 	}
