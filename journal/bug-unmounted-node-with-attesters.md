@@ -9,6 +9,11 @@ and a transaction that had been 120 deep was gone.
 
 **Fix.** Whoever signs, a folder with no chain beside a root file of the same attesters needs its owner's word. With secret attesters, such a root file also refuses a start without `--data`.
 
-**Test.** `TestANodeWhoseChainIsNotThereBeginsNoOther`.
+If the root file is on the same disk, only the attesters know better. A new folder notes that it is unsigned until its first quorum. Meanwhile it does not follow a vote that is past its proposal, as a restored one does.
+It stops growing too, or a later start could propose enough blocks. It does not exit, since that vote cannot be checked yet; a false one costs nothing once a quorum has signed.
+
+**Tests.** `TestANodeWhoseChainIsNotThereBeginsNoOther` and `TestANewFolderDoesNotTakeOverAChainThatIsUnderWay`.
+
+**What is left.** With no root file, a new chain that is already longer than the attesters' when they first reach it looks to them like its extension. That takes a raised `--blocks`, or a restart after a long time without them.
 
 **Cost.** A node whose folder is lost for good needs `--restored` once.

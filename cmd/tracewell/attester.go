@@ -87,7 +87,7 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
 		Mark: filepath.Join(c.Data, archive.MarkFile),
 		Vouch: func() error {
-			return vouch(c.Data, c.Restored, isCopy+"See that the old attester has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take")
+			return vouch(c.Data, c.Restored, "", isCopy+"See that the old attester has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take")
 		},
 	})
 	if err != nil {

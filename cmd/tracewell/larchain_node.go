@@ -93,15 +93,19 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	if feed != nil {
 		tasks.Go(func() error { return gateway.Serve(ctx, feed, a.FeedHandler()) })
 	}
-	if a.AwaitQuorum(ctx) == nil {
-		tasks.Go(func() error {
-			err := c.publish(a, published)
-			if err == nil {
-				fmt.Fprintf(stdout, "http://%v\n", listener.Addr())
-			}
-			return err
-		})
-	}
+	tasks.Go(func() error {
+		err := a.AwaitQuorum(ctx)
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // the node was told to stop, or another task has the error
+		}
+		if err == nil {
+			err = c.publish(a, published)
+		}
+		if err == nil {
+			fmt.Fprintf(stdout, "http://%v\n", listener.Addr())
+		}
+		return err
+	})
 	return tasks.Wait()
 }
 

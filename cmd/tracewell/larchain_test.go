@@ -189,6 +189,7 @@ func TestARestoredNodeGoesByItsMark(t *testing.T) {
 		}
 		noError(t, errors.Join(a.Mine(300), a.Close()))
 		node.Data = backup
+		node.Restored = offered(t, node) // the keys may have signed on another machine since
 		if restored, err := startNode(t, node); sent != errors.Is(err, history.ErrConflict) || !sent && (err != nil || restored.Final() != a.Final()) {
 			t.Errorf("the copy lacks a signed transaction: %v; the start gives %v", sent, err)
 		}

@@ -25,18 +25,16 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		return nil, fmt.Errorf("the chain in %s has attester keys that follow from its seed, so anyone can sign for it. "+
 			"Add --new-keys to move it to secret ones, which makes a new root file; or, for a test, --seed-keys to keep them", c.Data)
 	}
-	word, unasked := strings.CutSuffix(c.Restored, alone)
 	ours := published != nil && published.HasAttesters(start.Attesters)
-	lost := ours && !start.Saved && c.Data != ""
-	if lost {
-		if err := vouch(c.Data, word, fmt.Sprintf("the folder does not have the chain of %s, so this program cannot tell how far its keys have signed. "+
-			"Is --data right, and its disk mounted? If the chain is lost, restore a backup. With none, it can be made again without users' transactions: start the peers", c.Root.RootOut)); err != nil {
-			return nil, fmt.Errorf("%s: %w", c.Data, err)
+	lost := ours && (!start.Saved || start.Unsigned) && c.Data != ""
+	doubt := start.Doubtful || lost && start.Secret && c.Attesters == "" && !start.Marked
+	if lost || doubt && !start.Marked {
+		advice := isCopy + "Start the peers, and let every bridge pass its checkpoint on to them"
+		if lost {
+			advice = "the folder does not have the chain of " + c.Root.RootOut + ", so this program cannot tell how far its keys have signed. Is --data right, and its disk mounted? " +
+				"If the chain is lost, restore a backup. With none, it can be made again without users' transactions: start the peers"
 		}
-	}
-	blind := (start.Doubtful || lost && start.Secret && c.Attesters == "") && !start.Marked
-	if blind {
-		if err := vouch(c.Data, word, isCopy+"Start the peers, and let every bridge pass its checkpoint on to them"); err != nil {
+		if err := vouch(c.Data, strings.TrimSuffix(c.Restored, alone), "", advice); err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Data, err)
 		}
 	}
@@ -57,9 +55,11 @@ func (c *larchainNodeCmd) vet(ctx context.Context, published *history.Root, star
 		}
 		unheard = "no peer has answered with a checkpoint. Name some that are ready with --bootstrap"
 	}
-	if blind && !unasked {
-		return nil, fmt.Errorf("%s: only the peers can say how far its keys have signed, and %s. If no peer is left, and you are sure that "+
-			"the folder has every user's transaction and reorg that became final, write --restored=%s", c.Data, unheard, word+alone)
+	if doubt {
+		if err := vouch(c.Data, c.Restored, alone, "only the peers can say how far its keys have signed, and "+unheard+
+			". If no peer is left, make sure that the folder has every user's transaction and reorg that became final"); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Data, err)
+		}
 	}
 	return signed, nil
 }
@@ -91,10 +91,10 @@ func (c *larchainNodeCmd) checkRoot(published *history.Root, start archive.Start
 
 const isCopy = "the folder is a copy or has lost its end, so this program cannot tell how far its keys have signed. "
 
-// vouch refuses a signer's folder that is in doubt, unless word is its owner's for that very copy.
-func vouch(dir, word, advice string) error {
+// vouch refuses a signer's folder that is in doubt, unless word is its owner's for that very copy, with that ending.
+func vouch(dir, word, ending, advice string) error {
 	want, err := archive.Voucher(dir)
-	if err != nil || word == want {
+	if want += ending; err != nil || word == want {
 		return err
 	}
 	return fmt.Errorf("%s. Then add --restored=%s", advice, want)

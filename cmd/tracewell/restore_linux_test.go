@@ -108,6 +108,31 @@ func TestALinkToAMarkThatWasLeftBehindClearsNoCopy(t *testing.T) {
 	}
 }
 
+func TestAMarkClearsNoCopyFromAnotherMachine(t *testing.T) {
+	here, _ := restorable(t, func(*archive.Archive) error { return nil })
+	there := smallNode(t)
+	shell(t, filepath.Dir(here.Data), "cp -r . "+filepath.Dir(there.Data))
+	for _, node := range []larchainNodeCmd{here, there} {
+		node.Restored = offered(t, node)
+		_, err := startNode(t, node)
+		noError(t, err)
+	}
+	shell(t, there.Data, "cp -r . "+here.Data)
+	if _, err := startNode(t, here); !inDoubt(err) {
+		t.Errorf("back on its first machine, beside peers that lag, the start gives %v", err)
+	}
+}
+
+func TestAReleasesBackupShowsBesideAnyMark(t *testing.T) {
+	node := smallNode(t)
+	_, err := startNode(t, node)
+	noError(t, err)
+	shell(t, filepath.Dir(node.Data), `rm chain/signed.json; sed -i 's/,"synced":[0-9]*//' chain/chain.jsonl; cp root.json.signed copy; mv copy root.json.signed`)
+	if _, err := startNode(t, node); !inDoubt(err) {
+		t.Errorf("the start gives %v", err)
+	}
+}
+
 func TestNewKeysLeftOnReplaceNoLiveRootFile(t *testing.T) {
 	live, other := smallNode(t), smallNode(t)
 	live.SeedKeys = true

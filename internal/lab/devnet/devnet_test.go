@@ -2,8 +2,10 @@ package devnet_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -11,11 +13,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell"
 	"github.com/larchain/tracewell/internal/lab/devnet"
+	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/peer/monitor"
@@ -148,6 +152,27 @@ func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
 		if status, err := monitor.Fetch(t.Context(), p.HTTP); err != nil || status.Bundles != blocks {
 			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
 		}
+	}
+}
+
+func TestARestartWithHonestPeersForgetsTheirBans(t *testing.T) {
+	dir := t.TempDir()
+	traces := func(flags ...string) bool {
+		d, m := startDevnet(t, dir, append(flags, "--peers", "5", "--blocks", "3")...)
+		defer proc.Stop(time.Minute, d.Process)
+		call := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"debug_traceTransaction","params":[%q]}`, m.SampleTx)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, m.RPC, strings.NewReader(call))
+		must(t, err)
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		defer response.Body.Close()
+		var reply struct{ Result json.RawMessage }
+		must(t, json.NewDecoder(response.Body).Decode(&reply))
+		return reply.Result != nil
+	}
+	traces("--dishonest", "junk=1")
+	if !traces() {
+		t.Error("the gateway refuses the sample transaction")
 	}
 }
 

@@ -96,6 +96,10 @@ func (n *Net) startGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A peer that the last run's gateway banned may be honest in this one.
+	if err := os.RemoveAll(n.path("gateway")); err != nil {
+		return err
+	}
 	gateway, err := n.spawn("gateway", nil, "gateway", "--root", n.Root, "--state", n.path("gateway"), "--listen", addr.String())
 	if err != nil {
 		return err

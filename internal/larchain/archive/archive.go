@@ -11,8 +11,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -56,11 +58,13 @@ type Start struct {
 	Attesters []ed25519.PublicKey
 	// Saved is set if the chain is not new.
 	Saved bool
+	// Unsigned is set if it is saved, but its attesters have never signed it.
+	Unsigned bool
 	// Secret is set unless the attesters' keys follow from the seed.
 	Secret bool
 	// Doubtful is set if the archive has secret keys, and its folder is a copy or may have lost its end.
 	Doubtful bool
-	// Marked is set if an original [Mark] tells how far those keys have signed.
+	// Marked is set if an original [Mark] tells how far those keys have signed on this machine.
 	Marked bool
 	// Published are the attesters of the folder's own root file, or nil if it does not know them. See [Archive.Published].
 	Published []ed25519.PublicKey
@@ -79,6 +83,10 @@ type Archive struct {
 	secret   bool // its keys do not follow from the seed
 	signers  []ed25519.PublicKey
 	funded   []larchain.Address
+
+	// unsigned is set while a new folder's chain awaits its first quorum, and stray once an
+	// attester has then claimed to be past it. Its real folder may be on a disk that is not mounted.
+	unsigned, stray atomic.Bool
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
 	miner
@@ -130,6 +138,8 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	if a.journal != nil {
+		a.marks.root.Unsigned = len(c.Attesters) > 0 && signed == nil && (!start.Saved || start.Unsigned)
+		a.unsigned.Store(a.marks.root.Unsigned)
 		// The marks come first, so a journal of this form without one is always a copy.
 		err := a.marks.begin(a.Tip()-Depth, a.headerHash(a.Tip()-Depth))
 		if err == nil {
@@ -196,7 +206,8 @@ func (a *Archive) readMarks(c Config, start *Start) (err error) {
 		a.marks.found = nil
 	}
 	start.Saved, start.Published, start.Spent = j.saved, a.marks.root.Attesters, a.marks.root.Spent
-	start.Marked = slices.ContainsFunc(a.marks.found, func(m foundMark) bool { return m.original })
+	start.Unsigned = a.marks.root.Unsigned
+	start.Marked = slices.ContainsFunc(a.marks.found, func(m foundMark) bool { return m.current })
 	signed := j.version == versionKeyFiles || len(a.marks.found) > 0
 	start.Doubtful = j.keys != nil && signed && a.isCopy()
 	return nil
@@ -205,7 +216,7 @@ func (a *Archive) readMarks(c Config, start *Start) (err error) {
 // isCopy reports whether the folder may lack blocks on which a checkpoint rests.
 func (a *Archive) isCopy() bool {
 	if j := a.journal; a.marks.folder == Missing {
-		return j.saved && !j.unmarked || j.torn
+		return j.saved && !j.unmarked || j.torn || len(a.marks.found) > 0
 	}
 	return a.marks.folder == Copied
 }
@@ -213,12 +224,16 @@ func (a *Archive) isCopy() bool {
 // Published notes in the folder that its root file now names the present attesters.
 // spent says whether this start had leave to replace one that names others.
 func (a *Archive) Published(spent bool) error {
+	return a.note(func(n *rootNote) { n.Attesters, n.Spent = a.signers, spent })
+}
+
+func (a *Archive) note(edit func(*rootNote)) error {
 	a.mining.Lock()
 	defer a.mining.Unlock()
 	if a.journal == nil {
 		return nil
 	}
-	a.marks.root.Attesters, a.marks.root.Spent = a.signers, spent
+	edit(&a.marks.root)
 	return a.marks.advance(a.Final(), a.headerHash(a.Final()))
 }
 
@@ -277,20 +292,46 @@ func (a *Archive) Close() error {
 // HasSecretKeys reports whether the attesters' keys are secret, and do not follow from the seed.
 func (a *Archive) HasSecretKeys() bool { return a.secret }
 
-// AwaitQuorum returns nil once the attesters have signed a checkpoint.
+// AwaitQuorum returns nil once the attesters have signed a checkpoint, and the folder says so.
 func (a *Archive) AwaitQuorum(ctx context.Context) error {
-	if tally, ok := a.attested.(*history.Tally); ok {
-		return tally.AwaitQuorum(ctx)
+	tally, ok := a.attested.(*history.Tally)
+	if !ok {
+		return nil
 	}
-	return nil
+	if err := tally.AwaitQuorum(ctx); err != nil || !a.unsigned.Swap(false) {
+		return err
+	}
+	return a.note(func(n *rootNote) { n.Unsigned = false })
 }
 
-// Cast passes on an attester's vote, as [history.Tally.Cast] says.
+// Cast passes on an attester's vote, as [history.Tally.Cast] says. A new chain
+// does not catch up with an attester that is past it, since it would take the place of that one's.
 func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
-	if tally, ok := a.attested.(*history.Tally); ok {
-		return tally.Cast(ctx, v)
+	tally, ok := a.attested.(*history.Tally)
+	if !ok {
+		return 0, errors.New("this node signs with keys of its own; start it with --attesters")
 	}
-	return 0, errors.New("this node signs with keys of its own; start it with --attesters")
+	if a.unsigned.Load() && !a.isSigned() {
+		if proposed, err = tally.Cast(ctx, history.Vote{Attester: v.Attester}); err != nil {
+			return 0, err
+		}
+		if v.Size > proposed {
+			if !a.stray.Swap(true) {
+				slog.Error(errStray.Error())
+			}
+			return proposed, nil
+		}
+	}
+	return tally.Cast(ctx, v)
+}
+
+var errStray = errors.New("this chain is new, and an attester has already signed a longer one. Is --data right, and its disk mounted? " +
+	"If that chain is lost, put its root file at --root-out, and start again")
+
+// isSigned reports whether a quorum has signed since the start.
+func (a *Archive) isSigned() bool {
+	_, err := a.Checkpoint(context.Background())
+	return err == nil
 }
 
 // attest has the attesters sign for the blocks that have become final.

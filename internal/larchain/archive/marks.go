@@ -20,6 +20,10 @@ type rootNote struct {
 	Spent bool `json:"spent,omitempty"`
 	// Mark is the path of the outer mark, or empty.
 	Mark string `json:"mark,omitempty"`
+	// Home is the birth of that mark's folder. Another machine may have an older mark at the same path.
+	Home string `json:"home,omitempty"`
+	// Unsigned is set from the start of a new chain until its attesters first sign it.
+	Unsigned bool `json:"unsigned,omitempty"`
 }
 
 // marks are a node's two. The inner one lies in its folder, and shows whether that is a copy.
@@ -37,8 +41,9 @@ type marks struct {
 // A foundMark is one for this node's keys.
 type foundMark struct {
 	Mark
-	path     string
-	original bool
+	path string
+	// current is set if it is an original, and is one that this folder kept.
+	current bool
 }
 
 // readMarks takes the attesters of the folder's root file from former, unless the folder notes them.
@@ -56,10 +61,19 @@ func readMarks(dir, outer string, key ed25519.PublicKey, former []ed25519.Public
 			m.root = *mark.Root
 		}
 		if key.Equal(mark.Key) {
-			m.found = append(m.found, foundMark{mark, path, from == Original})
+			m.found = append(m.found, foundMark{mark, path, from == Original && (path == m.inner || m.root.Home == m.home())})
 		}
 	}
 	return m, nil
+}
+
+// home is empty if the outer mark's folder cannot be reached.
+func (m *marks) home() string {
+	if m.outer == "" {
+		return ""
+	}
+	born, _ := birth(filepath.Dir(m.outer))
+	return born
 }
 
 // begin writes the first marks of a run. It first empties an outer one that is left behind, which would go stale.
@@ -73,10 +87,10 @@ func (m *marks) begin(final uint64, hash larchain.Hash) error {
 			return fmt.Errorf("the mark of an earlier --root-out must not go stale; if it is gone for good, remove %s: %w", m.inner, err)
 		}
 	}
-	m.root.Mark = m.outer
+	m.root.Mark, m.root.Home = m.outer, m.home()
 	err := m.advance(final, hash)
 	if _, missing := os.Lstat(m.outer); err != nil && m.outer != "" && errors.Is(missing, fs.ErrNotExist) {
-		m.outer, m.root.Mark = "", "" // there is none and can be none, as in a folder that is read-only
+		m.outer, m.root.Mark, m.root.Home = "", "", "" // there is none and can be none, as in a folder that is read-only
 		return m.advance(final, hash)
 	}
 	return err

@@ -73,7 +73,7 @@ func (a *Archive) Reorg(depth int) error {
 
 // mayDiverge refuses a block that is not the ledger's own, while the attesters may have signed another at its height.
 func (a *Archive) mayDiverge() error {
-	if _, err := a.Checkpoint(context.Background()); err != nil && a.restarted {
+	if a.restarted && !a.isSigned() {
 		return errors.New("the node takes no transaction or reorg until a quorum of attesters has signed since its start; if they are ahead of it, let the chain grow")
 	}
 	return nil
@@ -85,6 +85,9 @@ func (a *Archive) change(f func() (event, error)) error {
 	defer a.mining.Unlock()
 	if a.closed {
 		return errors.New("the archive is closed")
+	}
+	if a.stray.Load() && !a.isSigned() {
+		return errStray
 	}
 	if a.unsaved {
 		// After a failed write, nothing is known of what the old file has on the disk.

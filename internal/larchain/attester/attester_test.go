@@ -327,6 +327,37 @@ func TestARestoredNodeGetsCheckpointsOnceItHasGrownBack(t *testing.T) {
 	})
 }
 
+// The node's disk is not mounted, and the root file is on it too.
+func TestANewFolderDoesNotTakeOverAChainThatIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		mounted, unmounted := small(2, keys), small(2, keys)
+		mounted.Dir, unmounted.Dir = t.TempDir(), t.TempDir()
+		// run returns the error of a user's transaction, and of the checkpoint some blocks later.
+		run := func(c archive.Config, blocks int) (sent, checkpoint error) {
+			a := node(t, c)
+			_, stop := start(t, disks[0], a)
+			settle()
+			sent = a.Send(&larchain.Transaction{From: a.Funded()[blocks%10], To: new(larchain.Address), Gas: 21_000})
+			_ = a.Mine(blocks)
+			settle()
+			stop()
+			_, checkpoint = a.Checkpoint(t.Context())
+			check(a.Close())
+			return sent, checkpoint
+		}
+		check(errors.Join(run(mounted, 120)))
+		for i := range 2 {
+			if sent, checkpoint := run(unmounted, 200); sent == nil || checkpoint == nil {
+				t.Errorf("start %d on the new folder: a transaction gives %v, and the checkpoint %v", i, sent, checkpoint)
+			}
+		}
+		if err := errors.Join(run(mounted, 401)); err != nil {
+			t.Errorf("with its disk back: %v", err)
+		}
+	})
+}
+
 func TestARestartedNodeTakesNoTransactionBeforeItsQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disks, keys := folders(1)
