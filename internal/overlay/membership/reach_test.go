@@ -153,7 +153,7 @@ func TestAFewPeersSufficeToFindARouter(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			p := joinBehind(t, n, 20, newRouter(f), workload.Honest)
 			during(t, time.Minute, []*node{p}, "kept out", func(p *node) bool { return p.member.Reach() != wire.Reachable })
-			t.Log(f, "after a minute and", await(t, 5*time.Minute, wire.Unreachable, p))
+			await(t, 0, wire.Unreachable, p)
 			during(t, 20*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == wire.Unreachable })
 		})
 	}
