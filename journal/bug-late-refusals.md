@@ -30,7 +30,9 @@ The run also failed on 27 refusals of stored blocks, where those that it printed
 | no peer answers | 7.9; 7.8 | none | |
 | twice the requests | **8.3** | 2 of 3,125 | 475 |
 
-In the last row the 1,024 connections are all taken too. Those two were not traced. In one run before the last change, one connection of 1,800 was closed with no answer.
+`faults -mode half` then passed on its seed, in one run on three shared cores, with 1 of 4,746 requests for stored blocks refused.
+
+**The last row is still open.** There the callers are enough to take all 1,024 connections too. Its two late refusals were not traced. In one run before the last change, one connection of 1,800 was closed with no answer.
 
 - **Tests:** `TestASearchWaitsUntilTheProcessorKeepsUp`, `TestARefusalDoesNotWaitForItsMethodToEnd`, `TestTheTimeoutCountsFromARequestsArrival`, `TestACallerIsNotClosedWhileTheServerHasYetToReadIt`, `TestAReplayWaitsForItsBudgetAndTheChainDoesNot`.
 - **Cost:** a goroutine and a system call for each request, and a yield for each search. A starved gateway gives a request up to a third less time. A request that has waited for a connection has less time. Under load the archive node can now refuse a replay as busy, or as too large.

@@ -11,6 +11,14 @@
 The first form sent four times as much into an overload that went on. The canaries' word lapses every 2 s, and all who waited then began together. They now stay for one more turn, in which a search renews it.
 A client with 100 callers a second sends 57 to 84 datagrams in 10 s of overload, and sent 68 to 77 in five runs before.
 
+| `overload -limits uplinks -uplinks-capacity 300 -step 6s -seed 8107`, one run each | before | now |
+| --- | --- | --- |
+| traces a second, at the peak and at 12 times | 241, 230 | 237, 225 |
+| useful share of the uplinks, at 12 times | 85% | 79% |
+| back to normal after | 5 s | 5 s |
+
+So the network as a whole is back to normal no sooner. That figure also waits for the median to fall, and searches that began in the overload run on for seconds.
+
 **Cost.** In an overload, a refusal takes a second or so, and was immediate. A caller that asks again as soon as it is refused causes a search each second.
 
 **Tests.** `TestAStoredBlockIsServedAsSoonAsAnOverloadEnds` and `TestManyCallersShareOneSearchASecondUntilAnOverloadEnds`.

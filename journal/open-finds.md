@@ -16,7 +16,6 @@ The scripts are in `blackbox/cases`.
 - `status` once took chance for a crowd in `blackbox largest`, after 6 of 53 peers had failed, and repair did not.
 - On an uplink of 1 Mbit/s, a bridge said `no_room` for a moment though peers had room. A receipt that leaves out some items counts as a lack of room.
 - `blackbox faults -public -mode short` passed 10 runs of 16 on shared cores. Four failures were the check's own, and are mended. One refusal was 0.24 s late (seed 383172121), and one run broke off after a peer had restarted 100 s late (448862927).
-- On shared cores, `blackbox faults -mode half -seed 433820971` had a refusal of 14.7 s, and refused 27 requests for stored blocks.
 - A survivor that restarts forgets that a key's holders fell silent together, and may then deny it.
 - A peer that is upgraded while it is cut off has no count of hosts yet, and may take the network for small.
 - A mass death in a backfill, with `--download-limit` set, took 53 and 63 s to rescue.
