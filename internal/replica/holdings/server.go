@@ -159,6 +159,9 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	reply, blobBytes := s.items(groups, p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.uplink.Affords(time.Now(), speed, demand, len(reply)+blobBytes) {
+		return transport.Response{}
+	}
 	s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes)
 	if s.uplink.NameCode(blobBytes); class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())

@@ -19,6 +19,8 @@ const (
 	backlogSpeed = 2 << 20
 	// sentFor is how long items that were sent count as one more copy. Their puller has been heard from by then.
 	sentFor = time.Minute
+	// askingGap is the longest that a refused puller of a scarce shard waits, with time for its listing.
+	askingGap = 12 * time.Second
 	// maxSent bounds the pulls that are remembered: sentFor of a line at backlogSpeed, in small ones.
 	maxSent = 1024
 )
@@ -46,8 +48,10 @@ type Uplink struct {
 	// Pulls that rank worse than rank are kept off until rankUntil.
 	rank      int
 	rankUntil time.Time
-	sent      []sending // oldest first
-	rescues   Rescues
+	// soundAsked is when a sound peer last asked for a pull of each scarce rank.
+	soundAsked [plentiful]time.Time
+	sent       []sending // oldest first
+	rescues    Rescues
 }
 
 // Rescues says, for each scarce count of copies, until when a line is or was
@@ -105,6 +109,9 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	u.owed = max(u.owed, u.unasked(now, speed))
 	u.recount(now, d)
 	rank, begun := u.rankOf(now, d)
+	if d.Sound && !d.Mirror && rank < plentiful {
+		u.soundAsked[rank] = now
+	}
 	if rank > u.rank && now.Before(u.rankUntil) {
 		return false
 	}
@@ -122,6 +129,14 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 		u.rank, u.rankUntil = rank, ends.Add(max(backlog, ends.Sub(now)/4))
 	}
 	return !booked
+}
+
+// Affords decides whether the line takes a pull that it has admitted, now that its size is known. A line falls
+// idle between the tries of sound pullers. A peer that may pass nothing on can fill such a gap, but not stretch it.
+func (u *Uplink) Affords(now time.Time, speed int, d Demand, bytes int) bool {
+	rank, _ := u.rankOf(now, d)
+	lately := now.Add(-min(timeFor(float64(bytes), speed)/2, askingGap))
+	return d.Sound || !slices.ContainsFunc(u.soundAsked[:min(rank, plentiful)], lately.Before)
 }
 
 func (u *Uplink) drained(speed int) time.Time {

@@ -144,3 +144,30 @@ func TestCodeThatIsStillToBeAskedForTakesTheLine(t *testing.T) {
 		}
 	}
 }
+
+// Sound peers are taking other last copies, and the line has fallen idle between two of their tries.
+func TestAnUnauditedPeerTakesNoLongTurnFromSoundOnes(t *testing.T) {
+	const largest = 12 << 20
+	pull := func(shard item.Shard, sound bool) Demand {
+		return Demand{Pull{Shard: shard, Kind: item.Bundle, Blocks: Blocks{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(shard)), 1, sound}
+	}
+	for name, c := range map[string]struct {
+		idle        time.Duration
+		bytes       int
+		sound, sent bool
+	}{
+		"the largest block":           {2 * time.Second, largest, false, false},
+		"a batch that fits the gap":   {2 * time.Second, PullSize, false, true},
+		"the block, for a sound peer": {2 * time.Second, largest, true, true},
+		"the block, when none asks":   {askingGap, largest, false, true},
+	} {
+		var u Uplink
+		now := time.Unix(1e9, 0)
+		u.Admit(now, testSpeed, 0, pull(0, true))
+		u.Book(now, testSpeed, pull(0, true), PullSize)
+		now, d := now.Add(c.idle), pull(1, c.sound)
+		if sent := u.Admit(now, testSpeed, 0, d) && u.Affords(now, testSpeed, d, c.bytes); sent != c.sent {
+			t.Errorf("%s: sent is %v", name, sent)
+		}
+	}
+}

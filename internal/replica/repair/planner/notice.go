@@ -30,7 +30,7 @@ type Notice struct {
 	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts].
 	// Retired has one of each host that has lately said farewell. Both are to be kept across restarts.
 	Hosts, Retired []transport.Contact
-	// Sound holds the addresses of the partners that pass audits.
+	// Sound holds the addresses of the partners that pass audits, and have no strike.
 	Sound  []netip.AddrPort
 	Counts Counts
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
@@ -187,7 +187,7 @@ func (p *Planner) announce() {
 		}
 		if q.doubted {
 			n.Doubts = append(n.Doubts, q.Addr)
-		} else if q.record.Sound() {
+		} else if _, inDoubt := q.record.Retry(); !inDoubt {
 			n.Sound = append(n.Sound, q.Addr)
 		}
 		if q.record.Failing() {

@@ -206,7 +206,8 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			j.fail(item.MaxSize/trickleSpeed*time.Second, planner.Failed)
 		case batch == 0 || !other.behaviour.serves():
 			j.end(planner.Result{Outcome: planner.Failed})
-		case other.uplink.Admit(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand):
+		case other.uplink.Admit(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand) &&
+			other.uplink.Affords(w.time(), other.speed, demand, int(w.bytes(batch))):
 			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
 			w.trace(shard, "%v sends %x to %v, for %d copies; sound %v", other, uint64(batch), n, demand.Copies, demand.Sound)
 			j.receive(sync, other, batch)
