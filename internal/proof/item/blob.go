@@ -1,6 +1,7 @@
 package item
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"sync"
@@ -56,9 +57,15 @@ var (
 			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithZeroFrames(true)))
 	}}
 	decoders = sync.Pool{New: func() any {
-		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBlobSize)))
+		return &decoder{Decoder: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBlobSize)))}
 	}}
 )
+
+// A decoder unpacks into bytes of its own. It needs a few to spare, for which the longest code would take a ninth more memory.
+type decoder struct {
+	*zstd.Decoder
+	scratch []byte
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -79,13 +86,14 @@ func (b Blob) Pack() PackedBlob {
 
 // Unpack decompresses a blob of at most [MaxBlobSize] bytes.
 func Unpack(packed []byte) (Blob, error) {
-	dec := decoders.Get().(*zstd.Decoder)
+	dec := decoders.Get().(*decoder)
 	defer decoders.Put(dec)
-	raw, err := dec.DecodeAll(packed, nil)
+	raw, err := dec.DecodeAll(packed, dec.scratch[:0])
 	if err != nil {
 		return Blob{}, fmt.Errorf("%w: unpacking a blob: %w", ErrInvalid, err)
 	}
-	return NewBlob(raw), nil
+	dec.scratch = raw
+	return NewBlob(bytes.Clone(raw)), nil
 }
 
 // UnpackToKeep is [Unpack] for a blob that is about to be stored or passed on. [Blob.Pack] then returns

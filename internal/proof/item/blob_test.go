@@ -2,6 +2,7 @@ package item
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -27,4 +28,24 @@ func TestOnlyALeanFrameIsKeptAsItCame(t *testing.T) {
 			t.Errorf("a frame %s was packed as %x: %v", name, blob.Pack().Packed, err)
 		}
 	}
+}
+
+func TestTheLongestCodeUnpacksToNoMoreMemoryThanItsLength(t *testing.T) {
+	const longest, count = 24 << 10, 500
+	packed := NewBlob(make([]byte, longest)).Pack().Packed
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	before, blobs := heap(), make([]Blob, count)
+	for i := range blobs {
+		blobs[i] = must(Unpack(packed))
+	}
+	if took := heap() - before; took > count*longest*103/100 {
+		t.Errorf("%d bytes of code take %d", count*longest, took)
+	}
+	runtime.KeepAlive(blobs)
 }
