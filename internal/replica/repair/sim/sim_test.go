@@ -85,6 +85,20 @@ func TestDaysThatOnceFailed(t *testing.T) {
 	}
 }
 
+// On each of these a slow last holder once died with items that it had not passed on.
+func TestDaysThatOnceLostItems(t *testing.T) {
+	for _, seed := range []uint64{1791, 1905, 1941, 1948, 1984} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { losesNothing(t, seed) })
+	}
+}
+
+func losesNothing(t *testing.T, seed uint64) {
+	t.Parallel()
+	if w := day(seed, 24*time.Hour); w.violation != nil || w.lost > 0 {
+		t.Error(w.violation, w.losses)
+	}
+}
+
 func TestASeedFixesTheRun(t *testing.T) {
 	first, again, other := day(1, 6*time.Hour), day(1, 6*time.Hour), day(2, 6*time.Hour)
 	if first.digest != again.digest || first.pulled != again.pulled || first.digest == other.digest {
