@@ -50,3 +50,6 @@ In the other four, the items had been out of reach before their last disk went. 
 
 `TestDays` now logs each loss. A seed's day changes with any decision, and of the nine that were known (those four, 1984, 1948, 1941, 1791 and 1905) only 1905 still lost any.
 Its last holder, at 100 kbit/s, lived for 89 s with 122 s of that shard to send. It began 13 s after the deaths and sent to one honest peer without a pause, so no repair could have met that. No new days were run.
+
+Later changes gave 1905 another day, which loses nothing. `TestDaysThatOnceLostItems` now runs it and the other four of its set, and fails on any loss. That guards those five days as they are, and does not show that the old losses are cured:
+a holder that dies before its line could have sent a shard still loses it.
