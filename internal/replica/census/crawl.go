@@ -51,23 +51,28 @@ func (t *Taker) orient(ctx context.Context) bool {
 	}
 	hellos.Wait()
 	if more.Load() {
-		t.table.Survey(ctx, t.endpoint, t.root.Bootstrap, nil)
+		t.table.Survey(ctx, t.native(), t.root.Bootstrap, nil)
 	}
 	return answered.Load()
+}
+
+// native returns the caller through which all peers are found.
+func (t *Taker) native() routing.Caller {
+	return routing.Native{Caller: t.endpoint, Network: t.root.Mark()}
 }
 
 // hello asks a peer for n of its neighbours, and notes in the table whether it lives.
 func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from transport.Contact, others []transport.Contact, ok bool) {
 	call, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	from, others, err := routing.AskNearest(call, t.endpoint, to, uint64(to.ID), n)
+	from, others, err := routing.AskNearest(call, t.native(), to, uint64(to.ID), n)
 	if err != nil {
 		t.table.Remove(to)
 		return from, nil, false
 	}
 	// A bootstrap entry may be a peer's second address. It is listed at the one that it vouches for.
 	if to.ID == 0 && t.reachAt(ctx, from) == wire.Elsewhere {
-		named, _ := routing.AskSlice(call, t.endpoint, from, wire.SliceOf(uint64(from.ID), 64))
+		named, _ := routing.AskSlice(call, t.native(), from, wire.SliceOf(uint64(from.ID), 64))
 		return from, append(others, routing.Contacts(named)...), true
 	}
 	t.table.Add(from)

@@ -76,7 +76,7 @@ func (p *Peer) start() {
 	}
 	fetcher := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: bundle.Verifier{}, Table: table, Log: n.log})
 	keeper := pointer.NewKeeper(item.Sharding(n.Root.ShardBits), n.Root.Hosts)
-	member := membership.New(membership.Config{Config: reach.Config{Table: table}})
+	member := membership.New(membership.Config{Config: reach.Config{Table: table}, Network: n.Root.Mark()})
 	reads := serve.New(serve.Config{Root: n.Root, Log: n.log, View: serve.ViewOf(p.get), Table: table, Fetcher: fetcher, Keeper: keeper, Self: member.Hint, Load: endpoint.Load})
 	mux := &wire.Mux{}
 	mux.Handle(reads, wire.TypeRead)

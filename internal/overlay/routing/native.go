@@ -1,0 +1,35 @@
+package routing
+
+import (
+	"context"
+	"errors"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+var errForeign = errors.New("the peer is of another network")
+
+// Native is a [Caller] that takes no answer from a peer of another network. A list of peers
+// names no network, so it pings whoever has answered. One that names none there either is believed.
+type Native struct {
+	Caller  Caller
+	Network history.Mark
+}
+
+// Do implements [Caller].
+func (n Native) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	reply, err := n.Caller.Do(ctx, to, ask)
+	if err != nil {
+		return reply, err
+	}
+	_, pong, err := AskPing(ctx, n.Caller, reply.From, wire.Ping{})
+	if err == nil && pong.Network.Differs(n.Network) {
+		err = errForeign
+	}
+	if err != nil {
+		return transport.Reply{}, err
+	}
+	return reply, nil
+}
