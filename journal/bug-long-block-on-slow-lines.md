@@ -1,6 +1,4 @@
-# A long block takes many minutes to reach peers on slow lines
-
-**Open.** No fix has been tried, and the cause is only partly traced.
+# A long block took many minutes to reach peers on slow lines
 
 **Found by** a tester, which is a model, in a single run on real processes, on an overloaded machine.
 
@@ -12,15 +10,20 @@ So far as the simulation shows, the overload was not to blame. With queues of 10
 **Cause.** A log of the simulation shows three things.
 
 - The bridge takes its own line for slow. `Endpoint.Waiting` says that peers wait for the link, while that sends 17 to 86 KB/s of the 3,750 that it could. `uplink.budget` then allows one offer at a time, and each takes a minute or more.
-  Probably the transport takes the losses on the peers' lines for its own link's, since all its peers have them. That has not been checked.
 - Pulls from the bridge break off, one of them after 2.46 MB of 2.54, and nothing of a long part is kept. They seem to miss the pace of 16 KiB in 10 s.
 - Once a peer has the block, the others also pull it from that one, over the lines that their writes need.
 
 The budget is not the whole cause. With `thinLine` at zero, as an experiment, four runs took 222 to 348 s, and pulls still broke off.
 
-**How to fix it.** Begin in the transport: find why the link's pace falls below what the peers' lines carry together, and lower it only for losses that a slower pace cures.
-Then let a pull of a long item go on from where it broke off, and have repair wait for an item whose write is making headway.
+The first two have one root. No pace of a caller's goes under 1 Mbit/s, and its window is cut only when a round loses over two pieces. So on such a line it lost a piece or two of every few, for ever.
+The bridge's transport took two callers' losses for its own link's, and went down to its slow lane.
 
-**Test.** It allows three times what a peer's line needs, as `TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile` does for peers with a download limit. Its case `slow` failed 10 runs of 10, and `control` passed all.
+**Fix.** Once a write has met congestion on a line of under 1 Mbit/s, its window keeps to what the line carries in a round trip, plus 3 pieces. After the first flight it then loses almost nothing.
+A caller that waits for a few pieces no longer counts as waiting for the link. And a long item gives up its share of the uplink once that has had time to send it, so the next copy starts sooner.
+It took 84 to 102 s in 25 runs.
 
-    go test -tags open ./internal/bridge -run TestALongBlockIsStoredOnPeersWithSlowLines
+**What failed.** With 4 pieces and two round trips, it took 112 to 142 s. With 3, but the copies starting as before, it took 89 to 141 s.
+
+**Cost.** None is known. A pull that does break off still starts again.
+
+**Test.** `TestALongBlockIsStoredOnPeersWithSlowLines`, in `internal/bridge`. It allows three times what a peer's line needs, and failed 10 runs of 10 without the fix.

@@ -13,13 +13,18 @@ With ten times the memory, as an experiment, the same load took 21 s.
 
 `planner.slowness` counts only the unstored lots that the planner has. It has none, since the blocks wait in the lane. `Status` looks at those only after half an hour.
 
-**Fix.** The planner is told when the backfill waits for memory. If a few peers have all the work that is left, and nothing has been stored for as long as the last wave took, they are laggards:
+**Fix.** The planner is told when the backfill waits for memory. If a few peers have all the work that is left, and nothing has been stored for half as long as the last wave took, they are laggards:
 stored lots go on to other hosts without them. If more than a third are slow, the bridge keeps to their pace, and says `slow` after a minute with nothing stored.
 
 A slow peer that had signed for a small batch could also be named as the source of 3 MB, and so hold up fast ones. A source is now asked for no more than it could take itself in an offer's time.
+
+Some runs still paused for 17 to 19 s. In one that was traced, the bridge sent 270 KB/s of 3,750 for 12 s while fast peers waited. A backfill yields to a queue, and goes by the least wait that callers tell of in 200 ms.
+The slow peer pulls after every piece and a fast one after a hundred, so in most periods only the slow one had spoken. One caller's word alone now counts only if it has had half of the bytes.
 
 **Cost.** A laggard's shards have gaps for repair to fill, and a copy on one more host. It is tried again after 3 minutes, which costs another short pause.
 
 **What failed.** At first only a peer with a late offer was a laggard. One on 2 Mbit/s was never late, since its own offers were the only ones from which the planner was learning its patience. It still made pauses of 22 to 50 s.
 
-**Tests.** `TestOneSlowPeerDoesNotStopABackfill` and `TestThePlannerSaysWhyNothingIsStored`, in `internal/bridge`.
+**Tests.** `TestOneSlowPeerDoesNotStopABackfill` and `TestThePlannerSaysWhyNothingIsStored`, in `internal/bridge`, and `TestACallerThatSpeaksOftenHoldsNoOtherBack`, in `internal/overlay/transport`.
+
+[Several slow peers](bug-slow-peers-lower-a-bridges-pace.md) still slow a backfill.

@@ -52,6 +52,9 @@ type offer struct {
 	load load
 }
 
+// long reports whether it is one item that the bridge sends to every holder itself.
+func (o *offer) long() bool { return o.size > admit.BatchBytes }
+
 // A load is what some open offers take up.
 type load struct {
 	offers int

@@ -10,9 +10,9 @@ const laggardsOneIn = 3
 func (pl *planner) press(pressed bool) { pl.pressed = pressed }
 
 // markLaggards finds the few slow peers whose lots keep a backfill from going on. Other hosts then stand in for them.
-// They have as long again as the last wave took to be stored, since machines differ.
+// They have half as long again as the last wave took to be stored, since machines differ.
 func (pl *planner) markLaggards() {
-	if !pl.pressed || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt)) {
+	if !pl.pressed || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt))/2 {
 		return
 	}
 	var atWork []*peer

@@ -151,22 +151,39 @@ func (m thinPeers) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
 // The blocks are more than a lane has room for.
 func TestOneSlowPeerDoesNotStopABackfill(t *testing.T) {
 	for name, slow := range map[string]int{"control": 0, "slow": 1} {
+		t.Run(name, func(t *testing.T) { backfillPast(t, slow) })
+	}
+}
+
+func backfillPast(t *testing.T, slow int) {
+	const blocks, patience = 700, 10 * time.Minute
+	const longestPause = 20 // seconds: the whole of the control takes about that
+	simulate(t, thinLines(layout{peers: 12, blocks: blocks, blockScale: 0.5, shardBits: 4}, slow, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
+		r, began, worst := n.bridge(bridge.Config{To: blocks}), time.Now(), bridge.Status{}
+		for len(r.stored()) < blocks && time.Since(began) < patience {
+			time.Sleep(time.Second)
+			if s := r.Status(); s.StoredAge > worst.StoredAge {
+				worst = s
+			}
+		}
+		health, _ := worst.Health()
+		t.Logf("%d blocks were stored in %v; after %d of them none was for %d s, and the bridge said %q", len(r.stored()), time.Since(began), worst.Stored, worst.StoredAge, health)
+		if len(r.stored()) < blocks || worst.StoredAge > longestPause {
+			t.Fail()
+		}
+	})
+}
+
+// Peers with a download limit meet the same bound.
+func TestALongBlockIsStoredOnPeersWithSlowLines(t *testing.T) {
+	const size, rate = 2_400_000, 4 * netsim.Mbit / 10
+	for name, slow := range map[string]int{"control": 0, "slow": 6} {
 		t.Run(name, func(t *testing.T) {
-			const blocks, patience = 700, 10 * time.Minute
-			const longestPause = 20 // seconds: the whole of the control takes about that
-			simulate(t, thinLines(layout{peers: 12, blocks: blocks, blockScale: 0.5, shardBits: 4}, slow, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
-				r, began, worst := n.bridge(bridge.Config{To: blocks}), time.Now(), bridge.Status{}
-				for len(r.stored()) < blocks && time.Since(began) < patience {
-					time.Sleep(time.Second)
-					if s := r.Status(); s.StoredAge > worst.StoredAge {
-						worst = s
-					}
-				}
-				health, _ := worst.Health()
-				t.Logf("%d blocks were stored in %v; after %d of them none was for %d s, and the bridge said %q", len(r.stored()), time.Since(began), worst.Stored, worst.StoredAge, health)
-				if len(r.stored()) < blocks || worst.StoredAge > longestPause {
-					t.Fail()
-				}
+			simulate(t, thinLines(layout{peers: 6, blocks: 1, blockScale: 0.3, shardBits: 3}, slow, rate), func(t *testing.T, n *network) {
+				block, oneCopy := n.mineLong(size), 8*size*time.Second/time.Duration(rate)
+				r, began := n.bridge(bridge.Config{From: block}), time.Now()
+				r.until(t, block, 3*oneCopy)
+				t.Logf("it took %v, where a slow line needs %v", time.Since(began), oneCopy)
 			})
 		})
 	}

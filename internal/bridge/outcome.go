@@ -199,7 +199,7 @@ func (pl *planner) fallBehind(p *peer) {
 // excuse gives one more tick to the offers whose peers are waiting for the bridge's own line. To have others stand in would only slow that further.
 func (pl *planner) excuse(waiting map[netip.AddrPort]bool) {
 	for _, o := range pl.offers {
-		if waiting[o.peer.Addr] && o.load.direct > 0 {
+		if waiting[o.peer.Addr] && (o.load.direct > 0 || o.long() && o.load.offers > 0) {
 			o.sending, o.due, o.overruns = o.sending+firstRest, o.due.Add(firstRest), o.overruns.Add(firstRest)
 		}
 	}
@@ -210,6 +210,10 @@ func (pl *planner) markLate() {
 		if p := o.peer; p.standing == working && !o.overruns.IsZero() && pl.now.After(o.overruns) {
 			p.standing = down // so one that drips holds up no more than one that stalls
 			pl.replan(p)
+		}
+		if o.long() && pl.now.Sub(o.began) > o.sending { // its peer is slow, and leaves the uplink free for the next copy
+			pl.loads[o.priority].direct -= o.load.direct
+			o.load.direct = 0
 		}
 		if o.late || pl.now.Before(o.due) {
 			continue

@@ -37,6 +37,9 @@ func (s *Stream) pull(now time.Time, always bool, again ...int) {
 	if w.idle() {
 		s.heard = now // the peer has owed nothing
 	}
+	if !w.slowStart && (s.ask.Class == Backfill || s.ask.Class == Urgent) {
+		w.fit(s.e.Downlink(), s.session.rtt)
+	}
 	lost, room := w.repair(now)
 	n := w.worthPulling(room, end)
 	if n > s.permit && !s.queued {

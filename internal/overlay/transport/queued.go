@@ -28,14 +28,14 @@ func (e *Endpoint) Queued() (q Queue) {
 	return q
 }
 
-// Waiting returns the callers that have asked for pieces which the link has yet to find time for.
+// Waiting returns the callers that have asked for more than a few pieces which the link has yet to find time for.
 func (e *Endpoint) Waiting() map[netip.AddrPort]bool {
 	s := e.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	callers := map[netip.AddrPort]bool{}
 	for _, c := range s.sender.calls {
-		if s.ready(c) > 0 {
+		if s.ready(c) > minWindow {
 			callers[c.id.from] = true
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	forgetPath = 10 * time.Minute
 	// backgroundShare is the part of the link that background replies always keep.
 	backgroundShare = 8
+	// callersKept is more than pull at once.
+	callersKept = 256
 )
 
 // A scavenger slows background replies while a queue stands on the link, so that
@@ -32,10 +34,14 @@ type scavenger struct {
 	paths *recent.Map[netip.Addr, path]
 
 	// These are of the present period.
-	start time.Time
-	least time.Duration
-	timed bool // least is set
-	sent  int  // bytes
+	start  time.Time
+	least  time.Duration
+	timed  bool // least is set
+	sent   int  // bytes
+	sentTo map[netip.Addr]int
+	// first is the first caller to have told of a wait, and several says that another has.
+	first   netip.Addr
+	several bool
 }
 
 // A path is the least round trip to a caller, and when that was seen.
@@ -44,7 +50,19 @@ type path struct {
 	at  time.Time
 }
 
-func newScavenger() scavenger { return scavenger{paths: recent.New[netip.Addr, path](256)} }
+func newScavenger() scavenger {
+	return scavenger{paths: recent.New[netip.Addr, path](callersKept), sentTo: map[netip.Addr]int{}}
+}
+
+// sending counts bytes on their way to a caller.
+func (c *scavenger) sending(caller netip.Addr, bytes int) {
+	if c.sent += bytes; len(c.sentTo) < callersKept {
+		c.sentTo[caller] += bytes
+	}
+}
+
+// lone reports whether the period's waits are all of one caller, who has had under half of its bytes. The others may just have had no cause to pull.
+func (c *scavenger) lone() bool { return !c.several && 2*c.sentTo[c.first] < c.sent }
 
 // limit returns the pace of background replies on a link with the given pace.
 func (c *scavenger) limit(pace int) int {
@@ -67,11 +85,14 @@ func (c *scavenger) roundTrip(caller netip.Addr, rtt time.Duration, now time.Tim
 	}
 	if !c.timed {
 		c.start, c.timed, c.sent = now, true, 0
-		return
-	} else if age < max(scavengerPeriod, rtt) {
+		clear(c.sentTo)
+		c.first, c.several = caller, false
 		return
 	}
-	if c.least > toleratedQueue && now.Sub(c.lost) < lossMemory {
+	if c.several = c.several || caller != c.first; age < max(scavengerPeriod, rtt) {
+		return
+	}
+	if c.least > toleratedQueue && !c.lone() && now.Sub(c.lost) < lossMemory {
 		carried := int(float64(c.sent) / age.Seconds())
 		c.pace = max(min(c.limit(link.pace()), 2*carried)/4*3, link.speed/backgroundShare, leastCeiling)
 	} else if c.pace += c.pace / 8; c.pace > 2*link.speed {

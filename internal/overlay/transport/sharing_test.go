@@ -232,3 +232,27 @@ func TestWaitsWithoutLossAreNotYieldedTo(t *testing.T) {
 		tasks.Wait()
 	})
 }
+
+// A caller with a small window tells of a wait for every piece, and the others only once in a hundred.
+func TestACallerThatSpeaksOftenHoldsNoOtherBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thin := map[netip.AddrPort]netsim.Access{callerAddr(0): {Down: 300_000, Queue: 100 * time.Millisecond}}
+		n := netsim.New(ownLines{link(10, netsim.Path{Delay: 2 * time.Millisecond}), thin}, 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveBatches)}, nil)
+		slow, fast := start(t, n, callerAddr(0), transport.Config{}, nil), start(t, n, callerAddr(1), transport.Config{}, nil)
+		ctx, stop := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		first, end := context.WithTimeout(ctx, 3*time.Second)
+		defer end()
+		pullBatches(first, t, fast)
+		tasks.Go(func() { pullBatches(ctx, t, slow) })
+		time.Sleep(5 * time.Second)
+		tasks.Go(func() { pullBatches(ctx, t, fast) })
+		mbit := mbitOver(fast)
+		if t.Logf("the other got %.1f of 10 Mbit/s", mbit); mbit < 4 {
+			t.Fail()
+		}
+		stop()
+		tasks.Wait()
+	})
+}

@@ -107,7 +107,7 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 	out.free = later(out.free, now).Add(timeFor(bytes, linkPace))
 	if t.class <= Background {
 		out.backgroundFree = later(out.backgroundFree, now).Add(timeFor(bytes, pace))
-		out.scavenger.sent += bytes
+		out.scavenger.sending(c.asker.host.Addr(), bytes)
 	}
 	if inLane {
 		out.lane.sending(t, seqs, now)

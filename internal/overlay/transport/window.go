@@ -8,6 +8,8 @@ import (
 // Windows, in pieces.
 const (
 	minWindow = 4
+	// fewPieces is what a router keeps in [lineQueue] at 300 kbit/s.
+	fewPieces = 3
 	// maxFirstWindow lets a usual reply go in one flight. It is safe only because the peer
 	// paces it at the speed of its uplink, and the caller asks for no more than its downlink takes.
 	maxFirstWindow = 192
@@ -120,6 +122,14 @@ func (w *window) count(lost int) {
 
 // lossy reports whether enough pieces have been lost to slow the reply.
 func (w *window) lossy() bool { return w.losses > maxSpares/2 && w.losses > w.front/16 }
+
+// fit keeps the window to what a line of under [leastCeiling] carries in a round trip, and a short queue. No pace goes so
+// low, and a window that small loses a third of its pieces before it is cut, which their sender would blame on its own link.
+func (w *window) fit(speed int, rtt time.Duration) {
+	if speed > 0 && speed < leastCeiling && rtt > 0 {
+		w.size = min(w.size, fewPieces+int(float64(speed)*rtt.Seconds())/dataPayload)
+	}
+}
 
 // lostAgain has a hole pulled once more.
 func (w *window) lostAgain(h *hole) {
