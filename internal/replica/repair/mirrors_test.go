@@ -75,3 +75,30 @@ func TestAMirrorIsRescuedWhenEveryOtherCopyIsLost(t *testing.T) {
 		awaitHolders(t, n, []item.Key{key}, item.Copies, 2*time.Minute)
 	})
 }
+
+func TestACopyIsNoMirrorOnceABridgeHasItsReceipt(t *testing.T) {
+	o := peertest.Options{Seed: 61, Peers: 8, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		for range 4 {
+			n.Join()
+		}
+		time.Sleep(5 * time.Minute)
+		key := slices.MaxFunc(n.Keys(), func(a, b item.Key) int { return len(mirrorsOf(n, a)) - len(mirrorsOf(n, b)) })
+		failWrites(t, n.Sweep()[key][item.Quorum-1:]...)
+		n.Chain.Grow(4)
+		b, done := n.Bridge(321, 324), make(chan error, 1)
+		go func() { done <- b.Run(t.Context()) }()
+		isMirrored := func(key item.Key) bool { return len(mirrorsOf(n, key)) > 0 }
+		fresh := slices.Concat(n.Chain.Keys(321), n.Chain.Keys(322), n.Chain.Keys(323), n.Chain.Keys(324))
+		for began := time.Now(); b.Status().Stored < 4 && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			if slices.ContainsFunc(fresh, isMirrored) {
+				t.Error("a peer calls a copy a mirror that a bridge has just written to")
+				break
+			}
+		}
+		n.AwaitCopies(item.Quorum, 0)
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -171,6 +171,9 @@ func (sv *Service) post(n planner.Notice, below uint64) {
 	defer sv.mu.Unlock()
 	sv.plans, sv.postedAt = sv.plans+1, time.Now()
 	sv.notice, sv.below, sv.stats.Counts, sv.status = n, below, n.Counts, binary.BigEndian.AppendUint64(nil, n.Status)
+	for shard := range sv.counted { // while the plan was being made
+		sv.notice.Unmirror(shard)
+	}
 }
 
 // Status returns a few bytes for pongs, which change when the summary does.
@@ -225,10 +228,16 @@ func (sv *Service) Takes(shard item.Shard) bool {
 	takes := !sv.retiring && sv.store.Fault() == nil && (state == planner.Owned ||
 		state != planner.Yielded && sv.notice.Spare > 0 && sv.sharding.Point(shard)^uint64(sv.self) <= sv.notice.Accepts)
 	if takes && state == planner.Mirror { // what it has already earns a receipt with no write
-		sv.counted[shard] = true
+		sv.promise(shard)
 		sv.Changed()
 	}
 	return takes
+}
+
+// promise notes that a bridge may get a receipt for a shard. It runs with sv.mu held.
+func (sv *Service) promise(shard item.Shard) {
+	sv.counted[shard] = true
+	sv.notice.Unmirror(shard)
 }
 
 // CaughtUp reports whether this peer would serve an item, if it were stored and belonged here.
@@ -275,7 +284,7 @@ func (sv *Service) put(items []item.Verified, byBridge bool) error {
 	if err == nil && byBridge {
 		sv.arrivals.Written(time.Now(), arrivals, cmp.Or(sv.below, everything))
 		for _, shard := range shards {
-			sv.counted[shard] = true
+			sv.promise(shard)
 		}
 	} else if err == nil {
 		sv.arrivals.Pulled(time.Now(), arrivals)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -217,5 +218,14 @@ func (c *Counts) countMirror(s *shard) {
 	}
 	if s.choice != nil && !s.whole && s.hasItems() {
 		c.MirrorsDue++
+	}
+}
+
+// Unmirror makes surplus of a mirror for which a bridge is to get a receipt, as the next plan will.
+func (n *Notice) Unmirror(id item.Shard) {
+	i, found := slices.BinarySearchFunc(n.Shards, n.Grain.Group(id), func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) })
+	if found && n.Shards[i].State == Mirror {
+		n.Shards = slices.Clone(n.Shards) // earlier copies of the notice are being read
+		n.Shards[i].State, n.Shards[i].Followed = Surplus, false
 	}
 }
