@@ -36,10 +36,7 @@ func (c *receiptsCmd) Run() error {
 	found := false
 	damaged, err := bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
 		found = true
-		signer := fmt.Sprintf("\t%x\t%v", r.Signer[:], r.Holder.Addr)
-		for _, key := range r.Keys {
-			fmt.Fprintln(out, key.String()+signer)
-		}
+		listReceipt(out, r)
 	})
 	for _, name := range damaged {
 		fmt.Fprintf(os.Stderr, "tracewell: warning: left out receipts in %s that are damaged, or of another chain\n", filepath.Join(c.Data, name))
@@ -48,4 +45,14 @@ func (c *receiptsCmd) Run() error {
 		fmt.Fprintf(os.Stderr, "tracewell: warning: %s has no receipts; is it a bridge's folder?\n", c.Data)
 	}
 	return errors.Join(err, out.Flush())
+}
+
+// listReceipt writes a line for each key. A folder has millions, so none is allocated.
+func listReceipt(out *bufio.Writer, r admit.Receipt) {
+	signer := fmt.Sprintf("\t%x\t%v\n", r.Signer[:], r.Holder.Addr)
+	var line []byte
+	for _, key := range r.Keys {
+		line = append(key.AppendTo(line[:0]), signer...)
+		_, _ = out.Write(line) // Flush reports the error
+	}
 }

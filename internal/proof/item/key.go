@@ -7,8 +7,9 @@ package item
 
 import (
 	"encoding/binary"
-	"fmt"
+	"encoding/hex"
 	"math/bits"
+	"strconv"
 )
 
 // A Kind tells the two sorts of item apart.
@@ -42,11 +43,14 @@ func LocatorKey(hash [32]byte) Key { return Key{Kind: Locator, Name: hash} }
 // Block returns the block number in a bundle's key.
 func (k Key) Block() uint64 { return binary.BigEndian.Uint64(k.Name[:]) }
 
-func (k Key) String() string {
+func (k Key) String() string { return string(k.AppendTo(nil)) }
+
+// AppendTo appends what String returns.
+func (k Key) AppendTo(b []byte) []byte {
 	if k.Kind == Bundle {
-		return fmt.Sprintf("bundle %d", k.Block())
+		return strconv.AppendUint(append(b, "bundle "...), k.Block(), 10)
 	}
-	return fmt.Sprintf("locator %#x", k.Name)
+	return hex.AppendEncode(append(b, "locator 0x"...), k.Name[:])
 }
 
 // A Shard is the unit of placement, comparison and repair.
