@@ -53,14 +53,20 @@ func (t *Task) Enter() error {
 
 // keepsUp lets the goroutines run that are ready, and reports whether that was soon done.
 func (b *Budget) keepsUp() bool {
-	began := time.Now()
-	if runtime.Gosched(); time.Since(began) < longestLag {
+	lag := max(yield(), yield()) // now and then the runtime takes a goroutine out of turn, but not twice running
+	if lag < longestLag {
 		return true
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.lag, b.laggedAt = max(b.recentLag(), time.Since(began)), time.Now()
+	b.lag, b.laggedAt = max(b.recentLag(), lag), time.Now()
 	return false
+}
+
+func yield() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
 }
 
 // Lag returns how long a goroutine may now have to wait for its turn, or zero if the runtime keeps up.
