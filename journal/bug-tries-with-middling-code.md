@@ -41,6 +41,8 @@ A gathering now goes by the speed that the last try kept up, and asks for less a
 | 1 Mbit/s | none of 14; 3 | none; 7 | none; 7 |
 | 0.4 Mbit/s | none; 12 | none; 13 | none; 25 |
 
+At first the planner also woke at the end of every spell on a full line. That made a single long try miss its limit in 3 runs of 150 of `TestASlowLineCarriesALargeItemAboutOnce`. It now does so only in a later try's first 1.5 s, and none of 700 miss it.
+
 Letting a fetch run on after its caller's deadline was not built. One abandoned request would take a slow line for minutes.
 
 **Cost.** A try that follows a failed one takes a round trip or more for its code, and waits 1.5 s for a holder that stalls. A slow sender can keep a part for three tries. A first try is planned as before.

@@ -47,6 +47,8 @@ func (b *bottleneck) recall(earlier Try) {
 	}
 }
 
+func (b *bottleneck) runningUp(now time.Time) bool { return b.recalled && now.Sub(b.first) < runUp }
+
 // Recalled returns the speed of the earlier try, if that is taken for the line's; or zero.
 func (p *Planner) Recalled() int {
 	if p.bottleneck.recalled {
@@ -71,7 +73,7 @@ func (p *Planner) gaugeLine(shown int) {
 	speedOf := func(bytes int) int { return int(float64(bytes*p.line.Sharers) / took.Seconds()) }
 	speed := speedOf(b.bytes)
 	level := speed >= max(b.best/2, shown/4, LeastLine) && speed <= b.best*3/2
-	b.full = level && (b.recalled || p.count(func(q *peer) bool { return q.squeezed }) >= 2) || b.recalled && (p.now.Sub(b.first) < runUp || p.line.Gathering)
+	b.full = level && (b.recalled || p.count(func(q *peer) bool { return q.squeezed }) >= 2) || b.runningUp(p.now) || b.recalled && p.line.Gathering
 	b.began, b.bytes, b.best = p.now, 0, max(speed, b.best-b.best/16)
 	for _, c := range p.calls {
 		if !b.full {

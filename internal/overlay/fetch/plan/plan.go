@@ -299,7 +299,7 @@ func (p *Planner) Step(now time.Time, parts Parts, line Line) Actions {
 	p.now, p.parts, p.line = now, parts, line.share()
 	p.out = Actions{Wake: now.Add(never)}
 	p.trim()
-	if p.gaugeLine(line.Down); p.bottleneck.full {
+	if p.gaugeLine(line.Down); p.bottleneck.runningUp(now) { // it may have no read that would wake it
 		p.wake(p.bottleneck.began.Add(spell))
 	}
 	p.judgeSilence()
