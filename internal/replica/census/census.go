@@ -20,8 +20,12 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// ErrNoPeers means that no peer answered.
-var ErrNoPeers = errors.New("no peer answered")
+var (
+	// ErrNoPeers means that no peer answered.
+	ErrNoPeers = errors.New("no peer answered")
+	// ErrUnclear means that too little came through to tell a loss from a sound network.
+	ErrUnclear = errors.New("cannot tell how the network stands")
+)
 
 // parallel bounds the peers that are questioned at once.
 const parallel = 64
@@ -74,6 +78,8 @@ type Census struct {
 	Peers   int `json:"peers"`
 	Hosts   int `json:"hosts"`
 	Failing int `json:"failing_peers"`
+	// Unheard counts those of Failing that fell silent, or were too busy to list or send, which says nothing of their disks.
+	Unheard int `json:"-"`
 	// HostsWithRoom counts the hosts of sound peers that say they can store more.
 	HostsWithRoom int `json:"hosts_with_room"`
 	// Newest is the newest block under a signed checkpoint.
@@ -105,10 +111,17 @@ type Census struct {
 
 // A member is a peer that answered.
 type member struct {
-	remote holdings.Remote
-	claims []holdings.Claim
-	sound  bool
-	vitals *Vitals // nil if it gave none
+	remote  holdings.Remote
+	claims  []holdings.Claim
+	sound   bool
+	unheard bool
+	vitals  *Vitals // nil if it gave none
+}
+
+// An inquiry is one census while it is being taken.
+type inquiry struct {
+	*Taker
+	line *line
 }
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
@@ -121,10 +134,19 @@ func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	q := inquiry{t, newLine(t.endpoint, end)}
+	probes.Go(func() { q.line.watch(ctx, live) })
 	members := make([]member, len(live))
-	each(len(live), func(i int) { members[i] = t.question(ctx, live[i], size) })
-	c := t.count(ctx, members, size, again)
-	return c, ctx.Err()
+	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
+	c := q.count(ctx, members, size, again)
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // each calls do for the numbers below n, several at once.
@@ -178,13 +200,13 @@ func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, e
 
 // question asks a peer for its claims, and audits them. It gets two chances,
 // unless it lies or stalls.
-func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) member {
+func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64) member {
 	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
 	if t.disowns(ctx, c) {
 		return m
 	}
 	for range 2 {
-		summary, err := m.remote.Summary(ctx, holdings.SummaryRequest{Below: size})
+		summary, err := t.summary(ctx, m.remote, size)
 		if err == nil {
 			m.claims, err = summary.Claims, t.audit(ctx, m.remote, summary.Audited(), size)
 		}
@@ -192,6 +214,7 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 		if err == nil && t.audit(ctx, m.remote, summary.Mirrors(), size) != nil {
 			m.claims = slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
 		}
+		m.unheard = errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrBusy) || summary == nil && audit.IsLate(err)
 		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
@@ -202,10 +225,18 @@ func (t *Taker) question(ctx context.Context, c transport.Contact, size uint64) 
 	return m
 }
 
-func (t *Taker) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
+func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint64) (summary *holdings.Summary, err error) {
+	err = t.line.ask(ctx, func() error {
+		summary, err = remote.Summary(ctx, holdings.SummaryRequest{Below: below})
+		return err
+	})
+	return summary, err
+}
+
+func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
 	a := audit.Draw(claims, size)
 	a.Parts, a.Patient = audit.HeadAndOnePart, true
-	return a.Run(ctx, t.fetcher, remote)
+	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
 }
 
 // disowns reports whether a peer says that strangers cannot reach it at the address

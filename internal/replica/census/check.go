@@ -33,7 +33,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 		return nil, err
 	}
 	if first.Problems = problems(first, first, l.MaxAge); len(first.Problems) == 0 || l.Grace == 0 {
-		return first, nil
+		return first.verdict()
 	}
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
 		return nil, err
@@ -43,7 +43,15 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 		return nil, err
 	}
 	second.Problems = problems(first, second, l.MaxAge)
-	return second, nil
+	return second.verdict()
+}
+
+// verdict returns a checked census, unless its problems rest on the word of a minority.
+func (c *Census) verdict() (*Census, error) {
+	if len(c.Problems) > 0 && 2*c.Unheard > c.Peers {
+		return nil, fmt.Errorf("%w: %d of %d peers fell silent or were busy", ErrUnclear, c.Unheard, c.Peers)
+	}
+	return c, nil
 }
 
 // problems returns what is wrong in both of two censuses.

@@ -25,7 +25,7 @@ type copyOf struct {
 }
 
 // count works out a census from what the members have proved.
-func (t *Taker) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
+func (t inquiry) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
 	c := &Census{
 		Peers: len(members), Newest: size - 1, Lost: []Span{}, Copies: []int{},
 		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
@@ -35,7 +35,9 @@ func (t *Taker) count(ctx context.Context, members []member, size uint64, again 
 	shards := map[item.Shard][]copyOf{}
 	for _, m := range members {
 		if hosts[t.table.Host(m.remote.Peer)] = true; !m.sound {
-			c.Failing++
+			if c.Failing++; m.unheard {
+				c.Unheard++
+			}
 			continue
 		}
 		for _, claim := range m.claims {
@@ -153,7 +155,7 @@ func (t *Taker) sumVitals(members []member) (hostsWithRoom int, quiet int64) {
 
 // blocksFound says for each block whether a sound peer claims it. Block numbers
 // say what a shard should hold, so only one that falls short need be listed.
-func (t *Taker) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) []bool {
+func (t inquiry) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) []bool {
 	found := make([]bool, size)
 	step := uint64(t.sharding.Count())
 	var short []item.Shard
@@ -173,7 +175,11 @@ func (t *Taker) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf,
 			if c.contents[0].Count == 0 || slices.ContainsFunc(listed, c.contents[0].Same) {
 				continue
 			}
-			entries, err := c.remote.Entries(ctx, holdings.Section{Shard: short[i], Kind: item.Bundle, Blocks: store.Range{To: size}})
+			var entries []store.Entry
+			err := t.line.ask(ctx, func() (err error) {
+				entries, err = c.remote.Entries(ctx, holdings.Section{Shard: short[i], Kind: item.Bundle, Blocks: store.Range{To: size}})
+				return err
+			})
 			if err != nil || len(entries) < c.contents[0].Count {
 				continue // another with the same tally may answer
 			}

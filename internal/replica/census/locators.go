@@ -21,7 +21,7 @@ const (
 )
 
 // lostLocators returns the locators that a sample of heads name, and that no peer delivers.
-func (t *Taker) lostLocators(ctx context.Context, shards map[item.Shard][]copyOf, found []bool, again []uint64) (lost []item.Item) {
+func (t inquiry) lostLocators(ctx context.Context, shards map[item.Shard][]copyOf, found []bool, again []uint64) (lost []item.Item) {
 	if t.maker == nil {
 		return nil
 	}
@@ -86,9 +86,17 @@ func (t *Taker) choose(locators []item.Item, shards map[item.Shard][]copyOf, blo
 }
 
 // read returns the first part of an item, from a peer that claims its shard or else from any.
-func (t *Taker) read(ctx context.Context, key item.Key, shards map[item.Shard][]copyOf) (fetch.Result, error) {
+func (t inquiry) read(ctx context.Context, key item.Key, shards map[item.Shard][]copyOf) (result fetch.Result, err error) {
+	err = t.line.ask(ctx, func() error {
+		result, err = t.readOnce(ctx, key, shards[t.sharding.Of(key)])
+		return err
+	})
+	return result, err
+}
+
+func (t *Taker) readOnce(ctx context.Context, key item.Key, copies []copyOf) (fetch.Result, error) {
 	want := fetch.Want{Key: key, Parts: 1, Upkeep: true}
-	if copies := shards[t.sharding.Of(key)]; len(copies) > 0 {
+	if len(copies) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 		defer cancel()
 		if result, err := t.fetcher.From(ctx, copies[rand.IntN(len(copies))].remote.Peer, want); err == nil {

@@ -14,7 +14,7 @@ import (
 
 // firstLocated returns the lowest block under a limit of which a sound peer shows a locator, or the limit.
 // A network may begin at any block. But a block's locators lie in all shards, so they outlast the loss of its own.
-func (t *Taker) firstLocated(ctx context.Context, members []member, limit uint64) uint64 {
+func (t inquiry) firstLocated(ctx context.Context, members []member, limit uint64) uint64 {
 	var mu sync.Mutex
 	lower := func(to uint64) uint64 {
 		mu.Lock()
@@ -36,10 +36,8 @@ func (t *Taker) firstLocated(ctx context.Context, members []member, limit uint64
 }
 
 // drawLocated returns the block of a random locator under a limit, which a peer has just served.
-func (t *Taker) drawLocated(ctx context.Context, remote holdings.Remote, below uint64) (uint64, bool) {
-	ctx, cancel := context.WithTimeout(ctx, audit.Allowance(audit.Credit))
-	defer cancel()
-	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: below})
+func (t inquiry) drawLocated(ctx context.Context, remote holdings.Remote, below uint64) (uint64, bool) {
+	summary, err := t.summary(ctx, remote, below)
 	if err != nil {
 		return 0, false
 	}
@@ -47,11 +45,16 @@ func (t *Taker) drawLocated(ctx context.Context, remote holdings.Remote, below u
 		if p.Section.Kind != item.Locator || p.Claim.Count == 0 {
 			continue
 		}
-		entry, err := remote.Sample(ctx, p.Section, rand.IntN(p.Claim.Count))
-		if err != nil {
-			break
-		}
-		read, err := t.fetcher.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Upkeep: true})
+		var read fetch.Result
+		err := t.line.ask(ctx, func() error {
+			ctx, cancel := context.WithTimeout(ctx, audit.Allowance(audit.Credit))
+			defer cancel()
+			entry, err := remote.Sample(ctx, p.Section, rand.IntN(p.Claim.Count))
+			if err == nil {
+				read, err = t.fetcher.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Upkeep: true})
+			}
+			return err
+		})
 		if err == nil && read.Header.Number() < below {
 			return read.Header.Number(), true
 		}

@@ -38,10 +38,14 @@ func DecodeVitals(body []byte) (Vitals, error) {
 }
 
 // vitalsOf returns nil if the peer does not say.
-func (t *Taker) vitalsOf(ctx context.Context, c transport.Contact) *Vitals {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
-	defer cancel()
-	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: []byte{byte(TypeVitals)}, Class: transport.Urgent, Limit: 1})
+func (t inquiry) vitalsOf(ctx context.Context, c transport.Contact) *Vitals {
+	var reply transport.Reply
+	err := t.line.ask(ctx, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+		defer cancel()
+		reply, err = t.endpoint.Do(ctx, c, transport.Ask{Body: []byte{byte(TypeVitals)}, Class: transport.Urgent, Limit: 1})
+		return err
+	})
 	if err != nil {
 		return nil
 	}

@@ -1,20 +1,25 @@
 package holdings
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// callTimeout bounds one question. It allows for a path whose first packet
-// takes seconds.
-const callTimeout = 10 * time.Second
+const (
+	// A peer has callTimeout for a reply, which allows for a path whose first packet takes seconds,
+	// and a second more for each leastSpeed bytes that have come. That is two thirds of 100 kbit/s.
+	callTimeout = 10 * time.Second
+	leastSpeed  = 8 << 10
+)
 
 // ErrShort means that a peer lists fewer items than it claimed.
 var ErrShort = errors.New("peer lists less than it claimed")
@@ -29,13 +34,30 @@ type Remote struct {
 }
 
 func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	reply, err := r.Endpoint.Do(ctx, r.Peer, ask)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream := r.Endpoint.Open(ctx, r.Peer, ask)
+	go func() { cancel(awaitOverdue(ctx, stream)) }()
+	reply, err := stream.Finish()
 	if err != nil {
-		return nil, fmt.Errorf("asking %v about its holdings: %w", r.Peer, err)
+		return nil, fmt.Errorf("asking %v about its holdings: %w", r.Peer, cmp.Or(context.Cause(ctx), err))
 	}
 	return reply.Body, nil
+}
+
+// awaitOverdue returns once a reply has used up its time, or ctx has ended. Its waits for a turn on the caller's own line do not count.
+func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
+	const tick = 250 * time.Millisecond
+	for waited := time.Duration(0); beat.Sleep(ctx, tick) == nil; {
+		p := reply.Progress()
+		if !p.Paused {
+			waited += tick
+		}
+		if waited >= callTimeout+time.Duration(p.Received)*time.Second/leastSpeed {
+			return context.DeadlineExceeded
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // Summary returns what the peer claims to hold.
@@ -78,7 +100,9 @@ func (r Remote) list(ctx context.Context, s Section) (listing, error) {
 func (r Remote) Sample(ctx context.Context, s Section, position int) (store.Entry, error) {
 descend:
 	for {
-		l, err := r.list(ctx, s)
+		listing, cancel := context.WithTimeout(ctx, callTimeout) // junk must not keep one of a peer's few audits busy
+		l, err := r.list(listing, s)
+		cancel()
 		if err != nil {
 			return store.Entry{}, err
 		}

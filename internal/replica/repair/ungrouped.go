@@ -19,6 +19,9 @@ import (
 // A partner that resets a request with a grain, as one of an earlier release does, may still hold the last
 // copy. So it is polled, audited, nudged and copied from shard by shard. It cannot prove a group.
 
+// longestPoll brings the claims to 50,000 single shards at 100 kbit/s. A peer has few polls in flight, which drippers must not keep.
+const longestPoll = time.Minute
+
 // ungrouped holds the partners that did so at their last polls.
 type ungrouped struct {
 	mu    sync.Mutex
@@ -41,6 +44,8 @@ func (r worker) byShard(c transport.Contact) (worker, bool) {
 
 // summary asks for a partner's claims in the job's groups.
 func (r worker) summary(ctx context.Context, c transport.Contact, q holdings.SummaryRequest) (*holdings.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestPoll)
+	defer cancel()
 	s, err := r.remote(c).Summary(ctx, q)
 	refused := errors.Is(err, transport.ErrReset) && r.grain > 0
 	if refused {
