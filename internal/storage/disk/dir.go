@@ -41,6 +41,8 @@ type Dir struct {
 
 	mu   sync.Mutex
 	open map[string]*handle
+	// closable has names in open: at least those with nothing unsynced, which may be very few of them.
+	closable map[string]bool
 	// renamings counts the renames and removals so far.
 	renamings uint64
 	// failed holds the failures of fsyncs that Sync has yet to report.
@@ -53,7 +55,10 @@ func Inspect(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: path, root: root, mode: os.O_RDONLY, calls: make(chan struct{}, maxCalls), open: map[string]*handle{}, failed: map[string]error{}}
+	d := &Dir{
+		path: path, root: root, mode: os.O_RDONLY, calls: make(chan struct{}, maxCalls),
+		open: map[string]*handle{}, closable: map[string]bool{}, failed: map[string]error{},
+	}
 	if d.dir, err = root.Open("."); err == nil {
 		d.setsAside = setsAside(d.dir)
 		d.self, err = d.dir.Stat()
@@ -73,6 +78,7 @@ func (d *Dir) Close() error {
 		h.release()
 	}
 	clear(d.open)
+	clear(d.closable)
 	return errors.Join(d.dir.Close(), d.root.Close())
 }
 

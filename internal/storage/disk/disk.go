@@ -96,13 +96,15 @@ func ReplaceWith(fsys FS, name string, fill func(*Writer) error) error {
 	return nil
 }
 
-// Hasty returns a view of a folder that syncs nothing. A file that is replaced there may be torn after a power loss.
+// Hasty returns a view of a folder that syncs nothing, and does not look whether a restart would find it.
+// A file that is replaced there may be torn after a power loss.
 func Hasty(fsys FS) FS { return hasty{fsys} }
 
 type hasty struct{ FS }
 
-func (hasty) Sync(string) error { return nil }
-func (hasty) SyncDir() error    { return nil }
+func (hasty) Sync(string) error     { return nil }
+func (hasty) SyncDir() error        { return nil }
+func (hasty) Probe() (int64, error) { return Unlimited, nil }
 
 // A Writer appends to the file that [ReplaceWith] is making.
 type Writer struct {

@@ -127,7 +127,7 @@ func (d *Dir) keep(h *handle, renamings uint64) bool {
 		old.release()
 	}
 	h.users.Store(2)
-	d.open[h.name] = h
+	d.open[h.name], d.closable[h.name] = h, true
 	return true
 }
 
@@ -136,11 +136,14 @@ func (d *Dir) keep(h *handle, renamings uint64) bool {
 func (d *Dir) closeIdle(keep int) (closed bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for name, h := range d.open {
+	for name := range d.closable {
 		if len(d.open) <= keep {
 			break
 		}
-		if h.users.Load() == 1 && !h.unsynced.Load() {
+		if h := d.open[name]; h.users.Load() == 1 {
+			if delete(d.closable, name); h.unsynced.Load() {
+				continue
+			}
 			delete(d.open, name)
 			h.release()
 			closed = true
@@ -176,10 +179,14 @@ func (d *Dir) sync(h *handle) {
 	h.syncing.Lock()
 	defer h.syncing.Unlock()
 	h.unsynced.Store(false)
-	if err := h.syncData(); err != nil {
-		d.mu.Lock()
-		defer d.mu.Unlock()
+	err := h.syncData()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil {
 		d.failed[h.name] = err
+	}
+	if d.open[h.name] == h {
+		d.closable[h.name] = true
 	}
 }
 
@@ -197,6 +204,7 @@ func (d *Dir) rename(do func() error, names ...string) error {
 				old = append(old, h)
 			}
 			delete(d.open, name)
+			delete(d.closable, name)
 			delete(d.failed, name)
 		}
 		d.renamings++

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -68,6 +69,18 @@ func TestPackingChangesNoTable(t *testing.T) {
 type syncCounter struct {
 	disk.FS
 	serial atomic.Int64
+	// A probe looks for every open file, and each index ends with a rename.
+	probes, renames atomic.Int64
+}
+
+func (c *syncCounter) Probe() (int64, error) {
+	c.probes.Add(1)
+	return c.FS.Probe()
+}
+
+func (c *syncCounter) Rename(from, to string) error {
+	c.renames.Add(1)
+	return c.FS.Rename(from, to)
 }
 
 func (c *syncCounter) Sync(name string) error {
@@ -83,7 +96,20 @@ func (c *syncCounter) SyncDir() error {
 }
 
 func TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss(t *testing.T) {
-	config, mem := Config{Sharding: 16, Network: "test"}, disktest.NewMem()
+	if indexes := fillManyShards(t, 13); indexes < 1000 {
+		t.Errorf("only %d indexes were put to the test", indexes)
+	}
+}
+
+func TestShardsOfAnItemOrTwoGetNoIndexes(t *testing.T) {
+	if indexes := fillManyShards(t, 16); indexes > blobTables {
+		t.Errorf("%d indexes were written", indexes)
+	}
+}
+
+// fillManyShards stores 45,000 items, checks what that takes and that they last, and returns how many indexes were written.
+func fillManyShards(t *testing.T, sharding item.Sharding) int64 {
+	config, mem := Config{Sharding: sharding, Network: "test"}, disktest.NewMem()
 	counter := &syncCounter{FS: mem}
 	s, err := tryOpen(counter, 1<<30, config)
 	must(t, err)
@@ -94,6 +120,9 @@ func TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss(t *testing.T) {
 	if syncs := counter.serial.Load(); syncs > 200 || s.backlogged() {
 		t.Errorf("%d items took %d fsyncs in a row, and left a backlog of %d", len(items), syncs, s.backlog)
 	}
+	if probes := counter.probes.Load(); probes > 100 {
+		t.Errorf("%d items took %d probes of the folder", len(items), probes)
+	}
 	for _, rng := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, 1))} {
 		reopened, err := tryOpen(mem.PowerLoss(rng), 1<<30, config)
 		must(t, err)
@@ -101,4 +130,5 @@ func TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss(t *testing.T) {
 			t.Errorf("%d of %d items are served: %+v", len(found), len(items), stats)
 		}
 	}
+	return counter.renames.Load()
 }

@@ -87,6 +87,9 @@ const (
 	// the bytes written for each item would grow with the store.
 	minBacklog   = 32 << 10
 	backlogShare = 64
+	// They may also have shardBacklog for each shard, which takes up to 4 MB in 16 bits.
+	// Or a store with more shards than minBacklog would write a file for every further item.
+	shardBacklog = 4
 	// bundleBacklog is what a bundle counts for. Open reads a sector for each,
 	// and a sector holds about this many locators.
 	bundleBacklog = 16
@@ -126,7 +129,7 @@ func (s *Store) backlogged() bool {
 	for _, sum := range s.byKind {
 		entries += sum.Count
 	}
-	return s.backlog > max(minBacklog, entries/backlogShare)
+	return s.backlog > max(minBacklog, entries/backlogShare, s.shards*shardBacklog)
 }
 
 // nextLaggard returns a table whose index is among those furthest behind. One
