@@ -89,14 +89,14 @@ func Distant(ctx context.Context, c drive.Setup) (err error) {
 	return nil
 }
 
-// checkBans looks at the state folders of the lasting clients.
+// checkBans looks at the state folders of the clients. The lasting ones must have banned a liar.
 func (n *network) checkBans() {
 	liars := 0
-	for _, p := range n.peers {
-		banned := folder.Bans("gateway-*", p.addr) || folder.Bans("shared-*", p.addr)
+	lasting, brief := folder.ReadBans("gateway-*", "shared-*"), folder.ReadBans("new/*", "greedy-*")
+	for _, p := range n.designed {
 		if p.behaviour == plan.Honest {
-			n.expect("no honest peer is banned", !banned, p.name)
-		} else if banned {
+			n.expect("no honest peer is banned", !lasting.Has(p.addr) && !brief.Has(p.addr), p.name)
+		} else if lasting.Has(p.addr) {
 			liars++
 		}
 	}

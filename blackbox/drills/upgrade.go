@@ -34,7 +34,7 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	}
 	var banned []netip.Addr
 	for _, p := range n.peers {
-		if folder.Bans("state", p.addr) {
+		if folder.ReadBans("state").Has(p.addr) {
 			banned = append(banned, p.addr.Addr())
 		}
 	}

@@ -134,6 +134,7 @@ func (h history) honest() Verdict {
 			}
 		}
 	})
+	v.require(bans > 0, "no ban was found in the state folders")
 	v.Figures = fmt.Sprintf("%d bans looked at", bans)
 	return v
 }

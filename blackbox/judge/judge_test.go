@@ -85,6 +85,7 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 		"appeals without end":       {func(r run) { r["liar"].Liar.Pinged = 2 }, "liars"},
 		"no liar tried":             {func(r run) { delete(r, "liar") }, "liars"},
 		"a junk peer left out":      {func(r run) { r["liar"].Host = 1 }, "liars"},
+		"no ban to look at":         {func(r run) { r["done 1"].Done.Banned = nil }, "honest"},
 		"an honest peer banned":     {func(r run) { r["done 2"].Done.Banned = []int{1} }, "honest"},
 		"a byte too many":           {func(r run) { r["usage"].Usage.Folder++ }, "resources"},
 		"too much memory":           {func(r run) { r["usage"].Usage.Resident = 61e6 }, "resources"},

@@ -147,8 +147,9 @@ func (h *host) recordReferences(ctx context.Context) error {
 // banned lists the hosts whose addresses are in the ban files of the state folders that match a pattern.
 func (h *host) banned(states string) []int {
 	var hosts []int
+	bans := folder.ReadBans(h.state(states))
 	for i := range h.Addrs {
-		if folder.Bans(h.state(states), h.peerAddr(i)) {
+		if bans.Has(h.peerAddr(i)) {
 			hosts = append(hosts, i)
 		}
 	}
