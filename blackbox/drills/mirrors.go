@@ -79,13 +79,11 @@ func Mirrors(ctx context.Context, c drive.Setup) (err error) {
 func (n *network) mirrored(ctx context.Context) error {
 	mirrors := 0
 	for _, p := range n.honest() {
-		var status struct {
-			Shards int `json:"mirror_shards"`
-		}
-		if err := drive.Get(ctx, "http://"+p.http+"/status", &status); err != nil {
+		kept, err := p.mirrors(ctx)
+		if err != nil {
 			return err
 		}
-		mirrors += status.Shards
+		mirrors += kept
 	}
 	if mirrors < 2*largeBlocks {
 		drive.Sleep(ctx, 5*time.Second)

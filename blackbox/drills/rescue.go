@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/blackbox/drive"
 	"github.com/larchain/tracewell/blackbox/folder"
-	"github.com/larchain/tracewell/blackbox/record"
 )
 
 // Rescue kills all holders of a block but one, while a bridge writes older blocks and clients ask. It counts copies
@@ -30,6 +30,10 @@ func Rescue(ctx context.Context, c drive.Setup) error {
 	if err := n.load(ctx, backfill+1, backfill+blocks); err != nil {
 		return err
 	}
+	watched := map[string]bool{}
+	for item := range n.holders(everyShard) {
+		watched[item.Shard] = true
+	}
 	stop, err := n.offerLoad(ctx)
 	if err != nil {
 		return err
@@ -42,7 +46,7 @@ func Rescue(ctx context.Context, c drive.Setup) error {
 		return err
 	}
 
-	holders := n.holders(everyShard)
+	holders := n.holdersWhere(func(shard string) bool { return watched[shard] })
 	maps.DeleteFunc(holders, func(item folder.Item, _ []*peer) bool { return item.Block <= backfill })
 	doomed, err := n.doom(holders, 1)
 	if err != nil {
@@ -86,12 +90,18 @@ func (n *network) holders(shards string) map[folder.Item][]*peer {
 }
 
 func (n *network) holdersWhere(wanted func(shard string) bool) map[folder.Item][]*peer {
-	holders := map[folder.Item][]*peer{}
-	for _, p := range n.peers {
-		if !p.serves() {
-			continue
+	// All folders are read at once: on a busy machine, one after another takes longer than a rescue.
+	found := make([][]folder.Item, len(n.peers))
+	var readers sync.WaitGroup
+	for i, p := range n.peers {
+		if p.serves() {
+			readers.Go(func() { found[i] = folder.ItemsWhere(p.name, wanted) })
 		}
-		for _, item := range folder.ItemsWhere(p.name, wanted) {
+	}
+	readers.Wait()
+	holders := map[folder.Item][]*peer{}
+	for i, p := range n.peers {
+		for _, item := range found[i] {
 			if !slices.Contains(holders[item], p) {
 				holders[item] = append(holders[item], p)
 			}
@@ -130,30 +140,4 @@ func (n *network) doom(holders map[folder.Item][]*peer, first uint64) ([]*peer, 
 		}
 	}
 	return nil, errors.New("no block can be left with one copy")
-}
-
-// watch records when each shard that the deaths left scarce has 5 copies again of all that it had.
-func (n *network) watch(ctx context.Context, from time.Time, before map[folder.Item][]*peer, doomed []*peer) {
-	const enough, wait = 5, 2 * time.Minute
-	items := map[string][]folder.Item{}
-	for item := range before {
-		items[item.Shard] = append(items[item.Shard], item)
-	}
-	fewest := func(shard string, holders map[folder.Item][]*peer) int {
-		least := enough
-		for _, item := range items[shard] {
-			least = min(least, left(holders[item], doomed))
-		}
-		return least
-	}
-	maps.DeleteFunc(items, func(shard string, _ []folder.Item) bool { return fewest(shard, before) == enough })
-	for len(items) > 0 && drive.Sleep(ctx, time.Second) {
-		holders := n.holdersWhere(func(shard string) bool { return items[shard] != nil })
-		for shard := range items {
-			if copies := fewest(shard, holders); copies == enough || time.Since(from) > wait {
-				n.Log.Add(record.Event{From: from, Rescue: &record.Rescue{Shard: shard, Before: fewest(shard, before), After: copies}})
-				delete(items, shard)
-			}
-		}
-	}
 }
