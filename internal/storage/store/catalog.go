@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -26,9 +27,34 @@ const (
 type catalog struct {
 	limit    int // of maxUnpacked
 	unpacked map[tableID]*table
-	// pages has a record of each table, in order, under id/pageTables. A page never changes. A
-	// record is id%pageTables and the table's packed bytes, of which an unpacked table has none.
-	pages map[tableID][]byte
+	pages    map[tableID]catalogPage // under id/pageTables
+}
+
+// A catalogPage has some neighbouring tables, and their sum. Partners ask
+// for summaries all the time, which so cost as much as the pages, and not as the tables.
+type catalogPage struct {
+	// records has one of each table, in order, and never changes. A record
+	// is id%pageTables and the table's packed bytes, of which an unpacked table has none.
+	records []byte
+	// filled has the bit id%pageTables of each table that has entries.
+	filled uint64
+	total  Summary
+	// blocks spans every entry, and maybe some that are gone.
+	blocks Range
+}
+
+// recount puts a table in the place of one that had the total old.
+func (p *catalogPage) recount(id tableID, old Summary, t *table) {
+	p.total.merge(Summary{-old.Count, -old.Bytes, -old.Digest})
+	p.total.merge(t.total)
+	bit := uint64(1) << (id % pageTables)
+	if p.filled &^= bit; p.filled == 0 {
+		p.blocks = Range{From: maxBlock}
+	}
+	if t.total.Count > 0 {
+		span := t.span()
+		p.filled, p.blocks = p.filled|bit, Range{min(p.blocks.From, span.From), max(p.blocks.To, span.To)}
+	}
 }
 
 // A gist is what can be known of a table without unpacking it.
@@ -121,7 +147,7 @@ func (f *folder) unpack(id tableID, packed []byte) *table {
 
 // find returns a table's packed bytes, if it has any, and the parts of its page before and after its record.
 func (c *catalog) find(id tableID) (before, packed, after []byte) {
-	page := c.pages[id/pageTables]
+	page := c.pages[id/pageTables].records
 	for r := codec.NewReader(page); r.Len() > 0; {
 		start := len(page) - r.Len()
 		switch slot, packed := tableID(r.Byte()), r.Bytes(); {
@@ -158,6 +184,9 @@ func (c *catalog) gist(id tableID) gist {
 
 // set removes a table if it is given [noTable].
 func (c *catalog) set(id tableID, t *table) {
+	page := c.pages[id/pageTables]
+	page.recount(id, c.gist(id).total, t)
+	c.pages[id/pageTables] = page
 	_, was := c.unpacked[id]
 	delete(c.unpacked, id)
 	var record []byte
@@ -171,7 +200,8 @@ func (c *catalog) set(id tableID, t *table) {
 		}
 	}
 	before, _, after := c.find(id)
-	if c.pages[id/pageTables] = slices.Concat(before, record, after); len(before)+len(record)+len(after) == 0 {
+	page.records = slices.Concat(before, record, after)
+	if c.pages[id/pageTables] = page; len(page.records) == 0 {
 		delete(c.pages, id/pageTables)
 	}
 }
@@ -189,7 +219,7 @@ func (c *catalog) pagesIn(first, last tableID) (pages []tableID) {
 
 // appendGists appends those of a page's tables that are from first to last.
 func (c *catalog) appendGists(gists []gist, page, first, last tableID) []gist {
-	for r := codec.NewReader(c.pages[page]); r.Len() > 0; {
+	for r := codec.NewReader(c.pages[page].records); r.Len() > 0; {
 		switch id, packed := page*pageTables+tableID(r.Byte()), r.Bytes(); {
 		case id < first:
 		case id > last:
@@ -229,4 +259,36 @@ func (s *Store) gists(first, last tableID) iter.Seq[gist] {
 // gistsOf yields those of every table of a kind.
 func (s *Store) gistsOf(kind item.Kind) iter.Seq[gist] {
 	return s.gists(tableOf(kind, 0), tableOf(kind, item.MaxShard))
+}
+
+// sumOfPages returns that of the tables from first to last, if the sums of their pages tell it for some blocks.
+func (s *Store) sumOfPages(first, last tableID, blocks Range) (sum Summary, ok bool) {
+	if first%pageTables != 0 || (last+1)%pageTables != 0 {
+		return Summary{}, false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, id := range s.tables.pagesIn(first/pageTables, last/pageTables) {
+		switch page := s.tables.pages[id]; {
+		case !blocks.overlaps(page.blocks):
+		case blocks.covers(page.blocks):
+			sum.merge(page.total)
+		default:
+			return Summary{}, false
+		}
+	}
+	return sum, true
+}
+
+// appendGroups appends those that have a table of a kind with entries.
+func (c *catalog) appendGroups(groups []item.Shard, kind item.Kind, grain item.Grain) []item.Shard {
+	for _, page := range c.pagesIn(tableOf(kind, 0)/pageTables, tableOf(kind, item.MaxShard)/pageTables) {
+		for filled := c.pages[page].filled; filled != 0; filled &= filled - 1 {
+			id := page*pageTables + tableID(bits.TrailingZeros64(filled))
+			if group := grain.Group(id.shard()); len(groups) == 0 || groups[len(groups)-1] != group {
+				groups = append(groups, group)
+			}
+		}
+	}
+	return groups
 }

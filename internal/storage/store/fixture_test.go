@@ -155,9 +155,29 @@ func (s *Store) allTables() (tables []*table) {
 	return tables
 }
 
+// checkPages compares the sums in the catalog with its tables.
+func checkPages(t testing.TB, s *Store) {
+	t.Helper()
+	for id, page := range s.tables.pages {
+		var want catalogPage
+		for g := range s.gists(id*pageTables, (id+1)*pageTables-1) {
+			if want.total.merge(g.total); g.total.Count == 0 {
+				continue
+			}
+			if want.filled |= 1 << (g.id % pageTables); !page.blocks.covers(s.table(g.id).span()) {
+				t.Fatalf("page %d spans %v, and a table of it %v", id, page.blocks, s.table(g.id).span())
+			}
+		}
+		if page.total != want.total || page.filled != want.filled {
+			t.Fatalf("page %d has %+v in the tables %b, want %+v in %b", id, page.total, page.filled, want.total, want.filled)
+		}
+	}
+}
+
 // checkTally compares the store's running sums with its tables.
 func checkTally(t testing.TB, s *Store) {
 	t.Helper()
+	checkPages(t, s)
 	want := tally{shards: len(s.Shards()), longest: s.longest, troubled: map[tableID]*table{}, due: map[tableID]*table{}}
 	for _, tab := range s.allTables() {
 		want.byKind[tab.id.kind()].merge(tab.total)

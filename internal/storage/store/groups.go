@@ -41,12 +41,17 @@ func (g Groups) gists(group item.Shard, kind item.Kind, blocks Range) iter.Seq[g
 }
 
 // Shards returns the groups that hold any item, in order.
-func (g Groups) Shards() []item.Shard {
-	shards := g.store.Shards()
-	for i, shard := range shards {
-		shards[i] = g.grain.Group(shard)
+func (g Groups) Shards() (groups []item.Shard) {
+	if g.store.unlisted() != nil {
+		return nil
 	}
-	return slices.Compact(shards)
+	g.store.mu.RLock()
+	for _, kind := range itemKinds {
+		groups = g.store.tables.appendGroups(groups, kind, g.grain)
+	}
+	g.store.mu.RUnlock()
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
 // Doubts is [Store.Doubts], with one for each group.
@@ -65,6 +70,10 @@ func (g Groups) Doubts() (doubts []Doubt) {
 // Summary is [Store.Summary] of a group.
 func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary, error) {
 	return vouch(g.store, func() (sum Summary, err error) {
+		first, last := g.grain.Bounds(group, 0)
+		if sum, ok := g.store.sumOfPages(tableOf(kind, first), tableOf(kind, last), blocks); ok {
+			return sum, nil
+		}
 		for t := range g.gists(group, kind, blocks) {
 			if !blocks.covers(t.blocks) {
 				if t.total, err = g.store.lookIn(t.id).summary(blocks); err != nil {

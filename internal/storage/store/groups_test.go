@@ -20,14 +20,13 @@ func TestGroupsAreShardsOfACoarserStore(t *testing.T) {
 	must(t, errors.Join(err, fine.Put(items), coarse.Put(items)))
 
 	groups := fine.At(grain)
-	compare := func() {
+	compareIn := func(blocks Range) {
 		t.Helper()
 		if got, want := groups.Shards(), coarse.Shards(); !slices.Equal(got, want) {
 			t.Fatalf("groups %v, want %v", got, want)
 		}
 		for group := range item.Shard(testConfig.Sharding.Count()) {
 			for _, kind := range itemKinds {
-				blocks := Range{5, 33}
 				got, err1 := groups.Summary(group, kind, blocks)
 				want, err2 := coarse.Summary(group, kind, blocks)
 				listed, err3 := groups.List(group, kind, blocks, 10)
@@ -44,6 +43,12 @@ func TestGroupsAreShardsOfACoarserStore(t *testing.T) {
 			}
 		}
 	}
+	compare := func() {
+		t.Helper()
+		for _, blocks := range []Range{{5, 33}, {1, 41}, {2, 41}, {1, 40}, {41, 50}, All} {
+			compareIn(blocks)
+		}
+	}
 	compare()
 
 	proof := Proof{Shard: 3, Grain: grain}
@@ -55,4 +60,32 @@ func TestGroupsAreShardsOfACoarserStore(t *testing.T) {
 	proof.Locators, _ = groups.Summary(3, item.Locator, All)
 	must(t, errors.Join(fine.DropProved(proof), coarse.Drop(3)))
 	compare()
+}
+
+// With 16 shard bits, a peer of a small network has a table for nearly every item.
+func TestASummaryOfGroupsVisitsNoTable(t *testing.T) {
+	config := testConfig
+	config.Sharding = 16
+	s, err := tryOpen(disktest.NewMem(), roomy, config)
+	items := newMaker(1).blocks(1, 40, 100, 20)
+	must(t, errors.Join(err, s.Put(items)))
+
+	pages := s.tables.pages
+	s.tables.pages = map[tableID]catalogPage{}
+	defer func() { s.tables.pages = pages }()
+	for id, page := range pages {
+		page.records = nil
+		s.tables.pages[id] = page
+	}
+	groups, count := s.At(6), 0
+	for _, group := range groups.Shards() {
+		for _, kind := range itemKinds {
+			sum, err := groups.Summary(group, kind, Range{To: 41})
+			must(t, err)
+			count += sum.Count
+		}
+	}
+	if count != len(items) {
+		t.Errorf("the pages' sums tell of %d items of %d", count, len(items))
+	}
 }

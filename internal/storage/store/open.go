@@ -21,7 +21,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, awaited: roll{}}
-	s.tables = catalog{limit: cmp.Or(config.unpacked, maxUnpacked), unpacked: map[tableID]*table{}, pages: map[tableID][]byte{}}
+	s.tables = catalog{limit: cmp.Or(config.unpacked, maxUnpacked), unpacked: map[tableID]*table{}, pages: map[tableID]catalogPage{}}
 	s.troubled, s.due = map[tableID]*table{}, map[tableID]*table{}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.
 	end := quota.Waive()

@@ -134,21 +134,7 @@ func (s *Store) change(do func() error) error {
 func (s *Store) Version() uint64 { return s.version.Load() }
 
 // Shards returns the shards that hold any item, in order.
-func (s *Store) Shards() []item.Shard {
-	if s.unlisted() != nil {
-		return nil
-	}
-	var shards []item.Shard
-	for _, kind := range itemKinds {
-		for g := range s.gistsOf(kind) {
-			if g.total.Count > 0 {
-				shards = append(shards, g.id.shard())
-			}
-		}
-	}
-	slices.Sort(shards)
-	return slices.Compact(shards)
-}
+func (s *Store) Shards() []item.Shard { return s.At(0).Shards() }
 
 // Free returns the room for more items, in bytes: what both the capacity and
 // the device have left. There is none during a [Store.Fault].
