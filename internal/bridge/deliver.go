@@ -122,7 +122,7 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
 		return unreachable
 	}
-	if err = spot.Check(ctx, b.stranger, from); err == nil {
+	if err = spot.Check(ctx, b.stranger, from); audit.Delivered(err) {
 		err = b.checkSpeed(ctx, from, rec, onStep)
 	}
 	switch {

@@ -59,6 +59,7 @@ func (d *directory) walk(point uint64, from, to, bit int, yield func(int, uint64
 type region struct {
 	of     *directory
 	crowds placement.Crowds
+	core   uint64
 	// horizon is the distance up to which crowds have been looked for.
 	horizon uint64
 	// inner is the distance from which the peers within the radius all get a copy.
@@ -85,5 +86,6 @@ func (d *directory) region(point, shells uint64) region {
 	if r.crowds = placement.FindCrowds(distances, d.radius); inside > placement.MaxInRadius {
 		r.inner = distances[inside-placement.MaxInRadius]
 	}
+	r.core = r.crowds.Core(distances)
 	return r
 }

@@ -60,6 +60,16 @@ func (l *lot) crowded(p *peer) bool {
 // counts reports whether a placing has a receipt that counts.
 func (l *lot) counts(at placing) bool { return at.stage == sound && !l.crowded(at.peer) }
 
+// awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
+// five to answer may all be of a crowd that is not seen, but such a crowd is not all of the core.
+func (l *lot) awaitsCore(now time.Time) bool {
+	return l.resort == crowdsPassed && slices.ContainsFunc(l.placings, func(at placing) bool {
+		p := at.peer
+		soon := (at.stage == queued || at.stage == offered) && p.prompt() && p.behind.IsZero() && !p.lags(now)
+		return soon && uint64(p.ID)^l.point <= l.region.core && !l.crowded(p)
+	})
+}
+
 // fansOut reports whether the lot is sent to one peer, from which the others get it.
 func (l *lot) fansOut() bool { return !l.direct && l.size <= admit.BatchBytes }
 

@@ -187,11 +187,14 @@ func (pl *planner) strike(p *peer, s standing, longest time.Duration) {
 	p.standing, p.strikes = s, p.strikes+1
 }
 
-// fallBehind has ticks watch a peer whose work has to wait.
+// fallBehind has ticks watch a peer whose work has to wait. Its lots are stored without it.
 func (pl *planner) fallBehind(p *peer) {
 	if p.behind.IsZero() {
 		if p.behind = pl.now; !slices.Contains(pl.behind, p) {
 			pl.behind = append(pl.behind, p)
+		}
+		for _, l := range slices.Concat(p.queues[:]...) {
+			pl.storeIfDue(l)
 		}
 	}
 }

@@ -187,10 +187,7 @@ func (pl *planner) plan(l *lot) {
 	var room [2][2 * item.Copies]netip.Prefix
 	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
 	l.placings = slices.DeleteFunc(l.placings, placing.void)
-	holders := l.holders()
-	if holders >= item.Quorum {
-		pl.store(l)
-	}
+	pl.storeIfDue(l)
 	for i, at := range l.placings {
 		switch {
 		case l.counts(at):
@@ -207,9 +204,9 @@ func (pl *planner) plan(l *lot) {
 		pl.plan(l)
 		return
 	}
-	switch {
+	switch pl.storeIfDue(l); { // a peer that it waited for may have left
 	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < placement.BridgeWait):
-	case holders >= item.Copies:
+	case l.holders() >= item.Copies:
 		pl.settle(l)
 	default:
 		pl.handleShortage(l, &s)
@@ -283,6 +280,12 @@ func (pl *planner) handleShortage(l *lot, s *prospect) {
 	}
 	if !l.parked {
 		l.parked, pl.parked = true, append(pl.parked, l)
+	}
+}
+
+func (pl *planner) storeIfDue(l *lot) {
+	if !l.stored && l.holders() >= item.Quorum && !l.awaitsCore(pl.now) {
+		pl.store(l)
 	}
 }
 

@@ -38,6 +38,8 @@ type model struct {
 	conducts map[transport.ID]conduct
 	contacts []transport.Contact
 	lots     []*lot
+	// onStored, if not nil, sees each lot as it is stored.
+	onStored func(*lot)
 }
 
 func newModel(seed uint64) *model {
@@ -98,7 +100,9 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 			fmt.Fprintln(trace, now, o.peer.ID, len(o.lots))
 		}
 		for _, l := range do.stored {
-			r.stored = now.Sub(began)
+			if r.stored = now.Sub(began); m.onStored != nil {
+				m.onStored(l)
+			}
 			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] != honestly })
 			crowd := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && l.region.crowds.Has(uint64(at.peer.ID)^l.point) })
 			passedOver := slices.ContainsFunc(pl.listing, func(p *peer) bool { return m.conducts[p.ID] == honestly && l.stage(p) != sound })
@@ -167,6 +171,27 @@ func TestThreeHundredIdentitiesRoundAKeyHardlyDelayStoring(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// Eight identities lie nearest to the key, too loosely to be seen.
+func TestAnUnseenCrowdsReceiptsAloneStoreNothing(t *testing.T) {
+	const peers, gap = 200, math.MaxUint64 / 200
+	for seed := range uint64(200) {
+		m := newModel(seed)
+		for i := 3; i < peers; i++ {
+			m.addPeer(uint64(i)*gap, i, honestly)
+		}
+		for i := range item.Copies {
+			m.addPeer(uint64(i+1)*(gap/3), peers+i, honestly)
+		}
+		m.addLot(0, priority(seed)%priorities)
+		m.onStored = func(l *lot) {
+			if !slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && at.peer.ID >= 3*gap }) {
+				t.Fatalf("a lot is stored on %d hosts, all of the crowd", l.holders())
+			}
+		}
+		m.run(t, peers)
 	}
 }
 

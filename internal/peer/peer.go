@@ -190,7 +190,7 @@ func (p *Peer) run(cfg Config) {
 	mux.Handle(p.service, repair.Types...)
 	mux.Handle(repairer, holdings.TypeAppeal)
 	mux.Handle(holdings.NewServer(p.store, p.log, p.endpoint, p.service), holdings.Types...)
-	var h transport.Handler = mux
+	h := repairer.Guard(mux)
 	if cfg.Wrap != nil {
 		h = cfg.Wrap(h)
 	}

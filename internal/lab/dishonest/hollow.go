@@ -9,7 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Hollow returns a handler whose mirrors have a fault. It serves other peers, and its durable copies, as h does.
+// Hollow returns a handler whose mirrors have a fault. It serves upkeep, and its durable copies, as h does.
 func Hollow(h transport.Handler, fault workload.MirrorFault, isMirror func(item.Key) bool) transport.Handler {
 	if fault == "" {
 		return h

@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// sly gives other peers all the data that they ask for. It makes clients the best
+// sly serves pulls, and reads that are marked as upkeep. It makes clients the best
 // offer of every item, and stalls or drips when they take it up.
 func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 	read, err := wire.DecodeRead(x.req.Body)

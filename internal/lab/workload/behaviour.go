@@ -19,7 +19,7 @@ const (
 	Deny     Behaviour = "deny"     // says that it holds nothing
 	Misroute Behaviour = "misroute" // names only dishonest peers and dead addresses
 	Forget   Behaviour = "forget"   // confirms writes, keeps nothing, claims everything
-	Sly      Behaviour = "sly"      // passes audits, draws clients, and then stalls or drips to them
+	Sly      Behaviour = "sly"      // serves upkeep, draws clients, and then stalls or drips to them
 	Clog     Behaviour = "clog"     // stalls bridges, and pulls as much as it may from other peers
 )
 
@@ -30,7 +30,7 @@ func Dishonest() []Behaviour { return append(Mixed(), Sly, Clog) }
 func Mixed() []Behaviour { return []Behaviour{Junk, Stall, Drip, Deny, Misroute, Forget} }
 
 // PassesAudits reports whether such a peer hands what it holds to other peers,
-// so that repair counts its copies. The sweep counts only an honest peer's.
+// so that repair may count its copies: a sly peer's until its next audit. The sweep counts only an honest peer's.
 func (b Behaviour) PassesAudits() bool { return b == Honest || b == Misroute || b == Sly || b == Clog }
 
 // ParseBehaviour returns the behaviour with the given name.

@@ -148,6 +148,8 @@ type Want struct {
 	Onward bool
 	// Upkeep marks a read that serves no client: see wire.Read.
 	Upkeep bool
+	// Eager has [Fetcher.From] begin as a search does, with a read that asks for an offer too.
+	Eager bool
 	// ForCache marks a read that fills a cache: see wire.Read. It gives up once
 	// the item's region has denied it, even if the item is known to exist.
 	ForCache bool

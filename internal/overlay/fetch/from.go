@@ -11,12 +11,14 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
+var errOffered = errors.New("the peer has sent an offer in place of the parts")
+
 // From reads from one peer alone. Its error is ErrNotFound, item.ErrInvalid,
 // history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
 func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want) (Result, error) {
 	a, start := f.newAssembly(want), time.Now()
 	err := a.readFrom(ctx, holder)
-	for errors.Is(err, history.ErrBehind) && a.fallBack(holder.Addr, a.known(holder.Addr)) {
+	for errors.Is(err, errOffered) || errors.Is(err, history.ErrBehind) && a.fallBack(holder.Addr, a.known(holder.Addr)) {
 		err = a.readFrom(ctx, holder)
 	}
 	f.cfg.Observer.Fetched(ctx, want.Key, Timing{Done: time.Since(start), Asked: 1}, err)
@@ -30,7 +32,9 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &reply{q: a.request(0, a.end, nil), room: a.want.Room}
-	r.q.Known = a.known(holder.Addr)
+	if r.q.Known = a.known(holder.Addr); a.want.Eager {
+		r.q.Describe = a.end
+	}
 	turn, unpacked := Turn{Of: a.f.cfg.Large, Yield: cancel}, 0
 	defer turn.End()
 	r.unpacked = func(bytes int) error {
@@ -62,6 +66,9 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 		return ErrNotFound
 	case answer.Status == wire.StatusBehind:
 		return history.ErrBehind
+	case answer.Status == wire.StatusOffer && a.want.Eager:
+		a.want.Eager = false
+		return errOffered
 	case answer.Status != wire.StatusParts:
 		return transport.ErrBusy
 	default:

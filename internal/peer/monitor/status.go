@@ -49,7 +49,7 @@ type Status struct {
 	Over    int64 `json:"over_capacity_bytes" gauge:"Size of the folder beyond the capacity."`
 
 	Sent          uint64 `json:"sent_bytes" counter:"UDP payload sent."`
-	SentToClients uint64 `json:"sent_to_clients_bytes" counter:"UDP payload sent in answer to clients."`
+	SentToClients uint64 `json:"sent_to_clients_bytes" counter:"UDP payload sent in answer to clients, and to audits, which look the same."`
 	Received      uint64 `json:"received_bytes" counter:"UDP payload received."`
 
 	Shards        int    `json:"shards" gauge:"Shards that belong on this peer."`

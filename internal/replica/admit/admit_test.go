@@ -493,7 +493,7 @@ func FuzzMessages(f *testing.F) {
 		if o, err := decodeOffer(codec.NewReader(message)); err == nil {
 			same(o.encode(TypeOffer)[1:], message)
 		}
-		if keys, err := decodePull(message); err == nil {
+		if keys, err := DecodePull(message); err == nil {
 			same(appendKeys([]byte{byte(TypePull)}, keys), message)
 		}
 		NewSender(1, nil).Serve(t.Context(), transport.Request{Proved: true, Body: message})

@@ -108,7 +108,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 			return transport.Response{Body: s.answer(ctx, req, o), Class: transport.Urgent}
 		}
 	case TypePull:
-		if keys, err := decodePull(req.Body); err == nil {
+		if keys, err := DecodePull(req.Body); err == nil {
 			return s.handOn(ctx, req, keys)
 		}
 	}

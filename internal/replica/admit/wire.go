@@ -184,7 +184,8 @@ func encodePick(entries []entry) []byte {
 	return append([]byte{byte(TypePull)}, picked...)
 }
 
-func decodePull(body []byte) (keys []item.Key, err error) {
+// DecodePull returns the keys that a pull asks for.
+func DecodePull(body []byte) (keys []item.Key, err error) {
 	r := wire.OpenRequest(body, TypePull)
 	for r.Len() > 0 {
 		if keys = append(keys, wire.ReadKey(r)); len(keys) > pullKeys {

@@ -81,19 +81,20 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 	return a
 }
 
-// Run returns nil if the peer delivers a valid item for each probe, in time.
+// Run returns nil if the peer delivers a valid item for each probe, in time, to what it must take for a client.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
 	if remote.Endpoint.DownlinkFull() { // perhaps with a large item, from which audits would take most of the line, and then be late
 		waiting, cancel := context.WithTimeout(ctx, turnPatience)
 		outwaitLarge(waiting, f)
 		cancel()
 	}
+	var g guise
 	for _, p := range a.Probes {
 		if p.Claim.Count == 0 {
 			continue
 		}
 		for p, position := range a.draws(p) {
-			parts, err := a.read(ctx, f, remote, p, position)
+			parts, err := a.read(ctx, &g, f, remote, p, position)
 			if err != nil {
 				return err
 			}
@@ -102,7 +103,7 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			}
 		}
 	}
-	return nil
+	return g.verdict(nil)
 }
 
 // draws yields a random position in a probe, and then spares. Those are distinct, and from
@@ -135,27 +136,29 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 }
 
 // read returns the first parts of the item at a position, or of any from Own, if the peer sends them in time.
-func (a Audit) read(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) ([]item.Part, error) {
+func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) ([]item.Part, error) {
 	entry, own, err := p.entry(ctx, remote, position)
 	if err != nil {
 		return nil, err
 	}
-	return read(ctx, f, remote.Peer, entry, own || a.Patient, a.Parts)
+	return g.read(ctx, f, remote.Peer, entry, own || a.Patient, a.Parts)
 }
 
-// Read returns nil if a peer delivers the whole of an item that this one has, in time.
+// Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks.
 func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
-	_, err := read(ctx, f, peer, ours, true, 0)
-	return err
+	var g guise
+	_, err := g.read(ctx, f, peer, ours, true, 0)
+	return g.verdict(err)
 }
 
-// ReadListed is [Read] for an entry of the peer's own listing.
+// ReadListed is [Read] for an entry of the peer's own listing, which must come from its disk.
 func ReadListed(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, theirs store.Entry) error {
-	_, err := read(ctx, f, peer, theirs, false, 0)
+	g := guise{upkeep: true}
+	_, err := g.read(ctx, f, peer, theirs, false, 0)
 	return err
 }
 
-func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
+func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
 		if patient {
@@ -166,7 +169,11 @@ func read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry s
 	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	for {
-		result, err := f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: true, Allowance: allowance})
+		var result fetch.Result
+		err := g.try(func(upkeep bool) (err error) {
+			result, err = f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Eager: !upkeep, Allowance: allowance})
+			return err
+		})
 		if !errors.Is(err, fetch.ErrNoTurn) || !outwaitLarge(waiting, f) {
 			return result.Parts, err
 		}

@@ -6,48 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/overlay/fetch"
-	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/peer/peertest"
-	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/audit"
-	"github.com/larchain/tracewell/internal/replica/holdings"
 )
-
-// auditLoneHolder audits a peer for the chain's one bundle, which the auditor lacks.
-func auditLoneHolder(t *testing.T, size int, configure func(*peer.Config)) error {
-	const block = 1
-	n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: block, BundleSize: size, Configure: func(node *peertest.Node, cfg *peer.Config) {
-		if node.Dishonest {
-			configure(cfg)
-		}
-	}})
-	node := n.Nodes[0]
-	n.Kill(n.Nodes...)
-	node.Dishonest = true
-	n.Start(node)
-
-	e := transport.New(n.Socket(), transport.Config{})
-	defer e.Close()
-	f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain})
-	defer f.Close()
-	claim := holdings.Claim{Shard: n.Sharding.Of(item.BundleKey(block)), Contents: holdings.Contents{{Count: 1, Bytes: item.MaxSize}}}
-	return audit.Draw([]holdings.Claim{claim}, block+1).Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: node.Contact})
-}
-
-func TestAPeerThatServesOnlyAuditorsFailsItsAudit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		sly := func(cfg *peer.Config) {
-			dishonest.Infect(cfg, dishonest.Config{Behaviour: workload.Sly}).SetLying(true)
-		}
-		if auditLoneHolder(t, 100_000, sly) == nil {
-			t.Error("a peer that stalls or drips every client's read passed its audit")
-		}
-	})
-}
 
 func TestAnHonestSlowHolderOfALongPartPassesItsAudit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 
@@ -26,42 +27,81 @@ var (
 	ErrRefuted = errors.New("the answer is not the item")
 )
 
-// A Spot is an ordinary read of random parts of an item that the asker has too,
+// A Spot is a client's read of random parts of an item that the asker has too,
 // and the one right reply. So it needs neither the parts before them nor a replay.
 type Spot struct {
-	read  wire.Read
-	want  []byte
-	limit int
+	// The peer is asked at the newest checkpoint, and if it is behind, at the least size that has the block.
+	newest, least question
+	limit         int
+}
+
+// A question is a read, and what must follow its answer.
+type question struct {
+	read wire.Read
+	want []byte
 }
 
 // DrawSpot returns a spot check of a record. It fails if the log cannot prove the record.
-func DrawSpot(log *history.Log, rec *item.Record) (Spot, error) {
+func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 	q := drawRead(rec)
-	proof, err := log.Prove(rec.Block, rec.Stub, q.Known)
-	if err != nil {
+	at := func(known uint64) (question, error) {
+		q.Known = known
+		proof, err := log.Prove(rec.Block, rec.Stub, known)
+		return question{q, q.AppendParts(nil, proof, rec.Parts[q.From:q.To])}, err
+	}
+	if s.least, err = at(rec.Block + 1); err != nil {
 		return Spot{}, err
 	}
+	if s.newest, err = at(max(log.Anchor().Size(), rec.Block+1)); err != nil {
+		s.newest = s.least
+	}
 	_, size := wire.Read{}.Sizes(rec.Parts)
-	return Spot{q, q.EncodeParts(proof, rec.Parts[q.From:q.To]), size + 2*len(rec.Parts) + replySlack}, nil
+	s.limit = size + 2*len(rec.Parts) + binary.MaxVarintLen32*q.To + replySlack
+	return s, nil
 }
 
-// Check returns nil if a peer sends the right reply in time. An error other
-// than [ErrTooSlow] and [ErrRefuted] means that it gave no answer about the item.
+// Check returns nil if a peer sends the right reply in time. An error other than
+// [ErrShed], [ErrTooSlow] and [ErrRefuted] means that it gave no answer about the item.
 func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.Contact) error {
-	ctx, cancel := context.WithTimeout(ctx, Allowance(int64(len(s.want))))
-	defer cancel()
-	reply, err := e.Do(ctx, peer, transport.Ask{Body: s.read.Encode(), Class: transport.Urgent, Limit: s.limit})
-	switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
-	case err != nil && ctx.Err() != nil:
-		return ErrTooSlow
-	case err != nil:
+	var g guise
+	return g.verdict(g.try(func(upkeep bool) error {
+		ctx, cancel := context.WithTimeout(ctx, Allowance(int64(len(s.newest.want))))
+		defer cancel()
+		err := s.ask(ctx, e, peer, s.newest, upkeep)
+		if errors.Is(err, history.ErrBehind) {
+			return s.ask(ctx, e, peer, s.least, upkeep)
+		}
 		return err
-	case status != wire.StatusParts && status != wire.StatusNotHere:
-		return transport.ErrBusy
-	case !bytes.Equal(reply.Body, s.want):
-		return ErrRefuted
+	}))
+}
+
+// ask begins as a client does, unless it is upkeep: with a read that asks for an offer too.
+func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Contact, q question, upkeep bool) error {
+	class := transport.Urgent
+	if q.read.Upkeep = upkeep; !upkeep {
+		class, q.read.Describe = transport.Client, q.read.To
 	}
-	return nil
+	for {
+		reply, err := e.Do(ctx, peer, transport.Ask{Body: q.read.Encode(), Class: class, Limit: s.limit})
+		if err != nil && ctx.Err() != nil {
+			return ErrTooSlow
+		} else if err != nil {
+			return err
+		}
+		_, parts, _ := wire.CutAnswer(reply.Body) // a malformed one has none
+		switch status := wire.Status(codec.NewReader(reply.Body).Byte()); {
+		case status == wire.StatusOffer && q.read.Describe > 0:
+			q.read.Describe = 0
+		case status == wire.StatusBehind:
+			return history.ErrBehind
+		case status != wire.StatusParts && status != wire.StatusNotHere:
+			return transport.ErrBusy
+		case status == wire.StatusNotHere, !bytes.Equal(parts, q.want):
+			return ErrRefuted
+		default:
+			return nil
+		}
+	}
 }
 
 // drawRead returns a read of about spotBytes from a random place in a record.
@@ -71,7 +111,7 @@ func drawRead(rec *item.Record) wire.Read {
 	if len(rec.Parts[at].Blobs) > wire.MaxHave {
 		at = 0
 	}
-	q, size := wire.Read{Key: rec.Key, Known: rec.Block + 1, Upkeep: true}, 0
+	q, size := wire.Read{Key: rec.Key}, 0
 	take := func(i int) bool {
 		if i < 0 || i == len(rec.Parts) || size >= spotBytes || i != at && len(q.Have)+len(rec.Parts[i].Blobs) > wire.MaxHave {
 			return false

@@ -113,6 +113,7 @@ type Census struct {
 type member struct {
 	remote  holdings.Remote
 	claims  []holdings.Claim
+	spare   int64
 	sound   bool
 	unheard bool
 	vitals  *Vitals // nil if it gave none
@@ -208,7 +209,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 	for range 2 {
 		summary, err := t.summary(ctx, m.remote, size)
 		if err == nil {
-			m.claims, err = summary.Claims, t.audit(ctx, m.remote, summary.Audited(), size)
+			m.claims, m.spare, err = summary.Claims, summary.Spare, t.audit(ctx, m.remote, summary.Audited(), size)
 		}
 		// False mirrors must not hide a loss, nor cost the peer its true copies.
 		if err == nil && t.audit(ctx, m.remote, summary.Mirrors(), size) != nil {
@@ -236,7 +237,13 @@ func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint
 func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
 	a := audit.Draw(claims, size)
 	a.Parts, a.Patient = audit.HeadAndOnePart, true
-	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
+	return t.line.ask(ctx, func() error {
+		// One look cannot tell an overload from a pretence of one.
+		if err := a.Run(ctx, t.fetcher, remote); !audit.Delivered(err) {
+			return err
+		}
+		return nil
+	})
 }
 
 // disowns reports whether a peer says that strangers cannot reach it at the address

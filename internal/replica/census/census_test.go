@@ -178,6 +178,31 @@ func countPastRouters(t *testing.T, excused bool) {
 	})
 }
 
+// Peers lie a little densely round one shard, which its holders take for chance. Once half of the
+// others have died, they are dense beside those that answer, but not beside the holders' tables.
+func TestDeathsElsewhereMakeNoCrowdOfAShardsHolders(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const bits, near, left = 3, 15, 32
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 56, ShardBits: 2, Blocks: 8, Configure: peertest.WithoutMirrors})
+		key := item.BundleKey(5)
+		shard := n.Sharding.Of(key)
+		point := n.Sharding.Point(shard)
+		for (uint64(n.Nearest(key)[near-1].Contact.ID)^point)>>(64-bits) != 0 {
+			n.JoinNear(point, bits)
+		}
+		time.Sleep(time.Minute)
+		others := n.Nearest(key)[near:]
+		n.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		n.Kill(others[left-near:]...)
+		n.Root.Bootstrap = []string{others[0].Contact.Addr.String()}
+		c, text := take(t, newTaker(t, n))
+		if copies := len(n.Sweep()[key]); copies < item.Copies || slices.Contains(c.Crowded, shard) || slices.Contains(c.Scarce, shard) {
+			t.Errorf("with %d copies of shard %d: %s", copies, shard, text)
+		}
+	})
+}
+
 func TestACrowdCountsAsOneHost(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

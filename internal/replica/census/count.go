@@ -2,7 +2,6 @@ package census
 
 import (
 	"context"
-	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -80,7 +79,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			c.LostLocators = append(c.LostLocators, shard)
 		}
 		if thin || len(shards[shard]) > 0 {
-			n, crowded := t.wholeCopies(shards[shard], t.sharding.Point(shard))
+			n, crowded := t.wholeCopies(members, shards[shard], t.sharding.Point(shard))
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
 			}
@@ -105,36 +104,6 @@ func reference(copies []copyOf, k int) int {
 		}
 	}
 	return placement.Median(counts)
-}
-
-// wholeCopies counts the hosts with a whole copy of the shard at a point. One
-// owner may run every peer in a crowd, so those count as one, and it says if there are any.
-func (t *Taker) wholeCopies(copies []copyOf, point uint64) (hosts int, crowded bool) {
-	bundles, locators := reference(copies, 0), reference(copies, 1)
-	crowds := t.crowdsRound(point)
-	owners := map[netip.Prefix]bool{}
-	for _, c := range copies {
-		switch peer := c.remote.Peer; {
-		case c.mirror, !placement.Whole(c.contents[0].Count, bundles) || !placement.Whole(c.contents[1].Count, locators):
-		case c.surplus && (c.contents[0].Count < bundles || c.contents[1].Count < locators): // it will not catch up
-		case crowds.Has(uint64(peer.ID) ^ point):
-			owners[netip.Prefix{}], crowded = true, true
-		default:
-			owners[t.table.Host(peer)] = true
-		}
-	}
-	return len(owners), crowded
-}
-
-// crowdsRound judges as repair does, and as far out as all of a small network would lie.
-func (t *Taker) crowdsRound(point uint64) placement.PlainCrowds {
-	const shells = placement.SmallNetwork / item.Copies
-	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
-	distances := make([]uint64, len(near))
-	for i, c := range near {
-		distances[i] = uint64(c.ID) ^ point
-	}
-	return placement.FindPlainCrowds(distances, t.table.Size())
 }
 
 // sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.

@@ -62,7 +62,7 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 	if pull, err := ParsePull(req.Body); err == nil {
 		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
 	}
-	if c, err := parseChallenge(req.Body); err == nil {
+	if c, err := parseChallenge(req.Body); err == nil && c.nonce.isFor(s.line.ID()) {
 		return inTurn(ctx, s.shows, func() transport.Response { return s.show(c) })
 	}
 	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {

@@ -33,7 +33,21 @@ const (
 // ErrUnshown means that a peer cannot read or prove an item that it was asked to show, or lacks it.
 var ErrUnshown = errors.New("peer does not show an item")
 
+// A nonce names the peer that is to show, after [addressed], and the rest is random. Other peers refuse it, so one
+// that lacks the items cannot have a holder make its marks. Those of earlier releases are all random.
 type nonce [32]byte
+
+const addressed = "show to:"
+
+// to returns a nonce for one peer, with the random part of n.
+func (n nonce) to(peer transport.ID) nonce {
+	binary.BigEndian.PutUint64(n[copy(n[:], addressed):], uint64(peer))
+	return n
+}
+
+func (n nonce) isFor(peer transport.ID) bool {
+	return string(n[:len(addressed)]) != addressed || n == n.to(peer)
+}
 
 // A mark stands for an item in one showing. The name is the low half of its key's digest.
 type mark struct{ name, hash uint32 }
@@ -135,24 +149,34 @@ type Page struct {
 	// Contents sums them up.
 	Contents Contents
 	items    []wanted // in order of block
+	// hashes has those of the items' marks, for each peer that is to show them.
+	hashes map[transport.ID][]uint32
 	// unread says that this peer cannot read them, and so knows only their names.
 	unread bool
 }
 
 type wanted struct {
 	block uint64
-	mark
+	name  uint32
 }
 
 func newPage(shard item.Shard, kind item.Kind, unread bool) *Page {
-	p := &Page{challenge: challenge{Section: Section{Shard: shard, Kind: kind}}, unread: unread}
+	p := &Page{challenge: challenge{Section: Section{Shard: shard, Kind: kind}}, hashes: map[transport.ID][]uint32{}, unread: unread}
 	rand.Read(p.nonce[:])
 	return p
 }
 
-func (p *Page) add(block, digest uint64, hash uint32) {
-	p.items, p.Blocks.To = append(p.items, wanted{block, mark{uint32(digest), hash}}), block+1
+func (p *Page) add(block, digest uint64) {
+	p.items, p.Blocks.To = append(p.items, wanted{block, uint32(digest)}), block+1
 	p.Contents = p.Contents.Plus(one(p.Kind, digest))
+}
+
+// mark returns the one that a peer must give for the i-th item.
+func (p *Page) mark(i int, peer transport.ID) mark {
+	if p.unread {
+		return mark{name: p.items[i].name}
+	}
+	return mark{p.items[i].name, p.hashes[peer][i]}
 }
 
 func one(kind item.Kind, digest uint64) (c Contents) {
@@ -168,9 +192,9 @@ func Unread(d store.Doubt) (c Contents) {
 	return c
 }
 
-// Pages yields all that a store can read of a shard, and then all that its doubt names. It leaves
+// Pages yields, for some peers to show, all that a store can read of a shard, and then all that its doubt names. It leaves
 // out an item that proves to be damaged, so the caller must check that they add up to what it expects.
-func Pages(st Stock, shard item.Shard) iter.Seq2[*Page, error] {
+func Pages(st Stock, shard item.Shard, peers []transport.ID) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		for _, kind := range Kinds {
 			for rest := store.All; ; {
@@ -181,7 +205,7 @@ func Pages(st Stock, shard item.Shard) iter.Seq2[*Page, error] {
 				} else if len(entries) == 0 {
 					break
 				}
-				page := readPage(st, shard, entries)
+				page := readPage(st, shard, entries, peers)
 				if rest.From = page.Blocks.To; !yield(page, nil) {
 					return
 				}
@@ -194,7 +218,7 @@ func Pages(st Stock, shard item.Shard) iter.Seq2[*Page, error] {
 			for run := range slices.Chunk(missing, pageItems) {
 				page := newPage(shard, kind, true)
 				for _, m := range run {
-					page.add(m.Block, m.Digest, 0)
+					page.add(m.Block, m.Digest)
 				}
 				if !yield(page, nil) {
 					return
@@ -213,7 +237,7 @@ func DoubtOf(doubts []store.Doubt, shard item.Shard) store.Doubt {
 }
 
 // readPage returns a page of the first of some entries, which are of one kind.
-func readPage(st Stock, shard item.Shard, entries []store.Entry) *Page {
+func readPage(st Stock, shard item.Shard, entries []store.Entry, peers []transport.ID) *Page {
 	page, size := newPage(shard, entries[0].Key.Kind, false), 0
 	want := store.Want{To: item.MaxParts, Skip: func(item.BlobHash) bool { return true }}
 	for _, e := range entries {
@@ -222,17 +246,23 @@ func readPage(st Stock, shard item.Shard, entries []store.Entry) *Page {
 		}
 		size, page.Blocks.To = size+e.Size, e.Block+1
 		// The store puts what it cannot read among its doubts.
-		_ = st.View(e.Key, want, func(rec *item.Record, _ []int) { page.add(e.Block, store.Digest(e.Key), page.nonce.mark(rec).hash) })
+		_ = st.View(e.Key, want, func(rec *item.Record, _ []int) {
+			page.add(e.Block, store.Digest(e.Key))
+			for _, peer := range peers {
+				page.hashes[peer] = append(page.hashes[peer], page.nonce.to(peer).mark(rec).hash)
+			}
+		})
 	}
 	return page
 }
 
-// Show returns nil if the peer shows every item of a page, and [ErrUnshown] if it leaves one out.
+// Show returns nil if the peer shows every item of a page that was made for it, and [ErrUnshown] if it leaves one out.
 func (r Remote) Show(ctx context.Context, p *Page) error {
 	ctx, cancel := context.WithTimeout(ctx, pageTime)
 	defer cancel()
-	for c, left := p.challenge, p.items; len(left) > 0; {
-		c.Blocks.From, c.grain = left[0].block, r.Grain
+	c := challenge{p.Section, p.nonce.to(r.Peer.ID), r.Grain}
+	for next := 0; next < len(p.items); {
+		c.Blocks.From = p.items[next].block
 		body, err := r.call(ctx, transport.Ask{Body: c.append(nil), Limit: binary.MaxVarintLen64 + 8*maxMarks})
 		if err != nil {
 			return err
@@ -248,9 +278,9 @@ func (r Remote) Show(ctx context.Context, p *Page) error {
 			}
 			shown[m] = true
 		}
-		for ; len(left) > 0 && left[0].block < s.below; left = left[1:] {
-			if !shown[left[0].mark] {
-				return fmt.Errorf("%w of block %d", ErrUnshown, left[0].block)
+		for ; next < len(p.items) && p.items[next].block < s.below; next++ {
+			if !shown[p.mark(next, r.Peer.ID)] {
+				return fmt.Errorf("%w of block %d", ErrUnshown, p.items[next].block)
 			}
 		}
 	}
@@ -270,10 +300,10 @@ func (r Remote) Find(ctx context.Context, p *Page) (found []store.Entry, err err
 	}
 	listed := make(map[wanted]store.Entry, len(entries))
 	for _, e := range entries {
-		listed[wanted{e.Block, mark{name: uint32(store.Digest(e.Key))}}] = e
+		listed[wanted{e.Block, uint32(store.Digest(e.Key))}] = e
 	}
 	for _, w := range p.items {
-		e, ok := listed[wanted{w.block, mark{name: w.name}}]
+		e, ok := listed[w]
 		if !ok {
 			return nil, fmt.Errorf("%w of block %d", ErrUnshown, w.block)
 		}

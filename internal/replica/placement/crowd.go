@@ -25,6 +25,8 @@ type Crowds struct {
 // shell is dense. In such a network, [FindCrowds] should be given so many identities, or all.
 const SmallNetwork = 160
 
+func isSmall(radius uint64) bool { return radius >= routing.Radius(SmallNetwork, item.Copies) }
+
 // FindCrowds looks at the distances of all identities near a point, in rising
 // order. It is sure of a shell only if they go on to the end of the next one.
 func FindCrowds(distances []uint64, radius uint64) Crowds {
@@ -70,7 +72,7 @@ const (
 // shell is dense, but leaves the rest of the space too empty.
 // This is Kulldorff's scan statistic, over the balls around the point.
 func lopsided(distances []uint64, radius uint64) (shells uint64) {
-	if len(distances) == 0 || radius < routing.Radius(SmallNetwork, item.Copies) {
+	if len(distances) == 0 || !isSmall(radius) {
 		return 0
 	}
 	// A tight crowd must not condemn all that lies nearer. So a shell weighs no more than
@@ -103,6 +105,23 @@ func (c Crowds) Has(distance uint64) bool {
 	}
 	shell, before := distance/c.radius, (distance-min(distance, c.radius/2))/c.radius
 	return before < c.inner || slices.Contains(c.shells, shell) || slices.Contains(c.shells, before)
+}
+
+// Faint reports whether chance could explain any crowds among some distances, by the far higher bar of
+// [routing.Plausible]. Whether a holder sees those depends on how many of the dead are still in its table.
+func Faint(distances []uint64, radius uint64) bool {
+	for i, from := range distances {
+		start := from - from%radius
+		if i > 0 && distances[i-1] >= start {
+			continue
+		}
+		for n, d := range distances[i:] {
+			if n >= routing.Plausible(float64(d-start)/float64(radius)*item.Copies) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // PlainCrowds are those that holders see too, though their tables differ from an outsider's. Any bar has

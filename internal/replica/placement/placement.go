@@ -21,7 +21,7 @@ const (
 	// InRadius means that the peer is within the [routing.Radius] where 8 are expected. It holds the
 	// shard however many are nearer, so identities that were ground to surround a point displace nobody.
 	InRadius
-	// Chosen means that the peer is needed as one of the eight.
+	// Chosen means that the peer is needed as one of the eight, or lies in the shard's [Crowds.Core].
 	Chosen
 )
 

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -73,6 +74,8 @@ func outcome(err error) planner.Outcome {
 		return planner.Paused
 	case errors.Is(err, errLacking):
 		return planner.Lacking
+	case errors.Is(err, audit.ErrShed):
+		return planner.Shed
 	case audit.IsExcuse(err):
 		return planner.Busy
 	case errors.Is(err, transport.ErrTimeout):
@@ -121,19 +124,21 @@ func (r worker) audit(ctx context.Context, j *planner.Audit) error {
 			a.Probes[k].Own = r.stock()
 		}
 	}
+	var spotted error
 	for k, probe := range a.Probes {
 		if !j.Routine || probe.Own == nil || probe.Claim.Bytes < longItem*int64(max(probe.Claim.Count, 1)) {
 			continue
 		}
 		// A fault of this peer's own disk leaves the whole read to be made.
 		if spot, err := r.drawSpot(probe.Section); err == nil {
-			if err := spot.Check(ctx, r.cfg.Endpoint, j.Peer); err != nil {
+			err := spot.Check(ctx, r.cfg.Endpoint, j.Peer)
+			if !audit.Delivered(err) {
 				return err
 			}
-			a.Probes[k] = audit.Probe{}
+			a.Probes[k], spotted = audit.Probe{}, cmp.Or(spotted, err)
 		}
 	}
-	return a.Run(ctx, r.cfg.Fetcher, r.remote(j.Peer))
+	return cmp.Or(a.Run(ctx, r.cfg.Fetcher, r.remote(j.Peer)), spotted)
 }
 
 func (r worker) drawSpot(ours holdings.Section) (audit.Spot, error) {

@@ -64,8 +64,15 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 		!p.ask(func(h *planner.Holder) error { return r.cfg.Member.CheckReach(ctx, r.cfg.Endpoint, h.Contact) }) {
 		return p.result()
 	}
+	var showing []transport.ID
+	for i, v := range p.verdicts {
+		if p.errs[i] == nil {
+			showing = append(showing, v.ID)
+			defer r.embargoes.impose(embargo{r.cfg.Table.Host(v.Contact), r.grain, j.Held.Shard})()
+		}
+	}
 	var shown holdings.Contents
-	for page, err := range holdings.Pages(r.stock(), j.Held.Shard) {
+	for page, err := range holdings.Pages(r.stock(), j.Held.Shard, showing) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}

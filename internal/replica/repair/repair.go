@@ -68,6 +68,7 @@ type Repairer struct {
 	// recounted is signalled when a list of hosts has changed.
 	recounted chan struct{}
 	ungrouped ungrouped
+	embargoes embargoes
 
 	// That goroutine owns the rest.
 	planner   *planner.Planner

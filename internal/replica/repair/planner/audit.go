@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,7 +59,7 @@ func (p *Planner) planAudits() {
 			if !p.wakeAt(q.auditedAt.Add(max(wait, time.Duration(q.excuses)*2*step))) {
 				p.audit(q)
 			}
-		case q.suspectedAt > q.auditedAt, q.hasUnshownKind():
+		case q.suspectedAt > q.auditedAt, q.hasUnshownKind(), q.shedSince != 0 && !p.busy && !p.wakeAt(q.auditedAt.Add(usualPatience)):
 			p.audit(q)
 		case next == nil || q.auditedAt < next.auditedAt:
 			next = q
@@ -122,7 +123,7 @@ func (j *Audit) finish(p *Planner, r Result) bool {
 		p.judgeMirrors(q, r.Outcome)
 		return r.Outcome != Done || queued
 	}
-	q.auditedAt = p.now
+	q.auditedAt, r.Outcome = p.now, p.weighShedding(q, r.Outcome)
 	for _, c := range j.Claims {
 		for k, tally := range c.Contents {
 			q.shown[k] = q.shown[k] || r.Outcome == Done && tally.Count > 0
@@ -131,6 +132,28 @@ func (j *Audit) finish(p *Planner, r Result) bool {
 	p.judge(q, r.Outcome)
 	_, inDoubt := q.record.Retry()
 	return r.Outcome != Done || q.record != before || inDoubt || queued
+}
+
+// weighShedding returns what an audit's outcome counts as. A partner that turns clients away may be overloaded, and
+// passes. But its copies are of no use if it does so at every audit for minutes, while most others serve them.
+func (p *Planner) weighShedding(q *partner, outcome Outcome) Outcome {
+	if outcome == Done {
+		q.shedSince = 0
+	}
+	if outcome != Shed {
+		return outcome
+	}
+	q.shedSince = cmp.Or(q.shedSince, p.now)
+	serving := 0
+	for _, other := range p.partners {
+		if other.auditedAt > q.shedSince && other.record.Sound() {
+			serving += 2*int(bit(other.shedSince == 0)) - 1
+		}
+	}
+	if p.now.Sub(q.shedSince) >= recordLife/2 && (q.record.Failing() || serving > 0 && !p.busy) {
+		return Failed
+	}
+	return Done
 }
 
 // judge enters an outcome in a partner's record.

@@ -23,6 +23,8 @@ const (
 	Paused
 	// Busy means that the peer said "not now", or could not prove its items yet.
 	Busy
+	// Shed means that the peer turned away a client's read, and then served it as upkeep.
+	Shed
 	// Unanswered means that nothing came from the peer.
 	Unanswered
 	// Late means that the peer was too slow.

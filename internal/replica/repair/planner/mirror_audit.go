@@ -95,7 +95,7 @@ func (p *Planner) auditMirrors(q *partner) {
 func (p *Planner) judgeMirrors(q *partner, outcome Outcome) {
 	q.mirrorAuditedAt = p.now
 	switch {
-	case outcome == Done:
+	case outcome == Done, outcome == Shed:
 		q.mirrorRecord = q.mirrorRecord.Pass()
 	case outcome == Lied:
 		p.judge(q, Lied)

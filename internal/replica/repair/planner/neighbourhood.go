@@ -21,6 +21,7 @@ type neighbourhood struct {
 	look     int
 	complete bool
 	crowds   placement.Crowds
+	core     uint64
 	// candidates are those outside crowds, nearest first, this peer included.
 	candidates []transport.Contact
 	// inRadius are the others that should hold the shard for being within its radius.
@@ -56,6 +57,7 @@ func (p *Planner) look(s *shard, count int) {
 	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
 	n.crowds = placement.FindCrowds(distances, shell)
+	n.core = n.crowds.Core(distances)
 	n.candidates, n.inRadius, n.crowded = n.candidates[:0], n.inRadius[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {

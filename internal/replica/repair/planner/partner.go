@@ -259,6 +259,8 @@ type auditHistory struct {
 	// shown says, for each kind, whether it has passed with such an item.
 	shown   [len(holdings.Kinds)]bool
 	excuses int
+	// shedSince is when it first turned an audit's client away, if it has served none since.
+	shedSince Time
 	// failed and passed say which verdict was last given out, if any.
 	failed, passed bool
 	// doubted is what it was last told.

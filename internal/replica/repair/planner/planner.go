@@ -12,7 +12,7 @@
 // Holders drive repair. Each walks outward from the points of its shards, gives
 // eight places to the peers that hold a shard or soon will, and nudges those that
 // lack it. A nudged peer takes the shard unless eight nearer hosts have proved
-// that they hold it. docs/protocol/repair.md has the rules.
+// that they hold it, and it lies outside the core. docs/protocol/repair.md has the rules.
 package planner
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// maxProofs bounds those that run at once, with the releases. Each asks up to eight holders.
+// maxProofs bounds those that run at once, with the releases. Each asks about eight holders.
 const maxProofs = 4
 
 // A Proof has each holder show that it owns a shard, that it can read and prove
@@ -68,15 +68,15 @@ func (t *candidate) failsProofs() bool { return t.testimony != nil && t.failingS
 
 func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.wakeAt(t.barredUntil) }
 
-// redundant reports whether eight places are held by whole, audited copies. A
+// redundant reports whether all places, eight at least, are held by whole, audited copies. A
 // retiring peer makes do with all that there are, if those are [Planner.enough].
 func (p *Planner) redundant(s *shard) bool {
 	return p.enough(s) && !slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() })
 }
 
 func (p *Planner) enough(s *shard) bool {
-	if len(s.places) == item.Copies || !p.local.Retiring {
-		return len(s.places) == item.Copies
+	if len(s.places) >= item.Copies || !p.local.Retiring {
+		return len(s.places) >= item.Copies
 	}
 	others := 0
 	for _, t := range s.places {
@@ -90,7 +90,9 @@ func (s *shard) hasShown(t *candidate) bool {
 	return t.hasPass() && t.shown.Same(s.held.owed()) && t.liveness == live && t.owns() && t.record.Sound()
 }
 
-// findProvers returns eight hosts that have shown a shard. With fewer places, it returns those if all have.
+// findProvers returns eight hosts that have shown a shard, and any more in its core. With fewer places, it returns those if all have.
+//
+// One owner may have any eight. So they do not stand in for a place in the core that a proof has asked.
 func (p *Planner) findProvers(s *shard) (provers []*candidate) {
 	var hosts hostSet
 	for _, t := range s.candidates {
@@ -98,15 +100,15 @@ func (p *Planner) findProvers(s *shard) (provers []*candidate) {
 		if t.hasPass() && t.polledAt > t.shownAt && t.poll == nil && p.believed(t.partner) && (!t.owns() || t.current && t.claim.Contents.Fewer(s.held.Settled)) {
 			t.shownAt = 0
 		}
-		if s.hasShown(t) && hosts.len < item.Copies && !hosts.has(t.host) && !s.near.crowds.Has(s.distance(t.partner)) {
+		if s.hasShown(t) && (hosts.len < item.Copies || s.inCore(t)) && !hosts.has(t.host) && !s.near.crowds.Has(s.distance(t.partner)) {
 			hosts.add(t.host)
 			provers = append(provers, t)
 		}
 	}
 	switch {
-	case s.held.Unknown:
+	case s.held.Unknown, slices.ContainsFunc(s.places, func(t *candidate) bool { return s.inCore(t) && t.testimony != nil && !s.hasShown(t) }):
 		return nil
-	case len(provers) == item.Copies:
+	case len(provers) >= item.Copies:
 		return provers
 	case s.redundant && len(s.unshown()) == 0:
 		return slices.Clone(s.places)
@@ -199,7 +201,7 @@ func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 		return false
 	case Lied:
 		p.judge(t.partner, Lied)
-	case Busy:
+	case Busy, Shed:
 	case Lacking:
 		t.stale, t.told = true, holdings.Contents{}
 	default:

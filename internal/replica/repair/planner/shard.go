@@ -23,8 +23,8 @@ const (
 	// claimed as surplus, and becomes that before it is dropped.
 	Mirror
 	// Owned means that the peer answers for the shard, and pulls what it lacks. It leaves
-	// this state with a whole copy only for want of room, to retire, or when
-	// eight nearer hosts have whole, audited copies.
+	// this state with a whole copy only for want of room, to retire, or when it is outside
+	// the core and eight nearer hosts have whole, audited copies.
 	Owned
 	// Proving means that a [Proof] is running.
 	Proving
@@ -124,6 +124,7 @@ type candidate struct {
 
 func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
 func (s *shard) taken() bool                { return s.state == Owned && !s.standsIn }
+func (s *shard) inCore(t *candidate) bool   { return s.distance(t.partner) <= s.near.core }
 func (s *shard) scarce() bool               { return s.likely < item.Quorum }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.

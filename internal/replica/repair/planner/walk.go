@@ -23,6 +23,8 @@ const (
 // A walker goes outward from a shard's point, and gives out its places.
 type walker struct {
 	hosts hostSet
+	// want is how many should have the shard now. Fewer than eight do while silent holders are waited for.
+	want int
 	// passed counts the peers that got no place, laggards those of them that ran
 	// out of time, and reserves those that were not needed.
 	passed, laggards, reserves int
@@ -30,23 +32,25 @@ type walker struct {
 	unsure bool
 }
 
-// walk finds the peers on which a shard belongs, and this peer's own duty.
+// wants reports whether the next place is to be filled now.
+func (w *walker) wants() bool { return w.hosts.len < w.want || w.want == item.Copies }
+
+// walk finds the peers on which a shard belongs, which are eight hosts and all in its core, and this peer's own duty.
 func (p *Planner) walk(s *shard) {
-	want, placed := p.want(s), false
-	var w walker
+	w, placed := walker{want: p.want(s)}, false
 	s.places = s.places[:0]
 	i := 0
-	for ; w.hosts.len < item.Copies; i++ {
+	for ; ; i++ {
 		c, ok := p.candidate(s, i)
-		if !ok {
+		if !ok || w.hosts.len >= item.Copies && s.point^uint64(c.ID) > s.near.core {
 			break
 		}
 		if c == p.Self {
-			if placed = !w.hosts.has(p.host) && w.hosts.len < want; s.state != Yielded && !s.standsIn && !p.local.leaving() {
+			if placed = !w.hosts.has(p.host) && w.wants(); s.state != Yielded && !s.standsIn && !p.local.leaving() {
 				w.hosts.add(p.host)
 			}
 		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.passesFromMemory(s, q, &w) {
-			p.visit(s, s.candidate(q), &w, want)
+			p.visit(s, s.candidate(q), &w)
 		}
 	}
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
@@ -54,7 +58,7 @@ func (p *Planner) walk(s *shard) {
 	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
 		p.lookAhead(s, max(i, min(len(s.near.inRadius)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
-	s.homeless = w.hosts.len < want
+	s.homeless = w.hosts.len < w.want
 	if p.ask(s, s.near.inRadius, 0); s.homeless {
 		p.ask(s, s.near.crowded, maxPassed)
 	}
@@ -113,7 +117,7 @@ func (p *Planner) passesFromMemory(s *shard, q *partner, w *walker) bool {
 }
 
 // visit gives a peer a place, or passes over it.
-func (p *Planner) visit(s *shard, t *candidate, w *walker, want int) {
+func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 	p.watch(t.partner)
 	p.widen(s, t.partner)
 	first := t.met == 0
@@ -127,7 +131,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker, want int) {
 		w.reserves++
 		return
 	}
-	if w.hosts.len < want {
+	if w.wants() {
 		t.asked = p.round
 	}
 	if !t.placed {
@@ -148,7 +152,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker, want int) {
 
 // inReserve reports whether a peer would have to copy a shard that has all its holders without it.
 func (p *Planner) inReserve(s *shard, t *candidate) bool {
-	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > p.radius && !t.failing() && (t.summary == nil || s.fits(t))
+	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > max(p.radius, s.near.core) && !t.failing() && (t.summary == nil || s.fits(t))
 }
 
 func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
@@ -235,6 +239,7 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 // displaced reports whether eight nearer hosts, or a nearer peer on this one,
 // have proved that they hold the shard. If this peer's copy is not whole, it
 // is enough that they pass audits and are getting theirs, unless the shard is scarce.
+// Other hosts displace nobody from the core.
 func (p *Planner) displaced(s *shard, distance uint64) bool {
 	var nearer hostSet
 	inCrowd := s.near.crowds.Has(distance)
@@ -249,7 +254,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 			nearer.add(t.host)
 		}
 	}
-	return nearer.len >= item.Copies || nearer.has(p.host)
+	return nearer.len >= item.Copies && (inCrowd || distance > s.near.core) || nearer.has(p.host)
 }
 
 // suffices reports whether a nearer owner's copy makes this peer's needless. Where most

@@ -114,6 +114,15 @@ func (w *world) expected(shard item.Shard) (nodes []*node) {
 	return nodes
 }
 
+// twiceMirrored draws a shard that has two expected mirrors at least.
+func (w *world) twiceMirrored() item.Shard {
+	for {
+		if shard := w.anyShard(); len(w.expected(shard)) >= 2 {
+			return shard
+		}
+	}
+}
+
 // lacking counts the expected mirrors that do not have all of their shard, and all of them.
 func (w *world) lacking() (lacking, all int) {
 	for shard, r := range w.shards {
@@ -217,7 +226,7 @@ func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 
 func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
-		shard := w.anyShard()
+		shard := w.twiceMirrored()
 		w.expected(shard)[1].set(shard, firstItems|1<<9)
 		w.shards[shard].published |= 1 << 9
 		w.disturb(shard, 0)
@@ -228,7 +237,7 @@ func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
 // The peer that has the item has fallen so far behind, with a mirror that the rule does not name, that it will not catch up.
 func TestAnItemThatOnlyAStaleMirrorHasIsHandedOn(t *testing.T) {
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
-		shard := w.anyShard()
+		shard := w.twiceMirrored()
 		stale := w.expected(shard)[1]
 		for slices.Contains(w.expected(shard), stale) {
 			stale.moved += 10

@@ -1,0 +1,65 @@
+package census
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// wholeCopies counts the hosts with a whole copy of the shard at a point. One
+// owner may run every peer in a crowd, so those count as one, and it says if there are any.
+//
+// Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
+// eight hosts beyond the crowd if they see it, and on all of the core that has room if they do not.
+func (t *Taker) wholeCopies(members []member, copies []copyOf, point uint64) (count int, crowded bool) {
+	bundles, locators := reference(copies, 0), reference(copies, 1)
+	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
+	crowds := placement.FindPlainCrowds(distances, t.table.Size())
+	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
+	var sizes []int64
+	for _, c := range copies {
+		if !c.isWhole(bundles, locators) {
+			continue
+		}
+		owner := t.table.Host(c.remote.Peer)
+		if hosts[owner] = true; crowds.Has(uint64(c.remote.Peer.ID) ^ point) {
+			owner, crowded = netip.Prefix{}, true
+		}
+		owners[owner], sizes = true, append(sizes, c.contents.Bytes())
+	}
+	if !crowded || len(owners) > item.Copies || !placement.Faint(distances, radius) {
+		return len(owners), crowded
+	}
+	core, size := placement.FindCrowds(nil, radius).Core(nil), placement.Median(sizes)
+	if slices.ContainsFunc(members, func(m member) bool {
+		return uint64(m.remote.Peer.ID)^point <= core && m.wouldTake(size) && !hosts[t.table.Host(m.remote.Peer)]
+	}) {
+		return len(owners), true
+	}
+	return len(hosts), false
+}
+
+// isWhole reports whether a copy counts, of a shard with so many items.
+func (c copyOf) isWhole(bundles, locators int) bool {
+	if c.surplus { // it will not catch up
+		return !c.mirror && c.contents[0].Count >= bundles && c.contents[1].Count >= locators
+	}
+	return placement.Whole(c.contents[0].Count, bundles) && placement.Whole(c.contents[1].Count, locators)
+}
+
+// wouldTake reports whether holders give the member a place for a shard of some size.
+func (m member) wouldTake(size int64) bool { return m.sound && len(m.claims) > 0 && m.spare > size }
+
+// distancesFrom returns those of the peers round a point, as far out as all of a small network would lie.
+func (t *Taker) distancesFrom(point uint64) []uint64 {
+	const shells = placement.SmallNetwork / item.Copies
+	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
+	distances := make([]uint64, len(near))
+	for i, c := range near {
+		distances[i] = uint64(c.ID) ^ point
+	}
+	return distances
+}

@@ -1,0 +1,80 @@
+package placement_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// places returns the distances that have them, if all these peers serve, and the size of the network takes all in.
+func places(all []uint64) []uint64 {
+	crowds := placement.FindCrowds(all, routing.Radius(len(all), item.Copies))
+	outside := slices.DeleteFunc(slices.Clone(all), crowds.Has)
+	inCore, _ := slices.BinarySearch(outside, crowds.Core(all))
+	return outside[:min(max(inCore, item.Copies), len(outside))]
+}
+
+func allAmong(some, ground []uint64) bool {
+	return !slices.ContainsFunc(some, func(d uint64) bool { return !slices.Contains(ground, d) })
+}
+
+// takenByALooseCrowd returns at how many points 20 identities, spread over the radius of 48 peers, have every place.
+func takenByALooseCrowd(points int) (taken int) {
+	const peers, crowd = 48, 20
+	random := rand.New(rand.NewPCG(3, 3))
+	for range points {
+		if all, ground := surrounded(random, peers, crowd, routing.Radius(peers, item.Copies)); allAmong(places(all), ground) {
+			taken++
+		}
+	}
+	return taken
+}
+
+func TestALooseCrowdSeldomHidesInEveryPlace(t *testing.T) {
+	const points = 20_000
+	if taken := takenByALooseCrowd(points); taken > points/1000 {
+		t.Errorf("at %d points of %d, one crowd has every place", taken, points)
+	}
+}
+
+// The crowd knows where the honest peers are, and spreads evenly over the space before the first.
+func TestEightNearestIdentitiesSeldomHaveEveryPlace(t *testing.T) {
+	const points = 10_000
+	for peers, most := range map[int]int{48: points / 150, 500: points / 250} {
+		random, nearest, taken := rand.New(rand.NewPCG(7, 7)), 0, 0
+		for range points {
+			honest, ground := surrounded(random, peers, 0, 1)
+			for i := range uint64(item.Copies) {
+				ground = append(ground, (honest[0]-1)/item.Copies*(i+1))
+			}
+			given := places(slices.Concat(ground, honest))
+			if allAmong(given[:item.Copies], ground) {
+				nearest++
+			}
+			if allAmong(given, ground) {
+				taken++
+			}
+		}
+		if t.Logf("%d peers: the first eight places at %d points of %d, and all at %d", peers, nearest, points, taken); taken > most {
+			t.Fail()
+		}
+	}
+}
+
+func TestCoresCostUnderATwelfthMoreCopies(t *testing.T) {
+	const points = 10_000
+	for _, peers := range []int{12, 48, 100, 160, 500} {
+		random, copies := rand.New(rand.NewPCG(8, 8)), 0
+		for range points {
+			all, _ := surrounded(random, peers, 0, 1)
+			copies += len(places(all))
+		}
+		if t.Logf("%d peers: %.2f places", peers, float64(copies)/points); copies > points*item.Copies*13/12 {
+			t.Fail()
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// infiltrate finds a shard at which eight identities can come first on the walk, and not be seen as a crowd, and has them join.
+// With decoys, so many more lie on the point and are seen, which moves the start of the walk.
+func (w *world) infiltrate(t *testing.T, decoys int) (item.Shard, []*node) {
+	t.Helper()
+	radius := routing.Radius(w.size+decoys+item.Copies, item.Copies)
+	start := uint64(min(decoys, 1)) * (radius + radius/2)
+	for shard := range item.Shard(w.shardBits.Count()) {
+		point := w.shardBits.Point(shard)
+		var others, ground []uint64
+		for _, c := range closest(nil, w.table, point, 0, len(w.table)) {
+			others = append(others, uint64(c.ID)^point)
+		}
+		gap := others[slices.IndexFunc(others, func(d uint64) bool { return d > start })] - start
+		for i := range uint64(item.Copies) {
+			ground = append(ground, start+gap/(item.Copies+1)*(i+1))
+		}
+		for i := range uint64(decoys) {
+			ground = append(ground, i+1)
+		}
+		if slices.ContainsFunc(ground[:item.Copies], placement.FindCrowds(slices.Sorted(slices.Values(slices.Concat(others, ground))), radius).Has) {
+			continue
+		}
+		var crowd []*node
+		for _, distance := range ground {
+			s := w.draw()
+			s.id = transport.ID(point ^ distance)
+			crowd = append(crowd, w.join(s))
+		}
+		w.run(repairTime)
+		return shard, crowd
+	}
+	t.Fatal("a crowd would be seen at every shard")
+	return 0, nil
+}
+
+func (w *world) holdersBut(shard item.Shard, crowd []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.gone || n.has(shard) == 0 || slices.Contains(crowd, n) })
+}
+
+// The honest holders are kept at a tenth of their room free, and so drop whatever does not belong on them.
+func TestAnUnseenCrowdIsNotLeftWithEveryCopy(t *testing.T) {
+	for name, decoys := range map[string]int{"alone": 0, "behind one that is seen": item.Copies} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 4, options{peers: 200, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
+				shard, crowd := w.infiltrate(t, decoys)
+				for range 10 {
+					for _, n := range w.holdersBut(shard, crowd) {
+						n.capacity = n.used * 10 / 9
+					}
+					w.run(repairTime / 2)
+				}
+				if len(w.holdersBut(shard, crowd)) == 0 {
+					t.Errorf("only the crowd has shard %d%s", shard, w.describe(shard))
+				}
+			})
+		})
+	}
+}
+
+func TestNobodyRetiresOnTheProofOfAnUnseenCrowdAlone(t *testing.T) {
+	each(t, 4, options{peers: 200, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		shard, crowd := w.infiltrate(t, 0)
+		holders := w.holdersBut(shard, crowd)
+		leaver := holders[0]
+		leaver.retiring = true
+		leaver.planSoon(0)
+		shown := leaver.shown
+		if w.run(repairTime); !leaver.gone {
+			t.Fatal("it has not retired")
+		}
+		if !slices.ContainsFunc(holders[1:], func(n *node) bool { return shown[showing{shard, n.ID}].items == firstItems }) {
+			t.Errorf("only the crowd has shown shard %d%s", shard, w.describe(shard))
+		}
+	})
+}
