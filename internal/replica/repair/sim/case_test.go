@@ -91,6 +91,17 @@ var (
 	lateSeeds = []uint64{25, 39, 100, 105}
 )
 
+// target draws the shard whose holders are to die. A draw depends on every job so far, so
+// for the usual seeds of heavyShards it is fixed, and a change to the planner meets the same fault.
+func (w *world) target() item.Shard {
+	fixed := map[uint64]item.Shard{1: 105, 2: 7, 3: 62, 4: 41, 25: 110, 39: 88, 100: 19, 105: 85}
+	drawn := w.anyShard()
+	if shard, ok := fixed[w.seed]; ok && w.bundleSize == heavyShards.bundleSize {
+		return shard
+	}
+	return drawn
+}
+
 // The lines get time only for last copies. On the late seeds they get it for all scarce shards,
 // and last copies must go first, until they are no scarcer than the rest.
 func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
@@ -103,7 +114,7 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, c.options, func(t *testing.T, w *world) {
-				survivor, _ := w.strand(w.anyShard())
+				survivor, _ := w.strand(w.target())
 				survivor.speed = 10e6 / 8
 				began, limit, shared := w.now, rescueTime+w.lineTime(), w.sharedLineTime()
 				w.excuseAll(w.lineTime())

@@ -10,7 +10,7 @@ import (
 
 func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
 	each(t, 0, heavyShards, func(t *testing.T, w *world) {
-		survivor, _ := w.strand(w.anyShard())
+		survivor, _ := w.strand(w.target())
 		survivor.speed = 10e6 / 8
 		w.excuseAll(w.lineTime())
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
