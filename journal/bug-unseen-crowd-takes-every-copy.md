@@ -26,6 +26,7 @@ An item is stored when the slowest prompt peer of about six has signed, and a si
 
 - A fixed core took the last row only from 10 to 8 of 2,000. Such a crowd swells the size, and is missed just where honest peers are few. So a small network's core grows where it is dense.
 - Letting it grow in large networks too cost 8.6 places, and took the first row from 23 to 22.
+- A core that widened as soon as the dead left the table had tight disks copy shards that had their eight. `TestTightDisksHoldEightCopies` failed 4 runs of 33.
 - A bridge that waited for a busy host in the core stored 3 blocks of 60 in the time for all.
 - Not built: to trust old holders above newcomers. It needs ages on the disk, churn wears it away within hours, and a crowd need only wait.
 

@@ -22,9 +22,12 @@ const (
 //
 // A crowd swells the size of a small network, which narrows that stretch. So there
 // the core goes on for as far as identities lie densely, though too loosely to be a crowd.
-func (c Crowds) Core(distances []uint64) (core uint64) {
-	step, edge, count := c.radius/item.Copies, uint64(0), 0.0
-	for steps := 0.0; steps < leastCore || steps < widestCore && isSmall(c.radius); {
+func (c Crowds) Core(distances []uint64) uint64 { return c.CoreBy(c.radius, distances) }
+
+// CoreBy is [Crowds.Core] for another radius than the crowds were found with.
+func (c Crowds) CoreBy(radius uint64, distances []uint64) (core uint64) {
+	step, edge, count := radius/item.Copies, uint64(0), 0.0
+	for steps := 0.0; steps < leastCore || steps < widestCore && isSmall(radius); {
 		if edge > math.MaxUint64-step {
 			if steps < leastCore {
 				return math.MaxUint64

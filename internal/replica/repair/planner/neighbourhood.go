@@ -21,7 +21,9 @@ type neighbourhood struct {
 	look     int
 	complete bool
 	crowds   placement.Crowds
-	core     uint64
+	// core goes by the table, and steadyCore by the size that is remembered. Between them an
+	// owner keeps its place and no other gains one, or every death would set off copying.
+	core, steadyCore uint64
 	// candidates are those outside crowds, nearest first, this peer included.
 	candidates []transport.Contact
 	// inRadius are the others that should hold the shard for being within its radius.
@@ -57,7 +59,7 @@ func (p *Planner) look(s *shard, count int) {
 	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
 	n.crowds = placement.FindCrowds(distances, shell)
-	n.core = n.crowds.Core(distances)
+	n.core, n.steadyCore = n.crowds.Core(distances), n.crowds.CoreBy(p.radius, distances)
 	n.candidates, n.inRadius, n.crowded = n.candidates[:0], n.inRadius[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {

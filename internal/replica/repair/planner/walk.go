@@ -45,6 +45,9 @@ func (p *Planner) walk(s *shard) {
 		if !ok || w.hosts.len >= item.Copies && s.point^uint64(c.ID) > s.near.core {
 			break
 		}
+		if w.hosts.len >= item.Copies && !p.hasCorePlace(s, c) {
+			continue
+		}
 		if c == p.Self {
 			if placed = !w.hosts.has(p.host) && w.wants(); s.state != Yielded && !s.standsIn && !p.local.leaving() {
 				w.hosts.add(p.host)
@@ -72,6 +75,16 @@ func (p *Planner) walk(s *shard) {
 	}
 	p.watchDisplaced(s)
 	p.judgeDuty(s, placed)
+}
+
+// hasCorePlace reports whether a peer has a place however many are nearer.
+func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
+	if distance := s.point ^ uint64(c.ID); distance > s.near.core || s.near.crowds.Has(distance) {
+		return false
+	} else if distance <= s.near.steadyCore {
+		return true
+	}
+	return c == p.Self && s.taken() || slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.Contact == c && t.owns() })
 }
 
 // watchDisplaced watches the holders that have lost their places, or their copies would not count. They
@@ -254,7 +267,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 			nearer.add(t.host)
 		}
 	}
-	return nearer.len >= item.Copies && (inCrowd || distance > s.near.core) || nearer.has(p.host)
+	return nearer.len >= item.Copies && !p.hasCorePlace(s, p.Self) || nearer.has(p.host)
 }
 
 // suffices reports whether a nearer owner's copy makes this peer's needless. Where most
