@@ -41,3 +41,5 @@ and `core_test.go` in `internal/replica/placement`, which gives the figures.
 
 The fix changed which shard `TestEveryScarceShardIsRescuedInTime/heavy_shards` draws, and seeds 3 and 14 then failed. With those draws, shards 127 and 113, they fail without the fix too: slow survivors share many scarce shards.
 The test now names the shards that its seeds drew before.
+
+Day 1984 changed too, and came to a partition that left six hosts in reach that would copy anything. All six had the shard, and the checker asked for eight. It now waits while a partition lasts and every such host has a copy.

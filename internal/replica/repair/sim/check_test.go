@@ -149,9 +149,22 @@ func (w *world) awaitRepair(shard item.Shard) {
 	left := r.excusedUntil + repairTime - w.now
 	if r.watched = r.copies < item.Copies; r.watched && left > 0 {
 		w.after(left, func() { w.awaitRepair(shard) })
+	} else if r.watched && w.splitOff && w.everyHostHas(shard) {
+		w.after(time.Second, func() { w.awaitRepair(shard) })
 	} else if r.watched {
 		w.violate("shard %d has had %d copies for too long%s", shard, r.copies, w.describe(shard))
 	}
+}
+
+// everyHostHas reports whether no host in reach is left that would copy a shard.
+func (w *world) everyHostHas(shard item.Shard) bool {
+	hosts := map[netip.Addr]bool{}
+	for _, n := range w.nodes {
+		if n.counts(shard) && n.behaviour != squat {
+			hosts[n.host] = true
+		}
+	}
+	return w.shards[shard].copies >= len(hosts)
 }
 
 // checkRelease is called when a node lets go of its copy.
