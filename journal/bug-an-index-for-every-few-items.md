@@ -13,7 +13,7 @@ That halved the fsyncs and gained no time: on six busy cores the backfill took 7
 - The backlog may be 4 entries for each shard, so that an index is written for several items, and not for each.
 - `closeIdle` goes through only the files that it may close. Searching all at each open was a quarter of the time that was left.
 
-With the first two, on the same cores, the backfill took 216 s and the rescue 32.
+With the first two, on the same cores, the backfill took 216 s and the rescue 32. With all three, on quieter cores, they took 73 and 22 s, against 43 and 13 with 6 bits. Peers peaked at 50 to 56 MB.
 
 **Rejected.** Leaving short tables without an index: up to a million entries would stay in memory.
 
