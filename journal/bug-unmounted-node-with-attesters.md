@@ -12,7 +12,9 @@ and a transaction that had been 120 deep was gone.
 If the root file is on the same disk, only the attesters know better. A new folder notes that it is unsigned until its first quorum. Meanwhile it does not follow a vote that is past its proposal, as a restored one does.
 It stops growing too, or a later start could propose enough blocks. It does not exit, since that vote cannot be checked yet; a false one costs nothing once a quorum has signed.
 
-**Tests.** `TestANodeWhoseChainIsNotThereBeginsNoOther` and `TestANewFolderDoesNotTakeOverAChainThatIsUnderWay`.
+A second model tester found that such a node acknowledged 27 transactions before the first vote came, and they were lost. So a new folder, like a restarted one, takes none until its quorum.
+
+**Tests.** `TestARestartedNodeTakesNoTransactionBeforeItsQuorum`, `TestANodeWhoseChainIsNotThereBeginsNoOther` and `TestANewFolderDoesNotTakeOverAChainThatIsUnderWay`.
 
 **What is left.** With no root file, a new chain that is already longer than the attesters' when they first reach it looks to them like its extension. That takes a raised `--blocks`, or a restart after a long time without them.
 

@@ -73,7 +73,7 @@ func (a *Archive) Reorg(depth int) error {
 
 // mayDiverge refuses a block that is not the ledger's own, while the attesters may have signed another at its height.
 func (a *Archive) mayDiverge() error {
-	if a.restarted && !a.isSigned() {
+	if (a.restarted || a.unsigned.Load()) && !a.isSigned() {
 		return errors.New("the node takes no transaction or reorg until a quorum of attesters has signed since its start; if they are ahead of it, let the chain grow")
 	}
 	return nil

@@ -363,9 +363,13 @@ func TestARestartedNodeTakesNoTransactionBeforeItsQuorum(t *testing.T) {
 		disks, keys := folders(1)
 		c := small(2, keys)
 		c.Dir = t.TempDir()
-		check(node(t, c).Close())
 		a := node(t, c)
 		tx := &larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}
+		if a.Send(tx) == nil || a.Reorg(1) == nil {
+			t.Fatal("a new folder may stand in for one that is not mounted, so it must take none either")
+		}
+		check(a.Close())
+		a = node(t, c)
 		if a.Send(tx) == nil || a.Reorg(1) == nil || a.Mine(1) != nil {
 			t.Error("before its quorum, it must take the ledger's blocks, and no others")
 		}
