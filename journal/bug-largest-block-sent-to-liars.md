@@ -9,3 +9,4 @@
 - **What it did not change:** the simulated slow last holder has 35.5 s to spare on 160 seeds, before and after.
 - **Cost:** an honest newcomer, which has nothing to be audited on, may wait up to 12 s at an idle slow line. The holder reads the items of a pull that it then refuses.
 - **Still open:** a liar that passes its audits can take a round, and so can one that asks before any sound peer has.
+- **Runs:** on that seed, 52 and 41 s before, and 37 and 31 s after. Seed 20159153 then took 27 s. `crush -seed 627847398` took 47 s before and 32 after. Peers' keys differ in each run, and so few runs do not show that the fix is the reason.

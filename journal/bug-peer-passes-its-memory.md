@@ -10,3 +10,8 @@
   A write, or a rescue behind a slow source, can still be a second one. Keeping the blobs on disk until all have come would end that, but needs room that the store accounts for, and was not tried.
 - **Tests:** `TestARescueWaitsOnlyBehindAPullThatIsBrisk`, `TestAPeerUnpacksNoMoreForItsCacheThanThatHolds`.
 - **Cost:** the rescue of one large item may wait for another's. A hot item of more than about 3 MB is no longer cached.
+
+## A second attempt
+
+Profiles showed that 12.3 MB of code took 13.6. The decoder allocates 16 bytes to spare, which puts the longest code into the next size of object. A blob is now unpacked into a scratch buffer and copied,
+at the cost of that copy (`TestTheLongestCodeUnpacksToNoMoreMemoryThanItsLength`). **That is not enough.** In three runs of the drill the worst peer took 58.0, 60.5 and 59.4 MB, and the second worst 54.7, 57.5 and 56.0. One run before had 60.1.
