@@ -19,3 +19,6 @@ A smaller group, or a range that cuts through a page's span, still goes table by
 The drill had changed too: it reads the folders at once, so the deaths came earlier in the backfill. The two changes were not timed apart.
 What remains is the price of a file for each locator. In the rescue, `Dir.closeIdle` took 14 to 17% of the peers' time, since it looks at every open file while over 1,100 are unsynced.
 `Dir.findOpenFiles` took 12 to 14%, since each write that makes a file has it stat all that are open. Whether the limit is kept with more cores is not known.
+
+Seed 917725920 was worse, though its folders were in memory. A build shared the cores for the first 20 s of the rescue, and 13 of 3,345 requests were `unavailable`.
+After two minutes, 147 of 3,284 scarce shards were still short, and 97 of those had gained no copy. Whether they were queued or stuck was not traced.
