@@ -52,7 +52,7 @@ type Budget struct {
 func New(coreCount, bytes int) *Budget {
 	return &Budget{
 		hosts: map[string]*sender{},
-		door:  door{inDoor: map[*Task]bool{}},
+		door:  door{inside: map[*Task]bool{}, inDoor: map[*Task]bool{}},
 		cores: cores{count: coreCount, running: map[*Task]bool{}},
 		memory: memory{
 			seats: seats{taken: map[*Task]*seat{}}, size: bytes, free: bytes, pins: map[any]*pin{},

@@ -13,12 +13,16 @@ const (
 	lagMemory, entryGap = 2 * time.Second, 2 * time.Millisecond
 	// A task that waits is refused once only one part in leastTime of its request's time is left.
 	leastTime = 4
+	// leastInside tasks for each core are let in whatever the lag. It may be due to other work, which holding them back would never cure.
+	leastInside = 24
 )
 
 // A door admits work that takes no core from the budget, such as a search's packets and a light replay. With enough of that,
 // every goroutine waits for seconds in the runtime, and each refusal too. So tasks wait here while the runtime is behind.
 type door struct {
 	entering []*waiter
+	// inside has the tasks that have gone in, until they end.
+	inside map[*Task]bool
 	// inDoor has the tasks that are next, and watch the runtime: one for each core.
 	inDoor   map[*Task]bool
 	siftedAt time.Time
@@ -33,23 +37,39 @@ func (t *Task) Enter() error {
 		return nil
 	}
 	b := t.budget
-	b.keepsUp()
 	defer t.lock()()
-	if len(b.entering) == 0 && b.recentLag() == 0 {
-		return t.err
+	if b.crowded(b.count) {
+		b.mu.Unlock()
+		b.keepsUp()
+		b.mu.Lock()
 	}
-	for err, entered := t.await(&b.entering, 0), false; err == nil && !entered && t.caller.Err() == nil; err = t.err {
+	if b.crowded(b.count) && (len(b.entering) > 0 || b.recentLag() > 0) {
+		t.queueAtDoor()
+	}
+	if t.err == nil {
+		b.inside[t] = true
+	}
+	return t.err
+}
+
+// queueAtDoor needs the lock, and lets go of it meanwhile.
+func (t *Task) queueAtDoor() {
+	b := t.budget
+	for err := t.await(&b.entering, 0); err == nil && !b.inside[t] && t.caller.Err() == nil; err = t.err {
 		b.mu.Unlock()
 		time.Sleep(entryGap)
-		entered = b.keepsUp()
-		if b.mu.Lock(); !entered && t.shortOfTime(time.Now()) {
+		keepsUp := b.keepsUp()
+		if b.mu.Lock(); keepsUp || !b.crowded(b.count) {
+			break
+		} else if !b.inside[t] && t.shortOfTime(time.Now()) {
 			t.fail(ErrBusy)
 		}
 	}
 	delete(b.inDoor, t)
 	b.settle()
-	return t.err
 }
+
+func (d *door) crowded(cores int) bool { return len(d.inside) >= leastInside*cores }
 
 // keepsUp lets the goroutines run that are ready, and reports whether that was soon done.
 func (b *Budget) keepsUp() bool {
@@ -92,12 +112,21 @@ func (t *Task) shortOfTime(now time.Time) bool {
 }
 
 func (d *door) settle(now time.Time, width int) {
-	if len(d.inDoor) >= width && now.Sub(d.siftedAt) < review {
+	for t := range d.inDoor {
+		if t.err == nil && !d.crowded(width) {
+			d.inside[t] = true
+		}
+	}
+	if d.crowded(width) && len(d.inDoor) >= width && now.Sub(d.siftedAt) < review {
 		return
 	}
 	d.siftedAt = now
 	slices.SortFunc(d.entering, func(a, b *waiter) int { return byArrival(a.task, b.task) })
 	sift(&d.entering, now, func(w *waiter) bool {
+		if !d.crowded(width) {
+			d.inside[w.task] = true
+			return true
+		}
 		if len(d.inDoor) < width {
 			d.inDoor[w.task] = true
 		} else if w.task.shortOfTime(now) {

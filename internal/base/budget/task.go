@@ -133,6 +133,7 @@ func (t *Task) end() {
 			delete(t.budget.hosts, s.name)
 		}
 	}
+	delete(t.budget.inside, t)
 	t.budget.release(t)
 	t.budget.retire(t)
 }

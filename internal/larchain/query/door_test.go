@@ -67,6 +67,16 @@ func TestASearchWaitsUntilTheProcessorKeepsUp(t *testing.T) {
 		callers.Wait()
 	}
 	stop := occupy()
+	ask(time.Minute, errSearched) // with no search in hand, none is the cause
+	stop()
+	for range 100 {
+		_, search := b.Start(t.Context(), "other", time.Now().Add(time.Hour))
+		defer search.End()
+		if err := search.Enter(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stop = occupy()
 	defer stop()
 	ask(time.Second, budget.ErrBusy)
 	time.AfterFunc(time.Second, stop)
