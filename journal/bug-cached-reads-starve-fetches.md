@@ -8,6 +8,7 @@
 
 **Fix.** 24 searches for each core go in whatever the lag. Only further ones wait.
 
-**Cost.** Beside such callers, a gateway has no more searches than that in hand at once.
+**Cost.** Beside such callers, a gateway has no more searches than that in hand at once. In one run each, the slowest refusal now takes 7.5 s in an overload, and 7.9 s where no peer answers.
+At twice the requests it takes 8.9 s: 37 of 3,028 were late, for 2 before, and one connection was closed with no answer.
 
 **Test.** The first step of `TestASearchWaitsUntilTheProcessorKeepsUp`.
