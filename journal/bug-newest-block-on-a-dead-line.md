@@ -11,4 +11,6 @@ A poll goes on while any of its callers waits.
 
 **Tests.** `TestManyCallersAskADeadNetworkLittleForItsNewestBlock`, in which 500 callers sent 326,007 packets without the fix. `TestNoCallerIsToldANewestBlockFromBeforeItAsked` guards the sharing, and passed before too.
 
+The same load on real processes then took 148 MB, and its control 152.
+
 **Cost.** With over four callers at once, one may wait a round trip longer.

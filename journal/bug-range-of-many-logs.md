@@ -6,6 +6,6 @@
 
 **Fix.** It counts `Block.Memory`, as the gateway's cache does.
 
-**Test.** `TestTheLogsOfAWaitingBlockCount`, which fails without the fix.
+**Test.** `TestTheLogsOfAWaitingBlockCount`, which fails without the fix. The first case then took 296 MB.
 
 **Cost.** Somewhat fewer ordinary blocks can wait behind a slow one.

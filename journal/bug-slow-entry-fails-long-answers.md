@@ -6,7 +6,7 @@
 
 **Fix.** An answer that has passed 1 MiB in time has no deadline, as if it had begun to be sent. It gives up its place while the batch holds under 25 MB.
 
-**Test.** `TestEntryThatHangsFailsNoLongAnswerOfItsBatch`, which failed without the fix.
+**Test.** `TestEntryThatHangsFailsNoLongAnswerOfItsBatch`, which failed without the fix. The first case and its control pass.
 
 **Left.** An entry with a long answer that also holds over 4 MiB is not kept, and can still be refused behind a slow one. Keeping 15 of those would leave no room for other requests.
 

@@ -13,8 +13,6 @@ The scripts are in `blackbox/cases`.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
 - `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.
 - With 15% loss on a bridge's line, peers were sent 17 to 35 MB each for a block of 2.4 MB, mostly by other peers.
-- `status` once took chance for a crowd in `blackbox largest`, after 6 of 53 peers had failed, and repair did not.
-- On an uplink of 1 Mbit/s, a bridge said `no_room` for a moment though peers had room. A receipt that leaves out some items counts as a lack of room.
 - `blackbox faults -public -mode short` passed 10 runs of 16 on shared cores. Four failures were the check's own, and are mended. One refusal was 0.24 s late (seed 383172121), and one run broke off after a peer had restarted 100 s late (448862927).
 - A survivor that restarts forgets that a key's holders fell silent together, and may then deny it.
 - A peer that is upgraded while it is cut off has no count of hosts yet, and may take the network for small.
@@ -27,14 +25,23 @@ The scripts are in `blackbox/cases`.
 - A root file with no attesters shares no bans with the full one, and cannot tell another network's denials from its own.
 - An audit of a long part can overflow a line that has just become slower, for about a second, and [slow a client's read](bug-late-pieces-lower-the-uplink.md).
 - Peers that lie with remnants or gleanings of an epoch have not been tried on real processes.
+- A crash between a mark's rename and the overwriting of the old one leaves a hard link that passes for the original. With no root file, a new chain that is already longer than the attesters' is signed as its extension.
+- A folder with no mark gets its word for `--restored` from its time of change, so an old word may clear a second copy of one backup.
+- A block of 2.3 MB on an uplink of 1 Mbit/s made a bridge say `no_peers` among 8 sound ones, in 2 runs of 14.
+- With 16 shard bits, an upgraded last holder among peers of the second release took 95 to 123 s to reach five copies.
+- With 16 shard bits, nearly every locator of a young chain costs a file and an fsync. `Tidy` walks the folder every 10 s while writes wait, which takes 0.4 s for 45,000 files.
+- `status --check --grace 10s` once called blocks lost that were on their way. On a congested line it once passed with 72 of 80 peers.
+- Among misrouters, the members of a sixteenth had not all met 10 s after joining, in 3 networks of 75.
+- A chunked request of over 32 KB reserves 50 MB of a gateway's budget. A long reply to `larchain_sendBlock` could be refused as busy after the block is mined.
+- `TestFullPeersMakeWayForAShardThatAllWithRoomHold` fails on seed 31, which CI does not run: one shard is dropped late.
+- The last step of `blackbox faults` counts a mirror as a copy, and `flood` needs only a third of its readers to last.
 
 ## Tests that fail now and then
 
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bug-queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
-| `TestABackfillIsNotSentToInventedPeers` | 6 runs of 299 | In three, nothing was stored in 10 s. In three, an item also went to the first peer past its radius. Both would follow from a survey that misrouters keep slow or short, which is not confirmed |
-| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | a bundle had 7 copies just after the load. Not traced |
+| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bug-receipt-for-a-mirror.md) is fixed, and it has not failed in 22 runs since |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bug-patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
