@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -46,15 +47,23 @@ func (r Result) String() string {
 
 // Run runs a command to its end.
 func (p Program) Run(ctx context.Context, args ...string) Result {
+	var stdout bytes.Buffer
+	r := p.RunInto(ctx, &stdout, args...)
+	r.Stdout = stdout.String()
+	return r
+}
+
+// RunInto is [Program.Run] with the output sent elsewhere. Into a file, the program does not wait for this busy process to read it.
+func (p Program) RunInto(ctx context.Context, stdout io.Writer, args ...string) Result {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	var stdout, stderr bytes.Buffer
+	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, p.Path, args...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &stdout, &stderr, p.User.Attributes()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = stdout, &stderr, p.User.Attributes()
 	if err := cmd.Run(); cmd.ProcessState == nil {
 		stderr.WriteString(err.Error())
 	}
-	return Result{cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	return Result{cmd.ProcessState.ExitCode(), "", stderr.String()}
 }
 
 var refusal = regexp.MustCompile(`refused: (\w+)`)

@@ -70,12 +70,20 @@ func (s *source) recordReceipts(ctx context.Context, stored []uint64) error {
 
 // checkListing compares the output of "tracewell receipts" with our own reading of the files.
 func (s *source) checkListing(ctx context.Context, signed signers) error {
-	r := s.Program.Run(ctx, "receipts", "--root", s.root(), "--data", s.data())
+	file, err := os.CreateTemp("", "receipts")
+	if err != nil {
+		return err
+	}
+	r := s.Program.RunInto(ctx, file, "receipts", "--root", s.root(), "--data", s.data())
+	listing, err := os.ReadFile(file.Name())
+	if err := errors.Join(err, file.Close(), os.Remove(file.Name())); err != nil {
+		return err
+	}
 	if r.Code != 0 {
 		return errors.New(r.String())
 	}
 	listed := signers{}
-	for line := range strings.Lines(r.Stdout) {
+	for line := range strings.Lines(string(listing)) {
 		var kind, name, publicKey, addr string
 		if _, err := fmt.Sscan(line, &kind, &name, &publicKey, &addr); err != nil {
 			return fmt.Errorf("%q: %w", line, err)
