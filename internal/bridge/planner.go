@@ -156,14 +156,17 @@ type prospect struct {
 	soon, eventually hostSet
 	// awaited says that some have yet to sign, and hope that a peer which failed may recover.
 	awaited, hope bool
+	// lagging says that a laggard will take it in time.
+	lagging bool
 }
 
 // count adds a peer that has yet to sign. A backfill waits for a slow one, since
 // going past it would leave a hole in a shard, which costs repair more than a whole shard does.
-// It waits for a laggard only while the lot lacks a quorum.
+// It waits for a laggard only while the lot lacks a quorum, or no other host can stand in.
 func (s *prospect) count(l *lot, p *peer, now time.Time) {
 	switch lags := l.priority == backfill && p.lags(now); {
 	case lags && l.stored:
+		s.lagging = s.lagging || p.standing == working && !l.crowded(p)
 	case l.crowded(p):
 		s.awaited = s.awaited || p.prompt()
 	case !lags && (p.prompt() || l.priority == backfill && p.keepsUp()):
@@ -208,6 +211,7 @@ func (pl *planner) plan(l *lot) {
 	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < placement.BridgeWait):
 	case l.holders() >= item.Copies:
 		pl.settle(l)
+	case s.lagging:
 	default:
 		pl.handleShortage(l, &s)
 	}

@@ -309,3 +309,26 @@ func TestAReceiptForANewBlockLeavesNoBackfillForgotten(t *testing.T) {
 		t.Error("hosts were not asked again after their pause")
 	}
 }
+
+func TestALotWaitsForALaggardThatNobodyCanStandInFor(t *testing.T) {
+	m := newModel(1)
+	for i := range item.Copies {
+		m.addPeer(m.random.Uint64(), i, honestly)
+	}
+	m.addLot(0, backfill)
+	l, pl, now := m.lots[0], newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
+	pl.meet(newDirectory(m.contacts, item.Copies), now)
+	l.direct, pl.listing[0].lagsUntil = true, now.Add(time.Minute)
+	pl.add(m.lots, now)
+	offers := pl.take(wideBudget(4 << 20)).offers
+	for _, lags := range []bool{false, true} {
+		for _, o := range offers {
+			if o.peer.lags(now) == lags {
+				pl.conclude(outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}, now)
+			}
+		}
+		if l.settled != lags {
+			t.Errorf("on %d hosts, settled is %v", l.holders(), l.settled)
+		}
+	}
+}
