@@ -74,3 +74,43 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 The strict forms of five more were there already. `TestGuidesCannotStrikeTheSilentFromAFreshTable` and `TestAHostWithNoTokenTakesNoMoreThanItsShareOfPlaces` are ordinary tests.
 `TestLiarsDelayNoPeersReachPastHalfAMinute`, `TestAFewPeersFindARouterInAMinute` and `TestAStoredBlockIsServedAsSoonAsAnOverloadEnds` are expected to fail.
 The remaining changes follow a new name, signature or format, or are stricter.
+
+## A second review, from `d6e02e8` on
+
+Another model, which also wrote none of the changes, read the later ones in the same way. It ran no drill or script either.
+
+### Eased
+
+| test | how it was eased | now |
+| --- | --- | --- |
+| `TestEveryScarceShardIsRescuedInTime` (64d4831) | A fix changed the random draws, two of the new ones failed, and the old ones were pinned. All eight pins are what `d6e02e8` draws, so nothing old is lost. But no test kept the two failures | `TestHeavyShardsNeedLineTimeOnlyForLastCopies`, under the `open` tag, has both. Seed 3 takes 57 s against 51, and seed 14 takes 73 s against 71. At `d6e02e8` they take 57 and 79 s, so the fix is not the cause |
+| the simulation's checker (83953b7) | It excuses a partition that leaves under eight hosts. That is right: the old one fails day 1984 for copies that nobody could make. But it compared two counts, so a squatter's copy could stand in for an honest host that had none | Each such host must itself have the shard, and not as a mirror. Day 1984 still passes |
+| `TestASwampedNetworkIsAskedLittleAndRefusedEarly` (fc23490) | It rightly no longer wants refusals with nobody asked, and still allows only three calls a second. But its 5 s left out the new wait for a turn, and it no longer checked that a later fetch asks anyone | Both are checked again. It passed 100 runs of 100 |
+
+### As strict
+
+| test | why |
+| --- | --- |
+| `TestPausedCallersAreDroppedOnlyForThoseWhoWait` (c3a970c) | It must fill its budget exactly. 100 MiB now fits 91 callers, so with the old 84 nobody is dropped and nobody waits. It now has that budget too, and passed 300 of 300 |
+| `TestALooseCrowdNeverHidesInEveryPlace` (43b9c0e) | Places are no longer just the nearest eight. The seed, the points and the limit of none are the same, and it is still expected to fail. It has its own model of the walk, and the simulation tries the real one |
+| `TestAPeerThatServesOnlyAuditorsFailsItsAudit` (43b9c0e) | The same liar. Any error passed it, so it now has an honest control. It passed 60 of 60 |
+| `TestAnItemThatOnlyAMirrorHasIsHandedOn`, and its twin (43b9c0e) | The set-up needs two mirrors. The old draw had two, and the new one has one, so it draws again. The limits are the same |
+| the planted *too few holders are asked* (43b9c0e) | The same fault, in the changed line |
+| the simulation's pulls (080c0f5) | They call the check that the real server now makes |
+| `rescue` (7f065ce) | Stricter: the count in the folders and its 45 s stay, and `-public` now has `status` rule out mirrors, which answers its row above. That part takes the product's word, and would miss a shard all of whose holders failed the census |
+| `TestACopyStartsAloneOnlyOnItsOwnersSecondWord`, `TestARestoredNodeGoesByItsMark` (f176124) | Each wants one more refusal, and then the old outcome. That such a copy no longer starts unaided is the fix |
+| `TestNoRestoreOfANodeGoesUnnoticed` (f176124) | Its stale word is now the one that clears both refusals. With the old word, the second refusal would have hidden a miss by the first. It has a fifth kind of restore |
+| `TestARestartedNodeTakesNoTransactionBeforeItsQuorum` (5633b06) | It checks the first start too |
+| `TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss` (ffa3b4b) | Its 16 bits, load and checks are now `TestShardsOfAnItemOrTwoGetNoIndexes`. With 13 bits it must still put 1,000 indexes through a power loss |
+| `TestAFewPeersFindARouterInAMinute` (3b4ece2) | `TestAFewPeersSufficeToFindARouter` has its minute again, for one run and not twenty |
+| the checks of bans in `blackbox` (2b21b2e) | They read more clients' folders, and fail if they find no ban |
+| `TestASearchWaitsUntilTheProcessorKeepsUp` (24d5140) | It had wanted a refusal with no search in hand, which was [a fault](bug-cached-reads-starve-fetches.md). It now forbids that, and wants the same refusal with 100 in hand |
+| the listing of receipts in `blackbox` (2d2f189) | It goes to a file, so the check's own reading no longer counts in its minute. The minute and the comparison are the same |
+| the `late-refusals` script in `open.txt` | It has twice the load |
+
+Five more tests left the `open` tag with their limits and loads unchanged: `TestOneSlowPeerDoesNotStopABackfill`, `TestALongBlockIsStoredOnPeersWithSlowLines`, `TestTriesAddUpForAMiddlingAmountOfCode`,
+`TestAStoredBlockIsServedAsSoonAsAnOverloadEnds` and `TestPausedReadersOfAnArchiveNodeHoldNobodyUp`.
+
+Two drills left `open.txt` unchanged, but a pass of either shows little. The seed of `faults -mode half` passed once, and that of `faults -mode tight` had passed twice before its fix too.
+`faults -mode backfill` left it too, though its last run [failed for other reasons](bug-receipts-slow.md), which were not traced.
+A simulated day that once failed is another day after any change to the planner, and may no longer meet its fault.

@@ -245,18 +245,20 @@ func pause(bytes int, length time.Duration) func(*Task) error {
 }
 
 func TestPausedCallersAreDroppedOnlyForThoseWhoWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := New(1, 208*mb)
-		paused := startCrowd(t, b, 192, pause(mb, time.Minute)) // all that fit
-		time.Sleep(time.Second)
-		if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(2 * mb) }); err != nil || took > 0 {
-			t.Errorf("took %v: %v", took, err)
-		}
-		if paused.Wait(); paused.count[ErrBusy] != 2 || paused.count[nil] != 190 {
-			t.Errorf("outcomes %v", paused.count)
-		}
-		checkIdle(t, b)
-	})
+	for size, allThatFit := range map[int]int{100: 91, 208: 192} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(1, size*mb)
+			paused := startCrowd(t, b, allThatFit, pause(mb, time.Minute))
+			time.Sleep(time.Second)
+			if took, err := request(t.Context(), b, func(t *Task) error { return t.Take(2 * mb) }); err != nil || took > 0 {
+				t.Errorf("took %v: %v", took, err)
+			}
+			if paused.Wait(); paused.count[ErrBusy] != 2 || paused.count[nil] != allThatFit-2 {
+				t.Errorf("outcomes %v", paused.count)
+			}
+			checkIdle(t, b)
+		})
+	}
 }
 
 func TestForksCountAsOneHeavyRequest(t *testing.T) {

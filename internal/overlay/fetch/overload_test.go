@@ -153,9 +153,11 @@ func TestASwampedNetworkIsAskedLittleAndRefusedEarly(t *testing.T) {
 		var searched time.Time
 		for i, most := range []int{20, 1, 3, 3, 3} {
 			c.last = fetch.Timing{}
+			wanted := time.Now()
 			_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
-			if !errors.Is(err, fetch.ErrUnavailable) || c.last.Asked > most || c.last.Done > 5*time.Second || i == 0 && c.last.Done < 2*time.Second {
-				t.Errorf("fetch %d asked %d peers in %v, and the error is %v", i, c.last.Asked, c.last.Done, err)
+			took := time.Since(wanted)
+			if !errors.Is(err, fetch.ErrUnavailable) || i > 1 && c.last.Asked == 0 || c.last.Asked > most || took > 5*time.Second || i == 0 && c.last.Done < 2*time.Second {
+				t.Errorf("fetch %d asked %d peers in %v, and the error is %v", i, c.last.Asked, took, err)
 			}
 			began := time.Now().Add(-c.last.Done)
 			if gap := began.Sub(searched); gap < time.Second || i > 1 && gap > 1200*time.Millisecond {

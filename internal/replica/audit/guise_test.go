@@ -38,6 +38,11 @@ func auditLoneHolder(t *testing.T, size int, configure func(*peer.Config)) error
 
 func TestAPeerThatServesOnlyAuditorsFailsItsAudit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		if err := auditLoneHolder(t, 100_000, func(*peer.Config) {}); err != nil {
+			t.Errorf("an honest peer failed its audit: %v", err)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
 		sly := func(cfg *peer.Config) {
 			dishonest.Infect(cfg, dishonest.Config{Behaviour: workload.Sly, Accomplices: func() []transport.Contact { return nil }}).SetLying(true)
 		}

@@ -156,15 +156,17 @@ func (w *world) awaitRepair(shard item.Shard) {
 	}
 }
 
-// everyHostHas reports whether no host in reach is left that would copy a shard.
+// everyHostHas reports whether each host in reach that would copy a shard has a durable copy of all of it that is in reach.
 func (w *world) everyHostHas(shard item.Shard) bool {
-	hosts := map[netip.Addr]bool{}
-	for _, n := range w.nodes {
-		if n.counts(shard) && n.behaviour != squat {
-			hosts[n.host] = true
+	r, held := &w.shards[shard], map[netip.Addr]items{}
+	for _, n := range r.holders {
+		if n.counts(shard) && !n.mirrors(shard) {
+			held[n.host] |= n.has(shard)
 		}
 	}
-	return w.shards[shard].copies >= len(hosts)
+	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
+		return n.counts(shard) && n.behaviour != squat && r.published&^r.unreachable&^held[n.host] != 0
+	})
 }
 
 // checkRelease is called when a node lets go of its copy.

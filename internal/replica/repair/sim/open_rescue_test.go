@@ -3,18 +3,23 @@
 package sim
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
+	// These seeds are in time for other shards.
+	lateShards := map[uint64]item.Shard{3: 127, 14: 113}
 	each(t, 0, heavyShards, func(t *testing.T, w *world) {
-		survivor, _ := w.strand(w.target())
+		survivor, _ := w.strand(cmp.Or(lateShards[w.seed], w.target()))
 		survivor.speed = 10e6 / 8
 		w.excuseAll(w.lineTime())
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
-	}, lateSeeds...)
+	}, append(slices.Collect(maps.Keys(lateShards)), lateSeeds...)...)
 }
 
 func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, 0) }
