@@ -147,3 +147,20 @@ func TestAPeerIsNotTheSourceOfItsOwnProof(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerRetiresAmongHoldersThatTurnMostClientsAway(t *testing.T) {
+	var reads [9]atomic.Int64
+	var loaded atomic.Bool
+	mostly := intercepting(func(_ context.Context, node *peertest.Node, req transport.Request) []byte {
+		if q, err := wire.DecodeRead(req.Body); err != nil || q.Upkeep || q.Key.Kind != item.Bundle || !loaded.Load() || reads[node.Index].Add(1)%16 == 0 {
+			return nil
+		}
+		return wire.Answer{Status: wire.StatusBusy}.Encode()
+	})
+	simulate(t, peertest.Options{Seed: 74, Peers: len(reads), ShardBits: 4, Blocks: 16, Configure: mostly}, func(t *testing.T, n *peertest.Network) {
+		loaded.Store(true)
+		start := time.Now()
+		mustRetire(t, n, n.Nodes[0], 2*time.Minute, keysOf(n, n.Nodes[0]), item.Copies)
+		t.Log(time.Since(start))
+	})
+}

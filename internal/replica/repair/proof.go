@@ -139,6 +139,7 @@ func (r worker) covers(ctx context.Context, remote holdings.Remote, ours holding
 
 // serves checks that a holder sends an item of each kind as it would to a client. It
 // leaves those in h.Owed until it has, so that no later draw can be luckier.
+// No other step gives [audit.ErrShed], so a holder with that verdict has shown and sent everything.
 func (r worker) serves(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
 	h.Owed = slices.DeleteFunc(slices.Clone(h.Owed), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) })
 	for _, kind := range holdings.Kinds {
@@ -152,10 +153,17 @@ func (r worker) serves(ctx context.Context, h *planner.Holder, ours holdings.Cla
 			return fmt.Errorf("%w: %w", errUnwritten, err)
 		}
 	}
-	for ; len(h.Owed) > 0; h.Owed = h.Owed[1:] {
-		if err := r.sample(ctx, h.Contact, h.Owed[0], ours.Contents[0].Count < fewBundles); err != nil {
+	var shed []store.Entry
+	for i, e := range h.Owed {
+		if err := r.sample(ctx, h.Contact, e, ours.Contents[0].Count < fewBundles); !audit.Delivered(err) {
+			h.Owed = slices.Concat(shed, h.Owed[i:])
 			return err
+		} else if err != nil {
+			shed = append(shed, e)
 		}
+	}
+	if h.Owed = shed; shed != nil {
+		return audit.ErrShed
 	}
 	return nil
 }

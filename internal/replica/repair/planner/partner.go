@@ -261,6 +261,8 @@ type auditHistory struct {
 	excuses int
 	// shedSince is when it first turned an audit's client away, if it has served none since.
 	shedSince Time
+	// servedAt is when it last sent a proof's samples as to a client.
+	servedAt Time
 	// failed and passed say which verdict was last given out, if any.
 	failed, passed bool
 	// doubted is what it was last told.

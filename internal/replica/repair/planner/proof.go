@@ -181,7 +181,11 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		if q == nil || s.candidate(q).testimony == nil { // it has been forgotten meanwhile
 			continue
 		}
-		if t := s.candidate(q); v.Outcome == Done {
+		if v.Outcome == Done {
+			q.servedAt = p.now
+		}
+		// A busy holder turns some clients away, and need not be lucky once for each shard.
+		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < recordLife/2 {
 			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
 			failed = append(failed, t)
@@ -197,11 +201,11 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 // blame has a holder that has failed looked at again, and reports whether the failure is its own.
 func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 	switch outcome {
-	case Paused, Unwritten:
+	case Paused, Unwritten, Shed: // audits tell an overload from a pretence
 		return false
 	case Lied:
 		p.judge(t.partner, Lied)
-	case Busy, Shed:
+	case Busy:
 	case Lacking:
 		t.stale, t.told = true, holdings.Contents{}
 	default:
