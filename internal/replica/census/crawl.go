@@ -63,7 +63,7 @@ func (t *Taker) native() routing.Caller {
 
 // hello asks a peer for n of its neighbours, and notes in the table whether it lives.
 func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from transport.Contact, others []transport.Contact, ok bool) {
-	call, cancel := context.WithTimeout(ctx, helloTimeout)
+	call, cancel := context.WithTimeout(ctx, helloTimeout*3/2) // a third round trip tells its network
 	defer cancel()
 	from, others, err := routing.AskNearest(call, t.native(), to, uint64(to.ID), n)
 	if err != nil {

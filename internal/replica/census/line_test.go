@@ -165,3 +165,11 @@ func TestABridgeOnASlowLinePublishesNothingAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestACensusIsTakenAcrossALongRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 10, ShardBits: 2, Blocks: 8})
+		n.Sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 600 * time.Millisecond}})
+		expectWhole(t, takerOn(t, n, n.Socket()), "1.2 s away", 0, 2*time.Minute)
+	})
+}
