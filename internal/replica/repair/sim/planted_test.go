@@ -19,7 +19,7 @@ type plant struct {
 }
 
 var plants = []plant{
-	{"a failed proof passes", "proof.go", "s.candidate(q); v.Outcome == Done {", "s.candidate(q); PLANTED || v.Outcome == Done {",
+	{"a failed proof passes", "proof.go", "s.candidate(q); v.Outcome == Done ||", "s.candidate(q); PLANTED || v.Outcome == Done ||",
 		"NothingIsHandedToTurncoats", "without a proof"},
 	{"too few holders are asked", "proof.go", "case len(provers) >= item.Copies:", "case len(provers) >= item.Copies, PLANTED && len(provers) > 0:",
 		"NothingIsHandedToTurncoats", "other copies"},
