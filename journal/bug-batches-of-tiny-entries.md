@@ -4,7 +4,7 @@
 
 **Cause.** A batch paid ten times its body, but an entry takes about 700 bytes however short it is.
 
-**Fix.** It pays 1 KiB for each entry that it may have, before it is parsed. The same flood then took 341 MB.
+**Fix.** It pays 1 KiB for each entry. The same flood then took 341 MB, with [a first form of the fix](bug-batches-lock-up.md).
 
 **Test.** `TestABatchPaysForItsEntriesHoweverShortTheyAre`, which fails without the fix.
 

@@ -68,6 +68,9 @@ func (m *memory) grant(t *Task, bytes int, behind func() bool) bool {
 		if t.weight(size) <= heavySize {
 			// In any budget it must need less free room than even the oldest heavy task, or those would get all that is freed.
 			keep = min(keep, m.size/12)
+		} else if t.parent != nil {
+			// The requests that have been let in may have left no more than a quarter for their parts.
+			keep = min(keep, m.size/8)
 		}
 		return m.hand(t, bytes, keep)
 	}

@@ -144,3 +144,20 @@ func TestARefusalThatNobodyReadsHoldsUpNoOlderTask(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchesThatHaveAllBeenLetInCanRunTheirEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(2, 208*mb)
+		var last *Task
+		for range 156 { // all that fit
+			_, last = b.Start(t.Context(), "", time.Now().Add(timeout))
+			defer last.End()
+			if err := cmp.Or(last.Take(mb-16*stackSize), last.Spread(16)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := last.Share(t.Context()).Take(mb / 4); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -143,14 +143,14 @@ func (s *Server) describe(err error) error {
 func readCalls(ctx context.Context, w http.ResponseWriter, r *http.Request) (calls []call, batch bool, err error) {
 	body, err := readBody(ctx, w, r)
 	if err == nil {
-		err = budget.From(ctx).Take(requestSize + entrySize*min(bytes.Count(body, []byte(",")), maxBatch))
+		err = budget.From(ctx).Take(requestSize)
 	}
 	if err != nil {
 		return nil, false, err
 	}
 	// Parsing cannot give way, so it takes no core. The memory that bodies take bounds how much of it there is.
 	calls, batch = parse(body)
-	return calls, batch, nil
+	return calls, batch, budget.From(ctx).Take(entrySize * len(calls))
 }
 
 // parse returns at least one call.

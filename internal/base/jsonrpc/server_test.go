@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -241,6 +242,34 @@ func TestABatchPaysForItsEntriesHoweverShortTheyAre(t *testing.T) {
 		time.Sleep(time.Second)
 		if taken, paid := heap()-before, s.Budget.Load().Held; taken > paid {
 			t.Errorf("the batches take %d bytes, and have paid for %d", taken, paid)
+		}
+	})
+}
+
+func TestABurstOfOrdinaryBatchesIsAnswered(t *testing.T) {
+	const batches, entries = 150, 250
+	synctest.Test(t, func(t *testing.T) {
+		s := testServer()
+		s.Budget, s.Window = budget.New(2, 208<<20), 16
+		s.Methods["fetch"] = func(ctx context.Context, _ Params) (any, error) {
+			time.Sleep(time.Millisecond) // so that every batch has arrived
+			return 1, budget.From(ctx).Take(64 << 10)
+		}
+		body := batchOf(entries, request("fetch", `["`+strings.Repeat("0", 66)+`"]`))
+		var callers sync.WaitGroup
+		var whole atomic.Int64
+		for range batches {
+			callers.Go(func() {
+				w := httptest.NewRecorder()
+				s.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
+				if strings.Count(w.Body.String(), `"result"`) == entries {
+					whole.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		if callers.Wait(); whole.Load() < batches {
+			t.Errorf("%d of %d batches were answered in whole", whole.Load(), batches)
 		}
 	})
 }
