@@ -12,5 +12,6 @@ A slow program on a fast line shows nothing until its own system has room for ab
 **Cost.** A heavy request can wait 3 s behind paused callers, for 0.5 before.
 
 **What is left.** A program that reads under about 50 KB/s from a fast line, and holds over 13 MiB, can still be cut off while others wait for memory. Under about 300 KB/s, it can if a light request waits.
+`TestAProgramThatReadsSlowlyFromAFastLineGetsItsWholeAnswer` shows the first, and is expected to fail.
 
 **Test.** `TestASteadyReaderOfALargeAnswerIsNotDropped`.
