@@ -122,6 +122,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [stock-dht](stock-dht.md) | The comparison with go-libp2p-kad-dht | |
 | [outside-check](outside-check.md) | A checker written from the docs alone, and what it found | |
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
+| [upgrade-drill](upgrade-drill.md) | Two probes that did not fit the second release | |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Which changed tests are as strict, and the strict forms of those that were eased | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |

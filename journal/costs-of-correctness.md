@@ -15,6 +15,16 @@ Each benchmark ran the second release (`6f055cd`) and the fixed code in turns, t
 
 The medians are 20% and 7% higher. Both lie inside the release's range, whose first run was its slowest. The likely causes are the second parity, the timers' slack that no longer changes, and the spot checks of every signer.
 
+Later fixes were timed in the same way, `fd4fdef` against `b9c1749`. Those keep a copy on every peer nearest to a key, audit as a client reads, and keep sums in the store's catalog.
+
+| | before | after |
+| --- | --- | --- |
+| stored after, s | 28.5, 22.1, 20.2 | 23.9, 24.0, 24.0 |
+| processor time, s | 169, 124, 122 | 145, 140, 141 |
+| the worst peer's memory, MB | 54, 54, 56 | 54, 56, 55 |
+
+The medians are 9% and 14% higher again, and inside the earlier range. The cause was not isolated.
+
 ## Reading
 
 At `95b649f9`, simulated, since six runs on real processes did not fit. Each run had about 3,700 warm and 690 first requests, so the p99s are noisy.
@@ -32,4 +42,4 @@ At `95b649f9`, simulated, since six runs on real processes did not fit. Each run
 | processor time of the whole run, s | 266, 177, 197 | 209, 187, 190 |
 
 No stored transaction was refused. The median is 18% slower, and misses the design's 160 ms. The likely cause, which was not isolated, is that no padding goes to an address that has never answered: each new holder costs a round trip.
-These clients made about four requests each. Older ones, which have met their holders, were not timed. The load was not timed again after the later fixes.
+These clients made about four requests each. Older ones, which have met their holders, were not timed. Reads were not timed again after the later fixes.

@@ -34,7 +34,7 @@ Simulated, with 100 peers 80 ms away, one run each. The first change mends the u
 | the line down for 1 s | 8.3 s; refused with 32 entries | 1.4 s | 2.3 s, 101 calls | 1.3 s, 14 calls |
 | the line down for 3 s | the same | 3.4 s | 4.3 s, 68 calls | 3.3 s, 16 calls |
 
-`TestAFetchOutlastsAMomentInWhichNobodyServes` holds these. The sweep has not run again on 100 machines.
+`TestAFetchOutlastsAMomentInWhichNobodyServes` holds these. The sweep has not run again on 100 machines. `experiments/scale/rehearse 10 10` ran it with 200 peers on two cores, at `fd4fdef`: none of its 40 traces was refused. In the traffic before it, 6 of 6,614 were, and no answer was wrong.
 
 ## Where a load's time goes
 

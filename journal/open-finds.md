@@ -34,6 +34,9 @@ The scripts are in `blackbox/cases`.
 - Among misrouters, the members of a sixteenth had not all met 10 s after joining, in 3 networks of 75.
 - A chunked request of over 32 KB reserves 50 MB of a gateway's budget. A long reply to `larchain_sendBlock` could be refused as busy after the block is mined.
 - `TestFullPeersMakeWayForAShardThatAllWithRoomHold` fails on seed 31, which CI does not run: one shard is dropped late.
+- `blackbox faults -mode backfill -seed 930293269` failed once on a machine at a load of 600: three peers were slow to exit, and a refusal took 3.9 s.
+- At that load `blackbox crowds -seed 948994101` refused 1 request of 7,067, and in `upgrade -seed 445374904` a bridge stored 2 of 900 new blocks in 4 minutes. The upgrade passed on that seed with more cores.
+- In simulation, 7 full peers within 8 bits of one key made all 24 others hold its shard.
 - The last step of `blackbox faults` counts a mirror as a copy, and `flood` needs only a third of its readers to last.
 
 ## Tests that fail now and then
