@@ -13,4 +13,4 @@ A poll goes on while any of its callers waits.
 
 The same load on real processes then took 148 MB, and its control 152.
 
-**Cost.** With over four callers at once, one may wait a round trip longer.
+**Cost.** With over four callers at once, one may wait a round trip longer. A batch of `latest` is 20 to 45% slower: at 0.6 s away, 71 of 100 entries were in time, where all had been. A limit of 16 polls failed the test above.

@@ -8,4 +8,8 @@
 
 **Test.** `TestAPeerRetiresAmongHoldersThatTurnMostClientsAway` ends in 16 s. Without the fix, 13 of 16 shards were left after 2 minutes.
 
+The first case then ended in 188 s.
+
+**Left.** With 48 readers no shard was proved in 260 s, where it had retired in 159 before either fix. Holders that turn every client away look just like liars that serve only auditors, so the copy is kept.
+
 **Cost.** A liar need serve one sample in 5 minutes. With repeated proofs, it needed little more before.

@@ -37,6 +37,9 @@ The scripts are in `blackbox/cases`.
 - `blackbox faults -mode backfill -seed 930293269` failed once on a machine at a load of 600: three peers were slow to exit, and a refusal took 3.9 s.
 - At that load `blackbox crowds -seed 948994101` refused 1 request of 7,067, and in `upgrade -seed 445374904` a bridge stored 2 of 900 new blocks in 4 minutes. The upgrade passed on that seed with more cores.
 - In simulation, 7 full peers within 8 bits of one key made all 24 others hold its shard.
+- A node on a snapshot, beside its only bootstrap peer, still signed a second history when the other peers were 0.6 s away (3 runs of 3; 1 boot of 32 at 0.4 to 0.5 s). Its 2 s for asking them run out, and the near peer's answer counts.
+- `status` counts another network's peers if those run the second release, whose pongs name no network.
+- Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores.
 - The last step of `blackbox faults` counts a mirror as a copy, and `flood` needs only a third of its readers to last.
 
 ## Tests that fail now and then
