@@ -10,6 +10,6 @@
 
 The first case then ended in 188 s.
 
-**Left.** With 48 readers no shard was proved in 260 s, where it had retired in 159 before either fix. Holders that turn every client away look just like liars that serve only auditors, so the copy is kept.
+**Left.** With 48 readers it took 350 s in one run, and had not ended after 540 in another, where it had retired in 159 before either fix. Holders that turn every client away look just like liars that serve only auditors, so the copy is kept.
 
 **Cost.** A liar need serve one sample in 5 minutes. With repeated proofs, it needed little more before.

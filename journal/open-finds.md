@@ -40,6 +40,7 @@ The scripts are in `blackbox/cases`.
 - A node on a snapshot, beside its only bootstrap peer, still signed a second history when the other peers were 0.6 s away (3 runs of 3; 1 boot of 32 at 0.4 to 0.5 s). Its 2 s for asking them run out, and the near peer's answer counts.
 - `status` counts another network's peers if those run the second release, whose pongs name no network.
 - Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores.
+- Small peers went on dropping and pulling long after the last write: 462 drops in 7 minutes, in two runs with a growing chain and late joiners. It may come from [the fix for full disks](bug-full-disks.md).
 - The last step of `blackbox faults` counts a mirror as a copy, and `flood` needs only a third of its readers to last.
 
 ## Tests that fail now and then
