@@ -17,4 +17,4 @@ The word of `--restored` also follows from the mark's text, or it would be the s
 
 **Rejected.** Taking a mark with two links for a copy: that refuses the live folder after each such backup, and not the restored one once the backup is deleted. Spoiling the old mark first: a crash would then look like a restore.
 
-**What is left.** A crash between the rename and the overwriting leaves that one link sound. So does removing the live mark by hand.
+**What is left.** Removing the live mark by hand leaves its link sound. [So did a crash](bug-three-gaps-in-the-marks.md).

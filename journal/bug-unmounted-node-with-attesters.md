@@ -16,6 +16,6 @@ A second model tester found that such a node acknowledged 27 transactions before
 
 **Tests.** `TestARestartedNodeTakesNoTransactionBeforeItsQuorum`, `TestANodeWhoseChainIsNotThereBeginsNoOther` and `TestANewFolderDoesNotTakeOverAChainThatIsUnderWay`.
 
-**What is left.** With no root file, a new chain that is already longer than the attesters' when they first reach it looks to them like its extension. That takes a raised `--blocks`, or a restart after a long time without them.
+**What was left**, and is [fixed since](bug-three-gaps-in-the-marks.md). With no root file, a new chain that is already longer than the attesters' when they first reach it looks to them like its extension. That takes a raised `--blocks`, or a restart after a long time without them.
 
 **Cost.** A node whose folder is lost for good needs `--restored` once.

@@ -94,6 +94,25 @@ func TestAWordVouchesForOneRestoreOfABackup(t *testing.T) {
 	}
 }
 
+func TestAWordVouchesForOneRestoreOfABackupWithNoMark(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, restore := range []string{"rm -r live; cp -a backup live", "rm live/*; cp -a backup/. live/"} {
+		top := t.TempDir()
+		run := attesterRunCmd{Data: filepath.Join(top, "live"), Source: "http://127.0.0.1:9", Seed: 1, StateScale: 0.01}
+		noError(t, (&attesterInitCmd{Data: run.Data}).Run())
+		shell(t, top, "cp -a live backup; rm backup/signed.json")
+		for i := range 2 {
+			shell(t, top, "sleep 0.03; "+restore) // times of creation are only as fine as the kernel's tick
+			if err := run.Run(ended); !inDoubt(err) {
+				t.Fatalf("%s, round %d: the start gives %v", restore, i, err)
+			}
+			run.Restored = voucher(t, run.Data)
+			noError(t, run.Run(ended))
+		}
+	}
+}
+
 func TestALinkToAMarkThatWasLeftBehindClearsNoCopy(t *testing.T) {
 	node := smallNode(t)
 	top, rootless := filepath.Dir(node.Data), node

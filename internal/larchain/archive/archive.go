@@ -85,8 +85,9 @@ type Archive struct {
 	funded   []larchain.Address
 
 	// unsigned is set while a new folder's chain awaits its first quorum, and stray once an
-	// attester has then claimed to be past it. Its real folder may be on a disk that is not mounted.
+	// attester has then claimed a size that is none of its proposals. Its real folder may be on a disk that is not mounted.
 	unsigned, stray atomic.Bool
+	proposals       []uint64
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
 	miner
@@ -138,8 +139,11 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	if a.journal != nil {
-		a.marks.root.Unsigned = len(c.Attesters) > 0 && signed == nil && (!start.Saved || start.Unsigned)
-		a.unsigned.Store(a.marks.root.Unsigned)
+		if len(c.Attesters) > 0 && signed == nil && (!start.Saved || start.Unsigned) {
+			a.proposals = slices.Compact(append(a.marks.root.Unsigned, a.Tip()-Depth+1))
+			a.unsigned.Store(true)
+		}
+		a.marks.root.Unsigned = a.proposals
 		// The marks come first, so a journal of this form without one is always a copy.
 		err := a.marks.begin(a.Tip()-Depth, a.headerHash(a.Tip()-Depth))
 		if err == nil {
@@ -206,7 +210,7 @@ func (a *Archive) readMarks(c Config, start *Start) (err error) {
 		a.marks.found = nil
 	}
 	start.Saved, start.Published, start.Spent = j.saved, a.marks.root.Attesters, a.marks.root.Spent
-	start.Unsigned = a.marks.root.Unsigned
+	start.Unsigned = len(a.marks.root.Unsigned) > 0
 	start.Marked = slices.ContainsFunc(a.marks.found, func(m foundMark) bool { return m.current })
 	signed := j.version == versionKeyFiles || len(a.marks.found) > 0
 	start.Doubtful = j.keys != nil && signed && a.isCopy()
@@ -301,31 +305,29 @@ func (a *Archive) AwaitQuorum(ctx context.Context) error {
 	if err := tally.AwaitQuorum(ctx); err != nil || !a.unsigned.Swap(false) {
 		return err
 	}
-	return a.note(func(n *rootNote) { n.Unsigned = false })
+	return a.note(func(n *rootNote) { n.Unsigned = nil })
 }
 
 // Cast passes on an attester's vote, as [history.Tally.Cast] says. A new chain
-// does not catch up with an attester that is past it, since it would take the place of that one's.
+// turns away an attester that has signed what it never proposed, since it would take the place of that one's.
 func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
 	tally, ok := a.attested.(*history.Tally)
 	if !ok {
 		return 0, errors.New("this node signs with keys of its own; start it with --attesters")
 	}
-	if a.unsigned.Load() && !a.isSigned() {
-		if proposed, err = tally.Cast(ctx, history.Vote{Attester: v.Attester}); err != nil {
+	if a.unsigned.Load() && !a.isSigned() && v.Size > 0 && !slices.Contains(a.proposals, v.Size) {
+		if _, err = tally.Cast(ctx, history.Vote{Attester: v.Attester}); err != nil {
 			return 0, err
 		}
-		if v.Size > proposed {
-			if !a.stray.Swap(true) {
-				slog.Error(errStray.Error())
-			}
-			return proposed, nil
+		if !a.stray.Swap(true) {
+			slog.Error(errStray.Error())
 		}
+		return 0, errStray
 	}
 	return tally.Cast(ctx, v)
 }
 
-var errStray = errors.New("this chain is new, and an attester has already signed a longer one. Is --data right, and its disk mounted? " +
+var errStray = errors.New("this chain is new, and an attester has already signed another. Is --data right, and its disk mounted? " +
 	"If that chain is lost, put its root file at --root-out, and start again")
 
 // isSigned reports whether a quorum has signed since the start.

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // Tests replace these, to stand for file systems that keep less.
@@ -28,9 +31,33 @@ func birth(path string) (string, error) {
 	return fmt.Sprint(s.Ino, untold), nil
 }
 
-// supersede calls replace, which durably puts another file at path. If a hard link
-// keeps the old file, as some backups do, that then gets text too, so it no longer names its own birth.
+// supersede calls replace, which durably puts another file at path. If a hard link keeps the old file, as some backups do,
+// that then gets text too, so it no longer names its own birth. Until then it has a second name, by which it is found after a crash.
 func supersede(path string, text []byte, replace func() error) error {
+	second := path + ".old" + disk.TempSuffix
+	var present, left unix.Stat_t
+	linked := unix.Stat(path, &present) == nil && present.Nlink > 1
+	err := unix.Stat(second, &left)
+	if err == nil && left.Ino != present.Ino {
+		err = overwriteAfter(second, text, func() error { return syncFolder(filepath.Dir(path)) })
+	}
+	if err == nil {
+		err = os.Remove(second)
+	}
+	if err = disk.IgnoreMissing(err); err == nil && linked {
+		err = os.Link(path, second)
+	}
+	if err == nil {
+		err = overwriteAfter(path, text, replace)
+	}
+	if err != nil || !linked {
+		return err
+	}
+	return os.Remove(second)
+}
+
+// overwriteAfter calls first, and then writes text to the file that was at path, if that still has a name.
+func overwriteAfter(path string, text []byte, first func() error) error {
 	old, denied := os.OpenFile(path, os.O_WRONLY, 0)
 	if errors.Is(denied, fs.ErrPermission) && os.Chmod(path, 0o644) == nil { // a link shares the backup's mode
 		old, denied = os.OpenFile(path, os.O_WRONLY, 0)
@@ -40,10 +67,10 @@ func supersede(path string, text []byte, replace func() error) error {
 		if unix.Stat(path, &s) == nil && s.Nlink > 1 {
 			return denied
 		}
-		return replace()
+		return first()
 	}
 	defer old.Close()
-	if err := errors.Join(replace(), unix.Fstat(int(old.Fd()), &s)); err != nil || s.Nlink == 0 {
+	if err := errors.Join(first(), unix.Fstat(int(old.Fd()), &s)); err != nil || s.Nlink == 0 {
 		return err
 	}
 	_, err := old.Write(text)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,4 +35,34 @@ func TestACopyShowsWithoutTimesOfCreation(t *testing.T) {
 	nameToHandleAt = func(int, string, int) (unix.FileHandle, int, error) { return unix.FileHandle{}, 0, unix.EOPNOTSUPP }
 	check(t, Mark{Size: 3}.Write(path))
 	expect("one that has no handle either", Copied)
+}
+
+func TestNoCrashLeavesALinkThatPassesForTheOriginal(t *testing.T) {
+	for _, renamed := range []bool{false, true} {
+		dir, backup := t.TempDir(), filepath.Join(t.TempDir(), MarkFile)
+		path, crash := filepath.Join(dir, MarkFile), errors.New("crash")
+		expect := func(what string, want Provenance) {
+			if _, got, err := ReadMark(path); got != want || err != nil {
+				t.Errorf("renamed: %v; %s gives %v, %v; want %v", renamed, what, got, err, want)
+			}
+		}
+		check(t, errors.Join(Mark{Size: 1}.Write(path), os.Link(path, backup)))
+		err := supersede(path, nil, func() error {
+			if renamed {
+				check(t, errors.Join(Mark{Size: 2}.Write(path+"2"), os.Rename(path+"2", path)))
+			}
+			return crash
+		})
+		if !errors.Is(err, crash) {
+			t.Fatal(err)
+		}
+		expect("a restart", Original)
+		check(t, Mark{Size: 3}.Write(path))
+		expect("the next mark", Original)
+		if left, err := os.ReadDir(dir); err != nil || len(left) != 1 {
+			t.Errorf("the folder has %v: %v", left, err)
+		}
+		check(t, os.Rename(backup, path))
+		expect("the backup", Copied)
+	}
 }

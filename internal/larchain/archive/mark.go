@@ -106,10 +106,17 @@ func (m Mark) Write(path string) error {
 }
 
 func renameDurably(from, to string) error {
-	if err := os.Rename(from, to); err != nil || runtime.GOOS == "windows" { // it cannot sync a folder
+	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	folder, err := os.Open(filepath.Dir(to))
+	return syncFolder(filepath.Dir(to))
+}
+
+func syncFolder(dir string) error {
+	if runtime.GOOS == "windows" { // it cannot
+		return nil
+	}
+	folder, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
@@ -125,14 +132,28 @@ func Voucher(dir string) (string, error) {
 	if err == nil {
 		born, err = births(dir, path)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		// A folder changes when its mark is taken out.
-		var info fs.FileInfo
-		if info, err = os.Stat(dir); err == nil {
-			born = info.ModTime().UTC().String()
-		}
+		born, err = unmarkedBirth(dir)
 	}
 	sum := sha256.Sum256(append(text, born...))
 	return fmt.Sprintf("%x", sum[:4]), err
+}
+
+// unmarkedBirth tells copies apart that have no mark. A folder's time changes when
+// its mark is taken out. A copy can bring that time back, but not its files' births.
+func unmarkedBirth(dir string) (string, error) {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return "", err
+	}
+	all := []string{info.ModTime().UTC().String()}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			born, failed := birth(filepath.Join(dir, entry.Name()))
+			all, err = append(all, born), errors.Join(err, failed)
+		}
+	}
+	return strings.Join(all, "/"), err
 }
 
 func births(dir, file string) (string, error) {

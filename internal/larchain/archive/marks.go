@@ -22,8 +22,8 @@ type rootNote struct {
 	Mark string `json:"mark,omitempty"`
 	// Home is the birth of that mark's folder. Another machine may have an older mark at the same path.
 	Home string `json:"home,omitempty"`
-	// Unsigned is set from the start of a new chain until its attesters first sign it.
-	Unsigned bool `json:"unsigned,omitempty"`
+	// Unsigned lists the sizes that a new chain has proposed, until its attesters first sign it.
+	Unsigned []uint64 `json:"proposed,omitempty"`
 }
 
 // marks are a node's two. The inner one lies in its folder, and shows whether that is a copy.

@@ -120,8 +120,11 @@ func (a *Attester) round(ctx context.Context, heard bool) error {
 	if proposed < max(a.History.Size(), 1) {
 		return fmt.Errorf("%w: the node has %d final blocks, and this attester has already checked %d", history.ErrBehind, proposed, a.History.Size())
 	}
+	if size := a.History.Size(); !heard && !a.Partial && 0 < size && size < proposed {
+		return nil // the node must first see the last vote, which shows if it has lost the chain that was signed
+	}
 	for a.History.Size() < proposed {
-		if err := a.extend(ctx, int(min(proposed-a.History.Size(), history.EpochSize))); err != nil {
+		if err := a.extend(ctx, proposed); err != nil {
 			return err
 		}
 	}
@@ -134,7 +137,8 @@ func (a *Attester) round(ctx context.Context, heard bool) error {
 
 // extend checks the next blocks side by side, and saves the history that ends with them. If the node
 // fails to give one, those before it are kept. Nothing is kept from a node that gives a wrong one.
-func (a *Attester) extend(ctx context.Context, count int) error {
+func (a *Attester) extend(ctx context.Context, proposed uint64) error {
+	count := int(min(proposed-a.History.Size(), history.EpochSize))
 	hashes, err := a.Source.HeaderHashes(ctx, a.History.Size(), count)
 	if err != nil {
 		return err
@@ -146,7 +150,7 @@ func (a *Attester) extend(ctx context.Context, count int) error {
 	for i, hash := range hashes {
 		links[i].after = next.Newest
 		next.History, links[i].header = next.History.Extend(hash)
-		next.Newest = hash
+		next.Newest, next.Partial = hash, next.History.Size() < proposed
 		folders[i] = next
 	}
 	checked := 0

@@ -358,6 +358,63 @@ func TestANewFolderDoesNotTakeOverAChainThatIsUnderWay(t *testing.T) {
 	})
 }
 
+func TestANewFolderDoesNotTakeOverAShorterChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		mounted, unmounted := small(2, keys), small(200, keys)
+		mounted.Dir, unmounted.Dir = t.TempDir(), t.TempDir()
+		for i, c := range []archive.Config{mounted, unmounted, unmounted, mounted} {
+			a := node(t, c)
+			_, stop := start(t, disks[0], a)
+			settle()
+			stop()
+			err := a.Send(&larchain.Transaction{From: a.Funded()[i], To: new(larchain.Address), Gas: 21_000})
+			if check(a.Close()); (err == nil) != (c.Dir == mounted.Dir) {
+				t.Errorf("at start %d a transaction gives %v", i, err)
+			}
+		}
+	})
+}
+
+// cutOff fails to give any block from some number on.
+type cutOff struct {
+	Source
+	from uint64
+}
+
+func (c cutOff) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	if block >= c.from {
+		return nil, errors.New("cut off")
+	}
+	return c.Source.Items(ctx, block)
+}
+
+// Each start proposes more. The one attester that is there signs the first proposal, and may get part of the way to the second.
+func TestANewChainGetsItsQuorumAfterRestarts(t *testing.T) {
+	for _, reached := range []uint64{3, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			disks, keys := folders(2)
+			c := small(0, keys)
+			c.Dir = t.TempDir()
+			for _, c.Blocks = range []uint64{2, 10} {
+				a := node(t, c)
+				_, stop := start(t, disks[0], cutOff{a, reached})
+				settle()
+				stop()
+				check(a.Close())
+			}
+			c.Blocks = 20
+			a := node(t, c)
+			start(t, disks[0], a)
+			start(t, disks[1], a)
+			settle()
+			if _, err := a.Checkpoint(t.Context()); err != nil {
+				t.Errorf("with an attester that had checked %d blocks: %v", reached, err)
+			}
+		})
+	}
+}
+
 func TestARestartedNodeTakesNoTransactionBeforeItsQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disks, keys := folders(1)
