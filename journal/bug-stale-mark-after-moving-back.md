@@ -13,4 +13,4 @@ now [needs a peer's answer](bug-restore-heard-no-peer.md) or the second word. Ne
 
 **Cost.** A restore with no peer up needs a word, even on the same machine.
 
-**What cannot be told.** The folder that a move leaves behind is still an original. Only the peers stop a node on it. `TestTheFolderThatAMoveLeavesBehindSignsNoSecondHistory` is expected to fail.
+**What cannot be told.** [The folder that a move leaves on another machine](bug-rolled-back-signers.md) is still an original. Only the peers stop a node on it.

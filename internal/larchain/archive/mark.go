@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -50,6 +51,8 @@ const untold = "?"
 type markFile struct {
 	Mark
 	Birth string `json:"birth"`
+	// Path is where it was written.
+	Path string `json:"path,omitempty"`
 	// Sum shows damage.
 	Sum []byte `json:"sum"`
 }
@@ -63,19 +66,40 @@ func (f markFile) marshal() []byte {
 
 // ReadMark returns the zero mark for a file that is missing or damaged.
 func ReadMark(path string) (Mark, Provenance, error) {
+	f, from, err := readMarkFile(path)
+	return f.Mark, from, err
+}
+
+func readMarkFile(path string) (markFile, Provenance, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return Mark{}, Missing, disk.IgnoreMissing(err)
+		return markFile{}, Missing, disk.IgnoreMissing(err)
 	}
 	var f markFile
 	if sound := json.Unmarshal(text, &f) == nil && string(f.marshal()) == string(text); !sound {
-		return Mark{}, Copied, nil
+		return markFile{}, Copied, nil
 	}
 	born, err := births(filepath.Dir(path), path)
 	if born != f.Birth || strings.HasSuffix(born, untold) {
-		return f.Mark, Copied, err
+		return f, Copied, err
 	}
-	return f.Mark, Original, err
+	return f, Original, err
+}
+
+// Succeed is for a signer that is about to sign from the mark at path. If that is a copy, and its original is still on
+// this machine, that becomes a copy too. A failure is only logged, since a bad disk is a usual reason to move.
+func Succeed(path string) {
+	own, from, err := readMarkFile(path)
+	if err != nil || from != Copied || own.Path == "" {
+		return
+	}
+	left, from, err := readMarkFile(own.Path)
+	if from == Original && left.Key.Equal(own.Key) {
+		err = supersede(own.Path, nil, func() error { return disk.Publish(own.Path, left.marshal()) })
+	}
+	if err != nil {
+		slog.Warn("the folder that this one was copied from may still pass for the original; never start on it again", "error", err)
+	}
 }
 
 // Write returns once the mark is durable. After a crash the file is the old one or the new, and original.
@@ -92,7 +116,7 @@ func (m Mark) Write(path string) error {
 		}
 	}
 	born, err := births(dir, file.Name())
-	text := markFile{Mark: m, Birth: born}.marshal()
+	text := markFile{Mark: m, Birth: born, Path: strings.ToValidUTF8(path, "?")}.marshal()
 	if err == nil {
 		_, err = file.Write(text)
 	}

@@ -87,6 +87,7 @@ func (m *marks) begin(final uint64, hash larchain.Hash) error {
 			return fmt.Errorf("the mark of an earlier --root-out must not go stale; if it is gone for good, remove %s: %w", m.inner, err)
 		}
 	}
+	Succeed(m.inner)
 	m.root.Mark, m.root.Home = m.outer, m.home()
 	err := m.advance(final, hash)
 	if _, missing := os.Lstat(m.outer); err != nil && m.outer != "" && errors.Is(missing, fs.ErrNotExist) {

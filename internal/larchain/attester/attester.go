@@ -19,6 +19,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/pipeline"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -74,6 +75,7 @@ func Open(c Config) (*Attester, error) {
 	if err != nil {
 		return nil, err
 	}
+	archive.Succeed(f.mark)
 	// What a killed process left may be readable, and still not survive a power loss.
 	if err := f.save(c.FS); err != nil {
 		return nil, err
