@@ -148,8 +148,8 @@ type Want struct {
 	Onward bool
 	// Upkeep marks a read that serves no client: see wire.Read.
 	Upkeep bool
-	// Eager has [Fetcher.From] begin as a search does, with a read that asks for an offer too.
-	Eager bool
+	// Disguised marks upkeep that the holder must take for a client's read. [Fetcher.From] then begins as a search does, by asking for an offer too.
+	Disguised bool
 	// ForCache marks a read that fills a cache: see wire.Read. It gives up once
 	// the item's region has denied it, even if the item is known to exist.
 	ForCache bool
@@ -179,7 +179,7 @@ func (w Want) keep(bytes int) error {
 
 // class returns the rank of the read's calls.
 func (w Want) class() transport.Class {
-	if w.Upkeep || w.ForCache {
+	if w.Upkeep || w.Disguised || w.ForCache {
 		return transport.Urgent // an audit that is turned away fails an honest peer, and a cache relieves its source
 	}
 	return transport.Client

@@ -17,9 +17,11 @@ var errOffered = errors.New("the peer has sent an offer in place of the parts")
 // history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
 func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want) (Result, error) {
 	a, start := f.newAssembly(want), time.Now()
-	err := a.readFrom(ctx, holder)
+	eager := want.Disguised
+	err := a.readFrom(ctx, holder, eager)
 	for errors.Is(err, errOffered) || errors.Is(err, history.ErrBehind) && a.fallBack(holder.Addr, a.known(holder.Addr)) {
-		err = a.readFrom(ctx, holder)
+		eager = eager && !errors.Is(err, errOffered)
+		err = a.readFrom(ctx, holder, eager)
 	}
 	f.cfg.Observer.Fetched(ctx, want.Key, Timing{Done: time.Since(start), Asked: 1}, err)
 	if err != nil {
@@ -28,11 +30,11 @@ func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want)
 	return a.result, nil
 }
 
-func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error {
+func (a *assembly) readFrom(ctx context.Context, holder transport.Contact, eager bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &reply{q: a.request(0, a.end, nil), room: a.want.Room}
-	if r.q.Known = a.known(holder.Addr); a.want.Eager {
+	if r.q.Known = a.known(holder.Addr); eager {
 		r.q.Describe = a.end
 	}
 	turn, unpacked := Turn{Of: a.f.cfg.Large, Yield: cancel}, 0
@@ -47,7 +49,7 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 		r.room = func(int) error { return r.unpacked(0) }
 	}
 	var err error
-	if r.stream, err = a.f.open(ctx, holder, transport.Ask{Body: r.q.Encode(), Class: a.want.class(), Expect: expectLocator}); err != nil {
+	if r.stream, err = a.f.open(ctx, holder, transport.Ask{Body: r.q.Encode(), Class: a.want.class(), Disguised: a.want.Disguised, Expect: expectLocator}); err != nil {
 		return err
 	}
 	defer r.stream.Close()
@@ -66,8 +68,7 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact) error
 		return ErrNotFound
 	case answer.Status == wire.StatusBehind:
 		return history.ErrBehind
-	case answer.Status == wire.StatusOffer && a.want.Eager:
-		a.want.Eager = false
+	case answer.Status == wire.StatusOffer && eager:
 		return errOffered
 	case answer.Status != wire.StatusParts:
 		return transport.ErrBusy

@@ -40,6 +40,9 @@ func (s *Stream) plan(now time.Time) {
 	expected := min(pieces(cmp.Or(ask.Expect, ask.Limit)), most)
 	q.caller, q.class, q.body, q.flags = s.e.exchange.public, ask.Class, ask.Body, 0
 	q.hedge = ask.Hedge && ask.Class == Client
+	if ask.Disguised {
+		q.class = Client
+	}
 	if expected > shortPieces {
 		q.flags |= flagLong
 	}
@@ -66,7 +69,7 @@ func (s *Stream) plan(now time.Time) {
 		s.size, s.unpaid = MaxDatagram, (price(flight)-1)/MaxDatagram
 		s.e.payer.add(s)
 	}
-	if lossy > 0 && s.unpaid == 0 && ask.Class == Client {
+	if lossy > 0 && s.unpaid == 0 && q.class == Client {
 		time.AfterFunc(echoDelay, s.echo)
 	}
 }

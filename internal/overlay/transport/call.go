@@ -29,6 +29,8 @@ type Ask struct {
 	Body []byte
 	// Class ranks the call in the peer's queue, and on the caller's own downlink.
 	Class Class
+	// Disguised has the peer take the call for one of class [Client]. To the caller's own downlink and breaker it is still of Class.
+	Disguised bool
 	// Hedge marks a call of class [Client] that its caller can do without. A peer that is short of processor turns those away first.
 	Hedge bool
 	// Key, unless it is zero, is the only key whose reply will be taken.

@@ -171,7 +171,7 @@ func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Conta
 	for {
 		var result fetch.Result
 		err := g.try(func(upkeep bool) (err error) {
-			result, err = f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Eager: !upkeep, Allowance: allowance})
+			result, err = f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Disguised: !upkeep, Allowance: allowance})
 			return err
 		})
 		if !errors.Is(err, fetch.ErrNoTurn) || !outwaitLarge(waiting, f) {

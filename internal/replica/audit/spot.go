@@ -77,12 +77,11 @@ func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.C
 
 // ask begins as a client does, unless it is upkeep: with a read that asks for an offer too.
 func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Contact, q question, upkeep bool) error {
-	class := transport.Urgent
 	if q.read.Upkeep = upkeep; !upkeep {
-		class, q.read.Describe = transport.Client, q.read.To
+		q.read.Describe = q.read.To
 	}
 	for {
-		reply, err := e.Do(ctx, peer, transport.Ask{Body: q.read.Encode(), Class: class, Limit: s.limit})
+		reply, err := e.Do(ctx, peer, transport.Ask{Body: q.read.Encode(), Class: transport.Urgent, Disguised: !upkeep, Limit: s.limit})
 		if err != nil && ctx.Err() != nil {
 			return ErrTooSlow
 		} else if err != nil {
